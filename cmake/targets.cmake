@@ -1,0 +1,37 @@
+# Adds every directory that matches one of the glob patterns and has a CMakeLists.txt.
+function(tickarena_add_subdirectories)
+  foreach(pattern ${ARGN})
+    file(GLOB list_files CONFIGURE_DEPENDS ${pattern}/CMakeLists.txt)
+    foreach(list_file ${list_files})
+      cmake_path(GET list_file PARENT_PATH directory)
+      add_subdirectory(${directory})
+    endforeach()
+  endforeach()
+endfunction()
+
+# Defines the static library `tickarena::<name>` from the .cpp files below the current directory,
+# except main.cpp. The remaining arguments are its dependencies.
+#
+# Its headers are included as "<name>/header.hpp" through an include directory that holds one
+# symbolic link, so an include of a library that is not a dependency fails to compile.
+function(tickarena_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  set(include_directory ${PROJECT_BINARY_DIR}/include/${name})
+  file(MAKE_DIRECTORY ${include_directory})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_directory}/${name} SYMBOLIC)
+  add_library(tickarena_${name} STATIC ${sources})
+  add_library(tickarena::${name} ALIAS tickarena_${name})
+  set_target_properties(tickarena_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(tickarena_${name} PUBLIC ${include_directory})
+  target_link_libraries(tickarena_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Defines the GoogleTest executable `<name>_test` from the .cpp files of the current directory and
+# registers it with CTest. The remaining arguments are its dependencies.
+function(tickarena_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
+endfunction()

@@ -1,0 +1,1 @@
+tickarena_add_library(base fmt::fmt)

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+namespace tickarena {
+
+/// Records that a rare branch ran, such as "recovery.cold_start" or "router.resync". The
+/// simulation tests fail if a sweep never reaches a branch. Does nothing without an observer.
+void mark_branch(std::string_view name);
+
+/// Sets the observer of mark_branch() calls on the calling thread; an empty one removes it.
+void set_branch_observer(std::function<void(std::string_view name)> observer);
+
+}  // namespace tickarena

@@ -1,0 +1,49 @@
+#include "base/error.hpp"
+
+namespace tickarena {
+
+std::string_view get_error_name(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kMalformed:
+      return "malformed";
+    case ErrorCode::kTooLarge:
+      return "too_large";
+    case ErrorCode::kInvalidArgument:
+      return "invalid_argument";
+    case ErrorCode::kUnauthenticated:
+      return "unauthenticated";
+    case ErrorCode::kTokenExpired:
+      return "token_expired";
+    case ErrorCode::kPermissionDenied:
+      return "permission_denied";
+    case ErrorCode::kNotFound:
+      return "not_found";
+    case ErrorCode::kRateLimited:
+      return "rate_limited";
+    case ErrorCode::kTickClosed:
+      return "tick_closed";
+    case ErrorCode::kNoQuorum:
+      return "no_quorum";
+    case ErrorCode::kOverloaded:
+      return "overloaded";
+    case ErrorCode::kUnavailable:
+      return "unavailable";
+    case ErrorCode::kLimitExceeded:
+      return "limit_exceeded";
+    case ErrorCode::kSuspended:
+      return "suspended";
+    case ErrorCode::kProtocolViolation:
+      return "protocol_violation";
+    case ErrorCode::kUnsupportedVersion:
+      return "unsupported_version";
+    case ErrorCode::kCorruptData:
+      return "corrupt_data";
+    case ErrorCode::kIoError:
+      return "io_error";
+    case ErrorCode::kTimeout:
+      return "timeout";
+  }
+  return "unknown";
+}
+
+}  // namespace tickarena

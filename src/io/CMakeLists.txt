@@ -1,0 +1,1 @@
+tickarena_add_library(io tickarena::base spdlog::spdlog)

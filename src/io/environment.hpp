@@ -1,0 +1,117 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "io/file_system.hpp"
+
+namespace tickarena {
+
+/// One TCP connection. Never reused within an Environment.
+using StreamId = StrongId<struct StreamIdTag, uint64_t>;
+
+using Task = std::function<void()>;
+
+enum class CloseReason {
+  /// The remote host closed, reset or refused the connection. Its process has probably exited.
+  kClosedByPeer,
+  /// A timeout, a protocol error or a local failure.
+  kFailed,
+};
+
+struct StreamOptions {
+  /// Uses the environment's TLS configuration. Handlers see plaintext, after the handshake.
+  bool uses_tls = false;
+  /// Bounds the unsent bytes that the kernel holds for the stream; 0 keeps the system default.
+  size_t send_buffer_bytes = 0;
+  /// For listen(): lets several event loops of the process accept on the same address.
+  bool shares_address = false;
+};
+
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+
+  /// The stream was accepted, or connect() succeeded.
+  virtual void on_stream_opened(StreamId stream_id) = 0;
+  /// `data` is valid during the call only.
+  virtual void on_stream_data(StreamId stream_id, ByteView data) = 0;
+  /// Follows a write() that did not accept all its bytes, once the stream has room.
+  virtual void on_stream_writable(StreamId stream_id) = 0;
+  /// The stream ended or connect() failed. Not called after Environment::close().
+  virtual void on_stream_closed(StreamId stream_id, CloseReason reason) = 0;
+};
+
+/// The timer and flush hook of a core.
+class Poller {
+ public:
+  virtual ~Poller() = default;
+
+  /// Called after every batch of inputs, and no later than the returned deadline (kNever for
+  /// none). A deadline that has passed yields to pending inputs and then polls again. It runs
+  /// thousands of times per second, so it must be cheap when nothing is due.
+  virtual Instant poll() = 0;
+};
+
+enum class TaskQueue {
+  /// One thread, in submission order: WAL writes and syncs.
+  kLog,
+  /// One thread, in submission order: all other file access.
+  kDisk,
+  /// One thread per core, earliest deadline first: computation that a live tick waits for.
+  kLive,
+  /// A few low-priority threads, earliest deadline first: catch-up, replay and compression.
+  kBackground,
+};
+
+/// One event loop: everything that a core may use of the outside world. Production runs cores on
+/// sockets, threads and files (src/runtime); tests run them on a seeded simulation
+/// (tests/support).
+///
+/// All callbacks run on the loop's thread and never from inside a call to this interface. Only
+/// post() and get_time() may be called from other threads. The loop and its task queues stop
+/// before its cores are destroyed, so callbacks may capture any object that lives as long as the
+/// node.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  [[nodiscard]] virtual Instant get_time() const = 0;
+  /// For token expiry and displayed dates only: it may be wrong and may jump.
+  [[nodiscard]] virtual std::chrono::sys_seconds get_wall_time() const = 0;
+  /// Cryptographically random in production.
+  virtual uint64_t generate_random() = 0;
+
+  /// Pollers run in reverse order of addition: a layer that was constructed earlier, such as a
+  /// transport, flushes what the layers above it produced in the same iteration.
+  virtual void add_poller(Poller& poller) = 0;
+
+  /// Addresses have the form "host:port".
+  virtual Result<void> listen(const std::string& address, const StreamOptions& options,
+                              StreamHandler& handler) = 0;
+  virtual StreamId connect(const std::string& address, const StreamOptions& options,
+                           StreamHandler& handler) = 0;
+  /// Writes a prefix of `buffers` with one system call, without blocking, and returns its size.
+  /// After a short write the caller continues with the remaining bytes. Returns 0 on a stream
+  /// that has ended.
+  virtual size_t write(StreamId stream_id, std::span<const ByteView> buffers) = 0;
+  /// Closes the stream; bytes that write() accepted are still sent.
+  virtual void close(StreamId stream_id) = 0;
+
+  /// Runs `task` on this loop's thread, in posting order.
+  virtual void post(Task task) = 0;
+  /// Runs `work` on `queue`, then `completion` (if not empty) on this loop's thread. `deadline`
+  /// orders the kLive and kBackground queues.
+  virtual void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) = 0;
+
+  virtual FileSystem& get_file_system() = 0;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,1 @@
+tickarena_add_library(net tickarena::io tickarena::proto Boost::headers OpenSSL::Crypto)

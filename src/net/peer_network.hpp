@@ -1,0 +1,96 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/environment.hpp"
+
+namespace tickarena {
+
+/// Identifies the protocol, and so the Protobuf type, of a message between nodes.
+enum class Channel : uint8_t {
+  kCluster = 1,     ///< ClusterMessage: maps and leader announcements, to every node.
+  kController = 2,  ///< NodeReport: every node to the controller.
+  kConsensus = 3,   ///< Between members of a log.
+  kBlob = 4,        ///< Backfill and repair of stored data, between members of a log.
+  kSession = 5,     ///< Commands and outcomes, between gateway and sequencer.
+  kArena = 6,       ///< Arena administration and history, between gateway and sequencer.
+  kReplica = 7,     ///< Ticks, hashes and checkpoints, between sequencer and simulator.
+  kWatch = 8,       ///< Replica sets and arena status, between router and sequencer.
+  kFrame = 9,       ///< Frames and snapshots, to a router from a simulator or another router.
+};
+
+/// Messages are ordered within a lane only.
+enum class Lane : uint8_t {
+  kLive,
+  /// Sent in small chunks that let kLive messages pass.
+  kBulk,
+};
+
+class PeerHandler {
+ public:
+  virtual ~PeerHandler() = default;
+
+  /// A link to `node_id` opened. Link events alternate with on_peer_disconnected().
+  virtual void on_peer_connected(NodeId /*node_id*/) {}
+  virtual void on_peer_disconnected(NodeId /*node_id*/, CloseReason /*reason*/) {}
+  /// `message` is the serialized Protobuf message, valid during the call only.
+  virtual void on_peer_message(NodeId node_id, Channel channel, ByteView message) = 0;
+};
+
+/// Message links between this node and others, one stream per pair.
+///
+/// While a link is open, its messages arrive once and in order. When it closes, both ends are
+/// told and any suffix of the messages may be lost, so state that a peer holds for a link (a
+/// subscription, a session) ends with it. All messages for one peer that are sent in one
+/// iteration of the event loop leave in one write. A link closes when its peer is silent for two
+/// seconds or its send queue overflows. Handlers are never called from inside a call to this
+/// class.
+class PeerNetwork {
+ public:
+  /// Peers with another `cluster_id` are rejected.
+  PeerNetwork(Environment& environment, NodeId node_id, std::string cluster_id);
+  ~PeerNetwork();
+
+  Result<void> listen(const std::string& address);
+  /// Keeps a link to `node_id` open from now on, reconnecting as needed. Exactly one node of a
+  /// pair calls this (ClusterClient decides which). A repeated call updates `address`.
+  void connect(NodeId node_id, const std::string& address);
+
+  /// Delivers messages of `channel` to `handler`. Each distinct handler also receives every link
+  /// event once, in order of registration.
+  void add_handler(Channel channel, PeerHandler& handler);
+
+  /// Drops `message` if no link to `node_id` is open. The local node is always connected, without
+  /// link events.
+  void send(NodeId node_id, Channel channel, const google::protobuf::MessageLite& message,
+            Lane lane = Lane::kLive);
+  /// As send(), for a message that is already serialized.
+  void send_bytes(NodeId node_id, Channel channel, ByteView message, Lane lane = Lane::kLive);
+  /// Writes queued messages now instead of at the end of the iteration.
+  void flush();
+  /// Closes the link to `node_id`, for example after a malformed message. It reopens by itself.
+  void reset_link(NodeId node_id);
+
+  [[nodiscard]] NodeId get_node_id() const;
+  [[nodiscard]] bool is_connected(NodeId node_id) const;
+  /// Returns the connected nodes other than the local one, in ascending order.
+  [[nodiscard]] std::vector<NodeId> get_connected_nodes() const;
+  /// Returns the process incarnation of the connected (or local) node `node_id`.
+  [[nodiscard]] std::optional<Incarnation> get_incarnation(NodeId node_id) const;
+  /// Returns the bytes queued for `node_id` in `lane`, for flow control.
+  [[nodiscard]] size_t get_queued_bytes(NodeId node_id, Lane lane) const;
+  /// Returns the earliest local time at which the clock of the connected node `node_id` can have
+  /// read `peer_time`. The first probe completes before a link counts as open.
+  [[nodiscard]] std::optional<Instant> convert_peer_time(NodeId node_id, Instant peer_time) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickarena
