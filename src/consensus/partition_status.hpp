@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tickarena {
+
+enum class MemberRole {
+  /// Has not yet learned from its peers what its disk may have lost. Does not vote or acknowledge.
+  kRecovering,
+  /// A voter or a learner.
+  kFollower,
+  kCandidate,
+  kLeader,
+  /// Out of service until the process restarts; see PartitionStatus::problem.
+  kFailed,
+};
+
+/// Returns the snake_case name of `role`.
+[[nodiscard]] std::string_view get_role_name(MemberRole role);
+
+/// One member's view of its partition.
+struct PartitionStatus {
+  PartitionId partition_id;
+  MemberRole role = MemberRole::kRecovering;
+  Term term;
+  std::optional<NodeId> leader_id;
+  /// In ascending order. During a membership change, the old and the new voters.
+  std::vector<NodeId> voter_ids;
+  std::vector<NodeId> learner_ids;
+  LogIndex last_index;
+  LogIndex commit_index;
+  LogIndex applied_index;
+  LogIndex snapshot_index;
+  /// True if the member has recovered and its state machine is backfilled.
+  bool is_healthy = false;
+  /// For operators: why the member is not healthy, such as the peers that it waits for.
+  std::string problem;
+};
+
+/// What LogHost::force_recovery() keeps and gives up.
+struct ForcedRecoveryReport {
+  /// The member that continues alone, and the last entry that it holds. Any later entry that the
+  /// abandoned members committed is lost.
+  NodeId survivor_id;
+  LogIndex last_index;
+  Term last_term;
+  /// Voters that did not answer. They may hold acknowledged entries that the survivor lacks.
+  std::vector<NodeId> abandoned_ids;
+  /// The above as a sentence for the operator.
+  std::string description;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "base/ids.hpp"
+
+namespace tickarena {
+
+struct CommittedEntry {
+  /// Increases strictly, with gaps where the log holds its own records.
+  LogIndex index;
+  Term term;
+  /// As passed to LogHost::propose(). Valid during the call only.
+  ByteView payload;
+};
+
+/// The replicated state of one partition on one member.
+///
+/// LogHost calls it on the event loop's thread and never from inside a call to LogHost, so every
+/// callback may call LogHost.
+class StateMachine {
+ public:
+  using SnapshotCallback = std::function<void(Result<Bytes> snapshot)>;
+
+  virtual ~StateMachine() = default;
+
+  /// Called once per committed entry, in log order, on every member. After a restart the entries
+  /// that follow the loaded snapshot are applied again.
+  virtual void apply_entry(const CommittedEntry& entry) = 0;
+
+  /// This member leads in `term` and has applied every entry of earlier terms that will ever
+  /// commit. LogHost::propose() succeeds from now until on_leadership_lost().
+  virtual void on_leadership_gained(Term term) = 0;
+  /// Proposed entries that are not yet applied may still commit, under a later leader. Before a
+  /// planned transfer they are all applied first.
+  virtual void on_leadership_lost() = 0;
+
+  /// Captures the state as of this call and passes it to `callback` on the loop's thread, during
+  /// the call or later, once everything that it refers to is durable. The log up to this point is
+  /// then deleted. Entries are applied meanwhile; at most one save is in progress. An error is
+  /// retried later. After load_snapshot() or removal, `callback` is ignored and may be dropped.
+  virtual void save_snapshot(SnapshotCallback callback) = 0;
+  /// Replaces the state with one that any member saved, at start-up or when this member lags. An
+  /// error, such as an unknown version, takes this member out of service and changes no file.
+  virtual Result<void> load_snapshot(ByteView snapshot) = 0;
+
+  /// Returns false while this member lacks stored data that its state refers to. That delays its
+  /// promotion to voter, the removal of other voters and planned transfers of leadership to it.
+  /// Called for every message batch, so it must be cheap.
+  [[nodiscard]] virtual bool is_backfilled() const { return true; }
+};
+
+/// Owns the state machines of a range of partitions.
+class StateMachineProvider {
+ public:
+  virtual ~StateMachineProvider() = default;
+
+  /// This node holds, or is about to receive, the log of `partition_id`. Returns a state machine in
+  /// its initial state, which must live until remove_state_machine().
+  virtual StateMachine& create_state_machine(PartitionId partition_id) = 0;
+  /// This node left the partition. Its state machine is not the leader and gets no further calls;
+  /// the remaining members are backfilled, so its stored data may be deleted.
+  virtual void remove_state_machine(PartitionId partition_id) = 0;
+};
+
+}  // namespace tickarena
