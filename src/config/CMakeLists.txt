@@ -1,0 +1,1 @@
+tickarena_add_library(config tickarena::base tomlplusplus::tomlplusplus)

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.hpp"
+#include "base/ids.hpp"
+
+namespace tickarena {
+
+/// The values equal those of pb::NodeRole.
+enum class NodeRole : uint8_t { kSequencer = 1, kSimulator = 2, kRouter = 3, kGateway = 4 };
+
+/// Returns "sequencer", "simulator", "router" or "gateway".
+[[nodiscard]] std::string_view get_role_name(NodeRole role);
+
+/// Returns true for the roles that accept client connections.
+[[nodiscard]] constexpr bool serves_clients(NodeRole role) {
+  return role == NodeRole::kRouter || role == NodeRole::kGateway;
+}
+
+struct ControllerConfig {
+  NodeId node_id;
+  std::string peer_address;
+
+  bool operator==(const ControllerConfig&) const = default;
+};
+
+/// The `[cluster]` table, identical on every node.
+struct ClusterConfig {
+  /// Nodes with different ids reject each other.
+  std::string id;
+  /// The sequencers that host the controller's log.
+  std::vector<ControllerConfig> controllers;
+  /// Members of each partition: 3 or 5.
+  uint32_t replication_factor = 3;
+  /// Declares that only cluster nodes can reach a peer address that is not loopback.
+  bool is_network_trusted = false;
+
+  bool operator==(const ClusterConfig&) const = default;
+};
+
+/// The `[client]` table of a gateway or router.
+struct ClientEndpointConfig {
+  std::string listen_address;
+  /// Base URL that clients use. Empty: derived from `listen_address`.
+  std::string public_url;
+  /// Key with which tokens are signed and verified.
+  std::string token_key_file;
+  /// PEM files. Both empty: no TLS.
+  std::string tls_certificate_file;
+  std::string tls_private_key_file;
+  /// Declares that a proxy terminates TLS in front of `listen_address`.
+  bool is_behind_tls_proxy = false;
+  /// Gateway: the built web app. Empty: searched relative to the executable.
+  std::string web_directory;
+
+  bool operator==(const ClientEndpointConfig&) const = default;
+};
+
+/// The configuration of one node. docs/configuration.md describes its TOML form.
+struct NodeConfig {
+  NodeId node_id;
+  NodeRole role = NodeRole::kSequencer;
+  /// Failure domain. Empty: the host of `peer_address`.
+  std::string zone;
+  std::string data_directory;
+  /// "host:port" at which other nodes reach this node.
+  std::string peer_address;
+  /// Empty: `peer_address`.
+  std::string peer_listen_address;
+  /// Simulator: stepping threads. Router: event loops. 0: one per available core.
+  uint32_t thread_count = 0;
+  /// An spdlog level name.
+  std::string log_level = "info";
+  /// Enables the hooks with which tests corrupt a replica. Never set it in production.
+  bool enable_fault_injection = false;
+  ClusterConfig cluster;
+  ClientEndpointConfig client;
+
+  bool operator==(const NodeConfig&) const = default;
+};
+
+/// Checks values and their combinations. An error names the TOML key and its value.
+Result<void> validate_node_config(const NodeConfig& config);
+
+/// Returns the base URL at which clients reach a gateway ("http://host:port") or a router
+/// ("ws://host:port"); empty for the other roles.
+[[nodiscard]] std::string get_client_url(const NodeConfig& config);
+
+[[nodiscard]] std::string get_zone(const NodeConfig& config);
+
+}  // namespace tickarena
