@@ -31,6 +31,8 @@ struct StreamOptions {
   bool uses_tls = false;
   /// Bounds the unsent bytes that the kernel holds for the stream; 0 keeps the system default.
   size_t send_buffer_bytes = 0;
+  /// Bounds the unread bytes that the kernel holds for the stream; 0 keeps the system default.
+  size_t receive_buffer_bytes = 0;
   /// For listen(): lets several event loops of the process accept on the same address.
   bool shares_address = false;
 };
@@ -71,6 +73,15 @@ enum class TaskQueue {
   kBackground,
 };
 
+struct ProcessUsage {
+  /// The cores on which the process may run.
+  uint32_t core_count = 1;
+  /// Consumed by all threads since the process started.
+  Duration cpu_time{};
+  /// The number of files and streams that the process may have open.
+  uint32_t open_file_limit = 0;
+};
+
 /// One event loop: everything that a core may use of the outside world. Production runs cores on
 /// sockets, threads and files (src/runtime); tests run them on a seeded simulation
 /// (tests/support).
@@ -88,6 +99,7 @@ class Environment {
   [[nodiscard]] virtual std::chrono::sys_seconds get_wall_time() const = 0;
   /// Cryptographically random in production.
   virtual uint64_t generate_random() = 0;
+  [[nodiscard]] virtual ProcessUsage get_process_usage() const = 0;
 
   /// Pollers run in reverse order of addition: a layer that was constructed earlier, such as a
   /// transport, flushes what the layers above it produced in the same iteration.
@@ -104,6 +116,11 @@ class Environment {
   virtual size_t write(StreamId stream_id, std::span<const ByteView> buffers) = 0;
   /// Closes the stream; bytes that write() accepted are still sent.
   virtual void close(StreamId stream_id) = 0;
+  /// Delivers the stream's later events to `handler`.
+  virtual void set_stream_handler(StreamId stream_id, StreamHandler& handler) = 0;
+  /// While `is_reading` is false, neither data nor the end of the stream is read, so the peer's
+  /// writes fall short once the buffers between the two are full.
+  virtual void set_reading(StreamId stream_id, bool is_reading) = 0;
 
   /// Runs `task` on this loop's thread, in posting order.
   virtual void post(Task task) = 0;

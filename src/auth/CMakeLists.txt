@@ -1,0 +1,1 @@
+tickarena_add_library(auth tickarena::base PkgConfig::jwt OpenSSL::Crypto)

@@ -1,0 +1,1 @@
+tickarena_add_library(gateway tickarena::auth tickarena::cluster nlohmann_json::nlohmann_json)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "io/environment.hpp"
+#include "net/http_message.hpp"
+
+namespace tickarena {
+
+/// An HTTP/1.1 client that uses one stream per request.
+class HttpClient {
+ public:
+  using Callback = std::function<void(Result<HttpResponse> response)>;
+
+  /// A larger response body fails with kTooLarge.
+  static constexpr size_t kResponseBytesMax = size_t{256} << 20;
+
+  /// Registers with `environment`, so it must live until the event loop stops.
+  explicit HttpClient(Environment& environment);
+  ~HttpClient();
+
+  /// Sends `request` to the server at `base_url` ("http://host:port" or "https://host:port") and
+  /// calls `callback` once, never during this call. Any status counts as a response; the errors
+  /// are kInvalidArgument, kUnavailable, kTimeout, kTooLarge and kMalformed.
+  void send_request(std::string_view base_url, const HttpRequest& request, Duration timeout,
+                    Callback callback);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickarena

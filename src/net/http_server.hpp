@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/environment.hpp"
+#include "net/http_message.hpp"
+#include "net/websocket_transport.hpp"
+
+namespace tickarena {
+
+class HttpHandler {
+ public:
+  virtual ~HttpHandler() = default;
+
+  /// Each request needs one call of HttpServer::respond() or upgrade(), now or later. A stream has
+  /// one such request at a time.
+  virtual void on_http_request(StreamId stream_id, HttpRequest request) = 0;
+  /// Returns the size limit for the body of `request`, of which only the header has arrived.
+  virtual size_t get_body_limit(const HttpRequest& /*request*/) { return 0; }
+};
+
+struct HttpServerOptions {
+  /// A larger request header gets status 431.
+  uint32_t header_bytes_max = 8 << 10;
+  /// Streams that have not been upgraded. At the limit, a new one replaces the one that has waited
+  /// longest for a request.
+  size_t connection_count_max = 4'096;
+  /// Request bodies in progress, in total. A request that exceeds it gets status 503.
+  size_t buffered_body_bytes_max = size_t{64} << 20;
+  /// A stream is closed if receiving a request, or sending a response, takes longer.
+  Duration transfer_timeout = 30s;
+  /// Added to every response other than an upgrade.
+  HttpHeaders response_headers;
+};
+
+/// An HTTP/1.1 server with keep-alive.
+class HttpServer {
+ public:
+  HttpServer(Environment& environment, HttpServerOptions options, HttpHandler& handler);
+  ~HttpServer();
+
+  Result<void> listen(const std::string& address, const StreamOptions& options);
+
+  /// Does nothing if the stream has closed.
+  void respond(StreamId stream_id, HttpResponse response);
+  /// Answers `request` with a WebSocket handshake and moves the stream to `transport`, whose
+  /// handler gets on_websocket_opened() during this call. If `request` is not a valid handshake or
+  /// `transport` is full, responds with an error instead.
+  void upgrade(StreamId stream_id, const HttpRequest& request, WebSocketTransport& transport);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickarena

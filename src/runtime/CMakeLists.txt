@@ -1,0 +1,1 @@
+tickarena_add_library(runtime tickarena::io Boost::headers OpenSSL::SSL Threads::Threads)

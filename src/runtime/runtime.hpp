@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/environment.hpp"
+
+namespace tickarena {
+
+/// Paths of PEM files, for streams with StreamOptions::uses_tls.
+struct TlsOptions {
+  /// The certificate chain and private key that listeners present.
+  std::string certificate_file;
+  std::string private_key_file;
+  /// The certificates that connect() trusts; the system's if empty. The host is always verified.
+  std::string trusted_certificate_file;
+};
+
+struct RuntimeOptions {
+  /// Created if missing, and locked against other processes. If empty, there is no file system.
+  std::string data_directory;
+  size_t event_loop_count = 1;
+  /// Threads of TaskQueue::kLive; 0 means one per core. Threads start when first needed.
+  size_t live_thread_count = 0;
+  /// If positive, an idle event loop sleeps this long at a time instead of waiting for input.
+  /// Input is then seen up to this much later, but senders on the same machine no longer pay for
+  /// waking the loop. For load generators.
+  Duration input_poll_interval{};
+  TlsOptions tls;
+};
+
+/// The production environment of a process: event loops on real sockets, which share the task
+/// queues and the data directory.
+///
+/// Create the runtime, build the cores on its environments, call run(), and destroy the cores
+/// before the runtime.
+class Runtime {
+ public:
+  static Result<std::unique_ptr<Runtime>> create(const RuntimeOptions& options);
+  ~Runtime();
+
+  [[nodiscard]] size_t get_event_loop_count() const;
+  [[nodiscard]] Environment& get_environment(size_t loop_index = 0);
+
+  /// Runs loop 0 on the calling thread, and each other loop on its own, until stop(). Then calls
+  /// shut_down().
+  void run();
+  /// Runs the loops until `is_done`, which loop 0 checks after each iteration, returns true.
+  /// Returns false after `timeout` or stop(). May be called repeatedly; call shut_down() after the
+  /// last call if there are several loops or tasks may be running.
+  bool run_until(const std::function<bool()>& is_done, Duration timeout);
+  /// Makes run() and run_until() return. Thread-safe.
+  void stop();
+  /// Makes SIGINT and SIGTERM call stop().
+  void stop_on_signals();
+  /// Waits for the other loops and for running tasks, and discards queued tasks. No callback runs
+  /// afterwards.
+  void shut_down();
+
+ private:
+  class Implementation;
+  explicit Runtime(std::unique_ptr<Implementation> implementation);
+  std::unique_ptr<Implementation> implementation_;
+};
+
+/// Returns `count` distinct TCP ports that are free on 127.0.0.1. They lie below the range that
+/// the kernel assigns to outgoing connections, so they stay free while a node restarts.
+[[nodiscard]] Result<std::vector<uint16_t>> find_free_ports(size_t count);
+
+}  // namespace tickarena
