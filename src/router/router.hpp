@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "auth/token.hpp"
+#include "cluster/cluster_client.hpp"
+#include "router/router_options.hpp"
+
+namespace tickarena {
+
+/// The router role: verifies the frames of the arenas that its viewers watch, and delivers them
+/// over WebSockets. See docs/routers.md.
+class Router {
+ public:
+  /// `environment` runs the peer links and the verification. `extra_event_loops` own the viewers'
+  /// sockets; if there are none, `environment` does that too. No loop may be running yet.
+  Router(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+         TokenAuthority token_authority, RouterOptions options,
+         const std::vector<Environment*>& extra_event_loops = {});
+  ~Router();
+
+  /// Starts accepting viewers. Call it once, before the loops run.
+  Result<void> listen();
+
+  /// Fault injection: corrupts the router's decoded view of `arena_id`, if it has one.
+  void corrupt_view(ArenaId arena_id);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickarena
