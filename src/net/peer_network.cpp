@@ -1,0 +1,475 @@
+#include "net/peer_network.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "base/clock_offset.hpp"
+#include "base/coverage.hpp"
+#include "base/random.hpp"
+#include "net/peer_send_queue.hpp"
+#include "net/peer_wire.hpp"
+
+namespace tickarena {
+namespace {
+
+using peer_wire::FrameType;
+
+/// Silence is counted in checks, not in time. A node that was stalled runs one late check, so it
+/// reads its pending input before it can conclude that a peer is silent.
+constexpr Duration kCheckInterval = 100ms;
+constexpr int kSilentCheckCountMax = 20;
+constexpr int kChecksPerProbe = 5;
+
+constexpr Duration kRetryDelayMin = 10ms;
+constexpr Duration kRetryDelayMax = 200ms;
+constexpr Duration kWarningInterval = 1s;
+
+constexpr size_t kHandshakePayloadBytesMax = 1024;
+constexpr size_t kMessageBytesMax = size_t{256} << 20;
+/// A message for a lane that already holds more than its limit closes the link.
+constexpr size_t kLiveQueueBytesMax = size_t{64} << 20;
+constexpr size_t kBulkQueueBytesMax = size_t{512} << 20;
+
+/// Keeps bulk data in the send queue, where live messages can pass it.
+constexpr StreamOptions kStreamOptions{.send_buffer_bytes = 256 << 10};
+
+struct Link {
+  enum class State { kConnecting, kAwaitingHello, kAwaitingProbeReply, kOpen };
+
+  StreamId stream_id;
+  State state = State::kConnecting;
+  /// Known from the start if this node dialed, and otherwise from the hello.
+  NodeId node_id;
+  bool is_dialed = false;
+  Incarnation incarnation;
+  ClockOffset clock_offset;
+  int silent_check_count = 0;
+  /// The stream is closed, and a posted task removes the link.
+  bool has_failed = false;
+  bool is_flush_scheduled = false;
+  bool is_blocked = false;
+  PeerSendQueue send_queue;
+  Bytes partial_frame;
+  Bytes partial_bulk_message;
+};
+
+struct Dialer {
+  std::string address;
+  /// kNever while a stream exists.
+  Instant next_attempt_time;
+  Duration retry_delay = kRetryDelayMin;
+};
+
+}  // namespace
+
+class PeerNetwork::Implementation final : private StreamHandler, private Poller {
+ public:
+  Implementation(Environment& environment, NodeId node_id, std::string cluster_id)
+      : environment_(environment),
+        identity_{std::move(cluster_id), node_id, {environment.generate_random()}},
+        random_(environment.generate_random()) {
+    environment_.add_poller(*this);
+  }
+
+  Result<void> listen(const std::string& address) {
+    return environment_.listen(address, kStreamOptions, *this);
+  }
+
+  void connect(NodeId node_id, const std::string& address) {
+    if (node_id != identity_.node_id) {
+      dialers_[node_id].address = address;
+      next_dial_time_ = {};
+    }
+  }
+
+  void add_handler(Channel channel, PeerHandler& handler) {
+    PeerHandler*& channel_handler = channel_handlers_[static_cast<uint8_t>(channel)];
+    TICKARENA_ASSERT(channel_handler == nullptr);
+    channel_handler = &handler;
+    if (std::ranges::find(handlers_, &handler) == handlers_.end()) {
+      handlers_.push_back(&handler);
+    }
+  }
+
+  /// `append_message(output)` appends the `size` bytes of the message.
+  template <typename AppendMessage>
+  void send(NodeId node_id, Channel channel, Lane lane, size_t size, AppendMessage append_message) {
+    const auto append_frame = [&](Bytes& output) {
+      peer_wire::append_header(output, FrameType::kMessage, static_cast<uint8_t>(channel), size);
+      append_message(output);
+    };
+    if (node_id == identity_.node_id) {
+      if (local_frames_.empty()) {
+        environment_.post([this] { deliver_local_messages(); });
+      }
+      append_frame(local_frames_);
+      return;
+    }
+    Link* link = find_open_link(node_id);
+    if (link == nullptr || link->has_failed) {
+      return;
+    }
+    const size_t queued_size = link->send_queue.get_size(lane);
+    if (queued_size > (lane == Lane::kLive ? kLiveQueueBytesMax : kBulkQueueBytesMax)) {
+      mark_branch("peer.queue_overflow");
+      fail_link(*link, fmt::format("the send queue overflowed at queued_bytes={}", queued_size));
+      return;
+    }
+    if (lane == Lane::kLive) {
+      append_frame(link->send_queue.get_live_tail());
+    } else {
+      Bytes message;
+      append_message(message);
+      link->send_queue.add_bulk_message(channel, std::move(message));
+    }
+    schedule_flush(*link);
+  }
+
+  void flush() {
+    std::erase_if(links_to_flush_, [this](Link* link) {
+      if (!link->has_failed) {
+        link->is_blocked = !link->send_queue.flush(environment_, link->stream_id);
+      }
+      link->is_flush_scheduled =
+          !link->has_failed && !link->is_blocked && link->send_queue.has_bulk_messages();
+      return !link->is_flush_scheduled;
+    });
+  }
+
+  void fail_link(Link& link, std::string_view cause) {
+    if (std::exchange(link.has_failed, true)) {
+      return;
+    }
+    const Instant now = environment_.get_time();
+    if (link.state == Link::State::kOpen || now >= next_warning_time_) {
+      next_warning_time_ = now + kWarningInterval;
+      spdlog::warn("closing the link to node_id={}: {}", link.node_id, cause);
+    }
+    environment_.close(link.stream_id);
+    environment_.post(
+        [this, stream_id = link.stream_id] { remove_link(stream_id, CloseReason::kFailed); });
+  }
+
+  [[nodiscard]] Link* find_open_link(NodeId node_id) const {
+    const auto entry = open_links_.find(node_id);
+    return entry == open_links_.end() ? nullptr : entry->second;
+  }
+
+  [[nodiscard]] const std::map<NodeId, Link*>& get_open_links() const { return open_links_; }
+  [[nodiscard]] const peer_wire::Hello& get_identity() const { return identity_; }
+
+ private:
+  void on_stream_opened(StreamId stream_id) override {
+    Link& link = links_[stream_id];
+    link.stream_id = stream_id;
+    link.state = Link::State::kAwaitingHello;
+    send_control_frame(link, FrameType::kHello, peer_wire::encode_hello(identity_));
+  }
+
+  void on_stream_data(StreamId stream_id, ByteView data) override {
+    Link& link = links_.at(stream_id);
+    link.silent_check_count = 0;
+    const bool is_buffered = !link.partial_frame.empty();
+    ByteView input = is_buffered ? ByteView(link.partial_frame.append(data)) : data;
+    if (const Result<void> result = receive_frames(link, input); !result) {
+      fail_link(link, result.error().message);
+    } else if (!is_buffered || input.size() < link.partial_frame.size()) {
+      link.partial_frame = Bytes(input);
+    }
+  }
+
+  void on_stream_writable(StreamId stream_id) override {
+    Link& link = links_.at(stream_id);
+    link.is_blocked = false;
+    schedule_flush(link);
+  }
+
+  void on_stream_closed(StreamId stream_id, CloseReason reason) override {
+    remove_link(stream_id, reason);
+  }
+
+  Instant poll() override {
+    const Instant now = environment_.get_time();
+    if (now >= next_check_time_) {
+      next_check_time_ = now + kCheckInterval;
+      check_links();
+    }
+    if (now >= next_dial_time_) {
+      dial_peers(now);
+    }
+    flush();
+    return links_to_flush_.empty() ? std::min(next_check_time_, next_dial_time_) : now;
+  }
+
+  void check_links() {
+    ++check_count_;
+    for (auto& [stream_id, link] : links_) {
+      if (++link.silent_check_count > kSilentCheckCountMax) {
+        mark_branch("peer.silence_timeout");
+        fail_link(link, "the peer is silent");
+      } else if (link.state == Link::State::kOpen &&
+                 (check_count_ + link.node_id.value) % kChecksPerProbe == 0) {
+        send_clock_reading(link, FrameType::kProbe, {});
+      }
+    }
+  }
+
+  void dial_peers(Instant now) {
+    next_dial_time_ = kNever;
+    for (auto& [node_id, dialer] : dialers_) {
+      if (dialer.next_attempt_time <= now) {
+        dialer.next_attempt_time = kNever;
+        const StreamId stream_id = environment_.connect(dialer.address, kStreamOptions, *this);
+        links_[stream_id] = {.stream_id = stream_id, .node_id = node_id, .is_dialed = true};
+      }
+      next_dial_time_ = std::min(next_dial_time_, dialer.next_attempt_time);
+    }
+  }
+
+  void remove_link(StreamId stream_id, CloseReason reason) {
+    auto entry = links_.extract(stream_id);
+    if (entry.empty()) {
+      return;
+    }
+    Link& link = entry.mapped();
+    std::erase(links_to_flush_, &link);
+    if (link.is_dialed) {
+      Dialer& dialer = dialers_.at(link.node_id);
+      dialer.next_attempt_time = environment_.get_time() +
+                                 random_.draw_duration(dialer.retry_delay / 2, dialer.retry_delay);
+      dialer.retry_delay = std::min(2 * dialer.retry_delay, kRetryDelayMax);
+      next_dial_time_ = std::min(next_dial_time_, dialer.next_attempt_time);
+    }
+    if (link.state == Link::State::kOpen) {
+      spdlog::info("the link to node_id={} closed", link.node_id);
+      open_links_.erase(link.node_id);
+      for (PeerHandler* handler : handlers_) {
+        handler->on_peer_disconnected(link.node_id, reason);
+      }
+    }
+  }
+
+  void open_link(Link& link) {
+    if (Link* old_link = find_open_link(link.node_id)) {
+      mark_branch("peer.link_replaced");
+      const bool has_restarted = old_link->incarnation != link.incarnation;
+      fail_link(*old_link, "the peer opened a new link");
+      remove_link(old_link->stream_id,
+                  has_restarted ? CloseReason::kClosedByPeer : CloseReason::kFailed);
+    }
+    if (link.is_dialed) {
+      dialers_.at(link.node_id).retry_delay = kRetryDelayMin;
+    }
+    spdlog::debug("the link to node_id={} opened", link.node_id);
+    link.state = Link::State::kOpen;
+    open_links_[link.node_id] = &link;
+    for (PeerHandler* handler : handlers_) {
+      handler->on_peer_connected(link.node_id);
+    }
+  }
+
+  /// Leaves an incomplete frame in `input`.
+  Result<void> receive_frames(Link& link, ByteView& input) {
+    while (!link.has_failed) {
+      const bool is_open = link.state == Link::State::kOpen;
+      const auto frame =
+          peer_wire::take_frame(input, is_open ? kMessageBytesMax : kHandshakePayloadBytesMax);
+      TICKARENA_RETURN_IF_ERROR(frame);
+      if (!*frame) {
+        break;
+      }
+      TICKARENA_RETURN_IF_ERROR(receive_frame(link, **frame));
+    }
+    return {};
+  }
+
+  Result<void> receive_frame(Link& link, const peer_wire::Frame& frame) {
+    const bool is_open = link.state == Link::State::kOpen;
+    if (link.state == Link::State::kAwaitingHello) {
+      return receive_hello(link, frame.payload);
+    }
+    if (frame.type == FrameType::kProbe) {
+      send_clock_reading(link, FrameType::kProbeReply, frame.payload);
+    } else if (frame.type == FrameType::kProbeReply) {
+      return receive_probe_reply(link, frame.payload);
+    } else if (is_open && frame.type == FrameType::kMessage) {
+      deliver_message(link.node_id, frame.channel, frame.payload);
+    } else if (is_open && frame.type == FrameType::kBulkPart &&
+               link.partial_bulk_message.size() < kMessageBytesMax) {
+      link.partial_bulk_message.append(frame.payload);
+    } else if (is_open && frame.type == FrameType::kBulkEnd) {
+      const Bytes message = std::exchange(link.partial_bulk_message, {}).append(frame.payload);
+      deliver_message(link.node_id, frame.channel, message);
+    } else {
+      return make_error(ErrorCode::kProtocolViolation, "frame type={} is not allowed here",
+                        static_cast<int>(frame.type));
+    }
+    return {};
+  }
+
+  Result<void> receive_hello(Link& link, ByteView payload) {
+    const Result<peer_wire::Hello> hello = peer_wire::decode_hello(payload);
+    TICKARENA_RETURN_IF_ERROR(hello);
+    if (hello->cluster_id != identity_.cluster_id) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the peer's cluster_id differs from cluster_id={}", identity_.cluster_id);
+    }
+    if (hello->node_id == identity_.node_id || (link.is_dialed && hello->node_id != link.node_id)) {
+      return make_error(ErrorCode::kInvalidArgument, "the peer has the unexpected node_id={}",
+                        hello->node_id);
+    }
+    link.node_id = hello->node_id;
+    link.incarnation = hello->incarnation;
+    link.state = Link::State::kAwaitingProbeReply;
+    send_clock_reading(link, FrameType::kProbe, {});
+    return {};
+  }
+
+  Result<void> receive_probe_reply(Link& link, ByteView payload) {
+    ByteReader reader(payload);
+    const Instant sent_at = make_instant(reader.read<int64_t>());
+    const Instant peer_time = make_instant(reader.read<int64_t>());
+    if (!reader.is_complete()) {
+      return make_error(ErrorCode::kMalformed, "probe reply has size={}", payload.size());
+    }
+    link.clock_offset.add_probe(sent_at, peer_time, environment_.get_time());
+    if (link.state != Link::State::kOpen) {
+      open_link(link);
+    }
+    return {};
+  }
+
+  void deliver_message(NodeId node_id, uint8_t channel, ByteView message) {
+    if (PeerHandler* handler = channel_handlers_[channel]) {
+      handler->on_peer_message(node_id, Channel{channel}, message);
+    }
+  }
+
+  void deliver_local_messages() {
+    const Bytes frames = std::exchange(local_frames_, {});
+    ByteView input = frames;
+    while (const auto frame = peer_wire::take_frame(input, frames.size()).value()) {
+      deliver_message(identity_.node_id, frame->channel, frame->payload);
+    }
+  }
+
+  void send_clock_reading(Link& link, FrameType type, ByteView prefix) {
+    Bytes payload(prefix);
+    ByteWriter(payload).write(to_nanoseconds(environment_.get_time()));
+    send_control_frame(link, type, payload);
+  }
+
+  void send_control_frame(Link& link, FrameType type, ByteView payload) {
+    peer_wire::append_frame(link.send_queue.get_live_tail(), {.type = type, .payload = payload});
+    schedule_flush(link);
+  }
+
+  void schedule_flush(Link& link) {
+    if (!link.is_blocked && !std::exchange(link.is_flush_scheduled, true)) {
+      links_to_flush_.push_back(&link);
+    }
+  }
+
+  Environment& environment_;
+  const peer_wire::Hello identity_;
+  Random random_;
+  std::array<PeerHandler*, 256> channel_handlers_{};
+  std::vector<PeerHandler*> handlers_;
+  std::map<StreamId, Link> links_;
+  std::map<NodeId, Link*> open_links_;
+  std::vector<Link*> links_to_flush_;
+  std::map<NodeId, Dialer> dialers_;
+  /// Messages from this node to itself.
+  Bytes local_frames_;
+  uint64_t check_count_ = 0;
+  Instant next_check_time_{};
+  Instant next_dial_time_ = kNever;
+  Instant next_warning_time_{};
+};
+
+PeerNetwork::PeerNetwork(Environment& environment, NodeId node_id, std::string cluster_id)
+    : implementation_(
+          std::make_unique<Implementation>(environment, node_id, std::move(cluster_id))) {}
+
+PeerNetwork::~PeerNetwork() = default;
+
+Result<void> PeerNetwork::listen(const std::string& address) {
+  return implementation_->listen(address);
+}
+
+void PeerNetwork::connect(NodeId node_id, const std::string& address) {
+  implementation_->connect(node_id, address);
+}
+
+void PeerNetwork::add_handler(Channel channel, PeerHandler& handler) {
+  implementation_->add_handler(channel, handler);
+}
+
+void PeerNetwork::send(NodeId node_id, Channel channel,
+                       const google::protobuf::MessageLite& message, Lane lane) {
+  const size_t size = message.ByteSizeLong();
+  implementation_->send(node_id, channel, lane, size, [&](Bytes& output) {
+    const size_t offset = output.size();
+    output.resize(offset + size);
+    message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data() + offset));
+  });
+}
+
+void PeerNetwork::send_bytes(NodeId node_id, Channel channel, ByteView message, Lane lane) {
+  implementation_->send(node_id, channel, lane, message.size(),
+                        [&](Bytes& output) { output.append(message); });
+}
+
+void PeerNetwork::flush() {
+  implementation_->flush();
+}
+
+void PeerNetwork::reset_link(NodeId node_id) {
+  if (Link* link = implementation_->find_open_link(node_id)) {
+    implementation_->fail_link(*link, "a protocol requested a reset");
+  }
+}
+
+NodeId PeerNetwork::get_node_id() const {
+  return implementation_->get_identity().node_id;
+}
+
+bool PeerNetwork::is_connected(NodeId node_id) const {
+  return get_incarnation(node_id).has_value();
+}
+
+std::vector<NodeId> PeerNetwork::get_connected_nodes() const {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, link] : implementation_->get_open_links()) {
+    node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
+std::optional<Incarnation> PeerNetwork::get_incarnation(NodeId node_id) const {
+  if (node_id == get_node_id()) {
+    return implementation_->get_identity().incarnation;
+  }
+  const Link* link = implementation_->find_open_link(node_id);
+  return link == nullptr ? std::nullopt : std::optional(link->incarnation);
+}
+
+size_t PeerNetwork::get_queued_bytes(NodeId node_id, Lane lane) const {
+  const Link* link = implementation_->find_open_link(node_id);
+  return link == nullptr ? 0 : link->send_queue.get_size(lane);
+}
+
+std::optional<Instant> PeerNetwork::convert_peer_time(NodeId node_id, Instant peer_time) const {
+  if (node_id == get_node_id()) {
+    return peer_time;
+  }
+  const Link* link = implementation_->find_open_link(node_id);
+  return link == nullptr ? std::nullopt : link->clock_offset.convert_to_local(peer_time);
+}
+
+}  // namespace tickarena
