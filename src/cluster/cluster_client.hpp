@@ -43,6 +43,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   [[nodiscard]] const pb::NodeDescription& get_description() const { return description_; }
   /// Empty until the first map arrives. Nodes and partitions are in ascending order of id.
   [[nodiscard]] const pb::ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] const std::vector<ControllerAddress>& get_controllers() const {
+    return controllers_;
+  }
   [[nodiscard]] const pb::NodeEntry* find_node(NodeId node_id) const;
   [[nodiscard]] const pb::PartitionEntry* find_partition(PartitionId partition_id) const;
   /// Returns the connected node that announced leadership of `partition_id` in the highest known
@@ -51,11 +54,15 @@ class ClusterClient final : private PeerHandler, private Poller {
 
   /// Tells all nodes, this one included, that this sequencer gained or lost leadership.
   void announce_leadership(PartitionId partition_id, Term term, bool is_leader);
+  /// Sends the controller's `map` to all nodes, this one included.
+  void publish_map(pb::ClusterMap map);
 
  private:
   struct Leader {
     Term term;
     std::optional<NodeId> node_id;
+
+    bool operator==(const Leader&) const = default;
   };
 
   void on_peer_connected(NodeId node_id) override;
@@ -63,9 +70,12 @@ class ClusterClient final : private PeerHandler, private Poller {
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
   Instant poll() override;
 
-  void install_map(pb::ClusterMap&& map);
+  void broadcast(const pb::ClusterMessage& message);
+  void send_report(Instant now);
+  void install_map(NodeId sender_id, pb::ClusterMap&& map);
   void record_announcement(NodeId node_id, const pb::LeaderAnnouncement& announcement);
   void notify_leader_changed(PartitionId partition_id);
+  [[nodiscard]] bool is_controller(NodeId node_id) const;
   [[nodiscard]] bool should_dial(NodeId node_id, pb::NodeRole role) const;
 
   Environment& environment_;
@@ -78,6 +88,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// The announcements of the partitions that this node leads.
   std::map<PartitionId, pb::ClusterMessage> own_announcements_;
   Instant next_report_time_{};
+  Instant last_usage_time_;
+  Duration last_cpu_time_;
+  float busy_core_count_ = 0;
 };
 
 }  // namespace tickarena

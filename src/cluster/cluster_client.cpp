@@ -1,0 +1,212 @@
+#include "cluster/cluster_client.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace tickarena {
+namespace {
+
+constexpr Duration kReportInterval = 250ms;
+
+bool needs_link(pb::NodeRole role, pb::NodeRole other_role) {
+  const auto [lower_role, higher_role] = std::minmax(role, other_role);
+  return lower_role == pb::NODE_ROLE_SEQUENCER || higher_role == pb::NODE_ROLE_ROUTER;
+}
+
+/// Returns the element of `entries`, which is sorted by `get_id`, whose id is `id`.
+template <typename Entry, typename GetId>
+const Entry* find_entry(const google::protobuf::RepeatedPtrField<Entry>& entries, uint32_t id,
+                        GetId get_id) {
+  const auto entry = std::partition_point(entries.begin(), entries.end(),
+                                          [&](const Entry& other) { return get_id(other) < id; });
+  return entry != entries.end() && get_id(*entry) == id ? &*entry : nullptr;
+}
+
+}  // namespace
+
+ClusterClient::ClusterClient(Environment& environment, PeerNetwork& network,
+                             pb::NodeDescription description,
+                             std::vector<ControllerAddress> controllers)
+    : environment_(environment),
+      network_(network),
+      description_(std::move(description)),
+      controllers_(std::move(controllers)),
+      last_usage_time_(environment.get_time()),
+      last_cpu_time_(environment.get_process_usage().cpu_time) {
+  network_.add_handler(Channel::kCluster, *this);
+  environment_.add_poller(*this);
+  for (const ControllerAddress& controller : controllers_) {
+    if (should_dial(controller.node_id, pb::NODE_ROLE_SEQUENCER)) {
+      network_.connect(controller.node_id, controller.peer_address);
+    }
+  }
+}
+
+void ClusterClient::add_observer(ClusterObserver& observer) {
+  observers_.push_back(&observer);
+}
+
+const pb::NodeEntry* ClusterClient::find_node(NodeId node_id) const {
+  return find_entry(map_.nodes(), node_id.value,
+                    [](const pb::NodeEntry& node) { return node.description().node_id(); });
+}
+
+const pb::PartitionEntry* ClusterClient::find_partition(PartitionId partition_id) const {
+  return find_entry(map_.partitions(), partition_id.value,
+                    [](const pb::PartitionEntry& partition) { return partition.partition_id(); });
+}
+
+std::optional<NodeId> ClusterClient::find_leader(PartitionId partition_id) const {
+  const auto leader = leaders_.find(partition_id);
+  return leader == leaders_.end() ? std::nullopt : leader->second.node_id;
+}
+
+void ClusterClient::announce_leadership(PartitionId partition_id, Term term, bool is_leader) {
+  pb::ClusterMessage message;
+  pb::LeaderAnnouncement& announcement = *message.mutable_announcement();
+  announcement.set_partition_id(partition_id.value);
+  announcement.set_term(term.value);
+  announcement.set_is_leader(is_leader);
+  broadcast(message);
+  if (is_leader) {
+    own_announcements_[partition_id] = message;
+  } else {
+    own_announcements_.erase(partition_id);
+  }
+}
+
+void ClusterClient::publish_map(pb::ClusterMap map) {
+  pb::ClusterMessage message;
+  *message.mutable_map() = std::move(map);
+  broadcast(message);
+}
+
+void ClusterClient::broadcast(const pb::ClusterMessage& message) {
+  const Bytes bytes = message.SerializeAsString();
+  network_.send_bytes(network_.get_node_id(), Channel::kCluster, bytes);
+  for (const NodeId node_id : network_.get_connected_nodes()) {
+    network_.send_bytes(node_id, Channel::kCluster, bytes);
+  }
+}
+
+void ClusterClient::on_peer_connected(NodeId node_id) {
+  // Every sequencer passes on its map, so that a node can start while the controller is down.
+  if (description_.role() == pb::NODE_ROLE_SEQUENCER && map_.nodes_size() > 0) {
+    pb::ClusterMessage message;
+    *message.mutable_map() = map_;
+    network_.send(node_id, Channel::kCluster, message);
+  }
+  for (const auto& [partition_id, message] : own_announcements_) {
+    network_.send(node_id, Channel::kCluster, message);
+  }
+}
+
+void ClusterClient::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
+  for (auto& [partition_id, leader] : leaders_) {
+    if (leader.node_id == node_id) {
+      leader.node_id.reset();
+      notify_leader_changed(partition_id);
+    }
+  }
+}
+
+void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
+  pb::ClusterMessage parsed;
+  if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    network_.reset_link(node_id);
+  } else if (parsed.has_map()) {
+    install_map(node_id, std::move(*parsed.mutable_map()));
+  } else if (parsed.has_announcement()) {
+    record_announcement(node_id, parsed.announcement());
+  }
+}
+
+Instant ClusterClient::poll() {
+  const Instant now = environment_.get_time();
+  if (now >= next_report_time_) {
+    next_report_time_ = now + kReportInterval;
+    send_report(now);
+  }
+  return next_report_time_;
+}
+
+void ClusterClient::send_report(Instant now) {
+  const ProcessUsage usage = environment_.get_process_usage();
+  if (now - last_usage_time_ >= kReportInterval) {
+    busy_core_count_ = std::chrono::duration<float>(usage.cpu_time - last_cpu_time_) /
+                       std::chrono::duration<float>(now - last_usage_time_);
+    last_usage_time_ = now;
+    last_cpu_time_ = usage.cpu_time;
+  }
+  const std::optional<NodeId> controller_id = find_leader(kControllerPartitionId);
+  if (!controller_id) {
+    return;
+  }
+  pb::NodeReport report;
+  *report.mutable_description() = description_;
+  report.mutable_load()->set_core_count(usage.core_count);
+  report.mutable_load()->set_busy_core_count(busy_core_count_);
+  for (ClusterObserver* observer : observers_) {
+    observer->add_load(report);
+  }
+  network_.send(*controller_id, Channel::kController, report);
+}
+
+void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
+  const auto controller = leaders_.find(kControllerPartitionId);
+  const bool is_from_new_leader = controller != leaders_.end() && map.term() != map_.term() &&
+                                  controller->second == Leader{Term{map.term()}, sender_id};
+  if (!is_from_new_leader &&
+      std::pair(map.term(), map.sequence()) <= std::pair(map_.term(), map_.sequence())) {
+    return;
+  }
+  map_ = std::move(map);
+  for (const pb::NodeEntry& node : map_.nodes()) {
+    const NodeId node_id{node.description().node_id()};
+    if (!is_controller(node_id) && should_dial(node_id, node.description().role())) {
+      network_.connect(node_id, node.description().peer_address());
+    }
+  }
+  for (ClusterObserver* observer : observers_) {
+    observer->on_map_changed();
+  }
+}
+
+void ClusterClient::record_announcement(NodeId node_id,
+                                        const pb::LeaderAnnouncement& announcement) {
+  const PartitionId partition_id{announcement.partition_id()};
+  const Leader announced{Term{announcement.term()},
+                         announcement.is_leader() ? std::optional(node_id) : std::nullopt};
+  Leader& leader = leaders_[partition_id];
+  // Any leader is better than none: after a forced recovery the term can be lower than before.
+  const bool is_newer = announcement.is_leader() ? !leader.node_id || announced.term >= leader.term
+                                                 : leader.node_id == node_id;
+  if (is_newer && announced != leader) {
+    leader = announced;
+    notify_leader_changed(partition_id);
+  }
+}
+
+void ClusterClient::notify_leader_changed(PartitionId partition_id) {
+  if (partition_id == kControllerPartitionId) {
+    next_report_time_ = {};
+  }
+  for (ClusterObserver* observer : observers_) {
+    observer->on_leader_changed(partition_id);
+  }
+}
+
+bool ClusterClient::is_controller(NodeId node_id) const {
+  return std::ranges::find(controllers_, node_id, &ControllerAddress::node_id) !=
+         controllers_.end();
+}
+
+bool ClusterClient::should_dial(NodeId node_id, pb::NodeRole role) const {
+  // Controller hosts sort first, because their addresses are known without a map.
+  const NodeId own_id{description_.node_id()};
+  return needs_link(description_.role(), role) &&
+         std::tuple(description_.role(), !is_controller(own_id), own_id) >
+             std::tuple(role, !is_controller(node_id), node_id);
+}
+
+}  // namespace tickarena

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <vector>
+
+#include "io/environment.hpp"
+
+namespace tickarena {
+
+class Simulation;
+class SimulatedMachine;
+
+/// One event loop of a simulated process. StreamOptions::uses_tls is ignored.
+class SimulatedEnvironment final : public Environment {
+ public:
+  SimulatedEnvironment(Simulation& simulation, SimulatedMachine& machine)
+      : simulation_(simulation), machine_(machine) {}
+
+  [[nodiscard]] Instant get_time() const override;
+  [[nodiscard]] std::chrono::sys_seconds get_wall_time() const override;
+  uint64_t generate_random() override;
+  [[nodiscard]] ProcessUsage get_process_usage() const override;
+  void add_poller(Poller& poller) override;
+  Result<void> listen(const std::string& address, const StreamOptions& options,
+                      StreamHandler& handler) override;
+  StreamId connect(const std::string& address, const StreamOptions& options,
+                   StreamHandler& handler) override;
+  size_t write(StreamId stream_id, std::span<const ByteView> buffers) override;
+  void set_stream_handler(StreamId stream_id, StreamHandler& handler) override;
+  void set_reading(StreamId stream_id, bool is_reading) override;
+  void close(StreamId stream_id) override;
+  void post(Task task) override;
+  void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;
+  FileSystem& get_file_system() override;
+
+  void post_after(Duration delay, Task task);
+  void request_poll();
+  [[nodiscard]] const std::string& get_host() const;
+
+ private:
+  void run_pollers();
+
+  Simulation& simulation_;
+  SimulatedMachine& machine_;
+  std::vector<Poller*> pollers_;
+  bool is_poll_requested_ = false;
+  /// The earliest scheduled timer event.
+  Instant timer_deadline_ = kNever;
+};
+
+}  // namespace tickarena
