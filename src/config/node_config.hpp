@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -12,6 +13,9 @@ namespace tickarena {
 
 /// The values equal those of pb::NodeRole.
 enum class NodeRole : uint8_t { kSequencer = 1, kSimulator = 2, kRouter = 3, kGateway = 4 };
+
+inline constexpr std::array kNodeRoles = {NodeRole::kSequencer, NodeRole::kSimulator,
+                                          NodeRole::kRouter, NodeRole::kGateway};
 
 /// Returns "sequencer", "simulator", "router" or "gateway".
 [[nodiscard]] std::string_view get_role_name(NodeRole role);
@@ -54,6 +58,8 @@ struct ClientEndpointConfig {
   std::string tls_private_key_file;
   /// Declares that a proxy terminates TLS in front of `listen_address`.
   bool is_behind_tls_proxy = false;
+  /// Declares that tokens may cross the clients' network unencrypted.
+  bool is_network_trusted = false;
   /// Gateway: the built web app. Empty: searched relative to the executable.
   std::string web_directory;
 

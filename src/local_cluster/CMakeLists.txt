@@ -1,1 +1,1 @@
-tickarena_add_library(local_cluster tickarena::config OpenSSL::Crypto)
+tickarena_add_library(local_cluster tickarena::api_client tickarena::auth tickarena::config)

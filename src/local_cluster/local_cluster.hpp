@@ -6,14 +6,19 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "api_client/api_client.hpp"
 #include "base/time.hpp"
 #include "config/node_config.hpp"
+#include "local_cluster/child_process.hpp"
 
 namespace tickarena {
+
+struct ClusterDirectory;
 
 struct LocalClusterOptions {
   /// The `tickarena` binary. Empty: the one in the directory of the running executable.
@@ -75,6 +80,8 @@ class LocalCluster {
   [[nodiscard]] std::vector<NodeId> get_node_ids(NodeRole role) const;
   /// Base URLs such as "http://127.0.0.1:8080".
   [[nodiscard]] std::vector<std::string> get_gateway_urls() const;
+  /// The URL of gateway `node_id` with an admin token, for an ApiClient.
+  [[nodiscard]] ApiEndpoint get_admin_endpoint(NodeId node_id) const;
   /// An admin token, valid for a day from the call.
   [[nodiscard]] std::string issue_admin_token() const;
   /// The PEM certificate that clients must trust if `uses_tls` is set.
@@ -96,10 +103,15 @@ class LocalCluster {
   void stop();
 
  private:
-  class Implementation;
-  explicit LocalCluster(std::unique_ptr<Implementation> implementation);
+  LocalCluster(LocalClusterOptions options, ClusterDirectory directory);
 
-  std::unique_ptr<Implementation> implementation_;
+  void send_signal(NodeId node_id, int signal_number);
+
+  LocalClusterOptions options_;
+  std::unique_ptr<ClusterDirectory> directory_;
+  mutable std::mutex mutex_;
+  /// The running nodes.
+  std::map<NodeId, std::unique_ptr<ChildProcess>> processes_;
 };
 
 }  // namespace tickarena

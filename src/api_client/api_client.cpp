@@ -1,0 +1,61 @@
+#include "api_client/api_client.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include <optional>
+
+namespace tickarena {
+namespace {
+
+tl::unexpected<Error> parse_error_response(const HttpResponse& response) {
+  try {
+    const nlohmann::json error = nlohmann::json::parse(response.body).at("error");
+    const auto code = parse_error_name(error.at("code").get<std::string>());
+    return make_error(code.value_or(ErrorCode::kUnavailable), "{}",
+                      error.at("message").get<std::string>());
+  } catch (const nlohmann::json::exception&) {
+    // A proxy, or a server that is not a gateway, answers in its own format.
+    return make_error(ErrorCode::kUnavailable, "the server answered with HTTP status {}",
+                      response.status);
+  }
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ApiClient>> ApiClient::create(ApiEndpoint endpoint) {
+  auto runtime =
+      Runtime::create({.tls = {.trusted_certificate_file = endpoint.trusted_certificate_file}});
+  TICKARENA_RETURN_IF_ERROR(runtime);
+  return std::unique_ptr<ApiClient>(new ApiClient(std::move(endpoint), std::move(*runtime)));
+}
+
+ApiClient::ApiClient(ApiEndpoint endpoint, std::unique_ptr<Runtime> runtime)
+    : endpoint_(std::move(endpoint)),
+      runtime_(std::move(runtime)),
+      http_client_(runtime_->get_environment()) {}
+
+Result<Bytes> ApiClient::send_request(std::string method, std::string target, Bytes json_body,
+                                      Duration timeout) {
+  HttpRequest request{
+      .method = std::move(method), .target = std::move(target), .body = std::move(json_body)};
+  if (!endpoint_.token.empty()) {
+    request.headers.push_back({"Authorization", "Bearer " + endpoint_.token});
+  }
+  if (!request.body.empty()) {
+    request.headers.push_back({"Content-Type", "application/json"});
+  }
+  std::optional<Result<HttpResponse>> outcome;
+  http_client_.send_request(endpoint_.gateway_url, request, timeout,
+                            [&](Result<HttpResponse> response) { outcome = std::move(response); });
+  // The HTTP client enforces `timeout`, so the callback always runs.
+  while (!runtime_->run_until([&] { return outcome.has_value(); }, timeout)) {
+  }
+  TICKARENA_RETURN_IF_ERROR(*outcome);
+  HttpResponse& response = **outcome;
+  if (response.status / 100 != 2) {
+    return parse_error_response(response);
+  }
+  return std::move(response.body);
+}
+
+}  // namespace tickarena

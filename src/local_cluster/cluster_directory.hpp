@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "api_client/api_client.hpp"
+#include "auth/token.hpp"
+#include "config/file_descriptor.hpp"
+#include "local_cluster/local_cluster.hpp"
+#include "local_cluster/port_reservation.hpp"
+
+namespace tickarena {
+
+/// The data directory of a local cluster, with its ports, held for the life of this object:
+///
+///     lock, cluster_id, token.key, tls.crt, tls.key
+///     <role>-<number>/node.toml, node.log, data/
+struct ClusterDirectory {
+  FileDescriptor lock;
+  std::vector<PortReservation> ports;
+  std::vector<LocalNode> nodes;
+};
+
+/// Creates or reopens the directory, and writes the configuration of every node. Keys are kept, and
+/// so are ports that are still free.
+Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& options);
+
+/// Loads the configuration of the first gateway of the local cluster in `data_directory`.
+Result<NodeConfig> load_gateway_config(const std::filesystem::path& data_directory);
+
+/// Loads the token key that the configuration of a gateway or router names.
+Result<std::string> load_token_key(const NodeConfig& config);
+
+/// Signs `claims` with the key that `config` names, to expire after `lifetime`.
+Result<std::string> issue_token(const NodeConfig& config, TokenClaims claims,
+                                std::chrono::seconds lifetime);
+
+/// Returns the endpoint of the gateway `config`, with an admin token that is valid for `lifetime`.
+Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime);
+
+}  // namespace tickarena
