@@ -46,4 +46,14 @@ std::string_view get_error_name(ErrorCode code) {
   return "unknown";
 }
 
+std::optional<ErrorCode> parse_error_name(std::string_view name) {
+  for (auto code = ErrorCode::kMalformed; get_error_name(code) != "unknown";
+       code = static_cast<ErrorCode>(static_cast<int>(code) + 1)) {
+    if (get_error_name(code) == name) {
+      return code;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace tickarena

@@ -4,6 +4,7 @@
 #include <tl/expected.hpp>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -35,6 +36,8 @@ enum class ErrorCode : uint8_t {
 
 /// Returns the stable snake_case name of `code`, or "unknown" for a value outside the enum.
 [[nodiscard]] std::string_view get_error_name(ErrorCode code);
+/// The inverse of get_error_name().
+[[nodiscard]] std::optional<ErrorCode> parse_error_name(std::string_view name);
 
 struct Error {
   ErrorCode code;

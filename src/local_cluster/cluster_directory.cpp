@@ -23,8 +23,8 @@ constexpr uint32_t kControllerCount = 3;
 constexpr size_t kKeyBytesMax = 4096;
 
 uint32_t get_node_count(const LocalClusterOptions& options, NodeRole role) {
-  const std::array counts = {options.sequencer_count, options.simulator_count,
-                             options.router_count, options.gateway_count};
+  const std::array counts = {options.sequencer_count, options.simulator_count, options.router_count,
+                             options.gateway_count};
   return counts[static_cast<size_t>(role) - 1];
 }
 

@@ -150,10 +150,10 @@ Result<void> LocalCluster::restart_node(NodeId node_id) {
   const LocalNode& node = get_node(node_id);
   const std::lock_guard lock(mutex_);
   processes_.erase(node_id);
-  auto process = ChildProcess::spawn(
-      {.arguments = {options_.executable, "node", "--config", node.config_file},
-       .output_file = node.log_file,
-       .cpu_affinity = options_.cpu_affinity[node.config.role]});
+  auto process =
+      ChildProcess::spawn({.arguments = {options_.executable, "node", "--config", node.config_file},
+                           .output_file = node.log_file,
+                           .cpu_affinity = options_.cpu_affinity[node.config.role]});
   TICKARENA_RETURN_IF_ERROR(process);
   processes_.emplace(node_id, std::move(*process));
   return {};
