@@ -32,7 +32,7 @@ class BlobStore {
 
   /// Writes a blob. `on_stored` (which may be empty) runs once it is durable or the write failed.
   /// Storing a blob does not require it.
-  void store(PartitionId partition_id, const std::string& name, Bytes content,
+  void store(PartitionId partition_id, const std::string& name, ByteView content,
              std::function<void(Result<void>)> on_stored);
 
   /// Reads and verifies a blob, from a peer if the local copy is absent or damaged. Fails with

@@ -1,0 +1,1 @@
+tickarena_add_test(blob_store tickarena::storage tickarena::support)
