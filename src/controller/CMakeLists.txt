@@ -1,0 +1,1 @@
+tickarena_add_library(controller tickarena::cluster tickarena::consensus)

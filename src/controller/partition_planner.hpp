@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tickarena {
+
+enum class SequencerState {
+  kHealthy,
+  /// Alive, but recovering or backfilling.
+  kDegraded,
+  /// Not reporting, for less than the replacement delay. It keeps its partitions.
+  kDown,
+  /// Down for longer than the replacement delay. Its partitions move to spares.
+  kLost,
+};
+
+struct PlannedSequencer {
+  NodeId node_id;
+  std::string zone;
+  SequencerState state = SequencerState::kHealthy;
+};
+
+struct PlannedPartition {
+  PartitionId partition_id;
+  /// The first one should lead.
+  std::vector<NodeId> node_ids;
+
+  bool operator==(const PlannedPartition&) const = default;
+};
+
+struct PlannerInput {
+  std::vector<PlannedSequencer> sequencers;
+  /// In ascending order of id, from 1.
+  std::vector<PlannedPartition> partitions;
+  size_t replication_factor = 3;
+  size_t partitions_per_sequencer = 4;
+  /// Allows moves whose only purpose is balance.
+  bool allows_rebalancing = true;
+};
+
+/// Returns the partitions to create or change next: replacements of lost members first, then new
+/// partitions, and otherwise at most one move toward balance. Members of a partition are in
+/// distinct zones where possible. Applied repeatedly, the result becomes empty.
+[[nodiscard]] std::vector<PlannedPartition> plan_partitions(PlannerInput input);
+
+}  // namespace tickarena

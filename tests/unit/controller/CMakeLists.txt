@@ -1,0 +1,1 @@
+tickarena_add_test(controller tickarena::controller tickarena::support)
