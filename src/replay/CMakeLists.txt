@@ -1,0 +1,1 @@
+tickarena_add_library(replay tickarena::world tickarena::proto)

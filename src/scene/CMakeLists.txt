@@ -1,0 +1,1 @@
+tickarena_add_library(scene tickarena::world)

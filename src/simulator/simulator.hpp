@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "cluster/cluster_client.hpp"
+
+namespace tickarena {
+
+struct SimulatorOptions {
+  /// Without it, inject_fault() does nothing.
+  bool enable_fault_injection = false;
+};
+
+enum class ReplicaFault : uint8_t {
+  /// Displaces an awake body, or any body if none is awake.
+  kAwakeBody,
+  kSleepingBody,
+  kEncoderState,
+};
+
+/// The simulator role: steps the replicas that partition leaders assign to this node, publishes
+/// their frames to routers and their hashes to the leaders. See docs/simulators.md.
+class Simulator {
+ public:
+  Simulator(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+            SimulatorOptions options = {});
+  ~Simulator();
+
+  /// Corrupts the replica of `arena_id`, or else the live replica with the most computation,
+  /// before its next tick. Returns the arena, or nothing if there is no such replica.
+  std::optional<ArenaId> inject_fault(ReplicaFault fault, std::optional<ArenaId> arena_id = {});
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,1 @@
+tickarena_add_library(world tickarena::base tickarena::physics)

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "physics/engine.hpp"
+#include "world/command.hpp"
+#include "world/scene.hpp"
+#include "world/world_state.hpp"
+
+namespace tickarena::world {
+
+/// A command as the log holds it.
+struct TickCommand {
+  ParticipantId sender;
+  bool is_teacher = false;
+  /// Any bytes: those that do not decode give CommandStatus::kInvalid.
+  ByteView data;
+};
+
+/// The deterministic state machine of one arena. Its state is a function of the scene, the
+/// commands of each tick, kWorldVersion and physics::kEngineVersion alone.
+///
+/// One thread at a time may use a world. A copy is cheap, so save() can run on one elsewhere.
+class World {
+ public:
+  /// Returns the world at tick 0. `scene` is the untrusted output of encode_scene().
+  [[nodiscard]] static Result<World> create(ByteView scene);
+  /// Loads the untrusted output of save(). Returns kUnsupportedVersion or kCorruptData.
+  [[nodiscard]] static Result<World> load(ByteView checkpoint);
+  /// Appends a checkpoint to `output`. Equal states give equal bytes.
+  void save(Bytes& output) const;
+
+  /// Applies `commands` in order, steps unless the world is paused, and computes the next hash.
+  void run_tick(std::span<const TickCommand> commands);
+
+  [[nodiscard]] Tick get_tick() const { return state_.tick; }
+  /// Covers the state after get_tick() and the hash before it.
+  [[nodiscard]] uint64_t get_hash() const { return state_.hash; }
+  /// Returns what the last run_tick() did.
+  [[nodiscard]] const TickEvents& get_events() const { return events_; }
+  /// Returns true if no body can move without a further command.
+  [[nodiscard]] bool is_idle() const;
+
+  [[nodiscard]] const physics::Engine& get_engine() const { return state_.engine; }
+  [[nodiscard]] const Rectangle& get_bounds() const { return state_.scene->bounds; }
+  [[nodiscard]] const Controls& get_controls() const { return state_.controls; }
+  [[nodiscard]] const Ownership& get_ownership() const { return state_.ownership; }
+
+  /// Names the first body, joint or participant and the field in which the two states differ.
+  [[nodiscard]] std::optional<std::string> find_difference(const World& other) const;
+
+  /// Fault injection: displaces a moving body, if possible one whose sleep state is `is_awake`.
+  void corrupt_body(bool is_awake);
+
+ private:
+  explicit World(WorldState state) : state_(std::move(state)) {}
+
+  void step();
+  [[nodiscard]] uint64_t compute_hash() const;
+
+  WorldState state_;
+  TickEvents events_;
+};
+
+}  // namespace tickarena::world
