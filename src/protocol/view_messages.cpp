@@ -22,9 +22,14 @@ std::optional<Instant> read_closed_at(ByteReader& reader) {
   return closed_at == Instant{} ? std::nullopt : std::optional(closed_at);
 }
 
-std::optional<Tick> read_resume_tick(ByteReader& reader) {
-  const uint64_t next_tick = reader.read_varint();
-  return next_tick == 0 ? std::nullopt : std::optional(Tick{next_tick - 1});
+Subscribe read_subscribe(ByteReader& reader) {
+  Subscribe message;
+  if (const uint64_t next_tick = reader.read_varint(); next_tick != 0) {
+    message.resume_tick = Tick{next_tick - 1};
+    message.resume_view_hash = reader.read<uint64_t>();
+  }
+  message.token = read_tail(reader);
+  return message;
 }
 
 template <typename Enum>
@@ -42,20 +47,21 @@ void encode(const Subscribe& message, Bytes& output) {
   ByteWriter writer = start_message(MessageType::kSubscribe, output);
   writer.write(kVersion);
   writer.write_varint(message.resume_tick ? message.resume_tick->value + 1 : 0);
+  if (message.resume_tick) {
+    writer.write(message.resume_view_hash);
+  }
   writer.write_bytes(message.token);
 }
 
 void encode(const Snapshot& message, Bytes& output) {
   ByteWriter writer = start_message(MessageType::kSnapshot, output);
   writer.write(static_cast<uint8_t>(message.reason));
-  writer.write_varint(message.tick.value);
   write_closed_at(message.closed_at, writer);
   writer.write_bytes(message.payload);
 }
 
 void encode(const Frame& message, Bytes& output) {
   ByteWriter writer = start_message(MessageType::kFrame, output);
-  writer.write_varint(message.tick.value);
   write_closed_at(message.closed_at, writer);
   writer.write_bytes(message.payload);
 }
@@ -78,7 +84,7 @@ Result<RouterRequest> decode_router_request(ByteView input) {
   switch (MessageType{reader.read<uint8_t>()}) {
     case MessageType::kSubscribe:
       TICKARENA_RETURN_IF_ERROR(check_version(reader));
-      return finish(Subscribe{.resume_tick = read_resume_tick(reader), .token = read_tail(reader)});
+      return finish(read_subscribe(reader));
     case MessageType::kProbe:
       return finish(Probe{reader.read_varint()});
     default:
@@ -93,12 +99,10 @@ Result<RouterResponse> decode_router_response(ByteView input) {
   };
   switch (MessageType{reader.read<uint8_t>()}) {
     case MessageType::kFrame:
-      return finish(Frame{.tick = {reader.read_varint()},
-                          .closed_at = read_closed_at(reader),
-                          .payload = read_tail(reader)});
+      return finish(Frame{.closed_at = read_closed_at(reader), .payload = read_tail(reader)});
     case MessageType::kSnapshot:
       return finish(Snapshot{.reason = read_enum(reader, SnapshotReason::kRouterResync),
-                             .tick = {reader.read_varint()},
+
                              .closed_at = read_closed_at(reader),
                              .payload = read_tail(reader)});
     case MessageType::kStreamStatus:

@@ -16,6 +16,8 @@ namespace tickarena::protocol {
 struct Subscribe {
   /// The newest tick that the client holds.
   std::optional<Tick> resume_tick;
+  /// The view hash of `resume_tick`; not sent without it.
+  uint64_t resume_view_hash = 0;
   std::string_view token;
 };
 
@@ -30,19 +32,17 @@ enum class SnapshotReason : uint8_t {
   kRouterResync = 4,
 };
 
-/// Replaces the view with that of `tick`, which is not less than any tick that the viewer holds.
+/// Replaces the view. Its tick is not less than `resume_tick` or any tick sent before it.
 struct Snapshot {
   SnapshotReason reason = SnapshotReason::kJoin;
-  Tick tick;
   /// As in Frame.
   std::optional<Instant> closed_at;
   /// See docs/frames.md.
   ByteView payload;
 };
 
-/// Follows the frame or snapshot of the previous tick.
+/// Follows the frame or snapshot of the previous tick. The tick number is in `payload`.
 struct Frame {
-  Tick tick;
   /// The earliest time at which the tick can have closed, on the clock of ProbeAnswer. Encoding
   /// rounds it down to kClosedAtResolution. Without it, the tick counts as infinitely old.
   std::optional<Instant> closed_at;

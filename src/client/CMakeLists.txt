@@ -1,0 +1,1 @@
+tickarena_add_library(client tickarena::protocol tickarena::view)
