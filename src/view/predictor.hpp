@@ -1,0 +1,141 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <type_traits>
+
+#include "view/types.hpp"
+
+/// Dead reckoning of one body. Each axis (x, y, angle) is extrapolated from the grid point at which
+/// it was last corrected. Coordinates wrap modulo 2^32.
+namespace tickarena::view {
+
+inline constexpr int kAxisCount = 3;
+using Coordinates = std::array<uint32_t, kAxisCount>;
+
+/// The grid is 1/1024 m and 1/4096 turn.
+inline constexpr std::array<int, kAxisCount> kGridShifts = {10, 10, 20};
+/// Velocities are in 1/16 grid unit per tick.
+inline constexpr int kVelocityFractionBits = 4;
+/// The size of a unit correction, in grid units.
+inline constexpr std::array<int32_t, kAxisCount> kCorrectionSteps = {4, 4, 6};
+inline constexpr std::array<int32_t, kAxisCount> kTolerances = {
+    kPositionTolerance, kPositionTolerance, kAngleTolerance};
+/// Extrapolation stops at this age.
+inline constexpr uint8_t kAgeMax = 63;
+inline constexpr int8_t kLastCorrectionMax = 3;
+
+/// The predictor state of a body that is not at rest. The view hash reads its bytes.
+struct Motion {
+  BodyId id;
+  /// The grid point of the last correction.
+  Coordinates anchor{};
+  /// At the last correction.
+  std::array<int16_t, kAxisCount> velocity{};
+  /// Ticks since the last correction.
+  std::array<uint8_t, kAxisCount> age{kAgeMax, kAgeMax, kAgeMax};
+  /// Clamped to kLastCorrectionMax; 0 before the first.
+  std::array<int8_t, kAxisCount> last_correction{};
+  /// 1 for rovers and kinematic bodies, whose velocity is not expected to decay.
+  uint32_t is_driven = 0;
+};
+static_assert(std::has_unique_object_representations_v<Motion> && sizeof(Motion) == 32);
+
+/// Functions of age, with 8 fraction bits.
+struct Extrapolation {
+  /// The distance covered at an initial velocity of 1.
+  std::array<int16_t, kAgeMax + 1> distance{};
+  /// The fraction of the initial velocity that remains.
+  std::array<int16_t, kAgeMax + 1> velocity{};
+  /// The velocity change per unit of correction.
+  std::array<int16_t, kAgeMax + 1> gain{};
+};
+
+/// The velocity loses `decay` / 1024 of itself in each tick.
+constexpr Extrapolation make_extrapolation(int32_t decay) {
+  Extrapolation table;
+  int32_t velocity = 1 << 16;
+  int32_t distance = 0;
+  for (int age = 1; age <= kAgeMax; ++age) {
+    velocity -= velocity * decay / 1024;
+    distance += velocity;
+    table.distance[age] = static_cast<int16_t>(distance >> 8);
+    table.velocity[age] = static_cast<int16_t>(velocity >> 8);
+    table.gain[age] = static_cast<int16_t>(256 / std::min(age, 32));
+  }
+  return table;
+}
+
+/// Indexed by Motion::is_driven.
+inline constexpr std::array<Extrapolation, 2> kExtrapolations = {make_extrapolation(33),
+                                                                 make_extrapolation(0)};
+
+constexpr Coordinates to_coordinates(const Pose& pose) {
+  return {static_cast<uint32_t>(pose.x), static_cast<uint32_t>(pose.y), pose.angle};
+}
+
+constexpr Pose to_pose(const Coordinates& coordinates) {
+  return {static_cast<int32_t>(coordinates[0]), static_cast<int32_t>(coordinates[1]),
+          coordinates[2]};
+}
+
+constexpr uint32_t round_to_grid(uint32_t coordinate, int axis) {
+  const int shift = kGridShifts[axis];
+  return (coordinate + (1U << (shift - 1))) >> shift << shift;
+}
+
+/// Returns `left - right` in grid units, the shorter way round. Both must be on the grid.
+constexpr int32_t subtract_on_grid(uint32_t left, uint32_t right, int axis) {
+  return static_cast<int32_t>(left - right) >> kGridShifts[axis];
+}
+
+constexpr uint32_t add_on_grid(uint32_t coordinate, int32_t grid_units, int axis) {
+  return coordinate + (static_cast<uint32_t>(grid_units) << kGridShifts[axis]);
+}
+
+/// Returns whether `left` and `right` differ by more than `tolerance`.
+constexpr bool exceeds_tolerance(uint32_t left, uint32_t right, uint32_t tolerance) {
+  return left - right + tolerance > 2 * tolerance;
+}
+
+constexpr uint32_t predict_axis(const Motion& motion, int axis) {
+  const int32_t distance = kExtrapolations[motion.is_driven].distance[motion.age[axis]];
+  const int32_t displacement = (motion.velocity[axis] * distance + 128) >> 8;
+  return motion.anchor[axis] +
+         (static_cast<uint32_t>(displacement) << (kGridShifts[axis] - kVelocityFractionBits));
+}
+
+constexpr Coordinates predict(const Motion& motion) {
+  return {predict_axis(motion, 0), predict_axis(motion, 1), predict_axis(motion, 2)};
+}
+
+/// Returns the smallest non-zero correction that brings `predicted` within the tolerance of
+/// `exact`.
+constexpr int32_t compute_correction(uint32_t predicted, uint32_t exact, int axis) {
+  const auto error = static_cast<int32_t>(exact - round_to_grid(predicted, axis));
+  const uint32_t magnitude = error < 0 ? 0 - static_cast<uint32_t>(error) : error;
+  const uint32_t tolerance = kTolerances[axis];
+  const uint32_t step = kCorrectionSteps[axis] << kGridShifts[axis];
+  const auto step_count =
+      static_cast<int32_t>(1 + (std::max(magnitude, tolerance + 1) - tolerance - 1) / step);
+  return error < 0 ? -step_count : step_count;
+}
+
+/// Moves the anchor by `correction` steps from `predicted`, and attributes the error to a constant
+/// velocity error since the previous correction. |correction| must be below 2^24.
+constexpr void apply_correction(Motion& motion, int axis, uint32_t predicted, int32_t correction) {
+  const Extrapolation& table = kExtrapolations[motion.is_driven];
+  const uint8_t age = motion.age[axis];
+  const int32_t grid_units = correction * kCorrectionSteps[axis];
+  const int64_t velocity = (int64_t{motion.velocity[axis]} * table.velocity[age] +
+                            int64_t{grid_units} * (table.gain[age] << kVelocityFractionBits)) /
+                           256;
+  motion.anchor[axis] = add_on_grid(round_to_grid(predicted, axis), grid_units, axis);
+  motion.velocity[axis] = static_cast<int16_t>(std::clamp<int64_t>(velocity, -32767, 32767));
+  motion.age[axis] = 0;
+  motion.last_correction[axis] =
+      static_cast<int8_t>(std::clamp<int32_t>(correction, -kLastCorrectionMax, kLastCorrectionMax));
+}
+
+}  // namespace tickarena::view

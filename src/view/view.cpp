@@ -1,0 +1,93 @@
+#include "view/view.hpp"
+
+#include "view/view_state.hpp"
+
+namespace tickarena::view {
+
+void TickChanges::clear() {
+  tick = {};
+  state_hash = 0;
+  commands.command_count = 0;
+  commands.results.clear();
+  properties = {};
+  is_reset = false;
+  added_bodies.clear();
+  added_joints.clear();
+  removed_joints.clear();
+  removed_bodies.clear();
+  poses.clear();
+}
+
+View::View() : state_(std::make_unique<ViewState>()) {
+  state_->header.view_hash = state_->compute_view_hash();
+}
+
+View::View(const View& other) : state_(std::make_unique<ViewState>(*other.state_)) {}
+
+View::View(View&& other) noexcept = default;
+
+View& View::operator=(View other) noexcept {
+  state_.swap(other.state_);
+  return *this;
+}
+
+View::~View() = default;
+
+bool View::is_intact() const {
+  return state_->compute_object_hash() == state_->object_hash &&
+         state_->compute_view_hash() == state_->header.view_hash;
+}
+
+void View::inject_corruption(uint64_t seed) {
+  if (state_->bodies.empty()) {
+    state_->object_hash ^= 1;
+    return;
+  }
+  BodyRecord& record = state_->bodies[seed % state_->bodies.size()];
+  record.resting_pose[0] += kUnitsPerMeter;
+  for (Motion& motion : state_->motions) {
+    motion.anchor[0] += motion.id == record.body.id ? kUnitsPerMeter : 0;
+  }
+}
+
+const FrameHeader& View::get_header() const {
+  return state_->header;
+}
+
+const ArenaProperties& View::get_properties() const {
+  return state_->properties;
+}
+
+size_t View::get_body_count() const {
+  return state_->bodies.size();
+}
+
+size_t View::get_moving_body_count() const {
+  return state_->motions.size();
+}
+
+const std::vector<Joint>& View::get_joints() const {
+  return state_->joints;
+}
+
+const Body* View::find_body(BodyId id) const {
+  const BodyIndex::Entry* entry = state_->index.find(id);
+  return entry == nullptr ? nullptr : &state_->bodies[entry->slot].body;
+}
+
+std::optional<Pose> View::find_pose(BodyId id) const {
+  const BodyIndex::Entry* entry = state_->index.find(id);
+  return entry == nullptr ? std::nullopt : std::optional(to_pose(state_->get_pose(*entry)));
+}
+
+void View::visit_bodies(const std::function<void(const Body&, const Pose&)>& visitor) const {
+  for (const BodyRecord& record : state_->bodies) {
+    visitor(record.body, to_pose(state_->get_pose(*state_->index.find(record.body.id))));
+  }
+}
+
+uint64_t View::get_structure_revision() const {
+  return state_->structure_revision;
+}
+
+}  // namespace tickarena::view
