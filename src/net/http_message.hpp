@@ -17,6 +17,8 @@ struct HttpHeader {
 
 using HttpHeaders = std::vector<HttpHeader>;
 
+[[nodiscard]] bool equals_ignoring_case(std::string_view left, std::string_view right);
+
 /// Returns the value of the first header called `name`, ignoring case.
 [[nodiscard]] std::optional<std::string_view> find_header(const HttpHeaders& headers,
                                                           std::string_view name);

@@ -17,7 +17,8 @@ class HttpHandler {
   /// one such request at a time.
   virtual void on_http_request(StreamId stream_id, HttpRequest request) = 0;
   /// Returns the size limit for the body of `request`, of which only the header has arrived.
-  virtual size_t get_body_limit(const HttpRequest& /*request*/) { return 0; }
+  /// An error becomes the response.
+  virtual Result<size_t> get_body_limit(const HttpRequest& /*request*/) { return 0; }
 };
 
 struct HttpServerOptions {
@@ -28,7 +29,7 @@ struct HttpServerOptions {
   size_t connection_count_max = 4'096;
   /// Request bodies in progress, in total. A request that exceeds it gets status 503.
   size_t buffered_body_bytes_max = size_t{64} << 20;
-  /// A stream is closed if receiving a request, or sending a response, takes longer.
+  /// A stream is closed if receiving a request takes longer, or a response stalls for longer.
   Duration transfer_timeout = 30s;
   /// Added to every response other than an upgrade.
   HttpHeaders response_headers;
@@ -37,6 +38,7 @@ struct HttpServerOptions {
 /// An HTTP/1.1 server with keep-alive.
 class HttpServer {
  public:
+  /// Registers with `environment`, so it must live until the event loop stops.
   HttpServer(Environment& environment, HttpServerOptions options, HttpHandler& handler);
   ~HttpServer();
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tl/expected.hpp>
+
 #include <cstdint>
 #include <optional>
 
@@ -36,5 +38,24 @@ inline constexpr uint16_t kTryAgainLater = 1013;
 void append_websocket_frame(Bytes& output, ByteView payload,
                             WebSocketOpcode opcode = WebSocketOpcode::kBinary,
                             std::optional<uint32_t> masking_key = std::nullopt);
+
+struct WebSocketFrame {
+  WebSocketOpcode opcode;
+  bool is_final;
+  ByteView payload;
+};
+
+/// A value, or the close code for the rule that the peer broke.
+template <typename Value>
+using WebSocketResult = tl::expected<Value, uint16_t>;
+
+/// Removes the first frame from `input` and returns it, or returns nothing if it is incomplete. An
+/// invalid header fails before its payload arrives. A masked payload is unmasked into `scratch`.
+[[nodiscard]] WebSocketResult<std::optional<WebSocketFrame>> take_websocket_frame(
+    ByteView& input, bool is_masked, size_t data_size_max, Bytes& scratch);
+
+[[nodiscard]] Bytes encode_close_payload(uint16_t code, std::string_view reason);
+/// Returns the code of a close frame.
+[[nodiscard]] WebSocketResult<uint16_t> decode_close_payload(ByteView payload);
 
 }  // namespace tickarena

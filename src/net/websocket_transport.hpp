@@ -66,8 +66,8 @@ class WebSocketTransport {
   /// Returns true from a write that filled the stream until on_websocket_writable().
   [[nodiscard]] bool is_blocked(StreamId stream_id) const;
 
-  /// Sends the queued messages and a close frame. The stream is released when the peer answers, or
-  /// after at most ten seconds.
+  /// Sends the queued messages and a close frame. A peer that does not read them within ten
+  /// seconds is dropped.
   void close(StreamId stream_id, uint16_t code = close_code::kNormal, std::string_view reason = {});
   /// See Environment::set_reading().
   void set_reading(StreamId stream_id, bool is_reading);

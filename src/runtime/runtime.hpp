@@ -28,6 +28,8 @@ struct RuntimeOptions {
   /// Input is then seen up to this much later, but senders on the same machine no longer pay for
   /// waking the loop. For load generators.
   Duration input_poll_interval{};
+  /// The local IP address of outgoing connections. If empty, the system chooses.
+  std::string source_ip_address;
   TlsOptions tls;
 };
 

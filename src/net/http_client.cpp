@@ -1,0 +1,121 @@
+#include "net/http_client.hpp"
+
+#include <map>
+#include <set>
+
+#include "net/http_codec.hpp"
+#include "net/output_buffer.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr uint32_t kResponseHeaderBytesMax = 32 << 10;
+
+struct Exchange {
+  std::string address;
+  Instant deadline;
+  HttpClient::Callback callback;
+  bool is_head_request = false;
+  OutputBuffer output;
+  HttpParser<HttpResponse> parser{kResponseHeaderBytesMax};
+};
+
+}  // namespace
+
+class HttpClient::Implementation final : private StreamHandler, private Poller {
+ public:
+  explicit Implementation(Environment& environment) : environment_(environment) {
+    environment_.add_poller(*this);
+  }
+
+  void send_request(std::string_view base_url, HttpRequest request, Duration timeout,
+                    Callback callback) {
+    const Result<Url> url = parse_url(base_url);
+    if (!url) {
+      environment_.post([callback = std::move(callback), error = url.error()] {
+        callback(tl::unexpected(error));
+      });
+      return;
+    }
+    const StreamId stream_id =
+        environment_.connect(url->address, {.uses_tls = url->uses_tls}, *this);
+    Exchange& exchange = exchanges_[stream_id];
+    exchange.address = url->address;
+    exchange.deadline = environment_.get_time() + timeout;
+    exchange.callback = std::move(callback);
+    exchange.is_head_request = request.method == "HEAD";
+    request.target.insert(0, url->target, 0, url->target.find_last_not_of('/') + 1);
+    request.headers.push_back({"Connection", "close"});
+    append_http_request(exchange.output.get_tail(), request, url->address);
+    deadlines_.emplace(exchange.deadline, stream_id);
+  }
+
+ private:
+  void on_stream_opened(StreamId stream_id) override { on_stream_writable(stream_id); }
+
+  void on_stream_writable(StreamId stream_id) override {
+    exchanges_.at(stream_id).output.flush(environment_, stream_id);
+  }
+
+  void on_stream_data(StreamId stream_id, ByteView data) override {
+    Exchange& exchange = exchanges_.at(stream_id);
+    exchange.parser.add_input(data);
+    Result<bool> is_complete = exchange.parser.parse_header();
+    if (is_complete.value_or(false) && !exchange.is_head_request) {
+      is_complete = exchange.parser.parse_body(kResponseBytesMax);
+    }
+    if (is_complete.value_or(true)) {
+      environment_.close(stream_id);
+      finish_exchange(stream_id, is_complete.map([&](bool) {
+        return std::move(exchange.parser.get_message());
+      }));
+    }
+  }
+
+  void on_stream_closed(StreamId stream_id, CloseReason /*reason*/) override {
+    Exchange& exchange = exchanges_.at(stream_id);
+    if (exchange.parser.parse_end_of_stream()) {
+      finish_exchange(stream_id, std::move(exchange.parser.get_message()));
+    } else {
+      finish_exchange(stream_id, make_error(ErrorCode::kUnavailable,
+                                            "the connection to address={} failed before a response",
+                                            exchange.address));
+    }
+  }
+
+  Instant poll() override {
+    if (deadlines_.empty()) {
+      return kNever;
+    }
+    const auto [deadline, stream_id] = *deadlines_.begin();
+    if (deadline <= environment_.get_time()) {
+      environment_.close(stream_id);
+      finish_exchange(stream_id,
+                      make_error(ErrorCode::kTimeout, "the request to address={} timed out",
+                                 exchanges_.at(stream_id).address));
+    }
+    return deadline;
+  }
+
+  void finish_exchange(StreamId stream_id, Result<HttpResponse> response) {
+    const auto entry = exchanges_.extract(stream_id);
+    deadlines_.erase({entry.mapped().deadline, stream_id});
+    entry.mapped().callback(std::move(response));
+  }
+
+  Environment& environment_;
+  std::map<StreamId, Exchange> exchanges_;
+  std::set<std::pair<Instant, StreamId>> deadlines_;
+};
+
+HttpClient::HttpClient(Environment& environment)
+    : implementation_(std::make_unique<Implementation>(environment)) {}
+
+HttpClient::~HttpClient() = default;
+
+void HttpClient::send_request(std::string_view base_url, const HttpRequest& request,
+                              Duration timeout, Callback callback) {
+  implementation_->send_request(base_url, request, timeout, std::move(callback));
+}
+
+}  // namespace tickarena

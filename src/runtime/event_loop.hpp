@@ -1,0 +1,84 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "runtime/socket_streams.hpp"
+#include "runtime/task_pool.hpp"
+
+namespace tickarena {
+
+/// An Environment on one Asio context. An iteration handles the inputs that are ready, admits new
+/// connections for a bounded time, and then runs the pollers.
+class EventLoop final : public Environment {
+ public:
+  /// `file_system` may be null.
+  EventLoop(const RuntimeOptions& options, const TlsContext& tls_context, TaskQueues& task_queues,
+            FileSystem* file_system);
+
+  /// Runs on the calling thread until stop() or `deadline`, or until `is_done` (if not empty)
+  /// returns true, in which case the result is true.
+  bool run(const std::function<bool()>& is_done, Instant deadline);
+  /// Final and thread-safe.
+  void stop();
+  /// Runs `task` on the first SIGINT or SIGTERM.
+  void handle_signals(Task task);
+
+  [[nodiscard]] Instant get_time() const override { return std::chrono::steady_clock::now(); }
+  [[nodiscard]] std::chrono::sys_seconds get_wall_time() const override;
+  uint64_t generate_random() override;
+  [[nodiscard]] ProcessUsage get_process_usage() const override;
+  void add_poller(Poller& poller) override { pollers_.push_back(&poller); }
+
+  Result<void> listen(const std::string& address, const StreamOptions& options,
+                      StreamHandler& handler) override {
+    return streams_.listen(address, options, handler);
+  }
+  StreamId connect(const std::string& address, const StreamOptions& options,
+                   StreamHandler& handler) override {
+    return streams_.connect(address, options, handler);
+  }
+  size_t write(StreamId stream_id, std::span<const ByteView> buffers) override {
+    return streams_.write(stream_id, buffers);
+  }
+  void close(StreamId stream_id) override { streams_.close(stream_id); }
+  void set_stream_handler(StreamId stream_id, StreamHandler& handler) override {
+    streams_.set_handler(stream_id, handler);
+  }
+  void set_reading(StreamId stream_id, bool is_reading) override {
+    streams_.set_reading(stream_id, is_reading);
+  }
+
+  void post(Task task) override;
+  void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;
+  FileSystem& get_file_system() override;
+
+ private:
+  void schedule_poll();
+  void run_pollers();
+  void set_timer(Instant deadline);
+
+  const Duration input_poll_interval_;
+  TaskQueues& task_queues_;
+  FileSystem* const file_system_;
+  boost::asio::io_context context_{1};
+  boost::asio::steady_timer timer_{context_};
+  std::optional<boost::asio::signal_set> signals_;
+  SocketStreams streams_;
+  std::vector<Poller*> pollers_;
+  bool is_poll_scheduled_ = false;
+  Instant timer_deadline_ = kNever;
+  std::atomic<bool> is_stopped_ = false;
+
+  /// The arguments and result of the current run().
+  std::function<bool()> is_done_;
+  Instant run_deadline_ = kNever;
+  bool has_finished_ = false;
+
+  std::array<uint64_t, 64> random_values_{};
+  size_t random_value_count_ = 0;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,33 @@
+#include "runtime/process_usage.hpp"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <limits>
+
+namespace tickarena {
+
+ProcessUsage measure_process_usage() {
+  cpu_set_t cores{};
+  sched_getaffinity(getpid(), sizeof(cores), &cores);
+  timespec cpu_time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
+  rlimit file_limit{};
+  getrlimit(RLIMIT_NOFILE, &file_limit);
+  return {.core_count = static_cast<uint32_t>(std::max(1, CPU_COUNT(&cores))),
+          .cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec),
+          .open_file_limit = static_cast<uint32_t>(
+              std::min<rlim_t>(file_limit.rlim_cur, std::numeric_limits<int32_t>::max()))};
+}
+
+void use_hard_open_file_limit() {
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0 && limit.rlim_cur < limit.rlim_max) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace tickarena

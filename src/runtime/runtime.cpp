@@ -1,0 +1,136 @@
+#include "runtime/runtime.hpp"
+
+#include <pthread.h>
+
+#include <random>
+
+#include "runtime/event_loop.hpp"
+#include "runtime/posix_file_system.hpp"
+#include "runtime/process_usage.hpp"
+
+namespace tickarena {
+
+class Runtime::Implementation {
+ public:
+  Implementation(const RuntimeOptions& options, std::unique_ptr<TlsContext> tls_context,
+                 std::unique_ptr<FileSystem> file_system)
+      : tls_context_(std::move(tls_context)),
+        file_system_(std::move(file_system)),
+        task_queues_(options.live_thread_count > 0 ? options.live_thread_count
+                                                   : measure_process_usage().core_count) {
+    while (loops_.size() < options.event_loop_count) {
+      loops_.push_back(
+          std::make_unique<EventLoop>(options, *tls_context_, task_queues_, file_system_.get()));
+    }
+  }
+
+  ~Implementation() { shut_down(); }
+
+  bool run(const std::function<bool()>& is_done, Instant deadline) {
+    while (threads_.size() + 1 < loops_.size()) {
+      threads_.emplace_back([loop = loops_[threads_.size() + 1].get()] {
+        pthread_setname_np(pthread_self(), "event-loop");
+        loop->run({}, kNever);
+      });
+    }
+    return loops_.front()->run(is_done, deadline);
+  }
+
+  void stop() {
+    for (const auto& loop : loops_) {
+      loop->stop();
+    }
+  }
+
+  void shut_down() {
+    stop();
+    threads_.clear();
+    task_queues_.stop();
+  }
+
+  [[nodiscard]] const std::vector<std::unique_ptr<EventLoop>>& get_loops() const { return loops_; }
+
+ private:
+  std::unique_ptr<TlsContext> tls_context_;
+  std::unique_ptr<FileSystem> file_system_;
+  TaskQueues task_queues_;
+  std::vector<std::unique_ptr<EventLoop>> loops_;
+  std::vector<std::jthread> threads_;
+};
+
+Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) {
+  if (options.event_loop_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "event_loop_count=0 must be positive");
+  }
+  use_hard_open_file_limit();
+  Result<std::unique_ptr<TlsContext>> tls_context = TlsContext::create(options.tls);
+  TICKARENA_RETURN_IF_ERROR(tls_context);
+  Result<std::unique_ptr<FileSystem>> file_system;
+  if (!options.data_directory.empty()) {
+    file_system = open_data_directory(options.data_directory);
+    TICKARENA_RETURN_IF_ERROR(file_system);
+  }
+  return std::unique_ptr<Runtime>(new Runtime(
+      std::make_unique<Implementation>(options, std::move(*tls_context), std::move(*file_system))));
+}
+
+Runtime::Runtime(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+
+Runtime::~Runtime() = default;
+
+size_t Runtime::get_event_loop_count() const {
+  return implementation_->get_loops().size();
+}
+
+Environment& Runtime::get_environment(size_t loop_index) {
+  return *implementation_->get_loops().at(loop_index);
+}
+
+void Runtime::run() {
+  implementation_->run({}, kNever);
+  shut_down();
+}
+
+bool Runtime::run_until(const std::function<bool()>& is_done, Duration timeout) {
+  const Instant now = get_environment().get_time();
+  return implementation_->run(is_done, now + std::min(timeout, kNever - now));
+}
+
+void Runtime::stop() {
+  implementation_->stop();
+}
+
+void Runtime::stop_on_signals() {
+  implementation_->get_loops().front()->handle_signals([this] { stop(); });
+}
+
+void Runtime::shut_down() {
+  implementation_->shut_down();
+}
+
+Result<std::vector<uint16_t>> find_free_ports(size_t count) {
+  namespace ip = boost::asio::ip;
+  constexpr int kAttemptCountMax = 10'000;
+  std::random_device random_device;
+  std::uniform_int_distribution<uint16_t> distribution(10'000, 32'000);
+  boost::asio::io_context context;
+  std::vector<ip::tcp::socket> sockets;
+  std::vector<uint16_t> ports;
+  for (int attempt = 0; attempt < kAttemptCountMax && ports.size() < count; ++attempt) {
+    const uint16_t port = distribution(random_device);
+    ip::tcp::socket socket(context);
+    if (boost::system::error_code error; !socket.open(ip::tcp::v4(), error) &&
+                                         !socket.bind({ip::address_v4::loopback(), port}, error)) {
+      sockets.push_back(std::move(socket));
+      ports.push_back(port);
+    }
+  }
+  if (ports.size() < count) {
+    return make_error(ErrorCode::kUnavailable, "found {} of count={} free ports", ports.size(),
+                      count);
+  }
+  return ports;
+}
+
+}  // namespace tickarena

@@ -1,0 +1,491 @@
+#include "runtime/socket_streams.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+#include <charconv>
+
+namespace tickarena {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+constexpr size_t kInputBufferSize = 256 << 10;
+/// Plaintext that is encrypted per system call. It bounds what a blocked TLS stream holds.
+constexpr size_t kTlsChunkSize = 32 << 10;
+/// Per iteration of the event loop, so that a connection surge delays open streams very little.
+constexpr Duration kAdmissionTimeMax = 300us;
+constexpr Duration kAcceptRetryDelay = 500ms;
+constexpr Duration kHandshakeTimeout = 10s;
+/// A closed stream is read until its end, because closing a socket with unread input resets the
+/// connection and discards output. Beyond this time or count, it is released at once.
+constexpr Duration kCloseTimeout = 5s;
+constexpr size_t kClosingStreamCountMax = 256;
+/// The kernel lowers it to net.core.somaxconn.
+constexpr int kListenBacklog = 65'535;
+
+Instant get_time() {
+  return std::chrono::steady_clock::now();
+}
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+std::optional<HostAndPort> split_address(std::string_view address) {
+  const size_t separator = address.rfind(':');
+  if (separator == std::string_view::npos || separator == 0) {
+    return std::nullopt;
+  }
+  std::string_view host = address.substr(0, separator);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  }
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(address.begin() + separator + 1, address.end(), port);
+  if (error != std::errc() || end != address.end()) {
+    return std::nullopt;
+  }
+  return HostAndPort{std::string(host), port};
+}
+
+/// Prefers IPv4, so that a listener and a client agree on a name such as "localhost".
+tcp::endpoint choose_endpoint(const tcp::resolver::results_type& results) {
+  const auto entry = std::find_if(results.begin(), results.end(), [](const auto& result) {
+    return result.endpoint().address().is_v4();
+  });
+  return entry != results.end() ? *entry : *results.begin();
+}
+
+void set_socket_option(int socket, int level, int name, size_t value) {
+  const int integer = static_cast<int>(value);
+  setsockopt(socket, level, name, &integer, sizeof(integer));
+}
+
+/// Accepted sockets inherit these from their listener.
+void apply_stream_options(int socket, const StreamOptions& options) {
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (options.send_buffer_bytes > 0) {
+    // Unlike SO_SNDBUF, this does not limit the bytes in flight on a path with a long delay.
+    set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, options.send_buffer_bytes);
+  }
+  if (options.receive_buffer_bytes > 0) {
+    set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, options.receive_buffer_bytes);
+  }
+}
+
+CloseReason get_close_reason(const boost::system::error_code& error) {
+  const bool is_from_peer = error == asio::error::eof || error == asio::error::connection_reset ||
+                            error == asio::error::connection_refused ||
+                            error == asio::error::broken_pipe;
+  return is_from_peer ? CloseReason::kClosedByPeer : CloseReason::kFailed;
+}
+
+}  // namespace
+
+SocketStreams::SocketStreams(asio::io_context& context, const TlsContext& tls_context,
+                             std::string source_ip_address, Task on_input)
+    : context_(context),
+      tls_context_(tls_context),
+      source_ip_address_(std::move(source_ip_address)),
+      on_input_(std::move(on_input)),
+      resolver_(context),
+      input_buffer_(kInputBufferSize) {}
+
+template <typename Callback>
+auto SocketStreams::bind_stream(const Stream& stream, Callback callback) {
+  return [this, stream_id = stream.id, callback](const auto&... results) {
+    if (Stream* found = find_stream(stream_id)) {
+      callback(*found, results...);
+      on_input_();
+    }
+  };
+}
+
+SocketStreams::Stream* SocketStreams::find_stream(StreamId stream_id) {
+  const auto entry = streams_.find(stream_id);
+  return entry == streams_.end() ? nullptr : &entry->second;
+}
+
+SocketStreams::Stream& SocketStreams::add_stream(Socket socket, StreamHandler& handler) {
+  const StreamId stream_id = last_stream_id_ = last_stream_id_.next();
+  return streams_.emplace(stream_id, Stream{stream_id, std::move(socket), &handler}).first->second;
+}
+
+void SocketStreams::end_stream(Stream& stream, const SystemError& error) {
+  const StreamId stream_id = stream.id;
+  StreamHandler* handler = stream.handler;
+  const bool is_known_to_handler = stream.is_open || !stream.is_accepted;
+  streams_.erase(stream_id);
+  if (handler == nullptr) {
+    --closing_stream_count_;
+  } else if (is_known_to_handler) {
+    handler->on_stream_closed(stream_id, get_close_reason(error));
+  }
+}
+
+Result<void> SocketStreams::listen(const std::string& address, const StreamOptions& options,
+                                   StreamHandler& handler) {
+  const std::optional<HostAndPort> parts = split_address(address);
+  if (!parts) {
+    return make_error(ErrorCode::kInvalidArgument, "address={} is not host:port", address);
+  }
+  if (options.uses_tls && !tls_context_.can_accept()) {
+    return make_error(ErrorCode::kInvalidArgument, "TLS on address={} needs a certificate",
+                      address);
+  }
+  Listener listener{decltype(Listener::acceptor)(context_), options, handler};
+  try {
+    const tcp::endpoint endpoint = choose_endpoint(resolver_.resolve(
+        parts->host, std::to_string(parts->port), tcp::resolver::numeric_service));
+    listener.acceptor.open(endpoint.protocol());
+    const int socket = listener.acceptor.native_handle();
+    set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, options.shares_address ? 1 : 0);
+    apply_stream_options(socket, options);
+    listener.acceptor.bind(endpoint);
+    listener.acceptor.listen(kListenBacklog);
+    listener.acceptor.non_blocking(true);
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
+                      error.code().message());
+  }
+  wait_for_connection(listeners_.emplace_back(std::move(listener)));
+  return {};
+}
+
+void SocketStreams::wait_for_connection(Listener& listener) {
+  listener.next_accept_time = kNever;
+  listener.acceptor.async_wait(Socket::wait_read, [this, &listener](const SystemError&) {
+    listener.next_accept_time = {};
+    on_input_();
+  });
+}
+
+bool SocketStreams::accept_connection(Listener& listener) {
+  SystemError error;
+  Socket socket(context_);
+  error = listener.acceptor.accept(socket, error);
+  if (error == asio::error::would_block) {
+    wait_for_connection(listener);
+    return false;
+  }
+  if (error == asio::error::connection_aborted) {
+    return true;
+  }
+  if (error) {
+    spdlog::warn("cannot accept a connection: {}", error.message());
+    listener.next_accept_time = get_time() + kAcceptRetryDelay;
+    return false;
+  }
+  Stream& stream = add_stream(std::move(socket), listener.handler);
+  stream.is_accepted = true;
+  if (listener.options.uses_tls) {
+    stream.tls = tls_context_.make_server_session();
+  }
+  start_stream(stream);
+  return true;
+}
+
+StreamId SocketStreams::connect(const std::string& address, const StreamOptions& options,
+                                StreamHandler& handler) {
+  Stream& stream = add_stream(Socket(context_), handler);
+  const std::optional<HostAndPort> parts = split_address(address);
+  if (!parts) {
+    asio::post(context_, bind_stream(stream, [this](Stream& failed) {
+                 end_stream(failed, asio::error::invalid_argument);
+               }));
+    return stream.id;
+  }
+  if (options.uses_tls) {
+    stream.tls = tls_context_.make_client_session(parts->host);
+  }
+  SystemError parse_error;
+  if (const auto ip_address = asio::ip::make_address(parts->host, parse_error); !parse_error) {
+    connect_to_endpoint(stream, {ip_address, parts->port}, options);
+    return stream.id;
+  }
+  resolver_.async_resolve(
+      parts->host, std::to_string(parts->port), tcp::resolver::numeric_service,
+      bind_stream(stream, [this, options](Stream& resolved, const SystemError& error,
+                                          const tcp::resolver::results_type& results) {
+        if (error) {
+          end_stream(resolved, error);
+        } else {
+          connect_to_endpoint(resolved, choose_endpoint(results), options);
+        }
+      }));
+  return stream.id;
+}
+
+void SocketStreams::connect_to_endpoint(Stream& stream, const tcp::endpoint& endpoint,
+                                        const StreamOptions& options) {
+  try {
+    stream.socket.open(endpoint.protocol());
+    apply_stream_options(stream.socket.native_handle(), options);
+    if (!source_ip_address_.empty()) {
+      set_socket_option(stream.socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+      stream.socket.bind({asio::ip::make_address(source_ip_address_), 0});
+    }
+  } catch (const boost::system::system_error& error) {
+    asio::post(context_, bind_stream(stream, [this, code = error.code()](Stream& failed) {
+                 end_stream(failed, code);
+               }));
+    return;
+  }
+  stream.socket.async_connect(
+      endpoint, bind_stream(stream, [this](Stream& connected, const SystemError& error) {
+        if (error) {
+          end_stream(connected, error);
+        } else {
+          start_stream(connected);
+        }
+      }));
+}
+
+void SocketStreams::start_stream(Stream& stream) {
+  if (SystemError error; stream.socket.non_blocking(true, error)) {
+    end_stream(stream, error);
+  } else if (stream.tls) {
+    handshake_timeouts_.push_back({get_time() + kHandshakeTimeout, stream.id});
+    handshake_queue_.push_back(stream.id);
+  } else {
+    stream.is_open = true;
+    wait_for_input(stream);
+    stream.handler->on_stream_opened(stream.id);
+  }
+}
+
+bool SocketStreams::advance_handshake() {
+  if (handshake_queue_.empty()) {
+    return false;
+  }
+  Stream* stream = find_stream(handshake_queue_.front());
+  handshake_queue_.pop_front();
+  if (stream != nullptr) {
+    read_input(*stream);
+  }
+  return true;
+}
+
+Instant SocketStreams::poll() {
+  const Instant now = get_time();
+  const Instant admission_deadline = now + kAdmissionTimeMax;
+  // Handshakes go first, so that waiting connections stay in the kernel, where they cost nothing.
+  while (advance_handshake() && get_time() < admission_deadline) {
+  }
+  Instant deadline = handshake_queue_.empty() ? kNever : now;
+  for (Listener& listener : listeners_) {
+    while (listener.next_accept_time <= now && accept_connection(listener) &&
+           get_time() < admission_deadline) {
+    }
+    deadline = std::min(deadline, listener.next_accept_time);
+  }
+  for (std::deque<Timeout>* timeouts : {&handshake_timeouts_, &close_timeouts_}) {
+    while (!timeouts->empty()) {
+      const Timeout timeout = timeouts->front();
+      Stream* stream = find_stream(timeout.stream_id);
+      const bool is_pending =
+          stream != nullptr && (timeouts == &close_timeouts_ || !stream->is_open);
+      if (is_pending && timeout.deadline > now) {
+        deadline = std::min(deadline, timeout.deadline);
+        break;
+      }
+      timeouts->pop_front();
+      if (is_pending) {
+        end_stream(*stream, asio::error::timed_out);
+      }
+    }
+  }
+  return handshake_queue_.empty() ? deadline : now;
+}
+
+void SocketStreams::wait_for_input(Stream& stream) {
+  if (!stream.is_reading || std::exchange(stream.is_waiting_for_input, true)) {
+    return;
+  }
+  stream.socket.async_wait(Socket::wait_read,
+                           bind_stream(stream, [this](Stream& readable, const SystemError&) {
+                             readable.is_waiting_for_input = false;
+                             if (readable.is_open) {
+                               read_input(readable);
+                             } else {
+                               handshake_queue_.push_back(readable.id);
+                             }
+                           }));
+}
+
+void SocketStreams::read_input(Stream& stream) {
+  if (!stream.is_reading) {
+    return;
+  }
+  SystemError error;
+  const ByteView data(input_buffer_.data(),
+                      stream.socket.receive(asio::buffer(input_buffer_), 0, error));
+  if (error && error != asio::error::would_block) {
+    end_stream(stream, error);
+    return;
+  }
+  wait_for_input(stream);
+  if (stream.handler == nullptr) {
+    return;
+  }
+  if (stream.tls) {
+    receive_ciphertext(stream, data);
+  } else if (!data.empty()) {
+    stream.handler->on_stream_data(stream.id, data);
+  }
+}
+
+void SocketStreams::receive_ciphertext(Stream& stream, ByteView ciphertext) {
+  const StreamId stream_id = stream.id;
+  decrypted_input_.clear();
+  const Result<bool> has_more =
+      stream.tls->receive(ciphertext, decrypted_input_, ciphertext_output_);
+  send_ciphertext(stream);
+  if (!has_more && !stream.is_accepted) {
+    spdlog::warn("{}", has_more.error().message);
+  }
+  // A peer could otherwise request key updates without reading the replies.
+  const bool has_failed = !has_more || stream.unsent_ciphertext.size() > 2 * kTlsChunkSize;
+  if (!stream.is_open && stream.tls->has_completed_handshake()) {
+    stream.is_open = true;
+    stream.handler->on_stream_opened(stream_id);
+  }
+  // Each call of the handler may close the stream.
+  Stream* current = find_stream(stream_id);
+  if (current != nullptr && current->handler != nullptr && !decrypted_input_.empty()) {
+    current->handler->on_stream_data(stream_id, decrypted_input_);
+    current = find_stream(stream_id);
+  }
+  if (current != nullptr && (has_failed || !*has_more)) {
+    end_stream(*current, has_failed ? SystemError(asio::error::fault) : asio::error::eof);
+  }
+}
+
+size_t SocketStreams::write(StreamId stream_id, std::span<const ByteView> buffers) {
+  Stream* stream = find_stream(stream_id);
+  if (stream == nullptr || stream->handler == nullptr || !stream->is_open) {
+    return 0;
+  }
+  const size_t size =
+      stream->tls ? send_encrypted(*stream, buffers) : send_buffers(*stream, buffers);
+  size_t offered_size = 0;
+  for (const ByteView buffer : buffers) {
+    offered_size += buffer.size();
+  }
+  stream->is_writer_blocked |= size < offered_size;
+  return size;
+}
+
+size_t SocketStreams::send_buffers(Stream& stream, std::span<const ByteView> buffers) {
+  gathered_buffers_.assign(buffers.size(), {});
+  std::ranges::transform(buffers, gathered_buffers_.begin(),
+                         [](ByteView buffer) { return asio::buffer(buffer); });
+  SystemError error;
+  const size_t size = buffers.size() == 1 ? stream.socket.send(gathered_buffers_[0], 0, error)
+                                          : stream.socket.send(gathered_buffers_, 0, error);
+  // After any other error, the next read ends the stream.
+  if (size < asio::buffer_size(gathered_buffers_) &&
+      (!error || error == asio::error::would_block)) {
+    wait_for_room(stream);
+  }
+  return size;
+}
+
+size_t SocketStreams::send_encrypted(Stream& stream, std::span<const ByteView> buffers) {
+  size_t accepted_size = 0;
+  size_t offset = 0;
+  while (!buffers.empty() && stream.unsent_ciphertext.empty()) {
+    // Small buffers share a record.
+    plaintext_output_.clear();
+    while (!buffers.empty() && plaintext_output_.size() < kTlsChunkSize) {
+      const ByteView part =
+          buffers.front().substr(offset, kTlsChunkSize - plaintext_output_.size());
+      plaintext_output_.append(part);
+      offset += part.size();
+      if (offset == buffers.front().size()) {
+        buffers = buffers.subspan(1);
+        offset = 0;
+      }
+    }
+    stream.tls->encrypt(plaintext_output_, ciphertext_output_);
+    send_ciphertext(stream);
+    accepted_size += plaintext_output_.size();
+  }
+  return accepted_size;
+}
+
+/// Sends or queues `ciphertext_output_`, and clears it.
+void SocketStreams::send_ciphertext(Stream& stream) {
+  ByteView ciphertext = ciphertext_output_;
+  if (stream.unsent_ciphertext.empty() && !ciphertext.empty()) {
+    ciphertext.remove_prefix(send_buffers(stream, {&ciphertext, 1}));
+  }
+  stream.unsent_ciphertext.append(ciphertext);
+  ciphertext_output_.clear();
+}
+
+void SocketStreams::wait_for_room(Stream& stream) {
+  if (std::exchange(stream.is_waiting_for_room, true)) {
+    return;
+  }
+  stream.socket.async_wait(Socket::wait_write,
+                           bind_stream(stream, [this](Stream& writable, const SystemError&) {
+                             writable.is_waiting_for_room = false;
+                             ciphertext_output_ = writable.unsent_ciphertext;
+                             Bytes().swap(writable.unsent_ciphertext);
+                             send_ciphertext(writable);
+                             if (writable.handler == nullptr) {
+                               finish_output(writable);
+                             } else if (writable.unsent_ciphertext.empty() &&
+                                        std::exchange(writable.is_writer_blocked, false)) {
+                               writable.handler->on_stream_writable(writable.id);
+                             }
+                           }));
+}
+
+void SocketStreams::close(StreamId stream_id) {
+  Stream* stream = find_stream(stream_id);
+  if (stream == nullptr || stream->handler == nullptr) {
+    return;
+  }
+  if (stream->is_open && stream->tls) {
+    stream->tls->close(ciphertext_output_);
+    send_ciphertext(*stream);
+  }
+  if (!stream->is_open || closing_stream_count_ >= kClosingStreamCountMax) {
+    streams_.erase(stream_id);
+    return;
+  }
+  stream->handler = nullptr;
+  ++closing_stream_count_;
+  close_timeouts_.push_back({get_time() + kCloseTimeout, stream_id});
+  finish_output(*stream);
+  stream->is_reading = true;
+  wait_for_input(*stream);
+}
+
+void SocketStreams::finish_output(Stream& stream) {
+  if (stream.unsent_ciphertext.empty()) {
+    ::shutdown(stream.socket.native_handle(), SHUT_WR);
+  }
+}
+
+void SocketStreams::set_handler(StreamId stream_id, StreamHandler& handler) {
+  if (Stream* stream = find_stream(stream_id); stream != nullptr && stream->handler != nullptr) {
+    stream->handler = &handler;
+  }
+}
+
+void SocketStreams::set_reading(StreamId stream_id, bool is_reading) {
+  if (Stream* stream = find_stream(stream_id);
+      stream != nullptr && stream->handler != nullptr && stream->is_open) {
+    stream->is_reading = is_reading;
+    wait_for_input(*stream);
+  }
+}
+
+}  // namespace tickarena

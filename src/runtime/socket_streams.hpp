@@ -1,0 +1,118 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <deque>
+#include <list>
+#include <optional>
+#include <unordered_map>
+
+#include "io/environment.hpp"
+#include "runtime/tls.hpp"
+
+namespace tickarena {
+
+/// The TCP and TLS streams of one event loop; see Environment for the contracts.
+///
+/// Streams wait for readiness and then share one input buffer, so an idle one holds no buffer.
+class SocketStreams final : public Poller {
+ public:
+  /// `on_input` is called after each event, so that the loop can schedule its pollers.
+  SocketStreams(boost::asio::io_context& context, const TlsContext& tls_context,
+                std::string source_ip_address, Task on_input);
+
+  Result<void> listen(const std::string& address, const StreamOptions& options,
+                      StreamHandler& handler);
+  StreamId connect(const std::string& address, const StreamOptions& options,
+                   StreamHandler& handler);
+  size_t write(StreamId stream_id, std::span<const ByteView> buffers);
+  void close(StreamId stream_id);
+  void set_handler(StreamId stream_id, StreamHandler& handler);
+  void set_reading(StreamId stream_id, bool is_reading);
+
+  /// Spends a bounded time on accepts and TLS handshakes, and enforces timeouts.
+  Instant poll() override;
+
+ private:
+  using Tcp = boost::asio::ip::tcp;
+  using Executor = boost::asio::io_context::executor_type;
+  using Socket = boost::asio::basic_stream_socket<Tcp, Executor>;
+  using SystemError = boost::system::error_code;
+
+  struct Stream {
+    StreamId id;
+    Socket socket;
+    /// Null after close(), while the remaining output drains.
+    StreamHandler* handler;
+    bool is_accepted = false;
+    bool is_open = false;
+    bool is_reading = true;
+    bool is_waiting_for_input = false;
+    bool is_waiting_for_room = false;
+    /// A write() fell short, so the handler expects on_stream_writable().
+    bool is_writer_blocked = false;
+    std::unique_ptr<TlsSession> tls;
+    Bytes unsent_ciphertext;
+  };
+
+  struct Listener {
+    boost::asio::basic_socket_acceptor<Tcp, Executor> acceptor;
+    StreamOptions options;
+    StreamHandler& handler;
+    /// kNever while no connection is known to be pending.
+    Instant next_accept_time = kNever;
+  };
+
+  struct Timeout {
+    Instant deadline;
+    StreamId stream_id;
+  };
+
+  Stream* find_stream(StreamId stream_id);
+  Stream& add_stream(Socket socket, StreamHandler& handler);
+  void end_stream(Stream& stream, const SystemError& error);
+
+  void wait_for_connection(Listener& listener);
+  bool accept_connection(Listener& listener);
+  void connect_to_endpoint(Stream& stream, const Tcp::endpoint& endpoint,
+                           const StreamOptions& options);
+  void start_stream(Stream& stream);
+  bool advance_handshake();
+
+  void wait_for_input(Stream& stream);
+  void read_input(Stream& stream);
+  void receive_ciphertext(Stream& stream, ByteView ciphertext);
+
+  void wait_for_room(Stream& stream);
+  size_t send_buffers(Stream& stream, std::span<const ByteView> buffers);
+  size_t send_encrypted(Stream& stream, std::span<const ByteView> buffers);
+  void send_ciphertext(Stream& stream);
+  void finish_output(Stream& stream);
+
+  /// Returns a completion handler that calls `callback(stream, results...)` if the stream exists.
+  template <typename Callback>
+  auto bind_stream(const Stream& stream, Callback callback);
+
+  boost::asio::io_context& context_;
+  const TlsContext& tls_context_;
+  const std::string source_ip_address_;
+  const Task on_input_;
+  Tcp::resolver resolver_;
+  std::list<Listener> listeners_;
+  std::unordered_map<StreamId, Stream> streams_;
+  StreamId last_stream_id_;
+  /// Streams whose TLS handshake has input to process.
+  std::deque<StreamId> handshake_queue_;
+  /// Of TLS handshakes and of closed streams, in order of deadline.
+  std::deque<Timeout> handshake_timeouts_;
+  std::deque<Timeout> close_timeouts_;
+  size_t closing_stream_count_ = 0;
+
+  std::vector<char> input_buffer_;
+  std::vector<boost::asio::const_buffer> gathered_buffers_;
+  Bytes decrypted_input_;
+  Bytes plaintext_output_;
+  Bytes ciphertext_output_;
+};
+
+}  // namespace tickarena
