@@ -1,26 +1,10 @@
 #include "api_client/api_client.hpp"
 
-#include <nlohmann/json.hpp>
-
 #include <optional>
 
+#include "net/api_response.hpp"
+
 namespace tickarena {
-namespace {
-
-tl::unexpected<Error> parse_error_response(const HttpResponse& response) {
-  try {
-    const nlohmann::json error = nlohmann::json::parse(response.body).at("error");
-    const auto code = parse_error_name(error.at("code").get<std::string>());
-    return make_error(code.value_or(ErrorCode::kUnavailable), "{}",
-                      error.at("message").get<std::string>());
-  } catch (const nlohmann::json::exception&) {
-    // A proxy, or a server that is not a gateway, answers in its own format.
-    return make_error(ErrorCode::kUnavailable, "the server answered with HTTP status {}",
-                      response.status);
-  }
-}
-
-}  // namespace
 
 Result<std::unique_ptr<ApiClient>> ApiClient::create(ApiEndpoint endpoint) {
   auto runtime =
@@ -50,12 +34,7 @@ Result<Bytes> ApiClient::send_request(std::string method, std::string target, By
   // The HTTP client enforces `timeout`, so the callback always runs.
   while (!runtime_->run_until([&] { return outcome.has_value(); }, timeout)) {
   }
-  TICKARENA_RETURN_IF_ERROR(*outcome);
-  HttpResponse& response = **outcome;
-  if (response.status / 100 != 2) {
-    return parse_error_response(response);
-  }
-  return std::move(response.body);
+  return std::move(*outcome).and_then(take_response_body);
 }
 
 }  // namespace tickarena

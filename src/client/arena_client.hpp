@@ -38,7 +38,11 @@ class ArenaClient final : private CommandObserver, private ViewObserver {
 
   /// Returns null for a spectator.
   [[nodiscard]] CommandSession* get_command_session() { return commands_ ? &*commands_ : nullptr; }
+  [[nodiscard]] const CommandSession* get_command_session() const {
+    return commands_ ? &*commands_ : nullptr;
+  }
   [[nodiscard]] ViewSession& get_view_session() { return view_; }
+  [[nodiscard]] const ViewSession& get_view_session() const { return view_; }
 
  private:
   void on_epoch_opened(const protocol::EpochOpened& opened) override;
