@@ -1,7 +1,6 @@
 #include "local_cluster/cluster_directory.hpp"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/file.h>
 
 #include <algorithm>
@@ -92,8 +91,7 @@ uint32_t choose_thread_count(const LocalClusterOptions& options, NodeRole role) 
   if (affinity != options.cpu_affinity.end() && !affinity->second.empty()) {
     return std::max<uint32_t>(1, affinity->second.size() / node_count);
   }
-  cpu_set_t cpus;
-  const int cpu_count = sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
+  const uint32_t cpu_count = get_available_cpu_count();
   const uint32_t cpu_share = role == NodeRole::kSimulator ? cpu_count : cpu_count / 4;
   return std::max<uint32_t>(1, cpu_share / node_count);
 }

@@ -1,1 +1,2 @@
-tickarena_add_library(node tickarena::config tickarena::cluster)
+tickarena_add_library(node tickarena::config tickarena::controller tickarena::gateway
+                      tickarena::router tickarena::sequencer tickarena::simulator)

@@ -5,7 +5,11 @@
 #include <vector>
 
 #include "config/node_config.hpp"
-#include "io/environment.hpp"
+#include "controller/controller.hpp"
+#include "gateway/gateway.hpp"
+#include "router/router.hpp"
+#include "sequencer/sequencer.hpp"
+#include "simulator/simulator.hpp"
 
 namespace tickarena {
 
@@ -14,8 +18,15 @@ namespace tickarena {
 struct NodeResources {
   /// The content of `client.token_key_file`.
   std::string token_key;
-  /// Router: further event loops that serve viewers.
+  /// Gateway: the web app.
+  StaticFiles static_files;
+  /// Router: the event loops that serve viewers. Empty: the node's own loop does.
   std::vector<Environment*> extra_event_loops;
+  // Tests lower these to reach rare paths sooner. The configuration overrides the fields it has.
+  LogOptions log_options;
+  ControllerOptions controller_options;
+  SequencerOptions sequencer_options;
+  RouterOptions router_options;
 };
 
 /// One cluster node: its peer links, its view of the cluster and its role.
@@ -24,14 +35,30 @@ class Node {
   /// Builds the node on `environment` and starts listening. The event loops must not run between
   /// a failure, or the destruction of the node, and their own destruction.
   static Result<std::unique_ptr<Node>> start(Environment& environment, const NodeConfig& config,
-                                             const NodeResources& resources);
-  ~Node();
+                                             NodeResources resources);
+
+  [[nodiscard]] ClusterClient& get_cluster() { return cluster_; }
+  // Each returns null on a node of another role.
+  [[nodiscard]] LogHost* find_log_host() { return log_host_.get(); }
+  [[nodiscard]] Simulator* find_simulator() { return simulator_.get(); }
+  [[nodiscard]] Router* find_router() { return router_.get(); }
 
  private:
-  class Implementation;
-  explicit Node(std::unique_ptr<Implementation> implementation);
+  Node(Environment& environment, const NodeConfig& config);
 
-  std::unique_ptr<Implementation> implementation_;
+  Result<void> start_role(const NodeConfig& config, NodeResources resources);
+  Result<void> start_sequencer(const NodeConfig& config, NodeResources resources);
+
+  Environment& environment_;
+  PeerNetwork network_;
+  ClusterClient cluster_;
+  std::unique_ptr<LogHost> log_host_;
+  std::unique_ptr<BlobStore> blob_store_;
+  std::unique_ptr<Controller> controller_;
+  std::unique_ptr<Sequencer> sequencer_;
+  std::unique_ptr<Simulator> simulator_;
+  std::unique_ptr<Router> router_;
+  std::unique_ptr<Gateway> gateway_;
 };
 
 }  // namespace tickarena

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+
+#include "api_client/api_client.hpp"
+#include "proto/history.pb.h"
+
+namespace tickarena {
+
+using HistoryConsumer = std::function<Result<void>(const pb::HistoryPage&)>;
+
+/// Passes the pages of an arena's history to `consumer`, from tick 1 to at least the tick that was
+/// committed when the first page was read. Stops at the first error.
+Result<void> download_history(ApiClient& client, ArenaId arena_id, const HistoryConsumer& consumer);
+
+Result<pb::HistoryPage> parse_history_page(ByteView bytes);
+
+}  // namespace tickarena

@@ -1,0 +1,12 @@
+tickarena_add_library(cli tickarena::local_cluster tickarena::node tickarena::replay
+                      nlohmann_json::nlohmann_json)
+
+add_executable(tickarena EXCLUDE_FROM_ALL main.cpp)
+target_link_libraries(tickarena PRIVATE tickarena::cli CLI11::CLI11)
+target_compile_definitions(tickarena PRIVATE TICKARENA_VERSION="${PROJECT_VERSION}")
+
+# A gateway finds the web app at ../share/tickarena/web from its executable, here as when installed.
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/tickarena)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/web/dist ${PROJECT_BINARY_DIR}/share/tickarena/web SYMBOLIC)
+install(TARGETS tickarena)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/web/dist/ DESTINATION share/tickarena/web)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "cli/connection.hpp"
+
+/// The commands that map onto the HTTP API. Each prints its result as text or as one JSON value.
+namespace tickarena::cli {
+
+struct CreateArenaOptions {
+  std::string name;
+  /// A scene kind of docs/scenes.md. Ignored if `scene_file` is set.
+  std::string template_name = "demo";
+  std::optional<uint32_t> body_count;
+  std::string scene_file;
+};
+
+struct TokenOptions {
+  std::string role;
+  std::optional<uint64_t> arena_id;
+  std::string subject;
+};
+
+/// Fails, after printing the nodes and partitions, if the cluster is not ready.
+Result<void> show_status(ApiClient& client, bool prints_json);
+Result<void> create_arena(ApiClient& client, const CreateArenaOptions& options, uint32_t ttl_s,
+                          bool prints_json);
+Result<void> list_arenas(ApiClient& client, bool prints_json);
+Result<void> show_arena(ApiClient& client, uint64_t arena_id, bool prints_json);
+Result<void> delete_arena(ApiClient& client, uint64_t arena_id, bool prints_json);
+Result<void> create_links(ApiClient& client, uint64_t arena_id, uint32_t ttl_s, bool prints_json);
+/// Signs with the token key, without a running cluster, unless `connection.url` is set.
+Result<void> create_token(const ConnectionOptions& connection, const TokenOptions& options,
+                          uint32_t ttl_s, bool prints_json);
+
+}  // namespace tickarena::cli

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <functional>
+#include <string>
+
+#include "api_client/api_client.hpp"
+
+namespace tickarena::cli {
+
+using Json = nlohmann::ordered_json;
+
+/// Sends `body` unless it is null, and parses the response. An empty response gives null.
+Result<Json> request_json(ApiClient& client, std::string method, std::string target,
+                          const Json& body = nullptr);
+
+/// Returns all arenas that the client's token may list, as an array.
+Result<Json> list_all_arenas(ApiClient& client);
+
+}  // namespace tickarena::cli

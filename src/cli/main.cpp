@@ -1,0 +1,215 @@
+#include <CLI/CLI.hpp>
+
+#include <functional>
+
+#include "cli/admin_commands.hpp"
+#include "cli/json_api.hpp"
+#include "cli/node_command.hpp"
+#include "cli/replay_command.hpp"
+#include "cli/up_command.hpp"
+
+namespace tickarena::cli {
+namespace {
+
+constexpr int kExitCodeFailure = 1;
+constexpr int kExitCodeUsage = 2;
+
+/// Declares the commands and holds the values of their options.
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.set_version_flag("--version", "tickarena " TICKARENA_VERSION);
+    app_.require_subcommand(0, 1);
+    app_.footer("Start with `tickarena up`. Each command has its own --help.");
+    add_up_command();
+    add_node_command();
+    add_api_command(app_, "status", "Show the nodes and partitions; fail unless ready",
+                    [this](ApiClient& client) { return show_status(client, prints_json_); });
+    add_arena_commands();
+    add_token_command();
+    add_replay_command();
+  }
+
+  int run(int argument_count, char** arguments) {
+    try {
+      app_.parse(argument_count, arguments);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : kExitCodeUsage;
+    }
+    if (!action_) {
+      fmt::print(stderr, "{}", app_.help());
+      return kExitCodeUsage;
+    }
+    const Result<void> result = run_action();
+    if (result) {
+      return 0;
+    }
+    std::fflush(stdout);
+    if (prints_json_) {
+      const Json error = {{"code", get_error_name(result.error().code)},
+                          {"message", result.error().message}};
+      fmt::print(stderr, "{}\n",
+                 Json{{"error", error}}.dump(-1, ' ', false, Json::error_handler_t::replace));
+    } else {
+      fmt::print(stderr, "tickarena: {}\n", result.error().message);
+    }
+    return kExitCodeFailure;
+  }
+
+ private:
+  using Action = std::function<Result<void>()>;
+
+  Result<void> run_action() {
+    try {
+      return action_();
+    } catch (const Json::exception& error) {
+      // Input that is not UTF-8, or a response without a documented field.
+      return make_error(ErrorCode::kMalformed, "{}", error.what());
+    }
+  }
+
+  CLI::App& add_command(CLI::App& parent, const char* name, const char* summary, Action action) {
+    return *parent.add_subcommand(name, summary)->callback(
+        [this, action = std::move(action)] { action_ = action; });
+  }
+
+  CLI::App& add_client_command(CLI::App& parent, const char* name, const char* summary,
+                               Action action) {
+    CLI::App& command = add_command(parent, name, summary, std::move(action));
+    add_json_flag(command);
+    const auto add_option = [&](const char* option_name, std::string& value, const char* help) {
+      return command.add_option(option_name, value, help)->group("Cluster");
+    };
+    add_option("--data-directory", connection_.data_directory,
+               "Act as admin of the `tickarena up` cluster in this directory")
+        ->capture_default_str();
+    add_option("--config", connection_.config_file, "Act as admin, with a gateway's configuration");
+    add_option("--url", connection_.url, "Base URL of a gateway")->envname("TICKARENA_URL");
+    add_option("--token", connection_.token, "Admin or teacher token")->envname("TICKARENA_TOKEN");
+    add_option("--ca-file", connection_.trusted_certificate_file, "PEM certificates to trust");
+    return command;
+  }
+
+  CLI::App& add_api_command(CLI::App& parent, const char* name, const char* summary,
+                            std::function<Result<void>(ApiClient&)> action) {
+    return add_client_command(parent, name, summary, [this, action = std::move(action)] {
+      return connect_to_cluster(connection_).and_then([&](const auto& client) {
+        return action(*client);
+      });
+    });
+  }
+
+  void add_json_flag(CLI::App& command) {
+    command.add_flag("--json", prints_json_, "Print the result, or the error, as one JSON line");
+  }
+
+  void add_ttl_option(CLI::App& command) {
+    command.add_option("--ttl-s", ttl_s_, "Seconds until the tokens expire")
+        ->check(CLI::Range(1, 365 * 86'400))
+        ->capture_default_str();
+  }
+
+  void add_up_command() {
+    CLI::App& command =
+        add_command(app_, "up", "Run a cluster on this machine and print links to a demo arena",
+                    [this] { return run_up(up_, prints_json_); });
+    command.option_defaults()->always_capture_default();
+    command
+        .add_option("--data-directory", up_.data_directory,
+                    "Directory for keys, arenas and logs; reused by the next start")
+        ->type_name("DIR")
+        ->default_str(kDefaultDataDirectory);
+    command.add_option("--port", up_.port, "Port of the web app and API; 0 picks a free one");
+    command.add_option("--sequencers", up_.sequencer_count, "Sequencer processes, at least 3");
+    command.add_option("--simulators", up_.simulator_count, "Simulator processes, at least 2");
+    command.add_option("--gateways", up_.gateway_count, "Gateway processes");
+    command.add_option("--routers", up_.router_count, "Router processes");
+    add_json_flag(command);
+  }
+
+  void add_node_command() {
+    CLI::App& command = add_command(app_, "node", "Run one node of a cluster", [this] {
+      return is_check_only_ ? check_node_config(config_file_) : run_node(config_file_);
+    });
+    command.add_option("--config", config_file_, "TOML file; see docs/configuration.md")
+        ->required();
+    command.add_flag("--check", is_check_only_, "Only validate the configuration and its files");
+  }
+
+  void add_arena_commands() {
+    CLI::App& arena = *app_.add_subcommand("arena", "Create, inspect, share and delete arenas");
+    arena.require_subcommand(1);
+    CLI::App& create = add_api_command(
+        arena, "create", "Create an arena and print its links",
+        [this](ApiClient& client) { return create_arena(client, create_, ttl_s_, prints_json_); });
+    create.add_option("name", create_.name, "Name that participants see")->required();
+    CLI::Option* scene = create.add_option("--scene", create_.scene_file, "Scene file (JSON)");
+    create.add_option("--template", create_.template_name, "Scene kind; see docs/scenes.md")
+        ->capture_default_str()
+        ->excludes(scene);
+    create.add_option("--bodies", create_.body_count, "Bodies in the template")->excludes(scene);
+    add_ttl_option(create);
+    add_api_command(arena, "list", "List arenas",
+                    [this](ApiClient& client) { return list_arenas(client, prints_json_); });
+
+    const auto add_arena_command = [&](const char* name, const char* summary,
+                                       auto action) -> CLI::App& {
+      CLI::App& command = add_api_command(arena, name, summary, action);
+      command.add_option("arena_id", arena_id_, "As shown by `arena list`")->required();
+      return command;
+    };
+    add_arena_command("show", "Show an arena's state, log members and replicas",
+                      [this](auto& client) { return show_arena(client, arena_id_, prints_json_); });
+    add_ttl_option(add_arena_command(
+        "links", "Print new teacher, student and spectator links",
+        [this](auto& client) { return create_links(client, arena_id_, ttl_s_, prints_json_); }));
+    add_arena_command(
+        "export", "Save an arena's history in a file for `replay`",
+        [this](auto& client) { return export_history(client, arena_id_, path_, prints_json_); })
+        .add_option("file", path_, "Output file")
+        ->required();
+    add_arena_command("delete", "Delete an arena and its history, irreversibly", [this](auto& client) {
+      return delete_arena(client, arena_id_, prints_json_);
+    });
+  }
+
+  void add_token_command() {
+    CLI::App& command = add_client_command(app_, "token", "Sign a token", [this] {
+      return create_token(connection_, token_, ttl_s_, prints_json_);
+    });
+    command.add_option("--role", token_.role)
+        ->required()
+        ->check(CLI::IsMember({"admin", "teacher", "student", "spectator"}));
+    command.add_option("--arena", token_.arena_id, "The only arena that the token opens");
+    command.add_option("--subject", token_.subject, "Identity; required without --arena");
+    add_ttl_option(command);
+  }
+
+  void add_replay_command() {
+    add_client_command(app_, "replay",
+                       "Re-run an arena's log and compare every hash with the one verified live",
+                       [this] { return replay_history(connection_, path_, prints_json_); })
+        .add_option("source", path_, "An arena id, or a file from `arena export` (needs no cluster)")
+        ->required();
+  }
+
+  CLI::App app_{"Shared physics arenas on a replicated, deterministic simulation.", "tickarena"};
+  Action action_;
+  bool prints_json_ = false;
+  ConnectionOptions connection_;
+  LocalClusterOptions up_{.data_directory = kDefaultDataDirectory, .port = 8080};
+  std::string config_file_;
+  bool is_check_only_ = false;
+  CreateArenaOptions create_;
+  TokenOptions token_;
+  uint64_t arena_id_ = 0;
+  uint32_t ttl_s_ = 7 * 86'400;
+  std::string path_;
+};
+
+}  // namespace
+}  // namespace tickarena::cli
+
+int main(int argument_count, char** arguments) {
+  return tickarena::cli::CommandLine().run(argument_count, arguments);
+}

@@ -1,0 +1,159 @@
+#include "cli/node_command.hpp"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <thread>
+
+#include "config/config_file.hpp"
+#include "local_cluster/cluster_directory.hpp"
+#include "node/node.hpp"
+#include "runtime/runtime.hpp"
+
+namespace tickarena::cli {
+namespace {
+
+/// Below this, a router or gateway cannot hold the connections of a large class.
+constexpr rlim_t kOpenFileCountRecommended = 16'384;
+
+/// Logs from a background thread and drops the oldest lines on overflow, so that a blocked
+/// standard error never delays a tick.
+class AsyncLogging {
+ public:
+  explicit AsyncLogging(const std::string& level) {
+    const auto logger = spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("node");
+    logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+    logger->set_level(spdlog::level::from_str(level));
+    spdlog::set_default_logger(logger);
+  }
+  ~AsyncLogging() { spdlog::shutdown(); }
+};
+
+/// Corrupts the simulator's busiest replica on each SIGUSR1, which all threads must have blocked.
+class FaultSignalListener {
+ public:
+  FaultSignalListener(Environment& environment, Simulator& simulator)
+      : thread_([&environment, &simulator](const std::stop_token& stop_token) {
+          const sigset_t signals = get_signal_set();
+          for (int number = 0; sigwait(&signals, &number) == 0 && !stop_token.stop_requested();) {
+            environment.post([&simulator] { simulator.inject_fault(ReplicaFault::kAwakeBody); });
+          }
+        }) {}
+  ~FaultSignalListener() {
+    thread_.request_stop();
+    pthread_kill(thread_.native_handle(), SIGUSR1);
+  }
+
+  static sigset_t get_signal_set() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGUSR1);
+    return signals;
+  }
+
+ private:
+  std::jthread thread_;
+};
+
+/// Raises the soft limit to the hard limit.
+void adjust_open_file_limit(const NodeConfig& config) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  if (serves_clients(config.role) && limit.rlim_max < kOpenFileCountRecommended) {
+    spdlog::warn("open_file_limit={} bounds the number of clients; {} or more is recommended",
+                 limit.rlim_max, kOpenFileCountRecommended);
+  }
+}
+
+Result<StaticFiles> load_web_app(const NodeConfig& config) {
+  if (!config.client.web_directory.empty()) {
+    return load_static_files(config.client.web_directory);
+  }
+  auto files = load_static_files(get_executable_directory() / "../share/tickarena/web/");
+  if (!files) {
+    spdlog::warn("serving no web app, which `npm run build` creates: {}", files.error().message);
+    return StaticFiles{};
+  }
+  return files;
+}
+
+Result<NodeResources> load_resources(const NodeConfig& config) {
+  NodeResources resources;
+  if (serves_clients(config.role)) {
+    auto key = load_token_key(config);
+    TICKARENA_RETURN_IF_ERROR(key);
+    TICKARENA_RETURN_IF_ERROR(TokenAuthority::create(*key, config.cluster.id));
+    resources.token_key = std::move(*key);
+  }
+  if (config.role == NodeRole::kGateway) {
+    auto files = load_web_app(config);
+    TICKARENA_RETURN_IF_ERROR(files);
+    resources.static_files = std::move(*files);
+  }
+  return resources;
+}
+
+RuntimeOptions make_runtime_options(const NodeConfig& config) {
+  RuntimeOptions options{.data_directory = config.data_directory,
+                         .live_thread_count = config.thread_count,
+                         .tls = {.certificate_file = config.client.tls_certificate_file,
+                                 .private_key_file = config.client.tls_private_key_file}};
+  if (config.role == NodeRole::kRouter) {
+    // With several viewer loops, one more loop verifies frames.
+    const size_t viewer_loop_count =
+        config.thread_count > 0 ? config.thread_count : get_available_cpu_count();
+    options.event_loop_count = viewer_loop_count > 1 ? viewer_loop_count + 1 : 1;
+  }
+  return options;
+}
+
+}  // namespace
+
+Result<void> run_node(const std::string& config_file) {
+  const auto config = load_node_config(config_file);
+  TICKARENA_RETURN_IF_ERROR(config);
+  if (config->enable_fault_injection) {
+    const sigset_t signals = FaultSignalListener::get_signal_set();
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  }
+  const AsyncLogging logging(config->log_level);
+  adjust_open_file_limit(*config);
+  auto resources = load_resources(*config);
+  TICKARENA_RETURN_IF_ERROR(resources);
+  const auto created_runtime = Runtime::create(make_runtime_options(*config));
+  TICKARENA_RETURN_IF_ERROR(created_runtime);
+  Runtime& runtime = **created_runtime;
+  for (size_t index = 1; index < runtime.get_event_loop_count(); ++index) {
+    resources->extra_event_loops.push_back(&runtime.get_environment(index));
+  }
+  runtime.stop_on_signals();
+
+  const auto node = Node::start(runtime.get_environment(), *config, std::move(*resources));
+  TICKARENA_RETURN_IF_ERROR(node);
+  std::optional<FaultSignalListener> fault_listener;
+  if (Simulator* simulator = (*node)->find_simulator();
+      simulator != nullptr && config->enable_fault_injection) {
+    fault_listener.emplace(runtime.get_environment(), *simulator);
+  }
+  spdlog::info("started role={} node_id={} peer_address={}", get_role_name(config->role),
+               config->node_id, config->peer_address);
+  runtime.run();
+  spdlog::info("stopped");
+  return {};
+}
+
+Result<void> check_node_config(const std::string& config_file) {
+  const auto config = load_node_config(config_file);
+  TICKARENA_RETURN_IF_ERROR(config);
+  TICKARENA_RETURN_IF_ERROR(load_resources(*config));
+  TICKARENA_RETURN_IF_ERROR(Runtime::create({.tls = make_runtime_options(*config).tls}));
+  fmt::print("{} is valid\n", config_file);
+  return {};
+}
+
+}  // namespace tickarena::cli

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "base/error.hpp"
+
+namespace tickarena::cli {
+
+/// Runs one node until SIGINT or SIGTERM.
+Result<void> run_node(const std::string& config_file);
+
+/// Validates `config_file` and the files that it names, without starting the node.
+Result<void> check_node_config(const std::string& config_file);
+
+}  // namespace tickarena::cli
