@@ -8,11 +8,10 @@ Result<void> download_history(ApiClient& client, ArenaId arena_id,
                               const HistoryConsumer& consumer) {
   std::optional<uint64_t> last_tick;
   for (uint64_t next_tick = 1; !last_tick || next_tick <= *last_tick;) {
-    const auto page =
-        client
-            .send_request("GET",
-                          fmt::format("/v1/arenas/{}/history?from_tick={}", arena_id, next_tick))
-            .and_then(parse_history_page);
+    const auto page = client
+                          .send_request("GET", fmt::format("/v1/arenas/{}/history?from_tick={}",
+                                                           arena_id, next_tick))
+                          .and_then(parse_history_page);
     TICKARENA_RETURN_IF_ERROR(page);
     last_tick = last_tick.value_or(page->committed_tick());
     if (page->first_tick() != next_tick || (page->tick_count() == 0 && next_tick <= *last_tick)) {

@@ -87,9 +87,9 @@ Result<void> show_status(ApiClient& client, bool prints_json) {
     fmt::print("{}\n", cluster->dump());
   } else {
     fmt::print("Nodes\n");
-    print_table(cluster->at("nodes"), {"id", "role", "zone", "peer_address", "is_alive",
-                                       "is_degraded", "busy_core_count", "replica_count",
-                                       "viewer_count"});
+    print_table(cluster->at("nodes"),
+                {"id", "role", "zone", "peer_address", "is_alive", "is_degraded", "busy_core_count",
+                 "replica_count", "viewer_count"});
     fmt::print("\nPartitions (0 is the controller)\n");
     print_table(cluster->at("partitions"), {"id", "leader_node_id", "member_node_ids",
                                             "arena_count", "live_arena_count", "commands_per_s"});

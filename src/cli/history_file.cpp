@@ -36,7 +36,8 @@ Result<void> write_records(const std::string& path, const HistorySource& source)
   if (!(file << kFileHeader)) {
     return make_system_error("write", path);
   }
-  TICKARENA_RETURN_IF_ERROR(source([&](const pb::HistoryPage& page) { return write_record(page.SerializeAsString()); }));
+  TICKARENA_RETURN_IF_ERROR(
+      source([&](const pb::HistoryPage& page) { return write_record(page.SerializeAsString()); }));
   return write_record({});
 }
 

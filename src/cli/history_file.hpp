@@ -15,7 +15,8 @@ using HistorySource = std::function<Result<void>(const HistoryConsumer&)>;
 /// Replaces `path` only if all pages were written.
 Result<void> write_history_file(const std::string& path, const HistorySource& source);
 
-/// Returns kUnsupportedVersion for another format, and kCorruptData for a truncated or altered file.
+/// Returns kUnsupportedVersion for another format, and kCorruptData for a truncated or altered
+/// file.
 Result<void> read_history_file(const std::string& path, const HistoryConsumer& consumer);
 
 }  // namespace tickarena::cli

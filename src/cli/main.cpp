@@ -69,8 +69,9 @@ class CommandLine {
   }
 
   CLI::App& add_command(CLI::App& parent, const char* name, const char* summary, Action action) {
-    return *parent.add_subcommand(name, summary)->callback(
-        [this, action = std::move(action)] { action_ = action; });
+    return *parent.add_subcommand(name, summary)->callback([this, action = std::move(action)] {
+      action_ = action;
+    });
   }
 
   CLI::App& add_client_command(CLI::App& parent, const char* name, const char* summary,
@@ -168,9 +169,9 @@ class CommandLine {
         [this](auto& client) { return export_history(client, arena_id_, path_, prints_json_); })
         .add_option("file", path_, "Output file")
         ->required();
-    add_arena_command("delete", "Delete an arena and its history, irreversibly", [this](auto& client) {
-      return delete_arena(client, arena_id_, prints_json_);
-    });
+    add_arena_command(
+        "delete", "Delete an arena and its history, irreversibly",
+        [this](auto& client) { return delete_arena(client, arena_id_, prints_json_); });
   }
 
   void add_token_command() {
@@ -189,7 +190,8 @@ class CommandLine {
     add_client_command(app_, "replay",
                        "Re-run an arena's log and compare every hash with the one verified live",
                        [this] { return replay_history(connection_, path_, prints_json_); })
-        .add_option("source", path_, "An arena id, or a file from `arena export` (needs no cluster)")
+        .add_option("source", path_,
+                    "An arena id, or a file from `arena export` (needs no cluster)")
         ->required();
   }
 
