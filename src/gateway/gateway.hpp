@@ -1,19 +1,13 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <string>
 
 #include "auth/token.hpp"
 #include "cluster/cluster_client.hpp"
+#include "gateway/static_files.hpp"
 
 namespace tickarena {
-
-/// The web app: file contents by URL path, such as "/index.html".
-using StaticFiles = std::map<std::string, Bytes, std::less<>>;
-
-/// Reads the regular files below `directory`. Blocks, so it belongs in start-up code.
-[[nodiscard]] Result<StaticFiles> load_static_files(const std::string& directory);
 
 struct GatewayOptions {
   /// "host:port" for HTTP and the command WebSocket.

@@ -1,0 +1,155 @@
+#include "gateway/api_requests.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "physics/engine.hpp"
+#include "scene/scene_document.hpp"
+
+namespace tickarena::api {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kNestingDepthMax = 32;
+constexpr size_t kNameBytesMax = 256;
+constexpr std::chrono::seconds kDefaultTimeToLive = std::chrono::days(7);
+constexpr std::chrono::seconds kTimeToLiveMax = std::chrono::days(400);
+
+/// Runs before parsing, because the JSON library serializes and copies recursively.
+Result<void> check_nesting_depth(ByteView text) {
+  int depth = 0;
+  bool is_in_string = false;
+  for (size_t index = 0; index < text.size() && depth <= kNestingDepthMax; ++index) {
+    const char character = text[index];
+    if (character == '"') {
+      is_in_string = !is_in_string;
+    } else if (is_in_string) {
+      index += character == '\\' ? 1 : 0;
+    } else if (character == '[' || character == '{') {
+      ++depth;
+    } else if (character == ']' || character == '}') {
+      --depth;
+    }
+  }
+  if (depth > kNestingDepthMax) {
+    return make_error(ErrorCode::kTooLarge, "the body is nested more than {} levels deep",
+                      kNestingDepthMax);
+  }
+  return {};
+}
+
+Result<json> parse_object(ByteView body, std::initializer_list<std::string_view> field_names) {
+  TICKARENA_RETURN_IF_ERROR(check_nesting_depth(body));
+  json object;
+  try {
+    object = json::parse(body);
+  } catch (const json::exception& error) {
+    const std::string_view message = error.what();
+    return make_error(ErrorCode::kMalformed, "the body is not JSON: {:.200}",
+                      message.substr(message.find(' ') + 1));
+  }
+  if (!object.is_object()) {
+    return make_error(ErrorCode::kMalformed, "the body is not a JSON object");
+  }
+  for (const auto& field : object.items()) {
+    if (std::ranges::find(field_names, field.key()) == field_names.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "field={:.40} is not one of {}", field.key(),
+                        fmt::join(field_names, ", "));
+    }
+  }
+  return object;
+}
+
+/// An absent field is empty.
+Result<std::string> read_string(const json& object, const char* name) {
+  const json value = object.value(name, json(""));
+  if (!value.is_string()) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={:.40} is not a string", name, value.dump());
+  }
+  return value.get<std::string>();
+}
+
+Result<uint64_t> read_integer(const json& object, const char* name, uint64_t default_value,
+                              uint64_t maximum) {
+  return parse_integer(name, object.value(name, json(default_value)).dump(), maximum);
+}
+
+Result<TokenClaims> read_claims(const json& object, std::chrono::sys_seconds wall_time) {
+  const Result<Role> role = read_string(object, "role").and_then(parse_role);
+  TICKARENA_RETURN_IF_ERROR(role);
+  const Result<std::string> subject = read_string(object, "subject");
+  TICKARENA_RETURN_IF_ERROR(subject);
+  const Result<uint64_t> time_to_live =
+      read_integer(object, "ttl_s", kDefaultTimeToLive.count(), kTimeToLiveMax.count());
+  TICKARENA_RETURN_IF_ERROR(time_to_live);
+  if (*time_to_live == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "ttl_s=0 must be positive");
+  }
+  const Result<uint64_t> arena_id = read_integer(object, "arena_id", 0, INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(arena_id);
+  return TokenClaims{
+      .role = *role,
+      .arena_id = object.contains("arena_id") ? std::optional(ArenaId{*arena_id}) : std::nullopt,
+      .subject = *subject,
+      .expires_at = wall_time + std::chrono::seconds(*time_to_live)};
+}
+
+}  // namespace
+
+Result<uint64_t> parse_integer(std::string_view name, std::string_view text, uint64_t maximum) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || value > maximum) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} is not an integer from 0 to {}", name,
+                      text.substr(0, 40), maximum);
+  }
+  return value;
+}
+
+Result<uint64_t> parse_query_integer(const HttpRequest& request, std::string_view name,
+                                     uint64_t default_value, uint64_t maximum) {
+  const std::optional<std::string_view> text = request.find_query_parameter(name);
+  return text ? parse_integer(name, *text, maximum) : default_value;
+}
+
+Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
+  const Result<json> object = parse_object(body, {"name", "scene"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<std::string> name = read_string(*object, "name");
+  TICKARENA_RETURN_IF_ERROR(name);
+  // Names reach terminals and logs, where control characters would be interpreted.
+  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7F; };
+  if (name->empty() || name->size() > kNameBytesMax || std::ranges::any_of(*name, is_control)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "name must have 1 to {} bytes and no control characters", kNameBytesMax);
+  }
+  const auto document = object->find("scene");
+  if (document == object->end()) {
+    return make_error(ErrorCode::kInvalidArgument, "the field scene is missing");
+  }
+  Result<Bytes> scene =
+      scene::compile_scene(document->is_string() ? document->get<std::string>() : document->dump());
+  TICKARENA_RETURN_IF_ERROR(scene);
+  pb::CreateArenaRequest request;
+  request.set_name(*name);
+  request.set_scene(std::move(*scene));
+  request.set_engine_version(physics::kEngineVersion);
+  return request;
+}
+
+Result<TokenClaims> parse_link_request(ByteView body, std::chrono::sys_seconds wall_time) {
+  const Result<json> object = parse_object(body, {"role", "ttl_s"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  return read_claims(*object, wall_time);
+}
+
+Result<TokenClaims> parse_token_request(ByteView body, std::chrono::sys_seconds wall_time) {
+  const Result<json> object = parse_object(body, {"role", "ttl_s", "subject", "arena_id"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  return read_claims(*object, wall_time);
+}
+
+}  // namespace tickarena::api

@@ -1,0 +1,148 @@
+#include "gateway/api_responses.hpp"
+
+#include <cctype>
+#include <nlohmann/json.hpp>
+
+namespace tickarena::api {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+HttpResponse make_json_response(unsigned status, const Json& body) {
+  return {.status = status,
+          .headers = {{"Content-Type", "application/json"}, {"Cache-Control", "no-store"}},
+          .body = body.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'};
+}
+
+/// Turns "ARENA_STATE_LIVE" into "live".
+std::string format_enum_name(std::string_view name, std::string_view prefix) {
+  std::string text(name.substr(std::min(name.size(), prefix.size())));
+  for (char& character : text) {
+    character = static_cast<char>(std::tolower(character));
+  }
+  return text;
+}
+
+template <typename Range, typename Format>
+Json format_array(const Range& elements, Format format) {
+  Json array = Json::array();
+  for (const auto& element : elements) {
+    array.push_back(format(element));
+  }
+  return array;
+}
+
+Json format_arena_summary(const pb::ArenaDescription& arena) {
+  return {{"id", arena.arena_id()},
+          {"name", arena.name()},
+          {"owner", arena.owner()},
+          {"created_at", arena.created_at_unix_s()},
+          {"state", format_enum_name(pb::ArenaState_Name(arena.state()), "ARENA_STATE_")},
+          {"tick", arena.committed_tick()}};
+}
+
+Json format_replica(const pb::ReplicaPlacement& replica) {
+  return {{"replica_id", replica.replica_id()},
+          {"node_id", replica.node_id()},
+          {"first_tick", replica.first_tick()}};
+}
+
+Json format_fence(const pb::FencedReplica& fence) {
+  return {{"replica_id", fence.replica_id()}, {"node_id", fence.node_id()}, {"tick", fence.tick()}};
+}
+
+Json format_audience(const pb::ArenaAudience& audience) {
+  return {{"arena_id", audience.arena_id()}, {"viewer_count", audience.viewer_count()}};
+}
+
+Json format_node(const pb::NodeEntry& node) {
+  const pb::NodeDescription& description = node.description();
+  const pb::NodeLoad& load = node.load();
+  return {{"id", description.node_id()},
+          {"role", format_enum_name(pb::NodeRole_Name(description.role()), "NODE_ROLE_")},
+          {"zone", description.zone()},
+          {"peer_address", description.peer_address()},
+          {"client_url", description.client_url()},
+          {"is_alive", node.is_alive()},
+          {"is_degraded", load.is_degraded()},
+          {"core_count", load.core_count()},
+          {"busy_core_count", std::round(load.busy_core_count() * 1000.0) / 1000},
+          {"viewer_count", load.viewer_count()},
+          {"viewer_capacity", load.viewer_capacity()},
+          {"replica_count", load.replica_count()},
+          {"audiences", format_array(load.audiences(), format_audience)}};
+}
+
+Json format_partition(const ClusterClient& cluster, PartitionId partition_id,
+                      const Json& member_node_ids, const pb::PartitionLoad& load) {
+  const std::optional<NodeId> leader_id = cluster.find_leader(partition_id);
+  return {{"id", partition_id.value},
+          {"leader_node_id", leader_id ? Json(leader_id->value) : Json()},
+          {"member_node_ids", member_node_ids},
+          {"arena_count", load.arena_count()},
+          {"live_arena_count", load.live_arena_count()},
+          {"commands_per_s", load.commands_per_s()}};
+}
+
+}  // namespace
+
+HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& arena) {
+  Json body = format_arena_summary(arena);
+  body.update({{"verified_tick", arena.verified_tick()},
+               {"checkpoint_tick", arena.checkpoint_tick()},
+               {"engine_version", arena.engine_version()},
+               {"participant_count", arena.participant_count()},
+               {"open_session_count", arena.open_session_count()},
+               {"command_count", arena.command_count()},
+               {"partition_id", get_partition_id(ArenaId{arena.arena_id()}).value},
+               {"leader_node_id", arena.leader_node_id()},
+               {"member_node_ids", format_array(arena.member_node_ids(), std::identity())},
+               {"replicas", format_array(arena.replicas(), format_replica)},
+               {"fences", format_array(arena.fences(), format_fence)}});
+  return make_json_response(status, body);
+}
+
+HttpResponse make_list_response(std::span<const pb::ArenaDescription> arenas, bool has_more) {
+  return make_json_response(
+      200, {{"arenas", format_array(arenas, format_arena_summary)},
+            {"next_after", has_more && !arenas.empty() ? Json(arenas.back().arena_id()) : Json()}});
+}
+
+HttpResponse make_token_response(const std::string& token, const TokenClaims& claims,
+                                 std::string_view gateway_url) {
+  Json body = {{"token", token},
+               {"role", get_role_name(claims.role)},
+               {"expires_at", claims.expires_at.time_since_epoch().count()}};
+  if (claims.arena_id) {
+    body["url"] = fmt::format("{}/#token={}", gateway_url, token);
+  }
+  return make_json_response(201, body);
+}
+
+HttpResponse make_join_response(const JoinResult& result) {
+  return make_json_response(200,
+                            {{"token", result.token},
+                             {"arena_id", result.claims.arena_id->value},
+                             {"arena_name", result.arena_name},
+                             {"role", get_role_name(result.claims.role)},
+                             {"subject", result.claims.subject},
+                             {"expires_at", result.claims.expires_at.time_since_epoch().count()},
+                             {"gateway_urls", result.gateway_urls},
+                             {"router_urls", result.router_urls}});
+}
+
+HttpResponse make_cluster_response(const ClusterClient& cluster) {
+  const Json controller_node_ids = format_array(
+      cluster.get_controllers(), [](const ControllerAddress& host) { return host.node_id.value; });
+  Json partitions =
+      Json::array({format_partition(cluster, kControllerPartitionId, controller_node_ids, {})});
+  for (const pb::PartitionEntry& partition : cluster.get_map().partitions()) {
+    partitions.push_back(format_partition(
+        cluster, PartitionId{partition.partition_id()},
+        format_array(partition.desired_node_ids(), std::identity()), partition.load()));
+  }
+  return make_json_response(200, {{"nodes", format_array(cluster.get_map().nodes(), format_node)},
+                                  {"partitions", partitions}});
+}
+
+}  // namespace tickarena::api

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+
+#include "auth/token.hpp"
+#include "cluster/cluster_client.hpp"
+#include "net/http_message.hpp"
+#include "proto/arena.pb.h"
+
+/// The JSON responses of the API; see docs/http-api.md.
+namespace tickarena::api {
+
+struct JoinResult {
+  std::string token;
+  TokenClaims claims;
+  std::string arena_name;
+  std::vector<std::string> gateway_urls;
+  std::vector<std::string> router_urls;
+};
+
+[[nodiscard]] HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& arena);
+[[nodiscard]] HttpResponse make_list_response(std::span<const pb::ArenaDescription> arenas,
+                                              bool has_more);
+/// Includes a share link to `gateway_url` if `claims` names an arena.
+[[nodiscard]] HttpResponse make_token_response(const std::string& token, const TokenClaims& claims,
+                                               std::string_view gateway_url);
+[[nodiscard]] HttpResponse make_join_response(const JoinResult& result);
+[[nodiscard]] HttpResponse make_cluster_response(const ClusterClient& cluster);
+
+}  // namespace tickarena::api

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/cluster_client.hpp"
+#include "proto/arena.pb.h"
+
+namespace tickarena {
+
+/// Sends administration requests to partition leaders, and repeats them when the leader changes.
+class ArenaRequester final : private PeerHandler, private ClusterObserver, private Poller {
+ public:
+  using Callback = std::function<void(Result<pb::ArenaResponse> response)>;
+
+  static constexpr Duration kTimeout = 5s;
+  /// A further request fails at once with kOverloaded.
+  static constexpr size_t kPendingCountMax = 50'000;
+
+  ArenaRequester(Environment& environment, PeerNetwork& network, ClusterClient& cluster);
+
+  /// Calls `callback` once, with the leader's response or error. After kTimeout the error is
+  /// kNoQuorum if the request has certainly changed nothing, and otherwise kTimeout.
+  void send_request(PartitionId partition_id, pb::ArenaRequest request, Callback callback);
+
+ private:
+  struct Pending {
+    pb::ArenaRequest request;
+    Callback callback;
+    Instant deadline;
+    /// The node that has the request now.
+    std::optional<NodeId> node_id;
+    bool was_sent = false;
+  };
+
+  void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
+  void on_leader_changed(PartitionId partition_id) override;
+  Instant poll() override;
+
+  void send_to_leader(Pending& pending);
+
+  Environment& environment_;
+  PeerNetwork& network_;
+  ClusterClient& cluster_;
+  /// By request id, which is also the order of deadlines.
+  std::map<uint64_t, Pending> pending_;
+  uint64_t last_request_id_ = 0;
+  Instant next_retry_time_ = kNever;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "auth/token.hpp"
+#include "cluster/cluster_client.hpp"
+#include "net/websocket_transport.hpp"
+#include "proto/session.pb.h"
+#include "protocol/command_messages.hpp"
+
+namespace tickarena {
+
+/// Relays sessions between command WebSockets and partition leaders.
+///
+/// A command is forwarded at most once, under the handle of its epoch, or refused without being
+/// forwarded. Whenever an outcome can no longer arrive, the client is told that its epoch ended.
+class CommandRelay final : private WebSocketHandler,
+                           private PeerHandler,
+                           private ClusterObserver,
+                           private Poller {
+ public:
+  /// The messages of one connection, of any type. This protects the gateway and its links; the
+  /// stricter limit per identity is the sequencer's.
+  static constexpr double kMessagesPerSecondMax = 200;
+  static constexpr double kMessageBurstMax = 1024;
+
+  CommandRelay(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+               const TokenAuthority& authority, size_t connection_count_max);
+
+  [[nodiscard]] WebSocketTransport& get_transport() { return transport_; }
+
+ private:
+  enum class Phase { kUnauthenticated, kIdle, kAwaitingLeader, kOpening, kOpen };
+
+  struct Client {
+    StreamId stream_id;
+    Phase phase = Phase::kUnauthenticated;
+    /// When the phase times out.
+    Instant deadline;
+    std::chrono::sys_seconds expires_at = std::chrono::sys_seconds::max();
+    /// Describes the current or last epoch.
+    pb::OpenSession open_request;
+    /// The node that knows the handle of `open_request`, in kOpening and kOpen.
+    NodeId leader_id;
+    uint64_t last_sequence = 0;
+    double message_allowance = kMessageBurstMax;
+    Instant allowance_time;
+    bool is_throttled = false;
+
+    [[nodiscard]] ArenaId get_arena_id() const { return {open_request.arena_id()}; }
+  };
+
+  void on_websocket_opened(StreamId stream_id) override;
+  void on_websocket_message(StreamId stream_id, ByteView message) override;
+  void on_websocket_closed(StreamId stream_id, uint16_t code) override;
+  void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
+  void on_leader_changed(PartitionId partition_id) override;
+  Instant poll() override;
+
+  /// An error ends the connection.
+  Result<void> handle_request(Client& client, const protocol::OpenEpoch& request);
+  Result<void> handle_request(Client& client, const protocol::SubmitCommand& command);
+  Result<void> handle_request(Client& client, const protocol::Probe& probe);
+  void handle_response(Client& client, const pb::SessionOpened& opened);
+  void handle_response(Client& client, const pb::CommandOutcome& outcome);
+  void handle_response(Client& client, const pb::SessionClosed& closed);
+
+  /// Returns false, and stops reading from the client for a while, if it exceeds its message rate.
+  bool charge_messages(Client& client, double message_count);
+  void send_open_request(Client& client);
+  void release_handle(Client& client);
+  void end_epoch(Client& client, ErrorCode code, uint32_t retry_after_ms = 0);
+  void disconnect_client(Client& client, const Error& error);
+  void check_clients(Instant now);
+
+  template <typename Message>
+  void send_message(const Client& client, const Message& message);
+
+  Environment& environment_;
+  PeerNetwork& network_;
+  ClusterClient& cluster_;
+  const TokenAuthority& authority_;
+  WebSocketTransport transport_;
+  std::unordered_map<StreamId, Client> clients_;
+  std::unordered_map<uint64_t, Client*> clients_by_handle_;
+  uint64_t last_handle_ = 0;
+  /// The requests of this iteration, by leader. The messages are reused.
+  std::map<NodeId, pb::SessionRequestBatch> request_batches_;
+  pb::SessionResponseBatch response_batch_;
+  Bytes encoded_message_;
+  Instant next_check_time_{};
+};
+
+}  // namespace tickarena

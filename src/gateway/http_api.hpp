@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "auth/token.hpp"
+#include "gateway/arena_requester.hpp"
+#include "gateway/placement.hpp"
+#include "net/http_message.hpp"
+
+namespace tickarena {
+
+inline constexpr std::string_view kCommandPath = "/v1/commands";
+
+/// The endpoints under /v1 (docs/http-api.md). The route table states who may call each one, and
+/// no endpoint runs before that is checked.
+class HttpApi {
+ public:
+  using Responder = std::function<void(Result<HttpResponse> response)>;
+
+  HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+          const TokenAuthority& authority);
+
+  /// Authorizes `request` from its header, so that only a permitted caller can upload a scene.
+  [[nodiscard]] Result<size_t> get_body_limit(const HttpRequest& request) const;
+  /// Calls `respond` once, now or later.
+  void handle_request(HttpRequest request, Responder respond);
+
+ private:
+  struct Route;
+  struct Call;
+  using CallPointer = std::shared_ptr<Call>;
+
+  /// Finds the route and checks everything but ownership, which only the leader knows.
+  [[nodiscard]] Result<Call> authorize_request(const HttpRequest& request) const;
+  void load_arena(const CallPointer& call);
+  void run_endpoint(const CallPointer& call);
+
+  /// Each endpoint either returns an error or responds.
+  Result<void> create_arena(const CallPointer& call);
+  Result<void> list_arenas(const CallPointer& call);
+  Result<void> inspect_arena(const CallPointer& call);
+  Result<void> delete_arena(const CallPointer& call);
+  Result<void> create_link(const CallPointer& call);
+  Result<void> join_arena(const CallPointer& call);
+  Result<void> export_history(const CallPointer& call);
+  Result<void> create_token(const CallPointer& call);
+  Result<void> inspect_cluster(const CallPointer& call);
+
+  Result<void> submit_creation(const CallPointer& call, pb::CreateArenaRequest creation);
+  Result<void> respond_with_token(const CallPointer& call, const TokenClaims& claims);
+  [[nodiscard]] std::vector<std::string> select_command_urls();
+  [[nodiscard]] std::string generate_identifier();
+
+  Environment& environment_;
+  const ClusterClient& cluster_;
+  const TokenAuthority& authority_;
+  ArenaRequester requester_;
+  RouterSelector router_selector_;
+  PartitionSelector partition_selector_;
+  size_t creation_count_ = 0;
+};
+
+}  // namespace tickarena
