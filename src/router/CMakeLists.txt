@@ -1,1 +1,2 @@
-tickarena_add_library(router tickarena::auth tickarena::cluster tickarena::net tickarena::view)
+tickarena_add_library(router tickarena::auth tickarena::cluster tickarena::net tickarena::protocol
+                      tickarena::view Boost::headers spdlog::spdlog)

@@ -1,0 +1,166 @@
+#include "router/arena_feed.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/limits.hpp"
+
+namespace tickarena {
+namespace {
+
+/// Leaves time for the next advance() and for the write, within limits::kStaleAge.
+constexpr Duration kLiveAgeMax = limits::kStaleAge - 2 * ArenaFeed::kAdvanceInterval;
+/// Without a usable snapshot after this time, the feed asks another replica.
+constexpr Duration kSourceSnapshotTimeout = 400ms;
+
+}  // namespace
+
+ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
+    : context_(context),
+      arena_id_(arena_id),
+      created_at_(context.environment.get_time()),
+      subscriptions_(arena_id, context.network, context.outbox) {}
+
+void ArenaFeed::add_loop(size_t loop_index) {
+  loop_indices_.push_back(loop_index);
+  std::vector<FeedUpdate>& updates = context_.pending_updates[loop_index];
+  for (Tick tick = ring_.get_first_tick(); tick < ring_.get_end_tick(); tick = tick.next()) {
+    updates.push_back({arena_id_, ring_.get_frame(tick)});
+  }
+  updates.push_back({arena_id_, published_state_});
+  if (arena_state_ == pb::ARENA_STATE_NOT_FOUND) {
+    updates.push_back({arena_id_, ArenaNotFound{}});
+  }
+}
+
+void ArenaFeed::remove_loop(size_t loop_index) {
+  std::erase(loop_indices_, loop_index);
+}
+
+void ArenaFeed::request_snapshot(Tick tick) {
+  if (snapshot_ && snapshot_->tick >= tick) {
+    publish(snapshot_);
+  } else {
+    view_keeper_.request_snapshot();
+    advance_view(context_.environment.get_time());
+  }
+}
+
+void ArenaFeed::watch() {
+  leader_id_ = context_.cluster.find_leader(get_partition_id(arena_id_));
+  if (leader_id_) {
+    context_.outbox.get_watch_request(*leader_id_).add_watched_arena_ids(arena_id_.value);
+  }
+}
+
+void ArenaFeed::stop() {
+  // A peer processes cancellations first, so an earlier request must be in an earlier message.
+  context_.outbox.flush(context_.network);
+  if (leader_id_) {
+    context_.outbox.get_watch_request(*leader_id_).add_unwatched_arena_ids(arena_id_.value);
+  }
+  subscriptions_.set_replicas({});
+}
+
+void ArenaFeed::handle_status(const pb::WatchedArena& status) {
+  if (status.state() == pb::ARENA_STATE_NOT_FOUND) {
+    publish(ArenaNotFound{});
+  } else if (status.replica_set_version() < replica_set_version_) {
+    return;
+  }
+  arena_state_ = status.state();
+  replica_set_version_ = status.replica_set_version();
+  std::vector<CountedReplica> replicas;
+  for (const pb::ReplicaPlacement& placement : status.replicas()) {
+    replicas.push_back({{placement.replica_id()}, {placement.first_tick()}});
+  }
+  verifier_.set_replicas(std::move(replicas));
+  subscriptions_.set_replicas(status.replicas());
+  advance(context_.environment.get_time());
+}
+
+void ArenaFeed::handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now) {
+  const ReplicaId replica_id{frame.replica_id()};
+  if (!subscriptions_.record_frame(node_id, replica_id)) {
+    return;
+  }
+  const std::optional<Instant> closed_at =
+      frame.has_closed_at_ns()
+          ? context_.network.convert_peer_time(node_id, make_instant(frame.closed_at_ns()))
+          : std::nullopt;
+  verifier_.add_frame(replica_id, frame.frame(), closed_at, now);
+  advance(now);
+}
+
+void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
+  view_keeper_.add_source_snapshot(snapshot.snapshot());
+  advance_view(context_.environment.get_time());
+}
+
+void ArenaFeed::advance(Instant now) {
+  while (SharedFrame frame = verifier_.take_frame(now)) {
+    publish(frame);
+    ring_.add_frame(std::move(frame));
+  }
+  if (const protocol::StreamState state = compute_state(now); state != published_state_) {
+    published_state_ = state;
+    publish(state);
+  }
+  subscriptions_.subscribe(verifier_.get_next_tick(), now);
+  advance_view(now);
+}
+
+void ArenaFeed::corrupt_view() {
+  view_keeper_.inject_corruption(context_.environment.generate_random());
+}
+
+void ArenaFeed::publish(const FeedUpdate::Event& event) {
+  for (const size_t loop_index : loop_indices_) {
+    context_.pending_updates[loop_index].push_back({arena_id_, event});
+  }
+}
+
+void ArenaFeed::advance_view(Instant now) {
+  if (const std::shared_ptr<ViewJob> job = view_keeper_.start_job(ring_)) {
+    // Not kBackground: viewer loops may use every core, and joiners wait for this work.
+    context_.environment.run_task(
+        TaskQueue::kLive, job->builds_snapshot ? now : now + 1s, [job] { job->run(); },
+        [job, weak_feed = weak_from_this()] {
+          if (const std::shared_ptr<ArenaFeed> feed = weak_feed.lock()) {
+            feed->finish_view_job(*job);
+          }
+        });
+  } else if (view_keeper_.needs_source_snapshot() && !ring_.is_empty() &&
+             now >= next_source_request_at_ && subscriptions_.request_snapshot()) {
+    next_source_request_at_ = now + kSourceSnapshotTimeout;
+  }
+}
+
+void ArenaFeed::finish_view_job(ViewJob& job) {
+  view_keeper_.finish_job(job);
+  if (job.error) {
+    spdlog::warn("arena {}: rebuilding the router's view: {}", arena_id_, job.error->message);
+  }
+  if (job.snapshot) {
+    snapshot_ = job.snapshot;
+    publish(snapshot_);
+  }
+  advance_view(context_.environment.get_time());
+}
+
+protocol::StreamState ArenaFeed::compute_state(Instant now) const {
+  using protocol::StreamState;
+  const bool is_late = ring_.is_empty() ? created_at_ + kLiveAgeMax < now
+                                        : ring_.get_newest_frame().is_older_than(kLiveAgeMax, now);
+  if (is_late && !leader_id_) {
+    return StreamState::kPaused;
+  }
+  if (arena_state_ == pb::ARENA_STATE_SUSPENDED) {
+    return StreamState::kSuspended;
+  }
+  if (arena_state_ == pb::ARENA_STATE_OVERLOADED) {
+    return StreamState::kOverloaded;
+  }
+  return is_late ? StreamState::kStale : StreamState::kLive;
+}
+
+}  // namespace tickarena

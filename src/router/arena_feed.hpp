@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_client.hpp"
+#include "router/replica_subscriptions.hpp"
+#include "router/view_keeper.hpp"
+
+namespace tickarena {
+
+/// What the feeds of a router share.
+struct FeedContext {
+  Environment& environment;
+  PeerNetwork& network;
+  ClusterClient& cluster;
+  UpstreamOutbox outbox;
+  /// By viewer loop: the updates to post at the end of the iteration.
+  std::vector<std::vector<FeedUpdate>> pending_updates;
+};
+
+/// The router's verified stream of one arena. Watches the arena at its leader, matches the frames
+/// of its replicas, and publishes frames, snapshots and the stream state to the viewer loops.
+class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
+ public:
+  /// advance() must be called at least this often.
+  static constexpr Duration kAdvanceInterval = 10ms;
+
+  ArenaFeed(FeedContext& context, ArenaId arena_id);
+
+  /// Publishes the current state and ring to the viewer loop `loop_index`, then every change.
+  void add_loop(size_t loop_index);
+  void remove_loop(size_t loop_index);
+  [[nodiscard]] bool has_loops() const { return !loop_indices_.empty(); }
+  /// Publishes a snapshot whose tick is at least `tick`, as soon as there is one.
+  void request_snapshot(Tick tick);
+
+  /// Watches the arena at the current leader of its partition, if there is one.
+  void watch();
+  /// Ends the watch and the subscriptions.
+  void stop();
+
+  void handle_status(const pb::WatchedArena& status);
+  void handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now);
+  void handle_snapshot(const pb::ReplicaSnapshot& snapshot);
+  ReplicaSubscriptions& get_subscriptions() { return subscriptions_; }
+
+  /// Releases matched frames and starts whatever else is due.
+  void advance(Instant now);
+
+  void corrupt_view();
+
+ private:
+  void publish(const FeedUpdate::Event& event);
+  void advance_view(Instant now);
+  void finish_view_job(ViewJob& job);
+  [[nodiscard]] protocol::StreamState compute_state(Instant now) const;
+
+  FeedContext& context_;
+  ArenaId arena_id_;
+  Instant created_at_;
+  std::vector<size_t> loop_indices_;
+  std::optional<NodeId> leader_id_;
+  pb::ArenaState arena_state_ = pb::ARENA_STATE_STARTING;
+  uint64_t replica_set_version_ = 0;
+  ReplicaSubscriptions subscriptions_;
+  FrameVerifier verifier_;
+  FrameRing ring_;
+  ViewKeeper view_keeper_;
+  Instant next_source_request_at_ = Instant::min();
+  SharedSnapshot snapshot_;
+  protocol::StreamState published_state_ = protocol::StreamState::kLive;
+};
+
+}  // namespace tickarena

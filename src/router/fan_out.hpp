@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "net/websocket_transport.hpp"
+#include "router/audience.hpp"
+
+namespace tickarena {
+
+/// Decides which viewer of a loop is written next, and what it gets.
+///
+/// A write costs the same whatever its size, and each one carries all the ticks that its viewer
+/// lacks. So spectators get one write per tick while the loop keeps up, and otherwise several
+/// ticks per write, at evenly staggered times, without any setting.
+class FanOut {
+ public:
+  /// A spectator whose next frame has waited this long goes before joining spectators, which
+  /// therefore cannot push the others beyond four ticks per write.
+  static constexpr Duration kSpectatorDelayMax = 3 * kTickPeriod;
+  /// A viewer whose next frame leaves the ring twice within this time gets periodic snapshots for
+  /// this time. Then the stream is tried again.
+  static constexpr Duration kSlowViewerPeriod = 30s;
+  static constexpr Duration kPeriodicSnapshotInterval = 2s;
+
+  FanOut(WebSocketTransport& transport, std::function<void(const FeedRequest&)> send_request);
+
+  void add_frame(Audience& audience, SharedFrame frame);
+  void set_snapshot(Audience& audience, SharedSnapshot snapshot);
+  void set_state(Audience& audience, protocol::StreamState state);
+
+  /// Queues a viewer that has just subscribed, became writable or is due for a periodic snapshot.
+  void schedule_catch_up(Viewer& viewer);
+
+  /// Makes the most urgent writes, few enough that a new tick is not kept waiting. Returns true if
+  /// more are due.
+  bool write_slice(Instant now);
+
+ private:
+  /// One buffer of a write, and the state of the viewer once the transport has taken it.
+  struct WriteStep {
+    Tick next_tick;
+    protocol::StreamState state = protocol::StreamState::kLive;
+    bool needs_snapshot = false;
+  };
+
+  ViewerList* select_queue(Instant now);
+  /// Returns the number of bytes offered to the transport.
+  size_t serve_viewer(Viewer& viewer, Instant now);
+  void plan_write(Viewer& viewer, Instant now);
+  void add_buffer(ByteView buffer);
+  void add_state(protocol::StreamState state);
+  void enqueue_after_write(Viewer& viewer);
+  void request_snapshot(Audience& audience);
+
+  WebSocketTransport& transport_;
+  std::function<void(const FeedRequest&)> send_request_;
+  /// StreamStatus messages as WebSocket frames, by StreamState.
+  std::array<Bytes, 5> state_messages_;
+  /// Viewers that were current when a frame or state arrived, in order of waiting time.
+  ViewerLists live_queues_;
+  ViewerLists catch_up_queues_;
+  uint32_t overdue_write_count_ = 0;
+
+  /// The write being planned.
+  std::vector<ByteView> buffers_;
+  std::vector<WriteStep> steps_;
+  WriteStep planned_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/time.hpp"
+#include "view/frame_header.hpp"
+
+namespace tickarena {
+
+/// A frame that two counted replicas produced identically. Immutable, and shared by all threads.
+class VerifiedFrame {
+ public:
+  /// Restricts construction to the verifier.
+  class Key {
+    friend class FrameVerifier;
+    Key() = default;
+  };
+
+  VerifiedFrame(Key key, const view::FrameHeader& header, ByteView payload,
+                std::optional<Instant> closed_at, Instant verified_at);
+
+  [[nodiscard]] const view::FrameHeader& get_header() const { return header_; }
+  [[nodiscard]] Tick get_tick() const { return header_.tick; }
+  [[nodiscard]] std::optional<Instant> get_closed_at() const { return closed_at_; }
+  [[nodiscard]] Instant get_verified_at() const { return verified_at_; }
+  /// Returns true if the tick may have closed more than `age` before `now`.
+  [[nodiscard]] bool is_older_than(Duration age, Instant now) const {
+    return !closed_at_ || *closed_at_ + age < now;
+  }
+  /// The complete WebSocket frame that every viewer receives.
+  [[nodiscard]] ByteView get_message() const { return message_; }
+  /// The input of view::View::apply_frame().
+  [[nodiscard]] ByteView get_payload() const {
+    return get_message().substr(message_.size() - payload_size_);
+  }
+
+ private:
+  view::FrameHeader header_;
+  std::optional<Instant> closed_at_;
+  Instant verified_at_;
+  size_t payload_size_;
+  Bytes message_;
+};
+
+using SharedFrame = std::shared_ptr<const VerifiedFrame>;
+
+/// A replica that the log counts for `first_tick` and later ticks.
+struct CountedReplica {
+  ReplicaId id;
+  Tick first_tick;
+};
+
+/// Matches the frames that an arena's replicas publish. Performs no I/O.
+class FrameVerifier {
+ public:
+  /// A matched tick waits this long for a match of the ticks before it.
+  static constexpr Duration kGapTimeout = 200ms;
+  /// Beyond this number of unreleased ticks, the oldest is dropped.
+  static constexpr size_t kPendingTickCountMax = 512;
+
+  /// Discards the unmatched frames of replicas that no longer count.
+  void set_replicas(std::vector<CountedReplica> replicas);
+
+  /// Ignores a malformed frame, one from a replica that does not count for its tick, and a second
+  /// one from the same replica. `closed_at` is a lower bound on the local clock.
+  void add_frame(ReplicaId replica_id, ByteView frame, std::optional<Instant> closed_at,
+                 Instant now);
+
+  /// Returns the next matched frame, or null. Ticks ascend, and are contiguous unless a tick stayed
+  /// unmatched for kGapTimeout after a later one matched.
+  [[nodiscard]] SharedFrame take_frame(Instant now);
+
+  /// Returns the tick after the newest released one; 0 before the first.
+  [[nodiscard]] Tick get_next_tick() const { return next_tick_; }
+
+ private:
+  struct Candidate {
+    ReplicaId replica_id;
+    Bytes frame;
+    std::optional<Instant> closed_at;
+  };
+
+  [[nodiscard]] bool is_counted(ReplicaId replica_id, Tick tick) const;
+
+  std::vector<CountedReplica> replicas_;
+  std::map<Tick, std::vector<Candidate>> candidates_;
+  std::map<Tick, SharedFrame> matched_frames_;
+  Tick next_tick_;
+};
+
+}  // namespace tickarena

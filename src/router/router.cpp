@@ -1,0 +1,256 @@
+#include "router/router.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "router/arena_feed.hpp"
+#include "router/viewer_loop.hpp"
+
+namespace tickarena {
+namespace {
+
+/// The number of arenas whose audience is reported to the controller.
+constexpr size_t kReportedAudienceCountMax = 16;
+
+/// Leaves descriptors for peer links and for connections that have not subscribed yet.
+uint32_t compute_viewer_capacity(const RouterOptions& options, const Environment& environment) {
+  const uint32_t file_limit = environment.get_process_usage().open_file_limit;
+  const uint32_t capacity = file_limit - std::min(file_limit / 4, 1'000U);
+  return options.viewer_capacity == 0 ? capacity : std::min(options.viewer_capacity, capacity);
+}
+
+/// Returns the URL of the live router, other than `own_id`, with the most room; empty if all are
+/// nearly full.
+std::string find_redirect_url(const pb::ClusterMap& map, NodeId own_id) {
+  std::string url;
+  int64_t largest_room = 0;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    const pb::NodeDescription& description = node.description();
+    const int64_t capacity = node.load().viewer_capacity();
+    const int64_t room = capacity - capacity / 10 - node.load().viewer_count();
+    if (description.role() == pb::NODE_ROLE_ROUTER && node.is_alive() &&
+        description.node_id() != own_id.value && room > largest_room) {
+      largest_room = room;
+      url = description.client_url() + "/v1/view";
+    }
+  }
+  return url;
+}
+
+}  // namespace
+
+/// The router's main loop: routes peer messages to the arena feeds, and their updates to the
+/// viewer loops.
+class Router::Implementation final : private PeerHandler, private ClusterObserver, private Poller {
+ public:
+  Implementation(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+                 TokenAuthority token_authority, RouterOptions options,
+                 const std::vector<Environment*>& extra_event_loops)
+      : context_{environment, network, cluster},
+        token_authority_(std::move(token_authority)),
+        options_(std::move(options)),
+        quota_(compute_viewer_capacity(options_, environment)) {
+    for (Environment* event_loop : extra_event_loops) {
+      add_viewer_loop(*event_loop);
+    }
+    if (loops_.empty()) {
+      add_viewer_loop(environment);
+    }
+    context_.pending_updates.resize(loops_.size());
+    network.add_handler(Channel::kWatch, *this);
+    network.add_handler(Channel::kFrame, *this);
+    cluster.add_observer(*this);
+    environment.add_poller(*this);
+  }
+
+  Result<void> listen() {
+    for (Loop& loop : loops_) {
+      TICKARENA_RETURN_IF_ERROR(loop.viewers->listen(options_, loops_.size() > 1));
+    }
+    return {};
+  }
+
+  ArenaFeed* find_feed(ArenaId arena_id) {
+    const auto found = feeds_.find(arena_id);
+    return found == feeds_.end() ? nullptr : found->second.get();
+  }
+
+ private:
+  struct Loop {
+    Environment* environment;
+    /// Used only on `environment`.
+    std::unique_ptr<ViewerLoop> viewers;
+    std::map<ArenaId, uint32_t> viewer_counts;
+  };
+
+  void add_viewer_loop(Environment& event_loop) {
+    const size_t index = loops_.size();
+    ViewerLoop::Callbacks callbacks{
+        .send_request =
+            [this, index](const FeedRequest& request) {
+              context_.environment.post([this, index, request] { handle_request(index, request); });
+            },
+        .report_viewer_counts =
+            [this, index](std::map<ArenaId, uint32_t> counts) {
+              context_.environment.post([this, index, counts = std::move(counts)]() mutable {
+                loops_[index].viewer_counts = std::move(counts);
+              });
+            }};
+    loops_.push_back({&event_loop, std::make_unique<ViewerLoop>(event_loop, token_authority_,
+                                                                quota_, std::move(callbacks))});
+  }
+
+  void handle_request(size_t loop_index, const FeedRequest& request) {
+    std::shared_ptr<ArenaFeed>& feed = feeds_[request.arena_id];
+    switch (request.kind) {
+      case FeedRequest::Kind::kOpen:
+        if (!feed) {
+          feed = std::make_shared<ArenaFeed>(context_, request.arena_id);
+          feed->watch();
+        }
+        feed->add_loop(loop_index);
+        break;
+      case FeedRequest::Kind::kClose:
+        feed->remove_loop(loop_index);
+        if (!feed->has_loops()) {
+          feed->stop();
+          feeds_.erase(request.arena_id);
+        }
+        break;
+      case FeedRequest::Kind::kSnapshot:
+        feed->request_snapshot(request.tick);
+        break;
+    }
+  }
+
+  void on_peer_message(NodeId node_id, Channel channel, ByteView message) override {
+    const auto size = static_cast<int>(message.size());
+    if (pb::WatchUpdate update;
+        channel == Channel::kWatch && update.ParseFromArray(message.data(), size)) {
+      for (const pb::WatchedArena& status : update.arenas()) {
+        if (ArenaFeed* feed = find_feed({status.arena_id()})) {
+          feed->handle_status(status);
+        }
+      }
+    } else if (channel == Channel::kFrame && frame_message_.ParseFromArray(message.data(), size)) {
+      handle_deliveries(node_id, frame_message_.deliveries());
+    } else {
+      spdlog::warn("node {} sent a malformed message on channel {}", node_id,
+                   static_cast<int>(channel));
+      context_.network.reset_link(node_id);
+    }
+  }
+
+  void handle_deliveries(NodeId node_id, const pb::FrameDeliveries& deliveries) {
+    const Instant now = context_.environment.get_time();
+    for (const pb::ReplicaFrame& frame : deliveries.frames()) {
+      if (ArenaFeed* feed = find_feed({frame.arena_id()})) {
+        feed->handle_frame(node_id, frame, now);
+      }
+    }
+    for (const pb::ReplicaSnapshot& snapshot : deliveries.snapshots()) {
+      if (ArenaFeed* feed = find_feed({snapshot.arena_id()})) {
+        feed->handle_snapshot(snapshot);
+      }
+    }
+    for (const pb::FrameSource& source : deliveries.ended_subscriptions()) {
+      if (ArenaFeed* feed = find_feed({source.arena_id()})) {
+        feed->get_subscriptions().record_ended_subscription(node_id, {source.replica_id()}, now);
+      }
+    }
+  }
+
+  void on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) override {
+    for (const auto& [arena_id, feed] : feeds_) {
+      feed->get_subscriptions().record_disconnection(node_id);
+    }
+  }
+
+  void on_leader_changed(PartitionId partition_id) override {
+    for (const auto& [arena_id, feed] : feeds_) {
+      if (get_partition_id(arena_id) == partition_id) {
+        feed->watch();
+      }
+    }
+  }
+
+  void on_map_changed() override {
+    const std::string url =
+        find_redirect_url(context_.cluster.get_map(), context_.network.get_node_id());
+    for (Loop& loop : loops_) {
+      loop.environment->post([&viewers = *loop.viewers, url] { viewers.mark_ready(url); });
+    }
+  }
+
+  void add_load(pb::NodeReport& report) override {
+    pb::NodeLoad& load = *report.mutable_load();
+    load.set_viewer_count(quota_.get_count());
+    load.set_viewer_capacity(quota_.get_capacity(kSpectatorPriority));
+    std::map<ArenaId, uint32_t> total_counts;
+    for (const Loop& loop : loops_) {
+      for (const auto& [arena_id, count] : loop.viewer_counts) {
+        total_counts[arena_id] += count;
+      }
+    }
+    std::vector<std::pair<ArenaId, uint32_t>> audiences(total_counts.begin(), total_counts.end());
+    std::ranges::stable_sort(audiences, std::greater{}, &std::pair<ArenaId, uint32_t>::second);
+    audiences.resize(std::min(audiences.size(), kReportedAudienceCountMax));
+    for (const auto& [arena_id, count] : audiences) {
+      pb::ArenaAudience& audience = *load.add_audiences();
+      audience.set_arena_id(arena_id.value);
+      audience.set_viewer_count(count);
+    }
+  }
+
+  Instant poll() override {
+    if (const Instant now = context_.environment.get_time(); now >= next_advance_at_) {
+      for (const auto& [arena_id, feed] : feeds_) {
+        feed->advance(now);
+      }
+      next_advance_at_ = now + ArenaFeed::kAdvanceInterval;
+    }
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      if (std::vector<FeedUpdate>& updates = context_.pending_updates[index]; !updates.empty()) {
+        loops_[index].environment->post(
+            [&viewers = *loops_[index].viewers, batch = std::exchange(updates, {})] {
+              viewers.apply_updates(batch);
+            });
+      }
+    }
+    context_.outbox.flush(context_.network);
+    return feeds_.empty() ? kNever : next_advance_at_;
+  }
+
+  FeedContext context_;
+  TokenAuthority token_authority_;
+  RouterOptions options_;
+  ViewerQuota quota_;
+  std::vector<Loop> loops_;
+  std::unordered_map<ArenaId, std::shared_ptr<ArenaFeed>> feeds_;
+  /// Reused, so that parsing allocates little.
+  pb::FrameMessage frame_message_;
+  Instant next_advance_at_ = Instant::min();
+};
+
+Router::Router(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+               TokenAuthority token_authority, RouterOptions options,
+               const std::vector<Environment*>& extra_event_loops)
+    : implementation_(std::make_unique<Implementation>(environment, network, cluster,
+                                                       std::move(token_authority),
+                                                       std::move(options), extra_event_loops)) {}
+
+Router::~Router() = default;
+
+Result<void> Router::listen() {
+  return implementation_->listen();
+}
+
+void Router::corrupt_view(ArenaId arena_id) {
+  if (ArenaFeed* feed = implementation_->find_feed(arena_id)) {
+    feed->corrupt_view();
+  }
+}
+
+}  // namespace tickarena

@@ -1,0 +1,269 @@
+#include "router/viewer_loop.hpp"
+
+#include "base/coverage.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr Duration kSweepInterval = 500ms;
+/// More probes between two sweeps close the connection, because each one costs a write.
+constexpr uint16_t kProbesPerSweepMax = 32;
+/// The unsent bytes that the kernel holds for one viewer.
+constexpr size_t kSendBufferBytes = 64 << 10;
+/// What the transport may hold for one viewer: the rest of the largest snapshot, and probe answers.
+constexpr size_t kQueuedBytesMax = 1 << 20;
+constexpr uint32_t kRetryAfterMilliseconds = 1000;
+
+tl::unexpected<Error> make_missing_arena_error(ArenaId arena_id) {
+  return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
+}
+
+}  // namespace
+
+bool ViewerQuota::try_acquire(Priority priority) {
+  if (++count_ > get_capacity(priority)) {
+    --count_;
+    return false;
+  }
+  return true;
+}
+
+uint32_t ViewerQuota::get_capacity(Priority priority) const {
+  return priority == kStudentPriority ? capacity_ : capacity_ - capacity_ / 20;
+}
+
+ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_authority,
+                       ViewerQuota& quota, Callbacks callbacks)
+    : environment_(environment),
+      token_authority_(token_authority),
+      quota_(quota),
+      callbacks_(std::move(callbacks)),
+      transport_(environment,
+                 {.message_bytes_max = protocol::kClientMessageBytesMax,
+                  .queued_bytes_max = kQueuedBytesMax},
+                 *this),
+      http_server_(environment, {.transfer_timeout = kSubscribeTimeout}, *this),
+      fan_out_(transport_, callbacks_.send_request) {
+  environment.add_poller(*this);
+}
+
+Result<void> ViewerLoop::listen(const RouterOptions& options, bool shares_address) {
+  return http_server_.listen(options.listen_address, {.uses_tls = options.uses_tls,
+                                                      .send_buffer_bytes = kSendBufferBytes,
+                                                      .shares_address = shares_address});
+}
+
+void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates) {
+  for (const auto& [arena_id, event] : updates) {
+    const auto found = audiences_.find(arena_id);
+    if (found == audiences_.end()) {
+      continue;
+    }
+    Audience& audience = found->second;
+    if (const auto* frame = std::get_if<SharedFrame>(&event)) {
+      fan_out_.add_frame(audience, *frame);
+    } else if (const auto* snapshot = std::get_if<SharedSnapshot>(&event)) {
+      fan_out_.set_snapshot(audience, *snapshot);
+    } else if (const auto* state = std::get_if<protocol::StreamState>(&event)) {
+      fan_out_.set_state(audience, *state);
+    } else {
+      audience.is_arena_missing = true;
+      next_sweep_at_ = Instant::min();
+    }
+  }
+}
+
+void ViewerLoop::mark_ready(std::string redirect_url) {
+  is_ready_ = true;
+  redirect_url_ = std::move(redirect_url);
+}
+
+void ViewerLoop::on_http_request(StreamId stream_id, HttpRequest request) {
+  const std::string_view path = request.get_path();
+  if (path == "/v1/view") {
+    http_server_.upgrade(stream_id, request, transport_);
+  } else if (path == "/healthz" || (path == "/readyz" && is_ready_)) {
+    http_server_.respond(stream_id, {.headers = {{"Content-Type", "text/plain"}}, .body = "ok\n"});
+  } else {
+    const Error error =
+        path == "/readyz"
+            ? Error{ErrorCode::kUnavailable, "the router has no cluster map yet"}
+            : Error{ErrorCode::kNotFound, "a router serves only /v1/view, /healthz and /readyz"};
+    http_server_.respond(stream_id, make_error_response(error));
+  }
+}
+
+void ViewerLoop::on_websocket_opened(StreamId stream_id) {
+  Viewer& viewer = viewers_[stream_id];
+  viewer.stream_id = stream_id;
+  viewer.connected_at = environment_.get_time();
+}
+
+void ViewerLoop::on_websocket_message(StreamId stream_id, ByteView message) {
+  if (const Result<void> result = handle_request(viewers_.at(stream_id), message); !result) {
+    fail_viewer(stream_id, result.error());
+  }
+}
+
+void ViewerLoop::on_websocket_writable(StreamId stream_id) {
+  if (Viewer& viewer = viewers_.at(stream_id); viewer.audience != nullptr) {
+    viewer.blocked_since = kNever;
+    fan_out_.schedule_catch_up(viewer);
+  }
+}
+
+void ViewerLoop::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
+  remove_viewer(stream_id);
+}
+
+Instant ViewerLoop::poll() {
+  const Instant now = environment_.get_time();
+  if (now >= next_sweep_at_) {
+    sweep_viewers(now);
+    sweep_audiences(now);
+    next_sweep_at_ = now + kSweepInterval;
+  }
+  return fan_out_.write_slice(now) ? now : next_sweep_at_;
+}
+
+Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
+  const Result<protocol::RouterRequest> request = protocol::decode_router_request(message);
+  TICKARENA_RETURN_IF_ERROR(request);
+  const auto* subscribe = std::get_if<protocol::Subscribe>(&*request);
+  if ((subscribe != nullptr) != (viewer.audience == nullptr)) {
+    return make_error(ErrorCode::kProtocolViolation,
+                      "Subscribe must be the first message and must not be repeated");
+  }
+  if (subscribe != nullptr) {
+    return subscribe_viewer(viewer, *subscribe);
+  }
+  if (++viewer.probe_count > kProbesPerSweepMax) {
+    return make_error(ErrorCode::kRateLimited, "more than {} probes arrived within {} ms",
+                      kProbesPerSweepMax, to_milliseconds(kSweepInterval));
+  }
+  const protocol::ProbeAnswer answer{std::get<protocol::Probe>(*request).probe_id,
+                                     environment_.get_time()};
+  transport_.send(viewer.stream_id, protocol::encode(answer));
+  return {};
+}
+
+Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe) {
+  const Result<TokenClaims> claims =
+      token_authority_.verify_token(subscribe.token, environment_.get_wall_time());
+  TICKARENA_RETURN_IF_ERROR(claims);
+  if (!claims->arena_id) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the token names no arena; exchange it at POST /v1/arenas/{{id}}/join");
+  }
+  viewer.priority = claims->role == Role::kSpectator ? kSpectatorPriority : kStudentPriority;
+  if (!quota_.try_acquire(viewer.priority)) {
+    mark_branch("router.full");
+    redirect_viewer(viewer.stream_id, redirect_url_);
+    return {};
+  }
+  const auto [entry, is_new] = audiences_.try_emplace(*claims->arena_id);
+  Audience& audience = entry->second;
+  if (is_new) {
+    audience.arena_id = *claims->arena_id;
+    callbacks_.send_request({FeedRequest::Kind::kOpen, audience.arena_id});
+  }
+  ++audience.viewer_count;
+  viewer.audience = &audience;
+  if (audience.is_arena_missing) {
+    return make_missing_arena_error(audience.arena_id);
+  }
+  viewer.token_expires_at = claims->expires_at;
+  if (subscribe.resume_tick) {
+    viewer.next_tick = subscribe.resume_tick->next();
+    viewer.resume_view_hash = subscribe.resume_view_hash;
+  } else {
+    viewer.snapshot_reason = protocol::SnapshotReason::kJoin;
+  }
+  fan_out_.schedule_catch_up(viewer);
+  return {};
+}
+
+Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
+                                        std::chrono::sys_seconds wall_time) {
+  if (viewer.audience == nullptr) {
+    if (now >= viewer.connected_at + kSubscribeTimeout) {
+      return make_error(ErrorCode::kTimeout, "no Subscribe message arrived within {} s",
+                        kSubscribeTimeout / 1s);
+    }
+    return {};
+  }
+  if (viewer.audience->is_arena_missing) {
+    return make_missing_arena_error(viewer.audience->arena_id);
+  }
+  if (wall_time >= viewer.token_expires_at) {
+    return make_error(ErrorCode::kTokenExpired, "the token expired at Unix time {}",
+                      viewer.token_expires_at.time_since_epoch().count());
+  }
+  if (viewer.blocked_since <= now - kBlockedTimeout) {
+    mark_branch("router.blocked_viewer_closed");
+    return make_error(ErrorCode::kTimeout, "the connection accepted no data for {} s",
+                      kBlockedTimeout / 1s);
+  }
+  return {};
+}
+
+void ViewerLoop::sweep_viewers(Instant now) {
+  const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
+  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
+    Viewer& viewer = (entry++)->second;
+    viewer.probe_count = 0;
+    if (const Result<void> result = check_timeouts(viewer, now, wall_time); !result) {
+      fail_viewer(viewer.stream_id, result.error());
+    } else if (viewer.resume_view_hash && !viewer.audience->ring.is_empty() &&
+               now >= viewer.connected_at + kResumeTimeout) {
+      mark_branch("router.viewer_ahead");
+      redirect_viewer(viewer.stream_id, {});
+    } else if (now >= viewer.next_snapshot_at) {
+      viewer.next_snapshot_at = kNever;
+      fan_out_.schedule_catch_up(viewer);
+    }
+  }
+}
+
+void ViewerLoop::sweep_audiences(Instant now) {
+  std::map<ArenaId, uint32_t> viewer_counts;
+  for (auto entry = audiences_.begin(); entry != audiences_.end();) {
+    const Audience& audience = (entry++)->second;
+    const ArenaId arena_id = audience.arena_id;
+    if (audience.viewer_count > 0) {
+      viewer_counts[arena_id] = audience.viewer_count;
+    } else if (now >= audience.emptied_at + kAudienceLingerTime) {
+      callbacks_.send_request({FeedRequest::Kind::kClose, arena_id});
+      audiences_.erase(arena_id);
+    }
+  }
+  callbacks_.report_viewer_counts(std::move(viewer_counts));
+}
+
+void ViewerLoop::redirect_viewer(StreamId stream_id, std::string_view url) {
+  const protocol::Redirect redirect{url.empty() ? kRetryAfterMilliseconds : 0, url};
+  transport_.send(stream_id, protocol::encode(redirect));
+  transport_.close(stream_id, close_code::kTryAgainLater);
+  remove_viewer(stream_id);
+}
+
+void ViewerLoop::fail_viewer(StreamId stream_id, const Error& error) {
+  transport_.send(stream_id,
+                  protocol::encode(protocol::ConnectionError{error.code, error.message}));
+  transport_.close(stream_id,
+                   protocol::is_retryable(error.code) ? close_code::kTryAgainLater
+                                                      : close_code::kPolicyViolation,
+                   get_error_name(error.code));
+  remove_viewer(stream_id);
+}
+
+void ViewerLoop::remove_viewer(StreamId stream_id) {
+  if (Audience* audience = viewers_.at(stream_id).audience) {
+    quota_.release();
+    --audience->viewer_count;
+    audience->emptied_at = environment_.get_time();
+  }
+  viewers_.erase(stream_id);
+}
+
+}  // namespace tickarena

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <unordered_map>
+
+#include "auth/token.hpp"
+#include "net/http_server.hpp"
+#include "router/fan_out.hpp"
+#include "router/router_options.hpp"
+
+namespace tickarena {
+
+/// The number of viewers on all loops of a router. Thread-safe.
+class ViewerQuota {
+ public:
+  explicit ViewerQuota(uint32_t capacity) : capacity_(capacity) {}
+
+  /// Returns false if the router is full. Spectators leave a reserve for students.
+  bool try_acquire(Priority priority);
+  void release() { --count_; }
+
+  [[nodiscard]] uint32_t get_count() const { return count_; }
+  [[nodiscard]] uint32_t get_capacity(Priority priority) const;
+
+ private:
+  uint32_t capacity_;
+  std::atomic<uint32_t> count_ = 0;
+};
+
+/// One event loop's share of a router's viewers: admission, timeouts and delivery. Every member
+/// function runs on that loop.
+class ViewerLoop final : private HttpHandler, private WebSocketHandler, private Poller {
+ public:
+  /// Both pass their argument to the router's main loop.
+  struct Callbacks {
+    std::function<void(const FeedRequest&)> send_request;
+    std::function<void(std::map<ArenaId, uint32_t>)> report_viewer_counts;
+  };
+
+  /// A connection without a Subscribe message is closed after this time.
+  static constexpr Duration kSubscribeTimeout = 10s;
+  /// A viewer whose socket takes nothing for this time is closed.
+  static constexpr Duration kBlockedTimeout = 60s;
+  /// A viewer that is ahead of this router for this time is sent to another one.
+  static constexpr Duration kResumeTimeout = 3s;
+  /// An arena's stream stays open for this time after its last viewer left.
+  static constexpr Duration kAudienceLingerTime = 5s;
+
+  ViewerLoop(Environment& environment, const TokenAuthority& token_authority, ViewerQuota& quota,
+             Callbacks callbacks);
+
+  Result<void> listen(const RouterOptions& options, bool shares_address);
+  void apply_updates(const std::vector<FeedUpdate>& updates);
+  /// Records that the router has a cluster map. `redirect_url` names another router with room, or
+  /// is empty.
+  void mark_ready(std::string redirect_url);
+
+ private:
+  void on_http_request(StreamId stream_id, HttpRequest request) override;
+  void on_websocket_opened(StreamId stream_id) override;
+  void on_websocket_message(StreamId stream_id, ByteView message) override;
+  void on_websocket_writable(StreamId stream_id) override;
+  void on_websocket_closed(StreamId stream_id, uint16_t code) override;
+  Instant poll() override;
+
+  Result<void> handle_request(Viewer& viewer, ByteView message);
+  Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);
+  void sweep_viewers(Instant now);
+  void sweep_audiences(Instant now);
+  [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now,
+                                                   std::chrono::sys_seconds wall_time);
+  /// These three destroy the viewer.
+  void redirect_viewer(StreamId stream_id, std::string_view url);
+  void fail_viewer(StreamId stream_id, const Error& error);
+  void remove_viewer(StreamId stream_id);
+
+  Environment& environment_;
+  const TokenAuthority& token_authority_;
+  ViewerQuota& quota_;
+  Callbacks callbacks_;
+  WebSocketTransport transport_;
+  HttpServer http_server_;
+  FanOut fan_out_;
+  std::unordered_map<ArenaId, Audience> audiences_;
+  std::unordered_map<StreamId, Viewer> viewers_;
+  bool is_ready_ = false;
+  std::string redirect_url_;
+  Instant next_sweep_at_ = Instant::min();
+};
+
+}  // namespace tickarena
