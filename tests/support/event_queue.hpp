@@ -32,9 +32,6 @@ class EventQueue {
     return true;
   }
 
-  /// Returns the number of events ever scheduled; equal runs have equal counts.
-  [[nodiscard]] uint64_t get_event_count() const { return next_sequence_; }
-
  private:
   struct Event {
     Instant time;

@@ -63,7 +63,9 @@ void SimulatedMachine::schedule_in_process(Duration delay, Task task) {
                          if (is_paused_) {
                            deferred_tasks_.push_back(std::move(task));
                          } else {
+                           simulation_.active_machine_ = this;
                            task();
+                           simulation_.active_machine_ = nullptr;
                          }
                        });
 }

@@ -17,7 +17,10 @@ SimulatedMachine& Simulation::add_machine(const std::string& host) {
 
 void Simulation::run_for(Duration duration) {
   poll_processes();
-  const Instant end_time = get_time() + duration;
+  advance_to(get_time() + duration);
+}
+
+void Simulation::advance_to(Instant end_time) {
   while (events_.run_next(end_time)) {
   }
 }
@@ -29,9 +32,7 @@ bool Simulation::run_until(const std::function<bool()>& condition, Duration time
     if (get_time() >= end_time) {
       return false;
     }
-    const Instant check_time = std::min(end_time, get_time() + 1ms);
-    while (events_.run_next(check_time)) {
-    }
+    advance_to(std::min(end_time, get_time() + 1ms));
   }
   return true;
 }

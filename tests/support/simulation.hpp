@@ -31,6 +31,8 @@ class Simulation {
   SimulatedMachine& add_machine(const std::string& host);
 
   void run_for(Duration duration);
+  /// As run_for(), but polls only the processes that asked for it (SimulatedMachine::request_poll).
+  void advance_to(Instant end_time);
   /// Runs until `condition` holds, checking it every simulated millisecond. Returns false after
   /// `timeout`.
   [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout);
@@ -40,11 +42,14 @@ class Simulation {
   /// Returns the true time. Each machine's clock has its own offset.
   [[nodiscard]] Instant get_time() const { return events_.get_time(); }
   [[nodiscard]] const SimulationOptions& get_options() const { return options_; }
-  EventQueue& get_events() { return events_; }
+  /// Returns the machine whose process is executing, or null.
+  [[nodiscard]] const SimulatedMachine* get_active_machine() const { return active_machine_; }
   SimulatedNetwork& get_network() { return network_; }
   Random& get_random() { return random_; }
 
  private:
+  friend class SimulatedMachine;
+
   /// Polls every process, because test code may have called into a core since the last run.
   void poll_processes();
 
@@ -53,6 +58,7 @@ class Simulation {
   EventQueue events_;
   SimulatedNetwork network_;
   std::vector<std::unique_ptr<SimulatedMachine>> machines_;
+  const SimulatedMachine* active_machine_ = nullptr;
 };
 
 }  // namespace tickarena
