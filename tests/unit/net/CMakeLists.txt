@@ -1,0 +1,1 @@
+tickarena_add_test(net tickarena::net tickarena::support)

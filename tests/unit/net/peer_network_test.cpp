@@ -1,0 +1,213 @@
+#include "net/peer_network.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "net/peer_wire.hpp"
+#include "support/simulation.hpp"
+#include "support/stream_recorder.hpp"
+
+namespace tickarena {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr NodeId kNodeA{1};
+constexpr NodeId kNodeB{2};
+constexpr Channel kChannel = Channel::kFrame;
+
+struct TestNode final : PeerHandler {
+  TestNode(Environment& node_environment, NodeId node_id, const std::string& cluster_id)
+      : environment(node_environment), network(node_environment, node_id, cluster_id) {
+    network.add_handler(kChannel, *this);
+  }
+
+  void on_peer_connected(NodeId /*node_id*/) override { events.emplace_back("connected"); }
+  void on_peer_disconnected(NodeId /*node_id*/, CloseReason reason) override {
+    events.emplace_back(reason == CloseReason::kClosedByPeer ? "closed" : "failed");
+  }
+  void on_peer_message(NodeId /*node_id*/, Channel /*channel*/, ByteView message) override {
+    messages.emplace_back(message);
+  }
+
+  Environment& environment;
+  PeerNetwork network;
+  std::vector<std::string> events;
+  std::vector<Bytes> messages;
+};
+
+/// Node B dials node A.
+class PeerNetworkTest : public testing::Test {
+ protected:
+  PeerNetworkTest() {
+    start_node_a();
+    start_node_b();
+    simulation.run_for(100ms);
+  }
+
+  void start_node_a(NodeId node_id = kNodeA, const std::string& cluster_id = "test") {
+    node_a = &machine_a.emplace<TestNode>(machine_a.start_process(), node_id, cluster_id);
+    ASSERT_TRUE(node_a->network.listen("a:1"));
+  }
+
+  void start_node_b() {
+    node_b = &machine_b.emplace<TestNode>(machine_b.start_process(), kNodeB, "test");
+    node_b->network.connect(kNodeA, "a:1");
+  }
+
+  /// Returns true if node A closes a stream on which it receives `data`.
+  bool is_rejected(ByteView data) {
+    StreamRecorder& client = machine_b.emplace<StreamRecorder>(node_b->environment);
+    const StreamId stream_id = client.connect("a:1");
+    client.send(stream_id, data);
+    simulation.run_for(100ms);
+    return client.get_stream(stream_id).close_reason.has_value();
+  }
+
+  Simulation simulation;
+  SimulatedMachine& machine_a = simulation.add_machine("a");
+  SimulatedMachine& machine_b = simulation.add_machine("b");
+  TestNode* node_a = nullptr;
+  TestNode* node_b = nullptr;
+};
+
+TEST_F(PeerNetworkTest, MessagesOfOneIterationShareOneWriteAndKeepTheirOrder) {
+  const uint64_t write_count = simulation.get_network().get_write_count();
+  for (const char* message : {"first", "", "third"}) {
+    node_b->network.send_bytes(kNodeA, kChannel, message);
+  }
+  node_b->network.flush();
+  EXPECT_EQ(simulation.get_network().get_write_count(), write_count + 1);
+  simulation.run_for(10ms);
+  EXPECT_THAT(node_a->messages, ElementsAre("first", "", "third"));
+}
+
+TEST_F(PeerNetworkTest, MessageToLocalNodeIsDeliveredAfterTheCall) {
+  node_a->network.send_bytes(kNodeA, kChannel, "local");
+  EXPECT_THAT(node_a->messages, IsEmpty());
+  simulation.run_for(1ms);
+  EXPECT_THAT(node_a->messages, ElementsAre("local"));
+}
+
+TEST_F(PeerNetworkTest, LiveMessagePassesBulkMessage) {
+  Bytes bulk_message;
+  for (uint64_t index = 0; index < 500'000; ++index) {
+    ByteWriter(bulk_message).write(index);
+  }
+  node_a->network.send_bytes(kNodeB, kChannel, bulk_message, Lane::kBulk);
+  node_a->network.send_bytes(kNodeB, kChannel, "second bulk", Lane::kBulk);
+  simulation.run_for(1ms);
+  EXPECT_GT(node_a->network.get_queued_bytes(kNodeB, Lane::kBulk), 0);
+  node_a->network.send_bytes(kNodeB, kChannel, "live");
+  simulation.run_for(1s);
+  ASSERT_EQ(node_b->messages.size(), 3);
+  EXPECT_EQ(node_b->messages[0], "live");
+  EXPECT_TRUE(node_b->messages[1] == bulk_message);
+  EXPECT_EQ(node_b->messages[2], "second bulk");
+  EXPECT_EQ(node_a->network.get_queued_bytes(kNodeB, Lane::kBulk), 0);
+}
+
+TEST_F(PeerNetworkTest, ConvertedTimeIsNeverLaterThanTheTrueTime) {
+  for (int index = 0; index < 20; ++index) {
+    const Instant converted =
+        *node_b->network.convert_peer_time(kNodeA, node_a->environment.get_time());
+    EXPECT_LE(converted, node_b->environment.get_time());
+    EXPECT_GT(converted, node_b->environment.get_time() - 3ms);
+    simulation.run_for(700ms);
+  }
+}
+
+TEST_F(PeerNetworkTest, ReconnectsToRestartedPeer) {
+  const auto old_incarnation = node_b->network.get_incarnation(kNodeA);
+  machine_a.kill_process();
+  simulation.run_for(10s);
+  EXPECT_FALSE(node_b->network.is_connected(kNodeA));
+  node_b->network.send_bytes(kNodeA, kChannel, "dropped");
+  start_node_a();
+  simulation.run_for(250ms);
+  EXPECT_THAT(node_b->events, ElementsAre("connected", "closed", "connected"));
+  EXPECT_NE(node_b->network.get_incarnation(kNodeA), old_incarnation);
+  EXPECT_THAT(node_a->messages, IsEmpty());
+}
+
+TEST_F(PeerNetworkTest, NewLinkReplacesTheLinkOfAPeerThatLostPower) {
+  machine_b.cut_power();
+  start_node_b();
+  simulation.run_for(50ms);
+  EXPECT_THAT(node_a->events, ElementsAre("connected", "closed", "connected"));
+}
+
+TEST_F(PeerNetworkTest, OneWayPartitionClosesBothEnds) {
+  simulation.get_network().set_blocked("a", "b", true);
+  simulation.run_for(1400ms);
+  EXPECT_THAT(node_b->events, ElementsAre("connected"));
+  simulation.run_for(1s);
+  EXPECT_THAT(node_b->events, ElementsAre("connected", "failed"));
+  EXPECT_FALSE(node_a->network.is_connected(kNodeB));
+  simulation.get_network().heal();
+  simulation.run_for(3s);
+  EXPECT_THAT(node_a->network.get_connected_nodes(), ElementsAre(kNodeB));
+}
+
+TEST_F(PeerNetworkTest, StalledNodesDoNotCloseTheirLink) {
+  machine_a.set_paused(true);
+  machine_b.set_paused(true);
+  simulation.run_for(10s);
+  machine_a.set_paused(false);
+  simulation.run_for(500ms);
+  machine_b.set_paused(false);
+  simulation.run_for(5s);
+  EXPECT_THAT(node_a->events, ElementsAre("connected"));
+  EXPECT_THAT(node_b->events, ElementsAre("connected"));
+}
+
+TEST_F(PeerNetworkTest, ResetDiscardsQueuedMessagesAndReopens) {
+  node_a->network.send_bytes(kNodeB, kChannel, "discarded");
+  node_a->network.reset_link(kNodeB);
+  EXPECT_THAT(node_a->events, ElementsAre("connected"));
+  simulation.run_for(50ms);
+  EXPECT_THAT(node_a->events, ElementsAre("connected", "failed", "connected"));
+  EXPECT_THAT(node_b->messages, IsEmpty());
+}
+
+TEST_F(PeerNetworkTest, QueueOverflowClosesTheLink) {
+  machine_b.set_paused(true);
+  const Bytes message(1 << 20, 'x');
+  for (int index = 0; index < 70; ++index) {
+    node_a->network.send_bytes(kNodeB, kChannel, message);
+  }
+  simulation.run_for(1ms);
+  EXPECT_THAT(node_a->events, ElementsAre("connected", "failed"));
+}
+
+TEST_F(PeerNetworkTest, RejectsAnotherClusterAndAnotherNode) {
+  for (const auto& [node_id, cluster_id] : {std::pair(kNodeA, "other"), {NodeId{3}, "test"}}) {
+    machine_a.kill_process();
+    start_node_a(node_id, cluster_id);
+    simulation.run_for(1s);
+    EXPECT_THAT(node_a->events, IsEmpty());
+    EXPECT_THAT(node_b->network.get_connected_nodes(), IsEmpty());
+  }
+}
+
+TEST_F(PeerNetworkTest, RejectsInvalidHandshakesWithoutDisturbingTheOpenLink) {
+  const auto make_frame = [](peer_wire::FrameType type, ByteView payload) {
+    Bytes frame;
+    peer_wire::append_frame(frame, {type, static_cast<uint8_t>(kChannel), payload});
+    return frame;
+  };
+  Bytes hello = peer_wire::encode_hello({"test", kNodeB, Incarnation{5}});
+  const Bytes hello_frame = make_frame(peer_wire::FrameType::kHello, hello);
+  EXPECT_FALSE(is_rejected(hello_frame));
+  EXPECT_TRUE(is_rejected(hello_frame + make_frame(peer_wire::FrameType::kMessage, "early")));
+  EXPECT_TRUE(is_rejected("GET / HTTP/1.1\r\n\r\n"));
+  ++hello[ByteView("tickarena").size()];
+  EXPECT_EQ(peer_wire::decode_hello(hello).error().code, ErrorCode::kUnsupportedVersion);
+  EXPECT_TRUE(is_rejected(make_frame(peer_wire::FrameType::kHello, hello)));
+  EXPECT_THAT(node_a->events, ElementsAre("connected"));
+  EXPECT_THAT(node_a->messages, IsEmpty());
+}
+
+}  // namespace
+}  // namespace tickarena

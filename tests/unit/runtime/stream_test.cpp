@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "runtime/certificate.hpp"
+#include "runtime/runtime.hpp"
+#include "support/stream_recorder.hpp"
+#include "temporary_directory.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr Duration kTimeout = 60s;
+constexpr size_t kBufferBytes = 16 << 10;
+
+Bytes make_counting_bytes(size_t size) {
+  Bytes bytes;
+  for (uint32_t index = 0; bytes.size() < size; ++index) {
+    ByteWriter(bytes).write(index);
+  }
+  return bytes;
+}
+
+TlsOptions write_certificate(const std::string& path_prefix, const std::string& host) {
+  const CertificateAndKey generated = generate_certificate({host}).value();
+  std::ofstream(path_prefix + ".crt") << generated.certificate_pem;
+  std::ofstream(path_prefix + ".key") << generated.private_key_pem;
+  return {path_prefix + ".crt", path_prefix + ".key", path_prefix + ".crt"};
+}
+
+/// A client and a server on one event loop, over loopback.
+struct Loopback {
+  Loopback(const TlsOptions& tls, bool uses_tls)
+      : runtime(Runtime::create({.tls = tls}).value()),
+        options{.uses_tls = uses_tls, .send_buffer_bytes = kBufferBytes} {
+    EXPECT_TRUE(environment.listen(address, options, server));
+  }
+
+  bool run_until(const std::function<bool()>& is_done) {
+    return runtime->run_until(is_done, kTimeout);
+  }
+
+  /// Returns true if the connection opens.
+  bool connect(const std::string& host = "127.0.0.1") {
+    const size_t opened_count = server.get_opened_count();
+    client_id = client.connect(fmt::format("{}:{}", host, port), options);
+    EXPECT_TRUE(run_until([&] {
+      return get_client().close_reason ||
+             (get_client().is_open && server.get_opened_count() > opened_count);
+    }));
+    server_id = server.get_last_opened_id();
+    return get_client().is_open;
+  }
+
+  StreamRecorder::Stream& get_client() { return client.get_stream(client_id); }
+  StreamRecorder::Stream& get_server() { return server.get_stream(server_id); }
+
+  std::unique_ptr<Runtime> runtime;
+  StreamOptions options;
+  Environment& environment = runtime->get_environment();
+  uint16_t port = find_free_ports(1)->front();
+  std::string address = fmt::format("127.0.0.1:{}", port);
+  StreamRecorder server{environment};
+  StreamRecorder client{environment};
+  StreamId client_id;
+  StreamId server_id;
+};
+
+/// The parameter is StreamOptions::uses_tls.
+class StreamTest : public testing::TestWithParam<bool> {
+ protected:
+  TemporaryDirectory directory;
+  Loopback loopback{write_certificate(directory.get_path() + "/own", "127.0.0.1"), GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, StreamTest, testing::Bool());
+
+TEST_P(StreamTest, GathersMoreBuffersThanOneSystemCallTakes) {
+  ASSERT_TRUE(loopback.connect());
+  const std::vector<ByteView> buffers(200, "abc");
+  const size_t size = loopback.environment.write(loopback.client_id, buffers);
+  ASSERT_GT(size, 0);
+  ASSERT_TRUE(loopback.run_until([&] { return loopback.get_server().received.size() == size; }));
+  EXPECT_THAT(loopback.get_server().received, testing::MatchesRegex("(abc)+"));
+  EXPECT_TRUE(
+      loopback.run_until([&] { return size == 600 || loopback.get_client().writable_count == 1; }));
+}
+
+TEST_P(StreamTest, PeerThatStopsReadingBlocksTheWriterAndLosesNothing) {
+  ASSERT_TRUE(loopback.connect());
+  loopback.environment.set_reading(loopback.client_id, false);
+  const Bytes data = make_counting_bytes(4 << 20);
+  loopback.server.send(loopback.server_id, data);
+  loopback.runtime->run_until({}, 50ms);
+  EXPECT_EQ(loopback.get_client().received.size(), 0);
+  EXPECT_GT(loopback.get_server().unsent.size(), 0);
+
+  loopback.environment.set_reading(loopback.client_id, true);
+  ASSERT_TRUE(
+      loopback.run_until([&] { return loopback.get_client().received.size() == data.size(); }));
+  EXPECT_TRUE(loopback.get_client().received == data);
+}
+
+TEST_P(StreamTest, CloseDeliversAcceptedBytesDespiteUnreadInput) {
+  ASSERT_TRUE(loopback.connect());
+  loopback.client.send(loopback.client_id, "never read");
+  const Bytes data = make_counting_bytes(4 << 20);
+  const ByteView view = data;
+  const size_t size = loopback.environment.write(loopback.server_id, {&view, 1});
+  loopback.environment.close(loopback.server_id);
+  EXPECT_EQ(loopback.environment.write(loopback.server_id, {&view, 1}), 0);
+
+  ASSERT_TRUE(loopback.run_until([&] { return !loopback.get_client().is_open; }));
+  EXPECT_EQ(loopback.get_client().close_reason, CloseReason::kClosedByPeer);
+  EXPECT_TRUE(loopback.get_client().received == view.substr(0, size));
+  EXPECT_EQ(loopback.get_server().received, "");
+  EXPECT_EQ(loopback.get_server().close_reason, std::nullopt);
+}
+
+TEST_P(StreamTest, AcceptsASurgeOfConnections) {
+  constexpr size_t kConnectionCount = 200;
+  for (size_t index = 0; index < kConnectionCount; ++index) {
+    loopback.client.connect(loopback.address, loopback.options);
+  }
+  EXPECT_TRUE(
+      loopback.run_until([&] { return loopback.server.get_opened_count() == kConnectionCount; }));
+}
+
+TEST_P(StreamTest, DistinguishesARefusalFromAFailure) {
+  const StreamId refused_id = loopback.client.connect(
+      fmt::format("127.0.0.1:{}", find_free_ports(1)->front()), loopback.options);
+  const StreamId invalid_id = loopback.client.connect("no port", loopback.options);
+  const auto& refused = loopback.client.get_stream(refused_id).close_reason;
+  const auto& invalid = loopback.client.get_stream(invalid_id).close_reason;
+  EXPECT_FALSE(refused || invalid);
+  ASSERT_TRUE(loopback.run_until([&] { return refused && invalid; }));
+  EXPECT_EQ(refused, CloseReason::kClosedByPeer);
+  EXPECT_EQ(invalid, CloseReason::kFailed);
+}
+
+TEST_P(StreamTest, ListenNamesAnUnusableAddress) {
+  for (const std::string& address : {loopback.address, std::string("127.0.0.1:99999")}) {
+    EXPECT_THAT(loopback.environment.listen(address, {}, loopback.server).error().message,
+                testing::HasSubstr(address));
+  }
+}
+
+TEST(Tls, VerifiesTheHostName) {
+  const TemporaryDirectory directory;
+  Loopback loopback(write_certificate(directory.get_path() + "/own", "localhost"), true);
+  EXPECT_FALSE(loopback.connect("127.0.0.1"));
+  EXPECT_TRUE(loopback.connect("localhost"));
+}
+
+TEST(Tls, RejectsAnUntrustedCertificate) {
+  const TemporaryDirectory directory;
+  TlsOptions tls = write_certificate(directory.get_path() + "/own", "127.0.0.1");
+  tls.trusted_certificate_file =
+      write_certificate(directory.get_path() + "/other", "127.0.0.1").certificate_file;
+  EXPECT_FALSE(Loopback(tls, true).connect());
+}
+
+TEST(Tls, HandlerNeverSeesAPlaintextClient) {
+  const TemporaryDirectory directory;
+  Loopback loopback(write_certificate(directory.get_path() + "/own", "127.0.0.1"), true);
+  loopback.client_id = loopback.client.connect(loopback.address);
+  loopback.client.send(loopback.client_id, "GET / HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(loopback.run_until([&] { return loopback.get_client().close_reason.has_value(); }));
+  EXPECT_EQ(loopback.server.get_opened_count(), 0);
+}
+
+TEST(Tls, NamesAKeyThatDoesNotMatch) {
+  const TemporaryDirectory directory;
+  TlsOptions tls = write_certificate(directory.get_path() + "/own", "127.0.0.1");
+  tls.private_key_file =
+      write_certificate(directory.get_path() + "/other", "127.0.0.1").private_key_file;
+  EXPECT_THAT(Runtime::create({.tls = tls}).error().message,
+              testing::HasSubstr(tls.private_key_file));
+}
+
+}  // namespace
+}  // namespace tickarena
