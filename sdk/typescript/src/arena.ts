@@ -1,0 +1,290 @@
+import { formatCommand } from "./command_text.js";
+import { Connection, type CoreEvent, type JoinResponse } from "./connection.js";
+import { isRetryable, requestJson } from "./http.js";
+import type * as types from "./types.js";
+import { type CommandOutcome, TickarenaError } from "./types.js";
+import type { WasmInstance } from "./wasm.js";
+import { WorldView } from "./world_view.js";
+
+/** Long enough to bridge commands that are sent 10 times per second. */
+const DEFAULT_DURATION_TICKS = 15;
+/** While it has no connection, the client asks for current server addresses this often. */
+const REJOIN_INTERVAL_MS = 3000;
+
+export interface ArenaEvents {
+  /** Every tick, in order; only a snapshot may skip some. The view holds that tick meanwhile. */
+  tick: types.TickInfo;
+  status: types.ArenaStatus;
+  /** A command may or may not have been saved. Its promise resolves once that is known. */
+  pending: undefined;
+  /** The error is undefined after close(). */
+  close: TickarenaError | undefined;
+}
+
+type Listeners = { [Name in keyof ArenaEvents]: Set<(value: ArenaEvents[Name]) => void> };
+
+interface UnresolvedCommand {
+  resolve: (outcome: CommandOutcome) => void;
+  savedTick?: number;
+}
+
+/**
+ * One participant's connection to an arena; see joinArena(). It reconnects by itself, and each
+ * command is applied at most once. The promise of a command never rejects.
+ */
+export class Arena extends WorldView {
+  readonly id: number;
+  readonly name: string;
+  readonly role: types.Role;
+  /** Join with this token instead of the link's to be the same participant again. */
+  readonly identityToken: string;
+
+  private readonly connection: Connection;
+  private readonly listeners: Listeners = {
+    tick: new Set(),
+    status: new Set(),
+    pending: new Set(),
+    close: new Set(),
+  };
+  private readonly commands = new Map<number, UnresolvedCommand>();
+  private readonly rejoinTimer: ReturnType<typeof setInterval>;
+  private newestTick: types.TickInfo = { tick: 0, stateHash: "", viewHash: "", isSnapshot: true };
+  private participant = 0;
+  private closure?: { error?: TickarenaError };
+
+  /** @internal */
+  constructor(
+    wasm: WasmInstance,
+    readonly baseUrl: string,
+    join: JoinResponse,
+  ) {
+    super();
+    this.id = join.arenaId;
+    this.name = join.arenaName;
+    this.role = join.role;
+    this.identityToken = join.token;
+    this.connection = new Connection(wasm, join, (event) => this.handleEvent(event));
+    this.rejoinTimer = setInterval(() => void this.refreshAddresses(), REJOIN_INTERVAL_MS);
+  }
+
+  /** Exact at the time of reading, even if the event loop was blocked. */
+  get status(): types.ArenaStatus {
+    const status = this.closure ? "failed" : this.connection.getStatus();
+    return status === "failed" ? "closed" : (status as types.ArenaStatus);
+  }
+
+  /** The tick that the view shows. */
+  get tickInfo(): types.TickInfo {
+    return this.newestTick;
+  }
+
+  /** The `ownerId` of this participant's bodies; 0 for a spectator. */
+  get participantId(): number {
+    return this.participant;
+  }
+
+  /** Returns a function that removes `listener`. */
+  on<Name extends keyof ArenaEvents>(name: Name, listener: (value: ArenaEvents[Name]) => void) {
+    this.listeners[name].add(listener);
+    return () => void this.listeners[name].delete(listener);
+  }
+
+  /**
+   * Resolves once the view has advanced by `tickCount` ticks, and rejects if the client closes.
+   * Ticks are never queued for the caller, so a slow control loop reads the newest state.
+   */
+  waitForTick(tickCount = 1): Promise<types.TickInfo> {
+    const targetTick = this.newestTick.viewHash ? this.newestTick.tick + tickCount : 0;
+    return new Promise((resolve, reject) => {
+      const fail = (error?: TickarenaError) =>
+        reject(error ?? new TickarenaError("unavailable", "the client is closed"));
+      if (this.closure) {
+        return fail(this.closure.error);
+      }
+      const removeCloseListener = this.on("close", fail);
+      const removeTickListener = this.on("tick", ({ tick }) => {
+        if (tick >= targetTick) {
+          removeCloseListener();
+          removeTickListener();
+          // Frames that have already arrived are applied before the caller runs.
+          setTimeout(() => resolve(this.newestTick));
+        }
+      });
+    });
+  }
+
+  /** Skips any backlog and continues from a current snapshot. */
+  resync(): void {
+    this.connection.requestSnapshot();
+  }
+
+  close(): void {
+    this.shutDown();
+  }
+
+  getRover(): types.Body | undefined {
+    return this.getBody(0);
+  }
+
+  /** The distance from the rover's center to the next body at `angle` from its heading. */
+  measureRange(angle = 0, rangeMax = 100): number {
+    const rover = this.getRover();
+    const hit = rover && this.castRay(rover, rover.angle + angle, rangeMax, rover.id);
+    return hit?.distance ?? rangeMax;
+  }
+
+  /** Creates this participant's rover unless it exists. */
+  claimRover() {
+    return this.sendCommand("claim_rover");
+  }
+
+  drive(options: types.DriveOptions) {
+    return this.sendCommand("drive", { durationTicks: DEFAULT_DURATION_TICKS, ...options });
+  }
+
+  applyForce(options: types.ForceOptions) {
+    return this.sendCommand("force", { durationTicks: DEFAULT_DURATION_TICKS, ...options });
+  }
+
+  spawnBody(options: types.SpawnOptions) {
+    return this.sendCommand("spawn", options);
+  }
+
+  createJoint(options: types.JointOptions) {
+    return this.sendCommand("joint", options);
+  }
+
+  removeBody(bodyId: number, options?: types.CommandOptions) {
+    return this.sendCommand("remove_body", { bodyId, ...options });
+  }
+
+  removeJoint(jointId: number, options?: types.CommandOptions) {
+    return this.sendCommand("remove_joint", { jointId, ...options });
+  }
+
+  // The commands below need the teacher role.
+
+  setPaused(isPaused: boolean, options?: types.CommandOptions) {
+    return this.sendCommand("set_paused", { isPaused, ...options });
+  }
+
+  /** Steps a paused world once. */
+  stepOnce() {
+    return this.sendCommand("single_step");
+  }
+
+  /** Restores the scene. All bodies, rovers included, get new ids. */
+  resetWorld() {
+    return this.sendCommand("reset");
+  }
+
+  setSpawnLocked(isLocked: boolean) {
+    return this.sendCommand("set_spawn_locked", { isLocked });
+  }
+
+  /** Removes a participant's rover, bodies and joints. `isBlocked` fails their later commands. */
+  removeParticipant(participantId: number, isBlocked = true) {
+    return this.sendCommand("remove_participant", { participantId, isBlocked });
+  }
+
+  setPermissions(permissions: types.Permissions) {
+    return this.sendCommand("set_permissions", { ...permissions });
+  }
+
+  protected runQuery(name: string, ...values: number[]): Float64Array {
+    return this.connection.runQuery(name, ...values);
+  }
+
+  private sendCommand(name: string, options: object = {}): Promise<CommandOutcome> {
+    if (this.closure) {
+      const { code = "unavailable", message = "the client is closed" } = this.closure.error ?? {};
+      return Promise.resolve({ status: "refused", code, message });
+    }
+    const { tick = 0, ...fields } = options as types.CommandOptions;
+    const id = this.connection.submitCommand(formatCommand(name, fields), tick);
+    return new Promise((resolve) => this.commands.set(id, { resolve }));
+  }
+
+  private handleEvent(event: CoreEvent): void {
+    switch (event.type) {
+      case "tick": {
+        const { tick, stateHash, viewHash, isSnapshot } = event;
+        this.newestTick = { tick, stateHash, viewHash, isSnapshot };
+        return this.emitEvent("tick", this.newestTick);
+      }
+      case "status":
+        return this.status === "closed" ? undefined : this.emitEvent("status", this.status);
+      case "participant":
+        this.participant = event.participantId;
+        return;
+      case "pending":
+        return this.emitEvent("pending", undefined);
+      case "acknowledged":
+        Object.assign(this.commands.get(event.id) ?? {}, { savedTick: event.tick });
+        return;
+      case "applied":
+        return this.resolveCommand(event.id, getAppliedOutcome(event));
+      case "refused": {
+        const { id, code, message } = event;
+        return this.resolveCommand(id, { status: "refused", code, message });
+      }
+      case "failed":
+        return this.shutDown(new TickarenaError(event.code, event.message));
+    }
+  }
+
+  private resolveCommand(id: number, outcome: CommandOutcome): void {
+    this.commands.get(id)?.resolve(outcome);
+    this.commands.delete(id);
+  }
+
+  private emitEvent<Name extends keyof ArenaEvents>(name: Name, value: ArenaEvents[Name]): void {
+    for (const listener of [...this.listeners[name]]) {
+      try {
+        listener(value);
+      } catch (error) {
+        // Reported as uncaught, without leaving the core's other events unhandled.
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
+  }
+
+  private async refreshAddresses(): Promise<void> {
+    if (this.status !== "connecting") {
+      return;
+    }
+    try {
+      const endpoint = { baseUrl: this.baseUrl, token: this.identityToken };
+      this.connection.setCredentials(await requestJson(endpoint, "POST", "/v1/join"));
+    } catch (error) {
+      if (!isRetryable(error)) {
+        this.shutDown(error as TickarenaError);
+      }
+    }
+  }
+
+  private shutDown(error?: TickarenaError): void {
+    if (this.closure) {
+      return;
+    }
+    this.closure = { error };
+    clearInterval(this.rejoinTimer);
+    this.connection.close();
+    for (const [id, { savedTick: tick }] of this.commands) {
+      this.resolveCommand(id, tick ? { status: "saved", tick } : { status: "unresolved" });
+    }
+    this.emitEvent("status", "closed");
+    this.emitEvent("close", error);
+  }
+}
+
+function getAppliedOutcome({ tick, status, value }: CoreEvent & { type: "applied" }): CommandOutcome {
+  if (status === undefined) {
+    return { status: "saved", tick };
+  }
+  return status === "ok"
+    ? { status: "applied", tick, id: value }
+    : { status: "failed", tick, code: status };
+}

@@ -1,0 +1,197 @@
+import { abortWebSocket, generateSeed, openWebSocket } from "#platform";
+import type { ErrorCode, FailureCode, Role, TickInfo } from "./types.js";
+import type { WasmInstance } from "./wasm.js";
+
+/** The response of `POST /v1/join`. */
+export interface JoinResponse {
+  token: string;
+  arenaId: number;
+  arenaName: string;
+  role: Role;
+  gatewayUrls: string[];
+  routerUrls: string[];
+}
+
+/** The events of src/binding/binding.hpp that concern the application. */
+export type CoreEvent =
+  | ({ type: "tick" } & TickInfo)
+  | { type: "status" }
+  | { type: "participant"; participantId: number }
+  | { type: "pending"; id: number }
+  | { type: "acknowledged"; id: number; tick: number }
+  | { type: "applied"; id: number; tick: number; status?: FailureCode | "ok"; value: number }
+  | { type: "refused"; id: number; code: ErrorCode; message: string }
+  | { type: "failed"; code: ErrorCode; message: string };
+
+type SocketEvent = { type: "connect" | "send" | "close"; socket: number };
+
+const LINE_FEED = 10;
+const POLL_INTERVAL_MAX_MS = 1000;
+/** A larger gain of the wall clock on the monotonic clock means that the machine slept. */
+const CLOCK_JUMP_MIN_MS = 50;
+
+const decoder = new TextDecoder();
+
+function getCredentials(join: JoinResponse): string[] {
+  const gatewayUrls = join.role === "spectator" ? [] : join.gatewayUrls;
+  return [join.token, gatewayUrls.join(" "), join.routerUrls.join(" ")];
+}
+
+/** Gives the C++ client core its WebSockets, timers and clock. */
+export class Connection {
+  private readonly client: number;
+  private readonly sockets = new Map<number, WebSocket>();
+  private timer?: ReturnType<typeof setTimeout>;
+  private timerDeadline = Infinity;
+  private wallClockLead = Date.now() - performance.now();
+  private isDispatchRequested = false;
+  private isClosed = false;
+
+  /** `listener` is never called from inside a method of this class. */
+  constructor(
+    private readonly wasm: WasmInstance,
+    join: JoinResponse,
+    private readonly listener: (event: CoreEvent) => void,
+  ) {
+    this.client = wasm.call("create_client", ...getCredentials(join), generateSeed());
+    this.requestDispatch();
+  }
+
+  close(): void {
+    this.isClosed = true;
+    clearTimeout(this.timer);
+    [...this.sockets.keys()].forEach((index) => this.closeSocket(index));
+  }
+
+  setCredentials(join: JoinResponse): void {
+    this.wasm.call("set_credentials", this.client, ...getCredentials(join));
+    this.requestDispatch();
+  }
+
+  requestSnapshot(): void {
+    this.wasm.call("request_snapshot", this.client, this.getTime());
+    this.requestDispatch();
+  }
+
+  /** Returns the id that the events of the command carry. */
+  submitCommand(command: string, targetTick: number): number {
+    this.requestDispatch();
+    return this.wasm.call("submit_command", this.client, this.getTime(), command, targetTick);
+  }
+
+  getStatus(): string {
+    return decoder.decode(this.getOutput(this.wasm.call("get_status", this.client, this.getTime())));
+  }
+
+  runQuery(name: string, ...values: number[]): Float64Array {
+    const size = this.wasm.call(name, this.client, ...values);
+    return this.wasm.copyNumbers(this.wasm.call("get_output", this.client), size);
+  }
+
+  private getOutput(size: number): Uint8Array {
+    return this.wasm.getBytes(this.wasm.call("get_output", this.client), size);
+  }
+
+  private getTime(): number {
+    const now = performance.now();
+    const lead = Date.now() - now;
+    if (lead - this.wallClockLead > CLOCK_JUMP_MIN_MS) {
+      this.wasm.call("on_clock_suspended", this.client, now);
+      this.requestDispatch();
+    }
+    this.wallClockLead = lead;
+    return now;
+  }
+
+  private requestDispatch(): void {
+    if (!this.isDispatchRequested) {
+      this.isDispatchRequested = true;
+      queueMicrotask(() => this.dispatchEvents());
+    }
+  }
+
+  /** Polls the core and handles its events until it has none. */
+  private dispatchEvents(): void {
+    this.isDispatchRequested = false;
+    while (!this.isClosed) {
+      const deadline = this.wasm.call("poll", this.client, this.getTime());
+      const size = this.wasm.call("take_event", this.client);
+      if (size === 0) {
+        this.scheduleDispatch(deadline);
+        return;
+      }
+      this.handleEvent(this.getOutput(size));
+    }
+  }
+
+  /** Keeps an earlier timer, so that a deadline that recedes with every frame costs nothing. */
+  private scheduleDispatch(deadline: number): void {
+    if (deadline >= this.timerDeadline) {
+      return;
+    }
+    clearTimeout(this.timer);
+    this.timerDeadline = Math.min(deadline, performance.now() + POLL_INTERVAL_MAX_MS);
+    this.timer = setTimeout(
+      () => {
+        this.timerDeadline = Infinity;
+        this.dispatchEvents();
+      },
+      Math.max(0, Math.ceil(this.timerDeadline - performance.now())),
+    );
+  }
+
+  private handleEvent(bytes: Uint8Array): void {
+    const headerSize = bytes.indexOf(LINE_FEED);
+    const payload = bytes.subarray(headerSize + 1);
+    const event = JSON.parse(decoder.decode(bytes.subarray(0, headerSize))) as
+      | CoreEvent
+      | SocketEvent;
+    if (!("socket" in event)) {
+      this.listener("code" in event ? { ...event, message: decoder.decode(payload) } : event);
+    } else if (event.type === "connect") {
+      this.openSocket(event.socket, decoder.decode(payload));
+    } else if (event.type === "send") {
+      this.sockets.get(event.socket)?.send(payload.slice());
+    } else {
+      this.closeSocket(event.socket);
+    }
+  }
+
+  private openSocket(index: number, url: string): void {
+    this.closeSocket(index);
+    const report = (name: string, ...values: Uint8Array[]) =>
+      this.wasm.call(name, this.client, index, this.getTime(), ...values);
+    let socket: WebSocket;
+    try {
+      socket = openWebSocket(url);
+    } catch {
+      // An invalid URL, or one that the page's security policy blocks.
+      report("on_socket_closed");
+      return;
+    }
+    const forward = (name: string, ...values: Uint8Array[]) => {
+      // `ws` emits the messages of one read without running microtasks in between, so a requested
+      // dispatch, which may close this socket, has to run first.
+      if (this.isDispatchRequested) {
+        this.dispatchEvents();
+      }
+      if (this.sockets.get(index) === socket) {
+        report(name, ...values);
+        this.dispatchEvents();
+      }
+    };
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => forward("on_socket_opened");
+    socket.onmessage = ({ data }) => forward("on_socket_message", new Uint8Array(data as ArrayBuffer));
+    socket.onclose = () => forward("on_socket_closed");
+    this.sockets.set(index, socket);
+  }
+
+  private closeSocket(index: number): void {
+    const socket = this.sockets.get(index);
+    if (socket) {
+      this.sockets.delete(index);
+      abortWebSocket(socket);
+    }
+  }
+}

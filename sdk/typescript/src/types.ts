@@ -1,0 +1,211 @@
+// All quantities are in SI units. The y axis points up and angles are counterclockwise radians.
+
+export type Role = "spectator" | "student" | "teacher" | "admin";
+
+/**
+ * Only "live" promises that the view is within 250 ms of the arena's newest tick. "paused" means
+ * that the arena has lost its quorum; for a teacher's pause see `ArenaProperties.isPaused`.
+ */
+export type ArenaStatus =
+  | "connecting"
+  | "live"
+  | "stale"
+  | "paused"
+  | "overloaded"
+  | "suspended"
+  | "closed";
+
+export interface Vector {
+  x: number;
+  y: number;
+}
+
+export interface TickInfo {
+  tick: number;
+  /** The hash of the exact world state, as 16 hexadecimal digits. */
+  stateHash: string;
+  /** The hash of the decoded view; equal for all viewers of the tick. */
+  viewHash: string;
+  /** True if the view was replaced, so that ticks may have been skipped. */
+  isSnapshot: boolean;
+}
+
+export interface ArenaProperties {
+  /** A teacher paused the world: ticks continue, but nothing moves. */
+  isPaused: boolean;
+  isSpawnLocked: boolean;
+  gravity: Vector;
+  boundsMin: Vector;
+  boundsMax: Vector;
+}
+
+export const BODY_KINDS = ["static", "kinematic", "dynamic", "rover"] as const;
+export const SHAPES = ["circle", "box", "polygon"] as const;
+export const JOINT_KINDS = ["distance", "spring", "revolute", "prismatic", "weld"] as const;
+export type BodyKind = (typeof BODY_KINDS)[number];
+export type Shape = (typeof SHAPES)[number];
+export type JointKind = (typeof JOINT_KINDS)[number];
+
+/** A body at one tick. Its pose is within 4 mm and 0.5 degrees of the exact state. */
+export interface Body extends Vector {
+  id: number;
+  kind: BodyKind;
+  shape: Shape;
+  /** The participant who created the body; 0 for a body of the scene. */
+  ownerId: number;
+  angle: number;
+  /** Along the body's own axes. Both are the diameter of a circle. */
+  width: number;
+  height: number;
+  /** Of a polygon, in the body's frame; otherwise empty. */
+  vertices: Vector[];
+}
+
+export interface Joint {
+  id: number;
+  kind: JointKind;
+  ownerId: number;
+  bodyA: number;
+  bodyB: number;
+  /** In the frame of the respective body. */
+  anchorA: Vector;
+  anchorB: Vector;
+}
+
+export interface RayHit {
+  bodyId: number;
+  distance: number;
+}
+
+export interface CommandOptions {
+  /** The tick at which to apply the command, up to 2 s ahead. Default: the next one. */
+  tick?: number;
+}
+
+export interface HoldOptions extends CommandOptions {
+  /** Default: the sender's rover. */
+  bodyId?: number;
+  /** From 1 to 120. A newer command for the same body replaces this one. Default: 15. */
+  durationTicks?: number;
+}
+
+export interface ForceOptions extends HoldOptions {
+  /** In newtons, in the world's frame. */
+  x?: number;
+  y?: number;
+  torque?: number;
+}
+
+export interface DriveOptions extends HoldOptions {
+  /** Wheel speeds in m/s, from -10 to 10. */
+  left: number;
+  right: number;
+}
+
+export type SpawnOptions = CommandOptions &
+  Vector &
+  (
+    | { shape: "circle"; radius: number }
+    | { shape: "box"; width: number; height: number }
+    | { shape: "polygon"; vertices: Vector[] }
+  ) & {
+    /** Only a teacher may spawn other than "dynamic", the default. */
+    kind?: Exclude<BodyKind, "rover">;
+    angle?: number;
+    velocity?: Vector;
+    angularVelocity?: number;
+    /** In kg/m². */
+    density?: number;
+    friction?: number;
+    restitution?: number;
+  };
+
+export interface JointOptions extends CommandOptions {
+  /** Default: "distance". */
+  kind?: JointKind;
+  /** 0 is the sender's rover. */
+  bodyA: number;
+  bodyB: number;
+  anchorA?: Vector;
+  anchorB?: Vector;
+  /** Distance and spring. Default: the present distance between the anchors. */
+  length?: number;
+  /** Spring. */
+  frequency?: number;
+  dampingRatio?: number;
+  /** Prismatic: the direction of travel in the frame of `bodyA`. */
+  axisAngle?: number;
+  /** Revolute and prismatic. */
+  lowerLimit?: number;
+  upperLimit?: number;
+  motorSpeed?: number;
+  motorForceMax?: number;
+}
+
+/** What students may do. An omitted field returns to its default. */
+export interface Permissions {
+  canMoveUnowned?: boolean;
+  canMoveOthers?: boolean;
+  canRemoveOthers?: boolean;
+  bodyQuota?: number;
+  jointQuota?: number;
+}
+
+export type ErrorCode =
+  | "malformed"
+  | "too_large"
+  | "invalid_argument"
+  | "unauthenticated"
+  | "token_expired"
+  | "permission_denied"
+  | "not_found"
+  | "rate_limited"
+  | "tick_closed"
+  | "no_quorum"
+  | "overloaded"
+  | "unavailable"
+  | "limit_exceeded"
+  | "suspended"
+  | "protocol_violation"
+  | "unsupported_version"
+  | "corrupt_data"
+  | "io_error"
+  | "timeout";
+
+/** Why the world could not carry out a saved command. */
+export type FailureCode =
+  | "invalid"
+  | "body_not_found"
+  | "joint_not_found"
+  | "no_rover"
+  | "not_permitted"
+  | "quota_exceeded"
+  | "arena_full"
+  | "spawn_locked"
+  | "out_of_bounds"
+  | "participant_blocked"
+  | "not_paused"
+  | "too_frequent";
+
+export type CommandOutcome =
+  /** Saved and carried out at `tick`. `id` is the created or claimed body or joint, or 0. */
+  | { status: "applied"; tick: number; id: number }
+  /** Saved at `tick`, where it changed nothing. */
+  | { status: "failed"; tick: number; code: FailureCode }
+  /** Saved at `tick`, but this client did not see that tick's frame, which holds the result. */
+  | { status: "saved"; tick: number }
+  /** Never applied. */
+  | { status: "refused"; code: ErrorCode; message: string }
+  /** The client was closed before it learned whether the command was saved. */
+  | { status: "unresolved" };
+
+export class TickarenaError extends Error {
+  override readonly name = "TickarenaError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+  ) {
+    super(message);
+  }
+}

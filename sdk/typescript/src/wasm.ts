@@ -1,0 +1,68 @@
+import { readWasmFile } from "#platform";
+
+/** The functions of src/binding without their `tickarena_` prefix. */
+type Exports = Record<string, (...values: (number | bigint)[]) => number>;
+
+/** The WASI error number with which the module's few system calls fail. */
+const WASI_ERRNO_NOSYS = 52;
+
+const encoder = new TextEncoder();
+let compiledModule: Promise<WebAssembly.Module> | undefined;
+
+/** One instance of the C++ core. Its memory is released with this object. */
+export class WasmInstance {
+  private constructor(
+    private readonly exports: Exports,
+    private readonly memory: WebAssembly.Memory,
+  ) {}
+
+  static async create(): Promise<WasmInstance> {
+    compiledModule ??= readWasmFile().then((bytes) => WebAssembly.compile(bytes));
+    const module = await compiledModule.catch((error: unknown) => {
+      compiledModule = undefined;
+      throw error;
+    });
+    const systemCalls = Object.fromEntries(
+      WebAssembly.Module.imports(module).map(({ name }) => [name, () => WASI_ERRNO_NOSYS]),
+    );
+    const reportEmptyEnvironment = (...pointers: number[]) => {
+      const memory = new DataView((exports.memory as WebAssembly.Memory).buffer);
+      pointers.forEach((pointer) => memory.setUint32(pointer, 0));
+      return 0;
+    };
+    const { exports } = await WebAssembly.instantiate(module, {
+      wasi_snapshot_preview1: { ...systemCalls, environ_sizes_get: reportEmptyEnvironment },
+    });
+    (exports as Exports)._initialize();
+    return new WasmInstance(exports as Exports, exports.memory as WebAssembly.Memory);
+  }
+
+  /** A string is passed as a NUL-terminated copy, and a byte array as a pointer and a size. */
+  call(name: string, ...values: (number | bigint | string | Uint8Array)[]): number {
+    const pointers: number[] = [];
+    const copyIn = (bytes: Uint8Array) => {
+      const pointer = this.exports.malloc(bytes.length + 1);
+      pointers.push(pointer);
+      this.getBytes(pointer, bytes.length).set(bytes);
+      return pointer;
+    };
+    const parameters = values.flatMap((value) => {
+      if (typeof value === "string") {
+        return copyIn(encoder.encode(`${value}\0`));
+      }
+      return value instanceof Uint8Array ? [copyIn(value), value.length] : value;
+    });
+    const result = this.exports[`tickarena_${name}`](...parameters);
+    pointers.forEach((pointer) => this.exports.free(pointer));
+    return result;
+  }
+
+  /** The result is valid until the next call. */
+  getBytes(pointer: number, size: number): Uint8Array {
+    return new Uint8Array(this.memory.buffer, pointer, size);
+  }
+
+  copyNumbers(pointer: number, size: number): Float64Array {
+    return new Float64Array(this.memory.buffer.slice(pointer, pointer + size));
+  }
+}

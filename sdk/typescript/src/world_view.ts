@@ -1,0 +1,105 @@
+import {
+  type ArenaProperties,
+  type Body,
+  BODY_KINDS,
+  type Joint,
+  JOINT_KINDS,
+  type RayHit,
+  SHAPES,
+  type Vector,
+} from "./types.js";
+
+/** The columns of WorldView.getBodyTable(). `kind` and `shape` index BODY_KINDS and SHAPES. */
+export const BodyColumn = {
+  id: 0,
+  kind: 1,
+  shape: 2,
+  ownerId: 3,
+  x: 4,
+  y: 5,
+  angle: 6,
+  halfWidth: 7,
+  halfHeight: 8,
+} as const;
+export const BODY_COLUMN_COUNT = 9;
+const JOINT_COLUMN_COUNT = 9;
+
+function readVector(numbers: Float64Array, index: number): Vector {
+  return { x: numbers[index], y: numbers[index + 1] };
+}
+
+function splitRows(numbers: Float64Array, columnCount: number): Float64Array[] {
+  return Array.from({ length: numbers.length / columnCount }, (_, index) =>
+    numbers.subarray(index * columnCount, (index + 1) * columnCount),
+  );
+}
+
+function readBody(row: Float64Array): Body {
+  return {
+    id: row[BodyColumn.id],
+    kind: BODY_KINDS[row[BodyColumn.kind]],
+    shape: SHAPES[row[BodyColumn.shape]],
+    ownerId: row[BodyColumn.ownerId],
+    x: row[BodyColumn.x],
+    y: row[BodyColumn.y],
+    angle: row[BodyColumn.angle],
+    width: 2 * row[BodyColumn.halfWidth],
+    height: 2 * row[BodyColumn.halfHeight],
+    vertices: splitRows(row.subarray(BODY_COLUMN_COUNT), 2).map((pair) => readVector(pair, 0)),
+  };
+}
+
+/** Read access to the bodies and joints of the newest tick. Results are copies. */
+export abstract class WorldView {
+  /** Runs a query of src/binding/view_queries.hpp. */
+  protected abstract runQuery(name: string, ...values: number[]): Float64Array;
+
+  /** Returns undefined while there is no view. */
+  getProperties(): ArenaProperties | undefined {
+    const numbers = this.runQuery("get_properties");
+    if (numbers.length === 0) {
+      return undefined;
+    }
+    return {
+      isPaused: numbers[0] !== 0,
+      isSpawnLocked: numbers[1] !== 0,
+      gravity: readVector(numbers, 2),
+      boundsMin: readVector(numbers, 4),
+      boundsMax: readVector(numbers, 6),
+    };
+  }
+
+  getBody(bodyId: number): Body | undefined {
+    const numbers = this.runQuery("get_body", bodyId);
+    return numbers.length > 0 ? readBody(numbers) : undefined;
+  }
+
+  getBodies(): Body[] {
+    return splitRows(this.getBodyTable(), BODY_COLUMN_COUNT)
+      .map(readBody)
+      .map((body) => (body.shape === "polygon" && this.getBody(body.id)) || body);
+  }
+
+  /** All bodies as rows of BODY_COLUMN_COUNT numbers, without an object per body. */
+  getBodyTable(): Float64Array {
+    return this.runQuery("get_bodies");
+  }
+
+  getJoints(): Joint[] {
+    return splitRows(this.runQuery("get_joints"), JOINT_COLUMN_COUNT).map((row) => ({
+      id: row[0],
+      kind: JOINT_KINDS[row[1]],
+      ownerId: row[2],
+      bodyA: row[3],
+      bodyB: row[4],
+      anchorA: readVector(row, 5),
+      anchorB: readVector(row, 7),
+    }));
+  }
+
+  /** Returns the nearest body within `length`. A ray from inside a body hits it at distance 0. */
+  castRay(origin: Vector, angle: number, length: number, ignoredBodyId = 0): RayHit | undefined {
+    const hit = this.runQuery("cast_ray", origin.x, origin.y, angle, length, ignoredBodyId);
+    return hit.length > 0 ? { bodyId: hit[0], distance: hit[1] } : undefined;
+  }
+}

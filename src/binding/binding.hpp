@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+/// The C interface through which the SDKs use the client core, as WebAssembly or as a native
+/// library. It has no callbacks: the host reports input, calls tickarena_poll(), and then takes
+/// events until there are none.
+///
+/// Quantities are doubles in SI units, and times are milliseconds of the host's monotonic clock.
+/// Strings are UTF-8 and end with NUL. `socket` is 0 for the gateway and 1 for the router. A
+/// function that returns a size in bytes has put its result in tickarena_get_output().
+#define TICKARENA_EXPORT extern "C" __attribute__((visibility("default")))
+
+namespace tickarena::binding {
+class BoundClient;
+}
+
+using TickarenaClient = tickarena::binding::BoundClient;
+
+/// Each list of URLs is separated by spaces; `gateway_urls` is empty for a spectator.
+TICKARENA_EXPORT TickarenaClient* tickarena_create_client(const char* token,
+                                                          const char* gateway_urls,
+                                                          const char* router_urls, uint64_t seed);
+TICKARENA_EXPORT void tickarena_destroy_client(TickarenaClient* client);
+TICKARENA_EXPORT void tickarena_set_credentials(TickarenaClient* client, const char* token,
+                                                const char* gateway_urls, const char* router_urls);
+/// Valid until the next call on `client`.
+TICKARENA_EXPORT const void* tickarena_get_output(TickarenaClient* client);
+
+TICKARENA_EXPORT void tickarena_on_socket_opened(TickarenaClient* client, int socket, double now);
+TICKARENA_EXPORT void tickarena_on_socket_message(TickarenaClient* client, int socket, double now,
+                                                  const char* data, size_t size);
+TICKARENA_EXPORT void tickarena_on_socket_closed(TickarenaClient* client, int socket, double now);
+TICKARENA_EXPORT void tickarena_on_clock_suspended(TickarenaClient* client, double now);
+TICKARENA_EXPORT void tickarena_request_snapshot(TickarenaClient* client, double now);
+/// Runs due timers and returns the time of the next call.
+TICKARENA_EXPORT double tickarena_poll(TickarenaClient* client, double now);
+
+/// Submits `command` (see command_parser.hpp) and returns its id. Its outcome, a refusal included,
+/// arrives as an event.
+TICKARENA_EXPORT double tickarena_submit_command(TickarenaClient* client, double now,
+                                                 const char* command, double target_tick);
+
+/// Takes the oldest event; 0 if there is none. An event is a JSON object, a line feed and a
+/// payload. Its `type` determines the other fields:
+///
+///     connect       socket; payload: URL
+///     send          socket; payload: message
+///     close         socket
+///     tick          tick, stateHash, viewHash, isSnapshot
+///     status        (tickarena_get_status() changed)
+///     participant   participantId
+///     pending       id
+///     acknowledged  id, tick
+///     applied       id, tick, and status and value unless a snapshot skipped the tick
+///     refused       id, code; payload: message
+///     failed        code; payload: message (a session stopped)
+TICKARENA_EXPORT size_t tickarena_take_event(TickarenaClient* client);
+
+/// The name of the view's status at `now`.
+TICKARENA_EXPORT size_t tickarena_get_status(TickarenaClient* client, double now);
+
+// Queries of the newest view; view_queries.hpp gives the layouts. Each is empty without a view.
+TICKARENA_EXPORT size_t tickarena_get_properties(TickarenaClient* client);
+TICKARENA_EXPORT size_t tickarena_get_bodies(TickarenaClient* client);
+/// `body_id` 0 is the participant's rover. Empty if there is no such body.
+TICKARENA_EXPORT size_t tickarena_get_body(TickarenaClient* client, double body_id);
+TICKARENA_EXPORT size_t tickarena_get_joints(TickarenaClient* client);
+TICKARENA_EXPORT size_t tickarena_cast_ray(TickarenaClient* client, double x, double y,
+                                           double angle, double length, double ignored_body_id);

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "binding/view_queries.hpp"
+#include "client/arena_client.hpp"
+
+namespace tickarena::binding {
+
+/// An ArenaClient whose requests and notifications become the events of binding.hpp. The host
+/// empties the event queue after every call, which bounds it.
+class BoundClient final : private client::ArenaObserver {
+ public:
+  explicit BoundClient(client::ArenaClientOptions options);
+
+  /// Returns null for the gateway socket of a spectator.
+  [[nodiscard]] client::Session* find_session(int socket);
+  [[nodiscard]] client::ViewSession& get_view_session() { return core_.get_view_session(); }
+  Instant poll(Instant now);
+  uint64_t submit_command(Instant now, std::string_view text, double target_tick);
+  /// Returns the id of the participant's rover in `view`, or 0.
+  BodyId find_rover(const view::View& view);
+
+  // Each of these replaces get_output() and returns its size in bytes.
+  size_t take_event();
+  size_t output_text(Bytes text);
+  /// Calls `query(view, numbers)` if there is a view.
+  template <typename Query>
+  size_t output_query(Query query) {
+    numbers_.clear();
+    if (const view::View* view = get_view_session().get_view()) {
+      query(*view, numbers_);
+    }
+    output_ = numbers_.data();
+    return numbers_.size() * sizeof(double);
+  }
+  [[nodiscard]] const void* get_output() const { return output_; }
+
+ private:
+  class EventSocket final : public client::Socket {
+   public:
+    EventSocket(BoundClient& client, int socket)
+        : client_(client), fields_(fmt::format(R"(,"socket":{})", socket)) {}
+    void connect(const std::string& url) override { client_.add_event("connect", fields_, url); }
+    void send(ByteView message) override { client_.add_event("send", fields_, message); }
+    void close() override { client_.add_event("close", fields_); }
+
+   private:
+    BoundClient& client_;
+    std::string fields_;
+  };
+
+  void on_epoch_opened(const protocol::EpochOpened& opened) override;
+  void on_command_pending(client::CommandId id) override;
+  void on_command_acknowledged(client::CommandId id,
+                               const protocol::Acknowledgement& acknowledgement) override;
+  void on_command_refused(client::CommandId id, const Error& error) override;
+  void on_command_applied(const client::AppliedCommand& command) override;
+  void on_command_session_failed(const Error& error) override { add_failure(error); }
+  void on_view_update(const client::ViewUpdate& update) override;
+  void on_view_status(client::ViewStatus status) override;
+
+  Result<client::CommandId> submit_to_core(Instant now, std::string_view text, double target_tick);
+  uint64_t take_host_id(client::CommandId id);
+  void add_refusal(uint64_t host_id, const Error& error);
+  void add_failure(const Error& error);
+  /// `fields` is empty or starts with a comma.
+  void add_event(std::string_view type, std::string_view fields, ByteView payload = {});
+
+  std::deque<Bytes> events_;
+  Bytes text_;
+  Numbers numbers_;
+  const void* output_ = nullptr;
+  /// The host's ids also count commands that never reached the core.
+  uint64_t last_host_id_ = 0;
+  std::map<client::CommandId, uint64_t> host_ids_;
+  BodyId rover_id_;
+  EventSocket gateway_socket_{*this, 0};
+  EventSocket router_socket_{*this, 1};
+  client::ArenaClient core_;
+};
+
+}  // namespace tickarena::binding
