@@ -1,0 +1,111 @@
+#include "mock_upstream.hpp"
+
+#include "base/assert.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr uint64_t kReplicaRingSize = 128;
+
+template <typename Message>
+Message parse_message(ByteView bytes) {
+  Message message;
+  TICKARENA_ASSERT(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+  return message;
+}
+
+}  // namespace
+
+NodeLinks::NodeLinks(Environment& node_environment, const pb::NodeDescription& description)
+    : environment(node_environment),
+      network(environment, NodeId{description.node_id()}, "test"),
+      cluster(environment, network, description, {{NodeId{1}, "node1:1"}}) {
+  TICKARENA_ASSERT(network.listen(description.peer_address()).has_value());
+}
+
+MockSequencer::MockSequencer(NodeLinks& node_links, const pb::WatchedArena& status)
+    : links(node_links), status_(status) {
+  links.network.add_handler(Channel::kWatch, *this);
+}
+
+void MockSequencer::publish_status() {
+  pb::WatchUpdate update;
+  *update.add_arenas() = status_;
+  for (const NodeId node_id : watcher_ids) {
+    links.network.send(node_id, Channel::kWatch, update);
+  }
+  links.network.flush();
+}
+
+void MockSequencer::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
+  const auto request = parse_message<pb::WatchRequest>(message);
+  if (!request.unwatched_arena_ids().empty()) {
+    watcher_ids.erase(node_id);
+  }
+  if (!request.watched_arena_ids().empty()) {
+    watcher_ids.insert(node_id);
+    publish_status();
+  }
+}
+
+MockSimulator::MockSimulator(NodeLinks& links, const Simulation& simulation,
+                             const ReferenceStream& stream)
+    : links_(links), simulation_(simulation), stream_(stream) {
+  links.network.add_handler(Channel::kFrame, *this);
+}
+
+void MockSimulator::publish_frames() {
+  const Duration clock_offset = links_.environment.get_time() - simulation_.get_time();
+  const uint64_t end_tick = stream_.frames.size();
+  for (auto& [node_id, next_tick] : subscriptions) {
+    pb::FrameMessage message;
+    next_tick.value = std::max(next_tick.value, end_tick - std::min(end_tick, kReplicaRingSize));
+    for (; next_tick.value < end_tick; next_tick = next_tick.next()) {
+      pb::ReplicaFrame& frame = *message.mutable_deliveries()->add_frames();
+      frame.set_arena_id(kArenaId.value);
+      frame.set_replica_id(replica_id.value);
+      frame.set_frame(stream_.frames[next_tick.value] + divergence);
+      frame.set_closed_at_ns(to_nanoseconds(stream_.closing_times[next_tick.value] + clock_offset));
+    }
+    links_.network.send(node_id, Channel::kFrame, message);
+  }
+  links_.network.flush();
+}
+
+void MockSimulator::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
+  const pb::FrameRequests requests = parse_message<pb::FrameMessage>(message).requests();
+  pb::FrameMessage reply;
+  for (const pb::FrameSource& source : requests.unsubscribes()) {
+    if (source.replica_id() == replica_id.value) {
+      subscriptions.erase(node_id);
+    }
+  }
+  for (const pb::FrameSubscribe& subscribe : requests.subscribes()) {
+    if (subscribe.replica_id() == replica_id.value) {
+      subscriptions[node_id] = Tick{subscribe.next_tick()};
+    } else {
+      pb::FrameSource& source = *reply.mutable_deliveries()->add_ended_subscriptions();
+      source.set_arena_id(subscribe.arena_id());
+      source.set_replica_id(subscribe.replica_id());
+    }
+  }
+  for (const pb::FrameSource& source : requests.snapshot_requests()) {
+    view::View view = stream_.view;
+    if (has_corrupt_snapshots) {
+      view.inject_corruption(0);
+    }
+    pb::ReplicaSnapshot& snapshot = *reply.mutable_deliveries()->add_snapshots();
+    snapshot.set_arena_id(source.arena_id());
+    snapshot.set_replica_id(source.replica_id());
+    snapshot.set_snapshot(view.save_snapshot());
+    ++snapshot_count;
+  }
+  links_.network.send(node_id, Channel::kFrame, reply);
+  publish_frames();
+}
+
+void MockSimulator::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
+  subscriptions.erase(node_id);
+}
+
+}  // namespace tickarena

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cluster/cluster_client.hpp"
+#include "proto/frame.pb.h"
+#include "proto/watch.pb.h"
+#include "support/simulation.hpp"
+#include "support/synthetic_arena.hpp"
+
+namespace tickarena {
+
+/// The correct stream of the test arena.
+struct ReferenceStream {
+  explicit ReferenceStream(size_t body_count) : arena(1, body_count) {}
+
+  void add_tick(Instant now) {
+    view.encode_frame(arena.step(), frames.emplace_back());
+    closing_times.push_back(now);
+  }
+
+  [[nodiscard]] Tick get_newest_tick() const { return view.get_header().tick; }
+
+  SyntheticArena arena;
+  view::View view;
+  /// By tick. The times are the simulation's.
+  std::vector<Bytes> frames;
+  std::vector<Instant> closing_times;
+};
+
+/// The links and cluster view of one simulated node, whose host is "node<id>".
+struct NodeLinks {
+  NodeLinks(Environment& node_environment, const pb::NodeDescription& description);
+
+  Environment& environment;
+  PeerNetwork network;
+  ClusterClient cluster;
+};
+
+/// Answers watches with `status`.
+class MockSequencer final : private PeerHandler {
+ public:
+  MockSequencer(NodeLinks& links, const pb::WatchedArena& status);
+
+  /// Sends `status` to every watching router.
+  void publish_status();
+
+  NodeLinks& links;
+  std::set<NodeId> watcher_ids;
+
+ private:
+  void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
+
+  const pb::WatchedArena& status_;
+};
+
+/// Serves the reference stream as one replica, following proto/frame.proto.
+class MockSimulator final : private PeerHandler {
+ public:
+  MockSimulator(NodeLinks& links, const Simulation& simulation, const ReferenceStream& stream);
+
+  /// Sends each subscriber the frames that it lacks.
+  void publish_frames();
+
+  /// 0 while the node hosts no replica.
+  ReplicaId replica_id;
+  /// Not empty: appended to every frame.
+  Bytes divergence;
+  bool has_corrupt_snapshots = false;
+  int snapshot_count = 0;
+  /// The next tick of each subscribed router.
+  std::map<NodeId, Tick> subscriptions;
+
+ private:
+  void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
+  void on_peer_disconnected(NodeId node_id, CloseReason reason) override;
+
+  NodeLinks& links_;
+  const Simulation& simulation_;
+  const ReferenceStream& stream_;
+};
+
+inline constexpr ArenaId kArenaId = make_arena_id(PartitionId{1}, 1);
+
+}  // namespace tickarena

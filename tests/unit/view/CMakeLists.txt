@@ -1,0 +1,1 @@
+tickarena_add_test(view tickarena::support tickarena::view)
