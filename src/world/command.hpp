@@ -90,6 +90,7 @@ struct RemoveBodyCommand {
   bool operator==(const RemoveBodyCommand&) const = default;
 };
 
+/// A student may also remove any joint that is attached to their rover.
 struct RemoveJointCommand {
   static constexpr uint8_t kType = 7;
   JointId joint_id;
@@ -170,7 +171,7 @@ enum class CommandStatus : uint8_t {
   kOutOfBounds = 9,
   kParticipantBlocked = 10,
   kNotPaused = 11,
-  /// The previous reset is less than kResetIntervalTicks old.
+  /// A second single step in one tick, or a reset within kResetIntervalTicks of the previous one.
   kTooFrequent = 12,
 };
 

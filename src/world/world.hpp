@@ -27,8 +27,8 @@ struct TickCommand {
 /// One thread at a time may use a world. A copy is cheap, so save() can run on one elsewhere.
 class World {
  public:
-  /// Returns the world at tick 0. `scene` is the untrusted output of encode_scene().
-  [[nodiscard]] static Result<World> create(ByteView scene);
+  /// Returns the world at tick 0. `scene_bytes` is the untrusted output of encode_scene().
+  [[nodiscard]] static Result<World> create(ByteView scene_bytes);
   /// Loads the untrusted output of save(). Returns kUnsupportedVersion or kCorruptData.
   [[nodiscard]] static Result<World> load(ByteView checkpoint);
   /// Appends a checkpoint to `output`. Equal states give equal bytes.
@@ -51,7 +51,7 @@ class World {
   [[nodiscard]] const Ownership& get_ownership() const { return state_.ownership; }
 
   /// Names the first body, joint or participant and the field in which the two states differ.
-  [[nodiscard]] std::optional<std::string> find_difference(const World& other) const;
+  [[nodiscard]] std::optional<std::string> find_difference(const World& other_world) const;
 
   /// Fault injection: displaces a moving body, if possible one whose sleep state is `is_awake`.
   void corrupt_body(bool is_awake);
