@@ -1,1 +1,2 @@
-tickarena_add_library(simulator tickarena::cluster)
+tickarena_add_library(simulator tickarena::cluster tickarena::replay tickarena::view)
+target_link_libraries(tickarena_simulator PRIVATE PkgConfig::zstd spdlog::spdlog)

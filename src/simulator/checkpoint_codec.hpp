@@ -1,0 +1,14 @@
+#pragma once
+
+#include "proto/replica.pb.h"
+#include "simulator/frame_producer.hpp"
+
+namespace tickarena {
+
+/// Returns the form of FrameProducer::save() that a leader stores.
+[[nodiscard]] Bytes compress_checkpoint(ByteView checkpoint);
+
+/// Loads a scene, or a compressed checkpoint after checking its digest and tick.
+[[nodiscard]] Result<FrameProducer> load_base_state(const pb::BaseState& base_state);
+
+}  // namespace tickarena

@@ -1,0 +1,79 @@
+#include "simulator/replica_job.hpp"
+
+#include <utility>
+
+#include "base/hash.hpp"
+#include "simulator/checkpoint_codec.hpp"
+
+namespace tickarena {
+namespace {
+
+/// Frames do not reveal corruption of a resting body's encoder state, so the whole view is checked
+/// once in this many ticks on average. The state hash selects the ticks, which spreads the checks
+/// of different arenas.
+constexpr uint64_t kViewCheckIntervalTicks = 256;
+
+void apply_fault(ReplicaFault fault, FrameProducer& producer) {
+  if (fault == ReplicaFault::kEncoderState) {
+    producer.get_view().inject_corruption(producer.get_world().get_hash());
+  } else {
+    producer.get_world().corrupt_body(/*is_awake=*/fault == ReplicaFault::kAwakeBody);
+  }
+}
+
+std::optional<Divergence> run_tick(const TickInput& input, FrameProducer& producer,
+                                   TickOutput& output) {
+  thread_local std::vector<world::TickCommand> commands;
+  commands.clear();
+  if (input.commands) {
+    convert_commands(*input.commands, commands);
+  }
+  producer.run_tick(commands, output.frame);
+  output.tick = input.tick;
+  output.state_hash = producer.get_world().get_hash();
+  output.frame_hash = hash_bytes(output.frame);
+  output.closed_at = input.closed_at;
+  if (input.logged_hash && *input.logged_hash != output.state_hash) {
+    return Divergence{input.tick, fmt::format("state_hash={:016x} is not the logged {:016x}",
+                                              output.state_hash, *input.logged_hash)};
+  }
+  if (output.state_hash % kViewCheckIntervalTicks == 0 && !producer.get_view().is_intact()) {
+    return Divergence{input.tick, "field=encoder_state does not match the view hash"};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void ReplicaJob::run(const Environment& environment) {
+  load_error.reset();
+  divergence.reset();
+  if (const auto state = std::exchange(base_state, nullptr)) {
+    if (Result<FrameProducer> loaded = load_base_state(*state)) {
+      producer.emplace(std::move(*loaded));
+    } else {
+      load_error = loaded.error();
+    }
+  }
+  if (fault) {
+    apply_fault(*std::exchange(fault, std::nullopt), *producer);
+  }
+  outputs.resize(ticks.size());
+  const Instant start_time = environment.get_time();
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    divergence = run_tick(ticks[index], *producer, outputs[index]);
+    if (divergence) {
+      outputs.resize(index);
+    }
+  }
+  tick_duration = environment.get_time() - start_time;
+  ticks.clear();
+  if (std::exchange(copies_state, false)) {
+    state_copy = std::make_shared<const FrameProducer>(*producer);
+  }
+  if (std::exchange(saves_snapshot, false)) {
+    snapshot = producer->get_view().save_snapshot();
+  }
+}
+
+}  // namespace tickarena
