@@ -42,8 +42,9 @@ Result<FrameProducer> load_base_state(const pb::BaseState& base_state) {
   const Result<Bytes> checkpoint = decompress_checkpoint(base_state.data());
   TICKARENA_RETURN_IF_ERROR(checkpoint);
   if (const uint64_t digest = hash_bytes(*checkpoint); digest != base_state.digest()) {
-    return make_error(ErrorCode::kCorruptData, "the checkpoint has digest={:016x}, expected {:016x}",
-                      digest, base_state.digest());
+    return make_error(ErrorCode::kCorruptData,
+                      "the checkpoint has digest={:016x}, expected {:016x}", digest,
+                      base_state.digest());
   }
   Result<FrameProducer> producer = FrameProducer::load(*checkpoint);
   if (producer && producer->get_world().get_tick().value != base_state.tick()) {

@@ -58,12 +58,14 @@ struct DivergenceDiagnoser::Diagnosis {
 
 void DivergenceDiagnoser::start_diagnosis(FencedReplica replica) {
   if (diagnoses_.size() == kDiagnosisCountMax) {
-    finish_diagnosis(DiagnosisPointer(diagnoses_.front()), "not diagnosed: too many fences at once");
+    finish_diagnosis(DiagnosisPointer(diagnoses_.front()),
+                     "not diagnosed: too many fences at once");
   }
   const auto diagnosis = std::make_shared<Diagnosis>(Diagnosis{.replica = std::move(replica)});
   diagnoses_.push_back(diagnosis);
   diagnosis->fetch_id = fetcher_.fetch_base_state(
-      diagnosis->replica.arena_id, diagnosis->get_last_tick(), [this, diagnosis](const auto& state) {
+      diagnosis->replica.arena_id, diagnosis->get_last_tick(),
+      [this, diagnosis](const auto& state) {
         run_step(diagnosis, [diagnosis, state] { diagnosis->load_reference(*state); });
       });
 }

@@ -143,8 +143,8 @@ Bytes FrameProducer::save() const {
 Result<FrameProducer> FrameProducer::load(ByteView checkpoint) {
   ByteReader reader(checkpoint);
   if (const auto version = reader.read<uint8_t>(); version != kCheckpointVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "checkpoint version={} is not the supported {}",
-                      version, kCheckpointVersion);
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "checkpoint version={} is not the supported {}", version, kCheckpointVersion);
   }
   Result<view::View> view = view::View::load_snapshot(reader.read_sized_bytes());
   TICKARENA_RETURN_IF_ERROR(view);

@@ -75,7 +75,8 @@ void JobScheduler::start_next_trial() {
   const std::shared_ptr<Replica> replica = trial_queue_.front();
   leaders_.send_trial_notice(replica->get_arena_id(), replica->get_replica_id(), false);
   environment_.run_task(
-      TaskQueue::kLive, environment_.get_time(), [this, replica] { replica->run_job(environment_); },
+      TaskQueue::kLive, environment_.get_time(),
+      [this, replica] { replica->run_job(environment_); },
       [this, replica] {
         leaders_.send_trial_notice(replica->get_arena_id(), replica->get_replica_id(), true);
         replica->finish_job();

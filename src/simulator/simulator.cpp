@@ -212,7 +212,8 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
 
   Replica* find_replica(ArenaId arena_id, ReplicaId replica_id) {
     const auto entry = replicas_.find(arena_id);
-    const bool is_hosted = entry != replicas_.end() && entry->second->get_replica_id() == replica_id;
+    const bool is_hosted =
+        entry != replicas_.end() && entry->second->get_replica_id() == replica_id;
     return is_hosted ? entry->second.get() : nullptr;
   }
 

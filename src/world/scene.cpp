@@ -19,6 +19,16 @@ Rectangle read_rectangle(ByteReader& reader) {
   return {read_vector(reader), read_vector(reader)};
 }
 
+Result<void> validate_count(std::string_view name, size_t count, size_t count_max) {
+  if (count > count_max) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} exceeds the maximum of {}", name, count,
+                      count_max);
+  }
+  return {};
+}
+
+}  // namespace
+
 Result<void> validate_rectangle(std::string_view name, const Rectangle& rectangle) {
   constexpr Rectangle kRange{{-physics::kCoordinateMax, -physics::kCoordinateMax},
                              {physics::kCoordinateMax, physics::kCoordinateMax}};
@@ -33,16 +43,6 @@ Result<void> validate_rectangle(std::string_view name, const Rectangle& rectangl
   }
   return {};
 }
-
-Result<void> validate_count(std::string_view name, size_t count, size_t count_max) {
-  if (count > count_max) {
-    return make_error(ErrorCode::kInvalidArgument, "{}={} exceeds the maximum of {}", name, count,
-                      count_max);
-  }
-  return {};
-}
-
-}  // namespace
 
 Result<void> validate_scene(const Scene& scene) {
   TICKARENA_RETURN_IF_ERROR(physics::validate_settings(scene.settings));

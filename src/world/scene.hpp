@@ -71,6 +71,7 @@ inline constexpr physics::BodyDefinition kRoverDefinition{
 
 /// Returns kInvalidArgument. Whether a joint fits its bodies is checked by World::create().
 [[nodiscard]] Result<void> validate_scene(const Scene& scene);
+[[nodiscard]] Result<void> validate_rectangle(std::string_view name, const Rectangle& rectangle);
 
 /// The prefix of scenes and checkpoints: `magic`, kWorldVersion and physics::kEngineVersion.
 void write_format_header(ByteWriter& writer, ByteView magic);
