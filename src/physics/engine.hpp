@@ -73,7 +73,9 @@ class Engine {
   ~Engine();
 
   /// Assigns ids in sequence from 1. Returns kInvalidArgument or kLimitExceeded.
-  [[nodiscard]] Result<BodyId> create_body(const BodyDefinition& definition);
+  /// With `is_asleep`, a dynamic body without velocity sleeps until something wakes it.
+  [[nodiscard]] Result<BodyId> create_body(const BodyDefinition& definition,
+                                           bool is_asleep = false);
   /// Also removes the body's joints, and wakes the bodies that it touches.
   void remove_body(BodyIndex index);
 
@@ -125,6 +127,9 @@ class Engine {
   /// Returns the nearest surface within `length` (at most kRayLengthMax) of `origin`. Bodies that
   /// contain `origin` are ignored, so a sensor can start at its rover's center.
   [[nodiscard]] std::optional<RayHit> cast_ray(Vector2 origin, Angle direction, Fixed length) const;
+
+  /// Returns true if the circle overlaps any body.
+  [[nodiscard]] bool overlaps_circle(Vector2 center, Fixed radius) const;
 
   /// Hashes everything that affects a later step, in time proportional to the awake bodies. Memory
   /// corruption in a sleeping or static body changes the hash within 512 steps.

@@ -46,7 +46,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void add_tick(TickInput input);
   /// Answered once the replica has caught up.
   void request_snapshot(NodeId router_id);
-  void inject_fault(ReplicaFault fault) { fault_ = fault; }
+  void inject_fault(SeededFault fault) { fault_ = fault; }
   /// Ends all output at once. With `fence_tick`, the state goes to a diagnosis.
   void stop(std::optional<Tick> fence_tick = {});
 
@@ -100,7 +100,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   /// The newest planned tick asked for a checkpoint.
   bool is_checkpoint_due_ = false;
   std::vector<NodeId> snapshot_router_ids_;
-  std::optional<ReplicaFault> fault_;
+  std::optional<SeededFault> fault_;
 
   bool is_live_ = false;
   bool is_idle_ = false;

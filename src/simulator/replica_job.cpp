@@ -13,11 +13,11 @@ namespace {
 /// of different arenas.
 constexpr uint64_t kViewCheckIntervalTicks = 256;
 
-void apply_fault(ReplicaFault fault, FrameProducer& producer) {
-  if (fault == ReplicaFault::kEncoderState) {
-    producer.get_view().inject_corruption(producer.get_world().get_hash());
+void apply_fault(SeededFault fault, FrameProducer& producer) {
+  if (fault.kind == ReplicaFault::kEncoderState) {
+    producer.get_view().inject_corruption(fault.seed);
   } else {
-    producer.get_world().corrupt_body(/*is_awake=*/fault == ReplicaFault::kAwakeBody);
+    producer.get_world().corrupt_body(fault.kind == ReplicaFault::kAwakeBody, fault.seed);
   }
 }
 

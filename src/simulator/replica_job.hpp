@@ -21,6 +21,11 @@ struct TickOutput {
   Bytes frame;
 };
 
+struct SeededFault {
+  ReplicaFault kind;
+  uint64_t seed = 0;
+};
+
 /// A replica found that its own state is wrong.
 struct Divergence {
   Tick tick;
@@ -35,7 +40,7 @@ struct ReplicaJob {
 
   // Requests, served in this order and cleared by run().
   std::shared_ptr<const pb::BaseState> base_state;
-  std::optional<ReplicaFault> fault;
+  std::optional<SeededFault> fault;
   std::vector<TickInput> ticks;
   bool copies_state = false;
   bool saves_snapshot = false;

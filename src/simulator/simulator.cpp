@@ -59,7 +59,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
     }
     spdlog::warn("injecting a fault into arena={} replica={}", target->get_arena_id(),
                  target->get_replica_id());
-    target->inject_fault(fault);
+    target->inject_fault({fault, environment_.generate_random()});
     return target->get_arena_id();
   }
 

@@ -14,7 +14,6 @@ struct SimulatorOptions {
 };
 
 enum class ReplicaFault : uint8_t {
-  /// Displaces an awake body, or any body if none is awake.
   kAwakeBody,
   kSleepingBody,
   kEncoderState,

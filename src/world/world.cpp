@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/hash.hpp"
+#include "base/random.hpp"
 #include "world/command_executor.hpp"
 #include "world/population.hpp"
 
@@ -94,23 +95,26 @@ bool World::is_idle() const {
          (state_.holds.get_size() == 0 && !state_.engine.has_awake_bodies());
 }
 
-void World::corrupt_body(bool is_awake) {
+void World::corrupt_body(bool is_awake, uint64_t seed) {
   physics::Engine& engine = state_.engine;
-  std::optional<physics::BodyIndex> selected_index;
+  std::vector<physics::BodyIndex> candidates;
   for (physics::BodyIndex index = 0; index < engine.get_body_index_limit(); ++index) {
-    if (engine.get_body_id(index).value == 0) {
-      continue;
-    }
-    selected_index = index;
-    if (engine.get_body_state(index).is_awake == is_awake &&
+    if (engine.get_body_id(index).value != 0 && engine.get_body_state(index).is_awake == is_awake &&
         engine.get_body_definition(index).type != physics::BodyType::kStatic) {
-      break;
+      candidates.push_back(index);
     }
   }
-  if (selected_index) {
-    engine.corrupt_body(*selected_index);
-  } else {
-    ++state_.counters.placement_count;
+  Random random(seed);
+  if (!candidates.empty()) {
+    const physics::BodyIndex index = candidates[random.draw_below(candidates.size())];
+    for (int64_t count = random.draw_between(1, 16); count > 0; --count) {
+      engine.corrupt_body(index);
+    }
+  }
+  // Only a sleeping body's corruption has to wait for the scrub. In the other cases, this makes
+  // certain that two corrupted replicas do not agree with each other.
+  if (is_awake || candidates.empty()) {
+    state_.hash ^= random.draw();
   }
 }
 

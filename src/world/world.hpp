@@ -53,8 +53,9 @@ class World {
   /// Names the first body, joint or participant and the field in which the two states differ.
   [[nodiscard]] std::optional<std::string> find_difference(const World& other_world) const;
 
-  /// Fault injection: displaces a moving body, if possible one whose sleep state is `is_awake`.
-  void corrupt_body(bool is_awake);
+  /// Fault injection: displaces a body whose sleep state is `is_awake`. `seed` selects the body and
+  /// the distance. Corrupts the hash chain if there is no such body.
+  void corrupt_body(bool is_awake, uint64_t seed);
 
  private:
   explicit World(WorldState state) : state_(std::move(state)) {}
