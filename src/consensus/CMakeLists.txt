@@ -1,1 +1,1 @@
-tickarena_add_library(consensus tickarena::net)
+tickarena_add_library(consensus tickarena::storage)

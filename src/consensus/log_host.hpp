@@ -42,7 +42,7 @@ class LogHost {
                                 const std::vector<NodeId>& initial_node_ids) = 0;
   /// Sets the voters toward which this node reconfigures `partition_id` whenever it leads it. The
   /// first one gets the leadership once it is caught up and stable. Call it on every sequencer. A
-  /// list that would leave fewer than two voters is ignored, unless the partition has only one.
+  /// list of fewer than two changes no membership.
   virtual void set_desired_voters(PartitionId partition_id,
                                   const std::vector<NodeId>& desired_node_ids) = 0;
 
@@ -68,7 +68,7 @@ class LogHost {
 
   /// The operator's last resort for a partition that has lost its majority for good: this member
   /// becomes the only voter, then adds the desired ones. Acknowledged entries may be lost. With
-  /// `is_dry_run` it only returns the report. Fails if the partition can make progress without it,
+  /// `is_dry_run` it only returns the report. Fails if the partition has or just had a leader,
   /// or if a reachable member has a better log, which the error then names.
   virtual Result<ForcedRecoveryReport> force_recovery(PartitionId partition_id,
                                                       bool is_dry_run) = 0;

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "base/ids.hpp"
+
+namespace tickarena::raft {
+
+/// Decides which responses may be counted together as a quorum.
+///
+/// A responder may lose its disk after it has responded, and recover from peers that have not yet
+/// seen the request. So every response carries a stamp that changes when its sender restarts or
+/// learns of another member's restart, and any change voids all earlier rounds of requests. The
+/// members of a counted quorum thus all ran, unaware of any new restart, from the start of a round
+/// until they responded: whoever recovers from them later learns what they promised.
+class ResponseRounds {
+ public:
+  /// Rounds start at a random number, so that responses to an earlier process are not counted.
+  explicit ResponseRounds(uint64_t random)
+      : first_round_((random >> 2) + 1), minimum_round_(first_round_), round_(first_round_) {}
+
+  /// Returns the round to put in requests.
+  [[nodiscard]] uint64_t get_round() const { return round_; }
+  [[nodiscard]] uint64_t get_minimum_round() const { return minimum_round_; }
+  [[nodiscard]] bool is_own(uint64_t round) const {
+    return round >= first_round_ && round <= round_;
+  }
+  [[nodiscard]] bool is_countable(uint64_t round) const { return round >= minimum_round_; }
+
+  /// Starts a round and returns it. Responses to earlier ones remain countable.
+  uint64_t start_round() { return ++round_; }
+  void void_responses() { minimum_round_ = start_round(); }
+
+  /// Returns true, and voids all responses, if `stamp` is not the last one seen from `node_id`.
+  bool record_stamp(NodeId node_id, uint64_t stamp) {
+    const auto [entry, is_first] = stamps_.try_emplace(node_id, stamp);
+    if (!is_first && entry->second == stamp) {
+      return false;
+    }
+    entry->second = stamp;
+    void_responses();
+    return true;
+  }
+
+ private:
+  uint64_t first_round_;
+  uint64_t minimum_round_;
+  uint64_t round_;
+  std::map<NodeId, uint64_t> stamps_;
+};
+
+}  // namespace tickarena::raft
