@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "proto/arena.pb.h"
+#include "sequencer/leader_context.hpp"
+#include "sequencer/live_arena.hpp"
+
+namespace tickarena {
+
+/// The obligation to answer one ArenaRequest.
+class ArenaResponder {
+ public:
+  ArenaResponder(PeerNetwork& network, NodeId gateway_id, uint64_t request_id);
+
+  /// Sends nothing if the gateway has restarted, because it then reuses request ids.
+  void send(Result<pb::ArenaResponse> response) const;
+
+ private:
+  PeerNetwork* network_;
+  NodeId gateway_id_;
+  std::optional<Incarnation> incarnation_;
+  uint64_t request_id_;
+};
+
+/// The leader's service for creating, listing, inspecting and deleting arenas and exporting their
+/// history. Reads are linearizable.
+class ArenaService {
+ public:
+  ArenaService(LeaderContext& context, const LiveArenas& live_arenas);
+
+  /// Takes the scene out of `request`.
+  void handle_request(pb::ArenaRequest& request, const ArenaResponder& responder);
+
+  /// These answer the oldest proposed request, since entries are applied in order.
+  void finish_creation(const pb::ArenaRecord& arena);
+  void finish_deletion(ArenaId arena_id, bool has_existed);
+  /// Answers all proposed requests, whose outcome is unknown, with `error`.
+  void fail_proposals(const Error& error);
+
+ private:
+  struct Proposal {
+    ArenaResponder responder;
+    size_t size_bytes = 0;
+  };
+
+  Result<void> propose_change(pb::ArenaRequest& request, const ArenaResponder& responder);
+  void finish_proposal(Result<pb::ArenaResponse> response);
+  void serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder);
+  [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request) const;
+  [[nodiscard]] pb::ArenaResponse inspect_arena(const pb::ArenaRecord& arena) const;
+  [[nodiscard]] std::vector<NodeId> get_voter_ids() const;
+  void describe_arena(const pb::ArenaRecord& arena, const std::vector<NodeId>& voter_ids,
+                      pb::ArenaDescription& description) const;
+
+  LeaderContext& context_;
+  const LiveArenas& live_arenas_;
+  std::deque<Proposal> proposals_;
+  size_t proposed_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+[[nodiscard]] tl::unexpected<Error> make_not_leader_error(PartitionId partition_id);
+
+}  // namespace tickarena

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "proto/replica.pb.h"
+
+namespace tickarena {
+
+/// Compares the hashes that one arena's replicas report. Performs no I/O.
+///
+/// A tick is verified once two replicas report the same state and frame hashes for it. A replica
+/// that differs on a verified tick has diverged and no longer counts.
+class HashVerifier {
+ public:
+  struct TickHashes {
+    uint64_t state_hash = 0;
+    uint64_t frame_hash = 0;
+
+    bool operator==(const TickHashes&) const = default;
+  };
+
+  struct Replica {
+    ReplicaId replica_id;
+    /// The newest reported tick; 0 before the first report.
+    Tick reported_tick;
+    std::optional<Tick> diverged_tick;
+    /// The reported ticks that follow the verified one. Limited by the committed tick.
+    std::vector<TickHashes> unverified_hashes;
+  };
+
+  explicit HashVerifier(Tick verified_tick);
+
+  void add_replica(ReplicaId replica_id);
+  void remove_replica(ReplicaId replica_id);
+  [[nodiscard]] const Replica* find_replica(ReplicaId replica_id) const;
+
+  /// Ignores repeated ticks, ticks after `committed_tick`, and unknown or diverged replicas.
+  void add_report(const pb::HashReport& report, Tick committed_tick);
+  /// Records a divergence that was found by other means. Ignores an unknown replica.
+  void mark_diverged(ReplicaId replica_id, Tick tick);
+
+  [[nodiscard]] Tick get_verified_tick() const { return verified_tick_; }
+  [[nodiscard]] bool has_diverged_replica() const;
+  /// Returns true if several replicas reported the first unverified tick and no two agree.
+  [[nodiscard]] bool is_tied() const;
+
+  [[nodiscard]] bool has_new_hashes() const { return !new_state_hashes_.empty(); }
+  /// Moves the state hashes that were verified since the previous call to `output`.
+  void take_new_hashes(google::protobuf::RepeatedField<uint64_t>& output);
+
+ private:
+  /// A replica that lags by more is compared when it catches up: state hashes chain.
+  static constexpr uint64_t kRecentTickCount = 32;
+
+  void verify_next_ticks();
+  [[nodiscard]] std::optional<TickHashes> find_matching_pair() const;
+
+  Tick initial_tick_;
+  Tick verified_tick_;
+  std::vector<Replica> replicas_;
+  /// The verified ticks after initial_tick_, indexed by tick modulo the size.
+  std::array<TickHashes, kRecentTickCount> recent_hashes_{};
+  std::vector<uint64_t> new_state_hashes_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "base/ids.hpp"
+#include "proto/partition.pb.h"
+
+namespace tickarena {
+
+/// Returns the last tick of `chunk`, which is first_tick - 1 if it is empty.
+[[nodiscard]] inline Tick get_last_tick(const pb::HistoryChunk& chunk) {
+  return {chunk.first_tick() + chunk.tick_count() - 1};
+}
+
+[[nodiscard]] inline Tick get_committed_tick(const pb::ArenaRecord& arena) {
+  return get_last_tick(arena.tail());
+}
+
+/// Returns the newest tick whose state hash is in the log.
+[[nodiscard]] inline Tick get_verified_tick(const pb::ArenaRecord& arena) {
+  return {arena.tail().first_tick() + arena.tail().state_hashes_size() - 1};
+}
+
+/// Returns the tick of the newest verified checkpoint, or 0 for the scene.
+[[nodiscard]] inline Tick get_checkpoint_tick(const pb::ArenaRecord& arena) {
+  return {arena.checkpoints().empty() ? 0 : arena.checkpoints().rbegin()->tick()};
+}
+
+/// Appends `tick`, which must follow the last tick of `chunk`.
+void append_tick(pb::HistoryChunk& chunk, const pb::LoggedTick& tick);
+
+/// Removes the ticks that have a state hash from `chunk` and returns them as a serialized segment.
+[[nodiscard]] Bytes cut_segment(pb::HistoryChunk& chunk);
+
+/// Parses what cut_segment() returned.
+Result<pb::HistoryChunk> parse_segment(ByteView segment);
+
+/// Appends the ticks of `chunk` in [first_tick, last_tick] to the serialized HistoryPage `page`,
+/// with its fields first_tick, tick_count and state_hashes. `first_tick` must not precede `chunk`.
+void append_page_ticks(const pb::HistoryChunk& chunk, Tick first_tick, Tick last_tick, Bytes& page);
+
+/// Returns the ticks of `chunk` that have commands.
+[[nodiscard]] google::protobuf::RepeatedPtrField<pb::LoggedTick> decode_ticks(
+    const pb::HistoryChunk& chunk);
+
+}  // namespace tickarena

@@ -1,0 +1,212 @@
+#include "sequencer/history_reader.hpp"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "base/coverage.hpp"
+#include "base/limits.hpp"
+#include "sequencer/history_chunk.hpp"
+#include "sequencer/wire_field.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr uint64_t kPageTickCountMax = 4096;
+/// Per partition. Further page reads fail with kOverloaded.
+constexpr size_t kActiveReadCountMax = 256;
+
+/// Returns the number of segments that begin at or before `tick`.
+int count_segments_through(const pb::ArenaRecord& arena, Tick tick) {
+  const auto& first_ticks = arena.segment_first_ticks();
+  return static_cast<int>(std::upper_bound(first_ticks.begin(), first_ticks.end(), tick.value) -
+                          first_ticks.begin());
+}
+
+void load_base_state(const std::shared_ptr<PartitionBlobs>& blobs, ArenaId arena_id,
+                     std::vector<pb::CheckpointRecord> checkpoints,
+                     std::function<void(Result<pb::BaseState>)> on_read) {
+  auto state = std::make_shared<pb::BaseState>();
+  if (checkpoints.empty()) {
+    blobs->read(
+        get_scene_name(arena_id),
+        [state](ByteView scene) -> Result<void> {
+          state->set_data(Bytes(scene));
+          return {};
+        },
+        [state, on_read = std::move(on_read)](const Result<void>& result) {
+          on_read(result.map([&] { return std::move(*state); }));
+        });
+    return;
+  }
+  state->set_tick(checkpoints.back().tick());
+  state->set_digest(checkpoints.back().digest());
+  checkpoints.pop_back();
+  blobs->load_checkpoint(get_checkpoint_name(arena_id, {state->tick()}),
+                         [=, on_read = std::move(on_read)](Result<Bytes> data) {
+                           if (!data) {
+                             mark_branch("sequencer.checkpoint_unavailable");
+                             load_base_state(blobs, arena_id, checkpoints, on_read);
+                             return;
+                           }
+                           state->set_data(std::move(*data));
+                           on_read(std::move(*state));
+                         });
+}
+
+/// One thread at a time works on a search: the event loop, or a background read.
+struct OutcomeSearch {
+  std::shared_ptr<PartitionBlobs> blobs;
+  ArenaId arena_id;
+  OutcomeQuery query;
+  /// Lower bound for the ticks of the commands that are searched for.
+  Tick first_tick;
+  /// The ticks from this one on have been searched.
+  Tick searched_tick;
+  std::vector<uint64_t> segment_first_ticks;
+  std::vector<pb::SavedCommand> outcomes;
+  std::function<void(Result<std::vector<pb::SavedCommand>>)> on_finished;
+};
+
+void search_ticks(OutcomeSearch& search,
+                  const google::protobuf::RepeatedPtrField<pb::LoggedTick>& ticks) {
+  for (const pb::LoggedTick& tick : ticks) {
+    for (int index = 0; index < tick.commands_size(); ++index) {
+      const pb::LoggedCommand& command = tick.commands(index);
+      if (command.session_id() != search.query.session_id.value ||
+          command.participant_id() != search.query.participant_id.value) {
+        continue;
+      }
+      if (command.sequence() >= search.query.first_sequence) {
+        pb::SavedCommand& outcome = search.outcomes.emplace_back();
+        outcome.set_sequence(command.sequence());
+        outcome.set_tick(tick.tick());
+        outcome.set_index(index);
+      } else if (tick.tick() > limits::kScheduleAheadTicksMax) {
+        // Later commands were saved after this one, which may have been scheduled this far ahead.
+        search.first_tick =
+            std::max(search.first_tick, Tick{tick.tick() - limits::kScheduleAheadTicksMax});
+      }
+    }
+  }
+}
+
+void continue_search(const std::shared_ptr<OutcomeSearch>& search) {
+  if (search->segment_first_ticks.empty() || search->searched_tick <= search->first_tick) {
+    std::ranges::sort(search->outcomes, {}, &pb::SavedCommand::sequence);
+    search->on_finished(std::move(search->outcomes));
+    return;
+  }
+  mark_branch("sequencer.outcome_in_segment");
+  search->searched_tick = {search->segment_first_ticks.back()};
+  search->segment_first_ticks.pop_back();
+  search->blobs->read(
+      get_segment_name(search->arena_id, search->searched_tick),
+      [search](ByteView segment) {
+        return parse_segment(segment).map(
+            [&](const pb::HistoryChunk& chunk) { search_ticks(*search, decode_ticks(chunk)); });
+      },
+      [search](const Result<void>& result) {
+        if (result) {
+          continue_search(search);
+        } else {
+          search->on_finished(tl::unexpected(result.error()));
+        }
+      });
+}
+
+}  // namespace
+
+void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, PageRequest request,
+                       std::function<void(Result<Bytes>)> on_read) {
+  const ArenaId arena_id{arena.arena_id()};
+  const bool is_in_tail = request.first_tick.value >= arena.tail().first_tick();
+  if ((request.includes_scene || !is_in_tail) &&
+      blobs.get_active_read_count() >= kActiveReadCountMax) {
+    on_read(make_error(ErrorCode::kOverloaded, "partition_id={} has {} history reads in progress",
+                       get_partition_id(arena_id), kActiveReadCountMax));
+    return;
+  }
+  if (request.last_tick >= request.first_tick &&
+      request.last_tick.value - request.first_tick.value >= kPageTickCountMax) {
+    request.last_tick = {request.first_tick.value + kPageTickCountMax - 1};
+  }
+
+  pb::HistoryPage header;
+  header.set_arena_id(arena_id.value);
+  header.set_committed_tick(get_committed_tick(arena).value);
+  auto page = std::make_shared<Bytes>(header.SerializeAsString());
+  PartitionBlobs::Callback finish = [page,
+                                     on_read = std::move(on_read)](const Result<void>& result) {
+    on_read(result.map([&] { return std::move(*page); }));
+  };
+  if (request.includes_scene) {
+    finish = [page, arena_id, blobs = blobs.shared_from_this(),
+              finish](const Result<void>& result) {
+      if (!result) {
+        finish(result);
+        return;
+      }
+      blobs->read(
+          get_scene_name(arena_id),
+          [page](ByteView scene) -> Result<void> {
+            append_wire_field(*page, pb::HistoryPage::kSceneFieldNumber, scene);
+            return {};
+          },
+          finish);
+    };
+  }
+
+  if (is_in_tail) {
+    append_page_ticks(arena.tail(), request.first_tick, request.last_tick, *page);
+    finish({});
+    return;
+  }
+  const int segment_index = count_segments_through(arena, request.first_tick) - 1;
+  blobs.read(
+      get_segment_name(arena_id, {arena.segment_first_ticks(segment_index)}),
+      [page, request](ByteView segment) {
+        return parse_segment(segment).map([&](const pb::HistoryChunk& chunk) {
+          append_page_ticks(chunk, request.first_tick, request.last_tick, *page);
+        });
+      },
+      finish);
+}
+
+void read_base_state(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Tick last_tick,
+                     std::function<void(Result<pb::BaseState>)> on_read) {
+  std::vector<pb::CheckpointRecord> checkpoints;
+  for (const pb::CheckpointRecord& checkpoint : arena.checkpoints()) {
+    if (checkpoint.tick() <= last_tick.value) {
+      checkpoints.push_back(checkpoint);
+    }
+  }
+  load_base_state(blobs.shared_from_this(), {arena.arena_id()}, std::move(checkpoints),
+                  std::move(on_read));
+}
+
+void search_outcomes(PartitionBlobs& blobs, const pb::ArenaRecord& arena, const OutcomeQuery& query,
+                     std::function<void(Result<std::vector<pb::SavedCommand>>)> on_finished) {
+  mark_branch("sequencer.outcome_in_history");
+  const auto& first_ticks = arena.segment_first_ticks();
+  auto search = std::make_shared<OutcomeSearch>(OutcomeSearch{
+      .blobs = blobs.shared_from_this(),
+      .arena_id = {arena.arena_id()},
+      .query = query,
+      .first_tick =
+          {arena.participants(static_cast<int>(query.participant_id.value - 1)).first_tick()},
+      .searched_tick = {arena.tail().first_tick()},
+      .segment_first_ticks = {first_ticks.begin(),
+                              first_ticks.begin() + count_segments_through(arena, query.last_tick)},
+      .on_finished = std::move(on_finished),
+  });
+  search_ticks(*search, arena.scheduled_ticks());
+  blobs.run_read_task(
+      [search, tail = arena.tail()]() -> Result<void> {
+        search_ticks(*search, decode_ticks(tail));
+        return {};
+      },
+      [search](const Result<void>& /*result*/) { continue_search(search); });
+}
+
+}  // namespace tickarena

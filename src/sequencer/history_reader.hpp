@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "proto/partition.pb.h"
+#include "proto/replica.pb.h"
+#include "proto/session.pb.h"
+#include "sequencer/partition_blobs.hpp"
+
+/// Reads of an arena's stored data. Each function uses `arena` during the call only, so the arena
+/// may change or be deleted meanwhile. A callback may run inline.
+namespace tickarena {
+
+struct PageRequest {
+  /// At least 1.
+  Tick first_tick;
+  /// The page may end earlier.
+  Tick last_tick;
+  bool includes_scene = false;
+};
+
+/// Produces a serialized HistoryPage. A page within the tail is produced inline; all other work
+/// runs in the background. Fails with kOverloaded if too many reads are in progress.
+void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, PageRequest request,
+                       std::function<void(Result<Bytes>)> on_read);
+
+/// Produces the newest readable checkpoint at or before `last_tick`, or else the scene.
+void read_base_state(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Tick last_tick,
+                     std::function<void(Result<pb::BaseState>)> on_read);
+
+struct OutcomeQuery {
+  ParticipantId participant_id;
+  SessionId session_id;
+  uint64_t first_sequence = 0;
+  /// Upper bound for the ticks of the session's commands.
+  Tick last_tick;
+};
+
+/// Searches scheduled commands and history, newest first, for the session's saved commands from
+/// `query.first_sequence` on. Produces them in ascending order.
+void search_outcomes(PartitionBlobs& blobs, const pb::ArenaRecord& arena, const OutcomeQuery& query,
+                     std::function<void(Result<std::vector<pb::SavedCommand>>)> on_finished);
+
+}  // namespace tickarena

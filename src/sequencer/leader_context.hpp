@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "consensus/log_host.hpp"
+#include "io/environment.hpp"
+#include "net/peer_network.hpp"
+#include "proto/partition.pb.h"
+#include "proto/watch.pb.h"
+#include "sequencer/connection_table.hpp"
+#include "sequencer/outbox.hpp"
+#include "sequencer/partition_blobs.hpp"
+#include "sequencer/partition_state.hpp"
+#include "sequencer/sequencer_options.hpp"
+#include "sequencer/simulator_directory.hpp"
+
+namespace tickarena {
+
+/// What the partitions of one sequencer share. It lives as long as the node.
+struct NodeContext {
+  Environment& environment;
+  PeerNetwork& network;
+  LogHost& log_host;
+  SequencerOptions options;
+  SimulatorDirectory simulators{network};
+  ConnectionTable connections{network};
+  Outbox<pb::WatchUpdate> watch_updates{network, Channel::kWatch};
+  /// No partition that this node leads closes a tick earlier.
+  Instant next_tick_deadline = kNever;
+
+  /// Sends what was queued for gateways and routers. Every input ends with this call.
+  void flush() {
+    connections.flush();
+    watch_updates.flush();
+  }
+};
+
+/// What the parts of a partition leader share. It lives for one term.
+struct LeaderContext {
+  NodeContext& node;
+  PartitionId partition_id;
+  Term term;
+  const PartitionState& state;
+  PartitionBlobs& blobs;
+  /// Proposed at the next tick deadline. Each arena and connection adds a bounded number.
+  google::protobuf::RepeatedPtrField<pb::ControlRecord> pending_records;
+
+  pb::ControlRecord& add_record(ArenaId arena_id) {
+    pb::ControlRecord& record = *pending_records.Add();
+    record.set_arena_id(arena_id.value);
+    return record;
+  }
+};
+
+/// A member through which asynchronous callbacks learn that its owner was destroyed.
+class Lifetime {
+ public:
+  [[nodiscard]] std::weak_ptr<void> get_token() const { return token_; }
+
+ private:
+  std::shared_ptr<void> token_ = std::make_shared<bool>();
+};
+
+}  // namespace tickarena

@@ -1,0 +1,85 @@
+#include "sequencer/partition.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/assert.hpp"
+
+namespace tickarena {
+
+Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_store,
+                     PartitionId partition_id)
+    : node_(node),
+      cluster_(cluster),
+      blob_store_(blob_store),
+      partition_id_(partition_id),
+      blobs_(std::make_shared<PartitionBlobs>(node.environment, blob_store, partition_id)),
+      state_(partition_id, *blobs_) {}
+
+void Partition::apply_entry(const CommittedEntry& entry) {
+  TICKARENA_ASSERT(
+      parsed_entry_.ParseFromArray(entry.payload.data(), static_cast<int>(entry.payload.size())));
+  if (leader_ == nullptr) {
+    state_.apply_entry(parsed_entry_, nullptr);
+    return;
+  }
+  leader_->begin_entry(entry.index, parsed_entry_);
+  state_.apply_entry(parsed_entry_, leader_.get());
+  leader_->finish_entry();
+}
+
+void Partition::on_leadership_gained(Term term) {
+  leader_ = std::make_unique<PartitionLeader>(node_, partition_id_, term, state_, *blobs_);
+  cluster_.announce_leadership(partition_id_, term, true);
+  maintain_blobs();
+}
+
+void Partition::on_leadership_lost() {
+  const std::unique_ptr<PartitionLeader> leader = std::move(leader_);
+  // Announced first, so that a gateway does not reopen the closed sessions on this node.
+  cluster_.announce_leadership(partition_id_, leader->get_term(), false);
+  leader->resign();
+  node_.flush();
+}
+
+void Partition::save_snapshot(SnapshotCallback callback) {
+  blobs_->wait_until_durable([callback = std::move(callback), snapshot = state_.save_snapshot()](
+                                 const Result<void>& result) mutable {
+    callback(result.map([&] { return std::move(snapshot); }));
+  });
+}
+
+Result<void> Partition::load_snapshot(ByteView snapshot) {
+  TICKARENA_ASSERT(leader_ == nullptr);
+  may_have_orphaned_blobs_ = true;
+  return state_.load_snapshot(snapshot);
+}
+
+bool Partition::is_backfilled() const {
+  return blob_store_.get_missing_count(partition_id_) == 0;
+}
+
+void Partition::maintain_blobs() {
+  const std::optional<PartitionStatus> status = node_.log_host.get_status(partition_id_);
+  if (!status) {
+    return;
+  }
+  std::vector<NodeId> peer_ids = status->voter_ids;
+  peer_ids.insert(peer_ids.end(), status->learner_ids.begin(), status->learner_ids.end());
+  blob_store_.set_peers(partition_id_, std::move(peer_ids));
+
+  const bool is_current = status->is_healthy && status->leader_id &&
+                          status->applied_index == status->commit_index &&
+                          status->applied_index > status->snapshot_index && blobs_->is_idle();
+  if (may_have_orphaned_blobs_ && is_current) {
+    may_have_orphaned_blobs_ = false;
+    blob_store_.remove_unrequired(partition_id_);
+  }
+}
+
+void Partition::remove_data() {
+  blobs_->reset();
+  blob_store_.remove_partition(partition_id_);
+}
+
+}  // namespace tickarena

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/cluster_client.hpp"
+#include "consensus/state_machine.hpp"
+#include "sequencer/leader_context.hpp"
+#include "sequencer/partition_leader.hpp"
+#include "storage/blob_store.hpp"
+
+namespace tickarena {
+
+/// One member of an arena partition: its replicated state, its blobs and, while it leads, its
+/// leader.
+class Partition final : public StateMachine {
+ public:
+  Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_store,
+            PartitionId partition_id);
+
+  void apply_entry(const CommittedEntry& entry) override;
+  void on_leadership_gained(Term term) override;
+  void on_leadership_lost() override;
+  void save_snapshot(SnapshotCallback callback) override;
+  Result<void> load_snapshot(ByteView snapshot) override;
+  [[nodiscard]] bool is_backfilled() const override;
+
+  /// Tells the blob store its peers, and deletes blobs whose deletion this member missed.
+  void maintain_blobs();
+  /// Deletes all stored data. Destruction must follow.
+  void remove_data();
+
+  /// Returns null unless this member leads.
+  [[nodiscard]] PartitionLeader* get_leader() { return leader_.get(); }
+  [[nodiscard]] const PartitionState& get_state() const { return state_; }
+  [[nodiscard]] PartitionBlobs& get_blobs() { return *blobs_; }
+
+ private:
+  NodeContext& node_;
+  ClusterClient& cluster_;
+  BlobStore& blob_store_;
+  PartitionId partition_id_;
+  std::shared_ptr<PartitionBlobs> blobs_;
+  PartitionState state_;
+  std::unique_ptr<PartitionLeader> leader_;
+  /// True after a start or a snapshot, either of which may skip the entry that deleted a blob.
+  bool may_have_orphaned_blobs_ = true;
+  /// A member, so that its memory is reused.
+  pb::SequencerEntry parsed_entry_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "io/environment.hpp"
+#include "proto/partition.pb.h"
+#include "storage/blob_store.hpp"
+
+namespace tickarena {
+
+[[nodiscard]] std::string get_scene_name(ArenaId arena_id);
+[[nodiscard]] std::string get_segment_name(ArenaId arena_id, Tick first_tick);
+[[nodiscard]] std::string get_checkpoint_name(ArenaId arena_id, Tick tick);
+
+/// The scenes, history segments and checkpoints of one partition on one member.
+///
+/// Every member derives scenes and segments from the log itself. They stay readable in memory from
+/// write() until they are durable, and a snapshot waits for that, because it lets the log go.
+/// Owned through shared_ptr, which operations in progress hold.
+class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
+ public:
+  using Callback = std::function<void(Result<void>)>;
+  /// Runs on a background thread.
+  using Consumer = std::function<Result<void>(ByteView content)>;
+
+  PartitionBlobs(Environment& environment, BlobStore& store, PartitionId partition_id);
+
+  /// Compresses, stores and requires a scene or segment.
+  void write(const std::string& name, Bytes content);
+  /// Calls `callback`, possibly inline, once all earlier writes are durable or one has failed.
+  /// Repeats those that failed earlier. A later call replaces a callback that still waits.
+  void wait_until_durable(Callback callback);
+  /// Passes the content given to write() to `consume`, then its result to `on_finished`.
+  void read(const std::string& name, Consumer consume, Callback on_finished);
+  /// Runs `work` in the background, as one active read, then passes its result to `on_finished`.
+  void run_read_task(std::function<Result<void>()> work, Callback on_finished);
+
+  /// Stores a checkpoint that the log does not refer to yet.
+  void store_checkpoint(const std::string& name, Bytes data, Callback on_stored);
+  void require_checkpoint(const std::string& name);
+  void load_checkpoint(const std::string& name, std::function<void(Result<Bytes>)> on_loaded);
+
+  void remove(const std::string& name);
+  void remove_arena(const pb::ArenaRecord& arena);
+  /// Abandons unfinished writes and withdraws all requirements. Deletes nothing.
+  void reset();
+  /// Requires every blob that `arena` refers to.
+  void require_arena(const pb::ArenaRecord& arena);
+
+  /// Returns true if every written blob is durable, and so required.
+  [[nodiscard]] bool is_idle() const { return writes_.empty(); }
+  [[nodiscard]] size_t get_active_read_count() const { return active_read_count_; }
+
+ private:
+  struct Write {
+    /// Increases with each write().
+    uint64_t number = 0;
+    std::shared_ptr<const Bytes> content;
+    bool has_failed = false;
+  };
+
+  void start_write(const std::string& name, Write& write);
+  void finish_write(const std::string& name, uint64_t number, const Result<void>& result);
+  [[nodiscard]] bool is_writing(const std::string& name, uint64_t number) const;
+  void notify_if_durable();
+
+  Environment& environment_;
+  BlobStore& store_;
+  PartitionId partition_id_;
+  /// Limited by the WAL, which cannot be truncated while this is not empty.
+  std::map<std::string, Write> writes_;
+  uint64_t last_write_number_ = 0;
+  Callback on_durable_;
+  uint64_t awaited_write_number_ = 0;
+  size_t active_read_count_ = 0;
+};
+
+}  // namespace tickarena

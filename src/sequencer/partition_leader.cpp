@@ -1,0 +1,218 @@
+#include "sequencer/partition_leader.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.hpp"
+#include "sequencer/tick_schedule.hpp"
+
+namespace tickarena {
+namespace {
+
+/// No tick closes while this many entries are uncommitted. That bounds the burst of ticks that
+/// follows a stalled disk or link.
+constexpr size_t kUncommittedEntryCountMax = 8;
+
+}  // namespace
+
+PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
+                                 const PartitionState& state, PartitionBlobs& blobs)
+    : context_{node, partition_id, term, state, blobs},
+      deadline_(node.environment.get_time()),
+      load_measured_at_(deadline_) {
+  for (const auto& [arena_id, arena] : state.get_arenas()) {
+    if (arena.is_awake()) {
+      wake_arena(arena);
+      feed_.update_replicas(arena, {}, {});
+    }
+  }
+  synchronize_simulators();
+  // The first tick closes at once. The posted task makes the event loop poll again.
+  node.next_tick_deadline = std::min(node.next_tick_deadline, deadline_);
+  node.environment.post([] {});
+}
+
+void PartitionLeader::resign() {
+  const Error error = make_not_leader_error(context_.partition_id).value();
+  context_.node.connections.close_partition(context_.partition_id, error);
+  arena_service_.fail_proposals(error);
+}
+
+LiveArena& PartitionLeader::wake_arena(const pb::ArenaRecord& arena) {
+  return live_arenas_.try_emplace({arena.arena_id()}, context_, arena).first->second;
+}
+
+LiveArena* PartitionLeader::find_live_arena(ArenaId arena_id) {
+  const auto position = live_arenas_.find(arena_id);
+  return position == live_arenas_.end() ? nullptr : &position->second;
+}
+
+Instant PartitionLeader::poll(Instant now) {
+  if (now < deadline_) {
+    return deadline_;
+  }
+  if (!is_entry_unproposed_ && uncommitted_indexes_.size() < kUncommittedEntryCountMax) {
+    build_entry(now);
+  }
+  if (is_entry_unproposed_) {
+    propose_entry();
+  }
+  deadline_ = get_next_tick_deadline(context_.partition_id, deadline_, now);
+  return deadline_;
+}
+
+void PartitionLeader::build_entry(Instant now) {
+  entry_.Clear();
+  for (auto position = live_arenas_.begin(); position != live_arenas_.end();) {
+    if (position->second.is_dormant()) {
+      position = live_arenas_.erase(position);
+    } else {
+      (position++)->second.add_update(entry_, now);
+    }
+  }
+  entry_.mutable_records()->Swap(&context_.pending_records);
+  entry_.set_format_version(kPartitionFormatVersion);
+  entry_.set_deadline_ns(to_nanoseconds(deadline_));
+  is_entry_unproposed_ = !entry_.records().empty() || !entry_.updates().empty();
+}
+
+void PartitionLeader::propose_entry() {
+  const Result<LogIndex> index =
+      context_.node.log_host.propose(context_.partition_id, entry_.SerializeAsString());
+  if (!index) {
+    mark_branch("sequencer.proposal_refused");
+    return;
+  }
+  is_entry_unproposed_ = false;
+  uncommitted_indexes_.push_back(*index);
+}
+
+void PartitionLeader::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
+  if (!uncommitted_indexes_.empty() && uncommitted_indexes_.front() == index) {
+    uncommitted_indexes_.pop_front();
+  }
+  applied_deadline_ = make_instant(entry.deadline_ns());
+  commit_latency_ = context_.node.environment.get_time() - applied_deadline_;
+}
+
+void PartitionLeader::finish_entry() {
+  feed_.flush(applied_deadline_);
+  context_.node.flush();
+}
+
+void PartitionLeader::open_session(NodeId gateway_id, const pb::OpenSession& request) {
+  context_.node.connections.add(gateway_id, request);
+  pb::SessionOpening& opening =
+      *context_.add_record({request.arena_id()}).mutable_session_opening();
+  opening.set_gateway_node_id(gateway_id.value);
+  opening.set_handle(request.handle());
+  opening.set_subject(request.subject());
+  opening.set_session_id(request.session_id());
+  opening.set_epoch(request.epoch());
+}
+
+void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
+  if (const pb::ArenaRecord* arena = context_.state.find_arena(arena_id)) {
+    wake_arena(*arena).add_watcher(router_id);
+    return;
+  }
+  // A deposed leader does not know the arenas that its successor created.
+  context_.node.log_host.confirm_leadership(
+      context_.partition_id,
+      [this, token = lifetime_.get_token(), router_id, arena_id](const Result<void>& confirmed) {
+        if (!confirmed || token.expired() || !context_.node.network.is_connected(router_id)) {
+          return;
+        }
+        if (const pb::ArenaRecord* arena = context_.state.find_arena(arena_id)) {
+          wake_arena(*arena).add_watcher(router_id);
+        } else {
+          pb::WatchedArena& status =
+              *context_.node.watch_updates.get_message(router_id).add_arenas();
+          status.set_arena_id(arena_id.value);
+          status.set_state(pb::ARENA_STATE_NOT_FOUND);
+        }
+        context_.node.flush();
+      });
+}
+
+void PartitionLeader::synchronize_simulators() {
+  for (const NodeId node_id : context_.node.simulators.get_node_ids()) {
+    feed_.add_simulator(node_id);
+  }
+  feed_.flush();
+}
+
+void PartitionLeader::handle_disconnection(NodeId node_id, CloseReason reason) {
+  feed_.handle_disconnection(node_id);
+  for (auto& [arena_id, arena] : live_arenas_) {
+    arena.handle_disconnection(node_id, reason);
+  }
+}
+
+pb::PartitionLoad PartitionLeader::measure_load(Instant now) {
+  const Duration interval = std::max(now - std::exchange(load_measured_at_, now), kTickPeriod);
+  pb::PartitionLoad load;
+  load.set_partition_id(context_.partition_id.value);
+  load.set_arena_count(context_.state.get_arenas().size());
+  load.set_live_arena_count(live_arenas_.size());
+  load.set_commands_per_s(std::exchange(saved_command_count_, 0) * 1s / interval);
+  return load;
+}
+
+void PartitionLeader::on_arena_created(const pb::ArenaRecord& arena) {
+  arena_service_.finish_creation(arena);
+}
+
+void PartitionLeader::on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) {
+  if (LiveArena* live_arena = find_live_arena(arena_id)) {
+    live_arena->close();
+    live_arenas_.erase(arena_id);
+  }
+  if (arena != nullptr) {
+    feed_.remove_arena(*arena);
+  }
+  arena_service_.finish_deletion(arena_id, arena != nullptr);
+}
+
+void PartitionLeader::on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
+                                        const Result<ParticipantId>& participant_id) {
+  Connection* connection =
+      context_.node.connections.find({opening.gateway_node_id()}, opening.handle());
+  // The client may have left, and a restarted gateway may have reused the handle.
+  if (connection == nullptr || connection->sessions != nullptr ||
+      connection->arena_id != arena_id || connection->session_id.value != opening.session_id() ||
+      connection->epoch != opening.epoch()) {
+    return;
+  }
+  if (participant_id) {
+    wake_arena(*context_.state.find_arena(arena_id))
+        .get_sessions()
+        .attach(*connection, *participant_id);
+  } else {
+    context_.node.connections.close(*connection, participant_id.error());
+  }
+}
+
+void PartitionLeader::on_replicas_changed(const pb::ArenaRecord& arena,
+                                          const pb::ControlRecord& record,
+                                          const ReplicaRecords& previous_replicas) {
+  feed_.update_replicas(arena, previous_replicas, record.replica_change());
+  live_arenas_.at({arena.arena_id()}).on_replicas_changed();
+}
+
+void PartitionLeader::on_command_saved(ArenaId arena_id, const pb::ProposedCommand& command,
+                                       Tick tick, uint32_t index) {
+  ++saved_command_count_;
+  live_arenas_.at(arena_id).get_sessions().acknowledge_command(command, tick, index,
+                                                               commit_latency_);
+}
+
+void PartitionLeader::on_command_fenced(ArenaId arena_id, const pb::ProposedCommand& command) {
+  live_arenas_.at(arena_id).get_sessions().fence_command(command);
+}
+
+void PartitionLeader::on_tick_committed(const pb::ArenaRecord& arena, const pb::LoggedTick& tick) {
+  feed_.add_tick(arena, tick, live_arenas_.at({arena.arena_id()}).should_checkpoint({tick.tick()}));
+}
+
+}  // namespace tickarena

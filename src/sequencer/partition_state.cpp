@@ -1,0 +1,291 @@
+#include "sequencer/partition_state.hpp"
+
+#include <algorithm>
+
+#include "base/assert.hpp"
+#include "base/coverage.hpp"
+#include "base/random.hpp"
+#include "sequencer/history_chunk.hpp"
+#include "sequencer/session_records.hpp"
+#include "sequencer/wire_field.hpp"
+
+namespace tickarena {
+namespace {
+
+/// The older one serves if the newer one is lost before it reaches the other members.
+constexpr int kCheckpointCountMax = 2;
+/// A further fence replaces the oldest one.
+constexpr int kFenceCountMax = 8;
+
+std::pair<std::string, std::string> get_creation_key(const pb::ArenaProperties& properties) {
+  return {properties.owner(), properties.idempotency_key()};
+}
+
+void change_replicas(pb::ArenaRecord& arena, const pb::ReplicaChange& change) {
+  auto& replicas = *arena.mutable_replicas();
+  const auto& removed_ids = change.removed_replica_ids();
+  replicas.erase(std::remove_if(replicas.begin(), replicas.end(),
+                                [&](const pb::ReplicaRecord& replica) {
+                                  return std::ranges::count(removed_ids, replica.replica_id()) != 0;
+                                }),
+                 replicas.end());
+  for (const pb::ReplicaRecord& added_replica : change.added_replicas()) {
+    arena.set_last_replica_id(arena.last_replica_id() + 1);
+    pb::ReplicaRecord& replica = *replicas.Add() = added_replica;
+    replica.set_replica_id(arena.last_replica_id());
+    replica.set_first_tick(get_checkpoint_tick(arena).value);
+  }
+  for (const pb::FencedReplica& fence : change.fences()) {
+    if (arena.fences_size() == kFenceCountMax) {
+      arena.mutable_fences()->DeleteSubrange(0, 1);
+    }
+    *arena.add_fences() = fence;
+  }
+  if (change.has_lost_majority()) {
+    arena.set_suspect_tick(get_committed_tick(arena).value);
+  }
+  arena.set_replica_set_version(arena.replica_set_version() + 1);
+  arena.set_is_awake(true);
+}
+
+pb::LoggedTick& get_scheduled_tick(pb::ArenaRecord& arena, uint64_t tick) {
+  auto& ticks = *arena.mutable_scheduled_ticks();
+  const auto position = std::partition_point(
+      ticks.begin(), ticks.end(), [&](const pb::LoggedTick& other) { return other.tick() < tick; });
+  const auto index = static_cast<int>(position - ticks.begin());
+  if (position == ticks.end() || position->tick() != tick) {
+    ticks.Add()->set_tick(tick);
+    std::rotate(ticks.pointer_begin() + index, ticks.pointer_end() - 1, ticks.pointer_end());
+  }
+  return ticks[index];
+}
+
+bool is_segment_due(const pb::ArenaRecord& arena) {
+  const pb::ArenaProperties& properties = arena.properties();
+  const auto hash_count = static_cast<uint64_t>(arena.tail().state_hashes_size());
+  const uint64_t tick_count = properties.segment_tick_count();
+  // The offset keeps arenas that started together from writing their segments together.
+  return arena.tail().encoded_ticks().size() >= properties.segment_bytes() ||
+         (hash_count >= tick_count &&
+          hash_count >= tick_count + mix_bits(arena.arena_id()) % tick_count);
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id) {
+  return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
+}
+
+PartitionState::PartitionState(PartitionId partition_id, PartitionBlobs& blobs)
+    : partition_id_(partition_id), blobs_(blobs) {}
+
+const pb::ArenaRecord* PartitionState::find_arena(ArenaId arena_id) const {
+  const auto arena = arenas_.find(arena_id);
+  return arena == arenas_.end() ? nullptr : &arena->second;
+}
+
+void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* observer) {
+  TICKARENA_ASSERT_EQ(entry.format_version(), kPartitionFormatVersion);
+  for (pb::ControlRecord& record : *entry.mutable_records()) {
+    apply_record(record, observer);
+  }
+  for (pb::ArenaUpdate& update : *entry.mutable_updates()) {
+    if (const auto arena = arenas_.find({update.arena_id()}); arena != arenas_.end()) {
+      apply_update(arena->second, update, observer);
+    }
+  }
+}
+
+void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* observer) {
+  const ArenaId arena_id{record.arena_id()};
+  const auto position = arenas_.find(arena_id);
+  pb::ArenaRecord* arena = position == arenas_.end() ? nullptr : &position->second;
+
+  if (record.has_creation()) {
+    const pb::ArenaRecord& created_arena = create_arena(*record.mutable_creation());
+    if (observer != nullptr) {
+      observer->on_arena_created(created_arena);
+    }
+  } else if (record.has_deletion()) {
+    if (observer != nullptr) {
+      observer->on_arena_deleting(arena_id, arena);
+    }
+    if (arena != nullptr) {
+      delete_arena(*arena);
+    }
+  } else if (record.has_session_opening()) {
+    const Result<ParticipantId> participant_id =
+        arena != nullptr ? open_session(*arena, record.session_opening())
+                         : make_arena_not_found_error(arena_id);
+    if (observer != nullptr) {
+      observer->on_session_opened(arena_id, record.session_opening(), participant_id);
+    }
+  } else if (record.has_checkpoint()) {
+    if (arena != nullptr) {
+      add_checkpoint(*arena, record.checkpoint());
+    } else {
+      blobs_.remove(get_checkpoint_name(arena_id, {record.checkpoint().tick()}));
+    }
+  } else if (arena != nullptr) {
+    const ReplicaRecords previous_replicas = arena->replicas();
+    if (record.has_replica_change()) {
+      change_replicas(*arena, record.replica_change());
+    } else {
+      TICKARENA_ASSERT(record.has_hibernation() || record.has_suspension());
+      stop_arena(*arena);
+      arena->set_is_suspended(record.has_suspension());
+    }
+    if (observer != nullptr) {
+      observer->on_replicas_changed(*arena, record, previous_replicas);
+    }
+  }
+}
+
+const pb::ArenaRecord& PartitionState::create_arena(pb::ArenaCreation& creation) {
+  const auto [position, is_new] =
+      created_arenas_.try_emplace(get_creation_key(creation.properties()));
+  if (!is_new) {
+    mark_branch("sequencer.duplicate_creation");
+    return arenas_.at(position->second);
+  }
+  const ArenaId arena_id = make_arena_id(partition_id_, ++last_serial_number_);
+  position->second = arena_id;
+  pb::ArenaRecord& arena = arenas_[arena_id];
+  arena.set_arena_id(arena_id.value);
+  *arena.mutable_properties() = creation.properties();
+  arena.mutable_tail()->set_first_tick(1);
+  blobs_.write(get_scene_name(arena_id), std::move(*creation.mutable_scene()));
+  return arena;
+}
+
+void PartitionState::delete_arena(const pb::ArenaRecord& arena) {
+  blobs_.remove_arena(arena);
+  created_arenas_.erase(get_creation_key(arena.properties()));
+  arenas_.erase(ArenaId{arena.arena_id()});
+}
+
+void PartitionState::add_checkpoint(pb::ArenaRecord& arena,
+                                    const pb::CheckpointRecord& checkpoint) {
+  const ArenaId arena_id{arena.arena_id()};
+  TICKARENA_ASSERT(Tick{checkpoint.tick()} > get_checkpoint_tick(arena));
+  if (arena.checkpoints_size() == kCheckpointCountMax) {
+    blobs_.remove(get_checkpoint_name(arena_id, {arena.checkpoints(0).tick()}));
+    arena.mutable_checkpoints()->DeleteSubrange(0, 1);
+  }
+  *arena.add_checkpoints() = checkpoint;
+  blobs_.require_checkpoint(get_checkpoint_name(arena_id, {checkpoint.tick()}));
+}
+
+void PartitionState::stop_arena(pb::ArenaRecord& arena) {
+  arena.set_is_awake(false);
+  arena.clear_replicas();
+  arena.set_replica_set_version(arena.replica_set_version() + 1);
+  discard_sessions(arena);
+  write_segment(arena);
+}
+
+void PartitionState::apply_update(pb::ArenaRecord& arena, pb::ArenaUpdate& update,
+                                  StateObserver* observer) {
+  pb::HistoryChunk& tail = *arena.mutable_tail();
+  if (!update.verified_hashes().empty()) {
+    tail.mutable_state_hashes()->MergeFrom(update.verified_hashes());
+    TICKARENA_ASSERT(get_verified_tick(arena) <= get_committed_tick(arena));
+    if (is_segment_due(arena)) {
+      write_segment(arena);
+    }
+  }
+  if (!update.closes_tick()) {
+    return;
+  }
+
+  closing_tick_.Clear();
+  closing_tick_.set_tick(get_last_tick(tail).next().value);
+  if (!arena.scheduled_ticks().empty() && arena.scheduled_ticks(0).tick() == closing_tick_.tick()) {
+    mark_branch("sequencer.scheduled_tick");
+    closing_tick_.Swap(arena.mutable_scheduled_ticks(0));
+    arena.mutable_scheduled_ticks()->DeleteSubrange(0, 1);
+  }
+  for (pb::ProposedCommand& command : *update.mutable_commands()) {
+    save_command(arena, command, observer);
+  }
+  append_tick(tail, closing_tick_);
+  arena.set_command_count(arena.command_count() + closing_tick_.commands_size());
+  if (observer != nullptr) {
+    observer->on_tick_committed(arena, closing_tick_);
+  }
+}
+
+void PartitionState::save_command(pb::ArenaRecord& arena, pb::ProposedCommand& command,
+                                  StateObserver* observer) {
+  const ArenaId arena_id{arena.arena_id()};
+  pb::LoggedCommand& logged = *command.mutable_command();
+  pb::SessionRecord* session =
+      find_session(arena, {logged.participant_id()}, {logged.session_id()});
+  if (session == nullptr || session->epoch() != command.epoch() ||
+      logged.sequence() <= session->last_sequence()) {
+    mark_branch("sequencer.command_fenced");
+    if (observer != nullptr) {
+      observer->on_command_fenced(arena_id, command);
+    }
+    return;
+  }
+  // Scheduled commands come first in their tick, so their indexes are known when they are saved.
+  pb::LoggedTick& tick = command.target_tick() > closing_tick_.tick()
+                             ? get_scheduled_tick(arena, command.target_tick())
+                             : closing_tick_;
+  const auto index = static_cast<uint32_t>(tick.commands_size());
+  record_outcome(*session, logged.sequence(), {tick.tick()}, index);
+  if (observer != nullptr) {
+    observer->on_command_saved(arena_id, command, {tick.tick()}, index);
+  }
+  tick.add_commands()->Swap(&logged);
+}
+
+void PartitionState::write_segment(pb::ArenaRecord& arena) {
+  if (arena.tail().state_hashes().empty()) {
+    return;
+  }
+  const Tick first_tick{arena.tail().first_tick()};
+  arena.add_segment_first_ticks(first_tick.value);
+  blobs_.write(get_segment_name({arena.arena_id()}, first_tick),
+               cut_segment(*arena.mutable_tail()));
+}
+
+Bytes PartitionState::save_snapshot() const {
+  pb::SequencerSnapshot header;
+  header.set_format_version(kPartitionFormatVersion);
+  header.set_last_serial_number(last_serial_number_);
+  Bytes snapshot = header.SerializeAsString();
+  Bytes encoded_arena;
+  for (const auto& [arena_id, arena] : arenas_) {
+    arena.SerializeToString(&encoded_arena);
+    append_wire_field(snapshot, pb::SequencerSnapshot::kArenasFieldNumber, encoded_arena);
+  }
+  return snapshot;
+}
+
+Result<void> PartitionState::load_snapshot(ByteView snapshot) {
+  pb::SequencerSnapshot parsed;
+  if (!parsed.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size()))) {
+    return make_error(ErrorCode::kCorruptData, "snapshot of partition_id={} does not parse",
+                      partition_id_);
+  }
+  if (parsed.format_version() != kPartitionFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "snapshot of partition_id={} has format_version={}, expected {}",
+                      partition_id_, parsed.format_version(), kPartitionFormatVersion);
+  }
+  last_serial_number_ = parsed.last_serial_number();
+  arenas_.clear();
+  created_arenas_.clear();
+  blobs_.reset();
+  for (pb::ArenaRecord& arena : *parsed.mutable_arenas()) {
+    const ArenaId arena_id{arena.arena_id()};
+    created_arenas_.emplace(get_creation_key(arena.properties()), arena_id);
+    blobs_.require_arena(arena);
+    arenas_.emplace_hint(arenas_.end(), arena_id, std::move(arena));
+  }
+  return {};
+}
+
+}  // namespace tickarena

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "base/error.hpp"
+#include "base/ids.hpp"
+#include "proto/partition.pb.h"
+#include "sequencer/partition_blobs.hpp"
+
+namespace tickarena {
+
+/// The format of SequencerEntry and SequencerSnapshot.
+inline constexpr uint32_t kPartitionFormatVersion = 1;
+
+using ReplicaRecords = google::protobuf::RepeatedPtrField<pb::ReplicaRecord>;
+
+/// Learns the effects of an entry while it is applied. Only the leader has one.
+class StateObserver {
+ public:
+  virtual ~StateObserver() = default;
+
+  /// `arena` was created, or existed with the same idempotency key.
+  virtual void on_arena_created(const pb::ArenaRecord& arena) = 0;
+  /// Precedes the deletion. `arena` is null if it does not exist.
+  virtual void on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) = 0;
+  virtual void on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
+                                 const Result<ParticipantId>& participant_id) = 0;
+  /// Follows a `record` with a replica change, a hibernation or a suspension.
+  virtual void on_replicas_changed(const pb::ArenaRecord& arena, const pb::ControlRecord& record,
+                                   const ReplicaRecords& previous_replicas) = 0;
+  virtual void on_command_saved(ArenaId arena_id, const pb::ProposedCommand& command, Tick tick,
+                                uint32_t index) = 0;
+  /// `command` is not saved, because its epoch is not the current one of a known session.
+  virtual void on_command_fenced(ArenaId arena_id, const pb::ProposedCommand& command) = 0;
+  virtual void on_tick_committed(const pb::ArenaRecord& arena, const pb::LoggedTick& tick) = 0;
+};
+
+/// The replicated state of an arena partition: a function of the applied entries alone.
+class PartitionState {
+ public:
+  PartitionState(PartitionId partition_id, PartitionBlobs& blobs);
+
+  /// Takes the commands and scenes out of `entry`. `observer` may be null.
+  void apply_entry(pb::SequencerEntry& entry, StateObserver* observer);
+
+  [[nodiscard]] Bytes save_snapshot() const;
+  /// Changes nothing on failure.
+  Result<void> load_snapshot(ByteView snapshot);
+
+  /// The address of a record is stable until the arena is deleted or a snapshot is loaded.
+  [[nodiscard]] const pb::ArenaRecord* find_arena(ArenaId arena_id) const;
+  [[nodiscard]] const std::map<ArenaId, pb::ArenaRecord>& get_arenas() const { return arenas_; }
+
+ private:
+  /// Owner and idempotency key.
+  using CreationKey = std::pair<std::string, std::string>;
+
+  void apply_record(pb::ControlRecord& record, StateObserver* observer);
+  const pb::ArenaRecord& create_arena(pb::ArenaCreation& creation);
+  void delete_arena(const pb::ArenaRecord& arena);
+  void add_checkpoint(pb::ArenaRecord& arena, const pb::CheckpointRecord& checkpoint);
+  void stop_arena(pb::ArenaRecord& arena);
+
+  void apply_update(pb::ArenaRecord& arena, pb::ArenaUpdate& update, StateObserver* observer);
+  void save_command(pb::ArenaRecord& arena, pb::ProposedCommand& command, StateObserver* observer);
+  void write_segment(pb::ArenaRecord& arena);
+
+  PartitionId partition_id_;
+  PartitionBlobs& blobs_;
+  uint64_t last_serial_number_ = 0;
+  std::map<ArenaId, pb::ArenaRecord> arenas_;
+  std::map<CreationKey, ArenaId> created_arenas_;
+  /// The tick that apply_update() is building. A member, so that its memory is reused.
+  pb::LoggedTick closing_tick_;
+};
+
+[[nodiscard]] tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id);
+
+}  // namespace tickarena
