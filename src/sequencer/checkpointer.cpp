@@ -118,8 +118,10 @@ void Checkpointer::store_checkpoint(const pb::CheckpointRecord& checkpoint, Byte
       name, std::move(data),
       [this, token = lifetime_.get_token(), blobs = context_.blobs.shared_from_this(), arena_id,
        name, checkpoint](const Result<void>& result) {
-        // Logging only the current round keeps the logged ticks in ascending order.
-        if (result && !token.expired() && round_.tick.value == checkpoint.tick()) {
+        // Logging only the current round keeps the logged ticks in ascending order. A replica that
+        // starts from the checkpoint cannot report earlier hashes, so they must be verified.
+        if (result && !token.expired() && round_.tick.value == checkpoint.tick() &&
+            verifier_.get_verified_tick() >= round_.tick) {
           *context_.add_record(arena_id).mutable_checkpoint() = checkpoint;
         } else {
           blobs->remove(name);
