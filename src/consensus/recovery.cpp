@@ -108,11 +108,19 @@ std::optional<Term> Recovery::evaluate_answers() {
       !has_enough_answers(configuration.old_voter_ids)) {
     return std::nullopt;
   }
-  // The initial members may all have been replaced and wiped long ago. Only the present ones know.
+  // A configuration that ended long ago looks like a new one if its members have since lost their
+  // tombstones. The present members know better.
   const auto has_answered = [&](NodeId node_id) {
     return node_id == state_.node_id || find_countable_answer(node_id) != nullptr;
   };
-  if (best.last.index == LogIndex{0} && !std::ranges::all_of(state_.desired_ids, has_answered)) {
+  const auto has_entries = [&](NodeId node_id) {
+    const Answer* answer = find_countable_answer(node_id);
+    return node_id == state_.node_id ? state_.log.get_last() != Position{}
+                                     : answer == nullptr || answer->last != Position{};
+  };
+  if (2 * std::ranges::count_if(configuration.voter_ids, has_entries) <
+          std::ssize(configuration.voter_ids) &&
+      !std::ranges::all_of(state_.desired_ids, has_answered)) {
     return std::nullopt;
   }
 
