@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
-#include <charconv>
+
+#include "runtime/socket_support.hpp"
 
 namespace tickarena {
 namespace {
@@ -14,8 +15,10 @@ using asio::ip::tcp;
 constexpr size_t kInputBufferSize = 256 << 10;
 /// Plaintext that is encrypted per system call. It bounds what a blocked TLS stream holds.
 constexpr size_t kTlsChunkSize = 32 << 10;
-/// Per iteration of the event loop, so that a connection surge delays open streams very little.
-constexpr Duration kAdmissionTimeMax = 300us;
+/// Keeps a connection surge from delaying the streams that are open.
+constexpr Duration kHandshakeTimePerIteration = 300us;
+/// Per iteration: each accepted stream brings a request that costs several times its accept.
+constexpr int kAcceptCountMax = 8;
 constexpr Duration kAcceptRetryDelay = 500ms;
 constexpr Duration kHandshakeTimeout = 10s;
 /// A closed stream is read until its end, because closing a socket with unread input resets the
@@ -27,60 +30,6 @@ constexpr int kListenBacklog = 65'535;
 
 Instant get_time() {
   return std::chrono::steady_clock::now();
-}
-
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-std::optional<HostAndPort> split_address(std::string_view address) {
-  const size_t separator = address.rfind(':');
-  if (separator == std::string_view::npos || separator == 0) {
-    return std::nullopt;
-  }
-  std::string_view host = address.substr(0, separator);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  }
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(address.begin() + separator + 1, address.end(), port);
-  if (error != std::errc() || end != address.end()) {
-    return std::nullopt;
-  }
-  return HostAndPort{std::string(host), port};
-}
-
-/// Prefers IPv4, so that a listener and a client agree on a name such as "localhost".
-tcp::endpoint choose_endpoint(const tcp::resolver::results_type& results) {
-  const auto entry = std::find_if(results.begin(), results.end(), [](const auto& result) {
-    return result.endpoint().address().is_v4();
-  });
-  return entry != results.end() ? *entry : *results.begin();
-}
-
-void set_socket_option(int socket, int level, int name, size_t value) {
-  const int integer = static_cast<int>(value);
-  setsockopt(socket, level, name, &integer, sizeof(integer));
-}
-
-/// Accepted sockets inherit these from their listener.
-void apply_stream_options(int socket, const StreamOptions& options) {
-  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (options.send_buffer_bytes > 0) {
-    // Unlike SO_SNDBUF, this does not limit the bytes in flight on a path with a long delay.
-    set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, options.send_buffer_bytes);
-  }
-  if (options.receive_buffer_bytes > 0) {
-    set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, options.receive_buffer_bytes);
-  }
-}
-
-CloseReason get_close_reason(const boost::system::error_code& error) {
-  const bool is_from_peer = error == asio::error::eof || error == asio::error::connection_reset ||
-                            error == asio::error::connection_refused ||
-                            error == asio::error::broken_pipe;
-  return is_from_peer ? CloseReason::kClosedByPeer : CloseReason::kFailed;
 }
 
 }  // namespace
@@ -164,21 +113,21 @@ void SocketStreams::wait_for_connection(Listener& listener) {
   });
 }
 
-bool SocketStreams::accept_connection(Listener& listener) {
+void SocketStreams::accept_connection(Listener& listener) {
   SystemError error;
   Socket socket(context_);
   error = listener.acceptor.accept(socket, error);
   if (error == asio::error::would_block) {
     wait_for_connection(listener);
-    return false;
+    return;
   }
   if (error == asio::error::connection_aborted) {
-    return true;
+    return;
   }
   if (error) {
     spdlog::warn("cannot accept a connection: {}", error.message());
     listener.next_accept_time = get_time() + kAcceptRetryDelay;
-    return false;
+    return;
   }
   Stream& stream = add_stream(std::move(socket), listener.handler);
   stream.is_accepted = true;
@@ -186,7 +135,6 @@ bool SocketStreams::accept_connection(Listener& listener) {
     stream.tls = tls_context_.make_server_session();
   }
   start_stream(stream);
-  return true;
 }
 
 StreamId SocketStreams::connect(const std::string& address, const StreamOptions& options,
@@ -235,14 +183,20 @@ void SocketStreams::connect_to_endpoint(Stream& stream, const tcp::endpoint& end
                }));
     return;
   }
-  stream.socket.async_connect(
-      endpoint, bind_stream(stream, [this](Stream& connected, const SystemError& error) {
-        if (error) {
-          end_stream(connected, error);
-        } else {
-          start_stream(connected);
-        }
-      }));
+  const auto on_connected = [this, protocol = endpoint.protocol()](Stream& connected,
+                                                                   SystemError error) {
+    if (!error) {
+      // Asio keeps a socket registered for writability after a connect, which would double the
+      // events of each later read. Registering it anew clears that.
+      error = connected.socket.assign(protocol, connected.socket.release(), error);
+    }
+    if (error) {
+      end_stream(connected, error);
+    } else {
+      start_stream(connected);
+    }
+  };
+  stream.socket.async_connect(endpoint, bind_stream(stream, on_connected));
 }
 
 void SocketStreams::start_stream(Stream& stream) {
@@ -272,34 +226,34 @@ bool SocketStreams::advance_handshake() {
 
 Instant SocketStreams::poll() {
   const Instant now = get_time();
-  const Instant admission_deadline = now + kAdmissionTimeMax;
-  // Handshakes go first, so that waiting connections stay in the kernel, where they cost nothing.
-  while (advance_handshake() && get_time() < admission_deadline) {
+  while (advance_handshake() && get_time() < now + kHandshakeTimePerIteration) {
   }
-  Instant deadline = handshake_queue_.empty() ? kNever : now;
+  Instant deadline = std::min(expire_streams(handshake_timeouts_, now, false),
+                              expire_streams(close_timeouts_, now, true));
   for (Listener& listener : listeners_) {
-    while (listener.next_accept_time <= now && accept_connection(listener) &&
-           get_time() < admission_deadline) {
+    // While handshakes are behind, new connections stay in the kernel, where they cost nothing.
+    for (int count = 0; count < kAcceptCountMax && listener.next_accept_time <= now &&
+                        handshake_queue_.size() < kAcceptCountMax;
+         ++count) {
+      accept_connection(listener);
     }
     deadline = std::min(deadline, listener.next_accept_time);
   }
-  for (std::deque<Timeout>* timeouts : {&handshake_timeouts_, &close_timeouts_}) {
-    while (!timeouts->empty()) {
-      const Timeout timeout = timeouts->front();
-      Stream* stream = find_stream(timeout.stream_id);
-      const bool is_pending =
-          stream != nullptr && (timeouts == &close_timeouts_ || !stream->is_open);
-      if (is_pending && timeout.deadline > now) {
-        deadline = std::min(deadline, timeout.deadline);
-        break;
+  return handshake_queue_.empty() ? deadline : now;
+}
+
+Instant SocketStreams::expire_streams(std::deque<Timeout>& timeouts, Instant now, bool is_open) {
+  for (; !timeouts.empty(); timeouts.pop_front()) {
+    const Timeout timeout = timeouts.front();
+    if (Stream* stream = find_stream(timeout.stream_id);
+        stream != nullptr && stream->is_open == is_open) {
+      if (timeout.deadline > now) {
+        return timeout.deadline;
       }
-      timeouts->pop_front();
-      if (is_pending) {
-        end_stream(*stream, asio::error::timed_out);
-      }
+      end_stream(*stream, asio::error::timed_out);
     }
   }
-  return handshake_queue_.empty() ? deadline : now;
+  return kNever;
 }
 
 void SocketStreams::wait_for_input(Stream& stream) {

@@ -73,11 +73,14 @@ class SocketStreams final : public Poller {
   void end_stream(Stream& stream, const SystemError& error);
 
   void wait_for_connection(Listener& listener);
-  bool accept_connection(Listener& listener);
+  void accept_connection(Listener& listener);
   void connect_to_endpoint(Stream& stream, const Tcp::endpoint& endpoint,
                            const StreamOptions& options);
   void start_stream(Stream& stream);
   bool advance_handshake();
+  /// Ends the streams in `timeouts` that are due and still in the state `is_open`. Returns the next
+  /// deadline.
+  Instant expire_streams(std::deque<Timeout>& timeouts, Instant now, bool is_open);
 
   void wait_for_input(Stream& stream);
   void read_input(Stream& stream);
