@@ -1,0 +1,1 @@
+tickarena_add_test(sequencer tickarena::sequencer tickarena::controller tickarena::support)

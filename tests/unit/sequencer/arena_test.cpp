@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include <array>
+
+#include "sequencer_fixture.hpp"
+
+namespace tickarena {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr std::array<NodeId, 3> kSequencerIds{{{1}, {2}, {3}}};
+
+class Arenas : public SequencerFixture {
+ protected:
+  Arenas() {
+    options = {
+        .segment_tick_count = 30, .checkpoint_interval_ticks = 60, .hibernation_delay_ticks = 30};
+    log_options.snapshot_interval_bytes = 2048;
+    log_options.retained_entry_bytes = 512;
+  }
+
+  /// Saves 60 commands, lets the arena hibernate, and returns the commands.
+  std::vector<ExportedCommand> run_lesson() {
+    for (const auto& [node_id, simulator] : simulators) {
+      simulator->is_idle = true;
+    }
+    const auto& handle = open_session({});
+    submit_commands(handle, 1, 60);
+    get_gateway().close_session(handle);
+    simulation.run_for(3s);
+    EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
+    return get_acknowledged_commands(handle);
+  }
+
+  pb::ArenaResponse delete_arena() {
+    pb::ArenaRequest request;
+    request.mutable_deletion()->set_arena_id(arena_id.value);
+    return call_leader(request);
+  }
+
+  size_t count_arena_files(NodeId node_id) {
+    return count_files(node_id, fmt::format("/{}.", arena_id));
+  }
+};
+
+TEST_F(Arenas, CreationIsIdempotentPerOwnerAndKeyAcrossLeaders) {
+  start_cluster();
+  get_machine(wait_for_leader()).kill_process();
+  EXPECT_EQ(create_arena("first").arena().arena_id(), arena_id.value);
+  EXPECT_EQ(create_arena("first", "other").arena().arena_id(),
+            make_arena_id(kPartitionId, 2).value);
+  EXPECT_EQ(inspect_arena().name(), "arena first");
+  EXPECT_THAT(create_arena("").error_message(), HasSubstr("idempotency_key has 0 bytes"));
+}
+
+TEST_F(Arenas, ListIsPagedAndFilteredByOwner) {
+  start_cluster();
+  for (const char* key : {"a", "b", "c"}) {
+    create_arena(key, "other");
+  }
+  pb::ArenaRequest request;
+  request.mutable_list()->set_owner("other");
+  request.mutable_list()->set_arena_count_max(2);
+  const pb::ArenaList first_page = call_leader(request).list();
+  ASSERT_THAT(first_page.arenas(), SizeIs(2));
+  EXPECT_TRUE(first_page.has_more());
+  EXPECT_THAT(first_page.arenas(0).member_node_ids(), SizeIs(3));
+
+  request.mutable_list()->set_after_arena_id(first_page.arenas(1).arena_id());
+  const pb::ArenaList second_page = call_leader(request).list();
+  ASSERT_THAT(second_page.arenas(), SizeIs(1));
+  EXPECT_EQ(second_page.arenas(0).name(), "arena c");
+  EXPECT_FALSE(second_page.has_more());
+}
+
+TEST_F(Arenas, IdleArenaHibernatesWithACheckpointAndWakesAtTheNextTick) {
+  start_cluster();
+  const auto commands = run_lesson();
+  const pb::ArenaDescription hibernated = inspect_arena();
+  EXPECT_EQ(hibernated.verified_tick(), hibernated.committed_tick());
+  EXPECT_NEAR(hibernated.checkpoint_tick(), hibernated.committed_tick(), 3);
+  EXPECT_THAT(simulators.at(kFirstSimulatorId)->replicas, IsEmpty());
+  EXPECT_EQ(count_verified_ticks(5s), 0);
+
+  const auto& handle = open_session({.epoch = 2, .first_unresolved_sequence = 1});
+  EXPECT_EQ(get_resolved_commands(handle), commands);
+  EXPECT_GT(count_verified_ticks(1s), 50);
+  EXPECT_EQ(export_commands(), commands);
+}
+
+TEST_F(Arenas, ArenaStaysAwakeWhileWatchedOrMoving) {
+  start_cluster();
+  watch_arena();
+  get_gateway().set_watched(wait_for_leader(), arena_id, false);
+  EXPECT_GT(count_verified_ticks(5s), 290);
+  watch_arena();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->is_idle = true;
+  }
+  EXPECT_GT(count_verified_ticks(5s), 290);
+  get_gateway().set_watched(wait_for_leader(), arena_id, false);
+  EXPECT_LT(count_verified_ticks(5s), 100);
+}
+
+TEST_F(Arenas, SessionThatOpensAtAnyMomentOfHibernationGetsAnOutcomeOrIsClosed) {
+  options.hibernation_delay_ticks = 1;
+  start_cluster();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->is_idle = true;
+  }
+  size_t saved_count = 0;
+  for (uint32_t epoch = 1; epoch <= 100; ++epoch) {
+    const auto& handle = open_session({.epoch = epoch});
+    get_gateway().submit_command(handle, epoch);
+    wait_until([&] { return handle.closed || !handle.outcomes.empty(); });
+    saved_count += get_acknowledged_commands(handle).size();
+    get_gateway().close_session(handle);
+    simulation.run_for(epoch * 3ms);
+  }
+  EXPECT_TRUE(branches.contains("sequencer.hibernation"));
+  EXPECT_THAT(export_commands(), SizeIs(saved_count));
+}
+
+TEST_F(Arenas, HistorySurvivesPowerLossOfAllMembers) {
+  start_cluster();
+  const auto& handle = open_session({});
+  submit_commands(handle, 1, 200);
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).cut_power();
+    start_node(node_id);
+  }
+  simulation.run_for(3s);
+  EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+}
+
+TEST_F(Arenas, HibernatedArenaSurvivesWipingEachMemberInTurn) {
+  start_cluster();
+  const auto commands = run_lesson();
+  const size_t file_count = count_arena_files({1});
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).kill_process();
+    get_machine(node_id).get_disk().restore_image({});
+    start_node(node_id);
+    simulation.run_for(8s);
+    EXPECT_EQ(count_arena_files(node_id), file_count);
+  }
+  EXPECT_EQ(export_commands(), commands);
+  watch_arena();
+}
+
+TEST_F(Arenas, ArenaWakesFromItsSceneIfEveryCheckpointIsLost) {
+  start_cluster();
+  const auto commands = run_lesson();
+  for (const NodeId node_id : kSequencerIds) {
+    MemoryFileSystem& disk = get_machine(node_id).get_disk();
+    for (const auto& [path, content] : disk.copy_image()) {
+      if (path.find(".checkpoint.") != std::string::npos) {
+        ASSERT_TRUE(disk.remove_file(path));
+      }
+    }
+  }
+  watch_arena();
+  EXPECT_EQ(simulators.at(kFirstSimulatorId)->replicas.at(arena_id).base_tick, 0);
+  EXPECT_EQ(export_commands(), commands);
+}
+
+TEST_F(Arenas, DeletionEndsSessionsAndWatchesAndRemovesAllData) {
+  start_cluster();
+  watch_arena();
+  const auto& handle = open_session({});
+  submit_commands(handle, 1, 60);
+  EXPECT_EQ(delete_arena().error_code(), 0);
+  simulation.run_for(1s);
+  EXPECT_EQ(ErrorCode(handle.closed.value().error_code()), ErrorCode::kNotFound);
+  EXPECT_EQ(get_status().state(), pb::ARENA_STATE_NOT_FOUND);
+  EXPECT_THAT(simulators.at(kFirstSimulatorId)->replicas, IsEmpty());
+  for (const NodeId node_id : kSequencerIds) {
+    EXPECT_EQ(count_arena_files(node_id), 0);
+  }
+  EXPECT_EQ(ErrorCode(delete_arena().error_code()), ErrorCode::kNotFound);
+  EXPECT_NE(create_arena("first").arena().arena_id(), arena_id.value);
+}
+
+TEST_F(Arenas, MemberThatMissedADeletionRemovesTheDataLater) {
+  start_cluster();
+  run_lesson();
+  const NodeId node_id{wait_for_leader().value % 3 + 1};
+  get_machine(node_id).kill_process();
+  delete_arena();
+  for (int index = 0; index < 200; ++index) {
+    create_arena(std::to_string(index));
+  }
+  ASSERT_GT(count_arena_files(node_id), 0);
+  start_node(node_id);
+  simulation.run_for(5s);
+  EXPECT_EQ(count_arena_files(node_id), 0);
+}
+
+TEST_F(Arenas, WatchOfAnUnknownArenaIsAnswered) {
+  start_cluster();
+  get_gateway().set_watched(wait_for_leader(), make_arena_id(kPartitionId, 99), true);
+  wait_until([&] { return !get_gateway().statuses.empty(); });
+  EXPECT_EQ(get_status().state(), pb::ARENA_STATE_NOT_FOUND);
+}
+
+}  // namespace
+}  // namespace tickarena

@@ -1,0 +1,239 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "sequencer_fixture.hpp"
+
+namespace tickarena {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Replicas : public SequencerFixture {
+ protected:
+  NodeId get_replica_node_id(int index) { return {get_status().replicas(index).node_id()}; }
+
+  bool has_replica_on(NodeId node_id) {
+    return std::ranges::count(get_status().replicas(), node_id.value,
+                              &pb::ReplicaPlacement::node_id) != 0;
+  }
+
+  /// Returns the first tick that differs.
+  uint64_t corrupt_replica(NodeId node_id, uint64_t corruption = 1) {
+    FakeSimulator::Replica& replica = simulators.at(node_id)->replicas.at(arena_id);
+    replica.corruption = corruption;
+    return replica.get_tick() + 1;
+  }
+
+  void expect_full_tick_rate(Duration duration) {
+    EXPECT_NEAR(count_verified_ticks(duration), duration / kTickPeriod, 2);
+  }
+};
+
+TEST_F(Replicas, WatchedArenaTicksAtSixtyHertzOnThreeSimulators) {
+  start_cluster(5);
+  watch_arena();
+  expect_full_tick_rate(5s);
+  EXPECT_EQ(std::ranges::count_if(
+                simulators, [](const auto& entry) { return !entry.second->replicas.empty(); }),
+            3);
+  EXPECT_THAT(export_commands(), IsEmpty());
+}
+
+TEST_F(Replicas, PlacementSpreadsArenasOverAllSimulators) {
+  start_cluster(6);
+  for (int index = 0; index < 20; ++index) {
+    arena_id = {create_arena(std::to_string(index)).arena().arena_id()};
+    open_session({});
+  }
+  simulation.run_for(1s);
+  for (const auto& [node_id, simulator] : simulators) {
+    EXPECT_NEAR(simulator->replicas.size(), 10, 2) << node_id.value;
+  }
+}
+
+TEST_F(Replicas, NewLeaderKeepsTheReplicasAndContinuesWithoutABurst) {
+  start_cluster();
+  watch_arena();
+  const uint64_t version = get_status().replica_set_version();
+  const uint64_t tick = inspect_arena().committed_tick();
+  for (const NodeId node_id : {NodeId{1}, NodeId{2}, NodeId{3}}) {
+    get_machine(node_id).kill_process();
+  }
+  simulation.run_for(10s);
+  for (const NodeId node_id : {NodeId{1}, NodeId{2}, NodeId{3}}) {
+    start_node(node_id);
+  }
+  wait_for_leader();
+  EXPECT_NEAR(inspect_arena().committed_tick(), tick + 2, 3);
+  simulation.run_for(6s);
+  watch_arena();
+  expect_full_tick_rate(2s);
+  EXPECT_EQ(get_status().replica_set_version(), version);
+}
+
+TEST_F(Replicas, DeadSimulatorIsReplacedWithoutLosingATick) {
+  start_cluster(4);
+  watch_arena();
+  const NodeId node_id = get_replica_node_id(0);
+  get_machine(node_id).kill_process();
+  expect_full_tick_rate(2s);
+  EXPECT_THAT(get_status().replicas(), SizeIs(3));
+  EXPECT_FALSE(has_replica_on(node_id));
+}
+
+TEST_F(Replicas, SilentOrLaggingReplicaIsReplaced) {
+  start_cluster(4);
+  watch_arena();
+  simulation.run_for(1s);
+  const NodeId node_id = get_replica_node_id(0);
+  simulators.at(node_id)->is_silent = true;
+  expect_full_tick_rate(5s);
+  EXPECT_FALSE(has_replica_on(node_id));
+  EXPECT_THAT(simulators.at(node_id)->replicas, IsEmpty());
+}
+
+TEST_F(Replicas, SilentReplicaIsRebuiltInPlaceIfThereIsNoOtherSimulator) {
+  start_cluster();
+  watch_arena();
+  simulation.run_for(1s);
+  FakeSimulator& simulator = *simulators.at(kFirstSimulatorId);
+  simulator.is_silent = true;
+  wait_until([&] { return simulator.replicas.at(arena_id).replica_id == 4; });
+}
+
+TEST_F(Replicas, ArenaIsRebuiltFromItsCheckpointAfterAllSimulatorsRestart) {
+  options.checkpoint_interval_ticks = 60;
+  start_cluster();
+  watch_arena();
+  submit_commands(open_session({}), 1, 90);
+  for (const auto& [node_id, simulator] : simulators) {
+    get_machine(node_id).kill_process();
+  }
+  wait_until([&] { return get_status().state() == pb::ARENA_STATE_OVERLOADED; });
+  const pb::ArenaDescription held = inspect_arena();
+  EXPECT_EQ(held.committed_tick(), held.verified_tick() + 8);
+
+  for (const auto& [node_id, simulator] : simulators) {
+    start_node(node_id);
+  }
+  wait_until([&] { return get_status().state() == pb::ARENA_STATE_LIVE; });
+  EXPECT_GT(held.checkpoint_tick(), 0);
+  EXPECT_EQ(simulators.at(kFirstSimulatorId)->replicas.at(arena_id).base_tick,
+            held.checkpoint_tick());
+  EXPECT_THAT(export_commands(), SizeIs(90));
+}
+
+TEST_F(Replicas, DivergedReplicaIsFencedAtItsFirstDifferingTickAndRebuilt) {
+  start_cluster();
+  watch_arena();
+  const uint64_t tick = corrupt_replica(kFirstSimulatorId);
+  expect_full_tick_rate(2s);
+  const pb::ArenaDescription arena = inspect_arena();
+  ASSERT_THAT(arena.fences(), SizeIs(1));
+  EXPECT_EQ(arena.fences(0).node_id(), kFirstSimulatorId.value);
+  EXPECT_EQ(arena.fences(0).tick(), tick);
+  EXPECT_THAT(simulators.at(kFirstSimulatorId)->fences, SizeIs(1));
+  EXPECT_EQ(get_status().replicas(2).replica_id(), 4);
+
+  // The successor counts: it forms the majority with one other replica.
+  get_machine(get_replica_node_id(0)).kill_process();
+  expect_full_tick_rate(2s);
+  EXPECT_THAT(export_commands(), IsEmpty());
+}
+
+TEST_F(Replicas, OneAgainstOneWaitsForAFreshReplayWhicheverSideIsWrong) {
+  start_cluster(2);
+  watch_arena();
+  for (const int index : {0, 1}) {
+    corrupt_replica(get_replica_node_id(index));
+    simulation.run_for(3s);
+    expect_full_tick_rate(1s);
+    EXPECT_TRUE(inspect_arena().fences().rbegin()->is_tie());
+    EXPECT_THAT(export_commands(), IsEmpty());
+  }
+}
+
+TEST_F(Replicas, ThreeDifferentHashesAreResolvedByReplays) {
+  start_cluster();
+  watch_arena();
+  corrupt_replica(get_replica_node_id(0), 1);
+  corrupt_replica(get_replica_node_id(1), 2);
+  corrupt_replica(get_replica_node_id(2), 3);
+  simulation.run_for(5s);
+  expect_full_tick_rate(1s);
+  EXPECT_THAT(export_commands(), IsEmpty());
+}
+
+TEST_F(Replicas, FaultySimulatorIsQuarantinedUnlessTheArenaWouldStop) {
+  start_cluster();
+  FakeSimulator& simulator = *simulators.at(kFirstSimulatorId);
+  simulator.is_faulty = true;
+  open_session({});
+  simulation.run_for(10s);
+  EXPECT_THAT(inspect_arena().fences(), SizeIs(3));
+  EXPECT_THAT(simulator.replicas, IsEmpty());
+
+  simulator.is_faulty = false;
+  get_machine(kFirstSimulatorId.next()).kill_process();
+  simulation.run_for(2s);
+  expect_full_tick_rate(1s);
+}
+
+TEST_F(Replicas, ReplicaWithADifferentCheckpointDigestIsFenced) {
+  options.checkpoint_interval_ticks = 60;
+  start_cluster();
+  simulators.at(kFirstSimulatorId)->has_wrong_digests = true;
+  watch_arena();
+  simulation.run_for(2s);
+  const pb::ArenaDescription arena = inspect_arena();
+  EXPECT_GT(arena.checkpoint_tick(), 0);
+  EXPECT_EQ(arena.fences().at(0).node_id(), kFirstSimulatorId.value);
+}
+
+TEST_F(Replicas, UploadThatLacksTheVerifiedDigestIsNotLogged) {
+  options.checkpoint_interval_ticks = 60;
+  start_cluster();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->has_wrong_uploads = true;
+  }
+  watch_arena();
+  simulation.run_for(6s);
+  EXPECT_TRUE(branches.contains("sequencer.checkpoint_upload_invalid"));
+  EXPECT_EQ(inspect_arena().checkpoint_tick(), 0);
+}
+
+TEST_F(Replicas, ArenaThatCrashesItsReplicasIsSuspendedAndOthersContinue) {
+  start_cluster();
+  const ArenaId healthy_arena_id = arena_id;
+  open_session({});
+  arena_id = {create_arena("fatal").arena().arena_id()};
+  watch_arena();
+  get_gateway().submit_command(open_session({}), 1, "fatal");
+  wait_until(
+      [&] {
+        for (auto& [node_id, simulator] : simulators) {
+          if (simulator->has_crashed) {
+            get_machine(node_id).kill_process();
+            start_node(node_id);
+          }
+          simulator->fatal_payload = "fatal";
+        }
+        return get_status().state() == pb::ARENA_STATE_SUSPENDED;
+      },
+      60s);
+
+  const auto& handle = open_session({.epoch = 2, .first_unresolved_sequence = 1});
+  EXPECT_THAT(get_resolved_commands(handle), SizeIs(1));
+  submit_commands(handle, 2, 2);
+  EXPECT_EQ(ErrorCode(handle.outcomes.at(2).error_code()), ErrorCode::kSuspended);
+  EXPECT_THAT(export_commands(), SizeIs(1));
+
+  arena_id = healthy_arena_id;
+  simulation.run_for(2s);
+  expect_full_tick_rate(1s);
+}
+
+}  // namespace
+}  // namespace tickarena
