@@ -37,8 +37,8 @@ using MultiArray = typename MultiArrayType<Element, kSizes...>::Type;
 struct CorrectionModel {
   static constexpr int kExponentModelCount = 3;
 
-  /// By the largest correction of the body's earlier axes in this tick: none, 1, more.
-  std::array<BitModel, 3> is_corrected;
+  /// By the mask of the body's earlier axes that are corrected in this tick.
+  std::array<BitModel, 4> is_corrected;
   /// The sign differs from that of the last correction.
   BitModel is_reversed;
   /// The unary digits of the exponent, by whether an earlier axis had a correction above 1.
@@ -55,8 +55,6 @@ struct FrameModel {
   NumberModel wake_gap;
   /// By is_driven and the age classes of the three axes.
   MultiArray<BitModel, 2, kAgeClassCount, kAgeClassCount, kAgeClassCount> has_event;
-  /// By the lowest age class.
-  std::array<BitModel, kAgeClassCount> is_resting;
   /// By whether the axis is the angle.
   std::array<NumberModel, 2> resting_offset;
   /// By is_driven, axis, age class and the size of the last correction (at most 1, 2, more).

@@ -10,14 +10,39 @@ namespace {
 
 /// The largest error, 2^31, needs a correction below 2^20.
 constexpr int kCorrectionExponentMax = 20;
+/// By the last correction plus kLastCorrectionMax.
+constexpr std::array<uint8_t, 2 * kLastCorrectionMax + 1> kCorrectionClasses = {2, 1, 0, 0,
+                                                                                0, 1, 2};
 
-/// What the encoder knows of one moving body. The decoder passes the defaults.
-struct Target {
-  Coordinates pose{};
-  /// Bit `axis` is set if the prediction of that axis is out of tolerance.
-  uint32_t error_mask = 0;
-  bool is_resting = false;
-};
+using Event = MotionScratch::Event;
+using Correction = MotionScratch::Correction;
+
+/// The exact poses that the encoder follows; empty in the decoder.
+using PoseUpdates = std::span<const PoseUpdate>;
+
+CorrectionModel& get_correction_model(FrameModel& model, const Motion& motion, int axis) {
+  return model.correction[motion.is_driven][axis][kAgeClasses[motion.age[axis]]]
+                         [kCorrectionClasses[motion.last_correction[axis] + kLastCorrectionMax]];
+}
+
+/// Makes room for `count` elements without initializing them again in later frames.
+template <typename Element>
+Element* reserve_elements(std::vector<Element>& elements, size_t count) {
+  elements.resize(std::max(elements.size(), count));
+  return elements.data();
+}
+
+uint8_t compute_error_mask(const Coordinates& viewed, const Coordinates& exact, bool is_resting) {
+  const auto test_axis = [&](int axis) {
+    const uint32_t tolerance = is_resting ? 1U << kGridShifts[axis] : kTolerances[axis];
+    return int{exceeds_tolerance(viewed[axis], exact[axis], tolerance)} << axis;
+  };
+  return static_cast<uint8_t>(test_axis(0) | test_axis(1) | test_axis(2));
+}
+
+bool is_listed(PoseUpdates poses, size_t update_index, BodyId id) {
+  return update_index < poses.size() && poses[update_index].id == id;
+}
 
 /// Codes a non-zero correction: its sign, a unary exponent and raw bits.
 template <typename Coder>
@@ -35,81 +60,132 @@ int32_t code_correction(Coder& coder, CorrectionModel& model, int8_t last_correc
     ++exponent;
   }
   const auto coded_magnitude = static_cast<int32_t>(code_mantissa(coder, exponent, magnitude));
-  return is_negative ? -coded_magnitude : coded_magnitude;
+  return negate_if(coded_magnitude, is_negative);
 }
 
-/// `activity` is the size of the largest correction among the body's earlier axes, at most 2.
-template <int kAxis, typename Coder>
-void code_axis(Coder& coder, FrameModel& frame_model, const Target& target, Motion& motion,
-               int& activity) {
-  const int8_t last_correction = motion.last_correction[kAxis];
-  CorrectionModel& model =
-      frame_model.correction[motion.is_driven][kAxis][kAgeClasses[motion.age[kAxis]]]
-                            [std::max(std::abs(last_correction), 1) - 1];
-  const bool is_implied = kAxis == kAxisCount - 1 && activity == 0;
-  if (!is_implied &&
-      !coder.code_bit(model.is_corrected[activity], (target.error_mask >> kAxis & 1) != 0)) {
-    return;
+/// Ages every moving body and codes whether it has an event. Returns the events.
+template <typename Coder>
+std::span<Event> code_event_flags(ViewState& state, PoseUpdates poses, Coder& coder) {
+  const std::span<Motion> motions = state.motions;
+  Event* const events = reserve_elements(state.scratch.events, motions.size());
+  size_t event_count = 0;
+  for (size_t index = 0; index < motions.size(); ++index) {
+    Motion& motion = motions[index];
+    const auto advance_age = [&motion](int axis) {
+      return kAgeClasses[motion.age[axis] += motion.age[axis] < kAgeMax];
+    };
+    BitModel& model =
+        state.model.has_event[motion.is_driven][advance_age(0)][advance_age(1)][advance_age(2)];
+    Event event{.motion_index = static_cast<uint16_t>(index)};
+    bool has_event = true;
+    if constexpr (Coder::kIsEncoder) {
+      event.update_index = state.index.find(motion.id)->update_index;
+      if (is_listed(poses, event.update_index, motion.id) && !poses[event.update_index].is_resting)
+          [[likely]] {
+        event.axis_mask = compute_error_mask(predict(motion),
+                                             to_coordinates(poses[event.update_index].pose), false);
+        has_event = event.axis_mask != 0;
+      }
+    }
+    events[event_count] = event;
+    event_count += coder.code_bit(model, has_event);
   }
-  const uint32_t predicted = predict_axis(motion, kAxis);
-  const int32_t correction = code_correction(
-      coder, model, last_correction, activity == 2,
-      Coder::kIsEncoder ? compute_correction(predicted, target.pose[kAxis], kAxis) : 0);
-  apply_correction(motion, kAxis, predicted, correction);
-  activity = std::max(activity, std::min(std::abs(correction), 2));
+  return {events, event_count};
+}
+
+/// Codes which axes each event corrects. Returns those axes and lists the other events in
+/// `state.scratch.resting_events`.
+template <typename Coder>
+std::span<Correction> code_axis_masks(ViewState& state, std::span<const Event> events,
+                                      Coder& coder) {
+  Correction* const corrections =
+      reserve_elements(state.scratch.corrections, events.size() * kAxisCount);
+  size_t correction_count = 0;
+  state.scratch.resting_events.clear();
+  for (const Event& event : events) {
+    const Motion& motion = state.motions[event.motion_index];
+    uint32_t axis_mask = 0;
+    const auto code_axis = [&](uint8_t axis) {
+      const bool is_corrected =
+          coder.code_bit(get_correction_model(state.model, motion, axis).is_corrected[axis_mask],
+                         (event.axis_mask >> axis & 1) != 0);
+      axis_mask |= uint32_t{is_corrected} << axis;
+      corrections[correction_count] = {event.motion_index, event.update_index, axis};
+      correction_count += is_corrected;
+    };
+    code_axis(0);
+    code_axis(1);
+    code_axis(2);
+    if (axis_mask == 0) [[unlikely]] {
+      state.scratch.resting_events.push_back(event);
+    }
+  }
+  return {corrections, correction_count};
 }
 
 template <typename Coder>
-Coordinates code_resting_pose(Coder& coder, FrameModel& model, const Motion& motion,
-                              const Coordinates& exact_pose) {
-  Coordinates pose;
-  for (int axis = 0; axis < kAxisCount; ++axis) {
-    const uint32_t reference = round_to_grid(predict_axis(motion, axis), axis);
-    const int32_t offset = code_signed_number(
-        coder, model.resting_offset[axis == 2],
-        subtract_on_grid(round_to_grid(exact_pose[axis], axis), reference, axis));
-    pose[axis] = add_on_grid(reference, offset, axis);
+void code_corrections(ViewState& state, PoseUpdates poses, std::span<const Correction> corrections,
+                      Coder& coder) {
+  size_t largely_corrected_index = SIZE_MAX;
+  for (const auto& [motion_index, update_index, axis] : corrections) {
+    Motion& motion = state.motions[motion_index];
+    const uint32_t predicted = predict_axis(motion, axis);
+    int32_t correction = 0;
+    if constexpr (Coder::kIsEncoder) {
+      correction =
+          compute_correction(predicted, to_coordinates(poses[update_index].pose)[axis], axis);
+    }
+    correction = code_correction(coder, get_correction_model(state.model, motion, axis),
+                                 motion.last_correction[axis],
+                                 motion_index == largely_corrected_index, correction);
+    apply_correction(motion, axis, predicted, correction);
+    largely_corrected_index = std::abs(correction) > 1 ? motion_index : largely_corrected_index;
   }
-  return pose;
 }
 
-/// Codes the event, if any, of each moving body. `get_target(motion)` is called after aging.
-template <typename Coder, typename GetTarget>
-[[gnu::flatten]] void code_events(ViewState& state, Coder& shared_coder, GetTarget get_target) {
+/// Codes the pose of each body of `state.scratch.resting_events`, and removes its Motion. A body
+/// that the encoder was not given rests where it was predicted.
+template <typename Coder>
+void code_resting_poses(ViewState& state, PoseUpdates poses, Coder& coder) {
+  const std::vector<Event>& events = state.scratch.resting_events;
+  std::vector<Motion>& motions = state.motions;
+  for (size_t i = 0; i < events.size(); ++i) {
+    const auto motion = motions.begin() + events[i].motion_index;
+    Coordinates pose = predict(*motion);
+    const Coordinates exact = is_listed(poses, events[i].update_index, motion->id)
+                                  ? to_coordinates(poses[events[i].update_index].pose)
+                                  : pose;
+    for (int axis = 0; axis < kAxisCount; ++axis) {
+      const uint32_t reference = round_to_grid(pose[axis], axis);
+      const int32_t offset =
+          code_signed_number(coder, state.model.resting_offset[axis == 2],
+                             subtract_on_grid(round_to_grid(exact[axis], axis), reference, axis));
+      pose[axis] = add_on_grid(reference, offset, axis);
+    }
+    state.rest_body(motion->id, pose);
+    const auto kept_end =
+        i + 1 < events.size() ? motions.begin() + events[i + 1].motion_index : motions.end();
+    std::move(motion + 1, kept_end, motion - static_cast<ptrdiff_t>(i));
+  }
+  motions.resize(motions.size() - events.size());
+}
+
+/// Each stage is a pass of its own that appends to a list unconditionally, because branches on
+/// coded bits are unpredictable by construction (journal/frame-codec.md).
+template <typename Coder>
+[[gnu::flatten]] void code_events(ViewState& state, PoseUpdates poses, Coder& shared_coder) {
   // A copy whose address does not escape stays in registers.
   Coder coder = shared_coder;
-  FrameModel& model = state.model;
-  Motion* kept_end = state.motions.data();
-  for (const Motion& old_motion : state.motions) {
-    Motion& motion = *kept_end = old_motion;
-    std::array<uint8_t, kAxisCount> classes{};
-    for (int axis = 0; axis < kAxisCount; ++axis) {
-      motion.age[axis] += motion.age[axis] < kAgeMax;
-      classes[axis] = kAgeClasses[motion.age[axis]];
-    }
-    const Target target = get_target(motion);
-    if (coder.code_bit(model.has_event[motion.is_driven][classes[0]][classes[1]][classes[2]],
-                       target.error_mask != 0 || target.is_resting)) {
-      if (coder.code_bit(model.is_resting[std::min({classes[0], classes[1], classes[2]})],
-                         target.is_resting)) {
-        state.rest_body(motion.id, code_resting_pose(coder, model, motion, target.pose));
-        continue;
-      }
-      int activity = 0;
-      code_axis<0>(coder, model, target, motion, activity);
-      code_axis<1>(coder, model, target, motion, activity);
-      code_axis<2>(coder, model, target, motion, activity);
-    }
-    ++kept_end;
-  }
-  state.motions.resize(kept_end - state.motions.data());
+  const std::span<const Event> events = code_event_flags(state, poses, coder);
+  code_corrections(state, poses, code_axis_masks(state, events, coder), coder);
   shared_coder = coder;
+  code_resting_poses(state, poses, shared_coder);
 }
 
-/// Codes `state.woken_ids`, which ascend, and wakes those bodies.
+/// Codes `state.scratch.woken_ids`, which ascend, and wakes those bodies.
 template <typename Coder>
 bool code_woken_bodies(ViewState& state, Coder& coder) {
-  std::vector<BodyId>& ids = state.woken_ids;
+  std::vector<BodyId>& ids = state.scratch.woken_ids;
   const uint32_t count =
       code_number(coder, state.model.wake_count, static_cast<uint32_t>(ids.size()));
   if (count > state.bodies.size()) {
@@ -128,19 +204,10 @@ bool code_woken_bodies(ViewState& state, Coder& coder) {
   return state.wake_bodies(ids);
 }
 
-uint32_t compute_error_mask(const Coordinates& viewed, const Coordinates& exact, bool is_resting) {
-  uint32_t mask = 0;
-  for (int axis = 0; axis < kAxisCount; ++axis) {
-    const uint32_t tolerance = is_resting ? 1U << kGridShifts[axis] : kTolerances[axis];
-    mask |= uint32_t{exceeds_tolerance(viewed[axis], exact[axis], tolerance)} << axis;
-  }
-  return mask;
-}
-
 /// Records where each body is listed in `poses`, and which resting bodies left their tolerance.
 void index_poses(ViewState& state, std::span<const PoseUpdate> poses) {
   TICKARENA_ASSERT(poses.size() <= UINT16_MAX);
-  std::vector<BodyId>& woken_ids = state.woken_ids;
+  std::vector<BodyId>& woken_ids = state.scratch.woken_ids;
   woken_ids.clear();
   for (size_t i = 0; i < poses.size(); ++i) {
     const PoseUpdate& update = poses[i];
@@ -165,23 +232,14 @@ void encode_motion(ViewState& state, std::span<const PoseUpdate> poses, RangeEnc
   index_poses(state, poses);
   const bool has_woken_bodies = code_woken_bodies(state, encoder);
   TICKARENA_ASSERT(has_woken_bodies);
-  code_events(state, encoder, [&state, poses](const Motion& motion) -> Target {
-    const Coordinates predicted = predict(motion);
-    const size_t update_index = state.index.find(motion.id)->update_index;
-    if (update_index >= poses.size() || poses[update_index].id != motion.id) [[unlikely]] {
-      return {.pose = predicted, .is_resting = true};
-    }
-    const PoseUpdate& update = poses[update_index];
-    const Coordinates exact = to_coordinates(update.pose);
-    return {exact, compute_error_mask(predicted, exact, false), update.is_resting};
-  });
+  code_events(state, poses, encoder);
 }
 
 bool decode_motion(ViewState& state, RangeDecoder& decoder) {
   if (!code_woken_bodies(state, decoder)) {
     return false;
   }
-  code_events(state, decoder, [](const Motion& /*motion*/) { return Target{}; });
+  code_events(state, {}, decoder);
   return true;
 }
 

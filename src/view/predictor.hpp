@@ -19,7 +19,7 @@ inline constexpr std::array<int, kAxisCount> kGridShifts = {10, 10, 20};
 /// Velocities are in 1/16 grid unit per tick.
 inline constexpr int kVelocityFractionBits = 4;
 /// The size of a unit correction, in grid units.
-inline constexpr std::array<int32_t, kAxisCount> kCorrectionSteps = {4, 4, 6};
+inline constexpr std::array<int32_t, kAxisCount> kCorrectionSteps = {5, 5, 6};
 inline constexpr std::array<int32_t, kAxisCount> kTolerances = {
     kPositionTolerance, kPositionTolerance, kAngleTolerance};
 /// Extrapolation stops at this age.
@@ -62,7 +62,7 @@ constexpr Extrapolation make_extrapolation(int32_t decay) {
     distance += velocity;
     table.distance[age] = static_cast<int16_t>(distance >> 8);
     table.velocity[age] = static_cast<int16_t>(velocity >> 8);
-    table.gain[age] = static_cast<int16_t>(256 / std::min(age, 32));
+    table.gain[age] = static_cast<int16_t>(256 / age);
   }
   return table;
 }
@@ -110,16 +110,21 @@ constexpr Coordinates predict(const Motion& motion) {
   return {predict_axis(motion, 0), predict_axis(motion, 1), predict_axis(motion, 2)};
 }
 
+/// Without a branch, and modulo 2^32.
+constexpr int32_t negate_if(int32_t value, bool condition) {
+  return static_cast<int32_t>((static_cast<uint32_t>(value) ^ (0U - condition)) + condition);
+}
+
 /// Returns the smallest non-zero correction that brings `predicted` within the tolerance of
 /// `exact`.
 constexpr int32_t compute_correction(uint32_t predicted, uint32_t exact, int axis) {
   const auto error = static_cast<int32_t>(exact - round_to_grid(predicted, axis));
-  const uint32_t magnitude = error < 0 ? 0 - static_cast<uint32_t>(error) : error;
+  const uint32_t magnitude = static_cast<uint32_t>(negate_if(error, error < 0));
   const uint32_t tolerance = kTolerances[axis];
   const uint32_t step = kCorrectionSteps[axis] << kGridShifts[axis];
   const auto step_count =
       static_cast<int32_t>(1 + (std::max(magnitude, tolerance + 1) - tolerance - 1) / step);
-  return error < 0 ? -step_count : step_count;
+  return negate_if(step_count, error < 0);
 }
 
 /// Moves the anchor by `correction` steps from `predicted`, and attributes the error to a constant

@@ -19,12 +19,25 @@ struct BitModel {
   /// update() keeps it within [1, 65535].
   uint16_t probability = 1 << 15;
 
-  void update(bool bit) {
-    const uint32_t increased = probability + ((0xFFFFU - probability) >> kAdaptationShift);
-    const uint32_t decreased = probability - (probability >> kAdaptationShift);
-    probability = static_cast<uint16_t>(bit ? increased : decreased);
+  /// `one_mask` is make_mask() of the coded bit.
+  void update(uint64_t one_mask) {
+    const auto target = static_cast<int32_t>((one_mask & 0xFFFF) | ((1 << kAdaptationShift) - 1));
+    probability += (target - probability) >> kAdaptationShift;
   }
 };
+
+/// Returns all ones if `bit` is set, and otherwise 0. The optimizer cannot see through it, so
+/// selections by the mask do not become branches, which coded bits would make unpredictable.
+inline uint64_t make_mask(bool bit) {
+  uint64_t mask = 0 - uint64_t{bit};
+  asm("" : "+r"(mask));
+  return mask;
+}
+
+/// Returns the part of `range` below `split` for a 1, and the part above it for a 0.
+inline uint64_t select_range(uint64_t range, uint64_t split, uint64_t one_mask) {
+  return (split & one_mask) | ((range - split) & ~one_mask);
+}
 
 inline constexpr uint64_t kRangeMin = uint64_t{1} << 32;
 
@@ -37,9 +50,9 @@ class RangeEncoder {
 
   bool code_bit(BitModel& model, bool bit) {
     const uint64_t split = (range_ >> 16) * model.probability;
-    const uint64_t zero_mask = uint64_t{bit} - 1;
-    narrow_range(split & zero_mask, split + ((range_ - 2 * split) & zero_mask));
-    model.update(bit);
+    const uint64_t one_mask = make_mask(bit);
+    model.update(one_mask);
+    narrow_range(split & ~one_mask, select_range(range_, split, one_mask));
     return bit;
   }
 
@@ -99,10 +112,10 @@ class RangeDecoder {
 
   bool code_bit(BitModel& model, bool /*bit*/) {
     const uint64_t split = (range_ >> 16) * model.probability;
-    const bool bit = code_ < split;
-    narrow_range(bit ? 0 : split, bit ? split : range_ - split);
-    model.update(bit);
-    return bit;
+    const uint64_t one_mask = make_mask(code_ < split);
+    model.update(one_mask);
+    narrow_range(split & ~one_mask, select_range(range_, split, one_mask));
+    return (one_mask & 1) != 0;
   }
 
   uint32_t code_raw_bits(int bit_count, uint32_t /*value*/) {

@@ -16,6 +16,30 @@ struct BodyRecord {
   Coordinates resting_pose{};
 };
 
+/// Work lists of the motion codec, kept between frames only for their capacity.
+struct MotionScratch {
+  /// A moving body that is corrected or comes to rest.
+  struct Event {
+    uint16_t motion_index;
+    /// Encoder only: the position of the body in TickChanges::poses.
+    uint16_t update_index;
+    /// Bit `axis` is set for each corrected axis. 0 means that the body comes to rest.
+    uint8_t axis_mask;
+  };
+
+  /// One corrected axis.
+  struct Correction {
+    uint16_t motion_index;
+    uint16_t update_index;
+    uint8_t axis;
+  };
+
+  std::vector<BodyId> woken_ids;
+  std::vector<Event> events;
+  std::vector<Event> resting_events;
+  std::vector<Correction> corrections;
+};
+
 /// The contents of a View. The member functions keep `index` and `object_hash` consistent.
 struct ViewState {
   /// Adds a resting body, or replaces the one with its id. Returns false if the id is 0 or the
@@ -54,8 +78,7 @@ struct ViewState {
   /// The sum of the hashes of all body records and joints.
   uint64_t object_hash = 0;
   uint64_t structure_revision = 0;
-  /// Scratch, kept for its capacity.
-  std::vector<BodyId> woken_ids;
+  MotionScratch scratch;
 };
 
 }  // namespace tickarena::view
