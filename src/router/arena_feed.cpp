@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "cluster/router_affinity.hpp"
 
 namespace tickarena {
 namespace {
@@ -11,6 +15,9 @@ namespace {
 constexpr Duration kLiveAgeMax = limits::kStaleAge - 2 * ArenaFeed::kAdvanceInterval;
 /// Without a usable snapshot after this time, the feed asks another replica.
 constexpr Duration kSourceSnapshotTimeout = 400ms;
+/// A second-tier router whose newest tick is this old turns to the replicas, for kBypassDuration.
+constexpr Duration kRelayedAgeMax = 150ms;
+constexpr Duration kBypassDuration = 10s;
 
 }  // namespace
 
@@ -18,7 +25,8 @@ ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
     : context_(context),
       arena_id_(arena_id),
       created_at_(context.environment.get_time()),
-      subscriptions_(arena_id, context.network, context.outbox) {}
+      subscriptions_(arena_id, context.network, context.outbox),
+      relay_(arena_id, context.network, context.outbox) {}
 
 void ArenaFeed::add_loop(size_t loop_index) {
   loop_indices_.push_back(loop_index);
@@ -36,9 +44,33 @@ void ArenaFeed::remove_loop(size_t loop_index) {
   std::erase(loop_indices_, loop_index);
 }
 
+void ArenaFeed::add_student() {
+  has_had_student_ = true;
+  select_sources();
+}
+
+void ArenaFeed::request_snapshot_for_router(NodeId router_id) {
+  relay_.add_snapshot_request(router_id);
+  const uint64_t end_tick = ring_.get_end_tick().value;
+  request_snapshot({end_tick - std::min(end_tick, ViewKeeper::kBatchTickCount)});
+}
+
+void ArenaFeed::select_sources() {
+  std::vector<CountedReplica> sources = find_first_tier();
+  if (sources.empty()) {
+    sources = logged_replicas_;
+    relayed_since_ = kNever;
+  } else {
+    mark_branch("router.second_tier");
+    relayed_since_ = std::min(relayed_since_, context_.environment.get_time());
+  }
+  subscriptions_.set_replicas(sources);
+  verifier_.set_replicas(std::move(sources));
+}
+
 void ArenaFeed::request_snapshot(Tick tick) {
   if (snapshot_ && snapshot_->tick >= tick) {
-    publish(snapshot_);
+    publish_snapshot();
   } else {
     view_keeper_.request_snapshot();
     advance_view(context_.environment.get_time());
@@ -53,7 +85,7 @@ void ArenaFeed::watch() {
 }
 
 void ArenaFeed::stop() {
-  // A peer processes cancellations first, so an earlier request must be in an earlier message.
+  // The leader processes cancellations first, so the watch must be in an earlier message.
   context_.outbox.flush(context_.network);
   if (leader_id_) {
     context_.outbox.get_watch_request(*leader_id_).add_unwatched_arena_ids(arena_id_.value);
@@ -69,12 +101,12 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
   }
   arena_state_ = status.state();
   replica_set_version_ = status.replica_set_version();
-  std::vector<CountedReplica> replicas;
+  logged_replicas_.clear();
   for (const pb::ReplicaPlacement& placement : status.replicas()) {
-    replicas.push_back({{placement.replica_id()}, {placement.first_tick()}});
+    logged_replicas_.push_back(
+        {{placement.replica_id()}, {placement.first_tick()}, {placement.node_id()}});
   }
-  verifier_.set_replicas(std::move(replicas));
-  subscriptions_.set_replicas(status.replicas());
+  select_sources();
   advance(context_.environment.get_time());
 }
 
@@ -99,8 +131,10 @@ void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
 void ArenaFeed::advance(Instant now) {
   while (SharedFrame frame = verifier_.take_frame(now)) {
     publish(frame);
+    relay_.publish_frame(*frame);
     ring_.add_frame(std::move(frame));
   }
+  check_relayed_stream(now);
   if (const protocol::StreamState state = compute_state(now); state != published_state_) {
     published_state_ = state;
     publish(state);
@@ -117,6 +151,11 @@ void ArenaFeed::publish(const FeedUpdate::Event& event) {
   for (const size_t loop_index : loop_indices_) {
     context_.pending_updates[loop_index].push_back({arena_id_, event});
   }
+}
+
+void ArenaFeed::publish_snapshot() {
+  publish(snapshot_);
+  relay_.publish_snapshot(*snapshot_);
 }
 
 void ArenaFeed::advance_view(Instant now) {
@@ -142,9 +181,43 @@ void ArenaFeed::finish_view_job(ViewJob& job) {
   }
   if (job.snapshot) {
     snapshot_ = job.snapshot;
-    publish(snapshot_);
+    publish_snapshot();
   }
   advance_view(context_.environment.get_time());
+}
+
+/// Returns nothing if this router takes frames from the replicas. A router only ever uses routers
+/// with lower keys, so differing cluster maps cannot form a cycle.
+std::vector<CountedReplica> ArenaFeed::find_first_tier() const {
+  if (has_had_student_ || direct_until_ != kNever || logged_replicas_.empty()) {
+    return {};
+  }
+  const auto get_key = [this](NodeId router_id) { return get_affinity_key(arena_id_, router_id); };
+  std::vector<NodeId> router_ids = context_.router_ids;
+  std::erase_if(router_ids, [&](NodeId router_id) {
+    return get_key(router_id) >= get_key(context_.network.get_node_id());
+  });
+  if (router_ids.size() < kFirstTierRouterCount) {
+    return {};
+  }
+  std::ranges::sort(router_ids, {}, get_key);
+  std::vector<CountedReplica> sources;
+  for (const NodeId router_id : std::span(router_ids).first(kFirstTierRouterCount)) {
+    sources.push_back({.id = {router_id.value}, .node_id = router_id});
+  }
+  return sources;
+}
+
+void ArenaFeed::check_relayed_stream(Instant now) {
+  if (now >= direct_until_) {
+    direct_until_ = kNever;
+    select_sources();
+  } else if (relayed_since_ < now - kRelayedAgeMax &&
+             (ring_.is_empty() || ring_.get_newest_frame().is_older_than(kRelayedAgeMax, now))) {
+    mark_branch("router.first_tier_bypassed");
+    direct_until_ = now + kBypassDuration;
+    select_sources();
+  }
 }
 
 protocol::StreamState ArenaFeed::compute_state(Instant now) const {

@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "cluster/cluster_client.hpp"
-#include "router/replica_subscriptions.hpp"
+#include "router/frame_relay.hpp"
+#include "router/source_subscriptions.hpp"
 #include "router/view_keeper.hpp"
 
 namespace tickarena {
@@ -14,13 +15,18 @@ struct FeedContext {
   Environment& environment;
   PeerNetwork& network;
   ClusterClient& cluster;
-  UpstreamOutbox outbox;
+  PeerOutbox outbox;
+  /// The other routers that are alive and linked to this one.
+  std::vector<NodeId> router_ids;
   /// By viewer loop: the updates to post at the end of the iteration.
   std::vector<std::vector<FeedUpdate>> pending_updates;
 };
 
 /// The router's verified stream of one arena. Watches the arena at its leader, matches the frames
-/// of its replicas, and publishes frames, snapshots and the stream state to the viewer loops.
+/// of its sources, and publishes frames, snapshots and the stream state to the viewer loops.
+///
+/// The sources are the arena's replicas, or, on a second-tier router, its three first-tier routers.
+/// Either way two must agree, and one may fail unnoticed.
 class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
  public:
   /// advance() must be called at least this often.
@@ -31,10 +37,22 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   /// Publishes the current state and ring to the viewer loop `loop_index`, then every change.
   void add_loop(size_t loop_index);
   void remove_loop(size_t loop_index);
-  [[nodiscard]] bool has_loops() const { return !loop_indices_.empty(); }
+  /// Students get frames straight from the replicas, which saves them a hop.
+  void add_student();
+  [[nodiscard]] bool is_unused() const {
+    return loop_indices_.empty() && !relay_.has_subscribers();
+  }
   /// Publishes a snapshot whose tick is at least `tick`, as soon as there is one.
   void request_snapshot(Tick tick);
 
+  void add_router(NodeId router_id, Tick next_tick) {
+    relay_.subscribe(router_id, next_tick, ring_);
+  }
+  void remove_router(NodeId router_id) { relay_.unsubscribe(router_id); }
+  void request_snapshot_for_router(NodeId router_id);
+
+  /// Chooses between the replicas and the first tier. Call it when `router_ids` changes.
+  void select_sources();
   /// Watches the arena at the current leader of its partition, if there is one.
   void watch();
   /// Ends the watch and the subscriptions.
@@ -43,7 +61,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void handle_status(const pb::WatchedArena& status);
   void handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now);
   void handle_snapshot(const pb::ReplicaSnapshot& snapshot);
-  ReplicaSubscriptions& get_subscriptions() { return subscriptions_; }
+  SourceSubscriptions& get_subscriptions() { return subscriptions_; }
 
   /// Releases matched frames and starts whatever else is due.
   void advance(Instant now);
@@ -52,8 +70,11 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
 
  private:
   void publish(const FeedUpdate::Event& event);
+  void publish_snapshot();
   void advance_view(Instant now);
   void finish_view_job(ViewJob& job);
+  [[nodiscard]] std::vector<CountedReplica> find_first_tier() const;
+  void check_relayed_stream(Instant now);
   [[nodiscard]] protocol::StreamState compute_state(Instant now) const;
 
   FeedContext& context_;
@@ -63,7 +84,14 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   std::optional<NodeId> leader_id_;
   pb::ArenaState arena_state_ = pb::ARENA_STATE_STARTING;
   uint64_t replica_set_version_ = 0;
-  ReplicaSubscriptions subscriptions_;
+  std::vector<CountedReplica> logged_replicas_;
+  bool has_had_student_ = false;
+  /// kNever while the sources are the replicas.
+  Instant relayed_since_ = kNever;
+  /// Set while the first tier is bypassed because it did not deliver in time.
+  Instant direct_until_ = kNever;
+  SourceSubscriptions subscriptions_;
+  FrameRelay relay_;
   FrameVerifier verifier_;
   FrameRing ring_;
   ViewKeeper view_keeper_;

@@ -53,6 +53,7 @@ struct Audience {
   FrameRing ring;
   protocol::StreamState state = protocol::StreamState::kLive;
   bool is_arena_missing = false;
+  bool has_had_student = false;
 
   SharedSnapshot snapshot;
   /// The end of the ring when `snapshot` arrived.

@@ -34,6 +34,8 @@ struct FeedRequest {
     /// Asks for the arena's ring and state, and for all later updates.
     kOpen,
     kClose,
+    /// Reports that a student has joined.
+    kAddStudent,
     /// Asks for a snapshot whose tick is at least `tick`.
     kSnapshot,
   };

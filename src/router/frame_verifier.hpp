@@ -47,10 +47,12 @@ class VerifiedFrame {
 
 using SharedFrame = std::shared_ptr<const VerifiedFrame>;
 
-/// A replica that the log counts for `first_tick` and later ticks.
+/// A replica that the log counts for `first_tick` and later ticks, or a first-tier router that
+/// relays frames which it has verified.
 struct CountedReplica {
   ReplicaId id;
   Tick first_tick;
+  NodeId node_id;
 };
 
 /// Matches the frames that an arena's replicas publish. Performs no I/O.

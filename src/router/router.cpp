@@ -102,26 +102,47 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
                                                                 quota_, std::move(callbacks))});
   }
 
+  /// poll() closes the feed once it is unused.
+  ArenaFeed& open_feed(ArenaId arena_id) {
+    std::shared_ptr<ArenaFeed>& feed = feeds_[arena_id];
+    if (!feed) {
+      feed = std::make_shared<ArenaFeed>(context_, arena_id);
+      feed->watch();
+    }
+    return *feed;
+  }
+
   void handle_request(size_t loop_index, const FeedRequest& request) {
-    std::shared_ptr<ArenaFeed>& feed = feeds_[request.arena_id];
+    ArenaFeed& feed = open_feed(request.arena_id);
     switch (request.kind) {
       case FeedRequest::Kind::kOpen:
-        if (!feed) {
-          feed = std::make_shared<ArenaFeed>(context_, request.arena_id);
-          feed->watch();
-        }
-        feed->add_loop(loop_index);
+        feed.add_loop(loop_index);
         break;
       case FeedRequest::Kind::kClose:
-        feed->remove_loop(loop_index);
-        if (!feed->has_loops()) {
-          feed->stop();
-          feeds_.erase(request.arena_id);
-        }
+        feed.remove_loop(loop_index);
+        break;
+      case FeedRequest::Kind::kAddStudent:
+        feed.add_student();
         break;
       case FeedRequest::Kind::kSnapshot:
-        feed->request_snapshot(request.tick);
+        feed.request_snapshot(request.tick);
         break;
+    }
+  }
+
+  void handle_router_requests(NodeId router_id, const pb::FrameRequests& requests) {
+    for (const pb::FrameSource& source : requests.unsubscribes()) {
+      if (ArenaFeed* feed = find_feed({source.arena_id()})) {
+        feed->remove_router(router_id);
+      }
+    }
+    for (const pb::FrameSubscribe& subscribe : requests.subscribes()) {
+      open_feed({subscribe.arena_id()}).add_router(router_id, {subscribe.next_tick()});
+    }
+    for (const pb::FrameSource& source : requests.snapshot_requests()) {
+      if (ArenaFeed* feed = find_feed({source.arena_id()})) {
+        feed->request_snapshot_for_router(router_id);
+      }
     }
   }
 
@@ -135,6 +156,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         }
       }
     } else if (channel == Channel::kFrame && frame_message_.ParseFromArray(message.data(), size)) {
+      handle_router_requests(node_id, frame_message_.requests());
       handle_deliveries(node_id, frame_message_.deliveries());
     } else {
       spdlog::warn("node {} sent a malformed message on channel {}", node_id,
@@ -162,9 +184,29 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     }
   }
 
+  void on_peer_connected(NodeId /*node_id*/) override { update_router_ids(); }
+
   void on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) override {
     for (const auto& [arena_id, feed] : feeds_) {
       feed->get_subscriptions().record_disconnection(node_id);
+      feed->remove_router(node_id);
+    }
+    update_router_ids();
+  }
+
+  void update_router_ids() {
+    std::vector<NodeId> router_ids;
+    for (const NodeId node_id : context_.network.get_connected_nodes()) {
+      const pb::NodeEntry* node = context_.cluster.find_node(node_id);
+      if (node != nullptr && node->is_alive() &&
+          node->description().role() == pb::NODE_ROLE_ROUTER) {
+        router_ids.push_back(node_id);
+      }
+    }
+    if (std::exchange(context_.router_ids, router_ids) != router_ids) {
+      for (const auto& [arena_id, feed] : feeds_) {
+        feed->select_sources();
+      }
     }
   }
 
@@ -177,6 +219,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   }
 
   void on_map_changed() override {
+    update_router_ids();
     const std::string url =
         find_redirect_url(context_.cluster.get_map(), context_.network.get_node_id());
     for (Loop& loop : loops_) {
@@ -204,11 +247,21 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     }
   }
 
+  void advance_feeds(Instant now) {
+    for (auto entry = feeds_.begin(); entry != feeds_.end();) {
+      if (ArenaFeed& feed = *entry->second; feed.is_unused()) {
+        feed.stop();
+        entry = feeds_.erase(entry);
+      } else {
+        feed.advance(now);
+        ++entry;
+      }
+    }
+  }
+
   Instant poll() override {
     if (const Instant now = context_.environment.get_time(); now >= next_advance_at_) {
-      for (const auto& [arena_id, feed] : feeds_) {
-        feed->advance(now);
-      }
+      advance_feeds(now);
       next_advance_at_ = now + ArenaFeed::kAdvanceInterval;
     }
     for (size_t index = 0; index < loops_.size(); ++index) {

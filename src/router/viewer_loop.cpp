@@ -167,6 +167,9 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
     audience.arena_id = *claims->arena_id;
     callbacks_.send_request({FeedRequest::Kind::kOpen, audience.arena_id});
   }
+  if (viewer.priority == kStudentPriority && !std::exchange(audience.has_had_student, true)) {
+    callbacks_.send_request({FeedRequest::Kind::kAddStudent, audience.arena_id});
+  }
   ++audience.viewer_count;
   viewer.audience = &audience;
   if (audience.is_arena_missing) {

@@ -3,20 +3,20 @@
 #include <vector>
 
 #include "router/frame_verifier.hpp"
-#include "router/upstream_outbox.hpp"
+#include "router/peer_outbox.hpp"
 
 namespace tickarena {
 
-/// Keeps one subscription to each logged replica of an arena, and asks them for snapshots.
-class ReplicaSubscriptions {
+/// Keeps one subscription to each source of an arena's frames, and asks them for snapshots.
+class SourceSubscriptions {
  public:
-  ReplicaSubscriptions(ArenaId arena_id, PeerNetwork& network, UpstreamOutbox& outbox)
+  SourceSubscriptions(ArenaId arena_id, PeerNetwork& network, PeerOutbox& outbox)
       : arena_id_(arena_id), network_(network), outbox_(outbox) {}
 
-  /// Unsubscribes from the replicas that `placements` lacks.
-  void set_replicas(const google::protobuf::RepeatedPtrField<pb::ReplicaPlacement>& placements);
+  /// Unsubscribes from the replicas that `replicas` lacks.
+  void set_replicas(const std::vector<CountedReplica>& replicas);
 
-  /// Records a frame. Returns false unless the log places `replica_id` on `node_id`.
+  /// Records a frame. Returns false unless `replica_id` on `node_id` is a source.
   bool record_frame(NodeId node_id, ReplicaId replica_id);
   void record_ended_subscription(NodeId node_id, ReplicaId replica_id, Instant now);
   void record_disconnection(NodeId node_id);
@@ -44,7 +44,7 @@ class ReplicaSubscriptions {
 
   ArenaId arena_id_;
   PeerNetwork& network_;
-  UpstreamOutbox& outbox_;
+  PeerOutbox& outbox_;
   std::vector<Subscription> subscriptions_;
   /// Starts at the node id, so that routers ask different replicas first.
   size_t snapshot_turn_ = network_.get_node_id().value;

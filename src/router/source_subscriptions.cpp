@@ -1,4 +1,4 @@
-#include "router/replica_subscriptions.hpp"
+#include "router/source_subscriptions.hpp"
 
 #include <algorithm>
 
@@ -6,25 +6,28 @@
 
 namespace tickarena {
 
-void ReplicaSubscriptions::set_replicas(
-    const google::protobuf::RepeatedPtrField<pb::ReplicaPlacement>& placements) {
+void SourceSubscriptions::set_replicas(const std::vector<CountedReplica>& replicas) {
   std::vector<Subscription> kept;
-  for (const pb::ReplicaPlacement& placement : placements) {
-    kept.push_back({.replica_id = {placement.replica_id()}, .node_id = {placement.node_id()}});
-    if (Subscription* old = find_subscription(kept.back().node_id, kept.back().replica_id)) {
+  for (const CountedReplica& replica : replicas) {
+    kept.push_back({.replica_id = replica.id, .node_id = replica.node_id});
+    if (Subscription* old = find_subscription(replica.node_id, replica.id)) {
       kept.back() = *old;
       old->is_requested = false;
     }
   }
   for (const Subscription& dropped : subscriptions_) {
     if (dropped.is_requested) {
+      // A peer processes unsubscribes first, so the subscribe must be in an earlier message.
+      if (!outbox_.get_frame_requests(dropped.node_id).subscribes().empty()) {
+        outbox_.flush(network_);
+      }
       describe_source(dropped, *outbox_.get_frame_requests(dropped.node_id).add_unsubscribes());
     }
   }
   subscriptions_ = std::move(kept);
 }
 
-bool ReplicaSubscriptions::record_frame(NodeId node_id, ReplicaId replica_id) {
+bool SourceSubscriptions::record_frame(NodeId node_id, ReplicaId replica_id) {
   Subscription* subscription = find_subscription(node_id, replica_id);
   if (subscription != nullptr) {
     subscription->is_delivering = true;
@@ -32,8 +35,8 @@ bool ReplicaSubscriptions::record_frame(NodeId node_id, ReplicaId replica_id) {
   return subscription != nullptr;
 }
 
-void ReplicaSubscriptions::record_ended_subscription(NodeId node_id, ReplicaId replica_id,
-                                                     Instant now) {
+void SourceSubscriptions::record_ended_subscription(NodeId node_id, ReplicaId replica_id,
+                                                    Instant now) {
   if (Subscription* subscription = find_subscription(node_id, replica_id)) {
     mark_branch("router.subscription_ended");
     subscription->is_requested = subscription->is_delivering = false;
@@ -42,7 +45,7 @@ void ReplicaSubscriptions::record_ended_subscription(NodeId node_id, ReplicaId r
   }
 }
 
-void ReplicaSubscriptions::record_disconnection(NodeId node_id) {
+void SourceSubscriptions::record_disconnection(NodeId node_id) {
   for (Subscription& subscription : subscriptions_) {
     if (subscription.node_id == node_id) {
       subscription = {.replica_id = subscription.replica_id, .node_id = node_id};
@@ -50,7 +53,7 @@ void ReplicaSubscriptions::record_disconnection(NodeId node_id) {
   }
 }
 
-void ReplicaSubscriptions::subscribe(Tick next_tick, Instant now) {
+void SourceSubscriptions::subscribe(Tick next_tick, Instant now) {
   for (Subscription& subscription : subscriptions_) {
     if (!subscription.is_requested && now >= subscription.retry_at &&
         network_.is_connected(subscription.node_id)) {
@@ -64,7 +67,7 @@ void ReplicaSubscriptions::subscribe(Tick next_tick, Instant now) {
   }
 }
 
-bool ReplicaSubscriptions::request_snapshot() {
+bool SourceSubscriptions::request_snapshot() {
   for (size_t attempt = 0; attempt < subscriptions_.size(); ++attempt) {
     const Subscription& subscription = subscriptions_[snapshot_turn_++ % subscriptions_.size()];
     if (subscription.is_delivering) {
@@ -76,16 +79,16 @@ bool ReplicaSubscriptions::request_snapshot() {
   return false;
 }
 
-ReplicaSubscriptions::Subscription* ReplicaSubscriptions::find_subscription(NodeId node_id,
-                                                                            ReplicaId replica_id) {
+SourceSubscriptions::Subscription* SourceSubscriptions::find_subscription(NodeId node_id,
+                                                                          ReplicaId replica_id) {
   const auto found = std::ranges::find_if(subscriptions_, [&](const Subscription& subscription) {
     return subscription.replica_id == replica_id && subscription.node_id == node_id;
   });
   return found == subscriptions_.end() ? nullptr : &*found;
 }
 
-void ReplicaSubscriptions::describe_source(const Subscription& subscription,
-                                           pb::FrameSource& source) const {
+void SourceSubscriptions::describe_source(const Subscription& subscription,
+                                          pb::FrameSource& source) const {
   source.set_arena_id(arena_id_.value);
   source.set_replica_id(subscription.replica_id.value);
 }
