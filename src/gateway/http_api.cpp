@@ -345,7 +345,8 @@ Result<void> HttpApi::join_arena(const CallPointer& call) {
                          .arena_name = call->arena.name(),
                          .gateway_urls = select_command_urls(),
                          .router_urls = router_selector_.select_routers(
-                             cluster_.get_map(), call->arena_id, environment_.get_time())};
+                             cluster_.get_map(), call->arena_id,
+                             call->claims.role == Role::kSpectator, environment_.get_time())};
   if (result.router_urls.empty()) {
     return make_error(ErrorCode::kUnavailable, "the cluster has no router");
   }

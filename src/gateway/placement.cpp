@@ -4,6 +4,8 @@
 #include <cmath>
 #include <tuple>
 
+#include "cluster/router_affinity.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -35,13 +37,12 @@ RouterHealth get_router_health(const pb::NodeEntry& node) {
   return is_overloaded ? RouterHealth::kOverloaded : RouterHealth::kAvailable;
 }
 
-/// Rendezvous hashing: adding or losing a router moves only the arenas that rank it first.
 std::vector<RankedRouter> rank_routers(const pb::ClusterMap& map, ArenaId arena_id) {
   std::vector<RankedRouter> routers;
   for (const pb::NodeEntry& node : map.nodes()) {
     if (node.description().role() == pb::NODE_ROLE_ROUTER) {
       routers.push_back({get_router_health(node),
-                         mix_bits(mix_bits(arena_id.value) + node.description().node_id()), &node});
+                         get_affinity_key(arena_id, NodeId{node.description().node_id()}), &node});
     }
   }
   std::ranges::sort(routers, {}, [](const RankedRouter& router) {
@@ -63,16 +64,19 @@ uint64_t count_viewers(const std::vector<RankedRouter>& routers, ArenaId arena_i
 }  // namespace
 
 std::vector<std::string> RouterSelector::select_routers(const pb::ClusterMap& map, ArenaId arena_id,
-                                                        Instant now) {
+                                                        bool is_spectator, Instant now) {
   std::vector<RankedRouter> routers = rank_routers(map, arena_id);
   if (routers.empty()) {
     return {};
   }
   const auto audience_size =
       static_cast<double>(std::max(count_viewers(routers, arena_id), record_join(arena_id, now)));
-  const size_t spread_count =
+  size_t spread_count =
       std::min<size_t>(1 + static_cast<size_t>(std::sqrt(audience_size / kAudienceUnit)),
                        std::ranges::count(routers, routers.front().health, &RankedRouter::health));
+  if (!is_spectator) {
+    spread_count = std::min(spread_count, kFirstTierRouterCount);
+  }
 
   // A random order in proportion to cores also spreads the viewers of a router that fails.
   std::vector<std::pair<double, size_t>> order;

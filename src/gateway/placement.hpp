@@ -20,9 +20,10 @@ class RouterSelector {
 
   explicit RouterSelector(uint64_t seed) : random_(seed) {}
 
-  /// Returns the base URLs for one viewer: its router, then fallbacks.
+  /// Returns the base URLs for one viewer: its router, then fallbacks. Only spectators are spread
+  /// beyond the first tier.
   [[nodiscard]] std::vector<std::string> select_routers(const pb::ClusterMap& map, ArenaId arena_id,
-                                                        Instant now);
+                                                        bool is_spectator, Instant now);
 
  private:
   /// Counts a join, and returns the recent joins. They stand in for load reports during a surge.
