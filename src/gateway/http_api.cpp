@@ -65,8 +65,7 @@ class ArenaListMerger {
     } else {
       const pb::ArenaList& page = response->list();
       arenas_.insert(arenas_.end(), page.arenas().begin(), page.arenas().end());
-      std::ranges::inplace_merge(arenas_, arenas_.end() - page.arenas_size(), {},
-                                 &pb::ArenaDescription::arena_id);
+      std::ranges::sort(arenas_, {}, &pb::ArenaDescription::arena_id);
       has_more_ |= page.has_more() || arenas_.size() > limit_;
       arenas_.resize(std::min(arenas_.size(), limit_));
     }
