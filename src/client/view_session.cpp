@@ -124,6 +124,7 @@ void ViewSession::handle_disconnected(Instant now) {
   router_closed_at_.reset();
   closed_at_.reset();
   progress_deadline_ = kNever;
+  is_link_slow_ = false;
   report_status(now);
 }
 
@@ -191,6 +192,7 @@ Result<void> ViewSession::handle_snapshot(Instant now, const protocol::Snapshot&
     mark_branch("client.view_resync");
   }
   can_resume_ = true;
+  is_link_slow_ = snapshot.reason == protocol::SnapshotReason::kSlowViewer;
   deliver_update(now,
                  {.header = *header,
                   .snapshot_reason = snapshot.reason,
@@ -252,12 +254,13 @@ void ViewSession::report_status(Instant now) {
 Instant ViewSession::poll_progress(Instant now) {
   if (reported_status_ == ViewStatus::kLive) {
     abandoned_count_ = 0;
+    is_link_slow_ = false;
   }
   // A router that is cut off from the cluster cannot be told from an arena without quorum.
   const bool may_be_cut_off = reported_status_ == ViewStatus::kConnecting ||
                               reported_status_ == ViewStatus::kStale ||
                               reported_status_ == ViewStatus::kPaused;
-  if (!may_be_cut_off || get_options().urls.size() < 2) {
+  if (!may_be_cut_off || is_link_slow_ || get_options().urls.size() < 2) {
     progress_deadline_ = kNever;
   } else if (progress_deadline_ == kNever) {
     const Duration timeout = get_options().progress_timeout * (1 << abandoned_count_);

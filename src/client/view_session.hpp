@@ -118,6 +118,8 @@ class ViewSession final : public Session {
   std::optional<Instant> closed_at_;
   /// The time at which a view that is not live moves to another router.
   Instant progress_deadline_ = kNever;
+  /// The router blames this viewer's link for the delay, so another router would not help.
+  bool is_link_slow_ = false;
 };
 
 }  // namespace tickarena::client

@@ -54,6 +54,14 @@ Result<void> write_private_file(const std::filesystem::path& path, std::string_v
   return {};
 }
 
+Result<void> make_directory(const std::filesystem::path& path) {
+  if (std::error_code error; !std::filesystem::create_directories(path, error) && error) {
+    return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", path.string(),
+                      error.message());
+  }
+  return {};
+}
+
 tl::unexpected<Error> make_system_error(std::string_view action, const std::string& subject) {
   return make_error(ErrorCode::kIoError, "cannot {} {}: {}", action, subject,
                     std::generic_category().message(errno));

@@ -54,14 +54,6 @@ Result<void> validate_options(const LocalClusterOptions& options) {
   return {};
 }
 
-Result<void> make_directory(const fs::path& path) {
-  if (std::error_code error; !fs::create_directories(path, error) && error) {
-    return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", path.string(),
-                      error.message());
-  }
-  return {};
-}
-
 Result<FileDescriptor> lock_directory(const fs::path& directory) {
   TICKARENA_RETURN_IF_ERROR(make_directory(directory));
   FileDescriptor lock(open((directory / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));

@@ -1,0 +1,1 @@
+tickarena_add_library(bench tickarena::local_cluster tickarena::native_client tickarena::replay)

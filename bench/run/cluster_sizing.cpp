@@ -1,0 +1,92 @@
+#include "bench/cluster_sizing.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tickarena::bench {
+namespace {
+
+/// The share of its open file limit that a gateway or router is planned to use.
+constexpr double kOpenFileShare = 0.8;
+/// What one gateway thread handles without adding latency.
+constexpr double kCommandsPerGatewayPerSecond = 20'000;
+constexpr uint32_t kCoresPerGateway = 6;
+/// The controller replaces a log member that has been dead this long, if there is a spare.
+constexpr Duration kMemberReplacementDelay = 60s;
+
+uint32_t count_processes(double client_count, double clients_per_process) {
+  return static_cast<uint32_t>(std::ceil(client_count / clients_per_process));
+}
+
+bool can_hit_role(const Fault& fault, NodeRole role) {
+  return fault.role == role || fault.scope == FaultScope::kMachine;
+}
+
+/// Returns how many processes of a role are needed when `needed_count` must survive each fault.
+uint32_t add_spares(const Workload& workload, NodeRole role, uint32_t needed_count,
+                    double clients_per_process) {
+  uint32_t spare_count = 0;
+  for (const Fault& fault : workload.faults) {
+    if (can_hit_role(fault, role)) {
+      // One of three machines holds half as many processes as the other two.
+      const uint32_t machine_count =
+          fault.scope == FaultScope::kMachine ? (needed_count + 1) / 2 : 1;
+      const uint32_t viewers_count = count_processes(fault.viewer_count, clients_per_process / 2);
+      spare_count = std::max({spare_count, machine_count, viewers_count});
+    }
+  }
+  return std::max(2U, needed_count + spare_count);
+}
+
+}  // namespace
+
+Result<ClusterLayout> choose_cluster_layout(const Workload& workload,
+                                            const MachineResources& machine,
+                                            uint32_t router_core_count) {
+  if (router_core_count > machine.cpus.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--router-cores={} exceeds the {} available cores", router_core_count,
+                      machine.cpus.size());
+  }
+  double student_count = 0;
+  double viewer_count = 0;
+  double commands_per_s = 0;
+  for (size_t index = 0; index < workload.arenas.size(); ++index) {
+    const ArenaLoad& arena = workload.arenas[index];
+    student_count += arena.student_count;
+    viewer_count += arena.student_count + arena.spectator_count + arena.surge_count;
+    commands_per_s += arena.student_count * workload.get_group(index).commands_per_s;
+  }
+  const double capacity = machine.open_file_limit * kOpenFileShare;
+  const uint32_t gateway_count =
+      std::max(count_processes(student_count, capacity / 2),
+               std::min<uint32_t>(count_processes(commands_per_s, kCommandsPerGatewayPerSecond),
+                                  machine.cpus.size() / kCoresPerGateway));
+
+  ClusterLayout layout;
+  LocalClusterOptions& cluster = layout.cluster;
+  cluster.uses_distinct_addresses = true;
+  cluster.gateway_count = add_spares(workload, NodeRole::kGateway, gateway_count, capacity);
+  cluster.router_count =
+      add_spares(workload, NodeRole::kRouter, count_processes(viewer_count, capacity), capacity);
+  for (const Fault& fault : workload.faults) {
+    if (fault.action == FaultAction::kDiverge) {
+      cluster.enable_fault_injection = true;
+    }
+    if (can_hit_role(fault, NodeRole::kSequencer) &&
+        fault.duration.value_or(workload.duration - fault.at) > kMemberReplacementDelay) {
+      cluster.sequencer_count = 4;
+    }
+  }
+  if (router_core_count > 0) {
+    const auto boundary = machine.cpus.end() - router_core_count;
+    layout.generator_cpus.assign(machine.cpus.begin(), boundary);
+    for (const NodeRole role : kNodeRoles) {
+      cluster.cpu_affinity[role] = layout.generator_cpus;
+    }
+    cluster.cpu_affinity[NodeRole::kRouter].assign(boundary, machine.cpus.end());
+  }
+  return layout;
+}
+
+}  // namespace tickarena::bench

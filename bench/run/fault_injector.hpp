@@ -1,0 +1,51 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <set>
+
+#include "bench/fault_targets.hpp"
+#include "bench/packet_filter.hpp"
+#include "bench/resource_monitor.hpp"
+
+namespace tickarena::bench {
+
+/// Carries out the faults of a workload on a local cluster, and ends each by the end of the load.
+/// Timers refer to it, so it must live until the event loop stops.
+class FaultInjector {
+ public:
+  /// `packet_filter` may be null if the workload has no `partition`.
+  FaultInjector(const Plan& plan, LocalCluster& cluster, const PacketFilter* packet_filter,
+                const ResourceMonitor& monitor, GatewayApi& api, RunClock& clock);
+
+  /// Adds the faults in the workload's order, and a failure for each that could not be carried out.
+  void add_observations(ClusterObservations& observations) const;
+
+ private:
+  void poll_cluster_load();
+  void copy_disks();
+  void start_fault(size_t fault_index);
+  void end_fault(size_t fault_index, const std::vector<NodeId>& targets);
+  Result<void> start_action(FaultAction action, const std::vector<NodeId>& targets);
+  Result<void> end_action(FaultAction action, const std::vector<NodeId>& targets);
+  Result<void> replace_disk(const LocalNode& node, bool restores_copy);
+  void record_result(size_t fault_index, const Result<void>& result);
+
+  const Plan& plan_;
+  LocalCluster& cluster_;
+  const PacketFilter* packet_filter_;
+  const ResourceMonitor& monitor_;
+  GatewayApi& api_;
+  RunClock& clock_;
+  std::string admin_token_;
+  Random random_;
+  ClusterLoad load_;
+  std::set<NodeId> faulty_node_ids_;
+  std::set<std::string> isolated_addresses_;
+  std::shared_future<void> disk_copy_;
+  /// By index in the workload.
+  std::map<size_t, InjectedFault> faults_;
+  std::vector<std::string> failures_;
+};
+
+}  // namespace tickarena::bench

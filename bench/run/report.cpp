@@ -1,0 +1,184 @@
+#include "bench/report.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include <cmath>
+#include <fstream>
+
+#include "bench/statistics.hpp"
+#include "bench/verification.hpp"
+
+namespace tickarena::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double round_figure(double value) {
+  return std::round(value * 1000) / 1000;
+}
+
+Json format_quantile_ms(const Histogram& histogram_us, double fraction) {
+  const std::optional<int64_t> value_us = histogram_us.get_quantile(fraction);
+  return value_us ? Json(static_cast<double>(*value_us) / 1000) : Json();
+}
+
+/// Leaves out `key` if there are no samples.
+void add_latency(Json& parent, const char* key, const Histogram& histogram_us) {
+  if (!histogram_us.is_empty()) {
+    parent[key] = {{"p50", format_quantile_ms(histogram_us, 0.5)},
+                   {"p99", format_quantile_ms(histogram_us, 0.99)},
+                   {"p999", format_quantile_ms(histogram_us, 0.999)},
+                   {"max", format_quantile_ms(histogram_us, 1)}};
+  }
+}
+
+Json format_counts(const std::map<std::string_view, uint64_t>& counts) {
+  Json object = Json::object();
+  for (const auto& [name, count] : counts) {
+    object[std::string(name)] = count;
+  }
+  return object;
+}
+
+Json format_group(const GroupStatistics& statistics) {
+  Json group;
+  add_latency(group, "student_latency_ms", statistics.student_latency);
+  add_latency(group, "student_steady_latency_ms", statistics.student_steady_latency);
+  add_latency(group, "spectator_latency_ms", statistics.spectator_latency);
+  add_latency(group, "ack_latency_ms", statistics.ack_latency);
+  add_latency(group, "join_latency_ms", statistics.join_latency);
+  add_latency(group, "warmup_join_latency_ms", statistics.warmup_join_latency);
+  add_latency(group, "replay_latency_ms", statistics.replay_latency);
+  if (!statistics.due_to_close.is_empty()) {
+    Json& stages = group["stages_ms"];
+    add_latency(stages, "due_to_close", statistics.due_to_close);
+    add_latency(stages, "close_to_ack", statistics.close_to_ack);
+    add_latency(stages, "close_to_view", statistics.close_to_view);
+  }
+  group["commands"] = {{"offered", statistics.offered_count},
+                       {"acknowledged", statistics.acknowledged_count},
+                       {"refused", format_counts(statistics.refusal_counts)},
+                       {"unresolved", statistics.unresolved_count}};
+  group["command_results"] = format_counts(statistics.result_counts);
+  group["resync_count"] = statistics.resync_count;
+  if (statistics.tick_rate_hz_min) {
+    group["tick_rate_hz_min"] = round_figure(*statistics.tick_rate_hz_min);
+  }
+  if (!statistics.frame_bytes.is_empty()) {
+    group["frame_bytes"] = {{"mean", round_figure(statistics.frame_bytes.get_mean())},
+                            {"p99", *statistics.frame_bytes.get_quantile(0.99)}};
+  }
+  return group;
+}
+
+Json format_fault(const FaultEffects& effects) {
+  const InjectedFault& injected = effects.injected;
+  Json fault = {
+      {"action", kFaultActionNames[static_cast<size_t>(injected.fault.action)]},
+      {"role", get_role_name(injected.fault.role)},
+      {"at_s", round_figure(to_seconds(injected.started_at))},
+      {"nodes", injected.node_names},
+      {"tick_gap_ms_max",
+       to_milliseconds(std::max(effects.student_gap_max, effects.spectator_gap_max))},
+      {"student_tick_gap_ms_max", to_milliseconds(effects.student_gap_max)},
+      {"displaced_viewer_count", effects.displaced_viewer_count},
+      {"recovery_s", round_figure(to_seconds(effects.recovered_at - injected.started_at))}};
+  if (!effects.unaffected_student_latency_us.is_empty()) {
+    fault["unaffected_student_p99_ms"] =
+        format_quantile_ms(effects.unaffected_student_latency_us, 0.99);
+  }
+  return fault;
+}
+
+void add_resources(Json& report, std::span<const pb::ShardRecord> shards,
+                   ClusterObservations& observations) {
+  Histogram timer_lateness_us;
+  for (const pb::ShardRecord& shard : shards) {
+    observations.resource_use["generator"].cpu_cores += shard.cpu_cores();
+    observations.resource_use["generator"].rss_mib += shard.rss_mib();
+    ++observations.process_counts["generator"];
+    for (const int64_t lateness_us : shard.timer_lateness_us()) {
+      timer_lateness_us.add_sample(lateness_us);
+    }
+  }
+  add_latency(report, "generator_timer_lateness_ms", timer_lateness_us);
+  for (const auto& [role, use] : observations.resource_use) {
+    report["cpu_cores"][role] = round_figure(use.cpu_cores);
+    report["rss_mib"][role] = std::round(use.rss_mib);
+  }
+  report["process_count"] = observations.process_counts;
+}
+
+/// Returns true if there is no violation.
+bool add_check_results(Json& report, const CheckResults& results) {
+  report["checked"] = {{"commands", results.command_count},
+                       {"frames", results.frame_count},
+                       {"view_hashes", results.view_hash_count},
+                       {"replayed_ticks", results.replayed_tick_count}};
+  for (size_t index = 0; index < kViolationNames.size(); ++index) {
+    report["violations"][kViolationNames[index]] = results.counts[index];
+    if (results.counts[index] != 0) {
+      report["violation_details"][kViolationNames[index]] = results.details[index];
+    }
+  }
+  return std::ranges::max(results.counts) == 0;
+}
+
+/// Prints one line per figure.
+void print_summary(const Json& value, const std::string& path) {
+  const bool is_nested = value.is_structured() && std::ranges::any_of(value, [&](const Json& item) {
+                           return item.is_structured() || (value.is_array() && item.is_string());
+                         });
+  if (!is_nested || path.starts_with("faults.") || path.ends_with(".commands")) {
+    fmt::print("{} {}\n", path, value.dump(-1, ' ', false, Json::error_handler_t::replace));
+    return;
+  }
+  for (const auto& item : value.items()) {
+    print_summary(item.value(), path.empty() ? item.key() : path + "." + item.key());
+  }
+}
+
+}  // namespace
+
+Result<bool> write_report(const Plan& plan, const std::filesystem::path& record_directory,
+                          ClusterObservations observations, const ReportOptions& options) {
+  const auto shards = load_records(plan, record_directory);
+  TICKARENA_RETURN_IF_ERROR(shards);
+  const std::vector<ArenaRecords> arenas = group_records_by_arena(plan, *shards);
+  const std::vector<FaultEffects> faults = analyze_faults(observations.faults, *shards);
+  const RunStatistics statistics = compute_statistics(plan.workload, arenas, faults);
+
+  Json report = {{"workload", plan.workload.name}};
+  for (size_t index = 0; index < statistics.groups.size(); ++index) {
+    report["groups"][plan.workload.groups[index].name] = format_group(statistics.groups[index]);
+  }
+  add_latency(report, "tick_commit_ms", statistics.tick_commit);
+  add_latency(report, "generator_lateness_ms", statistics.generator_lateness);
+  report["faults"] = Json::array();
+  for (const FaultEffects& effects : faults) {
+    report["faults"].push_back(format_fault(effects));
+  }
+  add_resources(report, *shards, observations);
+
+  std::vector<std::string>& failures = observations.failures;
+  if (!statistics.stalled_arena_ids.empty()) {
+    failures.push_back(fmt::format("{} arenas did not tick after the load ended, such as arena={}",
+                                   statistics.stalled_arena_ids.size(),
+                                   statistics.stalled_arena_ids.front()));
+  }
+  const Result<CheckResults> results = verify_arenas(plan, arenas, options.history_directory);
+  if (!results) {
+    failures.push_back("the promises were not checked: " + results.error().message);
+  }
+  const bool has_passed = results && add_check_results(report, *results) && failures.empty();
+  report["failures"] = failures;
+  report["has_passed"] = has_passed;
+  print_summary(report, "");
+  std::ofstream file(options.report_file);
+  if (!(file << report.dump(2, ' ', false, Json::error_handler_t::replace) << std::endl)) {
+    return make_error(ErrorCode::kIoError, "cannot write report {}", options.report_file.string());
+  }
+  return has_passed;
+}
+
+}  // namespace tickarena::bench

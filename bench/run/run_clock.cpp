@@ -1,0 +1,44 @@
+#include "bench/run_clock.hpp"
+
+namespace tickarena::bench {
+namespace {
+
+/// Bounds one poll, so that a burst of due tasks does not keep the loop from reading.
+constexpr int kTasksPerPollMax = 256;
+
+}  // namespace
+
+RunClock::RunClock(Environment& environment, Instant start)
+    : environment_(environment), start_(start) {
+  environment.add_poller(*this);
+}
+
+Instant RunClock::poll() {
+  const Duration elapsed = get_elapsed();
+  for (int count = 0;
+       count < kTasksPerPollMax && !tasks_.empty() && tasks_.begin()->first <= elapsed; ++count) {
+    tasks_.extract(tasks_.begin()).mapped()();
+  }
+  return tasks_.empty() ? kNever : to_instant(tasks_.begin()->first);
+}
+
+Instant convert_unix_time(double unix_time_s) {
+  // The narrowest of a few readings discards one during which the thread was preempted.
+  Duration width_min = Duration::max();
+  Instant result;
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    const Instant before = std::chrono::steady_clock::now();
+    const double now_s = get_unix_time_s();
+    if (const Duration width = std::chrono::steady_clock::now() - before; width < width_min) {
+      width_min = width;
+      result = before + to_duration(unix_time_s - now_s);
+    }
+  }
+  return result;
+}
+
+double get_unix_time_s() {
+  return to_seconds(std::chrono::system_clock::now().time_since_epoch());
+}
+
+}  // namespace tickarena::bench

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "bench/workload.hpp"
+#include "io/environment.hpp"
+
+namespace tickarena::bench {
+
+/// Time since the start of the run, and timers in that time.
+class RunClock final : private Poller {
+ public:
+  /// Registers with `environment`, so it must live until the event loop stops.
+  RunClock(Environment& environment, Instant start);
+
+  [[nodiscard]] Duration get_elapsed() const { return environment_.get_time() - start_; }
+  [[nodiscard]] Instant to_instant(Duration elapsed) const { return start_ + elapsed; }
+  [[nodiscard]] Duration to_elapsed(Instant instant) const { return instant - start_; }
+
+  /// Runs `task` once `elapsed` is reached. Tasks for the same time run in the order of the calls.
+  void schedule_task(Duration elapsed, Task task) { tasks_.emplace(elapsed, std::move(task)); }
+
+ private:
+  Instant poll() override;
+
+  Environment& environment_;
+  Instant start_;
+  std::multimap<Duration, Task> tasks_;
+};
+
+/// Returns the reading of this machine's monotonic clock at `unix_time_s`.
+[[nodiscard]] Instant convert_unix_time(double unix_time_s);
+[[nodiscard]] double get_unix_time_s();
+
+/// Returns `elapsed` as a time of proto/benchmark.proto, which is never 0.
+constexpr int64_t to_record_time(Duration elapsed) {
+  return std::max<int64_t>(to_microseconds(elapsed), 1);
+}
+
+}  // namespace tickarena::bench

@@ -1,0 +1,168 @@
+#include "bench/student.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "base/hash.hpp"
+
+namespace tickarena::bench {
+namespace {
+
+/// A student does not steer before seeing the rover. After this time, or after warm-up if that ends
+/// later, commands are due regardless, so that a slow join cannot reduce the load.
+constexpr Duration kJoinAllowance = 1s;
+constexpr size_t kSeenTickCountMax = 60 * kTicksPerSecond;
+
+}  // namespace
+
+Student::Student(BlockContext& context, const ViewerOptions& options, bool is_over_limit,
+                 const Viewer* decoder)
+    : Viewer(context, options),
+      record_(*context.record.add_students()),
+      decoder_(decoder != nullptr ? *decoder : *this),
+      commands_per_s_(is_over_limit ? context.group.over_limit_commands_per_s
+                                    : context.group.commands_per_s),
+      pilot_(context.group, commands_per_s_, context.random.draw()) {
+  record_.set_is_over_limit(is_over_limit);
+  if (commands_per_s_ == 0) {
+    return;
+  }
+  const Duration period = to_duration(1 / commands_per_s_);
+  switch (context.group.arrival) {
+    case Arrival::kPeriodic:
+      schedule_command(options.connect_at + context.random.draw_duration({}, period));
+      break;
+    case Arrival::kPoisson:
+      schedule_command(options.connect_at + draw_interval());
+      break;
+    case Arrival::kSynchronized:
+      schedule_command((options.connect_at / period + 1) * period);
+      break;
+  }
+}
+
+bool Student::is_drained() const {
+  return outstanding_count_ == 0 && Viewer::is_drained();
+}
+
+void Student::handle_joined() {
+  record_.set_session_id(find_client()->get_command_session()->get_session_id().value);
+}
+
+void Student::handle_displaced(Duration now) {
+  record_.add_interrupted_us(to_record_time(now));
+}
+
+void Student::on_view_update(const client::ViewUpdate& update) {
+  Viewer::on_view_update(update);
+  const Duration now = get_elapsed();
+  if (outstanding_count_ == 0) {
+    seen_ticks_.clear();
+  } else {
+    const RunClock& clock = get_context().shard.clock;
+    const bool has_closed_at = update.closed_at && !update.snapshot_reason;
+    seen_ticks_.push_back({update.header.tick,
+                           has_closed_at ? to_record_time(clock.to_elapsed(*update.closed_at)) : 0,
+                           to_record_time(now)});
+    if (seen_ticks_.size() > kSeenTickCountMax) {
+      seen_ticks_.pop_front();
+    }
+  }
+  // The claim follows the first update, so that a snapshot does not skip its result.
+  if (!pilot_.has_rover() && has_opened_epoch_ && now >= next_claim_at_ &&
+      now < get_context().group.stop) {
+    next_claim_at_ = now + kJoinAllowance;
+    submit_command(world::ClaimRoverCommand{}, now);
+  }
+}
+
+void Student::on_epoch_opened(const protocol::EpochOpened& /*opened*/) {
+  if (std::exchange(has_opened_epoch_, true)) {
+    record_.add_interrupted_us(to_record_time(get_elapsed()));
+  }
+}
+
+void Student::on_command_sent(client::CommandId id, uint64_t sequence) {
+  get_command_record(id).add_sequences(sequence);
+}
+
+void Student::on_command_acknowledged(client::CommandId id,
+                                      const protocol::Acknowledgement& acknowledgement) {
+  pb::CommandRecord& record = get_command_record(id);
+  record.set_resolved_us(to_record_time(get_elapsed()));
+  record.set_arena_id(acknowledgement.arena_id.value);
+  record.set_tick(acknowledgement.command.tick.value);
+  record.set_index(acknowledgement.command.index);
+  record.set_commit_latency_us(acknowledgement.commit_latency_us);
+}
+
+void Student::on_command_refused(client::CommandId id, const Error& error) {
+  pb::CommandRecord& record = get_command_record(id);
+  record.set_resolved_us(to_record_time(get_elapsed()));
+  record.set_refusal_code(static_cast<uint32_t>(error.code));
+  --outstanding_count_;
+}
+
+void Student::on_command_applied(const client::AppliedCommand& command) {
+  pb::CommandRecord& record = get_command_record(command.id);
+  --outstanding_count_;
+  const auto seen = std::ranges::lower_bound(seen_ticks_, command.tick, {}, &SeenTick::tick);
+  if (seen != seen_ticks_.end()) {
+    record.set_seen_us(seen->seen_us);
+    record.set_closed_us(seen->tick == command.tick ? seen->closed_us : 0);
+  }
+  if (command.result) {
+    record.set_status(command.result->status);
+    pilot_.add_result(record.type(), *command.result);
+  }
+}
+
+void Student::on_command_session_failed(const Error& error) {
+  spdlog::error("a command session failed: {}", error.message);
+}
+
+void Student::schedule_command(Duration due) {
+  next_due_ = due;
+  if (due < get_context().group.stop) {
+    get_context().shard.clock.schedule_task(due, [this] { send_due_command(); });
+  }
+}
+
+void Student::send_due_command() {
+  const Duration deadline =
+      std::max(get_options().connect_at + kJoinAllowance, get_context().shard.workload.warmup);
+  if (next_due_ >= deadline || (pilot_.has_rover() && has_been_live())) {
+    submit_command(pilot_.make_command(decoder_.find_view()), next_due_);
+  }
+  schedule_command(next_due_ + draw_interval());
+}
+
+void Student::submit_command(const world::Command& command, Duration due) {
+  const Bytes payload = world::encode_command(command);
+  pb::CommandRecord& record = *record_.add_commands();
+  record.set_due_us(to_record_time(due));
+  record.set_submitted_us(to_record_time(get_elapsed()));
+  record.set_type(static_cast<uint8_t>(payload.front()));
+  record.set_checksum(static_cast<uint32_t>(hash_bytes(payload)));
+  submitted_.push_back(&record);
+  NativeClient* const client = find_client();
+  const Result<client::CommandId> id =
+      client != nullptr ? client->submit_command(payload)
+                        : make_error(ErrorCode::kUnavailable, "the student has not joined");
+  if (id) {
+    ++outstanding_count_;
+    return;
+  }
+  submitted_.pop_back();
+  record.set_resolved_us(record.submitted_us());
+  record.set_refusal_code(static_cast<uint32_t>(id.error().code));
+}
+
+Duration Student::draw_interval() {
+  const bool is_poisson = get_context().group.arrival == Arrival::kPoisson;
+  const double scale = is_poisson ? -std::log1p(-get_context().random.draw_fraction()) : 1;
+  return to_duration(scale / commands_per_s_);
+}
+
+}  // namespace tickarena::bench

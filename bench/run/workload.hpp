@@ -1,0 +1,101 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+#include "config/node_config.hpp"
+
+/// The load benchmark. docs/benchmark.md defines the workload file and the report.
+namespace tickarena::bench {
+
+enum class Steering : uint8_t { kWander, kConverge, kIdle };
+enum class Arrival : uint8_t { kPeriodic, kPoisson, kSynchronized };
+enum class CommandKind : uint8_t { kForce, kSpawn, kJoint, kRemove };
+
+/// Times are measured from the start of the run.
+struct ArenaGroup {
+  std::string name;
+  std::string scene_kind;
+  double commands_per_s = 0;
+  /// Weights, indexed by CommandKind.
+  std::array<double, 4> command_mix{1, 0, 0, 0};
+  Steering steering = Steering::kWander;
+  Arrival arrival = Arrival::kPeriodic;
+  Duration start{};
+  Duration stop{};
+  /// The clients connect at random times within this period after `start`.
+  Duration ramp{};
+  double slow_fraction = 0;
+  double slow_read_bytes_per_s = 0;
+  double churn_per_s = 0;
+  double over_limit_fraction = 0;
+  double over_limit_commands_per_s = 0;
+  Duration surge_at{};
+  Duration surge_over{};
+  double replays_per_s = 0;
+};
+
+/// One arena, with its group's distributions evaluated.
+struct ArenaLoad {
+  size_t group_index = 0;
+  uint32_t body_count = 0;
+  uint32_t student_count = 0;
+  uint32_t spectator_count = 0;
+  uint32_t surge_count = 0;
+  uint64_t seed = 0;
+};
+
+enum class FaultAction : uint8_t { kKill, kPause, kPartition, kWipeDisk, kStaleDisk, kDiverge };
+enum class FaultScope : uint8_t { kProcess, kMachine, kQuorum, kViewers };
+
+/// Indexed by FaultAction.
+inline constexpr std::array<std::string_view, 6> kFaultActionNames = {
+    "kill", "pause", "partition", "wipe_disk", "stale_disk", "diverge"};
+
+struct Fault {
+  Duration at{};
+  /// Absent: the fault lasts until the load ends.
+  std::optional<Duration> duration;
+  FaultAction action = FaultAction::kKill;
+  NodeRole role = NodeRole::kSequencer;
+  bool targets_busiest = true;
+  FaultScope scope = FaultScope::kProcess;
+  /// For FaultScope::kViewers.
+  uint32_t viewer_count = 0;
+};
+
+struct Workload {
+  std::string name;
+  uint64_t seed = 0;
+  Duration duration{};
+  Duration warmup{};
+  std::vector<ArenaGroup> groups;
+  std::vector<ArenaLoad> arenas;
+  std::vector<Fault> faults;
+
+  [[nodiscard]] const ArenaGroup& get_group(size_t arena_index) const {
+    return groups[arenas[arena_index].group_index];
+  }
+};
+
+/// Returns kInvalidArgument, naming the key and value, for an unknown key or a bad value.
+[[nodiscard]] Result<Workload> parse_workload(std::string_view document);
+
+constexpr Duration to_duration(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+constexpr int64_t to_microseconds(Duration duration) {
+  return duration / 1us;
+}
+
+}  // namespace tickarena::bench
