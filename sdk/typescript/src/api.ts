@@ -30,7 +30,7 @@ export class Api {
 
   async listArenas(): Promise<ArenaSummary[]> {
     const arenas: ArenaSummary[] = [];
-    for (let query = ""; ; ) {
+    for (let query = ""; ;) {
       const page = await requestJson<{ arenas: ArenaSummary[]; nextAfter: number | null }>(
         this.endpoint,
         "GET",
@@ -52,7 +52,11 @@ export class Api {
     await sendRequest(this.endpoint, "DELETE", `/v1/arenas/${arenaId}`);
   }
 
-  createLink(arenaId: number, role: Exclude<Role, "admin">, ttlSeconds?: number): Promise<ShareLink> {
+  createLink(
+    arenaId: number,
+    role: Exclude<Role, "admin">,
+    ttlSeconds?: number,
+  ): Promise<ShareLink> {
     const body = { role, ttl_s: ttlSeconds };
     return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/links`, body);
   }

@@ -280,7 +280,11 @@ export class Arena extends WorldView {
   }
 }
 
-function getAppliedOutcome({ tick, status, value }: CoreEvent & { type: "applied" }): CommandOutcome {
+function getAppliedOutcome({
+  tick,
+  status,
+  value,
+}: CoreEvent & { type: "applied" }): CommandOutcome {
   if (status === undefined) {
     return { status: "saved", tick };
   }

@@ -80,7 +80,9 @@ export class Connection {
   }
 
   getStatus(): string {
-    return decoder.decode(this.getOutput(this.wasm.call("get_status", this.client, this.getTime())));
+    return decoder.decode(
+      this.getOutput(this.wasm.call("get_status", this.client, this.getTime())),
+    );
   }
 
   runQuery(name: string, ...values: number[]): Float64Array {
@@ -144,8 +146,7 @@ export class Connection {
     const headerSize = bytes.indexOf(LINE_FEED);
     const payload = bytes.subarray(headerSize + 1);
     const event = JSON.parse(decoder.decode(bytes.subarray(0, headerSize))) as
-      | CoreEvent
-      | SocketEvent;
+      CoreEvent | SocketEvent;
     if (!("socket" in event)) {
       this.listener("code" in event ? { ...event, message: decoder.decode(payload) } : event);
     } else if (event.type === "connect") {
@@ -182,7 +183,8 @@ export class Connection {
     };
     socket.binaryType = "arraybuffer";
     socket.onopen = () => forward("on_socket_opened");
-    socket.onmessage = ({ data }) => forward("on_socket_message", new Uint8Array(data as ArrayBuffer));
+    socket.onmessage = ({ data }) =>
+      forward("on_socket_message", new Uint8Array(data as ArrayBuffer));
     socket.onclose = () => forward("on_socket_closed");
     this.sockets.set(index, socket);
   }

@@ -1,6 +1,12 @@
 export { Api, type ArenaSummary, type ShareLink } from "./api.js";
 export type { Arena, ArenaEvents } from "./arena.js";
-export { type Endpoint, isRetryable, parseLink, readTokenClaims, type TokenClaims } from "./http.js";
+export {
+  type Endpoint,
+  isRetryable,
+  parseLink,
+  readTokenClaims,
+  type TokenClaims,
+} from "./http.js";
 export { joinArena, type JoinOptions } from "./join.js";
 export * from "./types.js";
 export { BODY_COLUMN_COUNT, BodyColumn, type WorldView } from "./world_view.js";

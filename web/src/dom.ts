@@ -1,0 +1,77 @@
+const TOAST_DURATION_MS = 4000;
+/** The oldest toast makes room for a further one. */
+const TOAST_COUNT_MAX = 3;
+
+export function getElement<Type extends HTMLElement = HTMLElement>(id: string): Type {
+  return document.getElementById(id) as Type;
+}
+
+/** Strings among `children` become text nodes, so user input never becomes markup. */
+export function createElement<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  properties: Partial<HTMLElementTagNameMap[Tag]>,
+  ...children: (Node | string)[]
+): HTMLElementTagNameMap[Tag] {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** Leaves equal text alone, which keeps selections and screen readers undisturbed. */
+export function setText(id: string, text: string): void {
+  const element = getElement(id);
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
+}
+
+export function showPage(id: string): void {
+  for (const page of document.querySelectorAll("main")) {
+    page.hidden = page.id !== id;
+  }
+}
+
+export function showNotice(title: string, text = ""): void {
+  setText("notice-title", title);
+  setText("notice-text", text);
+  showPage("notice-page");
+}
+
+export function showHeading(title: string, role: string): void {
+  document.title = `${title} · tickarena`;
+  setText("title", title);
+  setText("role", role);
+  getElement("role").hidden = false;
+}
+
+export function showToast(text: string): void {
+  const toasts = getElement("toasts");
+  if ([...toasts.children].some((toast) => toast.textContent === text)) {
+    return;
+  }
+  if (toasts.childElementCount >= TOAST_COUNT_MAX) {
+    toasts.firstElementChild?.remove();
+  }
+  const toast = toasts.appendChild(createElement("p", {}, text));
+  setTimeout(() => toast.remove(), TOAST_DURATION_MS);
+}
+
+/** Calls `listener` with each key press that is neither typing nor a browser shortcut. */
+export function addShortcutListener(listener: (event: KeyboardEvent) => void): void {
+  addEventListener("keydown", (event) => {
+    const isTyping = (event.target as Element).matches("select, input:not([type=checkbox])");
+    if (!isTyping && !event.ctrlKey && !event.metaKey && !event.altKey) {
+      listener(event);
+    }
+  });
+}
+
+/** Returns false where the browser denies the clipboard, as on a page without HTTPS. */
+export async function copyToClipboard(text: string): Promise<boolean> {
+  try {
+    await navigator.clipboard.writeText(text);
+    return true;
+  } catch {
+    return false;
+  }
+}

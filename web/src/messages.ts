@@ -1,0 +1,52 @@
+import { type CommandOutcome, type ErrorCode, type FailureCode, TickarenaError } from "tickarena";
+import { showToast } from "./dom";
+
+const ERROR_TEXTS: Partial<Record<ErrorCode, string>> = {
+  unauthenticated: "This link is not valid. Check that you copied all of it.",
+  token_expired: "This link has expired. Ask your teacher for a new one.",
+  permission_denied: "Your link does not allow that.",
+  not_found: "This arena no longer exists.",
+  rate_limited: "Too many actions at once. Slow down a little.",
+  tick_closed: "That was too late: its tick had already passed.",
+  no_quorum: "The arena is waiting for its servers, so that did not happen.",
+  overloaded: "The servers are too busy. Try again in a moment.",
+  unavailable: "The servers cannot be reached. Try again in a moment.",
+  timeout: "The servers did not answer in time.",
+  suspended: "This arena was stopped after a fault.",
+  unsupported_version: "This page is out of date. Reload it.",
+};
+
+const FAILURE_TEXTS: Record<FailureCode, string> = {
+  invalid: "That does not work with these objects.",
+  body_not_found: "That object is already gone.",
+  joint_not_found: "That link is already gone.",
+  no_rover: "You have no rover in this arena.",
+  not_permitted: "That object is not yours, so you cannot do that.",
+  quota_exceeded: "You have reached your limit. Remove some of your objects first.",
+  arena_full: "There is no room for more here.",
+  spawn_locked: "The teacher has locked spawning.",
+  out_of_bounds: "That point is outside the arena.",
+  participant_blocked: "The teacher has removed you from this arena.",
+  not_paused: "Pause the world first.",
+  too_frequent: "Wait a second before resetting again.",
+};
+
+export function describeError(error: unknown): string {
+  const text = error instanceof TickarenaError ? ERROR_TEXTS[error.code] : undefined;
+  return text ?? (error as Error).message;
+}
+
+export function reportError(error: unknown): void {
+  showToast(describeError(error));
+}
+
+/** Tells the user if the command had no effect. */
+export function reportOutcome(command: Promise<CommandOutcome>): void {
+  void command.then((outcome) => {
+    if (outcome.status === "refused") {
+      showToast(ERROR_TEXTS[outcome.code] ?? outcome.message);
+    } else if (outcome.status === "failed") {
+      showToast(FAILURE_TEXTS[outcome.code]);
+    }
+  });
+}

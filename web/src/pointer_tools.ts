@@ -1,0 +1,194 @@
+import type { Arena, Body, JointKind, Vector } from "tickarena";
+import type { GestureHandler } from "./camera_controls";
+import { addShortcutListener, getElement, setText } from "./dom";
+import {
+  getDistance,
+  getMidpoint,
+  getSegmentDistance,
+  toLocalPoint,
+  toWorldPoint,
+} from "./geometry";
+import { reportOutcome } from "./messages";
+import type { Camera } from "./render/camera";
+import type { Highlight } from "./render/renderer";
+
+const TOOL_HINTS = {
+  pan: "Drag to look around.",
+  push: "Drag an object to push it.",
+  crate: "Click to add a crate.",
+  ball: "Click to add a ball.",
+  link: "Click two objects to link them.",
+  remove: "Click an object or a link to remove it.",
+};
+type Tool = keyof typeof TOOL_HINTS;
+
+const CRATE_SIZE_M = 0.7;
+const BALL_RADIUS_M = 0.35;
+const JOINT_PICK_RADIUS_PX = 6;
+const PUSH_INTERVAL_MS = 80;
+/** A damped spring toward the pointer, soft enough to be stable with a delay of 150 ms. */
+const PUSH_STIFFNESS_PER_S2 = 10;
+const PUSH_DAMPING_PER_S = 4;
+const PUSH_ACCELERATION_MAX = 50;
+const PUSH_FORCE_MAX_N = 20_000;
+/** Views carry no masses, so a push assumes the default density. */
+const ASSUMED_DENSITY = 5;
+
+/** Pushes, spawns, links and removes by pointer. */
+export class PointerTools implements GestureHandler {
+  private tool: Tool = "push";
+  private pointer: Vector = { x: 0, y: 0 };
+  /** The body that is being pushed, or the first body of a link with its anchor. */
+  private selection?: { bodyId: number; anchor: Vector };
+  private pushTimer?: ReturnType<typeof setInterval>;
+
+  constructor(
+    private readonly arena: Arena,
+    private readonly camera: Camera,
+  ) {
+    document.querySelectorAll<HTMLElement>("#tools [data-tool]").forEach((button, index) => {
+      const selectTool = () => this.selectTool(button.dataset.tool as Tool);
+      button.onclick = selectTool;
+      button.title = `Key ${index + 1}`;
+      addShortcutListener(({ code }) => code === `Digit${index + 1}` && selectTool());
+    });
+    addShortcutListener(({ key }) => key === "Escape" && this.clearSelection());
+    const jointKindSelect = getElement("joint-kind");
+    jointKindSelect.onchange = () => jointKindSelect.blur();
+    this.selectTool(this.tool);
+  }
+
+  getHighlight(): Highlight {
+    return { selectedBodyId: this.selection?.bodyId, pointer: this.selection && this.pointer };
+  }
+
+  beginGesture(point: Vector): boolean {
+    this.pointer = point;
+    const body = this.findBody(point);
+    if (this.tool === "push" && body && body.kind !== "static") {
+      this.startPush(body);
+      return true;
+    }
+    if (this.tool === "link") {
+      if (!body) {
+        this.clearSelection();
+        return false;
+      }
+      this.selection ??= { bodyId: body.id, anchor: getAnchor(body, point) };
+    }
+    return this.tool !== "pan" && this.tool !== "push";
+  }
+
+  movePointer(point: Vector): void {
+    this.pointer = point;
+  }
+
+  endGesture(point?: Vector): void {
+    if (!point || this.tool === "push") {
+      this.clearSelection();
+    } else if (this.tool === "crate") {
+      const size = { width: CRATE_SIZE_M, height: CRATE_SIZE_M };
+      reportOutcome(this.arena.spawnBody({ shape: "box", ...size, ...point }));
+    } else if (this.tool === "ball") {
+      const ball = { radius: BALL_RADIUS_M, restitution: 0.5 };
+      reportOutcome(this.arena.spawnBody({ shape: "circle", ...ball, ...point }));
+    } else if (this.tool === "link") {
+      this.finishLink(point);
+    } else if (this.tool === "remove") {
+      this.removeObject(point);
+    }
+  }
+
+  private selectTool(tool: Tool): void {
+    this.clearSelection();
+    this.tool = tool;
+    for (const button of document.querySelectorAll<HTMLElement>("#tools [data-tool]")) {
+      button.ariaPressed = String(button.dataset.tool === tool);
+    }
+    getElement("stage").dataset.tool = tool;
+    getElement("joint-kind").hidden = tool !== "link";
+    const steering = matchMedia("(pointer: coarse)").matches
+      ? "the joystick"
+      : "the arrow keys or WASD";
+    setText("hint", `Drive with ${steering}. ${TOOL_HINTS[tool]}`);
+  }
+
+  private clearSelection(): void {
+    clearInterval(this.pushTimer);
+    this.selection = undefined;
+  }
+
+  private findBody(point: Vector): Body | undefined {
+    const hit = this.arena.castRay(point, 0, 0);
+    return hit && this.arena.getBody(hit.bodyId);
+  }
+
+  private startPush(initialBody: Body): void {
+    this.selection = { bodyId: initialBody.id, anchor: { x: 0, y: 0 } };
+    let previous = { body: initialBody, tick: this.arena.tickInfo.tick };
+    this.pushTimer = setInterval(() => {
+      const body = this.arena.getBody(initialBody.id);
+      const gravity = this.arena.getProperties()?.gravity;
+      if (!body || !gravity) {
+        return this.clearSelection();
+      }
+      const { tick } = this.arena.tickInfo;
+      const elapsedSeconds = Math.max(1, tick - previous.tick) / 60;
+      const [x, y] = (["x", "y"] as const).map(
+        (axis) =>
+          PUSH_STIFFNESS_PER_S2 * (this.pointer[axis] - body[axis]) -
+          (PUSH_DAMPING_PER_S * (body[axis] - previous.body[axis])) / elapsedSeconds -
+          gravity[axis],
+      );
+      previous = { body, tick };
+      const mass = ASSUMED_DENSITY * body.width * body.height;
+      const forceMax = Math.min(PUSH_FORCE_MAX_N, mass * PUSH_ACCELERATION_MAX);
+      const factor = Math.min(mass, forceMax / Math.hypot(x, y));
+      const force = { bodyId: body.id, x: x * factor, y: y * factor, durationTicks: 8 };
+      reportOutcome(this.arena.applyForce(force));
+    }, PUSH_INTERVAL_MS);
+  }
+
+  private finishLink(point: Vector): void {
+    const first = this.selection && this.arena.getBody(this.selection.bodyId);
+    const second = this.findBody(point);
+    if (!this.selection || !first || !second || first.id === second.id) {
+      return;
+    }
+    const kind = getElement<HTMLSelectElement>("joint-kind").value as JointKind;
+    let [anchorA, anchorB] = [this.selection.anchor, getAnchor(second, point)];
+    if (kind === "revolute" || kind === "weld") {
+      // These joints pull their anchors together, so both must be the same point of the world.
+      const pivot = getMidpoint(toWorldPoint(first, anchorA), toWorldPoint(second, anchorB));
+      [anchorA, anchorB] = [toLocalPoint(first, pivot), toLocalPoint(second, pivot)];
+    }
+    const bodies = { bodyA: first.id, bodyB: second.id };
+    reportOutcome(this.arena.createJoint({ kind, ...bodies, anchorA, anchorB }));
+    this.clearSelection();
+  }
+
+  private removeObject(point: Vector): void {
+    const body = this.findBody(point);
+    const radius = JOINT_PICK_RADIUS_PX / this.camera.scale;
+    const joint = this.arena.getJoints().find(({ bodyA, bodyB, anchorA, anchorB }) => {
+      const [first, second] = [this.arena.getBody(bodyA), this.arena.getBody(bodyB)];
+      if (!first || !second) {
+        return false;
+      }
+      const [start, end] = [toWorldPoint(first, anchorA), toWorldPoint(second, anchorB)];
+      // A rod ends at the centers of its bodies, which must stay removable.
+      const isVisible = !body || getDistance(start, end) < radius;
+      return isVisible && getSegmentDistance(point, start, end) < radius;
+    });
+    if (joint) {
+      reportOutcome(this.arena.removeJoint(joint.id));
+    } else if (body) {
+      reportOutcome(this.arena.removeBody(body.id));
+    }
+  }
+}
+
+/** A link holds a wall where it was clicked, and any other body at its center. */
+function getAnchor(body: Body, point: Vector): Vector {
+  return body.kind === "static" ? toLocalPoint(body, point) : { x: 0, y: 0 };
+}

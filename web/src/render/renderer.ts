@@ -1,0 +1,241 @@
+// Replaces PixiJS's generated code, which the gateway's content security policy forbids.
+import "pixi.js/unsafe-eval";
+import {
+  autoDetectRenderer,
+  Container,
+  Graphics,
+  type Renderer as PixiRenderer,
+  Text,
+} from "pixi.js";
+import {
+  BODY_COLUMN_COUNT,
+  BODY_KINDS,
+  BodyColumn,
+  type Joint,
+  SHAPES,
+  type Vector,
+  type WorldView,
+} from "tickarena";
+import {
+  getDistance,
+  getMidpoint,
+  type Pose,
+  readPose,
+  readRovers,
+  toWorldPoint,
+} from "../geometry";
+import { createAtlas } from "./atlas";
+import { Camera } from "./camera";
+import { COLORS, getBodyColor, getParticipantColor } from "./palette";
+import { drawOutline, drawScenery } from "./scenery";
+import { SpriteBatch } from "./sprite_batch";
+
+export interface Highlight {
+  /** Whose rover is marked as "You". */
+  participantId?: number;
+  selectedBodyId?: number;
+  /** The end of a line from the selected body. */
+  pointer?: Vector;
+}
+
+const JOINT_WIDTH_M = 0.06;
+const ROVER_RING_RADIUS_M = 0.8;
+/** With more rovers, only one's own is labelled. */
+const LABEL_COUNT_MAX = 40;
+const PIXEL_RATIO_MAX = 2;
+
+/** Display objects by key, which are destroyed after a frame that does not use them. */
+class ObjectCache<Item extends Container> {
+  readonly container = new Container();
+  private items = new Map<number | string, Item>();
+  private usedItems = new Map<number | string, Item>();
+
+  getItem(key: number | string, create: () => Item): Item {
+    const item = this.items.get(key) ?? this.container.addChild(create());
+    this.items.delete(key);
+    this.usedItems.set(key, item);
+    return item;
+  }
+
+  endFrame(): void {
+    this.items.forEach((item) => item.destroy({ children: true, context: true }));
+    [this.items, this.usedItems] = [this.usedItems, new Map<number | string, Item>()];
+  }
+}
+
+/** Draws a body table, with the joints and shapes of the view that it came from. */
+export class Renderer {
+  readonly camera: Camera;
+  private readonly atlas = createAtlas();
+  private readonly scenery = new ObjectCache<Graphics>();
+  private readonly polygons = new ObjectCache<Container>();
+  private readonly labels = new ObjectCache<Text>();
+  private readonly sprites = new SpriteBatch();
+  private readonly markers = new Graphics();
+  private readonly world = new Container({
+    isRenderGroup: true,
+    children: [this.scenery.container, this.polygons.container, this.sprites.container],
+  });
+  private readonly stage = new Container({
+    children: [this.world, this.markers, this.labels.container],
+  });
+  private drawnTable: Float64Array = new Float64Array();
+  private drawnState = "";
+
+  private constructor(
+    private readonly pixi: PixiRenderer,
+    viewport: HTMLElement,
+  ) {
+    this.camera = new Camera(viewport);
+    viewport.prepend(pixi.canvas);
+  }
+
+  static async create(viewport: HTMLElement): Promise<Renderer> {
+    const pixi = await autoDetectRenderer({
+      preference: ["webgl", "canvas"],
+      antialias: true,
+      autoDensity: true,
+      background: COLORS.background,
+      resolution: Math.min(devicePixelRatio, PIXEL_RATIO_MAX),
+    });
+    return new Renderer(pixi, viewport);
+  }
+
+  get canvas(): HTMLCanvasElement {
+    return this.pixi.canvas;
+  }
+
+  /** Does nothing if the picture would be the same, so a resting arena costs no battery. */
+  draw(view: WorldView, table: Float64Array, highlight: Highlight): void {
+    const { width, height, center, scale } = this.camera;
+    const joints = view.getJoints();
+    const jointKey = [joints.length, joints.at(-1)?.id];
+    const state = JSON.stringify([width, height, center, scale, highlight, jointKey]);
+    if (state === this.drawnState && areTablesEqual(table, this.drawnTable)) {
+      return;
+    }
+    [this.drawnState, this.drawnTable] = [state, table];
+    if (width !== this.pixi.screen.width || height !== this.pixi.screen.height) {
+      this.pixi.resize(width, height);
+    }
+    this.world.position.copyFrom(this.camera.toScreen({ x: 0, y: 0 }));
+    this.world.scale.set(scale, -scale);
+
+    const offsets = new Map<number, number>();
+    for (let offset = 0; offset < table.length; offset += BODY_COLUMN_COUNT) {
+      offsets.set(table[offset + BodyColumn.id], offset);
+    }
+    const findPose = (bodyId = 0) => {
+      const offset = offsets.get(bodyId);
+      return offset === undefined ? undefined : readPose(table, offset);
+    };
+    this.sprites.clear();
+    this.drawBodies(view, table);
+    joints.forEach((joint) => this.drawJoint(joint, findPose(joint.bodyA), findPose(joint.bodyB)));
+    this.markers.clear();
+    this.drawRoverMarkers(readRovers(table), highlight.participantId);
+    this.drawSelection(findPose(highlight.selectedBodyId), highlight.pointer);
+    [this.scenery, this.polygons, this.labels].forEach((cache) => cache.endFrame());
+    this.pixi.render(this.stage);
+  }
+
+  private drawBodies(view: WorldView, table: Float64Array): void {
+    const wallIds: number[] = [];
+    for (let offset = 0; offset < table.length; offset += BODY_COLUMN_COUNT) {
+      const id = table[offset + BodyColumn.id];
+      const kind = BODY_KINDS[table[offset + BodyColumn.kind]];
+      const shape = SHAPES[table[offset + BodyColumn.shape]];
+      const width = 2 * table[offset + BodyColumn.halfWidth];
+      const height = 2 * table[offset + BodyColumn.halfHeight];
+      const color = getBodyColor(id, table[offset + BodyColumn.ownerId], shape === "circle");
+      const pose = readPose(table, offset);
+      if (kind === "static") {
+        wallIds.push(id);
+      } else if (shape === "polygon") {
+        this.drawPolygon(view, id, color, pose);
+      } else if (kind === "rover" || shape === "circle") {
+        const texture = kind === "rover" ? this.atlas.rover : this.atlas.ball;
+        this.sprites.addSprite(texture, color, pose, width, height);
+      } else {
+        const [length, breadth] = [Math.max(width, height), Math.min(width, height)];
+        const index = Math.min(
+          this.atlas.boxes.length - 1,
+          Math.round(Math.log2(length / breadth)),
+        );
+        pose.angle += height > width ? Math.PI / 2 : 0;
+        this.sprites.addSprite(this.atlas.boxes[index], color, pose, length, breadth);
+      }
+    }
+    const properties = view.getProperties();
+    if (properties) {
+      // Ids are never reused, so this changes whenever the set of walls does.
+      const key = `${wallIds.length}:${wallIds.reduce((sum, id) => sum + id, 0)}`;
+      const getWalls = () => wallIds.flatMap((id) => view.getBody(id) ?? []);
+      this.scenery.getItem(key, () => drawScenery(properties, getWalls()));
+    }
+  }
+
+  private drawPolygon(view: WorldView, id: number, color: number, pose: Pose): void {
+    const polygon = this.polygons.getItem(id, () => {
+      const body = view.getBody(id);
+      const children = body && [drawOutline({ ...body, x: 0, y: 0, angle: 0 }, color, COLORS.wall)];
+      return new Container({ children });
+    });
+    polygon.position.copyFrom(pose);
+    polygon.rotation = pose.angle;
+  }
+
+  private drawJoint(joint: Joint, first?: Pose, second?: Pose): void {
+    if (!first || !second) {
+      return;
+    }
+    const ends = [toWorldPoint(first, joint.anchorA), toWorldPoint(second, joint.anchorB)] as const;
+    const color = joint.kind === "spring" ? COLORS.spring : COLORS.joint;
+    const width = Math.max(JOINT_WIDTH_M, 1 / this.camera.scale);
+    const angle = Math.atan2(ends[1].y - ends[0].y, ends[1].x - ends[0].x);
+    const pose = { ...getMidpoint(...ends), angle };
+    this.sprites.addSprite(this.atlas.line, color, pose, getDistance(...ends), width);
+    for (const end of ends) {
+      this.sprites.addSprite(this.atlas.dot, color, { ...end, angle }, 2.5 * width, 2.5 * width);
+    }
+  }
+
+  private drawRoverMarkers(rovers: Map<number, Pose>, participantId?: number): void {
+    const radius = Math.max(10, ROVER_RING_RADIUS_M * this.camera.scale);
+    for (const [ownerId, pose] of rovers) {
+      const isOwn = ownerId === participantId;
+      if (!isOwn && rovers.size > LABEL_COUNT_MAX) {
+        continue;
+      }
+      const color = getParticipantColor(ownerId);
+      const { x, y } = this.camera.toScreen(pose);
+      const text = isOwn ? "You" : String(ownerId);
+      const style = {
+        fill: color,
+        fontSize: 13,
+        fontFamily: "system-ui",
+        fontWeight: "600" as const,
+      };
+      const label = this.labels.getItem(text, () => new Text({ text, style, anchor: 0.5 }));
+      label.position.set(x, y - radius - (isOwn ? 10 : 2));
+      if (isOwn) {
+        this.markers.circle(x, y, radius).fill({ color, alpha: 0.1 }).stroke({ color, width: 2 });
+      }
+    }
+  }
+
+  private drawSelection(pose?: Pose, pointer?: Vector): void {
+    if (!pose) {
+      return;
+    }
+    const start = this.camera.toScreen(pose);
+    const end = this.camera.toScreen(pointer ?? pose);
+    const style = { color: COLORS.highlight, width: 2 };
+    this.markers.moveTo(start.x, start.y).lineTo(end.x, end.y).stroke(style);
+    this.markers.circle(start.x, start.y, 7).stroke(style).circle(end.x, end.y, 3).fill(style);
+  }
+}
+
+function areTablesEqual(first: Float64Array, second: Float64Array): boolean {
+  return first.length === second.length && first.every((value, index) => value === second[index]);
+}

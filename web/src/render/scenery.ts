@@ -1,0 +1,66 @@
+import { Graphics } from "pixi.js";
+import type { ArenaProperties, Body } from "tickarena";
+import { toWorldPoint } from "../geometry";
+import { COLORS } from "./palette";
+
+/** PixiJS chooses the segments of a circle from its radius, so it must not be given meters. */
+const UNITS_PER_METER = 100;
+const EDGE_WIDTH_M = 0.05;
+const GRID_LINE_COUNT_MAX = 160;
+const GRID_LINES_PER_MAJOR_LINE = 5;
+
+function createGraphics(): Graphics {
+  const graphics = new Graphics();
+  graphics.scale.set(1 / UNITS_PER_METER);
+  return graphics;
+}
+
+/** Draws `body` at its pose. */
+export function drawOutline(
+  body: Body,
+  color: number,
+  edgeColor: number,
+  graphics = createGraphics(),
+) {
+  if (body.shape === "circle") {
+    const [x, y, radius] = [body.x, body.y, body.width / 2].map((value) => value * UNITS_PER_METER);
+    graphics.circle(x, y, radius);
+  } else {
+    const [x, y] = [body.width / 2, body.height / 2];
+    const corners = [
+      { x, y },
+      { x: -x, y },
+      { x: -x, y: -y },
+      { x, y: -y },
+    ];
+    const points = (body.shape === "box" ? corners : body.vertices)
+      .map((vertex) => toWorldPoint(body, vertex))
+      .flatMap((point) => [point.x * UNITS_PER_METER, point.y * UNITS_PER_METER]);
+    graphics.poly(points);
+  }
+  return graphics.fill(color).stroke({ color: edgeColor, width: EDGE_WIDTH_M * UNITS_PER_METER });
+}
+
+/** Draws the floor, its grid and the static bodies. */
+export function drawScenery({ boundsMin, boundsMax }: ArenaProperties, walls: Body[]): Graphics {
+  const graphics = createGraphics();
+  const [left, bottom, right, top] = [boundsMin.x, boundsMin.y, boundsMax.x, boundsMax.y].map(
+    (value) => value * UNITS_PER_METER,
+  );
+  graphics.rect(left, bottom, right - left, top - bottom).fill(COLORS.floor);
+  let spacing = UNITS_PER_METER;
+  while (Math.max(right - left, top - bottom) / spacing > GRID_LINE_COUNT_MAX) {
+    spacing *= GRID_LINES_PER_MAJOR_LINE;
+  }
+  for (const step of [spacing, spacing * GRID_LINES_PER_MAJOR_LINE]) {
+    for (let x = Math.ceil(left / step) * step; x < right; x += step) {
+      graphics.moveTo(x, bottom).lineTo(x, top);
+    }
+    for (let y = Math.ceil(bottom / step) * step; y < top; y += step) {
+      graphics.moveTo(left, y).lineTo(right, y);
+    }
+    graphics.stroke({ color: COLORS.grid, alpha: 0.07, width: spacing / 30 });
+  }
+  walls.forEach((wall) => drawOutline(wall, COLORS.wall, COLORS.wallEdge, graphics));
+  return graphics;
+}

@@ -1,0 +1,67 @@
+import type { Arena, ArenaStatus } from "tickarena";
+import { getElement, setText } from "./dom";
+import { describeError } from "./messages";
+
+interface StatusText {
+  label: string;
+  level: "good" | "warning" | "bad";
+  banner?: string;
+}
+
+const STATUS_TEXTS: Record<ArenaStatus, StatusText> = {
+  live: { label: "Live", level: "good" },
+  stale: { label: "Stale", level: "warning", banner: "What you see is behind the arena." },
+  connecting: { label: "Reconnecting", level: "bad", banner: "Connection lost. Reconnecting…" },
+  paused: {
+    label: "Paused",
+    level: "warning",
+    banner: "The arena is waiting for its servers and will continue from this tick.",
+  },
+  overloaded: {
+    label: "Overloaded",
+    level: "warning",
+    banner: "The servers are busy, so time runs slowly.",
+  },
+  suspended: { label: "Suspended", level: "bad", banner: "This arena was stopped after a fault." },
+  closed: { label: "Closed", level: "bad" },
+};
+
+const TEACHER_PAUSE_TEXT: StatusText = {
+  label: "Paused",
+  level: "warning",
+  banner: "Paused by the teacher",
+};
+
+/** Slow enough to read, and to compare between two screens. */
+const FIGURE_INTERVAL_TICKS = 6;
+
+/** Keeps the tick, the view hash and the status in the page's header current. */
+export function startStatusBar(arena: Arena): void {
+  let closeText: string | undefined;
+  const update = () => {
+    const isTeacherPause = arena.status === "live" && arena.getProperties()?.isPaused;
+    const {
+      label,
+      level,
+      banner = closeText,
+    } = isTeacherPause ? TEACHER_PAUSE_TEXT : STATUS_TEXTS[arena.status];
+    setText("status", label);
+    getElement("status").dataset.level = level;
+    setText("banner", banner ?? "");
+    getElement("banner").hidden = banner === undefined;
+    setText("tick", String(arena.tickInfo.tick));
+    setText("hash", arena.tickInfo.viewHash);
+  };
+  arena.on("status", update);
+  arena.on("tick", ({ tick, isSnapshot }) => {
+    if (isSnapshot || tick % FIGURE_INTERVAL_TICKS === 0) {
+      update();
+    }
+  });
+  arena.on("close", (error) => {
+    closeText = error && describeError(error);
+    update();
+  });
+  getElement("status-bar").hidden = false;
+  update();
+}

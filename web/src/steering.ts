@@ -1,0 +1,108 @@
+import type { Arena, Vector } from "tickarena";
+import { addShortcutListener, getElement } from "./dom";
+import { reportOutcome } from "./messages";
+
+const KEY_DIRECTIONS: Partial<Record<string, Vector>> = {
+  ArrowUp: { x: 0, y: 1 },
+  KeyW: { x: 0, y: 1 },
+  ArrowDown: { x: 0, y: -1 },
+  KeyS: { x: 0, y: -1 },
+  ArrowLeft: { x: -1, y: 0 },
+  KeyA: { x: -1, y: 0 },
+  ArrowRight: { x: 1, y: 0 },
+  KeyD: { x: 1, y: 0 },
+};
+
+const SPEED_M_PER_S = 5;
+const TURN_SPEED_M_PER_S = 0.9;
+/** With gravity the rover is seen from the side and has thrusters, about twice its weight. */
+const THRUST_N = 220;
+/** Together with the push tool, stays below the limit of 30 commands per second. */
+const SEND_INTERVAL_MS = 80;
+/** Outlasts a few late commands, but stops the rover soon after a lost connection. */
+const HOLD_TICKS = 24;
+
+/** Steers the participant's rover by keyboard and by the touch joystick. */
+export function startSteering(arena: Arena): void {
+  const pressedKeys = new Set<string>();
+  let joystick: Vector = { x: 0, y: 0 };
+  let wasSteering = false;
+
+  const sendInput = () => {
+    const input = { ...joystick };
+    for (const key of pressedKeys) {
+      input.x += KEY_DIRECTIONS[key]?.x ?? 0;
+      input.y += KEY_DIRECTIONS[key]?.y ?? 0;
+    }
+    const isSteering = input.x !== 0 || input.y !== 0;
+    if (isSteering || wasSteering) {
+      sendSteeringCommand(arena, input, isSteering && !wasSteering);
+    }
+    wasSteering = isSteering;
+  };
+  let timer = setInterval(sendInput, SEND_INTERVAL_MS);
+  const sendInputNow = () => {
+    clearInterval(timer);
+    timer = setInterval(sendInput, SEND_INTERVAL_MS);
+    sendInput();
+  };
+
+  addShortcutListener((event) => {
+    if (event.code in KEY_DIRECTIONS) {
+      event.preventDefault();
+      if (!pressedKeys.has(event.code)) {
+        pressedKeys.add(event.code);
+        sendInputNow();
+      }
+    }
+  });
+  addEventListener("keyup", (event) => pressedKeys.delete(event.code) && sendInputNow());
+  addEventListener("blur", () => pressedKeys.clear());
+  addJoystickListener((direction) => (joystick = direction));
+}
+
+function sendSteeringCommand(arena: Arena, input: Vector, isFirst: boolean): void {
+  if (!arena.getRover()) {
+    // A teacher gets a rover by starting to steer.
+    if (isFirst) {
+      reportOutcome(arena.claimRover());
+    }
+    return;
+  }
+  const [x, y] = [input.x, input.y].map((value) => Math.max(-1, Math.min(1, value)));
+  const gravity = arena.getProperties()?.gravity;
+  if (gravity?.x || gravity?.y) {
+    const force = { x: x * THRUST_N, y: y * THRUST_N };
+    reportOutcome(arena.applyForce({ ...force, durationTicks: HOLD_TICKS }));
+  } else {
+    const [speed, turn] = [y * SPEED_M_PER_S, x * TURN_SPEED_M_PER_S];
+    reportOutcome(
+      arena.drive({ left: speed + turn, right: speed - turn, durationTicks: HOLD_TICKS }),
+    );
+  }
+}
+
+/** Reports directions within the unit circle, with y up. */
+function addJoystickListener(listener: (direction: Vector) => void): void {
+  const joystick = getElement("joystick");
+  const setDirection = (x: number, y: number) => {
+    getElement("joystick-knob").style.translate = `${x * 70}% ${-y * 70}%`;
+    listener({ x, y });
+  };
+  const followPointer = (event: PointerEvent) => {
+    const radius = joystick.clientWidth / 2;
+    const [x, y] = [event.offsetX / radius - 1, 1 - event.offsetY / radius];
+    const length = Math.max(1, Math.hypot(x, y));
+    setDirection(x / length, y / length);
+  };
+  joystick.onpointerdown = (event) => {
+    joystick.setPointerCapture(event.pointerId);
+    followPointer(event);
+  };
+  joystick.onpointermove = (event) => {
+    if (joystick.hasPointerCapture(event.pointerId)) {
+      followPointer(event);
+    }
+  };
+  joystick.onpointerup = joystick.onpointercancel = () => setDirection(0, 0);
+}
