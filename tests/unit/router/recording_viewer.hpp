@@ -37,6 +37,8 @@ class RecordingViewer final : private WebSocketHandler {
 
   std::optional<view::FrameHeader> header;
   uint64_t frame_count = 0;
+  /// The most ticks that had closed after a frame's own when it arrived.
+  uint64_t lag_ticks_max = 0;
   std::vector<protocol::SnapshotReason> snapshot_reasons;
   std::vector<protocol::StreamState> states;
   std::optional<protocol::ProbeAnswer> probe_answer;
@@ -65,6 +67,7 @@ class RecordingViewer final : private WebSocketHandler {
         << "the frame after tick=" << header->tick.value << " differs from the reference";
     header = view::parse_frame_header(frame.payload).value();
     ++frame_count;
+    lag_ticks_max = std::max(lag_ticks_max, stream_.get_newest_tick().value - header->tick.value);
   }
 
   void record(const protocol::Snapshot& snapshot) {

@@ -6,8 +6,9 @@
 
 namespace tickarena {
 
-RouterFixture::RouterFixture(size_t body_count)
+RouterFixture::RouterFixture(size_t body_count, const SimulationOptions& options)
     : stream_(body_count),
+      simulation_(options),
       authority_(TokenAuthority::create(std::string(32, 'k'), "test").value()),
       viewer_machine_(simulation_.add_machine("viewers")) {
   viewer_environment_ = &viewer_machine_.start_process();

@@ -31,7 +31,7 @@ class RouterFixture : public testing::Test {
   static constexpr NodeId kRouterA{21};
   static constexpr NodeId kRouterB{22};
 
-  explicit RouterFixture(size_t body_count = 50);
+  explicit RouterFixture(size_t body_count = 50, const SimulationOptions& options = {});
 
   /// Starts a router with `extra_loop_count` viewer loops and waits for its links.
   Router& start_router(NodeId node_id, RouterOptions options = {}, int extra_loop_count = 2);

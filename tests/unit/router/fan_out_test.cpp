@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "router_fixture.hpp"
+
+namespace tickarena {
+namespace {
+
+using Viewers = std::vector<RecordingViewer*>;
+
+/// An iteration of the event loop, and so a slice of 20 writes, takes 2 ms of simulated time: the
+/// router can make about 165 writes per tick.
+class FanOutLoad : public RouterFixture {
+ protected:
+  FanOutLoad() : RouterFixture(10, {.poll_latency = {2ms, 2ms}}) { start_router(kRouterA, {}, 1); }
+
+  Viewers connect_viewers(size_t count, Role role = Role::kSpectator) {
+    Viewers viewers(count);
+    std::ranges::generate(viewers, [&] { return &connect_viewer({.role = role}); });
+    return viewers;
+  }
+
+  /// Returns the largest lag of `viewers` since the previous call. All must be receiving frames.
+  static uint64_t take_lag_ticks_max(const Viewers& viewers) {
+    uint64_t lag_ticks_max = 0;
+    for (RecordingViewer* viewer : viewers) {
+      EXPECT_GT(std::exchange(viewer->frame_count, 0), 0);
+      EXPECT_EQ(viewer->snapshot_reasons.size(), 1);
+      lag_ticks_max = std::max(lag_ticks_max, std::exchange(viewer->lag_ticks_max, 0));
+    }
+    return lag_ticks_max;
+  }
+
+  void warm_up(std::initializer_list<const Viewers*> groups) {
+    simulation_.run_for(2s);
+    for (const Viewers* viewers : groups) {
+      take_lag_ticks_max(*viewers);
+    }
+  }
+};
+
+TEST_F(FanOutLoad, SpectatorsGetEveryTickAtOnceWhileThereIsCapacity) {
+  const Viewers spectators = connect_viewers(80);
+  warm_up({&spectators});
+  simulation_.run_for(1s);
+  EXPECT_EQ(take_lag_ticks_max(spectators), 0);
+}
+
+TEST_F(FanOutLoad, WithoutCapacitySpectatorsAreBatchedAndStudentsAreNot) {
+  const Viewers spectators = connect_viewers(500);
+  const Viewers students = connect_viewers(20, Role::kStudent);
+  warm_up({&spectators, &students});
+  simulation_.run_for(1s);
+  EXPECT_EQ(take_lag_ticks_max(students), 0);
+  EXPECT_THAT(take_lag_ticks_max(spectators), testing::AnyOf(3, 4));
+}
+
+TEST_F(FanOutLoad, SurgeUsesOnlyWhatLiveViewersLeaveAndAdmitsStudentsFirst) {
+  const Viewers spectators = connect_viewers(200);
+  const Viewers students = connect_viewers(20, Role::kStudent);
+  warm_up({&spectators, &students});
+
+  const Viewers new_spectators = connect_viewers(300);
+  const Viewers new_students = connect_viewers(10, Role::kStudent);
+  const auto has_joined = [](const RecordingViewer* viewer) { return viewer->header.has_value(); };
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return std::ranges::all_of(new_students, has_joined); }, 1s));
+  EXPECT_LT(std::ranges::count_if(new_spectators, has_joined), 50);
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return std::ranges::all_of(new_spectators, has_joined); }, 1s));
+  EXPECT_EQ(take_lag_ticks_max(students), 0);
+  EXPECT_LE(take_lag_ticks_max(spectators), 5);
+}
+
+TEST_F(FanOutLoad, JoinersAreNotStarvedByAnOverloadedLoop) {
+  const Viewers spectators = connect_viewers(1'000);
+  simulation_.run_for(5s);
+  take_lag_ticks_max(spectators);
+  simulation_.run_for(1s);
+  EXPECT_GT(take_lag_ticks_max(spectators), 4);
+}
+
+}  // namespace
+}  // namespace tickarena
