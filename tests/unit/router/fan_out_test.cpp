@@ -69,6 +69,7 @@ TEST_F(FanOutLoad, SurgeUsesOnlyWhatLiveViewersLeaveAndAdmitsStudentsFirst) {
   EXPECT_LT(std::ranges::count_if(new_spectators, has_joined), 50);
   ASSERT_TRUE(
       simulation_.run_until([&] { return std::ranges::all_of(new_spectators, has_joined); }, 1s));
+  simulation_.run_for(200ms);
   EXPECT_EQ(take_lag_ticks_max(students), 0);
   EXPECT_LE(take_lag_ticks_max(spectators), 5);
 }
