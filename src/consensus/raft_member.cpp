@@ -8,13 +8,14 @@
 namespace tickarena::raft {
 
 RaftMember::RaftMember(RaftContext& context, const LogOptions& options, PartitionId partition_id,
-                       NodeId node_id, StoredLog stored, Milestone tombstone)
+                       NodeId node_id, StoredLog stored, const Milestone& tombstone)
     : state_{{std::move(stored)}, context, options,
              partition_id,        node_id, ResponseRounds(context.generate_random())},
-      recovery_(state_, std::move(tombstone)),
+      recovery_(state_, tombstone),
       election_(state_),
       leader_time_(context.get_time()),
-      stamp_(context.generate_random()) {}
+      stamp_(context.generate_random()),
+      membership_position_(tombstone.position) {}
 
 void RaftMember::on_peer_changed(NodeId node_id) {
   if (leadership_) {

@@ -22,7 +22,7 @@ namespace tickarena::raft {
 class RaftMember {
  public:
   RaftMember(RaftContext& context, const LogOptions& options, PartitionId partition_id,
-             NodeId node_id, StoredLog stored, Milestone tombstone);
+             NodeId node_id, StoredLog stored, const Milestone& tombstone);
   RaftMember(const RaftMember&) = delete;
   RaftMember& operator=(const RaftMember&) = delete;
 
@@ -123,6 +123,8 @@ class RaftMember {
 
   bool is_available_ = true;
   bool has_diverged_ = false;
+  /// A removal from before this position is out of date.
+  Position membership_position_;
   std::optional<Milestone> removal_;
 };
 

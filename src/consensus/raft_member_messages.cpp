@@ -185,7 +185,9 @@ void RaftMember::handle_vote_request(NodeId sender_id, const pb::RaftMessage& me
 }
 
 void RaftMember::handle_recovery_request(NodeId sender_id, const pb::RaftMessage& message) {
-  const uint64_t nonce = message.recovery_request().nonce();
+  const pb::RecoveryRequest& request = message.recovery_request();
+  membership_position_ = std::max(membership_position_, decode(request.membership_position()));
+  const uint64_t nonce = request.nonce();
   if (nonce != 0 && nonce != std::exchange(answered_nonces_[sender_id], nonce)) {
     stamp_ = state_.context.generate_random();
     if (leadership_) {
@@ -218,10 +220,10 @@ void RaftMember::handle_removal(NodeId sender_id, const pb::RaftMessage& message
   const Term term{message.term()};
   const RaftLog& log = state_.log;
   Milestone milestone = decode(message.removal());
-  // A leader that sends to this member knows better than a follower that may lag.
+  // The sender may lag. Leaving and being invited again would void every peer's rounds each time.
   if (leadership_ || leader_id_.value_or(sender_id) != sender_id ||
       get_generation(term) < get_generation(state_.term) ||
-      milestone.position < recovery_.get_tombstone().position) {
+      milestone.position < membership_position_) {
     return;
   }
   if (log.get_last() <= milestone.position ||

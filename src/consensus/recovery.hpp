@@ -32,7 +32,6 @@ class Recovery {
   [[nodiscard]] Position get_floor() const { return *floor_; }
   /// True once the log has reached the floor.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
-  [[nodiscard]] const Milestone& get_tombstone() const { return tombstone_; }
   [[nodiscard]] const std::map<NodeId, Answer>& get_answers() const { return answers_; }
   /// Returns the best answer so far, this member's own included.
   [[nodiscard]] Answer find_best_answer() const { return select_best_answer(false); }
