@@ -102,7 +102,7 @@ void Checkpointer::add_upload(pb::CheckpointUpload& upload) {
           return;
         }
         if (*is_valid) {
-          store_checkpoint(checkpoint, std::move(*data));
+          store_checkpoint(checkpoint, *data);
         } else {
           mark_branch("sequencer.checkpoint_upload_invalid");
           spdlog::warn("arena {}: the uploaded checkpoint of tick {} lacks the verified digest",
@@ -111,11 +111,11 @@ void Checkpointer::add_upload(pb::CheckpointUpload& upload) {
       });
 }
 
-void Checkpointer::store_checkpoint(const pb::CheckpointRecord& checkpoint, Bytes data) {
+void Checkpointer::store_checkpoint(const pb::CheckpointRecord& checkpoint, ByteView data) {
   const ArenaId arena_id{arena_.arena_id()};
   const std::string name = get_checkpoint_name(arena_id, {checkpoint.tick()});
   context_.blobs.store_checkpoint(
-      name, std::move(data),
+      name, data,
       [this, token = lifetime_.get_token(), blobs = context_.blobs.shared_from_this(), arena_id,
        name, checkpoint](const Result<void>& result) {
         // Logging only the current round keeps the logged ticks in ascending order. A replica that

@@ -36,7 +36,7 @@ class Checkpointer {
   };
 
   [[nodiscard]] uint64_t get_interval_tick_count(Duration tick_cost) const;
-  void store_checkpoint(const pb::CheckpointRecord& checkpoint, Bytes data);
+  void store_checkpoint(const pb::CheckpointRecord& checkpoint, ByteView data);
 
   LeaderContext& context_;
   const pb::ArenaRecord& arena_;

@@ -35,25 +35,37 @@ void append_tick(pb::HistoryChunk& chunk, const pb::LoggedTick& tick) {
   }
 }
 
+pb::HistoryChunk copy_prefix(const pb::HistoryChunk& chunk, uint64_t tick_count, int hash_count) {
+  const int end_index = count_command_ticks_before(chunk, chunk.first_tick() + tick_count);
+  pb::HistoryChunk prefix;
+  prefix.set_first_tick(chunk.first_tick());
+  prefix.set_tick_count(tick_count);
+  prefix.mutable_state_hashes()->Add(chunk.state_hashes().begin(),
+                                     chunk.state_hashes().begin() + hash_count);
+  prefix.set_encoded_ticks(chunk.encoded_ticks().substr(0, get_command_offset(chunk, end_index)));
+  prefix.mutable_command_ticks()->Add(chunk.command_ticks().begin(),
+                                      chunk.command_ticks().begin() + end_index);
+  prefix.mutable_command_offsets()->Add(chunk.command_offsets().begin(),
+                                        chunk.command_offsets().begin() + end_index);
+  return prefix;
+}
+
 Bytes cut_segment(pb::HistoryChunk& chunk) {
-  pb::HistoryChunk segment;
-  segment.Swap(&chunk);
-  chunk.set_first_tick(segment.first_tick() + segment.state_hashes_size());
-  chunk.set_tick_count(segment.tick_count() - segment.state_hashes_size());
-
-  const int cut_index = count_command_ticks_before(segment, chunk.first_tick());
-  const size_t cut_offset = get_command_offset(segment, cut_index);
-  chunk.set_encoded_ticks(segment.encoded_ticks().substr(cut_offset));
-  for (int index = cut_index; index < segment.command_ticks_size(); ++index) {
-    chunk.add_command_ticks(segment.command_ticks(index));
-    chunk.add_command_offsets(segment.command_offsets(index) - cut_offset);
-  }
-
+  pb::HistoryChunk segment =
+      copy_prefix(chunk, chunk.state_hashes_size(), chunk.state_hashes_size());
   segment.set_format_version(kSegmentFormatVersion);
-  segment.set_tick_count(segment.state_hashes_size());
-  segment.mutable_encoded_ticks()->resize(cut_offset);
-  segment.mutable_command_ticks()->Truncate(cut_index);
-  segment.mutable_command_offsets()->Truncate(cut_index);
+
+  // A new message, because a hibernated arena must not keep the memory of its tail.
+  pb::HistoryChunk rest;
+  rest.set_first_tick(chunk.first_tick() + segment.tick_count());
+  rest.set_tick_count(chunk.tick_count() - segment.tick_count());
+  const size_t cut_offset = segment.encoded_ticks().size();
+  rest.set_encoded_ticks(chunk.encoded_ticks().substr(cut_offset));
+  for (int index = segment.command_ticks_size(); index < chunk.command_ticks_size(); ++index) {
+    rest.add_command_ticks(chunk.command_ticks(index));
+    rest.add_command_offsets(chunk.command_offsets(index) - cut_offset);
+  }
+  chunk.Swap(&rest);
   return segment.SerializeAsString();
 }
 

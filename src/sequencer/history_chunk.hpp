@@ -32,6 +32,10 @@ namespace tickarena {
 /// Appends `tick`, which must follow the last tick of `chunk`.
 void append_tick(pb::HistoryChunk& chunk, const pb::LoggedTick& tick);
 
+/// Returns the first `tick_count` ticks of `chunk`, with its first `hash_count` state hashes.
+[[nodiscard]] pb::HistoryChunk copy_prefix(const pb::HistoryChunk& chunk, uint64_t tick_count,
+                                           int hash_count);
+
 /// Removes the ticks that have a state hash from `chunk` and returns them as a serialized segment.
 [[nodiscard]] Bytes cut_segment(pb::HistoryChunk& chunk);
 

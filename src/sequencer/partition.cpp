@@ -1,11 +1,27 @@
 #include "sequencer/partition.hpp"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/assert.hpp"
 
 namespace tickarena {
+namespace {
+
+/// Frees each piece once it is copied.
+Bytes concatenate(std::vector<Bytes> pieces) {
+  size_t size = 0;
+  for (const Bytes& piece : pieces) {
+    size += piece.size();
+  }
+  Bytes bytes;
+  bytes.reserve(size);
+  for (Bytes& piece : pieces) {
+    bytes += Bytes(std::move(piece));
+  }
+  return bytes;
+}
+
+}  // namespace
 
 Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_store,
                      PartitionId partition_id)
@@ -43,15 +59,44 @@ void Partition::on_leadership_lost() {
 }
 
 void Partition::save_snapshot(SnapshotCallback callback) {
-  blobs_->wait_until_durable([callback = std::move(callback), snapshot = state_.save_snapshot()](
-                                 const Result<void>& result) mutable {
-    callback(result.map([&] { return std::move(snapshot); }));
-  });
+  snapshot_lifetime_ = {};
+  state_.begin_snapshot();
+  continue_snapshot(std::move(callback));
+}
+
+void Partition::continue_snapshot(SnapshotCallback callback) {
+  if (std::optional<std::vector<Bytes>> pieces = state_.continue_snapshot()) {
+    finish_snapshot(std::move(*pieces), std::move(callback));
+    return;
+  }
+  node_.environment.post(
+      [this, token = snapshot_lifetime_.get_token(), callback = std::move(callback)] {
+        if (!token.expired()) {
+          continue_snapshot(callback);
+        }
+      });
+}
+
+void Partition::finish_snapshot(std::vector<Bytes> pieces, SnapshotCallback callback) {
+  auto snapshot = std::make_shared<Bytes>();
+  node_.environment.run_task(
+      TaskQueue::kBackground, node_.environment.get_time(),
+      [snapshot, pieces = std::move(pieces)]() mutable {
+        *snapshot = concatenate(std::move(pieces));
+      },
+      [this, token = snapshot_lifetime_.get_token(), snapshot, callback = std::move(callback)] {
+        if (!token.expired()) {
+          blobs_->wait_until_durable([snapshot, callback](const Result<void>& result) {
+            callback(result.map([&] { return std::move(*snapshot); }));
+          });
+        }
+      });
 }
 
 Result<void> Partition::load_snapshot(ByteView snapshot) {
   TICKARENA_ASSERT(leader_ == nullptr);
   may_have_orphaned_blobs_ = true;
+  snapshot_lifetime_ = {};
   return state_.load_snapshot(snapshot);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "cluster/cluster_client.hpp"
 #include "consensus/state_machine.hpp"
@@ -35,6 +36,9 @@ class Partition final : public StateMachine {
   [[nodiscard]] PartitionBlobs& get_blobs() { return *blobs_; }
 
  private:
+  void continue_snapshot(SnapshotCallback callback);
+  void finish_snapshot(std::vector<Bytes> pieces, SnapshotCallback callback);
+
   NodeContext& node_;
   ClusterClient& cluster_;
   BlobStore& blob_store_;
@@ -44,6 +48,8 @@ class Partition final : public StateMachine {
   std::unique_ptr<PartitionLeader> leader_;
   /// True after a start or a snapshot, either of which may skip the entry that deleted a blob.
   bool may_have_orphaned_blobs_ = true;
+  /// Replaced to abandon the snapshot in progress.
+  Lifetime snapshot_lifetime_;
   /// A member, so that its memory is reused.
   pb::SequencerEntry parsed_entry_;
 };

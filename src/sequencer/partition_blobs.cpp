@@ -147,8 +147,8 @@ void PartitionBlobs::run_read_task(std::function<Result<void>()> work, Callback 
       });
 }
 
-void PartitionBlobs::store_checkpoint(const std::string& name, Bytes data, Callback on_stored) {
-  store_.store(partition_id_, name, std::move(data), std::move(on_stored));
+void PartitionBlobs::store_checkpoint(const std::string& name, ByteView data, Callback on_stored) {
+  store_.store(partition_id_, name, data, std::move(on_stored));
 }
 
 void PartitionBlobs::require_checkpoint(const std::string& name) {

@@ -41,7 +41,7 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   void run_read_task(std::function<Result<void>()> work, Callback on_finished);
 
   /// Stores a checkpoint that the log does not refer to yet.
-  void store_checkpoint(const std::string& name, Bytes data, Callback on_stored);
+  void store_checkpoint(const std::string& name, ByteView data, Callback on_stored);
   void require_checkpoint(const std::string& name);
   void load_checkpoint(const std::string& name, std::function<void(Result<Bytes>)> on_loaded);
 

@@ -7,7 +7,6 @@
 #include "base/random.hpp"
 #include "sequencer/history_chunk.hpp"
 #include "sequencer/session_records.hpp"
-#include "sequencer/wire_field.hpp"
 
 namespace tickarena {
 namespace {
@@ -84,22 +83,32 @@ const pb::ArenaRecord* PartitionState::find_arena(ArenaId arena_id) const {
   return arena == arenas_.end() ? nullptr : &arena->second;
 }
 
+pb::ArenaRecord* PartitionState::find_arena_to_change(ArenaId arena_id) {
+  const auto arena = arenas_.find(arena_id);
+  if (arena == arenas_.end()) {
+    return nullptr;
+  }
+  if (snapshot_writer_) {
+    snapshot_writer_->preserve_record(arena->second);
+  }
+  return &arena->second;
+}
+
 void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* observer) {
   TICKARENA_ASSERT_EQ(entry.format_version(), kPartitionFormatVersion);
   for (pb::ControlRecord& record : *entry.mutable_records()) {
     apply_record(record, observer);
   }
   for (pb::ArenaUpdate& update : *entry.mutable_updates()) {
-    if (const auto arena = arenas_.find({update.arena_id()}); arena != arenas_.end()) {
-      apply_update(arena->second, update, observer);
+    if (pb::ArenaRecord* arena = find_arena_to_change({update.arena_id()})) {
+      apply_update(*arena, update, observer);
     }
   }
 }
 
 void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* observer) {
   const ArenaId arena_id{record.arena_id()};
-  const auto position = arenas_.find(arena_id);
-  pb::ArenaRecord* arena = position == arenas_.end() ? nullptr : &position->second;
+  pb::ArenaRecord* arena = find_arena_to_change(arena_id);
 
   if (record.has_creation()) {
     const pb::ArenaRecord& created_arena = create_arena(*record.mutable_creation());
@@ -158,7 +167,10 @@ const pb::ArenaRecord& PartitionState::create_arena(pb::ArenaCreation& creation)
   return arena;
 }
 
-void PartitionState::delete_arena(const pb::ArenaRecord& arena) {
+void PartitionState::delete_arena(pb::ArenaRecord& arena) {
+  if (snapshot_writer_) {
+    snapshot_writer_->preserve_tail(arena);
+  }
   blobs_.remove_arena(arena);
   created_arenas_.erase(get_creation_key(arena.properties()));
   arenas_.erase(ArenaId{arena.arena_id()});
@@ -245,23 +257,29 @@ void PartitionState::write_segment(pb::ArenaRecord& arena) {
   if (arena.tail().state_hashes().empty()) {
     return;
   }
+  if (snapshot_writer_) {
+    snapshot_writer_->preserve_tail(arena);
+  }
   const Tick first_tick{arena.tail().first_tick()};
   arena.add_segment_first_ticks(first_tick.value);
   blobs_.write(get_segment_name({arena.arena_id()}, first_tick),
                cut_segment(*arena.mutable_tail()));
 }
 
-Bytes PartitionState::save_snapshot() const {
+void PartitionState::begin_snapshot() {
   pb::SequencerSnapshot header;
   header.set_format_version(kPartitionFormatVersion);
   header.set_last_serial_number(last_serial_number_);
-  Bytes snapshot = header.SerializeAsString();
-  Bytes encoded_arena;
-  for (const auto& [arena_id, arena] : arenas_) {
-    arena.SerializeToString(&encoded_arena);
-    append_wire_field(snapshot, pb::SequencerSnapshot::kArenasFieldNumber, encoded_arena);
+  snapshot_writer_.emplace(arenas_, header);
+}
+
+std::optional<std::vector<Bytes>> PartitionState::continue_snapshot() {
+  if (!snapshot_writer_->write_slice()) {
+    return std::nullopt;
   }
-  return snapshot;
+  std::vector<Bytes> pieces = snapshot_writer_->take_pieces();
+  snapshot_writer_.reset();
+  return pieces;
 }
 
 Result<void> PartitionState::load_snapshot(ByteView snapshot) {
@@ -276,6 +294,7 @@ Result<void> PartitionState::load_snapshot(ByteView snapshot) {
                       partition_id_, parsed.format_version(), kPartitionFormatVersion);
   }
   last_serial_number_ = parsed.last_serial_number();
+  snapshot_writer_.reset();
   arenas_.clear();
   created_arenas_.clear();
   blobs_.reset();

@@ -1,13 +1,16 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/error.hpp"
 #include "base/ids.hpp"
 #include "proto/partition.pb.h"
 #include "sequencer/partition_blobs.hpp"
+#include "sequencer/snapshot_writer.hpp"
 
 namespace tickarena {
 
@@ -45,21 +48,26 @@ class PartitionState {
   /// Takes the commands and scenes out of `entry`. `observer` may be null.
   void apply_entry(pb::SequencerEntry& entry, StateObserver* observer);
 
-  [[nodiscard]] Bytes save_snapshot() const;
-  /// Changes nothing on failure.
+  /// Starts a snapshot of the current state. Entries may be applied until it is complete.
+  void begin_snapshot();
+  /// Does a bounded amount of work. Returns the pieces of the snapshot once it is complete.
+  [[nodiscard]] std::optional<std::vector<Bytes>> continue_snapshot();
+  /// Abandons a snapshot in progress. Changes nothing on failure.
   Result<void> load_snapshot(ByteView snapshot);
 
   /// The address of a record is stable until the arena is deleted or a snapshot is loaded.
   [[nodiscard]] const pb::ArenaRecord* find_arena(ArenaId arena_id) const;
-  [[nodiscard]] const std::map<ArenaId, pb::ArenaRecord>& get_arenas() const { return arenas_; }
+  [[nodiscard]] const ArenaRecords& get_arenas() const { return arenas_; }
 
  private:
   /// Owner and idempotency key.
   using CreationKey = std::pair<std::string, std::string>;
 
+  /// The only way to a mutable record. Returns null if the arena does not exist.
+  pb::ArenaRecord* find_arena_to_change(ArenaId arena_id);
   void apply_record(pb::ControlRecord& record, StateObserver* observer);
   const pb::ArenaRecord& create_arena(pb::ArenaCreation& creation);
-  void delete_arena(const pb::ArenaRecord& arena);
+  void delete_arena(pb::ArenaRecord& arena);
   void add_checkpoint(pb::ArenaRecord& arena, const pb::CheckpointRecord& checkpoint);
   void stop_arena(pb::ArenaRecord& arena);
 
@@ -70,8 +78,9 @@ class PartitionState {
   PartitionId partition_id_;
   PartitionBlobs& blobs_;
   uint64_t last_serial_number_ = 0;
-  std::map<ArenaId, pb::ArenaRecord> arenas_;
+  ArenaRecords arenas_;
   std::map<CreationKey, ArenaId> created_arenas_;
+  std::optional<SnapshotWriter> snapshot_writer_;
   /// The tick that apply_update() is building. A member, so that its memory is reused.
   pb::LoggedTick closing_tick_;
 };
