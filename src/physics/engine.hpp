@@ -124,7 +124,8 @@ class Engine {
   [[nodiscard]] std::vector<JointId> get_joint_ids() const;
   [[nodiscard]] std::vector<JointId> get_joint_ids(BodyIndex index) const;
 
-  /// Returns the nearest surface within `length` (at most kRayLengthMax) of `origin`. Bodies that
+  /// Returns the nearest surface within `length` (at most kRayLengthMax) of `origin` (within
+  /// kCoordinateMax). Bodies that
   /// contain `origin` are ignored, so a sensor can start at its rover's center.
   [[nodiscard]] std::optional<RayHit> cast_ray(Vector2 origin, Angle direction, Fixed length) const;
 
@@ -143,7 +144,8 @@ class Engine {
   /// Names the first body, joint or contact and the field in which the two states differ.
   [[nodiscard]] std::optional<std::string> find_difference(const Engine& other) const;
 
-  /// Fault injection: displaces the body by about 1 cm, so that the next hash differs.
+  /// Fault injection: displaces the body by about 1 cm, as a memory error would. The hash shows
+  /// that at once if the body is awake.
   void corrupt_body(BodyIndex index);
 
  private:

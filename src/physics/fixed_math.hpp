@@ -22,6 +22,12 @@ __extension__ using Int128 = __int128;
 inline constexpr int kUnitFractionBits = 30;
 inline constexpr int32_t kUnitOne = 1 << kUnitFractionBits;
 
+/// Converts a constant to a format with `kFractionBits` fraction bits.
+template <int kFractionBits>
+consteval int32_t to_q(double value) {
+  return static_cast<int32_t>(round_to_integer(value * (int64_t{1} << kFractionBits)));
+}
+
 constexpr int32_t narrow(int64_t value) {
   if constexpr (kIsOverflowChecked) {
     TICKARENA_ASSERT(value == static_cast<int32_t>(value));
@@ -118,5 +124,8 @@ constexpr Vector2 normalize(Vector2 vector) {
   return {narrow((int64_t{scaled.x} << kUnitFractionBits) / length),
           narrow((int64_t{scaled.y} << kUnitFractionBits) / length)};
 }
+
+/// Returns the Q1.30 cosine and sine of `angle`.
+[[nodiscard]] Vector2 compute_rotation(Angle angle);
 
 }  // namespace tickarena::physics

@@ -11,7 +11,10 @@ namespace tickarena::physics {
 /// Bodies of all types in one engine.
 inline constexpr uint32_t kBodyCountMax = 8192;
 inline constexpr uint32_t kJointCountMax = 5120;
+/// Joints of one dynamic or kinematic body.
 inline constexpr uint32_t kJointsPerBodyMax = 16;
+/// A body is refused if the bounding boxes of this many bodies already contain its position.
+inline constexpr uint32_t kStackedBodyCountMax = 32;
 inline constexpr uint32_t kPolygonVertexCountMax = 8;
 
 /// Magnitude of each coordinate of a body's position. A body that reaches it stops there.
@@ -29,7 +32,7 @@ inline constexpr Fixed kDensityMax = to_fixed(1000);
 inline constexpr Fixed kFrictionMax = to_fixed(2);
 inline constexpr Fixed kRestitutionMax = kFixedOne;
 
-/// Magnitude of each component of a given velocity. The stepper also caps the speed at this value.
+/// Magnitude of each component of a velocity. The stepper caps them at this value.
 inline constexpr Fixed kSpeedMax = to_fixed(60);
 /// The stepper also caps the angular speed so that no point of a body turns faster than kSpeedMax.
 inline constexpr Fixed kAngularSpeedMax = to_fixed(100);
@@ -44,6 +47,8 @@ inline constexpr Fixed kWheelSpeedMax = to_fixed(10);
 /// Acceleration that a rover's wheels can transmit.
 inline constexpr Fixed kTractionAcceleration = to_fixed(25);
 
+/// Magnitude of each coordinate of a joint's anchor on a dynamic or kinematic body.
+inline constexpr Fixed kAnchorOffsetMax = to_fixed(15);
 /// Length of a distance joint or spring, and magnitude of a prismatic joint's limits.
 inline constexpr Fixed kJointLengthMax = to_fixed(50);
 /// Magnitude of a revolute joint's limits, in radians.

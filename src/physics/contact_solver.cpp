@@ -1,0 +1,454 @@
+#include "physics/contact_solver.hpp"
+
+#include <cstdlib>
+#include <utility>
+
+#include "physics/simd_targets.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "physics/contact_solver.cpp"
+#include <hwy/foreach_target.h>
+
+#include "physics/simd_math-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickarena::physics::HWY_NAMESPACE {
+namespace {
+
+// Within a constraint, velocities and impulses are in Q13.18, a separation is the velocity that
+// would close it in one substep, directions and arms are in Q3.28, and the entries of the
+// normalized inverse mass matrix, which are at most 10, are in Q5.26.
+constexpr int kCouplingFractionBits = 26;
+constexpr int kBodyToConstraintShift = kArmFractionBits + kFixedFractionBits - kImpulseFractionBits;
+constexpr int kConstraintToBodyShift = kArmFractionBits + kImpulseFractionBits - kFixedFractionBits;
+
+constexpr int32_t kPushSpeedMax = to_q<kImpulseFractionBits>(3);
+constexpr int32_t kGapSpeedMax = to_q<kImpulseFractionBits>(512);
+/// Slower impacts are inelastic. So are those slower than three steps of gravity, which lets a
+/// bouncing body come to rest.
+constexpr Fixed kBounceSpeedMin = to_fixed(0.05);
+constexpr int kRestitutionIterationCount = 4;
+
+struct Arms {
+  IntVector a, b;
+};
+
+struct PointConstraint {
+  Arms arms;
+  IntVector mass;
+  IntVector tangent_coupling;
+  IntVector initial_separation;
+  IntVector separation;
+  IntVector impulse;
+};
+
+template <int kPointCount>
+struct ContactBatch {
+  alignas(IntVector) uint16_t indices_a[kLaneCount];
+  uint16_t indices_b[kLaneCount];
+  PointVector normal;
+  IntVector share_a;
+  IntVector immovable_mask;
+  PointConstraint points[kPointCount];
+  /// The change in one point's velocity per unit of the other's impulse.
+  IntVector point_coupling;
+  Arms tangent_arms;
+  IntVector tangent_mass;
+  IntVector friction;
+  IntVector tangent_impulse;
+  IntVector restitution;
+  /// The normal velocity before the first impulse; zero if the point does not bounce.
+  IntVector impact_velocities[kPointCount];
+  /// Non-zero once a point has had an impulse.
+  IntVector impulse_bits;
+};
+
+struct TwistPair {
+  RowVectors a, b;
+};
+
+/// Visits the batches in the order of solving. `visit` receives a batch, the indices of the
+/// group's remaining contacts, and `arguments`.
+template <typename Visitor, typename... Arguments>
+HWY_INLINE void for_each_batch(Workspace& workspace, const Visitor& visit,
+                               Arguments&... arguments) {
+  auto* cursor = workspace.contact_batches.get_elements<std::byte>();
+  for (const ContactGraph::Group& group : workspace.graph.get_groups()) {
+    for (size_t first = 0; first < group.contact_indices.size(); first += kLaneCount) {
+      const std::span<const uint32_t> contact_indices = group.contact_indices.subspan(first);
+      if (group.point_count == 1) {
+        visit(*reinterpret_cast<ContactBatch<1>*>(cursor), contact_indices, arguments...);
+        cursor += sizeof(ContactBatch<1>);
+      } else {
+        visit(*reinterpret_cast<ContactBatch<2>*>(cursor), contact_indices, arguments...);
+        cursor += sizeof(ContactBatch<2>);
+      }
+    }
+  }
+}
+
+template <typename Batch, typename Record, typename Member>
+HWY_INLINE TwistPair load_twists(const Batch& batch, const Record* records, Member member) {
+  return {load_rows(locate_rows(records, member, batch.indices_a)),
+          load_rows(locate_rows(records, member, batch.indices_b))};
+}
+
+HWY_INLINE WideVector project_linear(const TwistPair& twists, PointVector direction) {
+  return (twists.b.x - twists.a.x) * direction.x + (twists.b.y - twists.a.y) * direction.y;
+}
+
+HWY_INLINE IntVector add_spin(WideVector linear, const TwistPair& twists, Arms arms) {
+  return round_shift<kBodyToConstraintShift>(linear + twists.b.z * arms.b - twists.a.z * arms.a);
+}
+
+HWY_INLINE IntVector apply_coupling(IntVector impulse, IntVector coupling) {
+  return round_shift<kCouplingFractionBits>(impulse * coupling);
+}
+
+HWY_INLINE IntVector limit_speed(IntVector velocity) {
+  return clamp_magnitude(velocity, kSolverSpeedMax);
+}
+
+/// Adds the impulses to `velocities` and stores the result.
+template <bool kHasTangentImpulse, int kPointCount>
+HWY_INLINE void apply_impulses(const ContactBatch<kPointCount>& batch, const TwistPair& velocities,
+                               const IntVector (&normal_impulses)[kPointCount],
+                               IntVector tangent_impulse, SolverBody* bodies) {
+  IntVector normal_impulse = normal_impulses[0];
+  WideVector torque_a = normal_impulses[0] * batch.points[0].arms.a;
+  WideVector torque_b = normal_impulses[0] * batch.points[0].arms.b;
+  if constexpr (kPointCount == 2) {
+    normal_impulse = normal_impulse + normal_impulses[1];
+    torque_a = torque_a + normal_impulses[1] * batch.points[1].arms.a;
+    torque_b = torque_b + normal_impulses[1] * batch.points[1].arms.b;
+  }
+  WideVector wide_x = normal_impulse * batch.normal.x;
+  WideVector wide_y = normal_impulse * batch.normal.y;
+  if constexpr (kHasTangentImpulse) {
+    wide_x = wide_x - tangent_impulse * batch.normal.y;
+    wide_y = wide_y + tangent_impulse * batch.normal.x;
+    torque_a = torque_a + tangent_impulse * batch.tangent_arms.a;
+    torque_b = torque_b + tangent_impulse * batch.tangent_arms.b;
+  }
+  const IntVector x = round_shift<kConstraintToBodyShift>(wide_x);
+  const IntVector y = round_shift<kConstraintToBodyShift>(wide_y);
+  const IntVector x_a = scale(x, batch.share_a);
+  const IntVector y_a = scale(y, batch.share_a);
+  const IntVector spin_a = scale(round_shift<kConstraintToBodyShift>(torque_a), batch.share_a);
+  const IntVector spin_b =
+      scale(round_shift<kConstraintToBodyShift>(torque_b), kUnitOne - batch.share_a);
+  const auto& [a, b] = velocities;
+  store_rows({limit_speed(a.x - x_a), limit_speed(a.y - y_a), limit_speed(a.z - spin_a), 0},
+             locate_rows(bodies, &SolverBody::velocity, batch.indices_a));
+  store_rows(
+      {limit_speed(b.x + (x - x_a)), limit_speed(b.y + (y - y_a)), limit_speed(b.z + spin_b), 0},
+      locate_rows(bodies, &SolverBody::velocity, batch.indices_b));
+}
+
+/// The contacts and pairs of one batch. Unused lanes repeat the last contact: they compute and
+/// store the same values as its own lane.
+template <typename StateType>
+struct BatchSources {
+  using PairType = std::conditional_t<std::is_const_v<StateType>, const Pair, Pair>;
+
+  HWY_INLINE BatchSources(StateType& state, const ContactGraph& graph,
+                          std::span<const uint32_t> remaining_indices) {
+    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      contact_indices[lane] =
+          remaining_indices[std::min<size_t>(lane, remaining_indices.size() - 1)];
+      const ContactGraph::Contact contact = graph.get_contacts()[contact_indices[lane]];
+      auto& list = state.pair_lists[contact.pair_kind];
+      pairs.rows[lane] = &list.pairs[contact.pair_index];
+      materials.rows[lane] = &list.materials[contact.pair_index];
+    }
+  }
+
+  template <typename Row>
+  struct Pointers {
+    HWY_INLINE Row* operator()(uint32_t lane) const { return rows[lane]; }
+    Row* rows[kLaneCount];
+  };
+
+  uint32_t contact_indices[kLaneCount];
+  Pointers<PairType> pairs;
+  Pointers<const PairMaterial> materials;
+};
+
+/// Returns the spin term of an entry of the inverse mass matrix.
+HWY_INLINE IntVector compute_coupling(Arms weighted_arms, Arms arms) {
+  return round_shift<2 * kArmFractionBits - kCouplingFractionBits>(weighted_arms.a * arms.a +
+                                                                   weighted_arms.b * arms.b);
+}
+
+HWY_INLINE Arms weight_arms(Arms arms, IntVector share_a) {
+  return {scale(arms.a, share_a), scale(arms.b, kUnitOne - share_a)};
+}
+
+struct BatchPreparer {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch,
+                             std::span<const uint32_t> contact_indices, const State& state,
+                             Workspace& workspace) const {
+    constexpr int32_t kCouplingOne = 1 << kCouplingFractionBits;
+    const BatchSources sources(state, workspace.graph, contact_indices);
+    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      batch.indices_a[lane] = sources.pairs(lane)->index_a;
+      batch.indices_b[lane] = sources.pairs(lane)->index_b;
+    }
+    const Manifold* const manifolds = workspace.graph.get_manifolds().data();
+    const RowVectors pair = load_rows(sources.pairs);
+    const RowVectors material = load_rows(sources.materials);
+    const RowVectors frame =
+        load_rows(locate_rows(manifolds, &Manifold::frame, sources.contact_indices));
+    batch.normal = {shift_right<2>(frame.x + 2), shift_right<2>(frame.y + 2)};
+    batch.share_a = material.x;
+    batch.friction = material.y;
+    batch.restitution = material.z;
+    batch.immovable_mask = material.w;
+    batch.tangent_arms = {frame.z, frame.w};
+    batch.tangent_impulse = pair.y;
+    const Arms weighted_tangent_arms = weight_arms(batch.tangent_arms, batch.share_a);
+    batch.tangent_mass = compute_reciprocal(
+        kCouplingOne + compute_coupling(weighted_tangent_arms, batch.tangent_arms));
+    for (int index = 0; index < kPointCount; ++index) {
+      const RowVectors row = load_rows(
+          locate_rows(manifolds, index == 0 ? &Manifold::first_point : &Manifold::second_point,
+                      sources.contact_indices));
+      PointConstraint& point = batch.points[index];
+      point.arms = {row.y, row.z};
+      const Arms weighted_arms = weight_arms(point.arms, batch.share_a);
+      point.mass = compute_reciprocal(kCouplingOne + compute_coupling(weighted_arms, point.arms));
+      point.tangent_coupling = compute_coupling(weighted_tangent_arms, point.arms);
+      point.separation = point.initial_separation =
+          round_shift<kFixedFractionBits - kImpulseFractionBits>(row.x * kSubstepsPerSecond);
+      point.impulse = index == 0 ? pair.z : pair.w;
+      if (index == 1) {
+        batch.point_coupling = kCouplingOne + compute_coupling(weighted_arms, batch.points[0].arms);
+      }
+      batch.impact_velocities[index] = 0;
+    }
+    batch.impulse_bits = 0;
+    if (get_lane_bits(batch.restitution > 0) != 0) {
+      workspace.has_restitution = true;
+      prepare_restitution(batch, state);
+    }
+  }
+
+  template <int kPointCount>
+  static HWY_INLINE void prepare_restitution(ContactBatch<kPointCount>& batch, const State& state) {
+    const Vector2 gravity = state.settings.gravity;
+    const Fixed threshold = std::max(
+        kBounceSpeedMin, 3 * (std::abs(gravity.x) + std::abs(gravity.y)) / kStepsPerSecond);
+    const TwistPair velocities = load_twists(batch, state.bodies.data(), &Body::motion);
+    const WideVector linear = project_linear(velocities, batch.normal);
+    for (int index = 0; index < kPointCount; ++index) {
+      const IntVector velocity = add_spin(linear, velocities, batch.points[index].arms);
+      const Mask is_fast = velocity < -(threshold >> (kFixedFractionBits - kImpulseFractionBits));
+      batch.impact_velocities[index] =
+          select(mask_and(is_fast, batch.restitution > 0), velocity, 0);
+    }
+  }
+};
+
+struct BatchWarmStarter {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
+                             SolverBody* bodies) const {
+    IntVector impulses[kPointCount];
+    for (int index = 0; index < kPointCount; ++index) {
+      impulses[index] = batch.points[index].impulse;
+    }
+    apply_impulses<true>(batch, load_twists(batch, bodies, &SolverBody::velocity), impulses,
+                         batch.tangent_impulse, bodies);
+  }
+};
+
+/// Updates the accumulated impulse of `point` and returns its change.
+template <SolverPass kPass>
+HWY_INLINE IntVector solve_point(PointConstraint& point, IntVector velocity,
+                                 IntVector immovable_mask) {
+  // A gap may close within this substep. An overlap acts as a stiff, overdamped spring.
+  IntVector bias = clamp(point.separation, 0, kGapSpeedMax);
+  if constexpr (kPass == SolverPass::kPush) {
+    bias = bias + clamp(shift_right<4>(point.separation), -kPushSpeedMax, 0);
+  }
+  IntVector impulse =
+      clamp(point.impulse - scale(velocity + bias, point.mass), 0, kContactImpulseMax);
+  if constexpr (kPass == SolverPass::kPush) {
+    const IntVector compliance =
+        select(immovable_mask < 0, shift_right<5>(impulse), shift_right<4>(impulse));
+    impulse = select(point.separation > 0, impulse, impulse - compliance);
+  }
+  return impulse - std::exchange(point.impulse, impulse);
+}
+
+/// Records the velocities at which the points approach until the first impulse.
+template <int kPointCount>
+HWY_INLINE void track_impact(ContactBatch<kPointCount>& batch,
+                             const IntVector (&velocities)[kPointCount]) {
+  for (const PointConstraint& point : batch.points) {
+    batch.impulse_bits = batch.impulse_bits | point.impulse;
+  }
+  for (int index = 0; index < kPointCount; ++index) {
+    IntVector& impact_velocity = batch.impact_velocities[index];
+    const Mask is_approaching = mask_and(is_equal(batch.impulse_bits, 0), impact_velocity < 0);
+    impact_velocity = select(is_approaching, min(velocities[index], 0), impact_velocity);
+  }
+}
+
+template <SolverPass kPass>
+struct BatchSolver {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
+                             SolverBody* bodies, bool has_restitution) const {
+    if constexpr (kPass == SolverPass::kRelax) {
+      const TwistPair displacements = load_twists(batch, bodies, &SolverBody::displacement);
+      const WideVector linear = project_linear(displacements, batch.normal);
+      for (PointConstraint& point : batch.points) {
+        point.separation = point.initial_separation + add_spin(linear, displacements, point.arms);
+      }
+    }
+    const TwistPair twists = load_twists(batch, bodies, &SolverBody::velocity);
+    const WideVector linear = project_linear(twists, batch.normal);
+    IntVector velocities[kPointCount];
+    for (int index = 0; index < kPointCount; ++index) {
+      velocities[index] = add_spin(linear, twists, batch.points[index].arms);
+    }
+    if (has_restitution) {
+      track_impact(batch, velocities);
+    }
+
+    IntVector changes[kPointCount];
+    changes[0] = solve_point<kPass>(batch.points[0], velocities[0], batch.immovable_mask);
+    IntVector normal_impulse = batch.points[0].impulse;
+    WideVector coupled = changes[0] * batch.points[0].tangent_coupling;
+    if constexpr (kPointCount == 2) {
+      changes[1] = solve_point<kPass>(
+          batch.points[1], velocities[1] + apply_coupling(changes[0], batch.point_coupling),
+          batch.immovable_mask);
+      normal_impulse = normal_impulse + batch.points[1].impulse;
+      coupled = coupled + changes[1] * batch.points[1].tangent_coupling;
+    }
+
+    const IntVector tangent_velocity =
+        add_spin(project_linear(twists, {-batch.normal.y, batch.normal.x}), twists,
+                 batch.tangent_arms) +
+        round_shift<kCouplingFractionBits>(coupled);
+    const IntVector limit =
+        min(round_shift<kFixedFractionBits>(normal_impulse * batch.friction), kContactImpulseMax);
+    const IntVector tangent_impulse =
+        clamp_magnitude(batch.tangent_impulse - scale(tangent_velocity, batch.tangent_mass), limit);
+    apply_impulses<true>(batch, twists, changes,
+                         tangent_impulse - std::exchange(batch.tangent_impulse, tangent_impulse),
+                         bodies);
+  }
+};
+
+/// Makes each point that was hit leave at its impact speed times the restitution. These impulses
+/// are not kept for warm starting.
+template <int kPointCount>
+HWY_INLINE void apply_restitution(ContactBatch<kPointCount>& batch, SolverBody* bodies) {
+  const TwistPair twists = load_twists(batch, bodies, &SolverBody::velocity);
+  const WideVector linear = project_linear(twists, batch.normal);
+  IntVector deficits[kPointCount];
+  IntVector impulses[kPointCount];
+  for (int index = 0; index < kPointCount; ++index) {
+    const PointConstraint& point = batch.points[index];
+    batch.impulse_bits = batch.impulse_bits | point.impulse;
+    const IntVector target =
+        -round_shift<kFixedFractionBits>(batch.impact_velocities[index] * batch.restitution);
+    // A point that is still apart must not bounce merely because the other one was hit.
+    const IntVector gap = max(point.separation, 0);
+    deficits[index] = target - add_spin(linear, twists, point.arms);
+    batch.impact_velocities[index] =
+        select(gap + batch.impact_velocities[index] < 0, batch.impact_velocities[index], 0);
+    impulses[index] = 0;
+  }
+  for (int step = 0; step < (kPointCount == 1 ? 1 : 2 * kRestitutionIterationCount); ++step) {
+    const int index = step % kPointCount;
+    IntVector deficit = deficits[index];
+    if constexpr (kPointCount == 2) {
+      deficit = deficit - apply_coupling(impulses[1 - index], batch.point_coupling);
+    }
+    const Mask is_bouncing = mask_and(batch.impulse_bits > 0, batch.impact_velocities[index] < 0);
+    impulses[index] = select(
+        is_bouncing, clamp(scale(deficit, batch.points[index].mass), 0, kContactImpulseMax), 0);
+  }
+  apply_impulses<false>(batch, twists, impulses, 0, bodies);
+}
+
+struct BatchFinisher {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch,
+                             std::span<const uint32_t> contact_indices, State& state,
+                             Workspace& workspace) const {
+    if (workspace.has_restitution) {
+      apply_restitution(batch, workspace.solver_bodies.data());
+    }
+    const BatchSources sources(state, workspace.graph, contact_indices);
+    store_rows({load_rows(sources.pairs).x, batch.tangent_impulse, batch.points[0].impulse,
+                kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0},
+               sources.pairs);
+  }
+};
+
+}  // namespace
+
+void prepare_batches(const State& state, Workspace& workspace) {
+  size_t batch_count = 0;
+  for (const ContactGraph::Group& group : workspace.graph.get_groups()) {
+    batch_count += (group.contact_indices.size() + kLaneCount - 1) / kLaneCount;
+  }
+  workspace.contact_batches.reserve_bytes(batch_count * sizeof(ContactBatch<2>));
+  workspace.has_restitution = false;
+  for_each_batch(workspace, BatchPreparer(), state, workspace);
+}
+
+void warm_start_batches(Workspace& workspace) {
+  SolverBody* const bodies = workspace.solver_bodies.data();
+  for_each_batch(workspace, BatchWarmStarter(), bodies);
+}
+
+void solve_batches(Workspace& workspace, SolverPass pass) {
+  SolverBody* const bodies = workspace.solver_bodies.data();
+  const bool has_restitution = workspace.has_restitution;
+  if (pass == SolverPass::kPush) {
+    for_each_batch(workspace, BatchSolver<SolverPass::kPush>(), bodies, has_restitution);
+  } else {
+    for_each_batch(workspace, BatchSolver<SolverPass::kRelax>(), bodies, has_restitution);
+  }
+}
+
+void finish_batches(State& state, Workspace& workspace) {
+  for_each_batch(workspace, BatchFinisher(), state, workspace);
+}
+
+}  // namespace tickarena::physics::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tickarena::physics {
+
+HWY_EXPORT(prepare_batches);
+HWY_EXPORT(warm_start_batches);
+HWY_EXPORT(solve_batches);
+HWY_EXPORT(finish_batches);
+
+void prepare_contacts(const State& state, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(prepare_batches)(state, workspace);
+}
+
+void warm_start_contacts(Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(warm_start_batches)(workspace);
+}
+
+void solve_contacts(Workspace& workspace, SolverPass pass) {
+  HWY_DYNAMIC_DISPATCH(solve_batches)(workspace, pass);
+}
+
+void finish_contacts(State& state, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(finish_batches)(state, workspace);
+}
+
+}  // namespace tickarena::physics
+#endif

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "physics/workspace.hpp"
+
+/// Soft-step contact solver: each substep solves with a soft push-out, integrates the positions,
+/// and then relaxes, which removes the velocity that the push-out added.
+namespace tickarena::physics {
+
+enum class SolverPass : uint8_t { kPush, kRelax };
+
+/// Builds the constraints of `workspace.graph`. Reads the velocities from before this step.
+void prepare_contacts(const State& state, Workspace& workspace);
+
+/// Applies the impulses of the previous step. Only the first substep needs it; see begin_substep().
+void warm_start_contacts(Workspace& workspace);
+
+void solve_contacts(Workspace& workspace, SolverPass pass);
+
+/// Applies restitution and stores the impulses in the pairs.
+void finish_contacts(State& state, Workspace& workspace);
+
+}  // namespace tickarena::physics

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "physics/bit_set.hpp"
+#include "physics/memory.hpp"
+
+namespace tickarena::physics {
+
+/// Assigns ids in sequence and maps each to the lowest index that was free. Both depend only on the
+/// present entries, the last id and the index limit, which is all that a checkpoint has to hold.
+template <typename Id, uint32_t kCapacity>
+class IdTable {
+ public:
+  struct Entry {
+    Id id;
+    uint32_t index;
+  };
+
+  IdTable() = default;
+
+  /// Restores a table whose indices below `index_limit` are all free; see restore_entry().
+  IdTable(Id last_id, uint32_t index_limit) : last_id_(last_id), index_limit_(index_limit) {
+    for (uint32_t index = 0; index < index_limit; ++index) {
+      free_indices_.insert(index);
+    }
+  }
+
+  /// Returns false unless `entry` has a free index and an id between the greatest present id and
+  /// the last id.
+  [[nodiscard]] bool restore_entry(Entry entry) {
+    if (entry.index >= index_limit_ || !free_indices_.contains(entry.index) ||
+        entry.id > last_id_ || entry.id <= (entries_.empty() ? Id{} : entries_.back().id)) {
+      return false;
+    }
+    free_indices_.erase(entry.index);
+    entries_.push_back(entry);
+    return true;
+  }
+
+  [[nodiscard]] bool is_full() const {
+    return entries_.size() == kCapacity || last_id_.value == UINT32_MAX;
+  }
+
+  /// The table must not be full.
+  Entry allocate() {
+    last_id_ = last_id_.next();
+    const uint32_t index = free_indices_.is_empty() ? index_limit_++ : free_indices_.get_first();
+    free_indices_.erase(index);
+    return entries_.emplace_back(Entry{last_id_, index});
+  }
+
+  /// `id` must be present.
+  void release(Id id) {
+    const auto entry = find_lower_bound(id);
+    free_indices_.insert(entry->index);
+    entries_.erase(entry);
+  }
+
+  [[nodiscard]] std::optional<uint32_t> find_index(Id id) const {
+    const auto entry = find_lower_bound(id);
+    if (entry == entries_.end() || entry->id != id) {
+      return std::nullopt;
+    }
+    return entry->index;
+  }
+
+  /// Returns the entries in ascending order of id.
+  [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
+  [[nodiscard]] Id get_last_id() const { return last_id_; }
+  [[nodiscard]] uint32_t get_index_limit() const { return index_limit_; }
+  [[nodiscard]] size_t get_memory_bytes() const { return sum_capacity_bytes(entries_); }
+
+ private:
+  [[nodiscard]] auto find_lower_bound(Id id) const {
+    return std::partition_point(entries_.begin(), entries_.end(),
+                                [id](const Entry& entry) { return entry.id.value < id.value; });
+  }
+
+  std::vector<Entry> entries_;
+  BitSet<kCapacity> free_indices_;
+  Id last_id_;
+  uint32_t index_limit_ = 0;
+};
+
+}  // namespace tickarena::physics

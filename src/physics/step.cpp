@@ -1,0 +1,100 @@
+#include "physics/contact_solver.hpp"
+#include "physics/engine.hpp"
+#include "physics/integrator.hpp"
+#include "physics/joint_solver.hpp"
+#include "physics/narrow_phase.hpp"
+#include "physics/pairs.hpp"
+#include "physics/queries.hpp"
+#include "physics/sleep.hpp"
+#include "physics/workspace.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+constexpr uint32_t kLaneCountMax = 16;
+/// Steps between two searches for islands that may sleep.
+constexpr uint32_t kSleepPeriod = 4;
+/// Steps between two deletions of pairs whose boxes have separated. A multiple of kSleepPeriod.
+constexpr uint32_t kPrunePeriod = 8;
+
+void list_awake_bodies(State& state) {
+  state.moved_bodies.resize(state.bodies.size() + kLaneCountMax);
+  BodyIndex* end = state.moved_bodies.data();
+  state.awake_bodies.for_each([&](BodyIndex index) { *end++ = index; });
+  state.moved_body_count = static_cast<uint32_t>(end - state.moved_bodies.data());
+  std::fill_n(end, kLaneCountMax, end[-1]);
+}
+
+/// A contact wakes an island within the same step, and that island's contacts may wake others.
+void build_contact_graph(State& state, ContactGraph& graph) {
+  PairSearch search;
+  PairCursors cursors{};
+  uint32_t round_count = 0;
+  do {
+    find_pairs(state, search);
+    find_contacts(state, graph, cursors);
+    ++round_count;
+  } while (!state.unpaired_bodies.is_empty());
+  if (round_count > 1) {
+    list_awake_bodies(state);
+  }
+  state.unpaired_bodies = search.deferred_bodies;
+  state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
+  graph.build_groups();
+}
+
+void solve_constraints(State& state, Workspace& workspace) {
+  thread_local JointSolver joint_solver;
+  const bool has_joints = joint_solver.prepare(state);
+  prepare_contacts(state, workspace);
+  begin_integration(state, workspace);
+  warm_start_contacts(workspace);
+  for (int substep = 0; substep < kSubstepCount; ++substep) {
+    if (substep > 0) {
+      begin_substep(state, workspace);
+    }
+    joint_solver.warm_start(workspace.solver_bodies);
+    joint_solver.solve(workspace.solver_bodies, SolverPass::kPush);
+    solve_contacts(workspace, SolverPass::kPush);
+    integrate_displacements(state, workspace);
+    if (has_joints || substep == kSubstepCount - 1) {
+      update_transforms(state, workspace);
+    }
+    joint_solver.update_rows(state);
+    joint_solver.solve(workspace.solver_bodies, SolverPass::kRelax);
+    solve_contacts(workspace, SolverPass::kRelax);
+  }
+  finish_contacts(state, workspace);
+  finish_integration(state, workspace);
+}
+
+}  // namespace
+
+void Engine::step() {
+  State& state = *state_;
+  ++state.step_count;
+  state.moved_body_count = 0;
+  state.contact_count = 0;
+  if (state.has_obsolete_pairs) {
+    prune_pairs(state);
+  }
+  if (state.awake_bodies.is_empty()) {
+    return;
+  }
+  Workspace& workspace = get_thread_workspace();
+  list_awake_bodies(state);
+  refit_boxes(state);
+  state.tree.rebuild_if_degraded();
+  build_contact_graph(state, workspace.graph);
+  solve_constraints(state, workspace);
+  for (const Workspace::Sweep& sweep : workspace.sweeps) {
+    stop_at_static_bodies(state, sweep.index, sweep.start);
+  }
+  if (state.step_count % kSleepPeriod == 0 &&
+      (put_islands_to_sleep(state, workspace.graph) || state.step_count % kPrunePeriod == 0)) {
+    prune_pairs(state);
+  }
+  workspace.graph.clear(get_moved_bodies());
+}
+
+}  // namespace tickarena::physics

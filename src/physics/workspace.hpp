@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "physics/contact_graph.hpp"
+#include "physics/memory.hpp"
+#include "physics/state.hpp"
+
+namespace tickarena::physics {
+
+/// A linear and a spin component.
+struct Twist {
+  Vector2 linear;
+  Fixed spin = 0;
+  int32_t padding = 0;
+};
+
+struct alignas(32) SolverBody {
+  Twist velocity;
+  /// The sum of the velocities of the completed substeps: the displacement per substep duration.
+  Twist displacement;
+};
+
+/// The memory of a step. One thread's engines share it; nothing in it outlives a step.
+struct Workspace {
+  /// By body index. All zero between steps, which is what a static body's entry must be.
+  std::vector<SolverBody> solver_bodies = std::vector<SolverBody>(kBodyCountMax);
+  ContactGraph graph;
+  AlignedBuffer body_batches;
+  AlignedBuffer contact_batches;
+  bool has_restitution = false;
+
+  struct Sweep {
+    BodyIndex index;
+    Vector2 start;
+  };
+  /// The bodies whose centers may have entered a static body.
+  std::vector<Sweep> sweeps;
+  /// The results of a BoxTree query.
+  std::vector<uint16_t> query_results = std::vector<uint16_t>(kBodyCountMax);
+};
+
+[[nodiscard]] Workspace& get_thread_workspace();
+
+/// Returns the bodies whose boxes overlap `box`, in no defined order. Valid until the next query.
+[[nodiscard]] std::span<const uint16_t> query_bodies(const State& state, const Box& box);
+
+}  // namespace tickarena::physics
