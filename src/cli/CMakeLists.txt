@@ -1,7 +1,7 @@
 tickarena_add_library(cli tickarena::local_cluster tickarena::node tickarena::replay
                       nlohmann_json::nlohmann_json)
 
-add_executable(tickarena EXCLUDE_FROM_ALL main.cpp)
+add_executable(tickarena main.cpp)
 target_link_libraries(tickarena PRIVATE tickarena::cli CLI11::CLI11)
 target_compile_definitions(tickarena PRIVATE TICKARENA_VERSION="${PROJECT_VERSION}")
 

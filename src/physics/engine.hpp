@@ -129,7 +129,8 @@ class Engine {
   /// contain `origin` are ignored, so a sensor can start at its rover's center.
   [[nodiscard]] std::optional<RayHit> cast_ray(Vector2 origin, Angle direction, Fixed length) const;
 
-  /// Returns true if the circle overlaps any body.
+  /// Returns true if the circle, whose `radius` is at most kMovingHalfExtentMax, overlaps any body.
+  /// May also return true for a circle that only comes close to a corner.
   [[nodiscard]] bool overlaps_circle(Vector2 center, Fixed radius) const;
 
   /// Hashes everything that affects a later step, in time proportional to the awake bodies. Memory
