@@ -238,7 +238,9 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       }
     }
     std::vector<std::pair<ArenaId, uint32_t>> audiences(total_counts.begin(), total_counts.end());
-    std::ranges::stable_sort(audiences, std::greater{}, &std::pair<ArenaId, uint32_t>::second);
+    std::ranges::sort(audiences, std::greater{}, [](const auto& audience) {
+      return std::pair(audience.second, audience.first);
+    });
     audiences.resize(std::min(audiences.size(), kReportedAudienceCountMax));
     for (const auto& [arena_id, count] : audiences) {
       pb::ArenaAudience& audience = *load.add_audiences();

@@ -130,15 +130,16 @@ bool ViewState::wake_bodies(std::span<const BodyId> ids) {
   motions.resize(motions.size() + ids.size());
   auto unmerged_end = motions.end() - static_cast<ptrdiff_t>(ids.size());
   auto merged_begin = motions.end();
-  for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
+  for (size_t remaining = ids.size(); remaining > 0; --remaining) {
+    const BodyId id = ids[remaining - 1];
     const auto position = std::partition_point(
-        motions.begin(), unmerged_end, [id](const Motion& motion) { return motion.id < *id; });
+        motions.begin(), unmerged_end, [id](const Motion& motion) { return motion.id < id; });
     merged_begin = std::move_backward(position, unmerged_end, merged_begin);
     unmerged_end = position;
 
-    BodyIndex::Entry& entry = *index.find(*id);
+    BodyIndex::Entry& entry = *index.find(id);
     BodyRecord& record = bodies[entry.slot];
-    *--merged_begin = {.id = *id,
+    *--merged_begin = {.id = id,
                        .anchor = record.resting_pose,
                        .is_driven = record.body.kind != BodyKind::kDynamic};
     entry.is_moving = 1;
