@@ -1,0 +1,361 @@
+#include "dst/fault_injector.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+namespace tickarena::dst {
+
+FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
+                             std::deque<Participant>& participants)
+    : simulation_(simulation),
+      random_(simulation.get_random()),
+      cluster_(cluster),
+      participants_(participants),
+      damage_budget_(cluster),
+      mean_fault_interval_(random_.draw_duration(100ms, 1s)),
+      fault_duration_max_(random_.draw_duration(300ms, 6s)),
+      next_fault_time_(simulation.get_time() + random_.draw_duration(0s, 1s)) {
+  constexpr std::array kFaults = {
+      &FaultInjector::kill_node,           &FaultInjector::kill_node,
+      &FaultInjector::kill_role,           &FaultInjector::cut_cluster_power,
+      &FaultInjector::pause_machine,       &FaultInjector::isolate_machine,
+      &FaultInjector::isolate_quorum,      &FaultInjector::block_direction,
+      &FaultInjector::split_network,       &FaultInjector::delay_machine,
+      &FaultInjector::reset_streams,       &FaultInjector::wipe_disk,
+      &FaultInjector::restore_old_disk,    &FaultInjector::flip_disk_bit,
+      &FaultInjector::fail_sync,           &FaultInjector::fill_disk,
+      &FaultInjector::hang_disk,           &FaultInjector::diverge_replica,
+      &FaultInjector::corrupt_router_view, &FaultInjector::slow_down_simulators,
+      &FaultInjector::skew_wall_clock,     &FaultInjector::restart_client,
+      &FaultInjector::vacate_arena,        &FaultInjector::stall_viewer,
+  };
+  enabled_faults_.resize(2 + random_.draw_below(10));
+  for (Fault& fault : enabled_faults_) {
+    fault = kFaults[random_.draw_below(kFaults.size())];
+  }
+}
+
+void FaultInjector::advance() {
+  const Instant now = simulation_.get_time();
+  while (!undos_.empty() && undos_.begin()->first <= now) {
+    undos_.extract(undos_.begin()).mapped()();
+  }
+  if (now < next_fault_time_) {
+    return;
+  }
+  // A quarter of the faults follow the previous one within an election.
+  next_fault_time_ =
+      now + random_.draw_duration(0s, random_.draw_below(4) == 0 ? 50ms : 2 * mean_fault_interval_);
+  damage_budget_.update();
+  if (const SimulatedNode& node = draw_node(NodeRole::kSequencer);
+      !old_images_.contains(node.config.node_id) || random_.draw_below(3) == 0) {
+    old_images_[node.config.node_id] = node.machine->get_disk().copy_image();
+  }
+  (this->*enabled_faults_[random_.draw_below(enabled_faults_.size())])();
+}
+
+void FaultInjector::heal() {
+  spdlog::info("FAULT healing");
+  while (!undos_.empty()) {
+    undos_.extract(undos_.begin()).mapped()();
+  }
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    cluster_.start_node(node);
+  }
+}
+
+void FaultInjector::cycle_cluster_power() {
+  cut_cluster_power();
+  heal();
+}
+
+// Processes.
+
+void FaultInjector::crash_node(SimulatedNode& node, const Task& damage_disk) {
+  const bool cuts_power = random_.draw_below(2) == 0;
+  spdlog::info("FAULT {} {}", cuts_power ? "cut the power of" : "kill", node.machine->get_host());
+  cuts_power ? node.machine->cut_power() : node.machine->kill_process();
+  if (damage_disk) {
+    damage_disk();
+    damage_budget_.end_fault(node);
+  }
+  schedule_undo([this, &node] {
+    spdlog::info("FAULT start {}", node.machine->get_host());
+    cluster_.start_node(node);
+  });
+}
+
+void FaultInjector::kill_node() {
+  crash_node(draw_any_node());
+}
+
+void FaultInjector::kill_role() {
+  for (SimulatedNode* node : cluster_.select_nodes(draw_any_node().config.role)) {
+    crash_node(*node);
+  }
+}
+
+void FaultInjector::cut_cluster_power() {
+  spdlog::info("FAULT cut the power of all nodes");
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    node.machine->cut_power();
+    schedule_undo([this, &node] { cluster_.start_node(node); });
+  }
+}
+
+void FaultInjector::pause_machine() {
+  SimulatedMachine& machine = draw_machine();
+  if (machine.is_running()) {
+    spdlog::info("FAULT pause {}", machine.get_host());
+    machine.set_paused(true);
+    schedule_undo([&machine] {
+      spdlog::info("FAULT resume {}", machine.get_host());
+      machine.set_paused(false);
+    });
+  }
+}
+
+// Network.
+
+void FaultInjector::isolate_machine() {
+  const std::string host = draw_machine().get_host();
+  spdlog::info("FAULT isolate {}", host);
+  simulation_.get_network().set_isolated(host, true);
+  schedule_undo([this, host] {
+    spdlog::info("FAULT reconnect {}", host);
+    simulation_.get_network().set_isolated(host, false);
+  });
+}
+
+void FaultInjector::isolate_quorum() {
+  for (const SimulatedNode* node : cluster_.select_nodes(NodeRole::kSequencer)) {
+    if (random_.draw_below(4) != 0) {
+      const std::string host = node->machine->get_host();
+      spdlog::info("FAULT isolate {}", host);
+      simulation_.get_network().set_isolated(host, true);
+      schedule_undo([this, host] { simulation_.get_network().set_isolated(host, false); });
+    }
+  }
+}
+
+void FaultInjector::block_direction() {
+  const std::string host = draw_machine().get_host();
+  const bool is_outbound = random_.draw_below(2) == 0;
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    if (random_.draw_below(2) == 0) {
+      const std::string source = is_outbound ? host : node.machine->get_host();
+      const std::string target = is_outbound ? node.machine->get_host() : host;
+      spdlog::info("FAULT block {} -> {}", source, target);
+      simulation_.get_network().set_blocked(source, target, true);
+      schedule_undo([=, this] { simulation_.get_network().set_blocked(source, target, false); });
+    }
+  }
+}
+
+void FaultInjector::split_network() {
+  std::array<std::vector<std::string>, 2> sides;
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    sides[random_.draw_below(2)].push_back(node.machine->get_host());
+  }
+  const auto set_split = [this, sides](bool is_split) {
+    spdlog::info("FAULT {} [{}]", is_split ? "split off" : "rejoin", fmt::join(sides[0], " "));
+    for (const std::string& left : sides[0]) {
+      for (const std::string& right : sides[1]) {
+        simulation_.get_network().set_blocked(left, right, is_split);
+        simulation_.get_network().set_blocked(right, left, is_split);
+      }
+    }
+  };
+  set_split(true);
+  schedule_undo([set_split] { set_split(false); });
+}
+
+void FaultInjector::delay_machine() {
+  const std::string host = draw_machine().get_host();
+  const auto set_delay = [this, host](Duration delay) {
+    spdlog::info("FAULT delay what {} sends by {:.0f} ms", host, to_milliseconds(delay));
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      simulation_.get_network().set_delay(host, node.machine->get_host(), delay);
+    }
+    for (Participant& participant : participants_) {
+      simulation_.get_network().set_delay(host, participant.get_machine().get_host(), delay);
+    }
+  };
+  set_delay(random_.draw_duration(5ms, 400ms));
+  schedule_undo([set_delay] { set_delay(0s); });
+}
+
+void FaultInjector::reset_streams() {
+  const std::string host = draw_machine().get_host();
+  spdlog::info("FAULT reset streams of {}", host);
+  for (int64_t count = random_.draw_between(1, 6); count > 0; --count) {
+    simulation_.get_network().reset_random_stream(host);
+  }
+}
+
+// Disks.
+
+void FaultInjector::wipe_disk() {
+  if (SimulatedNode& node = draw_sequencer(); damage_budget_.begin_fault(node)) {
+    crash_node(node, [&] {
+      spdlog::info("FAULT wipe the disk");
+      node.machine->get_disk().restore_image({});
+    });
+  }
+}
+
+void FaultInjector::restore_old_disk() {
+  if (SimulatedNode& node = draw_sequencer(); damage_budget_.begin_fault(node)) {
+    crash_node(node, [&] {
+      spdlog::info("FAULT restore an old disk");
+      node.machine->get_disk().restore_image(old_images_[node.config.node_id]);
+    });
+  }
+}
+
+void FaultInjector::flip_disk_bit() {
+  if (SimulatedNode& node = draw_sequencer(); damage_budget_.begin_fault(node)) {
+    crash_node(node, [&] {
+      const bool is_blob = random_.draw_below(3) == 0;
+      const auto path =
+          node.machine->get_disk().flip_random_bit(random_, is_blob ? "blobs/" : "log/");
+      spdlog::info("FAULT flip a bit in {}", path.value_or("no file"));
+      // Start-up reads the whole log, but only the scrub reads every blob.
+      if (path && is_blob) {
+        damage_budget_.watch_file(node, *path);
+      }
+    });
+  }
+}
+
+void FaultInjector::fail_sync() {
+  if (SimulatedNode& node = draw_sequencer(); damage_budget_.begin_fault(node)) {
+    spdlog::info("FAULT fail syncs of {}", node.machine->get_host());
+    node.machine->get_disk().fail_syncs(static_cast<int>(random_.draw_between(1, 3)));
+    schedule_undo([this, &node] {
+      node.machine->get_disk().fail_syncs(0);
+      crash_node(node, [] {});
+    });
+  }
+}
+
+void FaultInjector::fill_disk() {
+  SimulatedNode& node = draw_sequencer();
+  spdlog::info("FAULT fill the disk of {}", node.machine->get_host());
+  node.machine->get_disk().set_full(true);
+  schedule_undo([this, &node] {
+    spdlog::info("FAULT free the disk of {}", node.machine->get_host());
+    node.machine->get_disk().set_full(false);
+    cluster_.start_node(node);
+  });
+}
+
+void FaultInjector::hang_disk() {
+  SimulatedMachine& machine = *draw_sequencer().machine;
+  spdlog::info("FAULT hang the disk of {}", machine.get_host());
+  machine.set_disk_hung(true);
+  schedule_undo([&machine] {
+    spdlog::info("FAULT release the disk of {}", machine.get_host());
+    machine.set_disk_hung(false);
+  });
+}
+
+// Simulators, routers and clocks.
+
+void FaultInjector::diverge_replica() {
+  if (const SimulatedNode& node = draw_node(NodeRole::kSimulator); node.is_running()) {
+    const auto fault = static_cast<ReplicaFault>(random_.draw_below(3));
+    const ArenaId arena_id = draw_participant().get_arena_id();
+    spdlog::info("FAULT corrupt arena {} on {} (ReplicaFault {})", arena_id,
+                 node.machine->get_host(), fmt::underlying(fault));
+    node.node->find_simulator()->inject_fault(fault, arena_id);
+  }
+}
+
+void FaultInjector::corrupt_router_view() {
+  if (const SimulatedNode& node = draw_node(NodeRole::kRouter); node.is_running()) {
+    spdlog::info("FAULT corrupt a view on {}", node.machine->get_host());
+    node.node->find_router()->corrupt_view(draw_participant().get_arena_id());
+  }
+}
+
+void FaultInjector::slow_down_simulators() {
+  for (const SimulatedNode* node : cluster_.select_nodes(NodeRole::kSimulator)) {
+    if (random_.draw_below(2) == 0) {
+      spdlog::info("FAULT slow down {}", node->machine->get_host());
+      node->machine->set_compute_delay(random_.draw_duration(10ms, 300ms));
+      schedule_undo([node] { node->machine->set_compute_delay(0s); });
+    }
+  }
+}
+
+void FaultInjector::skew_wall_clock() {
+  SimulatedMachine& machine = draw_machine();
+  spdlog::info("FAULT move the wall clock of {}", machine.get_host());
+  machine.set_wall_clock_offset(std::chrono::seconds(random_.draw_between(-7200, 7200)));
+}
+
+// Clients.
+
+void FaultInjector::restart_client() {
+  Participant& participant = draw_participant();
+  spdlog::info("FAULT kill {}", participant.get_machine().get_host());
+  participant.stop();
+  schedule_undo([&participant] { participant.start(); });
+}
+
+void FaultInjector::vacate_arena() {
+  const ArenaId arena_id = draw_participant().get_arena_id();
+  spdlog::info("FAULT kill the clients of arena {}", arena_id);
+  for (Participant& participant : participants_) {
+    if (participant.get_arena_id() == arena_id) {
+      participant.stop();
+      undos_.emplace(simulation_.get_time() + random_.draw_duration(2s, 10s),
+                     [&participant] { participant.start(); });
+    }
+  }
+}
+
+void FaultInjector::stall_viewer() {
+  Participant& participant = draw_participant();
+  spdlog::info("FAULT {} stops reading", participant.get_machine().get_host());
+  participant.set_view_reading(false);
+  schedule_undo([&participant] { participant.set_view_reading(true); });
+}
+
+// Random choices.
+
+void FaultInjector::schedule_undo(Task undo) {
+  undos_.emplace(simulation_.get_time() + draw_fault_duration(), std::move(undo));
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  return random_.draw_duration(0s, random_.draw_below(3) == 0 ? 250ms : fault_duration_max_);
+}
+
+SimulatedNode& FaultInjector::draw_sequencer() {
+  SimulatedNode* leader = cluster_.find_leader(get_partition_id(draw_participant().get_arena_id()));
+  return leader != nullptr && random_.draw_below(3) == 0 ? *leader
+                                                         : draw_node(NodeRole::kSequencer);
+}
+
+SimulatedNode& FaultInjector::draw_node(NodeRole role) {
+  const std::vector<SimulatedNode*> nodes = cluster_.select_nodes(role);
+  return *nodes[random_.draw_below(nodes.size())];
+}
+
+SimulatedNode& FaultInjector::draw_any_node() {
+  auto& nodes = cluster_.get_nodes();
+  return random_.draw_below(3) == 0 ? draw_sequencer() : nodes[random_.draw_below(nodes.size())];
+}
+
+Participant& FaultInjector::draw_participant() {
+  return participants_[random_.draw_below(participants_.size())];
+}
+
+SimulatedMachine& FaultInjector::draw_machine() {
+  return random_.draw_below(6) == 0 ? draw_participant().get_machine() : *draw_any_node().machine;
+}
+
+}  // namespace tickarena::dst

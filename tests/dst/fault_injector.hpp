@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "dst/disk_damage.hpp"
+#include "dst/participant.hpp"
+
+namespace tickarena::dst {
+
+/// Injects overlapping faults of a few kinds, which each run draws anew: a kind that is absent
+/// cannot mask the bugs of the others.
+class FaultInjector {
+ public:
+  FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
+                std::deque<Participant>& participants);
+
+  /// Starts a fault if one is due and ends those whose time is over. Call it every few
+  /// milliseconds.
+  void advance();
+  /// Ends every fault and starts every node and client.
+  void heal();
+
+  /// Cuts the power of all nodes and starts them again.
+  void cycle_cluster_power();
+
+ private:
+  using Fault = void (FaultInjector::*)();
+
+  void kill_node();
+  void kill_role();
+  void cut_cluster_power();
+  void pause_machine();
+  void isolate_machine();
+  void isolate_quorum();
+  void block_direction();
+  void split_network();
+  void delay_machine();
+  void reset_streams();
+  void wipe_disk();
+  void restore_old_disk();
+  void flip_disk_bit();
+  void fail_sync();
+  void fill_disk();
+  void hang_disk();
+  void diverge_replica();
+  void corrupt_router_view();
+  void slow_down_simulators();
+  void skew_wall_clock();
+  void restart_client();
+  void vacate_arena();
+  void stall_viewer();
+
+  /// Kills `node` or cuts its power, applies `damage_disk` if given, and restarts it later.
+  void crash_node(SimulatedNode& node, const Task& damage_disk = {});
+  /// Runs `undo` after a random time, or in heal().
+  void schedule_undo(Task undo);
+  [[nodiscard]] Duration draw_fault_duration();
+  /// Returns a sequencer, with a bias toward the leaders of the arenas.
+  SimulatedNode& draw_sequencer();
+  SimulatedNode& draw_node(NodeRole role);
+  SimulatedNode& draw_any_node();
+  Participant& draw_participant();
+  SimulatedMachine& draw_machine();
+
+  Simulation& simulation_;
+  Random& random_;
+  SimulatedCluster& cluster_;
+  std::deque<Participant>& participants_;
+  DiskDamageBudget damage_budget_;
+  std::vector<Fault> enabled_faults_;
+  Duration mean_fault_interval_;
+  Duration fault_duration_max_;
+  Instant next_fault_time_;
+  std::multimap<Instant, Task> undos_;
+  std::map<NodeId, DiskImage> old_images_;
+};
+
+}  // namespace tickarena::dst

@@ -1,0 +1,184 @@
+#include "dst/participant.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hash.hpp"
+#include "base/limits.hpp"
+#include "world/command.hpp"
+
+namespace tickarena::dst {
+
+Participant::Participant(Simulation& simulation, ArenaRecord& record, ParticipantOptions options)
+    : simulation_(simulation),
+      record_(record),
+      options_(std::move(options)),
+      machine_(simulation.add_machine(options_.name)) {}
+
+void Participant::start() {
+  if (client_ != nullptr) {
+    return;
+  }
+  viewer_index_ = record_.viewers.size();
+  record_.viewers.push_back({.name = options_.name});
+  auto client_options = make_client_options(options_.join, simulation_.get_random().draw());
+  if (client_options.commands) {
+    client_options.commands->checkpoint = checkpoint_;
+  }
+  auto& host = machine_.emplace<ClientHost>(machine_.start_process());
+  client_ = &machine_.emplace<NativeClient>(host, std::move(client_options),
+                                            static_cast<client::ArenaObserver&>(*this));
+}
+
+void Participant::stop() {
+  if (client_ == nullptr) {
+    return;
+  }
+  if (const client::CommandSession* session = client_->get_command_session()) {
+    checkpoint_ = session->save_checkpoint();
+  }
+  // A command that is not in the checkpoint is known not to be saved, and ends with its client.
+  for (const auto& [id, index] : command_indexes_) {
+    CommandRecord& command = record_.commands[index];
+    const bool is_in_checkpoint =
+        !command.sequences.empty() &&
+        checkpoint_->unresolved_commands.contains(command.sequences.back());
+    if (command.acknowledgements.empty() && command.refusals.empty() && !is_in_checkpoint) {
+      command.refusals.push_back(ErrorCode::kUnavailable);
+    }
+  }
+  machine_.kill_process();
+  client_ = nullptr;
+}
+
+void Participant::set_view_reading(bool is_reading) {
+  if (client_ != nullptr) {
+    client_->set_view_reading(is_reading);
+  }
+}
+
+void Participant::advance() {
+  if (client_ == nullptr || machine_.is_paused()) {
+    return;
+  }
+  const Instant now = simulation_.get_time();
+  if (client_->get_view_status() == client::ViewStatus::kLive) {
+    get_viewer_record().live_samples.push_back(
+        {now, client_->get_view_session().get_header()->tick});
+  }
+  if (is_sending_ && client_->get_command_session() != nullptr && now >= next_command_time_) {
+    const Duration interval(static_cast<int64_t>(1e9 / options_.commands_per_s));
+    next_command_time_ = std::max(next_command_time_, now - interval) + interval;
+    send_command();
+  }
+}
+
+void Participant::send_command() {
+  Random& random = simulation_.get_random();
+  Tick target_tick;
+  if (const auto& header = client_->get_view_session().get_header();
+      header && random.draw_below(10) == 0) {
+    target_tick = {header->tick.value + 1 + random.draw_below(limits::kScheduleAheadTicksMax)};
+  }
+  record_.commands.push_back(
+      {.session_id = client_->get_command_session()->get_session_id(),
+       .payload = draw_payload(),
+       .target_tick = target_tick,
+       .is_within_rate_limit = options_.commands_per_s <= limits::kCommandsPerSecondMax});
+  const auto id = client_->submit_command(record_.commands.back().payload, target_tick);
+  if (id) {
+    command_indexes_[*id] = record_.commands.size() - 1;
+  } else {
+    record_.commands.back().refusals.push_back(id.error().code);
+  }
+  machine_.request_poll();
+}
+
+Bytes Participant::draw_payload() {
+  Random& random = simulation_.get_random();
+  const auto draw_value = [&](double limit) { return (2 * random.draw_fraction() - 1) * limit; };
+  const auto draw_body_id = [&] {
+    return BodyId{created_ids_[random.draw_below(created_ids_.size())]};
+  };
+  const uint64_t choice = random.draw_below(100);
+  if (created_ids_.empty() || choice < 3) {
+    return world::encode_command(world::ClaimRoverCommand{});
+  }
+  if (choice < 9) {
+    return world::encode_command(world::SpawnCommand{
+        {.shape = physics::make_box(physics::to_fixed(0.3), physics::to_fixed(0.2)),
+         .position = {physics::to_fixed(draw_value(2)), physics::to_fixed(2 + draw_value(1))}}});
+  }
+  if (choice < 13) {
+    return world::encode_command(world::JointCommand{
+        {.body_a = draw_body_id(), .body_b = draw_body_id(), .length = physics::to_fixed(1)}});
+  }
+  if (choice < 19) {
+    return world::encode_command(world::RemoveBodyCommand{draw_body_id()});
+  }
+  if (choice < 21) {
+    return "not a command";
+  }
+  return world::encode_command(world::ForceCommand{
+      .force = {physics::to_force(draw_value(200)), physics::to_force(draw_value(200))},
+      .duration_ticks = static_cast<uint8_t>(1 + random.draw_below(10))});
+}
+
+std::optional<std::string> Participant::find_progress_obstacle(Instant start_time) const {
+  if (client_->get_view_status() != client::ViewStatus::kLive) {
+    return fmt::format("the view of {} is {}", options_.name,
+                       get_status_name(client_->get_view_status()));
+  }
+  if (client_->get_command_session() != nullptr && last_acknowledgement_time_ < start_time) {
+    return fmt::format("{} got no acknowledgement", options_.name);
+  }
+  return std::nullopt;
+}
+
+bool Participant::has_unresolved_commands() const {
+  const client::CommandSession* session = client_->get_command_session();
+  return session != nullptr && session->get_unresolved_count() > 0;
+}
+
+CommandRecord& Participant::get_command_record(client::CommandId id) {
+  // submit_command() reports the first copy before it returns the id.
+  return record_
+      .commands[command_indexes_.try_emplace(id, record_.commands.size() - 1).first->second];
+}
+
+void Participant::on_command_sent(client::CommandId id, uint64_t sequence) {
+  get_command_record(id).sequences.push_back(sequence);
+}
+
+void Participant::on_command_acknowledged(client::CommandId id,
+                                          const protocol::Acknowledgement& acknowledgement) {
+  CommandRecord& command = get_command_record(id);
+  command.acknowledgements.push_back(acknowledgement.command);
+  last_acknowledgement_time_ = simulation_.get_time();
+  if (command.target_tick == Tick{}) {
+    record_.commit_times.try_emplace(acknowledgement.command.tick, simulation_.get_time());
+  }
+}
+
+void Participant::on_command_refused(client::CommandId id, const Error& error) {
+  spdlog::debug("command {} was refused: {}", id, error.message);
+  get_command_record(id).refusals.push_back(error.code);
+}
+
+void Participant::on_command_applied(const client::AppliedCommand& command) {
+  if (command.result && command.result->value != 0) {
+    created_ids_.push_back(command.result->value);
+  }
+}
+
+void Participant::on_view_update(const client::ViewUpdate& update) {
+  get_viewer_record().updates.push_back({simulation_.get_time(), update.header,
+                                         update.snapshot_reason.has_value(),
+                                         hash_bytes(update.payload)});
+  record_.commit_times.try_emplace(update.header.tick, simulation_.get_time());
+}
+
+void Participant::on_view_error(const Error& error) {
+  get_viewer_record().errors.push_back(error);
+}
+
+}  // namespace tickarena::dst

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "dst/record.hpp"
+#include "native_client/native_client.hpp"
+#include "support/simulation.hpp"
+
+namespace tickarena::dst {
+
+struct ParticipantOptions {
+  std::string name;
+  JoinResponse join;
+  /// Ignored for a spectator.
+  double commands_per_s = 10;
+};
+
+/// A production client on its own machine, which sends random commands and records what it sees.
+class Participant final : private client::ArenaObserver {
+ public:
+  Participant(Simulation& simulation, ArenaRecord& record, ParticipantOptions options);
+
+  /// Starts the client unless it runs. It continues the session of the previous one.
+  void start();
+  /// Kills the client, keeping only its session checkpoint.
+  void stop();
+  void set_sending(bool is_sending) { is_sending_ = is_sending; }
+  /// Stops or resumes reading from the current router connection.
+  void set_view_reading(bool is_reading);
+  /// Records the view's status and, if one is due, sends a command. Call it every few milliseconds.
+  void advance();
+
+  /// Returns why the client has not been served since `start_time`, or nothing if it has.
+  [[nodiscard]] std::optional<std::string> find_progress_obstacle(Instant start_time) const;
+  [[nodiscard]] bool has_unresolved_commands() const;
+  [[nodiscard]] SimulatedMachine& get_machine() { return machine_; }
+  [[nodiscard]] ArenaId get_arena_id() const { return record_.arena_id; }
+
+ private:
+  void on_command_sent(client::CommandId id, uint64_t sequence) override;
+  void on_command_acknowledged(client::CommandId id,
+                               const protocol::Acknowledgement& acknowledgement) override;
+  void on_command_refused(client::CommandId id, const Error& error) override;
+  void on_command_applied(const client::AppliedCommand& command) override;
+  void on_view_update(const client::ViewUpdate& update) override;
+  void on_view_error(const Error& error) override;
+
+  void send_command();
+  Bytes draw_payload();
+  CommandRecord& get_command_record(client::CommandId id);
+  ViewerRecord& get_viewer_record() { return record_.viewers[viewer_index_]; }
+
+  Simulation& simulation_;
+  ArenaRecord& record_;
+  ParticipantOptions options_;
+  SimulatedMachine& machine_;
+  /// Null while stopped.
+  NativeClient* client_ = nullptr;
+  std::optional<client::SessionCheckpoint> checkpoint_;
+  size_t viewer_index_ = 0;
+  /// Indexes into ArenaRecord::commands.
+  std::map<client::CommandId, size_t> command_indexes_;
+  /// Ids that this participant's commands created, of bodies and joints alike.
+  std::vector<uint32_t> created_ids_;
+  bool is_sending_ = true;
+  Instant next_command_time_{};
+  Instant last_acknowledgement_time_{};
+};
+
+}  // namespace tickarena::dst

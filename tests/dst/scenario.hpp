@@ -1,0 +1,25 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "dst/record.hpp"
+
+namespace tickarena::dst {
+
+struct ScenarioResult {
+  std::vector<Violation> violations;
+  /// The mark_branch() names that the run reached.
+  std::set<std::string, std::less<>> branches;
+  /// Equal for equal seeds.
+  uint64_t trace_hash = 0;
+  uint64_t acknowledged_count = 0;
+  uint64_t frame_count = 0;
+};
+
+/// Runs the cluster, clients and faults that `seed` determines, heals the faults, demands
+/// progress, and checks every promise. Log messages carry the simulated time and host.
+[[nodiscard]] ScenarioResult run_scenario(uint64_t seed);
+
+}  // namespace tickarena::dst
