@@ -112,8 +112,8 @@ void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output) {
     const auto distance =
         body.shape == view::ShapeKind::kCircle
             ? intersect_circle(center, extent.real())
-            : intersect_polygon(
-                  center, std::polar(1.0, physics::to_radians(pose.angle) - ray.angle), body);
+            : intersect_polygon(center,
+                                std::polar(1.0, physics::to_radians(pose.angle) - ray.angle), body);
     if (distance && *distance <= nearest_distance) {
       nearest_distance = *distance;
       nearest_id = body.id;

@@ -4,6 +4,7 @@
 
 #include "cli/admin_commands.hpp"
 #include "cli/json_api.hpp"
+#include "cli/log_commands.hpp"
 #include "cli/node_command.hpp"
 #include "cli/replay_command.hpp"
 #include "cli/up_command.hpp"
@@ -28,6 +29,7 @@ class CommandLine {
     add_arena_commands();
     add_token_command();
     add_replay_command();
+    add_log_commands();
   }
 
   int run(int argument_count, char** arguments) {
@@ -195,6 +197,27 @@ class CommandLine {
         ->required();
   }
 
+  void add_log_commands() {
+    CLI::App& log = *app_.add_subcommand("log", "Inspect or rescue the logs of one sequencer");
+    log.require_subcommand(1);
+    const auto add_log_command = [&](const char* name, const char* summary,
+                                     Action action) -> CLI::App& {
+      CLI::App& command = add_command(log, name, summary, std::move(action));
+      command.add_option("--config", config_file_, "The running sequencer's configuration")
+          ->required();
+      add_json_flag(command);
+      return command;
+    };
+    add_log_command("status", "Show each partition's state on the sequencer, and what it waits for",
+                    [this] { return show_log_status(config_file_, prints_json_); });
+    CLI::App& recover = add_log_command(
+        "force-recovery", "Continue partitions whose majority is lost for good; may lose data",
+        [this] { return force_recovery(config_file_, recovery_, prints_json_); });
+    recover.add_option("--partition", recovery_.partition_id, "Default: all without a leader");
+    recover.add_flag("--accept-data-loss", recovery_.accepts_data_loss,
+                     "Without this flag, only report what may be lost");
+  }
+
   CLI::App app_{"Shared physics arenas on a replicated, deterministic simulation.", "tickarena"};
   Action action_;
   bool prints_json_ = false;
@@ -204,6 +227,7 @@ class CommandLine {
   bool is_check_only_ = false;
   CreateArenaOptions create_;
   TokenOptions token_;
+  RecoveryOptions recovery_;
   uint64_t arena_id_ = 0;
   uint32_t ttl_s_ = 7 * 86'400;
   std::string path_;

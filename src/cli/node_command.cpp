@@ -1,5 +1,6 @@
 #include "cli/node_command.hpp"
 
+#include <arpa/inet.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -8,6 +9,7 @@
 #include <csignal>
 #include <thread>
 
+#include "config/address.hpp"
 #include "config/config_file.hpp"
 #include "local_cluster/cluster_directory.hpp"
 #include "node/node.hpp"
@@ -103,6 +105,12 @@ RuntimeOptions make_runtime_options(const NodeConfig& config) {
                          .live_thread_count = config.thread_count,
                          .tls = {.certificate_file = config.client.tls_certificate_file,
                                  .private_key_file = config.client.tls_private_key_file}};
+  // Links leave from the node's own address, so that packet filters can tell nodes apart.
+  const std::string host = parse_host_and_port(config.peer_address)->host;
+  if (in_addr ignored{};
+      config.peer_listen_address.empty() && inet_pton(AF_INET, host.c_str(), &ignored) == 1) {
+    options.source_ip_address = host;
+  }
   if (config.role == NodeRole::kRouter) {
     // With several viewer loops, one more loop verifies frames.
     const size_t viewer_loop_count =

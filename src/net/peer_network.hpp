@@ -22,6 +22,7 @@ enum class Channel : uint8_t {
   kReplica = 7,     ///< Ticks, hashes and checkpoints, between sequencer and simulator.
   kWatch = 8,       ///< Replica sets and arena status, between router and sequencer.
   kFrame = 9,       ///< Frames and snapshots, to a router from a simulator or another router.
+  kOperator = 10,   ///< Log status and forced recovery, between the CLI and a sequencer.
 };
 
 /// Messages are ordered within a lane only.

@@ -73,6 +73,7 @@ Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resou
   auto log_host = LogHost::open(environment_, network_, resources.log_options);
   TICKARENA_RETURN_IF_ERROR(log_host);
   log_host_ = std::move(*log_host);
+  operator_service_ = std::make_unique<OperatorService>(network_, *log_host_);
   blob_store_ = std::make_unique<BlobStore>(environment_, network_);
   if (std::ranges::count(config.cluster.controllers, config.node_id, &ControllerConfig::node_id) >
       0) {

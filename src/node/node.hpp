@@ -7,6 +7,7 @@
 #include "config/node_config.hpp"
 #include "controller/controller.hpp"
 #include "gateway/gateway.hpp"
+#include "node/operator_service.hpp"
 #include "router/router.hpp"
 #include "sequencer/sequencer.hpp"
 #include "simulator/simulator.hpp"
@@ -53,6 +54,7 @@ class Node {
   PeerNetwork network_;
   ClusterClient cluster_;
   std::unique_ptr<LogHost> log_host_;
+  std::unique_ptr<OperatorService> operator_service_;
   std::unique_ptr<BlobStore> blob_store_;
   std::unique_ptr<Controller> controller_;
   std::unique_ptr<Sequencer> sequencer_;

@@ -13,6 +13,10 @@ const TEMPLATES = [
   { kind: "demo", name: "Playground", summary: "Crates, balls and chains to push around" },
   { kind: "field", name: "Open field", summary: "Scattered crates and balls, seen from above" },
   { kind: "maze", name: "Maze", summary: "Walls to steer around by hand or by program" },
+  { kind: "sumo", name: "Sumo ring", summary: "Push the other rovers out" },
+  { kind: "pile", name: "Ball pit", summary: "A heap under gravity, seen from the side" },
+  { kind: "pendulums", name: "Pendulum lab", summary: "Measure periods and energy" },
+  { kind: "chains", name: "Chains", summary: "Jointed bodies to pull and untangle" },
   { kind: "empty", name: "Empty", summary: "A bare floor to build on" },
 ];
 

@@ -1,0 +1,154 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "local_cluster/local_cluster.hpp"
+#include "student_group.hpp"
+#include "test_tools.hpp"
+
+namespace tickarena {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr size_t kStudentCount = 10;
+/// One second of commands.
+constexpr size_t kCommandCount = 25;
+
+/// A cluster of real processes with one arena under load.
+class LoadedCluster {
+ public:
+  explicit LoadedCluster(LocalClusterOptions options = {}) {
+    options.data_directory = directory_.get_path();
+    cluster = get_value(LocalCluster::start(options));
+    get_value(cluster->wait_until_ready(kTestTimeout));
+    const Json arena = run_client_command({"arena", "create", "Test", "--template", "field"});
+    arena_id_ = ArenaId{arena.at("id").get<uint64_t>()};
+    const std::string link = arena.at("links").at("student");
+    ApiEndpoint endpoint = get_admin_endpoint();
+    endpoint.token = link.substr(link.find('=') + 1);
+    students = std::make_unique<StudentGroup>(endpoint, kStudentCount);
+    students->run_until_acknowledged(kCommandCount);
+  }
+
+  Json show_arena() {
+    return run_client_command({"arena", "show", std::to_string(arena_id_.value)});
+  }
+  NodeId find_leader() { return {show_arena().at("leader_node_id").get<uint32_t>()}; }
+
+  /// Kills the nodes while a command of each student is in flight.
+  void kill_nodes(const std::vector<NodeId>& node_ids) {
+    students->run_until_acknowledged(2);
+    students->run_until_sent();
+    for (const NodeId node_id : node_ids) {
+      cluster->kill_node(node_id);
+    }
+  }
+
+  void check_promises() {
+    students->run_until_acknowledged(kCommandCount);
+    students->run_until_resolved();
+    get_value(cluster->wait_until_ready(kTestTimeout));
+    students->check_history(*get_value(ApiClient::create(get_admin_endpoint())), arena_id_);
+    const Json replay = run_client_command({"replay", std::to_string(arena_id_.value)});
+    EXPECT_GT(replay.at("matched_hash_count"), 0);
+    EXPECT_GE(replay.at("command_count"), 2 * kCommandCount * kStudentCount);
+    EXPECT_THAT(cluster->collect_exits(), ::testing::IsEmpty());
+  }
+
+ private:
+  ApiEndpoint get_admin_endpoint() {
+    return cluster->get_admin_endpoint(cluster->get_node_ids(NodeRole::kGateway).front());
+  }
+
+  Json run_client_command(std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--data-directory", directory_.get_path()});
+    return run_json_command(std::move(arguments));
+  }
+
+  TemporaryDirectory directory_;
+  ArenaId arena_id_;
+
+ public:
+  std::unique_ptr<LocalCluster> cluster;
+  std::unique_ptr<StudentGroup> students;
+};
+
+TEST(ProcessFailure, KilledLeaderLosesNoAcknowledgedCommand) {
+  LoadedCluster test;
+  const NodeId leader_id = test.find_leader();
+  test.kill_nodes({leader_id});
+  test.students->run_until_acknowledged(kCommandCount);
+  EXPECT_NE(test.find_leader(), leader_id);
+  get_value(test.cluster->restart_node(leader_id));
+  test.check_promises();
+}
+
+TEST(ProcessFailure, FrozenLeaderIsReplacedAndReturnsHarmlessly) {
+  LoadedCluster test;
+  const NodeId leader_id = test.find_leader();
+  test.students->run_until_sent();
+  test.cluster->pause_node(leader_id);
+  test.students->run_until_acknowledged(2 * kCommandCount);
+  test.cluster->resume_node(leader_id);
+  test.check_promises();
+}
+
+TEST(ProcessFailure, AllNodesKilledAndRestartedLoseNoAcknowledgedCommand) {
+  LoadedCluster test({.uses_tls = true});
+  std::vector<NodeId> node_ids;
+  for (const LocalNode& node : test.cluster->get_nodes()) {
+    node_ids.push_back(node.config.node_id);
+  }
+  test.kill_nodes(node_ids);
+  test.students->run_until("stale views", [&] { return !test.students->is_any_view_live(); });
+  for (const NodeId node_id : node_ids) {
+    get_value(test.cluster->restart_node(node_id));
+  }
+  test.check_promises();
+}
+
+TEST(ProcessFailure, DivergedReplicaIsReplacedAndNeverSeen) {
+  LoadedCluster test({.uses_distinct_addresses = true, .enable_fault_injection = true});
+  const Json replica = test.show_arena().at("replicas").at(0);
+  kill(test.cluster->get_process_id({replica.at("node_id").get<uint32_t>()}).value(), SIGUSR1);
+  wait_until("the fence", [&] {
+    test.students->run_until_acknowledged(2);
+    return std::ranges::count(test.show_arena().at("replicas"), replica) == 0;
+  });
+  test.check_promises();
+}
+
+TEST(ProcessFailure, ForcedRecoveryContinuesFromTheOnlySurvivingDisk) {
+  LoadedCluster test;
+  const LocalNode& survivor = test.cluster->get_node(test.find_leader());
+  const std::vector<std::string> command = {"log", "force-recovery", "--config",
+                                            survivor.config_file};
+  EXPECT_THAT(run_command(command).output, HasSubstr("no partition of this sequencer lacks"));
+
+  std::vector<NodeId> lost_ids = test.cluster->get_node_ids(NodeRole::kSequencer);
+  std::erase(lost_ids, survivor.config.node_id);
+  test.kill_nodes(lost_ids);
+  wait_until("a dry run for all partitions", [&] {
+    const Json members = run_json_command({"log", "status", "--config", survivor.config_file});
+    return std::ranges::all_of(members,
+                               [](auto& item) { return item.at("leader_id").is_null(); }) &&
+           run_command(command).exit_cause == "exit code 0";
+  });
+  EXPECT_THAT(run_command(command).output, HasSubstr("Nothing was changed"));
+
+  std::vector<std::string> accepted_command = command;
+  accepted_command.emplace_back("--accept-data-loss");
+  for (const Json& result : run_json_command(accepted_command)) {
+    EXPECT_EQ(result.at("outcome"), "recovered");
+  }
+  for (const NodeId node_id : lost_ids) {
+    std::filesystem::remove_all(test.cluster->get_node(node_id).config.data_directory);
+    get_value(test.cluster->restart_node(node_id));
+  }
+  // The survivor led the arena, so it holds every acknowledged command.
+  test.check_promises();
+}
+
+}  // namespace
+}  // namespace tickarena

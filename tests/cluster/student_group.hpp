@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "api_client/api_client.hpp"
+#include "native_client/native_client.hpp"
+
+namespace tickarena {
+
+/// Students on real sockets who each send 25 distinct commands per second, and who record every
+/// outcome and every hash that they see. They run only inside the run_ methods.
+class StudentGroup final : private Poller {
+ public:
+  /// `endpoint.token` is that of a student link.
+  StudentGroup(const ApiEndpoint& endpoint, size_t student_count);
+  ~StudentGroup() override;
+
+  /// Each run_ method throws after kTestTimeout.
+  void run_until(const std::string& description, const std::function<bool()>& condition);
+  /// Returns once every student has `count` further acknowledgements.
+  void run_until_acknowledged(size_t count);
+  /// Returns just after the next round of commands has left.
+  void run_until_sent();
+  /// Stops sending, and returns once every command has its outcome.
+  void run_until_resolved();
+
+  [[nodiscard]] bool is_any_view_live() const;
+
+  /// Expects that the log holds each acknowledged command once, at its tick and index, and no
+  /// other command, and that its hashes are those that the students saw.
+  void check_history(ApiClient& admin, ArenaId arena_id) const;
+
+ private:
+  class Student;
+
+  Instant poll() override;
+
+  std::unique_ptr<Runtime> runtime_;
+  ClientHost host_;
+  GatewayApi api_;
+  std::vector<std::unique_ptr<Student>> students_;
+  Instant next_send_time_{};
+  int32_t command_count_ = 0;
+};
+
+}  // namespace tickarena

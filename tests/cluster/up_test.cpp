@@ -1,0 +1,158 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "config/text_file.hpp"
+#include "local_cluster/cluster_directory.hpp"
+#include "student_group.hpp"
+#include "test_tools.hpp"
+
+namespace tickarena {
+namespace {
+
+using ::testing::HasSubstr;
+
+/// A zombie counts as ended: an orphan stays one until the init process reaps it.
+bool is_process_running(pid_t process_id) {
+  const auto status = read_text_file(fmt::format("/proc/{}/stat", process_id), SIZE_MAX);
+  return status && status->find(") Z ") == std::string::npos;
+}
+
+bool is_any_node_running(const Json& description) {
+  return std::ranges::any_of(description.at("nodes"), [](const Json& node) {
+    return is_process_running(node.at("process_id"));
+  });
+}
+
+ApiEndpoint get_student_endpoint(const Json& description) {
+  const std::string link = description.at("links").at("student");
+  return {link.substr(0, link.find("/#")), link.substr(link.find('=') + 1)};
+}
+
+void expect_failure(const CommandResult& result, const std::string& expected_text) {
+  EXPECT_EQ(result.exit_cause, "exit code 1");
+  EXPECT_THAT(result.output, HasSubstr(expected_text));
+}
+
+class Up : public ::testing::Test {
+ protected:
+  std::vector<std::string> add_directory(std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--data-directory", directory_.get_path() / "data"});
+    return arguments;
+  }
+
+  Json start_up() {
+    up_ = std::make_unique<CommandProcess>(add_directory({"up", "--port", "0", "--json"}));
+    return up_->wait_for_json();
+  }
+
+  void stop_up() {
+    up_->send_signal(SIGINT);
+    EXPECT_EQ(up_->wait_for_exit().exit_cause, "exit code 0");
+  }
+
+  TemporaryDirectory directory_;
+  std::unique_ptr<CommandProcess> up_;
+};
+
+TEST_F(Up, SecondStartHasTheSameArenasStateAndLinks) {
+  const Json first = start_up();
+  EXPECT_EQ(first.at("nodes").size(), 10);
+  run_json_command(add_directory({"arena", "create", "教室 <b>1</b>", "--template", "maze"}));
+  StudentGroup students(get_student_endpoint(first), 2);
+  students.run_until_acknowledged(10);
+  stop_up();
+  EXPECT_FALSE(is_any_node_running(first));
+
+  const Json second = start_up();
+  EXPECT_EQ(second.at("arena_id"), first.at("arena_id"));
+  std::vector<std::string> names;
+  for (const Json& arena : run_json_command(add_directory({"arena", "list"}))) {
+    names.push_back(arena.at("name"));
+  }
+  EXPECT_THAT(names, ::testing::UnorderedElementsAre("Demo arena", "教室 <b>1</b>"));
+  students.run_until_acknowledged(10);
+  students.run_until_resolved();
+  const NodeConfig gateway = get_value(load_gateway_config(directory_.get_path() / "data"));
+  const auto admin = get_value(ApiClient::create(get_value(make_admin_endpoint(gateway, 1h))));
+  students.check_history(*admin, ArenaId{first.at("arena_id").get<uint64_t>()});
+  StudentGroup(get_student_endpoint(first), 1).run_until_acknowledged(1);
+  stop_up();
+}
+
+TEST_F(Up, RestartsDeadNodesAndLeavesNoneWhenKilled) {
+  const Json description = start_up();
+  for (const Json& node : description.at("nodes")) {
+    if (node.at("name") == "gateway-1") {
+      kill(node.at("process_id"), SIGKILL);
+    }
+  }
+  wait_until("the restart", [&] {
+    return up_->read_output().find("gateway-1 ended with signal 9") != std::string::npos &&
+           run_command(add_directory({"status"})).exit_cause == "exit code 0";
+  });
+  kill(description.at("nodes").at(0).at("process_id"), SIGSTOP);
+  up_->send_signal(SIGKILL);
+  wait_until("the end of all nodes", [&] { return !is_any_node_running(description); });
+}
+
+TEST_F(Up, NamesABusyPortOrDirectory) {
+  const std::string url = start_up().at("url");
+  const std::string port = url.substr(url.rfind(':') + 1);
+  expect_failure(run_command(add_directory({"up", "--port", "0"})), "is in use by another");
+  expect_failure(
+      run_command({"up", "--port", port, "--data-directory", directory_.get_path() / "other"}),
+      "cannot listen on 127.0.0.1:" + port);
+  expect_failure(run_command(add_directory({"up", "--sequencers", "2"})), "sequencer_count=2");
+  EXPECT_EQ(run_command({"up", "--port", "eighty"}).exit_cause, "exit code 2");
+}
+
+TEST_F(Up, ExportedHistoryReplaysWithoutAClusterUnlessDamaged) {
+  const Json description = start_up();
+  StudentGroup(get_student_endpoint(description), 2).run_until_acknowledged(25);
+  const std::string path = directory_.get_path() / "demo.history";
+  const Json saved =
+      run_json_command(add_directory({"arena", "export", description.at("arena_id").dump(), path}));
+  stop_up();
+
+  const Json replay = run_json_command({"replay", path});
+  EXPECT_EQ(replay.at("tick_count"), saved.at("tick_count"));
+  EXPECT_GE(replay.at("command_count"), 50);
+  EXPECT_GT(replay.at("matched_hash_count"), 0);
+
+  std::string content = get_value(read_text_file(path, SIZE_MAX));
+  get_value(write_private_file(path, content.substr(0, content.size() - 1)));
+  expect_failure(run_command({"replay", path}), "is truncated");
+  content[content.size() / 2] ^= 1;
+  get_value(write_private_file(path, content));
+  expect_failure(run_command({"replay", path}), "checksum mismatch");
+}
+
+TEST_F(Up, TeacherTokenManagesOnlyItsOwnArenas) {
+  const Json description = start_up();
+  const std::string token =
+      run_json_command(add_directory({"token", "--role", "teacher", "--subject", "ada"}))
+          .at("token");
+  const auto as_teacher = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--url", description.at("url"), "--token", token});
+    return arguments;
+  };
+  const std::string scene_file = directory_.get_path() / "scene.json";
+  std::ofstream(scene_file) << "{\r\n\"kind\": \"field\",\r\n\"bodys\": 5\r\n}";
+  const auto create_command = as_teacher({"arena", "create", "Mine", "--scene", scene_file});
+  expect_failure(run_command(create_command), "line 3");
+  std::ofstream(scene_file) << R"({"kind": "field", "bodies": 5})";
+  const std::string id = run_json_command(create_command).at("id").dump();
+
+  EXPECT_EQ(run_json_command(as_teacher({"arena", "list"})).size(), 1);
+  EXPECT_EQ(run_json_command(as_teacher({"arena", "links", id})).size(), 3);
+  EXPECT_EQ(
+      run_command(as_teacher({"arena", "delete", description.at("arena_id").dump()})).exit_cause,
+      "exit code 1");
+  run_json_command(as_teacher({"arena", "delete", id}));
+  expect_failure(run_command(as_teacher({"arena", "show", id, "--json"})), "not_found");
+}
+
+}  // namespace
+}  // namespace tickarena
