@@ -1,0 +1,74 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { Api, parseLink } from "tickarena";
+
+/** Generous, because the tests also run on two loaded cores. */
+export const TIMEOUT_MS = 60_000;
+
+export function getRepositoryPath(path) {
+  return fileURLToPath(new URL(`../../${path}`, import.meta.url));
+}
+
+export const EXECUTABLE = process.env.TICKARENA ?? getRepositoryPath("build/release/bin/tickarena");
+
+/** Polls `getValue` and returns its first truthy result. */
+export async function waitUntil(getValue) {
+  const deadline = performance.now() + TIMEOUT_MS;
+  for (;;) {
+    const value = await getValue();
+    if (value) {
+      return value;
+    }
+    if (performance.now() > deadline) {
+      throw new Error(`timeout while waiting for ${getValue}`);
+    }
+    await sleep(20);
+  }
+}
+
+/** Runs `tickarena up` on free ports, in a temporary directory. */
+export async function startCluster() {
+  const directory = await mkdtemp(join(tmpdir(), "tickarena-e2e-"));
+  const options = ["up", "--json", "--port", "0", "--data-directory", directory];
+  const child = spawn(EXECUTABLE, options, { stdio: ["ignore", "pipe", "inherit"] });
+  process.on("exit", () => child.kill());
+  const exit = once(child, "exit");
+  const [line] = await Promise.race([
+    once(createInterface(child.stdout), "line"),
+    exit.then(([code]) => Promise.reject(new Error(`tickarena up ended with exit code ${code}`))),
+  ]);
+  const { url, links, nodes } = JSON.parse(line);
+  const api = new Api(parseLink(links.dashboard));
+  return {
+    url,
+    links,
+    api,
+    directory,
+    /** Returns the id and the links of a new arena. */
+    async createArena(scene, name = "Test arena") {
+      const arena = { id: (await api.createArena(name, scene)).id };
+      for (const role of ["teacher", "student", "spectator"]) {
+        arena[role] = (await api.createLink(arena.id, role)).url;
+      }
+      return arena;
+    },
+    /** Signals the first processes of the selected nodes. `up` restarts those that die. */
+    signalNodes(isSelected, signal) {
+      nodes.filter(isSelected).forEach((node) => process.kill(node.process_id, signal));
+    },
+    async stop() {
+      child.kill("SIGINT");
+      await exit;
+      await rm(directory, { recursive: true });
+    },
+  };
+}
+
+export const isRouter = (node) => node.name.startsWith("router");
+export const isSequencer = (node) => node.name.startsWith("sequencer");
