@@ -1,0 +1,177 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { after, before, test } from "node:test";
+import { promisify } from "node:util";
+import { joinArena } from "tickarena";
+import {
+  getRepositoryPath,
+  isRouter,
+  isSequencer,
+  startCluster,
+  TIMEOUT_MS,
+  waitUntil,
+} from "./cluster.js";
+
+const BALL = { shape: "circle", radius: 0.25 };
+
+let cluster;
+before(async () => (cluster = await startCluster()));
+after(() => cluster.stop());
+
+async function join(context, link, options) {
+  const arena = await joinArena(link, { timeoutMs: TIMEOUT_MS, ...options });
+  context.after(() => arena.close());
+  return arena;
+}
+
+function assertNear(actual, expected, tolerance = 0.005) {
+  assert.ok(Math.abs(actual - expected) <= tolerance, `${actual} is not near ${expected}`);
+}
+
+function assertRefused(outcome, code, pattern = /./) {
+  assert.deepEqual([outcome.status, outcome.code], ["refused", code]);
+  assert.match(outcome.message, pattern);
+}
+
+test("each join of a link is a new participant, and an identity token returns to one", async (t) => {
+  const { student } = await cluster.createArena({ kind: "empty" });
+  const [first, second] = [await join(t, student), await join(t, student)];
+  assert.notEqual(first.getRover().id, second.getRover().id);
+  const again = await join(t, student, { identityToken: first.identityToken });
+  assert.equal(again.getRover().id, first.getRover().id);
+  assert.equal(again.getRover().ownerId, first.participantId);
+});
+
+test("a command resolves to its tick and result, in SI units", async (t) => {
+  const links = await cluster.createArena({ kind: "empty" });
+  const arena = await join(t, links.student, { claimsRover: false });
+  const box = await arena.spawnBody({ shape: "box", width: 2, height: 1, x: 4, y: -1, angle: 0 });
+  assert.equal(box.status, "applied");
+  assert.ok(arena.tickInfo.tick >= box.tick);
+  const body = arena.getBody(box.id);
+  assert.deepEqual([body.width, body.height, body.x, body.y], [2, 1, 4, -1]);
+
+  const vertices = [{ x: -1, y: -1 }, { x: 1, y: 0 }, { x: 0, y: 1 }];
+  const polygon = await arena.spawnBody({ shape: "polygon", vertices, x: 0, y: 4 });
+  assert.deepEqual(arena.getBodies().find(({ id }) => id === polygon.id).vertices, vertices);
+  const ball = await arena.spawnBody({ ...BALL, x: 0, y: -4 });
+  assert.deepEqual(arena.castRay({ x: 0, y: -1 }, 0, 5), { bodyId: box.id, distance: 3 });
+  assertNear(arena.castRay({ x: 0, y: 0 }, -Math.PI / 2, 5).distance, 3.75);
+  assertNear(arena.castRay({ x: 0, y: 0 }, Math.PI / 2, 5).distance, 3.5);
+  assert.equal(arena.castRay({ x: 0, y: -1 }, 0, 2.9), undefined);
+
+  const joint = await arena.createJoint({ kind: "spring", bodyA: box.id, bodyB: ball.id });
+  assert.deepEqual(arena.getJoints().map(({ id, kind }) => [id, kind]), [[joint.id, "spring"]]);
+  assert.equal((await arena.removeBody(ball.id)).status, "applied");
+  assert.deepEqual([arena.getBody(ball.id), arena.getJoints()], [undefined, []]);
+  assert.equal((await arena.removeBody(ball.id)).code, "body_not_found");
+
+  const tick = arena.tickInfo.tick + 110;
+  assert.deepEqual(await arena.removeBody(box.id, { tick }), { status: "applied", tick, id: 0 });
+});
+
+test("refusals are typed and name their cause", async (t) => {
+  const links = await cluster.createArena({ kind: "empty" });
+  const [student, spectator] = [await join(t, links.student), await join(t, links.spectator)];
+  assertRefused(await student.applyForce({ x: NaN }), "invalid_argument", /x=NaN/);
+  assertRefused(await student.drive({ left: 1, rigth: 1 }), "invalid_argument", /rigth/);
+  assertRefused(await student.drive({ left: 99, right: 0 }), "invalid_argument", /99/);
+  assertRefused(await student.spawnBody({ shape: "star" }), "invalid_argument", /shape=star/);
+  assertRefused(await student.setPaused(true), "permission_denied");
+  assertRefused(await student.applyForce({ x: 1, tick: 1 }), "tick_closed");
+  assertRefused(await spectator.claimRover(), "permission_denied");
+
+  const burst = await Promise.all(Array.from({ length: 400 }, () => student.applyForce({ x: 1 })));
+  const kinds = new Set(burst.map(({ status, code }) => code ?? status));
+  assert.deepEqual([...kinds].sort(), ["applied", "rate_limited"]);
+  student.close();
+  assertRefused(await student.claimRover(), "unavailable", /closed/);
+
+  await assert.rejects(joinArena(cluster.url), { code: "invalid_argument" });
+  await assert.rejects(joinArena(`${links.student}x`), { code: "unauthenticated" });
+});
+
+test("teacher commands change what students may do", async (t) => {
+  const links = await cluster.createArena({ kind: "empty" });
+  const [teacher, student] = [await join(t, links.teacher), await join(t, links.student)];
+  assert.equal((await teacher.stepOnce()).code, "not_paused");
+  await teacher.setPaused(true);
+  assert.equal(teacher.getProperties().isPaused, true);
+  assert.equal((await teacher.stepOnce()).status, "applied");
+  await teacher.setSpawnLocked(true);
+  assert.equal((await student.spawnBody({ ...BALL, x: 0, y: 0 })).code, "spawn_locked");
+  await teacher.setSpawnLocked(false);
+  await teacher.setPermissions({ bodyQuota: 0 });
+  assert.equal((await student.spawnBody({ ...BALL, x: 0, y: 0 })).code, "quota_exceeded");
+
+  const roverId = student.getRover().id;
+  await teacher.resetWorld();
+  await waitUntil(() => student.getRover().id !== roverId);
+  await teacher.removeParticipant(student.participantId);
+  assert.equal((await student.claimRover()).code, "participant_blocked");
+  assert.equal(student.getRover(), undefined);
+});
+
+test("deleting an arena closes its clients with the reason", async (t) => {
+  const links = await cluster.createArena({ kind: "empty" });
+  const arena = await join(t, links.spectator);
+  const closure = new Promise((resolve) => arena.on("close", resolve));
+  await cluster.api.deleteArena(links.id);
+  assert.equal((await closure).code, "not_found");
+  assert.equal(arena.status, "closed");
+  await assert.rejects(arena.waitForTick(), { code: "not_found" });
+});
+
+for (const [name, kind, pattern] of [
+  ["drive_to_point", "empty", /^Arrived/],
+  ["avoid_walls", "maze", /^Drove/],
+  ["build_bridge", "pendulums", /^Built a bridge of 8 planks/],
+]) {
+  test(`example ${name}`, async () => {
+    const links = await cluster.createArena({ kind });
+    const { stdout } = await promisify(execFile)(
+      process.execPath,
+      [getRepositoryPath(`sdk/typescript/examples/${name}.js`), links.teacher],
+      { timeout: TIMEOUT_MS },
+    );
+    assert.match(stdout, pattern);
+  });
+}
+
+test("a frozen router makes the view stale, and it recovers", async (t) => {
+  const arena = await join(t, cluster.links.spectator);
+  await waitUntil(() => arena.status === "live");
+  cluster.signalNodes(isRouter, "SIGSTOP");
+  try {
+    await waitUntil(() => arena.status !== "live");
+  } finally {
+    cluster.signalNodes(isRouter, "SIGCONT");
+  }
+  await waitUntil(() => arena.status === "live");
+});
+
+// Last, because the restarted nodes have new process ids.
+test("commands apply exactly once while every server is killed", async (t) => {
+  const links = await cluster.createArena({ kind: "empty" });
+  const arena = await join(t, links.teacher);
+  const ticks = [];
+  arena.on("tick", (info) => ticks.push(info));
+  const outcomes = [];
+  for (let index = 0; index < 40; ++index) {
+    outcomes.push(arena.spawnBody({ ...BALL, x: (index % 8) - 4, y: Math.floor(index / 8) }));
+    if (index === 20) {
+      cluster.signalNodes(isSequencer, "SIGKILL");
+    } else if (index === 30) {
+      cluster.signalNodes((node) => !isSequencer(node), "SIGKILL");
+    }
+    await arena.waitForTick();
+  }
+  const statuses = (await Promise.all(outcomes)).map(({ status }) => status);
+  const savedCount = statuses.filter((status) => ["applied", "saved"].includes(status)).length;
+  assert.equal(savedCount + statuses.filter((status) => status === "refused").length, 40);
+  assert.ok(savedCount >= 20);
+  assert.equal(arena.getBodies().filter(({ ownerId }) => ownerId !== 0).length, savedCount);
+  ticks.slice(1).forEach(({ tick, isSnapshot }, index) => {
+    assert.ok(isSnapshot ? tick >= ticks[index].tick : tick === ticks[index].tick + 1);
+  });
+});
