@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "bench/commands.hpp"
+#include "physics_bench/physics_benchmark.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -24,6 +25,7 @@ class CommandLine {
     add_prepare_command();
     add_generator_commands();
     add_report_command();
+    add_physics_command();
   }
 
   int run(int argument_count, char** arguments) {
@@ -141,10 +143,23 @@ class CommandLine {
     add_report_options(command);
   }
 
+  void add_physics_command() {
+    CLI::App& command = add_command("physics", "Time the stepper on one scene",
+                                    [this] { return to_verdict(run_physics_benchmark(physics_)); });
+    command
+        .add_option("--scene", physics_.scene_name,
+                    "field, scrum, pile, classroom, asleep or two_rovers")
+        ->required();
+    command.add_option("--report", physics_.report_file, "Output file (JSON)")->required();
+    command.add_option("--instruction-set", physics_.instruction_set,
+                       "Such as AVX3, AVX2 or SSE4; the default is the best of this CPU");
+  }
+
   CLI::App app_{"Benchmarks of tickarena.", "tickarena-bench"};
   Action action_;
   RunOptions run_;
   GeneratorOptions generator_;
+  PhysicsOptions physics_;
   uint32_t host_count_ = 1;
   uint32_t cores_per_host_ = get_available_cpus().size();
   uint32_t index_ = 0;
