@@ -49,11 +49,11 @@ Json format_group(const GroupStatistics& statistics) {
   add_latency(group, "join_latency_ms", statistics.join_latency);
   add_latency(group, "warmup_join_latency_ms", statistics.warmup_join_latency);
   add_latency(group, "replay_latency_ms", statistics.replay_latency);
-  if (!statistics.due_to_close.is_empty()) {
+  if (!statistics.wait_and_transit.is_empty()) {
     Json& stages = group["stages_ms"];
-    add_latency(stages, "due_to_close", statistics.due_to_close);
-    add_latency(stages, "close_to_ack", statistics.close_to_ack);
-    add_latency(stages, "close_to_view", statistics.close_to_view);
+    add_latency(stages, "wait_and_transit", statistics.wait_and_transit);
+    add_latency(stages, "commit", statistics.commit);
+    add_latency(stages, "ack_to_view", statistics.ack_to_view);
   }
   group["commands"] = {{"offered", statistics.offered_count},
                        {"acknowledged", statistics.acknowledged_count},

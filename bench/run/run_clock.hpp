@@ -15,7 +15,6 @@ class RunClock final : private Poller {
 
   [[nodiscard]] Duration get_elapsed() const { return environment_.get_time() - start_; }
   [[nodiscard]] Instant to_instant(Duration elapsed) const { return start_ + elapsed; }
-  [[nodiscard]] Duration to_elapsed(Instant instant) const { return instant - start_; }
 
   /// Runs `task` once `elapsed` is reached. Tasks for the same time run in the order of the calls.
   void schedule_task(Duration elapsed, Task task) { tasks_.emplace(elapsed, std::move(task)); }

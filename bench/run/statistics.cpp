@@ -111,10 +111,11 @@ class ArenaAnalysis {
       return;
     }
     add_view_latency(command, statistics_.student_steady_latency);
-    if (command.closed_us() != 0) {
-      statistics_.due_to_close.add_sample(command.closed_us() - command.due_us());
-      statistics_.close_to_ack.add_sample(command.resolved_us() - command.closed_us());
-      statistics_.close_to_view.add_sample(command.seen_us() - command.closed_us());
+    if (command.commit_latency_us() != 0 && command.seen_us() != 0) {
+      statistics_.wait_and_transit.add_sample(command.resolved_us() - command.due_us() -
+                                              command.commit_latency_us());
+      statistics_.commit.add_sample(command.commit_latency_us());
+      statistics_.ack_to_view.add_sample(command.seen_us() - command.resolved_us());
     }
   }
 

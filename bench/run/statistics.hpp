@@ -20,9 +20,9 @@ struct GroupStatistics {
   Histogram warmup_join_latency;
   Histogram replay_latency;
   /// The stages of `student_steady_latency`.
-  Histogram due_to_close;
-  Histogram close_to_ack;
-  Histogram close_to_view;
+  Histogram wait_and_transit;
+  Histogram commit;
+  Histogram ack_to_view;
   Histogram frame_bytes;
   uint64_t offered_count = 0;
   uint64_t acknowledged_count = 0;

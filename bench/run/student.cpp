@@ -60,11 +60,7 @@ void Student::on_view_update(const client::ViewUpdate& update) {
   if (outstanding_count_ == 0) {
     seen_ticks_.clear();
   } else {
-    const RunClock& clock = get_context().shard.clock;
-    const bool has_closed_at = update.closed_at && !update.snapshot_reason;
-    seen_ticks_.push_back({update.header.tick,
-                           has_closed_at ? to_record_time(clock.to_elapsed(*update.closed_at)) : 0,
-                           to_record_time(now)});
+    seen_ticks_.push_back({update.header.tick, to_record_time(now)});
     if (seen_ticks_.size() > kSeenTickCountMax) {
       seen_ticks_.pop_front();
     }
@@ -110,7 +106,6 @@ void Student::on_command_applied(const client::AppliedCommand& command) {
   const auto seen = std::ranges::lower_bound(seen_ticks_, command.tick, {}, &SeenTick::tick);
   if (seen != seen_ticks_.end()) {
     record.set_seen_us(seen->seen_us);
-    record.set_closed_us(seen->tick == command.tick ? seen->closed_us : 0);
   }
   if (command.result) {
     record.set_status(command.result->status);

@@ -20,7 +20,6 @@ class Student final : public Viewer {
  private:
   struct SeenTick {
     Tick tick;
-    int64_t closed_us = 0;
     int64_t seen_us = 0;
   };
 

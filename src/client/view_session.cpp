@@ -219,14 +219,13 @@ void ViewSession::handle_control_message(Instant now, const protocol::RouterResp
   }
 }
 
-void ViewSession::deliver_update(Instant now, ViewUpdate update,
+void ViewSession::deliver_update(Instant now, const ViewUpdate& update,
                                  std::optional<Instant> router_closed_at) {
   mark_established(now);
   stream_state_ = stream_state_.value_or(protocol::StreamState::kLive);
   header_ = update.header;
   router_closed_at_ = router_closed_at;
   convert_closed_at(now);
-  update.closed_at = closed_at_;
   observer_.on_view_update(update);
 }
 

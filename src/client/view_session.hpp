@@ -32,8 +32,6 @@ struct ViewUpdate {
   view::FrameHeader header;
   /// Set for a snapshot.
   std::optional<protocol::SnapshotReason> snapshot_reason;
-  /// The earliest local time at which the tick can have closed, if known.
-  std::optional<Instant> closed_at;
   /// The encoded frame or snapshot, valid during the call only.
   ByteView payload;
   /// The size of the WebSocket message, without its header.
@@ -91,7 +89,8 @@ class ViewSession final : public Session {
   Result<void> handle_snapshot(Instant now, const protocol::Snapshot& snapshot,
                                size_t message_size);
   void handle_control_message(Instant now, const protocol::RouterResponse& response);
-  void deliver_update(Instant now, ViewUpdate update, std::optional<Instant> router_closed_at);
+  void deliver_update(Instant now, const ViewUpdate& update,
+                      std::optional<Instant> router_closed_at);
   void send_clock_probe(Instant now);
   void convert_closed_at(Instant now);
   void report_status(Instant now);
