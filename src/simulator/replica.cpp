@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/coverage.hpp"
+#include "base/random.hpp"
 
 namespace tickarena {
 namespace {
@@ -45,6 +46,7 @@ Replica::Replica(ReplicaServices& services, const pb::ReplicaAssignment& assignm
                                                : std::nullopt),
       publisher_(services.routers, arena_id_, replica_id_) {
   queue_.raise_committed_tick({assignment.committed_tick()});
+  job_.view_check_phase = mix_bits(mix_bits(arena_id_.value) + replica_id_.value);
 }
 
 bool Replica::renew_assignment(const pb::ReplicaAssignment& assignment) {

@@ -9,9 +9,8 @@ namespace tickarena {
 namespace {
 
 /// Frames do not reveal corruption of a resting body's encoder state, so the whole view is checked
-/// once in this many ticks on average. The state hash selects the ticks, which spreads the checks
-/// of different arenas.
-constexpr uint64_t kViewCheckIntervalTicks = 256;
+/// once in this many ticks.
+constexpr uint64_t kViewCheckIntervalTicks = 512;
 
 void apply_fault(SeededFault fault, FrameProducer& producer) {
   if (fault.kind == ReplicaFault::kEncoderState) {
@@ -21,7 +20,7 @@ void apply_fault(SeededFault fault, FrameProducer& producer) {
   }
 }
 
-std::optional<Divergence> run_tick(const TickInput& input, FrameProducer& producer,
+std::optional<Divergence> run_tick(const TickInput& input, uint64_t view_check_phase, FrameProducer& producer,
                                    TickOutput& output) {
   thread_local std::vector<world::TickCommand> commands;
   commands.clear();
@@ -37,7 +36,7 @@ std::optional<Divergence> run_tick(const TickInput& input, FrameProducer& produc
     return Divergence{input.tick, fmt::format("state_hash={:016x} is not the logged {:016x}",
                                               output.state_hash, *input.logged_hash)};
   }
-  if (output.state_hash % kViewCheckIntervalTicks == 0 && !producer.get_view().is_intact()) {
+  if ((input.tick.value + view_check_phase) % kViewCheckIntervalTicks == 0 && !producer.get_view().is_intact()) {
     return Divergence{input.tick, "field=encoder_state does not match the view hash"};
   }
   return std::nullopt;
@@ -61,7 +60,7 @@ void ReplicaJob::run(const Environment& environment) {
   outputs.resize(ticks.size());
   const Instant start_time = environment.get_time();
   for (size_t index = 0; index < outputs.size(); ++index) {
-    divergence = run_tick(ticks[index], *producer, outputs[index]);
+    divergence = run_tick(ticks[index], view_check_phase, *producer, outputs[index]);
     if (divergence) {
       outputs.resize(index);
     }

@@ -37,6 +37,8 @@ struct Divergence {
 struct ReplicaJob {
   /// Absent until a base state is loaded.
   std::optional<FrameProducer> producer;
+  /// Spreads the periodic checks of the encoder state of different replicas over time.
+  uint64_t view_check_phase = 0;
 
   // Requests, served in this order and cleared by run().
   std::shared_ptr<const pb::BaseState> base_state;

@@ -1,0 +1,1 @@
+tickarena_add_test(scene tickarena::world_support)

@@ -1,0 +1,1 @@
+tickarena_add_test(simulator tickarena::support tickarena::world_support)

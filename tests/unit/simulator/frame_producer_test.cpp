@@ -1,0 +1,65 @@
+#include "simulator/frame_producer.hpp"
+
+#include <gmock/gmock.h>
+
+#include "replay/logged_ticks.hpp"
+#include "world_support/recorded_arena.hpp"
+
+namespace tickarena {
+namespace {
+
+void expect_view_shows_world(const view::View& view, const world::World& world) {
+  const physics::Engine& engine = world.get_engine();
+  ASSERT_EQ(view.get_body_count(), engine.get_statistics().body_count);
+  ASSERT_EQ(view.get_joints().size(), engine.get_statistics().joint_count);
+  EXPECT_EQ(view.get_properties().is_paused, world.get_controls().is_paused);
+  view.visit_bodies([&](const view::Body& body, const view::Pose& pose) {
+    const physics::Pose exact = engine.get_pose(engine.find_body(body.id).value());
+    EXPECT_NEAR(pose.x, exact.position.x, view::kPositionTolerance);
+    EXPECT_NEAR(pose.y, exact.position.y, view::kPositionTolerance);
+    EXPECT_EQ(body.owner, world.get_ownership().body_owners.get_value(body.id));
+    EXPECT_EQ(body.kind == view::BodyKind::kRover, world.get_ownership().is_rover(body.id));
+  });
+}
+
+TEST(FrameProducer, DecodedViewFollowsTheWorldUnderRandomCommands) {
+  uint64_t seed = 10;
+  for (const std::string_view kind : {"field", "pile", "chains", "demo"}) {
+    RecordedArena arena(fmt::format(R"({{"kind": "{}", "bodies": 40, "rovers": 4}})", kind), ++seed);
+    view::View view = view::View::load_snapshot(arena.get_producer().get_view().save_snapshot()).value();
+    for (int index = 0; index < 900 && !HasFailure(); ++index) {
+      const RecordedArena::Record& record = arena.run_tick();
+      SCOPED_TRACE(fmt::format("{} tick={}", kind, arena.get_tick()));
+      ASSERT_TRUE(view.apply_frame(record.frame));
+      const world::World& world = arena.get_producer().get_world();
+      expect_view_shows_world(view, world);
+      EXPECT_EQ(view.get_header().state_hash, world.get_hash());
+      EXPECT_EQ(view::parse_frame_commands(record.frame).value().results.size(),
+                world.get_events().results.size());
+    }
+  }
+}
+
+TEST(FrameProducer, ReloadedProducerEncodesIdenticalFrames) {
+  RecordedArena arena(R"({"kind": "demo"})", 4);
+  FrameProducer reloaded = FrameProducer::create(arena.get_scene()).value();
+  std::vector<world::TickCommand> commands;
+  Bytes frame;
+  for (int index = 0; index < 600; ++index) {
+    const RecordedArena::Record& record = arena.run_tick();
+    convert_commands(record.logged_tick.commands(), commands);
+    reloaded.run_tick(commands, frame);
+    ASSERT_TRUE(frame == record.frame) << index;
+    if (index % 11 == 0) {
+      reloaded = FrameProducer::load(FrameProducer(reloaded).save()).value();
+    }
+  }
+  EXPECT_TRUE(reloaded.save() == arena.get_producer().save());
+  EXPECT_EQ(reloaded.find_difference(arena.get_producer()), std::nullopt);
+  reloaded.get_view().inject_corruption(3);
+  EXPECT_THAT(reloaded.find_difference(arena.get_producer()),
+              testing::Optional(testing::HasSubstr("field=encoder")));
+}
+
+}  // namespace
+}  // namespace tickarena

@@ -1,0 +1,1 @@
+tickarena_add_test(world tickarena::world_support)

@@ -1,0 +1,1 @@
+tickarena_add_library(world_support tickarena::scene tickarena::simulator)
