@@ -20,8 +20,8 @@ void apply_fault(SeededFault fault, FrameProducer& producer) {
   }
 }
 
-std::optional<Divergence> run_tick(const TickInput& input, uint64_t view_check_phase, FrameProducer& producer,
-                                   TickOutput& output) {
+std::optional<Divergence> run_tick(const TickInput& input, uint64_t view_check_phase,
+                                   FrameProducer& producer, TickOutput& output) {
   thread_local std::vector<world::TickCommand> commands;
   commands.clear();
   if (input.commands) {
@@ -36,7 +36,8 @@ std::optional<Divergence> run_tick(const TickInput& input, uint64_t view_check_p
     return Divergence{input.tick, fmt::format("state_hash={:016x} is not the logged {:016x}",
                                               output.state_hash, *input.logged_hash)};
   }
-  if ((input.tick.value + view_check_phase) % kViewCheckIntervalTicks == 0 && !producer.get_view().is_intact()) {
+  if ((input.tick.value + view_check_phase) % kViewCheckIntervalTicks == 0 &&
+      !producer.get_view().is_intact()) {
     return Divergence{input.tick, "field=encoder_state does not match the view hash"};
   }
   return std::nullopt;

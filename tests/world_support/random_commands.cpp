@@ -27,12 +27,13 @@ SpawnCommand draw_spawn(const World& world, Random& random) {
                                 .vertices = {{{0, 0}, {3 * size, 0}, {0, 2 * size}}}};
   const std::array shapes = {physics::make_circle(size), physics::make_box(size, size), triangle};
   const Rectangle& bounds = world.get_bounds();
-  return {{.type = random.draw_below(10) == 0 ? physics::BodyType::kStatic
-                                              : physics::BodyType::kDynamic,
-           .shape = shapes[random.draw_below(shapes.size())],
-           .position = {static_cast<int32_t>(random.draw_between(bounds.minimum.x, bounds.maximum.x)),
-                        static_cast<int32_t>(random.draw_between(bounds.minimum.y, bounds.maximum.y))},
-           .angle = static_cast<physics::Angle>(random.draw())}};
+  return {
+      {.type =
+           random.draw_below(10) == 0 ? physics::BodyType::kStatic : physics::BodyType::kDynamic,
+       .shape = shapes[random.draw_below(shapes.size())],
+       .position = {static_cast<int32_t>(random.draw_between(bounds.minimum.x, bounds.maximum.x)),
+                    static_cast<int32_t>(random.draw_between(bounds.minimum.y, bounds.maximum.y))},
+       .angle = static_cast<physics::Angle>(random.draw())}};
 }
 
 Command draw_teacher_command(Random& random) {
@@ -45,8 +46,8 @@ Command draw_teacher_command(Random& random) {
     case 2:
       return SetSpawnLockedCommand{draw_flag(4)};
     case 3:
-      return RemoveParticipantCommand{{1 + static_cast<uint32_t>(random.draw_below(kParticipantCount))},
-                                      draw_flag(4)};
+      return RemoveParticipantCommand{
+          {1 + static_cast<uint32_t>(random.draw_below(kParticipantCount))}, draw_flag(4)};
     case 4:
       return SetPermissionsCommand{{!draw_flag(4), draw_flag(2), draw_flag(2), 8, 8}};
     default:
@@ -68,8 +69,8 @@ Command draw_fields(const World& world, Random& random) {
                         duration_ticks};
   }
   if (choice < 65) {
-    return DriveCommand{kOwnRover, draw_signed(random, to_fixed(5)), draw_signed(random, to_fixed(5)),
-                        duration_ticks};
+    return DriveCommand{kOwnRover, draw_signed(random, to_fixed(5)),
+                        draw_signed(random, to_fixed(5)), duration_ticks};
   }
   if (choice < 75) {
     return draw_spawn(world, random);

@@ -24,7 +24,8 @@ const RecordedArena::Record& RecordedArena::run_tick(uint32_t command_count_max)
   return record;
 }
 
-pb::HistoryPage RecordedArena::make_page(Tick first_tick, Tick last_tick, Tick verified_tick) const {
+pb::HistoryPage RecordedArena::make_page(Tick first_tick, Tick last_tick,
+                                         Tick verified_tick) const {
   pb::HistoryPage page;
   if (first_tick.value == 1) {
     page.set_scene(scene_);

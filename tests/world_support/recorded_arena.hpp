@@ -25,7 +25,8 @@ class RecordedArena {
   const Record& run_tick(uint32_t command_count_max = 3);
 
   /// Returns the ticks from `first_tick` to `last_tick`, with the hashes up to `verified_tick`.
-  [[nodiscard]] pb::HistoryPage make_page(Tick first_tick, Tick last_tick, Tick verified_tick) const;
+  [[nodiscard]] pb::HistoryPage make_page(Tick first_tick, Tick last_tick,
+                                          Tick verified_tick) const;
 
   [[nodiscard]] const Bytes& get_scene() const { return scene_; }
   [[nodiscard]] const FrameProducer& get_producer() const { return producer_; }

@@ -47,8 +47,9 @@ TEST(Generators, WorkloadKindsHaveTheRequestedBodiesAndRoomForRovers) {
       SCOPED_TRACE(fmt::format("{} bodies={} rovers={}", kind, body_count, rover_count));
       const GeneratorParameters parameters{kind, body_count, rover_count};
       const world::Scene scene = generate_scene(parameters).value();
-      EXPECT_EQ(std::ranges::count(scene.bodies, BodyType::kDynamic, &physics::BodyDefinition::type),
-                body_count);
+      EXPECT_EQ(
+          std::ranges::count(scene.bodies, BodyType::kDynamic, &physics::BodyDefinition::type),
+          body_count);
       World world = create_world(parameters);
       EXPECT_EQ(claim_rovers(world, rover_count), 0);
     }
@@ -86,7 +87,8 @@ TEST(Generators, BodiesStayWithinTheBounds) {
     const physics::Engine& engine = world.get_engine();
     for (physics::BodyIndex index = 0; index < engine.get_body_index_limit(); ++index) {
       const physics::BodyDefinition body = engine.get_body_definition(index);
-      EXPECT_TRUE(body.type == BodyType::kStatic || world.get_bounds().contains(body.position)) << kind;
+      EXPECT_TRUE(body.type == BodyType::kStatic || world.get_bounds().contains(body.position))
+          << kind;
     }
   }
 }

@@ -120,7 +120,8 @@ void FakeLeader::answer_fetch(const pb::FetchRequest& request) {
   } else {
     const pb::TickRangeRequest& range = request.tick_range();
     const Tick last_tick{std::min(range.last_tick(), range.first_tick() + kPageTickCountMax - 1)};
-    *response.mutable_page() = log.arena.make_page({range.first_tick()}, last_tick, log.verified_tick);
+    *response.mutable_page() =
+        log.arena.make_page({range.first_tick()}, last_tick, log.verified_tick);
     if (falsified_hash_tick && *falsified_hash_tick <= last_tick &&
         falsified_hash_tick->value >= range.first_tick()) {
       response.mutable_page()->set_state_hashes(

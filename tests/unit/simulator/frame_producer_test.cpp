@@ -25,8 +25,10 @@ void expect_view_shows_world(const view::View& view, const world::World& world) 
 TEST(FrameProducer, DecodedViewFollowsTheWorldUnderRandomCommands) {
   uint64_t seed = 10;
   for (const std::string_view kind : {"field", "pile", "chains", "demo"}) {
-    RecordedArena arena(fmt::format(R"({{"kind": "{}", "bodies": 40, "rovers": 4}})", kind), ++seed);
-    view::View view = view::View::load_snapshot(arena.get_producer().get_view().save_snapshot()).value();
+    RecordedArena arena(fmt::format(R"({{"kind": "{}", "bodies": 40, "rovers": 4}})", kind),
+                        ++seed);
+    view::View view =
+        view::View::load_snapshot(arena.get_producer().get_view().save_snapshot()).value();
     for (int index = 0; index < 900 && !HasFailure(); ++index) {
       const RecordedArena::Record& record = arena.run_tick();
       SCOPED_TRACE(fmt::format("{} tick={}", kind, arena.get_tick()));

@@ -184,8 +184,9 @@ TEST_F(SimulatorRole, LateSubscriberGetsRingAndMatchingSnapshot) {
   simulation_.run_for(50ms);
   EXPECT_EQ(take_frame_ticks(), make_ticks(73, 200));
   ASSERT_EQ(router_->received.snapshots_size(), 1);
-  EXPECT_EQ(view::View::load_snapshot(router_->received.snapshots(0).snapshot()).value().get_header(),
-            view::parse_frame_header(get_log().arena.get_record({200}).frame).value());
+  EXPECT_EQ(
+      view::View::load_snapshot(router_->received.snapshots(0).snapshot()).value().get_header(),
+      view::parse_frame_header(get_log().arena.get_record({200}).frame).value());
 }
 
 TEST_F(SimulatorRole, EndsSubscriptionsOfReplicasThatItDoesNotHost) {

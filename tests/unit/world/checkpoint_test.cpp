@@ -26,7 +26,8 @@ TEST(Checkpoint, WorldReloadedAtAnyTickStaysEqualUnderRandomCommands) {
   std::set<CommandStatus> statuses;
   uint64_t seed = 0;
   for (const std::string_view kind : {"field", "pile", "chains", "maze", "demo"}) {
-    RecordedArena arena(fmt::format(R"({{"kind": "{}", "bodies": 40, "rovers": 4}})", kind), ++seed);
+    RecordedArena arena(fmt::format(R"({{"kind": "{}", "bodies": 40, "rovers": 4}})", kind),
+                        ++seed);
     World reloaded = World::create(arena.get_scene()).value();
     std::vector<TickCommand> commands;
     for (int index = 0; index < 900; ++index) {
@@ -34,7 +35,8 @@ TEST(Checkpoint, WorldReloadedAtAnyTickStaysEqualUnderRandomCommands) {
       convert_commands(record.logged_tick.commands(), commands);
       reloaded.run_tick(commands);
       ASSERT_EQ(reloaded.get_hash(), record.state_hash)
-          << kind << ": " << reloaded.find_difference(arena.get_producer().get_world()).value_or("");
+          << kind << ": "
+          << reloaded.find_difference(arena.get_producer().get_world()).value_or("");
       for (const CommandResult& result : reloaded.get_events().results) {
         statuses.insert(result.status);
       }
@@ -87,11 +89,13 @@ TEST(StateHash, CoversStateOutsideTheEngineAndChains) {
     world.run_tick(commands);
     return world;
   };
-  const std::vector<Command> commands = {
-      SetPausedCommand{true},      SetSpawnLockedCommand{true},
-      SetPermissionsCommand{{.joint_quota = 1}}, RemoveParticipantCommand{ParticipantId{4}},
-      ForceCommand{BodyId{5}, {1, 0}}, ForceCommand{BodyId{5}, {1, 0}, 0, 2},
-      ClaimRoverCommand{}};
+  const std::vector<Command> commands = {SetPausedCommand{true},
+                                         SetSpawnLockedCommand{true},
+                                         SetPermissionsCommand{{.joint_quota = 1}},
+                                         RemoveParticipantCommand{ParticipantId{4}},
+                                         ForceCommand{BodyId{5}, {1, 0}},
+                                         ForceCommand{BodyId{5}, {1, 0}, 0, 2},
+                                         ClaimRoverCommand{}};
   std::set<uint64_t> hashes;
   for (const Command& command : commands) {
     hashes.insert(run_paused(ParticipantId{1}, command).get_hash());

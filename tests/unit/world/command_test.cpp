@@ -63,7 +63,8 @@ TEST(Command, OutOfRangeValuesAreNamed) {
   EXPECT_THAT(get_message(ForceCommand{.duration_ticks = 0}), HasSubstr("duration_ticks=0"));
   EXPECT_THAT(get_message(DriveCommand{.duration_ticks = 121}), HasSubstr("duration_ticks=121"));
   EXPECT_THAT(get_message(ForceCommand{.force = {INT32_MIN, 0}}), HasSubstr("force_n=-32768"));
-  EXPECT_THAT(get_message(DriveCommand{.left_speed = to_fixed(50)}), HasSubstr("left_speed_m_s=50"));
+  EXPECT_THAT(get_message(DriveCommand{.left_speed = to_fixed(50)}),
+              HasSubstr("left_speed_m_s=50"));
   EXPECT_THAT(get_message(SpawnCommand{}), HasSubstr("radius_m=0"));
   EXPECT_THAT(get_message(RemoveParticipantCommand{}), HasSubstr("participant_id=0"));
 }

@@ -120,7 +120,8 @@ TEST_F(Rules, StudentsMoveOwnAndUnownedBodiesByDefault) {
   EXPECT_EQ(send_command(kBen, make_link(ball, rover)), kNotPermitted);
   EXPECT_EQ(send_command(kTeacher, DriveCommand{rover}), kOk);
 
-  send_command(kTeacher, SetPermissionsCommand{{.can_move_unowned = false, .can_move_others = true}});
+  send_command(kTeacher,
+               SetPermissionsCommand{{.can_move_unowned = false, .can_move_others = true}});
   EXPECT_EQ(send_command(kBen, make_push(kCrate)), kNotPermitted);
   EXPECT_EQ(send_command(kBen, make_push(rover)), kOk);
 }
@@ -204,7 +205,8 @@ TEST_F(Rules, ResultsAreListedByIndex) {
       {kAda, false, push}, {kAda, false, ""}, {kBen, false, claim}};
   world_.run_tick(commands);
   EXPECT_EQ(world_.get_events().command_count, 3);
-  EXPECT_EQ(world_.get_events().results, (std::vector<CommandResult>{{1, kInvalid, 0}, {2, kOk, 2}}));
+  EXPECT_EQ(world_.get_events().results,
+            (std::vector<CommandResult>{{1, kInvalid, 0}, {2, kOk, 2}}));
 }
 
 TEST_F(Rules, PausedWorldMovesOnlyBySingleSteps) {
@@ -245,7 +247,8 @@ TEST_F(Rules, ResetRestoresSceneAndRoversUnderNewIds) {
   EXPECT_FALSE(has_body(kCrate) || has_body(old_rover) || has_body(ball));
   EXPECT_EQ(world_.get_engine().get_statistics().body_count, 2);
   EXPECT_EQ(get_state(ball.next()).pose.position, to_fixed(5, 5));
-  EXPECT_EQ(get_state(world_.get_ownership().rovers.get_value(kAda)).pose.position, to_fixed(-5, 0));
+  EXPECT_EQ(get_state(world_.get_ownership().rovers.get_value(kAda)).pose.position,
+            to_fixed(-5, 0));
   EXPECT_EQ(send_command(kTeacher, ResetCommand{}), kTooFrequent);
   run_ticks(kResetIntervalTicks);
   EXPECT_EQ(send_command(kTeacher, ResetCommand{}), kOk);
