@@ -195,11 +195,11 @@ std::optional<std::string> FrameProducer::find_difference(const FrameProducer& o
   std::optional<std::string> difference = world_.find_difference(other.world_);
   view_.visit_bodies([&](const view::Body& body, const view::Pose& pose) {
     if (!difference && other.view_.find_pose(body.id) != pose) {
-      difference = fmt::format("body={} field=encoder_pose", body.id);
+      difference = fmt::format("body_id={}: encoder_pose differs", body.id);
     }
   });
   if (!difference && view_.save_snapshot() != other.view_.save_snapshot()) {
-    difference = "field=encoder_state";
+    difference = "encoder_state differs";
   }
   return difference;
 }

@@ -38,7 +38,7 @@ std::optional<Divergence> run_tick(const TickInput& input, uint64_t view_check_p
   }
   if ((input.tick.value + view_check_phase) % kViewCheckIntervalTicks == 0 &&
       !producer.get_view().is_intact()) {
-    return Divergence{input.tick, "field=encoder_state does not match the view hash"};
+    return Divergence{input.tick, "encoder_state does not match the view hash"};
   }
   return std::nullopt;
 }

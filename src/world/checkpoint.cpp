@@ -58,17 +58,17 @@ std::optional<Key> find_differing_key(const FlatMap<Key, Value>& left_map,
 std::optional<std::string> find_ownership_difference(const Ownership& left,
                                                      const Ownership& right) {
   if (const auto body_id = find_differing_key(left.body_owners, right.body_owners)) {
-    return fmt::format("body={} field=owner", *body_id);
+    return fmt::format("body_id={}: owner differs", *body_id);
   }
   if (const auto joint_id = find_differing_key(left.joint_owners, right.joint_owners)) {
-    return fmt::format("joint={} field=owner", *joint_id);
+    return fmt::format("joint_id={}: owner differs", *joint_id);
   }
   if (const auto owner = find_differing_key(left.rovers, right.rovers)) {
-    return fmt::format("participant={} field=rover", *owner);
+    return fmt::format("participant_id={}: rover differs", *owner);
   }
   if (const auto participant_id =
           find_differing_key(left.blocked_participants, right.blocked_participants)) {
-    return fmt::format("participant={} field=is_blocked", *participant_id);
+    return fmt::format("participant_id={}: is_blocked differs", *participant_id);
   }
   return std::nullopt;
 }
@@ -130,7 +130,7 @@ Result<World> World::load(ByteView checkpoint) {
 std::optional<std::string> World::find_difference(const World& other_world) const {
   const WorldState& other = other_world.state_;
   if (state_.tick != other.tick) {
-    return fmt::format("field=tick ({} != {})", state_.tick, other.tick);
+    return fmt::format("tick is {} and {}", state_.tick, other.tick);
   }
   if (auto difference = state_.engine.find_difference(other.engine)) {
     return difference;
@@ -139,19 +139,19 @@ std::optional<std::string> World::find_difference(const World& other_world) cons
     return difference;
   }
   if (const auto key = find_differing_key(state_.holds, other.holds)) {
-    return fmt::format("body={} field=held_command participant={}", key->body_id, key->sender);
+    return fmt::format("body_id={}: the held command of participant_id={} differs", key->body_id, key->sender);
   }
   if (state_.controls != other.controls) {
-    return "field=controls";
+    return "controls differ";
   }
   if (state_.counters != other.counters) {
-    return "field=counters";
+    return "counters differ";
   }
   if (state_.scene->bytes != other.scene->bytes) {
-    return "field=scene";
+    return "scene differs";
   }
   if (state_.hash != other.hash) {
-    return "field=hash (the states differed at an earlier tick only)";
+    return "only the hash chain differs";
   }
   return std::nullopt;
 }

@@ -10,7 +10,7 @@ namespace {
 /// Slightly more than the distance from a rover's center to its corners.
 constexpr physics::Fixed kRoverClearance = physics::to_fixed(0.55);
 constexpr uint32_t kStartPoseAttemptCount = 32;
-constexpr uint32_t kRandomPoseAttemptCount = 96;
+constexpr uint32_t kRandomPoseAttemptCount = 512;
 
 StartPose draw_pose(const Rectangle& area, Random& random) {
   return {{static_cast<physics::Fixed>(random.draw_between(area.minimum.x, area.maximum.x)),

@@ -60,7 +60,7 @@ TEST(FrameProducer, ReloadedProducerEncodesIdenticalFrames) {
   EXPECT_EQ(reloaded.find_difference(arena.get_producer()), std::nullopt);
   reloaded.get_view().inject_corruption(3);
   EXPECT_THAT(reloaded.find_difference(arena.get_producer()),
-              testing::Optional(testing::HasSubstr("field=encoder")));
+              testing::Optional(testing::HasSubstr("encoder_")));
 }
 
 }  // namespace

@@ -309,7 +309,7 @@ TEST_F(SimulatorRole, FencedReplicaIsDiagnosedAndRebuilt) {
   EXPECT_EQ(simulator_->inject_fault(ReplicaFault::kAwakeBody), kArenaId);
   run_ticks(3);
   EXPECT_EQ(leader_->differing_ticks[kArenaId], Tick{301});
-  EXPECT_THAT(fence_replica(), AllOf(HasSubstr("at tick=303"), HasSubstr("body")));
+  EXPECT_THAT(fence_replica(), AllOf(HasSubstr("at tick=303: body_id="), HasSubstr("position.x")));
   run_ticks(5);
   expect_all_verified();
 }

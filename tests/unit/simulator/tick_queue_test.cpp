@@ -44,8 +44,9 @@ TEST(TickQueue, YieldsEveryTickOnceUnderLossRepetitionAndLatePages) {
   uint64_t committed_tick = 10;
   Tick popped_tick;
   std::optional<TickRange> requested_range;
-  for (int step = 0; step < 50'000; ++step) {
-    const uint64_t action = random.draw_below(10);
+  for (int step = 0; step < 60'000; ++step) {
+    // The last steps commit nothing, so that the queue drains.
+    const int64_t action = random.draw_between(step < 30'000 ? 0 : 4, 9);
     if (action < 3) {
       committed_tick += random.draw_below(20) == 0 ? 3 : 1;
       queue.add_pushed_tick({.tick = {committed_tick}});
@@ -60,8 +61,7 @@ TEST(TickQueue, YieldsEveryTickOnceUnderLossRepetitionAndLatePages) {
     }
     requested_range = requested_range ? requested_range : queue.find_missing_range();
   }
-  EXPECT_GT(popped_tick.value + 500, committed_tick);
-  EXPECT_LE(popped_tick.value, committed_tick);
+  EXPECT_EQ(popped_tick.value, committed_tick);
 }
 
 }  // namespace
