@@ -139,7 +139,8 @@ std::optional<std::string> World::find_difference(const World& other_world) cons
     return difference;
   }
   if (const auto key = find_differing_key(state_.holds, other.holds)) {
-    return fmt::format("body_id={}: the held command of participant_id={} differs", key->body_id, key->sender);
+    return fmt::format("body_id={}: the held command of participant_id={} differs", key->body_id,
+                       key->sender);
   }
   if (state_.controls != other.controls) {
     return "controls differ";
