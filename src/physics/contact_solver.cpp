@@ -44,7 +44,7 @@ struct PointConstraint {
 
 template <int kPointCount>
 struct ContactBatch {
-  alignas(IntVector) uint16_t indices_a[kLaneCount];
+  alignas(sizeof(IntVector)) uint16_t indices_a[kLaneCount];
   uint16_t indices_b[kLaneCount];
   PointVector normal;
   IntVector share_a;
