@@ -1,0 +1,1 @@
+tickarena_add_test(gateway tickarena::gateway tickarena::support)

@@ -1,0 +1,187 @@
+#include "gateway_fixture.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr NodeId kSequencerId{1};
+constexpr NodeId kGatewayId{2};
+
+pb::NodeDescription describe_node(uint32_t node_id, pb::NodeRole role,
+                                  const std::string& client_url = {}) {
+  pb::NodeDescription description;
+  description.set_node_id(node_id);
+  description.set_role(role);
+  description.set_client_url(client_url);
+  return description;
+}
+
+std::vector<ControllerAddress> get_controllers() {
+  return {{kSequencerId, "sequencer:1"}};
+}
+
+pb::SessionResponseBatch serve_session_requests(const pb::SessionRequestBatch& requests) {
+  pb::SessionResponseBatch responses;
+  for (const pb::OpenSession& open : requests.opens()) {
+    pb::SessionOpened& opened = *responses.add_opened();
+    opened.set_handle(open.handle());
+    opened.set_participant_id(7);
+    if (open.first_unresolved_sequence() != 0) {
+      opened.add_saved_commands()->set_sequence(open.first_unresolved_sequence());
+    }
+  }
+  for (const pb::SubmitCommand& command : requests.commands()) {
+    pb::CommandOutcome& outcome = *responses.add_outcomes();
+    outcome.set_handle(command.handle());
+    outcome.set_sequence(command.sequence());
+    outcome.set_tick(100 + command.sequence());
+    if (command.target_tick() != 0) {
+      outcome.set_error_code(static_cast<uint32_t>(ErrorCode::kTickClosed));
+    }
+  }
+  return responses;
+}
+
+}  // namespace
+
+ScriptedSequencer::ScriptedSequencer(Environment& environment)
+    : network_(environment, kSequencerId, "test"),
+      cluster_(environment, network_, describe_node(kSequencerId.value, pb::NODE_ROLE_SEQUENCER),
+               get_controllers()) {
+  EXPECT_TRUE(network_.listen("sequencer:1"));
+  network_.add_handler(Channel::kArena, *this);
+  network_.add_handler(Channel::kSession, *this);
+  add_arena(kFirstPartition, "Period 1", "ada");
+  add_arena(kSecondPartition, "Period 2", "bob");
+}
+
+void ScriptedSequencer::publish_map() {
+  pb::ClusterMap map;
+  map.set_term(1);
+  for (const pb::NodeDescription& description :
+       {cluster_.get_description(),
+        describe_node(kGatewayId.value, pb::NODE_ROLE_GATEWAY, "http://gateway:80"),
+        describe_node(3, pb::NODE_ROLE_GATEWAY, "https://other:443"),
+        describe_node(4, pb::NODE_ROLE_ROUTER, "ws://router:80"),
+        describe_node(5, pb::NODE_ROLE_SIMULATOR), describe_node(6, pb::NODE_ROLE_SIMULATOR)}) {
+    pb::NodeEntry& node = *map.add_nodes();
+    *node.mutable_description() = description;
+    node.set_is_alive(true);
+  }
+  map.add_partitions()->set_partition_id(kFirstPartition.value);
+  map.add_partitions()->set_partition_id(kSecondPartition.value);
+  cluster_.publish_map(map);
+}
+
+void ScriptedSequencer::set_leadership(bool is_leader) {
+  term_ = is_leader ? term_.next() : term_;
+  cluster_.announce_leadership(kFirstPartition, term_, is_leader);
+  cluster_.announce_leadership(kSecondPartition, term_, is_leader);
+}
+
+void ScriptedSequencer::close_session(uint64_t handle, ErrorCode code) {
+  pb::SessionResponseBatch responses;
+  pb::SessionClosed& closed = *responses.add_closed();
+  closed.set_handle(handle);
+  closed.set_error_code(static_cast<uint32_t>(code));
+  network_.send(kGatewayId, Channel::kSession, responses);
+}
+
+void ScriptedSequencer::on_peer_message(NodeId node_id, Channel channel, ByteView message) {
+  if (channel == Channel::kArena) {
+    ASSERT_TRUE(arena_requests.emplace_back().ParseFromString(Bytes(message)));
+    if (is_answering) {
+      network_.send(node_id, channel, serve_arena_request(arena_requests.back()));
+    }
+    return;
+  }
+  pb::SessionRequestBatch requests;
+  ASSERT_TRUE(requests.ParseFromString(Bytes(message)));
+  session_requests.MergeFrom(requests);
+  if (is_answering) {
+    network_.send(node_id, channel, serve_session_requests(requests));
+  }
+}
+
+pb::ArenaResponse ScriptedSequencer::serve_arena_request(const pb::ArenaRequest& request) {
+  const PartitionId partition_id{request.partition_id()};
+  pb::ArenaResponse response;
+  response.set_request_id(request.request_id());
+  if (request.has_create()) {
+    *response.mutable_arena() =
+        arenas[add_arena(partition_id, request.create().name(), request.create().owner())];
+  } else if (request.has_list()) {
+    const pb::ListArenasRequest& list = request.list();
+    for (const auto& [arena_id, arena] : arenas) {
+      if (get_partition_id(arena_id) == partition_id && arena_id.value > list.after_arena_id() &&
+          (list.owner().empty() || list.owner() == arena.owner())) {
+        *response.mutable_list()->add_arenas() = arena;
+      }
+    }
+  } else if (request.has_deletion()) {
+    arenas.erase(ArenaId{request.deletion().arena_id()});
+  } else if (request.has_export_history()) {
+    response.set_history(fmt::format("page from {}", request.export_history().first_tick()));
+  } else if (const auto arena = arenas.find(ArenaId{request.inspect().arena_id()});
+             arena != arenas.end()) {
+    *response.mutable_arena() = arena->second;
+  } else {
+    response.set_error_code(static_cast<uint32_t>(ErrorCode::kNotFound));
+  }
+  return response;
+}
+
+ArenaId ScriptedSequencer::add_arena(PartitionId partition_id, const std::string& name,
+                                     const std::string& owner) {
+  uint64_t serial_number = 1;
+  while (arenas.contains(make_arena_id(partition_id, serial_number))) {
+    ++serial_number;
+  }
+  const ArenaId arena_id = make_arena_id(partition_id, serial_number);
+  pb::ArenaDescription& arena = arenas[arena_id];
+  arena.set_arena_id(arena_id.value);
+  arena.set_name(name);
+  arena.set_owner(owner);
+  arena.set_state(pb::ARENA_STATE_HIBERNATED);
+  return arena_id;
+}
+
+GatewayFixture::GatewayFixture() {
+  Environment& environment = gateway_machine.start_process();
+  auto& network = gateway_machine.emplace<PeerNetwork>(environment, kGatewayId, "test");
+  auto& cluster = gateway_machine.emplace<ClusterClient>(
+      environment, network,
+      describe_node(kGatewayId.value, pb::NODE_ROLE_GATEWAY, "http://gateway:80"),
+      get_controllers());
+  const GatewayOptions options{
+      .listen_address = "gateway:80",
+      .static_files = {{"/index.html", "<html>"}, {"/client.wasm", "wasm"}}};
+  EXPECT_TRUE(
+      gateway_machine.emplace<Gateway>(environment, network, cluster, authority, options).listen());
+  sequencer.publish_map();
+  sequencer.set_leadership(true);
+  simulation.run_for(100ms);
+}
+
+std::string GatewayFixture::sign_token(Role role, std::optional<ArenaId> arena_id,
+                                       const std::string& subject,
+                                       std::chrono::seconds time_to_live) {
+  return authority
+      .sign_token({role, arena_id, subject, client_environment.get_wall_time() + time_to_live})
+      .value();
+}
+
+ApiResponse GatewayFixture::send_request(const HttpRequest& request) {
+  std::optional<HttpResponse> response;
+  http_client.send_request("http://gateway", request, 20s,
+                           [&](const Result<HttpResponse>& result) { response = result.value(); });
+  EXPECT_TRUE(simulation.run_until([&] { return response.has_value(); }, 30s));
+  return {response.value().status, nlohmann::json::parse(response->body, nullptr, false),
+          *response};
+}
+
+ApiResponse GatewayFixture::call_api(const std::string& token, const std::string& method,
+                                     const std::string& target, const Bytes& body) {
+  return send_request({method, target, {{"Authorization", "Bearer " + token}}, body});
+}
+
+}  // namespace tickarena
