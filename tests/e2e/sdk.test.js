@@ -51,7 +51,11 @@ test("a command resolves to its tick and result, in SI units", async (t) => {
   const body = arena.getBody(box.id);
   assert.deepEqual([body.width, body.height, body.x, body.y], [2, 1, 4, -1]);
 
-  const vertices = [{ x: -1, y: -1 }, { x: 1, y: 0 }, { x: 0, y: 1 }];
+  const vertices = [
+    { x: -1, y: -1 },
+    { x: 1, y: 0 },
+    { x: 0, y: 1 },
+  ];
   const polygon = await arena.spawnBody({ shape: "polygon", vertices, x: 0, y: 4 });
   assert.deepEqual(arena.getBodies().find(({ id }) => id === polygon.id).vertices, vertices);
   const ball = await arena.spawnBody({ ...BALL, x: 0, y: -4 });
@@ -61,7 +65,10 @@ test("a command resolves to its tick and result, in SI units", async (t) => {
   assert.equal(arena.castRay({ x: 0, y: -1 }, 0, 2.9), undefined);
 
   const joint = await arena.createJoint({ kind: "spring", bodyA: box.id, bodyB: ball.id });
-  assert.deepEqual(arena.getJoints().map(({ id, kind }) => [id, kind]), [[joint.id, "spring"]]);
+  assert.deepEqual(
+    arena.getJoints().map(({ id, kind }) => [id, kind]),
+    [[joint.id, "spring"]],
+  );
   assert.equal((await arena.removeBody(ball.id)).status, "applied");
   assert.deepEqual([arena.getBody(ball.id), arena.getJoints()], [undefined, []]);
   assert.equal((await arena.removeBody(ball.id)).code, "body_not_found");
