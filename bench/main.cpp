@@ -6,6 +6,7 @@
 
 #include "bench/commands.hpp"
 #include "physics_bench/physics_benchmark.hpp"
+#include "replica_bench/replica_benchmark.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -26,6 +27,7 @@ class CommandLine {
     add_generator_commands();
     add_report_command();
     add_physics_command();
+    add_replica_command();
   }
 
   int run(int argument_count, char** arguments) {
@@ -155,11 +157,25 @@ class CommandLine {
                        "Such as AVX3, AVX2 or SSE4; the default is the best of this CPU");
   }
 
+  void add_replica_command() {
+    CLI::App& command = add_command("replica", "Time a replica's ticks, checkpoints and replay",
+                                    [this] { return to_verdict(run_replica_benchmark(replica_)); });
+    command.option_defaults()->always_capture_default();
+    command.add_option("--kind", replica_.scene_kind, "Scene kind");
+    command.add_option("--bodies", replica_.body_count, "Dynamic bodies, without rovers");
+    command.add_option("--rovers", replica_.rover_count, "Driven rovers");
+    command.add_option("--replicas", replica_.replica_count, "Copies that tick in turn")
+        ->check(CLI::Range(1, 10'000));
+    command.add_option("--ticks", replica_.tick_count, "Ticks to run")
+        ->check(CLI::Range(1, 1'000'000));
+  }
+
   CLI::App app_{"Benchmarks of tickarena.", "tickarena-bench"};
   Action action_;
   RunOptions run_;
   GeneratorOptions generator_;
   PhysicsOptions physics_;
+  ReplicaOptions replica_;
   uint32_t host_count_ = 1;
   uint32_t cores_per_host_ = get_available_cpus().size();
   uint32_t index_ = 0;

@@ -1,0 +1,1 @@
+tickarena_add_library(replica_bench tickarena::scene tickarena::simulator)
