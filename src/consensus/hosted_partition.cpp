@@ -269,7 +269,7 @@ void HostedPartition::load_snapshot(const Snapshot& snapshot) {
 size_t HostedPartition::apply_entries(size_t bytes_max) {
   const RaftLog& log = member_->get_log();
   const LogIndex start_index = applied_index_;
-  while (applied_index_ < log.get_commit_index()) {
+  while (applied_index_ < log.get_commit_index() && member_->may_apply_entries()) {
     if (log.count_bytes(start_index, applied_index_) >= bytes_max) {
       mark_dirty();
       break;

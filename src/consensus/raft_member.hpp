@@ -58,6 +58,8 @@ class RaftMember {
   Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
 
   [[nodiscard]] bool is_established_leader() const;
+  /// Until then a forced recovery elsewhere may have abandoned the local log.
+  [[nodiscard]] bool may_apply_entries() const { return recovery_.has_floor(); }
   [[nodiscard]] Term get_term() const { return state_.term; }
   [[nodiscard]] const RaftLog& get_log() const { return state_.log; }
   /// Set once the member must be replaced by this tombstone.

@@ -11,7 +11,6 @@ namespace {
 // Layout: checksum of the rest of the block (8 bytes), version (4), then the fields of WalBlock.
 // Every later version must keep the first two, so that it is told apart from damage.
 constexpr uint32_t kVersion = 1;
-constexpr uint64_t kChecksumSeed = 0x6C61772D6B636974;
 constexpr size_t kChecksumSize = sizeof(uint64_t);
 constexpr size_t kHeaderSize = 36;
 constexpr size_t kPayloadSize = kWalBlockSize - kHeaderSize;
@@ -39,7 +38,7 @@ Bytes encode_wal_blocks(uint64_t sequence, ByteView batch) {
     writer.write_bytes(batch.substr(index * kPayloadSize, kPayloadSize));
     blocks.resize(start + kWalBlockSize);
     const uint64_t checksum =
-        hash_bytes(ByteView(blocks).substr(start + kChecksumSize), kChecksumSeed);
+        hash_bytes(ByteView(blocks).substr(start + kChecksumSize), kWalChecksumSeed);
     std::memcpy(&blocks[start], &checksum, kChecksumSize);
   }
   return blocks;
@@ -53,7 +52,7 @@ Result<WalBlock> decode_wal_block(ByteView block) {
   if (checksum == 0 && version == 0) {
     return tl::unexpected(Error{ErrorCode::kNotFound, {}});
   }
-  if (checksum != hash_bytes(content, kChecksumSeed)) {
+  if (checksum != hash_bytes(content, kWalChecksumSeed)) {
     return make_error(ErrorCode::kCorruptData, "checksum={:x} does not match the block", checksum);
   }
   if (version != kVersion) {

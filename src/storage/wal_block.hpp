@@ -15,6 +15,7 @@ namespace tickarena {
 /// touches an earlier batch. Every block describes and checksums itself: damage stays local,
 /// segments need no header, and a payload can never be mistaken for a block.
 inline constexpr size_t kWalBlockSize = kDirectBlockSize;
+inline constexpr uint64_t kWalChecksumSeed = 0x6C61772D6B636974;
 
 struct WalBlock {
   uint64_t sequence = 0;

@@ -304,7 +304,8 @@ std::string LogCluster::get_violations() const {
       text += fmt::format("partition {}: {}\n", partition_id, violation);
     }
   }
-  return text;
+  // One violation causes many more.
+  return text.substr(0, 500);
 }
 
 std::string LogCluster::describe_members() {

@@ -51,7 +51,7 @@ class RandomRun {
                          std::ranges::all_of(partition_ids_, [&](PartitionId partition_id) {
                            return cluster_.commit_entries(1, partition_id);
                          });
-    const std::string violations = cluster_.get_violations().substr(0, 500);
+    const std::string violations = cluster_.get_violations();
     return is_live && violations.empty() ? "" : violations + cluster_.describe_members();
   }
 

@@ -1,0 +1,245 @@
+#include <cstring>
+
+#include "base/hash.hpp"
+#include "checked_cluster.hpp"
+
+namespace tickarena {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST(Recovery, RestartedFollowerCausesNoPause) {
+  CheckedCluster cluster;
+  cluster.restart_node(kNodeB, DiskImage{});
+  ASSERT_TRUE(cluster.commit_entries(100, kPartition, 20ms));
+  ASSERT_TRUE(cluster.converge());
+  EXPECT_EQ(cluster.get_checker().get_leader_count(), 1);
+}
+
+TEST(Recovery, ColdStartWaitsForEveryMember) {
+  CheckedCluster cluster;
+  cluster.get_machine(kNodeC).cut_power();
+  cluster.restart_node(kNodeA);
+  cluster.restart_node(kNodeB);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.find_leaders(), IsEmpty());
+  EXPECT_EQ(cluster.get_status(kNodeA)->problem, "recovery waits for answers from nodes [3]");
+  ASSERT_TRUE(cluster.start_node(kNodeC));
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Recovery, OneOfFiveRecoversWhileAnotherIsDown) {
+  CheckedCluster cluster(make_five_voters(), {.node_count = 5});
+  cluster.isolate_node(kNodeE);
+  cluster.restart_node(kNodeB, DiskImage{});
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.get_log(kNodeB).is_healthy());
+}
+
+TEST(Recovery, MemberWithStaleDiskCannotElectLaggingPeer) {
+  CheckedCluster cluster;
+  const DiskImage stale_image = cluster.copy_disk(kNodeB);
+  cluster.isolate_node(kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(1));
+  cluster.isolate_node(kNodeA);
+  cluster.restart_node(kNodeB, stale_image);
+  cluster.reconnect_node(kNodeC);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.find_leaders(), IsEmpty());
+  cluster.reconnect_node(kNodeA);
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Recovery, MemberBelowItsFloorCannotElectLaggingPeer) {
+  CheckedCluster cluster;
+  cluster.cut_link(kNodeA, kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(1));
+  cluster.restart_node(kNodeB, DiskImage{});
+  ASSERT_TRUE(cluster.get_simulation().run_until(
+      [&] { return cluster.get_status(kNodeB)->problem.starts_with("recovery waits for the log"); },
+      10s));
+  cluster.isolate_node(kNodeA);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.find_leaders(), IsEmpty());
+  cluster.get_network().heal();
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Recovery, AcknowledgementFromBeforeAWipeIsNotCounted) {
+  LogClusterOptions options{.node_count = 5};
+  options.log.failure_timeout = 1800ms;
+  CheckedCluster cluster(make_five_voters(), options);
+  for (const NodeId node_id : {kNodeC, kNodeD, kNodeE}) {
+    cluster.set_blocked(kNodeA, node_id, true);
+  }
+  const LogIndex index = *cluster.propose(kNodeA);
+  cluster.run_for(20ms);
+  ASSERT_EQ(cluster.get_status(kNodeB)->last_index, index);
+  cluster.cut_link(kNodeA, kNodeB);
+  cluster.restart_node(kNodeB, DiskImage{});
+  cluster.run_for(700ms);
+  ASSERT_THAT(cluster.get_status(kNodeB)->problem, HasSubstr("waits for the log"));
+
+  cluster.set_blocked(kNodeA, kNodeC, false);
+  cluster.run_for(600ms);
+  ASSERT_EQ(cluster.get_status(kNodeC)->last_index, index);
+  EXPECT_LT(cluster.get_checker().get_last_index(), index);
+
+  cluster.isolate_node(kNodeA);
+  cluster.isolate_node(kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(1));
+  cluster.get_network().heal();
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Recovery, StaleDiskCannotReviveAnEarlierConfiguration) {
+  CheckedCluster cluster({kNodeA, kNodeB, kNodeC}, {.node_count = 5});
+  const DiskImage stale_image = cluster.copy_disk(kNodeA);
+  cluster.isolate_node(kNodeB);
+  cluster.set_desired_voters({kNodeD, kNodeA, kNodeE});
+  ASSERT_TRUE(cluster.wait_for_leader(kNodeD));
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.get_status(kNodeC), std::nullopt);
+
+  for (const NodeId old_id : {kNodeA, kNodeB, kNodeC}) {
+    cluster.cut_link(old_id, kNodeD);
+    cluster.cut_link(old_id, kNodeE);
+  }
+  cluster.restart_node(kNodeC);
+  cluster.restart_node(kNodeA, stale_image);
+  cluster.reconnect_node(kNodeB);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeD});
+  EXPECT_EQ(cluster.get_status(kNodeA)->problem, "recovery waits for answers from nodes [4, 5]");
+  ASSERT_TRUE(cluster.commit_entries(1));
+  cluster.get_network().heal();
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Recovery, RepeatedCreationCannotElectOnAnEmptyLog) {
+  LogCluster cluster;
+  cluster.create_partition({kNodeA, kNodeB, kNodeC});
+  ASSERT_TRUE(cluster.wait_for_leader(kNodeA));
+  cluster.isolate_node(kNodeC);
+  cluster.restart_node(kNodeC, DiskImage{});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  cluster.isolate_node(kNodeA);
+  cluster.restart_node(kNodeB, DiskImage{});
+  cluster.reconnect_node(kNodeC);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.find_leaders(), IsEmpty());
+  cluster.reconnect_node(kNodeA);
+  EXPECT_TRUE(cluster.wait_until_settled());
+  EXPECT_EQ(cluster.get_violations(), "");
+}
+
+TEST(Recovery, WipedInitialMembersDoNotCreateThePartitionAgain) {
+  CheckedCluster cluster({kNodeA, kNodeB, kNodeC}, {.node_count = 6});
+  const NodeList present_ids{kNodeD, kNodeE, NodeId{6}};
+  cluster.set_desired_voters(present_ids);
+  ASSERT_TRUE(cluster.converge());
+  for (const NodeId node_id : {kNodeA, kNodeB, kNodeC}) {
+    for (const NodeId present_id : present_ids) {
+      cluster.cut_link(node_id, present_id);
+    }
+    cluster.restart_node(node_id, DiskImage{});
+  }
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeD});
+  cluster.get_network().heal();
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Recovery, IdlePartitionSurvivesEveryMemberBeingWipedInTurn) {
+  CheckedCluster cluster;
+  ASSERT_TRUE(cluster.commit_entries(200));
+  for (const NodeId node_id : cluster.get_node_ids()) {
+    cluster.restart_node(node_id, DiskImage{});
+    ASSERT_TRUE(cluster.wait_until_settled());
+    cluster.run_for(100ms);
+  }
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Recovery, KnownLossOnEveryMemberPausesInsteadOfForking) {
+  CheckedCluster cluster;
+  ASSERT_TRUE(cluster.commit_entries(2000));
+  for (const NodeId node_id : cluster.get_node_ids()) {
+    cluster.kill_node(node_id);
+  }
+  for (const NodeId node_id : cluster.get_node_ids()) {
+    DiskImage image = cluster.copy_disk(node_id);
+    ASSERT_EQ(image.erase("log/partition-0001"), 1);
+    cluster.restart_node(node_id, image);
+  }
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.find_leaders(), IsEmpty());
+}
+
+TEST(Recovery, PartitionFileOfUnknownVersionIsRefusedAndLeftUntouched) {
+  CheckedCluster cluster;
+  ASSERT_TRUE(cluster.commit_entries(200));
+  cluster.kill_node(kNodeC);
+  DiskImage image = cluster.copy_disk(kNodeC);
+  Bytes& content = image.at("log/partition-0001");
+  content[sizeof(uint64_t)] = 2;
+  const uint64_t checksum = hash_bytes(ByteView(content).substr(sizeof(checksum)));
+  std::memcpy(content.data(), &checksum, sizeof(checksum));
+  cluster.get_machine(kNodeC).get_disk().restore_image(image);
+  const Result<void> result = cluster.start_node(kNodeC);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().message, "log/partition-0001: version=2 is not the supported 1");
+  EXPECT_TRUE(cluster.copy_disk(kNodeC) == image);
+}
+
+TEST(ForcedRecovery, IsRefusedWhileThePartitionWorks) {
+  CheckedCluster cluster;
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  EXPECT_FALSE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
+  EXPECT_EQ(cluster.get_log(kNodeB).force_recovery(PartitionId{9}, false).error().code,
+            ErrorCode::kNotFound);
+}
+
+TEST(ForcedRecovery, NamesTheMemberWithTheBetterLog) {
+  CheckedCluster cluster;
+  cluster.get_machine(kNodeA).cut_power();
+  cluster.restart_node(kNodeC, DiskImage{});
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.get_log(kNodeC).force_recovery(kPartition, false).error().message,
+              HasSubstr("node_id=2 has a better log"));
+  ASSERT_TRUE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
+  EXPECT_TRUE(cluster.commit_entries(1));
+}
+
+TEST(ForcedRecovery, ReportsTheLossAndOverridesReturningMembers) {
+  CheckedCluster cluster({kNodeA, kNodeB, kNodeC}, {.node_count = 4});
+  cluster.isolate_node(kNodeC);
+  const LogIndex kept_index = cluster.get_status(kNodeC)->last_index;
+  ASSERT_TRUE(cluster.commit_entries(200));
+  cluster.get_machine(kNodeA).cut_power();
+  cluster.get_machine(kNodeB).cut_power();
+  cluster.restart_node(kNodeC);
+  cluster.reconnect_node(kNodeC);
+  cluster.run_for(5s);
+
+  const auto report = cluster.get_log(kNodeC).force_recovery(kPartition, true);
+  ASSERT_TRUE(report);
+  EXPECT_EQ(report->last_index, kept_index);
+  EXPECT_EQ(report->abandoned_ids, (NodeList{kNodeA, kNodeB}));
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_status(kNodeC)->voter_ids.size(), 3);
+
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+  cluster.get_checker().forget_after(kept_index);
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.find_leaders(), IsEmpty()) << "one machine must not acknowledge alone";
+  cluster.set_desired_voters({kNodeC, kNodeD, kNodeA});
+  ASSERT_TRUE(cluster.commit_entries(3));
+  ASSERT_TRUE(cluster.start_node(kNodeA) && cluster.start_node(kNodeB));
+  EXPECT_TRUE(cluster.converge());
+}
+
+}  // namespace
+}  // namespace tickarena

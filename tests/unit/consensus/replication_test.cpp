@@ -1,0 +1,300 @@
+#include "checked_cluster.hpp"
+
+namespace tickarena {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST(Replication, CommitsWithOneFollowerDownAndCatchesItUpBySnapshot) {
+  CheckedCluster cluster;
+  cluster.isolate_node(kNodeC);
+  const LogIndex lagging_index = cluster.get_status(kNodeC)->last_index;
+  ASSERT_TRUE(cluster.commit_entries(500));
+  cluster.reconnect_node(kNodeC);
+  ASSERT_TRUE(cluster.converge());
+  EXPECT_GT(cluster.get_status(kNodeC)->snapshot_index, lagging_index);
+  EXPECT_EQ(cluster.get_checker().get_leader_count(), 1);
+}
+
+TEST(Replication, NothingCommitsBeforeAMajorityHasSynced) {
+  CheckedCluster cluster;
+  cluster.get_machine(kNodeB).set_disk_hung(true);
+  cluster.get_machine(kNodeC).set_disk_hung(true);
+  const LogIndex index = *cluster.propose(kNodeA);
+  cluster.run_for(500ms);
+  EXPECT_LT(cluster.get_checker().get_last_index(), index);
+  cluster.get_machine(kNodeC).set_disk_hung(false);
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_checker().get_last_index(), index);
+}
+
+TEST(Replication, LeaderSendsWhileItSyncs) {
+  CheckedCluster cluster;
+  cluster.get_machine(kNodeA).set_disk_hung(true);
+  const LogIndex index = *cluster.propose(kNodeA);
+  cluster.run_for(20ms);
+  EXPECT_EQ(cluster.get_checker().get_last_index(), index);
+}
+
+TEST(Replication, FollowerRefusesProposalsAndReads) {
+  CheckedCluster cluster;
+  EXPECT_EQ(cluster.propose(kNodeB).error().code, ErrorCode::kNoQuorum);
+  const auto outcome = cluster.start_read(kNodeB);
+  EXPECT_EQ(*outcome, std::nullopt);
+  cluster.run_for(10ms);
+  EXPECT_EQ(*outcome, false);
+}
+
+TEST(Replication, ProposalsAreRefusedAboveTheUncommittedLimit) {
+  LogClusterOptions options;
+  options.log.uncommitted_bytes_max = 10'000;
+  CheckedCluster cluster({kNodeA, kNodeB, kNodeC}, options);
+  ASSERT_TRUE(cluster.propose(kNodeA, kPartition, 11'000));
+  EXPECT_EQ(cluster.propose(kNodeA).error().code, ErrorCode::kOverloaded);
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Replication, ReadSucceedsOnlyWithAMajority) {
+  CheckedCluster cluster;
+  const auto connected_outcome = cluster.start_read(kNodeA);
+  cluster.run_for(10ms);
+  EXPECT_EQ(*connected_outcome, true);
+  cluster.isolate_node(kNodeA);
+  const auto isolated_outcome = cluster.start_read(kNodeA);
+  cluster.run_for(1s);
+  EXPECT_EQ(*isolated_outcome, false);
+}
+
+TEST(Replication, SingleVoterCommitsAndRestarts) {
+  CheckedCluster cluster({kNodeA}, {.node_count = 1});
+  cluster.restart_node(kNodeA);
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Replication, IdlePartitionsAddLittleTraffic) {
+  CheckedCluster cluster;
+  const auto count_writes = [&] {
+    const uint64_t write_count = cluster.get_network().get_write_count();
+    cluster.run_for(10s);
+    return cluster.get_network().get_write_count() - write_count;
+  };
+  const uint64_t one_partition_count = count_writes();
+  for (PartitionId partition_id{2}; partition_id.value <= 100; partition_id = partition_id.next()) {
+    cluster.create_partition({kNodeA, kNodeB, kNodeC}, partition_id);
+  }
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_LT(count_writes(), 2 * one_partition_count);
+}
+
+TEST(Election, KilledLeaderIsReplacedWithoutATimeout) {
+  CheckedCluster cluster;
+  cluster.kill_node(kNodeA);
+  EXPECT_LT(cluster.measure_failover(kNodeA), 30ms);
+}
+
+TEST(Election, FrozenLeaderIsReplacedAfterOneTimeout) {
+  CheckedCluster cluster;
+  cluster.get_machine(kNodeA).set_paused(true);
+  EXPECT_LT(cluster.measure_failover(kNodeA), LogOptions().failure_timeout + 30ms);
+  cluster.get_machine(kNodeA).set_paused(false);
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Election, LeaderThatCannotReceiveResigns) {
+  CheckedCluster cluster;
+  cluster.set_blocked(kNodeB, kNodeA, true);
+  cluster.set_blocked(kNodeC, kNodeA, true);
+  EXPECT_LT(cluster.measure_failover(kNodeA), 2 * LogOptions().failure_timeout + 30ms);
+}
+
+TEST(Election, MemberThatLosesOnlyTheLeaderCausesNoElection) {
+  CheckedCluster cluster;
+  cluster.cut_link(kNodeA, kNodeC);
+  cluster.run_for(10s);
+  cluster.get_network().heal();
+  ASSERT_TRUE(cluster.converge());
+  EXPECT_EQ(cluster.get_checker().get_leader_count(), 1);
+}
+
+TEST(Election, StalledNodesDoNotBlameTheirPeers) {
+  CheckedCluster cluster;
+  for (const bool is_paused : {true, false}) {
+    for (const NodeId node_id : cluster.get_node_ids()) {
+      cluster.get_machine(node_id).set_paused(is_paused);
+      cluster.run_for(30ms);
+    }
+    cluster.run_for(1s);
+  }
+  ASSERT_TRUE(cluster.converge());
+  EXPECT_EQ(cluster.get_checker().get_leader_count(), 1);
+}
+
+TEST(Election, NoneInTenMinutesOfLoad) {
+  CheckedCluster cluster;
+  for (int tick = 0; tick < 600 * kTicksPerSecond; ++tick) {
+    ASSERT_TRUE(cluster.propose(kNodeA));
+    cluster.run_for(kTickPeriod);
+  }
+  EXPECT_EQ(cluster.get_checker().get_leader_count(), 1);
+}
+
+TEST(Election, SucceedsOnSlowDisksAndLinks) {
+  CheckedCluster cluster(
+      {kNodeA, kNodeB, kNodeC},
+      {.simulation = {.network_latency = {40ms, 80ms}, .disk_task_latency = {50ms, 300ms}}});
+  cluster.kill_node(kNodeA);
+  EXPECT_TRUE(cluster.commit_entries(3));
+}
+
+TEST(Transfer, LosesAndRefusesNoProposal) {
+  CheckedCluster cluster;
+  cluster.set_desired_voters({kNodeC, kNodeA, kNodeB});
+  for (int tick = 0; tick < 2 * kTicksPerSecond; ++tick) {
+    const NodeList leader_ids = cluster.find_leaders();
+    if (leader_ids.empty()) {
+      cluster.run_for(kTickPeriod);
+      continue;
+    }
+    const Result<LogIndex> index = cluster.propose(leader_ids.front());
+    cluster.run_for(kTickPeriod);
+    ASSERT_EQ(index, cluster.get_checker().get_last_index());
+  }
+  EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeC});
+}
+
+TEST(Transfer, WaitsUntilTheSuccessorIsBackfilled) {
+  CheckedCluster cluster;
+  cluster.get_behavior(kNodeC).is_backfilled = false;
+  cluster.run_for(1s);
+  cluster.set_desired_voters({kNodeC, kNodeA, kNodeB});
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeA});
+  EXPECT_FALSE(cluster.get_log(kNodeC).is_healthy());
+  cluster.get_behavior(kNodeC).is_backfilled = true;
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Membership, ReplacesEveryMember) {
+  CheckedCluster cluster({kNodeA, kNodeB, kNodeC}, {.node_count = 6});
+  cluster.set_desired_voters({NodeId{6}, kNodeD, kNodeE});
+  ASSERT_TRUE(cluster.converge());
+  cluster.set_desired_voters({kNodeB, kNodeA, kNodeC});
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Membership, OldMemberStaysUntilTheNewOneIsBackfilled) {
+  CheckedCluster cluster({kNodeA, kNodeB, kNodeC}, {.node_count = 4});
+  cluster.get_behavior(kNodeD).is_backfilled = false;
+  cluster.set_desired_voters({kNodeA, kNodeB, kNodeD});
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, (NodeList{kNodeA, kNodeB, kNodeC}));
+  EXPECT_EQ(cluster.get_status(kNodeA)->learner_ids, NodeList{kNodeD});
+  cluster.get_behavior(kNodeD).is_backfilled = true;
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Membership, MemberThatMissedItsRemovalLeavesWhenItReturns) {
+  CheckedCluster cluster({kNodeA, kNodeB, kNodeC}, {.node_count = 4});
+  cluster.isolate_node(kNodeC);
+  cluster.set_desired_voters({kNodeA, kNodeB, kNodeD});
+  cluster.run_for(5s);
+  cluster.reconnect_node(kNodeC);
+  ASSERT_TRUE(cluster.converge());
+  cluster.restart_node(kNodeC);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_status(kNodeC), std::nullopt);
+  EXPECT_EQ(cluster.get_checker().get_leader_count(), 1);
+}
+
+TEST(Membership, DemotingAnExitedVoterLetsAnotherRestart) {
+  CheckedCluster cluster;
+  cluster.kill_node(kNodeC);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, (NodeList{kNodeA, kNodeB}));
+  cluster.restart_node(kNodeA, DiskImage{});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  ASSERT_TRUE(cluster.start_node(kNodeC));
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Membership, NeverDemotesBelowTwoVoters) {
+  CheckedCluster cluster({kNodeA, kNodeB});
+  cluster.kill_node(kNodeB);
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.find_leaders(), IsEmpty());
+  EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, (NodeList{kNodeA, kNodeB}));
+}
+
+/// Returns the largest size that the disk of node A reaches while `kPartition` takes 3,000 writes.
+uint64_t measure_disk_bytes(CheckedCluster& cluster) {
+  uint64_t bytes_max = 0;
+  for (int tick = 0; tick < 3000; ++tick) {
+    EXPECT_TRUE(cluster.propose(kNodeA));
+    cluster.run_for(kTickPeriod);
+    bytes_max = std::max(bytes_max, cluster.get_machine(kNodeA).get_disk().get_total_bytes());
+  }
+  return bytes_max;
+}
+
+TEST(Storage, SpaceIsBoundedWithIdleLaggingAndStuckPartitions) {
+  constexpr PartitionId kIdlePartition{2};
+  constexpr PartitionId kStuckPartition{3};
+  CheckedCluster cluster({kNodeA, kNodeB, kNodeC}, {.node_count = 4});
+  cluster.create_partition({kNodeA, kNodeB, kNodeC}, kIdlePartition);
+  cluster.create_partition({kNodeA, kNodeC, kNodeD}, kStuckPartition);
+  ASSERT_TRUE(cluster.commit_entries(3, kIdlePartition) && cluster.converge());
+  cluster.isolate_node(kNodeC);
+  cluster.isolate_node(kNodeD);
+  ASSERT_TRUE(cluster.propose(kNodeA, kStuckPartition));
+
+  EXPECT_LT(measure_disk_bytes(cluster), 2 * make_small_log_options().wal_bytes_target);
+  cluster.get_network().heal();
+  for (const NodeId node_id : cluster.get_node_ids()) {
+    cluster.restart_node(node_id);
+  }
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Storage, FullDiskCostsLeadershipAndLosesNothing) {
+  LogClusterOptions options;
+  options.log.wal_bytes_target = options.log.snapshot_interval_bytes = 1 << 30;
+  CheckedCluster cluster({kNodeA, kNodeB, kNodeC}, options);
+  cluster.get_machine(kNodeA).get_disk().set_full(true);
+  ASSERT_TRUE(cluster.commit_entries(1000));
+  EXPECT_EQ(cluster.find_leaders(), NodeList{kNodeB});
+  EXPECT_THAT(cluster.get_status(kNodeA)->problem, HasSubstr("WAL"));
+  cluster.get_machine(kNodeA).get_disk().set_full(false);
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Storage, FailedSyncIsNotAcknowledgedUntilTheDataIsWrittenAgain) {
+  CheckedCluster cluster;
+  cluster.isolate_node(kNodeC);
+  cluster.get_machine(kNodeB).get_disk().fail_syncs(1);
+  const LogIndex index = *cluster.propose(kNodeA);
+  cluster.run_for(100ms);
+  EXPECT_LT(cluster.get_checker().get_last_index(), index);
+  ASSERT_TRUE(cluster.commit_entries(1));
+
+  cluster.restart_node(kNodeA, DiskImage{});
+  cluster.restart_node(kNodeB);
+  cluster.reconnect_node(kNodeC);
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Storage, UnloadableSnapshotTakesOnlyThatMemberOutOfService) {
+  CheckedCluster cluster;
+  ASSERT_TRUE(cluster.commit_entries(200));
+  cluster.get_behavior(kNodeC).fails_loads = true;
+  cluster.restart_node(kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(200));
+  EXPECT_EQ(cluster.get_status(kNodeC)->role, MemberRole::kFailed);
+  EXPECT_THAT(cluster.get_status(kNodeC)->problem, HasSubstr("injected failure"));
+  cluster.get_behavior(kNodeC).fails_loads = false;
+  cluster.restart_node(kNodeC);
+  EXPECT_TRUE(cluster.converge());
+}
+
+}  // namespace
+}  // namespace tickarena

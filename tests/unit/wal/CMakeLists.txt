@@ -1,0 +1,1 @@
+tickarena_add_test(wal tickarena::storage tickarena::support)
