@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace tickarena::bench {
 namespace {
@@ -45,11 +46,11 @@ world::Command RoverPilot::make_command(const view::View* view) {
   if (view != nullptr) {
     observe_rover(*view);
   }
-  const CommandKind kind = draw_command_kind();
+  const CommandKind kind = make_feasible(draw_command_kind());
   if (kind == CommandKind::kForce) {
     return make_force_command();
   }
-  if (kind == CommandKind::kSpawn || owned_bodies_.empty()) {
+  if (kind == CommandKind::kSpawn) {
     return make_spawn_command();
   }
   if (kind == CommandKind::kJoint) {
@@ -141,6 +142,16 @@ world::SpawnCommand RoverPilot::make_spawn_command() {
                                                : physics::make_box(half_size, half_size),
            .position = physics::to_fixed(keep_inside(x, bounds_min_.x, bounds_max_.x),
                                          keep_inside(y, bounds_min_.y, bounds_max_.y))}};
+}
+
+CommandKind RoverPilot::make_feasible(CommandKind kind) {
+  if (kind == CommandKind::kSpawn && !owned_bodies_.empty() && !deferred_kinds_.empty()) {
+    kind = deferred_kinds_.back();
+    deferred_kinds_.pop_back();
+  } else if (kind > CommandKind::kSpawn && owned_bodies_.empty()) {
+    deferred_kinds_.push_back(std::exchange(kind, CommandKind::kSpawn));
+  }
+  return kind;
 }
 
 CommandKind RoverPilot::draw_command_kind() {

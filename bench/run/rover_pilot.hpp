@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/random.hpp"
 #include "bench/workload.hpp"
@@ -15,7 +16,7 @@ class RoverPilot {
  public:
   RoverPilot(const ArenaGroup& group, double commands_per_s, uint64_t seed);
 
-  /// `view` may be null. A `joint` or `remove` becomes a `spawn` while the student owns no body.
+  /// `view` may be null.
   [[nodiscard]] world::Command make_command(const view::View* view);
   /// Learns the ids of the rover and of spawned bodies. `command_type` is the command's `kType`.
   void add_result(uint8_t command_type, const view::CommandResult& result);
@@ -35,6 +36,8 @@ class RoverPilot {
   world::ForceCommand make_force_command();
   world::SpawnCommand make_spawn_command();
   CommandKind draw_command_kind();
+  /// Swaps a `joint` or `remove` that has no body to act on with a later `spawn`.
+  CommandKind make_feasible(CommandKind kind);
 
   const ArenaGroup& group_;
   double commands_per_s_;
@@ -45,6 +48,7 @@ class RoverPilot {
   BodyId rover_id_;
   /// Oldest first.
   std::deque<BodyId> owned_bodies_;
+  std::vector<CommandKind> deferred_kinds_;
   std::optional<Tick> observed_tick_;
   Motion pose_;
   Motion velocity_;
