@@ -1,3 +1,3 @@
 tickarena_add_test(cluster_process tickarena::local_cluster tickarena::native_client
                    tickarena::world)
-add_dependencies(cluster_process_test tickarena)
+add_dependencies(cluster_process_test tickarena tickarena-bench)

@@ -35,8 +35,8 @@ TemporaryDirectory::~TemporaryDirectory() {
   }
 }
 
-CommandProcess::CommandProcess(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), get_executable_directory() / "tickarena");
+CommandProcess::CommandProcess(std::vector<std::string> arguments, const char* executable) {
+  arguments.insert(arguments.begin(), get_executable_directory() / executable);
   process_ = get_value(ChildProcess::spawn(
       {.arguments = std::move(arguments), .output_file = directory_.get_path() / "output"}));
 }

@@ -51,10 +51,10 @@ struct CommandResult {
   std::string output;
 };
 
-/// A `tickarena` process.
+/// A process of one of the project's executables.
 class CommandProcess {
  public:
-  explicit CommandProcess(std::vector<std::string> arguments);
+  explicit CommandProcess(std::vector<std::string> arguments, const char* executable = "tickarena");
 
   void send_signal(int signal_number) { process_->send_signal(signal_number); }
   [[nodiscard]] std::string read_output() const;
