@@ -9,6 +9,7 @@ namespace tickarena {
 namespace {
 
 constexpr size_t kDiagnosisCountMax = 8;
+constexpr Duration kDiagnosisTimeout = 60s;
 /// Bounds the time for which one task occupies a background thread.
 constexpr uint64_t kPageTickCountMax = 128;
 /// Places a diagnosis behind the rebuild of the fenced replica's successor.
@@ -18,6 +19,7 @@ constexpr Duration kTaskSlack = 1s;
 
 struct DivergenceDiagnoser::Diagnosis {
   const FencedReplica replica;
+  const Instant timeout_time;
   // Written by background tasks.
   std::optional<FrameProducer> reference;
   std::optional<std::string> description;
@@ -61,13 +63,21 @@ void DivergenceDiagnoser::start_diagnosis(FencedReplica replica) {
     finish_diagnosis(DiagnosisPointer(diagnoses_.front()),
                      "not diagnosed: too many fences at once");
   }
-  const auto diagnosis = std::make_shared<Diagnosis>(Diagnosis{.replica = std::move(replica)});
+  const auto diagnosis = std::make_shared<Diagnosis>(
+      Diagnosis{std::move(replica), environment_.get_time() + kDiagnosisTimeout});
   diagnoses_.push_back(diagnosis);
   diagnosis->fetch_id = fetcher_.fetch_base_state(
       diagnosis->replica.arena_id, diagnosis->get_last_tick(),
       [this, diagnosis](const auto& state) {
         run_step(diagnosis, [diagnosis, state] { diagnosis->load_reference(*state); });
       });
+}
+
+Instant DivergenceDiagnoser::poll(Instant now) {
+  while (!diagnoses_.empty() && diagnoses_.front()->timeout_time <= now) {
+    finish_diagnosis(DiagnosisPointer(diagnoses_.front()), "not diagnosed: the replay timed out");
+  }
+  return diagnoses_.empty() ? kNever : diagnoses_.front()->timeout_time;
 }
 
 void DivergenceDiagnoser::run_step(const DiagnosisPointer& diagnosis, Task work) {

@@ -23,9 +23,11 @@ class DivergenceDiagnoser {
   DivergenceDiagnoser(Environment& environment, LeaderLinks& leaders, HistoryFetcher& fetcher)
       : environment_(environment), leaders_(leaders), fetcher_(fetcher) {}
 
-  /// Keeps the state until the report is sent. Beyond a few diagnoses at once, the oldest one is
-  /// reported without a body and field.
+  /// Keeps the state until the report is sent. A diagnosis that times out, as for a deleted arena,
+  /// or is the oldest of too many, is reported without a body and field.
   void start_diagnosis(FencedReplica replica);
+  /// Returns the next deadline.
+  Instant poll(Instant now);
 
  private:
   struct Diagnosis;

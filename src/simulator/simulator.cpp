@@ -69,6 +69,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
     services_.scheduler.dispatch_jobs();
     services_.routers.flush();
     return std::min({services_.leaders.poll(now), services_.checkpoints.poll(now),
+                     services_.diagnoser.poll(now),
                      services_.fetcher.poll(now, services_.scheduler.has_background_capacity())});
   }
 

@@ -19,6 +19,45 @@ Rectangle read_rectangle(ByteReader& reader) {
   return {read_vector(reader), read_vector(reader)};
 }
 
+/// Consecutive bodies mostly end with the same velocity and material, so each one is stored as the
+/// size of the suffix that it shares with the previous one, and its remaining bytes.
+void write_bodies(ByteWriter& writer, const std::vector<physics::BodyDefinition>& bodies) {
+  writer.write(static_cast<uint32_t>(bodies.size()));
+  Bytes previous;
+  Bytes current;
+  for (const physics::BodyDefinition& body : bodies) {
+    current.clear();
+    ByteWriter body_writer(current);
+    physics::write_body(body_writer, body);
+    const size_t suffix_size =
+        std::mismatch(current.rbegin(), current.rend(), previous.rbegin(), previous.rend()).first -
+        current.rbegin();
+    writer.write_varint(suffix_size);
+    writer.write_sized_bytes(ByteView(current).substr(0, current.size() - suffix_size));
+    previous.swap(current);
+  }
+}
+
+std::vector<physics::BodyDefinition> read_bodies(ByteReader& reader) {
+  std::vector<physics::BodyDefinition> bodies(read_count(reader, physics::kBodyCountMax));
+  Bytes encoding;
+  for (physics::BodyDefinition& body : bodies) {
+    const uint64_t suffix_size = reader.read_varint();
+    if (suffix_size > encoding.size()) {
+      reader.fail();
+      break;
+    }
+    encoding.replace(0, encoding.size() - suffix_size, reader.read_sized_bytes());
+    ByteReader body_reader(encoding);
+    body = physics::read_body(body_reader);
+    if (!body_reader.is_complete()) {
+      reader.fail();
+      break;
+    }
+  }
+  return bodies;
+}
+
 Result<void> validate_count(std::string_view name, size_t count, size_t count_max) {
   if (count > count_max) {
     return make_error(ErrorCode::kInvalidArgument, "{}={} exceeds the maximum of {}", name, count,
@@ -111,10 +150,7 @@ Bytes encode_scene(const Scene& scene) {
     write_vector(writer, pose.position);
     writer.write(pose.angle);
   }
-  writer.write(static_cast<uint32_t>(scene.bodies.size()));
-  for (const physics::BodyDefinition& body : scene.bodies) {
-    physics::write_body(writer, body);
-  }
+  write_bodies(writer, scene.bodies);
   writer.write(static_cast<uint32_t>(scene.joints.size()));
   for (const physics::JointDefinition& joint : scene.joints) {
     physics::write_joint(writer, joint);
@@ -134,10 +170,7 @@ Result<Scene> decode_scene(ByteView bytes) {
   for (StartPose& pose : scene.rovers.start_poses) {
     pose = {read_vector(reader), reader.read<physics::Angle>()};
   }
-  scene.bodies.resize(read_count(reader, physics::kBodyCountMax));
-  for (physics::BodyDefinition& body : scene.bodies) {
-    body = physics::read_body(reader);
-  }
+  scene.bodies = read_bodies(reader);
   scene.joints.resize(read_count(reader, physics::kJointCountMax));
   for (physics::JointDefinition& joint : scene.joints) {
     joint = physics::read_joint(reader);

@@ -101,7 +101,7 @@ class SimulatorRole : public testing::Test {
     fence.set_replica_id(get_log().replica_id.value);
     fence.set_tick(leader_->differing_ticks.at(kArenaId).value);
     replace_replica({fence});
-    EXPECT_TRUE(simulation_.run_until([&] { return !leader_->divergence_reports.empty(); }, 5s));
+    EXPECT_TRUE(simulation_.run_until([&] { return !leader_->divergence_reports.empty(); }, 2min));
     EXPECT_EQ(leader_->divergence_reports.at(0).tick(), fence.tick());
     return leader_->divergence_reports.at(0).description();
   }
@@ -312,6 +312,15 @@ TEST_F(SimulatorRole, FencedReplicaIsDiagnosedAndRebuilt) {
   EXPECT_THAT(fence_replica(), AllOf(HasSubstr("at tick=303: body_id="), HasSubstr("position.x")));
   run_ticks(5);
   expect_all_verified();
+}
+
+TEST_F(SimulatorRole, DiagnosisWithoutHistoryTimesOut) {
+  assign_replicas();
+  run_ticks(3);
+  simulator_->inject_fault(ReplicaFault::kAwakeBody);
+  run_ticks(3);
+  leader_->refuses_fetches = true;
+  EXPECT_THAT(fence_replica(), HasSubstr("timed out"));
 }
 
 TEST_F(SimulatorRole, CorruptSleepingBodyChangesTheReportedHash) {
