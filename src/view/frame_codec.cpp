@@ -25,6 +25,7 @@ bool code_objects(ViewState& state, Coder& range_coder, const TickChanges& chang
   if (range_coder.code_raw_bits(1, changes.is_reset) != 0) {
     state.remove_all_objects();
   }
+  state.reserve_bodies(state.bodies.size() + changes.added_bodies.size());
   ObjectCoder coder(range_coder);
   bool is_valid = true;
   code_list(coder, changes.added_bodies, kBodyCountMax, [&](AddedBody& added) {

@@ -87,7 +87,7 @@ bool decode_bodies(ViewState& state, RangeDecoder& decoder,
                    ObjectCoder<RangeDecoder>& object_coder) {
   MotionCoder motion_coder(decoder);
   const size_t body_count = object_coder.code_count(0, kBodyCountMax);
-  state.bodies.reserve(body_count);
+  state.reserve_bodies(body_count);
   BodyId previous_id;
   for (size_t i = 0; i < body_count; ++i) {
     Body body;

@@ -66,11 +66,20 @@ bool ViewState::add_body(const Body& body, const Coordinates& pose) {
   if (body.id == BodyId{} || bodies.size() == kBodyCountMax) {
     return false;
   }
+  if (bodies.size() == bodies.capacity()) {
+    reserve_bodies(bodies.size() + 1);
+  }
   index.insert(body.id).slot = bodies.size();
   bodies.push_back({body, pose});
   object_hash += hash_body(bodies.back());
   ++structure_revision;
   return true;
+}
+
+void ViewState::reserve_bodies(size_t count) {
+  if (count > bodies.capacity()) {
+    bodies.reserve(count + count / 16 + 16);
+  }
 }
 
 bool ViewState::add_joint(const Joint& joint) {

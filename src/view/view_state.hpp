@@ -45,6 +45,8 @@ struct ViewState {
   /// Adds a resting body, or replaces the one with its id. Returns false if the id is 0 or the
   /// view is full.
   bool add_body(const Body& body, const Coordinates& pose);
+  /// Leaves little spare capacity, because a simulator holds thousands of views.
+  void reserve_bodies(size_t count);
   /// Returns false if the view is full.
   bool add_joint(const Joint& joint);
   void remove_body(BodyId id);
