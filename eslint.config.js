@@ -9,7 +9,9 @@ export default typescript.config(
   // These tests also pass functions to a page, where they run with its globals.
   {
     files: ["tests/e2e/*.js"],
-    languageOptions: { globals: { ...globals.browser, arena: "readonly", camera: "readonly" } },
+    languageOptions: {
+      globals: { ...globals.browser, arena: "readonly", camera: "readonly", replay: "readonly" },
+    },
   },
   {
     files: ["**/*.ts"],

@@ -10,6 +10,10 @@ namespace {
 
 constexpr double kNanosecondsPerMillisecond = 1e6;
 
+BoundClient& get_client(TickarenaHandle* handle) {
+  return static_cast<BoundClient&>(*handle);
+}
+
 Instant to_instant(double milliseconds) {
   return make_instant(static_cast<int64_t>(milliseconds * kNanosecondsPerMillisecond));
 }
@@ -24,84 +28,85 @@ std::optional<BodyId> to_body_id(double number) {
 
 }  // namespace
 
-TickarenaClient* tickarena_create_client(const char* token, const char* gateway_urls,
+TickarenaHandle* tickarena_create_client(const char* token, const char* gateway_urls,
                                          const char* router_urls, uint64_t seed) {
   return new BoundClient(client::make_client_options(token, split_words(gateway_urls),
                                                      split_words(router_urls), seed));
 }
 
-void tickarena_destroy_client(TickarenaClient* client) {
-  delete client;
+void tickarena_destroy(TickarenaHandle* handle) {
+  delete handle;
 }
 
-void tickarena_set_credentials(TickarenaClient* client, const char* token, const char* gateway_urls,
+void tickarena_set_credentials(TickarenaHandle* client, const char* token, const char* gateway_urls,
                                const char* router_urls) {
-  if (client::Session* commands = client->find_session(0)) {
+  if (client::Session* commands = get_client(client).find_session(0)) {
     commands->set_credentials(token, split_words(gateway_urls));
   }
-  client->get_view_session().set_credentials(token, split_words(router_urls));
+  get_client(client).get_view_session().set_credentials(token, split_words(router_urls));
 }
 
-const void* tickarena_get_output(TickarenaClient* client) {
-  return client->get_output();
+const void* tickarena_get_output(TickarenaHandle* handle) {
+  return handle->get_output();
 }
 
-void tickarena_on_socket_opened(TickarenaClient* client, int socket, double now) {
-  client->find_session(socket)->on_socket_opened(to_instant(now));
+void tickarena_on_socket_opened(TickarenaHandle* client, int socket, double now) {
+  get_client(client).find_session(socket)->on_socket_opened(to_instant(now));
 }
 
-void tickarena_on_socket_message(TickarenaClient* client, int socket, double now, const char* data,
+void tickarena_on_socket_message(TickarenaHandle* client, int socket, double now, const char* data,
                                  size_t size) {
-  client->find_session(socket)->on_socket_message(to_instant(now), {data, size});
+  get_client(client).find_session(socket)->on_socket_message(to_instant(now), {data, size});
 }
 
-void tickarena_on_socket_closed(TickarenaClient* client, int socket, double now) {
-  client->find_session(socket)->on_socket_closed(to_instant(now));
+void tickarena_on_socket_closed(TickarenaHandle* client, int socket, double now) {
+  get_client(client).find_session(socket)->on_socket_closed(to_instant(now));
 }
 
-void tickarena_on_clock_suspended(TickarenaClient* client, double now) {
-  client->get_view_session().on_clock_suspended(to_instant(now));
+void tickarena_on_clock_suspended(TickarenaHandle* client, double now) {
+  get_client(client).get_view_session().on_clock_suspended(to_instant(now));
 }
 
-void tickarena_request_snapshot(TickarenaClient* client, double now) {
-  client->get_view_session().request_snapshot(to_instant(now));
+void tickarena_request_snapshot(TickarenaHandle* client, double now) {
+  get_client(client).get_view_session().request_snapshot(to_instant(now));
 }
 
-double tickarena_poll(TickarenaClient* client, double now) {
-  return static_cast<double>(to_nanoseconds(client->poll(to_instant(now)))) /
+double tickarena_poll(TickarenaHandle* client, double now) {
+  return static_cast<double>(to_nanoseconds(get_client(client).poll(to_instant(now)))) /
          kNanosecondsPerMillisecond;
 }
 
-double tickarena_submit_command(TickarenaClient* client, double now, const char* command,
+double tickarena_submit_command(TickarenaHandle* client, double now, const char* command,
                                 double target_tick) {
-  return static_cast<double>(client->submit_command(to_instant(now), command, target_tick));
+  return static_cast<double>(
+      get_client(client).submit_command(to_instant(now), command, target_tick));
 }
 
-size_t tickarena_take_event(TickarenaClient* client) {
-  return client->take_event();
+size_t tickarena_take_event(TickarenaHandle* client) {
+  return get_client(client).take_event();
 }
 
-size_t tickarena_get_status(TickarenaClient* client, double now) {
-  return client->output_text(
-      Bytes(get_status_name(client->get_view_session().get_status(to_instant(now)))));
+size_t tickarena_get_status(TickarenaHandle* client, double now) {
+  return get_client(client).output_text(
+      Bytes(get_status_name(get_client(client).get_view_session().get_status(to_instant(now)))));
 }
 
-size_t tickarena_get_properties(TickarenaClient* client) {
-  return client->output_query([](const view::View& view, Numbers& output) {
+size_t tickarena_get_properties(TickarenaHandle* handle) {
+  return handle->output_query([](const view::View& view, Numbers& output) {
     append_properties(view.get_properties(), output);
   });
 }
 
-size_t tickarena_get_bodies(TickarenaClient* client) {
-  return client->output_query([](const view::View& view, Numbers& output) {
+size_t tickarena_get_bodies(TickarenaHandle* handle) {
+  return handle->output_query([](const view::View& view, Numbers& output) {
     view.visit_bodies(
         [&](const view::Body& body, const view::Pose& pose) { append_body(body, pose, output); });
   });
 }
 
-size_t tickarena_get_body(TickarenaClient* client, double body_id) {
-  return client->output_query([&](const view::View& view, Numbers& output) {
-    const auto id = body_id == 0 ? client->find_rover(view) : to_body_id(body_id);
+size_t tickarena_get_body(TickarenaHandle* handle, double body_id) {
+  return handle->output_query([&](const view::View& view, Numbers& output) {
+    const auto id = body_id == 0 ? handle->find_rover(view) : to_body_id(body_id);
     if (const view::Body* body = id ? view.find_body(*id) : nullptr) {
       append_body(*body, *view.find_pose(*id), output);
       append_vertices(*body, output);
@@ -109,17 +114,17 @@ size_t tickarena_get_body(TickarenaClient* client, double body_id) {
   });
 }
 
-size_t tickarena_get_joints(TickarenaClient* client) {
-  return client->output_query([](const view::View& view, Numbers& output) {
+size_t tickarena_get_joints(TickarenaHandle* handle) {
+  return handle->output_query([](const view::View& view, Numbers& output) {
     for (const view::Joint& joint : view.get_joints()) {
       append_joint(joint, output);
     }
   });
 }
 
-size_t tickarena_cast_ray(TickarenaClient* client, double x, double y, double angle, double length,
+size_t tickarena_cast_ray(TickarenaHandle* handle, double x, double y, double angle, double length,
                           double ignored_body_id) {
-  return client->output_query([&](const view::View& view, Numbers& output) {
+  return handle->output_query([&](const view::View& view, Numbers& output) {
     append_ray_hit(view, {x, y, angle, length, to_body_id(ignored_body_id).value_or(BodyId{})},
                    output);
   });

@@ -13,33 +13,35 @@
 #define TICKARENA_EXPORT extern "C" __attribute__((visibility("default")))
 
 namespace tickarena::binding {
-class BoundClient;
+class Handle;
 }
 
-using TickarenaClient = tickarena::binding::BoundClient;
+/// A client, or a replay (replay_binding/replay_binding.hpp). A parameter named `handle` takes
+/// either.
+using TickarenaHandle = tickarena::binding::Handle;
 
 /// Each list of URLs is separated by spaces; `gateway_urls` is empty for a spectator.
-TICKARENA_EXPORT TickarenaClient* tickarena_create_client(const char* token,
+TICKARENA_EXPORT TickarenaHandle* tickarena_create_client(const char* token,
                                                           const char* gateway_urls,
                                                           const char* router_urls, uint64_t seed);
-TICKARENA_EXPORT void tickarena_destroy_client(TickarenaClient* client);
-TICKARENA_EXPORT void tickarena_set_credentials(TickarenaClient* client, const char* token,
+TICKARENA_EXPORT void tickarena_destroy(TickarenaHandle* handle);
+TICKARENA_EXPORT void tickarena_set_credentials(TickarenaHandle* client, const char* token,
                                                 const char* gateway_urls, const char* router_urls);
-/// Valid until the next call on `client`.
-TICKARENA_EXPORT const void* tickarena_get_output(TickarenaClient* client);
+/// Valid until the next call on `handle`.
+TICKARENA_EXPORT const void* tickarena_get_output(TickarenaHandle* handle);
 
-TICKARENA_EXPORT void tickarena_on_socket_opened(TickarenaClient* client, int socket, double now);
-TICKARENA_EXPORT void tickarena_on_socket_message(TickarenaClient* client, int socket, double now,
+TICKARENA_EXPORT void tickarena_on_socket_opened(TickarenaHandle* client, int socket, double now);
+TICKARENA_EXPORT void tickarena_on_socket_message(TickarenaHandle* client, int socket, double now,
                                                   const char* data, size_t size);
-TICKARENA_EXPORT void tickarena_on_socket_closed(TickarenaClient* client, int socket, double now);
-TICKARENA_EXPORT void tickarena_on_clock_suspended(TickarenaClient* client, double now);
-TICKARENA_EXPORT void tickarena_request_snapshot(TickarenaClient* client, double now);
+TICKARENA_EXPORT void tickarena_on_socket_closed(TickarenaHandle* client, int socket, double now);
+TICKARENA_EXPORT void tickarena_on_clock_suspended(TickarenaHandle* client, double now);
+TICKARENA_EXPORT void tickarena_request_snapshot(TickarenaHandle* client, double now);
 /// Runs due timers and returns the time of the next call.
-TICKARENA_EXPORT double tickarena_poll(TickarenaClient* client, double now);
+TICKARENA_EXPORT double tickarena_poll(TickarenaHandle* client, double now);
 
 /// Submits `command` (see command_parser.hpp) and returns its id. Its outcome, a refusal included,
 /// arrives as an event.
-TICKARENA_EXPORT double tickarena_submit_command(TickarenaClient* client, double now,
+TICKARENA_EXPORT double tickarena_submit_command(TickarenaHandle* client, double now,
                                                  const char* command, double target_tick);
 
 /// Takes the oldest event; 0 if there is none. An event is a JSON object, a line feed and a
@@ -56,16 +58,16 @@ TICKARENA_EXPORT double tickarena_submit_command(TickarenaClient* client, double
 ///     applied       id, tick, and status and value unless a snapshot skipped the tick
 ///     refused       id, code; payload: message
 ///     failed        code; payload: message (a session stopped)
-TICKARENA_EXPORT size_t tickarena_take_event(TickarenaClient* client);
+TICKARENA_EXPORT size_t tickarena_take_event(TickarenaHandle* client);
 
 /// The name of the view's status at `now`.
-TICKARENA_EXPORT size_t tickarena_get_status(TickarenaClient* client, double now);
+TICKARENA_EXPORT size_t tickarena_get_status(TickarenaHandle* client, double now);
 
 // Queries of the newest view; view_queries.hpp gives the layouts. Each is empty without a view.
-TICKARENA_EXPORT size_t tickarena_get_properties(TickarenaClient* client);
-TICKARENA_EXPORT size_t tickarena_get_bodies(TickarenaClient* client);
+TICKARENA_EXPORT size_t tickarena_get_properties(TickarenaHandle* handle);
+TICKARENA_EXPORT size_t tickarena_get_bodies(TickarenaHandle* handle);
 /// `body_id` 0 is the participant's rover. Empty if there is no such body.
-TICKARENA_EXPORT size_t tickarena_get_body(TickarenaClient* client, double body_id);
-TICKARENA_EXPORT size_t tickarena_get_joints(TickarenaClient* client);
-TICKARENA_EXPORT size_t tickarena_cast_ray(TickarenaClient* client, double x, double y,
+TICKARENA_EXPORT size_t tickarena_get_body(TickarenaHandle* handle, double body_id);
+TICKARENA_EXPORT size_t tickarena_get_joints(TickarenaHandle* handle);
+TICKARENA_EXPORT size_t tickarena_cast_ray(TickarenaHandle* handle, double x, double y,
                                            double angle, double length, double ignored_body_id);

@@ -74,12 +74,6 @@ size_t BoundClient::take_event() {
   return size;
 }
 
-size_t BoundClient::output_text(Bytes text) {
-  text_ = std::move(text);
-  output_ = text_.data();
-  return text_.size();
-}
-
 void BoundClient::on_epoch_opened(const protocol::EpochOpened& opened) {
   add_event("participant", fmt::format(R"(,"participantId":{})", opened.participant_id));
 }

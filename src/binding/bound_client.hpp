@@ -4,14 +4,14 @@
 #include <map>
 #include <string>
 
-#include "binding/view_queries.hpp"
+#include "binding/handle.hpp"
 #include "client/arena_client.hpp"
 
 namespace tickarena::binding {
 
 /// An ArenaClient whose requests and notifications become the events of binding.hpp. The host
 /// empties the event queue after every call, which bounds it.
-class BoundClient final : private client::ArenaObserver {
+class BoundClient final : public Handle, private client::ArenaObserver {
  public:
   explicit BoundClient(client::ArenaClientOptions options);
 
@@ -20,23 +20,11 @@ class BoundClient final : private client::ArenaObserver {
   [[nodiscard]] client::ViewSession& get_view_session() { return core_.get_view_session(); }
   Instant poll(Instant now);
   uint64_t submit_command(Instant now, std::string_view text, double target_tick);
-  /// Returns the id of the participant's rover in `view`, or 0.
-  BodyId find_rover(const view::View& view);
-
-  // Each of these replaces get_output() and returns its size in bytes.
+  /// Outputs the oldest event and returns its size, or 0.
   size_t take_event();
-  size_t output_text(Bytes text);
-  /// Calls `query(view, numbers)` if there is a view.
-  template <typename Query>
-  size_t output_query(Query query) {
-    numbers_.clear();
-    if (const view::View* view = get_view_session().get_view()) {
-      query(*view, numbers_);
-    }
-    output_ = numbers_.data();
-    return numbers_.size() * sizeof(double);
-  }
-  [[nodiscard]] const void* get_output() const { return output_; }
+
+  const view::View* find_view() override { return get_view_session().get_view(); }
+  BodyId find_rover(const view::View& view) override;
 
  private:
   class EventSocket final : public client::Socket {
@@ -70,9 +58,6 @@ class BoundClient final : private client::ArenaObserver {
   void add_event(std::string_view type, std::string_view fields, ByteView payload = {});
 
   std::deque<Bytes> events_;
-  Bytes text_;
-  Numbers numbers_;
-  const void* output_ = nullptr;
   /// The host's ids also count commands that never reached the core.
   uint64_t last_host_id_ = 0;
   std::map<client::CommandId, uint64_t> host_ids_;

@@ -125,7 +125,11 @@ view::ArenaProperties describe_properties(const world::World& world) {
 Result<FrameProducer> FrameProducer::create(ByteView scene) {
   Result<world::World> world = world::World::create(scene);
   TICKARENA_RETURN_IF_ERROR(world);
-  FrameProducer producer(std::move(*world), view::View());
+  return create_from_world(std::move(*world));
+}
+
+FrameProducer FrameProducer::create_from_world(world::World world) {
+  FrameProducer producer(std::move(world), view::View());
   Bytes unused_frame;
   producer.encode_changes(/*is_reset=*/true, unused_frame);
   return producer;

@@ -15,6 +15,9 @@ class FrameProducer {
  public:
   /// Returns the state at tick 0 of a binary scene.
   [[nodiscard]] static Result<FrameProducer> create(ByteView scene);
+  /// Starts an encoder at the present tick of `world`. Its view shows the same world as that of a
+  /// replica, but has another predictor state and so another hash.
+  [[nodiscard]] static FrameProducer create_from_world(world::World world);
   /// Loads the untrusted output of save().
   [[nodiscard]] static Result<FrameProducer> load(ByteView checkpoint);
   /// Equal states give equal bytes.

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
-import { joinArena } from "tickarena";
+import { joinArena, loadReplay } from "tickarena";
 import {
   getRepositoryPath,
   isRouter,
@@ -129,9 +129,60 @@ test("deleting an arena closes its clients with the reason", async (t) => {
   await assert.rejects(arena.waitForTick(), { code: "not_found" });
 });
 
+/** Returns a replay that reaches the present tick of `arena`. */
+async function loadCurrentReplay(link, arena) {
+  const { tick } = arena.tickInfo;
+  return waitUntil(async () => {
+    const replay = await loadReplay(link);
+    return replay.lastTick >= tick && replay;
+  });
+}
+
+test("a local replay reproduces the live hashes in any order, and measures exactly", async (t) => {
+  const links = await cluster.createArena({ kind: "pile" });
+  const arena = await join(t, links.student);
+  const liveTicks = [];
+  arena.on("tick", (info) => liveTicks.push(info));
+  const { y: top } = arena.getProperties().boundsMax;
+  const box = { shape: "box", width: 0.5, height: 0.25, density: 8, angularVelocity: 2 };
+  const { id, tick } = await arena.spawnBody({ ...box, x: 0, y: top - 0.5 });
+  await arena.waitForTick(130);
+
+  const replay = await loadCurrentReplay(links.teacher, arena);
+  await replay.verify();
+  for (const live of [liveTicks[125], liveTicks[3], liveTicks[70]]) {
+    replay.seek(live.tick);
+    assert.equal(replay.stateHash, live.stateHash);
+  }
+  assert.equal(replay.getBody(id).width, 0.5);
+  const rows = await replay.measure([id], { lastTick: tick + 10 });
+  assert.deepEqual([rows[0].tick, rows.length], [tick, 11]);
+  const { y, velocityY, angularVelocity, kineticEnergy, potentialEnergy } = rows[10];
+  const inertia = (0.5 ** 2 + 0.25 ** 2) / 12;
+  assertNear(kineticEnergy, (velocityY ** 2 + inertia * angularVelocity ** 2) / 2);
+  assertNear(potentialEnergy, -replay.getProperties().gravity.y * y);
+  assert.throws(() => replay.seek(-1), { code: "invalid_argument" });
+  await assert.rejects(loadReplay(links.student), { code: "permission_denied" });
+});
+
+test("a replay names the first tick whose logged hash differs", async (t) => {
+  const links = await cluster.createArena({ kind: "field" });
+  const arena = await join(t, links.student);
+  const { tick, stateHash } = await arena.waitForTick(5);
+  const realFetch = fetch;
+  t.mock.method(globalThis, "fetch", async (...parameters) => {
+    const page = Buffer.from(await (await realFetch(...parameters)).arrayBuffer());
+    page[page.indexOf(Buffer.from(stateHash, "hex").reverse())] ^= 1;
+    return new Response(page);
+  });
+  const replay = await loadCurrentReplay(links.teacher, arena);
+  await assert.rejects(replay.verify(), { message: new RegExp(`at tick ${tick}$`) });
+});
+
 for (const [name, kind, pattern] of [
   ["drive_to_point", "empty", /^Arrived/],
   ["avoid_walls", "maze", /^Drove/],
+  ["export_csv", "empty", /^tick,time_s,body_id,x_m/],
   ["build_bridge", "pendulums", /^Built a bridge of 8 planks/],
 ]) {
   test(`example ${name}`, async () => {

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import {
   clickWorld,
@@ -199,6 +200,40 @@ test("a teacher creates an arena, shares it and controls the class", async (t) =
   await teacher.goBack();
   await clickButton(row, "Delete");
   await waitForText(student, "This arena no longer exists.");
+});
+
+test("a teacher replays a pendulum, plots it and exports CSV", async (t) => {
+  const links = await cluster.createArena({ kind: "pendulums" }, "Pendulum lab");
+  const [live] = await joinPages(t, [links.teacher]);
+  const seen = await live.evaluate(() => arena.waitForTick(200));
+  await live.evaluate(() => arena.waitForTick(100));
+  const [page] = await Promise.all([
+    live.context().waitForEvent("page"),
+    clickButton(live, "Replay and plot…"),
+  ]);
+  await waitForStatus(page, /All \d+ hashes match/);
+  await live.close();
+
+  await page.getByLabel("Tick", { exact: true }).fill(`${seen.tick}`);
+  await page.locator("#hash").filter({ hasText: seen.stateHash }).waitFor();
+  const bob = await page.evaluate(() =>
+    replay.getBodies().find(({ kind, shape }) => kind === "dynamic" && shape === "circle"),
+  );
+  await clickWorld(page, bob);
+  await page.getByLabel("From tick").fill("100");
+  await page.getByLabel("To tick", { exact: true }).fill("109");
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, "CSV")]);
+  const lines = (await readFile(await download.path(), "utf8")).trim().split("\r\n");
+  assert.equal(lines.length, 11);
+  assert.match(lines[1], new RegExp(`^100,1.666\\d+,${bob.id},`));
+
+  await page.goto(`${links.teacher}&replay=150`);
+  await page.locator("#tick").filter({ hasText: "150" }).waitFor();
+  await clickWorld(page, await page.evaluate((id) => replay.getBody(id), bob.id));
+  await waitForText(page, "Energy (J)");
+  await saveScreenshot(page, "replay");
+  await clickButton(page, "Play");
+  await page.waitForFunction(() => replay.tick === replay.lastTick);
 });
 
 test("a missing or damaged link gets an explanation", async (t) => {

@@ -8,9 +8,9 @@ import type { Renderer } from "./render/renderer";
 export interface GestureHandler {
   /** Returns false to let the gesture pan the camera instead. */
   beginGesture(point: Vector): boolean;
-  movePointer(point: Vector): void;
+  movePointer?(point: Vector): void;
   /** `point` is undefined if the gesture was cancelled. */
-  endGesture(point?: Vector): void;
+  endGesture?(point?: Vector): void;
 }
 
 const ZOOM_STEP = 1.4;
@@ -101,7 +101,7 @@ export class CameraControls {
     const getPoint = (event: MouseEvent) => ({ x: event.offsetX, y: event.offsetY });
     const endGesture = (screenPoint?: Vector) => {
       if (this.isHandlerActive) {
-        this.handler?.endGesture(screenPoint && this.camera.toWorld(screenPoint));
+        this.handler?.endGesture?.(screenPoint && this.camera.toWorld(screenPoint));
       }
       this.isHandlerActive = false;
     };
@@ -119,7 +119,7 @@ export class CameraControls {
       }
     };
     canvas.onpointermove = (event) => {
-      this.handler?.movePointer(this.camera.toWorld(getPoint(event)));
+      this.handler?.movePointer?.(this.camera.toWorld(getPoint(event)));
       if (!this.isHandlerActive) {
         this.dragCamera(event.pointerId, getPoint(event));
       }

@@ -1,12 +1,6 @@
 import type { Api, ArenaSummary } from "tickarena";
-import {
-  copyToClipboard,
-  createElement,
-  getElement,
-  showHeading,
-  showPage,
-  showToast,
-} from "./dom";
+import { createElement, getElement, showHeading, showPage } from "./dom";
+import { makeReplayLink, shareLink } from "./links";
 import { reportError } from "./messages";
 
 const TEMPLATES = [
@@ -77,13 +71,12 @@ function createArenaRow(api: Api, arena: ArenaSummary): HTMLElement {
     createButton("Open", "primary", async () => {
       location.hash = `token=${(await api.createLink(arena.id, "teacher")).token}`;
     }),
+    createButton("Replay", "", async () => {
+      const { token } = await api.createLink(arena.id, "teacher");
+      location.assign(makeReplayLink({ ...api.endpoint, token }, 0));
+    }),
     createButton("Student link", "", async () => {
-      const { url } = await api.createLink(arena.id, "student");
-      if (await copyToClipboard(url)) {
-        showToast("The student link is on your clipboard.");
-      } else {
-        prompt("Copy this student link:", url);
-      }
+      await shareLink((await api.createLink(arena.id, "student")).url, "student link");
     }),
     createButton("Delete", "danger", async () => {
       if (confirm(`Delete “${arena.name}” and its whole history? This cannot be undone.`)) {

@@ -65,13 +65,3 @@ export function addShortcutListener(listener: (event: KeyboardEvent) => void): v
     }
   });
 }
-
-/** Returns false where the browser denies the clipboard, as on a page without HTTPS. */
-export async function copyToClipboard(text: string): Promise<boolean> {
-  try {
-    await navigator.clipboard.writeText(text);
-    return true;
-  } catch {
-    return false;
-  }
-}

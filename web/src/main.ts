@@ -14,8 +14,13 @@ async function openPage(): Promise<void> {
     return;
   }
   const endpoint = parseLink(location.href);
+  const replayTick = new URLSearchParams(location.hash.slice(1)).get("replay");
   if (readTokenClaims(endpoint.token).arenaId === undefined) {
     await openDashboardPage(new Api(endpoint));
+  } else if (replayTick !== null) {
+    // Loaded on demand, because students never need it.
+    const { openReplayPage } = await import("./replay_page");
+    await openReplayPage(endpoint, Number(replayTick) || 0);
   } else {
     showNotice("Joining the arena…");
     await openArenaPage(endpoint);

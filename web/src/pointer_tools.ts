@@ -1,4 +1,4 @@
-import type { Arena, Body, JointKind, Vector } from "tickarena";
+import { type Arena, type Body, type JointKind, TICKS_PER_SECOND, type Vector } from "tickarena";
 import type { GestureHandler } from "./camera_controls";
 import { addShortcutListener, getElement, setText } from "./dom";
 import {
@@ -133,7 +133,7 @@ export class PointerTools implements GestureHandler {
         return this.clearSelection();
       }
       const { tick } = this.arena.tickInfo;
-      const elapsedSeconds = Math.max(1, tick - previous.tick) / 60;
+      const elapsedSeconds = Math.max(1, tick - previous.tick) / TICKS_PER_SECOND;
       const [x, y] = (["x", "y"] as const).map(
         (axis) =>
           PUSH_STIFFNESS_PER_S2 * (this.pointer[axis] - body[axis]) -

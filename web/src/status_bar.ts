@@ -33,11 +33,15 @@ const TEACHER_PAUSE_TEXT: StatusText = {
 };
 
 /** Slow enough to read, and to compare between two screens. */
-const FIGURE_INTERVAL_TICKS = 6;
+const FIGURE_INTERVAL_TICKS = 30;
 
 /** Keeps the tick, the view hash and the status in the page's header current. */
 export function startStatusBar(arena: Arena): void {
   let closeText: string | undefined;
+  const showFigures = () => {
+    setText("tick", String(arena.tickInfo.tick));
+    setText("hash", arena.tickInfo.viewHash);
+  };
   const update = () => {
     const isTeacherPause = arena.status === "live" && arena.getProperties()?.isPaused;
     const {
@@ -49,19 +53,18 @@ export function startStatusBar(arena: Arena): void {
     getElement("status").dataset.level = level;
     setText("banner", banner ?? "");
     getElement("banner").hidden = banner === undefined;
-    setText("tick", String(arena.tickInfo.tick));
-    setText("hash", arena.tickInfo.viewHash);
+    // A view that is not live may stay at its tick, which must then be the one shown.
+    if (arena.status !== "live" || arena.tickInfo.tick % FIGURE_INTERVAL_TICKS === 0) {
+      showFigures();
+    }
   };
   arena.on("status", update);
-  arena.on("tick", ({ tick, isSnapshot }) => {
-    if (isSnapshot || tick % FIGURE_INTERVAL_TICKS === 0) {
-      update();
-    }
-  });
+  arena.on("tick", update);
   arena.on("close", (error) => {
     closeText = error && describeError(error);
     update();
   });
   getElement("status-bar").hidden = false;
+  showFigures();
   update();
 }

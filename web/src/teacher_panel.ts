@@ -1,7 +1,8 @@
 import { Api, type Arena, type Permissions } from "tickarena";
 import type { CameraControls } from "./camera_controls";
-import { copyToClipboard, createElement, getElement, setText, showToast } from "./dom";
+import { createElement, getElement, setText } from "./dom";
 import { readRovers } from "./geometry";
+import { makeReplayLink, shareLink } from "./links";
 import { reportError, reportOutcome } from "./messages";
 import { getParticipantColor } from "./render/palette";
 
@@ -73,15 +74,16 @@ function addWorldControls(arena: Arena): void {
 function addShareButtons(arena: Arena): void {
   const api = new Api({ baseUrl: arena.baseUrl, token: arena.identityToken });
   const output = getElement<HTMLInputElement>("share-link");
+  getElement("open-replay").onclick = () =>
+    open(makeReplayLink(api.endpoint, 0), "_blank", "noopener");
   output.onfocus = () => output.select();
-  const shareLink = async (role: "student" | "spectator" | "teacher") => {
+  const createLink = async (role: "student" | "spectator" | "teacher") => {
     output.value = (await api.createLink(arena.id, role)).url;
     output.hidden = false;
-    const isCopied = await copyToClipboard(output.value);
-    showToast(isCopied ? `The ${role} link is on your clipboard.` : `Copy the ${role} link.`);
+    await shareLink(output.value, `${role} link`);
   };
   for (const role of ["student", "spectator", "teacher"] as const) {
-    getElement(`share-${role}`).onclick = () => shareLink(role).catch(reportError);
+    getElement(`share-${role}`).onclick = () => createLink(role).catch(reportError);
   }
 }
 

@@ -80,18 +80,11 @@ export class Connection {
   }
 
   getStatus(): string {
-    return decoder.decode(
-      this.getOutput(this.wasm.call("get_status", this.client, this.getTime())),
-    );
+    return this.wasm.callForText("get_status", this.client, this.getTime());
   }
 
   runQuery(name: string, ...values: number[]): Float64Array {
-    const size = this.wasm.call(name, this.client, ...values);
-    return this.wasm.copyNumbers(this.wasm.call("get_output", this.client), size);
-  }
-
-  private getOutput(size: number): Uint8Array {
-    return this.wasm.getBytes(this.wasm.call("get_output", this.client), size);
+    return this.wasm.callForNumbers(name, this.client, ...values);
   }
 
   private getTime(): number {
@@ -117,12 +110,12 @@ export class Connection {
     this.isDispatchRequested = false;
     while (!this.isClosed) {
       const deadline = this.wasm.call("poll", this.client, this.getTime());
-      const size = this.wasm.call("take_event", this.client);
-      if (size === 0) {
+      const event = this.wasm.callForBytes("take_event", this.client);
+      if (event.length === 0) {
         this.scheduleDispatch(deadline);
         return;
       }
-      this.handleEvent(this.getOutput(size));
+      this.handleEvent(event);
     }
   }
 

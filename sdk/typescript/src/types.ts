@@ -1,5 +1,7 @@
 // All quantities are in SI units. The y axis points up and angles are counterclockwise radians.
 
+export const TICKS_PER_SECOND = 60;
+
 export type Role = "spectator" | "student" | "teacher" | "admin";
 
 /**

@@ -3,10 +3,13 @@ import { readWasmFile } from "#platform";
 /** The functions of src/binding without their `tickarena_` prefix. */
 type Exports = Record<string, (...values: (number | bigint)[]) => number>;
 
+type Value = number | bigint | string | Uint8Array;
+
 /** The WASI error number with which the module's few system calls fail. */
 const WASI_ERRNO_NOSYS = 52;
 
 const encoder = new TextEncoder();
+const decoder = new TextDecoder();
 let compiledModule: Promise<WebAssembly.Module> | undefined;
 
 /** One instance of the C++ core. Its memory is released with this object. */
@@ -38,7 +41,7 @@ export class WasmInstance {
   }
 
   /** A string is passed as a NUL-terminated copy, and a byte array as a pointer and a size. */
-  call(name: string, ...values: (number | bigint | string | Uint8Array)[]): number {
+  call(name: string, ...values: Value[]): number {
     const pointers: number[] = [];
     const copyIn = (bytes: Uint8Array) => {
       const pointer = this.exports.malloc(bytes.length + 1);
@@ -57,12 +60,21 @@ export class WasmInstance {
     return result;
   }
 
-  /** The result is valid until the next call. */
-  getBytes(pointer: number, size: number): Uint8Array {
-    return new Uint8Array(this.memory.buffer, pointer, size);
+  /** Calls a function that outputs bytes. The result is valid until the next call. */
+  callForBytes(name: string, handle: number, ...values: Value[]): Uint8Array {
+    const size = this.call(name, handle, ...values);
+    return this.getBytes(this.call("get_output", handle), size);
   }
 
-  copyNumbers(pointer: number, size: number): Float64Array {
-    return new Float64Array(this.memory.buffer.slice(pointer, pointer + size));
+  callForText(name: string, handle: number, ...values: Value[]): string {
+    return decoder.decode(this.callForBytes(name, handle, ...values));
+  }
+
+  callForNumbers(name: string, handle: number, ...values: Value[]): Float64Array {
+    return new Float64Array(this.callForBytes(name, handle, ...values).slice().buffer);
+  }
+
+  private getBytes(pointer: number, size: number): Uint8Array {
+    return new Uint8Array(this.memory.buffer, pointer >>> 0, size);
   }
 }

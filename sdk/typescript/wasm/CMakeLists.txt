@@ -25,11 +25,11 @@ foreach(name base client physics protocol view world)
   file(GLOB library_sources CONFIGURE_DEPENDS ${source_directory}/${name}/*.cpp)
   list(APPEND sources ${library_sources})
 endforeach()
-add_library(portable STATIC fmt.cpp ${sources})
+add_library(portable STATIC fmt.cpp ${source_directory}/simulator/frame_producer.cpp ${sources})
 target_precompile_headers(portable PRIVATE <algorithm> <chrono> <deque> <fmt/core.h> <functional>
                           <map> <optional> <span> <tl/expected.hpp> <variant> <vector>)
 
-file(GLOB binding_sources CONFIGURE_DEPENDS ${source_directory}/binding/*.cpp)
+file(GLOB binding_sources CONFIGURE_DEPENDS ${source_directory}/*binding/*.cpp)
 add_executable(tickarena ${binding_sources})
 target_link_libraries(tickarena PRIVATE portable)
 target_precompile_headers(tickarena REUSE_FROM portable)
@@ -37,11 +37,13 @@ target_link_options(tickarena PRIVATE -mexec-model=reactor -fno-exceptions
                     LINKER:--export=malloc,--export=free,--strip-all
                     LINKER:--stack-first,-z,stack-size=1048576)
 # --export-dynamic would also export, and so keep, much of libc++.
-set(header ${source_directory}/binding/binding.hpp)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${header})
-file(READ ${header} declarations)
-string(REGEX MATCHALL "tickarena_[a-z_]+" exports "${declarations}")
-list(TRANSFORM exports PREPEND LINKER:--export=)
-target_link_options(tickarena PRIVATE ${exports})
+foreach(name binding replay_binding)
+  set(header ${source_directory}/${name}/${name}.hpp)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${header})
+  file(READ ${header} declarations)
+  string(REGEX MATCHALL "tickarena_[a-z_]+" exports "${declarations}")
+  list(TRANSFORM exports PREPEND LINKER:--export=)
+  target_link_options(tickarena PRIVATE ${exports})
+endforeach()
 set_target_properties(tickarena PROPERTIES SUFFIX .wasm
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_SOURCE_DIR}/../dist)

@@ -2,7 +2,9 @@ import type { Vector } from "tickarena";
 
 const SCALE_MIN = 0.5;
 const SCALE_MAX = 300;
-const FIT_MARGIN_PX = 20;
+/** Room for the controls, and for the walls that surround the bounds. */
+const FIT_MARGIN_PX = 36;
+const FIT_MARGIN_M = 1;
 
 /** Maps the world (meters, y up) to the screen (CSS pixels, y down). */
 export class Camera {
@@ -51,8 +53,8 @@ export class Camera {
     this.center = { x: (min.x + max.x) / 2, y: (min.y + max.y) / 2 };
     this.setScale(
       Math.min(
-        (this.width - 2 * FIT_MARGIN_PX) / (max.x - min.x),
-        (this.height - 2 * FIT_MARGIN_PX) / (max.y - min.y),
+        (this.width - 2 * FIT_MARGIN_PX) / (max.x - min.x + 2 * FIT_MARGIN_M),
+        (this.height - 2 * FIT_MARGIN_PX) / (max.y - min.y + 2 * FIT_MARGIN_M),
       ),
     );
   }

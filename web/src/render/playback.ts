@@ -1,6 +1,6 @@
-import { BODY_COLUMN_COUNT, BodyColumn } from "tickarena";
+import { BODY_COLUMN_COUNT, BodyColumn, TICKS_PER_SECOND } from "tickarena";
 
-const TICK_PERIOD_MS = 1000 / 60;
+const TICK_PERIOD_MS = 1000 / TICKS_PER_SECOND;
 /** Bounds the drawing delay, well below the 250 ms after which a view is stale. */
 const DELAY_TICKS_MAX = 5;
 /** Older ticks are dropped. */

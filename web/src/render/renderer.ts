@@ -27,7 +27,7 @@ import {
 import { createAtlas } from "./atlas";
 import { Camera } from "./camera";
 import { COLORS, getBodyColor, getParticipantColor } from "./palette";
-import { drawOutline, drawScenery } from "./scenery";
+import { drawPolygon, drawScenery } from "./scenery";
 import { SpriteBatch } from "./sprite_batch";
 
 export interface Highlight {
@@ -152,7 +152,7 @@ export class Renderer {
       if (kind === "static") {
         wallIds.push(id);
       } else if (shape === "polygon") {
-        this.drawPolygon(view, id, color, pose);
+        this.placePolygon(view, id, color, pose);
       } else if (kind === "rover" || shape === "circle") {
         const texture = kind === "rover" ? this.atlas.rover : this.atlas.ball;
         this.sprites.addSprite(texture, color, pose, width, height);
@@ -175,11 +175,10 @@ export class Renderer {
     }
   }
 
-  private drawPolygon(view: WorldView, id: number, color: number, pose: Pose): void {
+  private placePolygon(view: WorldView, id: number, color: number, pose: Pose): void {
     const polygon = this.polygons.getItem(id, () => {
       const body = view.getBody(id);
-      const children = body && [drawOutline({ ...body, x: 0, y: 0, angle: 0 }, color, COLORS.wall)];
-      return new Container({ children });
+      return new Container({ children: body ? [drawPolygon(body, color)] : [] });
     });
     polygon.position.copyFrom(pose);
     polygon.rotation = pose.angle;
@@ -212,6 +211,7 @@ export class Renderer {
       const text = isOwn ? "You" : String(ownerId);
       const style = {
         fill: color,
+        stroke: { color: COLORS.background, width: 4, join: "round" as const },
         fontSize: 13,
         fontFamily: "system-ui",
         fontWeight: "600" as const,

@@ -5,7 +5,7 @@ import { COLORS } from "./palette";
 
 /** PixiJS chooses the segments of a circle from its radius, so it must not be given meters. */
 const UNITS_PER_METER = 100;
-const EDGE_WIDTH_M = 0.05;
+const EDGE_WIDTH = 0.05 * UNITS_PER_METER;
 const GRID_LINE_COUNT_MAX = 160;
 const GRID_LINES_PER_MAJOR_LINE = 5;
 
@@ -15,13 +15,7 @@ function createGraphics(): Graphics {
   return graphics;
 }
 
-/** Draws `body` at its pose. */
-export function drawOutline(
-  body: Body,
-  color: number,
-  edgeColor: number,
-  graphics = createGraphics(),
-) {
+function addOutline(graphics: Graphics, body: Body): Graphics {
   if (body.shape === "circle") {
     const [x, y, radius] = [body.x, body.y, body.width / 2].map((value) => value * UNITS_PER_METER);
     graphics.circle(x, y, radius);
@@ -38,7 +32,14 @@ export function drawOutline(
       .flatMap((point) => [point.x * UNITS_PER_METER, point.y * UNITS_PER_METER]);
     graphics.poly(points);
   }
-  return graphics.fill(color).stroke({ color: edgeColor, width: EDGE_WIDTH_M * UNITS_PER_METER });
+  return graphics;
+}
+
+/** Draws `body` in its own frame. */
+export function drawPolygon(body: Body, color: number): Graphics {
+  return addOutline(createGraphics(), { ...body, x: 0, y: 0, angle: 0 })
+    .fill(color)
+    .stroke({ color: COLORS.background, alpha: 0.4, width: EDGE_WIDTH, alignment: 1 });
 }
 
 /** Draws the floor, its grid and the static bodies. */
@@ -61,6 +62,9 @@ export function drawScenery({ boundsMin, boundsMax }: ArenaProperties, walls: Bo
     }
     graphics.stroke({ color: COLORS.grid, alpha: 0.07, width: spacing / 30 });
   }
-  walls.forEach((wall) => drawOutline(wall, COLORS.wall, COLORS.wallEdge, graphics));
+  // All edges come before all fills, so that walls that touch merge into one shape.
+  const edge = { color: COLORS.wallEdge, width: 2 * EDGE_WIDTH };
+  walls.forEach((wall) => addOutline(graphics, wall).stroke(edge));
+  walls.forEach((wall) => addOutline(graphics, wall).fill(COLORS.wall));
   return graphics;
 }

@@ -1,0 +1,1 @@
+tickarena_add_library(replay_binding tickarena::binding tickarena::simulator)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "binding/handle.hpp"
+#include "world/world.hpp"
+
+namespace tickarena::binding {
+
+/// A history, and independent positions in it. Every step is compared with the logged hash.
+class BoundReplay final : public Handle {
+ public:
+  /// One to show, one to verify and one to measure.
+  static constexpr size_t kCursorCount = 3;
+
+  Result<void> load_scene(ByteView scene);
+  void add_command(Tick tick, ParticipantId sender, bool is_teacher, ByteView data);
+  void add_hash(uint64_t state_hash) { state_hashes_.push_back(state_hash); }
+
+  /// Jumps to the nearest keyframe if that helps, and otherwise steps once unless at `target`.
+  Tick advance_cursor(size_t cursor, Tick target);
+  [[nodiscard]] const world::World& get_world(size_t cursor) const { return cursors_.at(cursor); }
+  [[nodiscard]] std::optional<Tick> get_differing_tick() const { return differing_tick_; }
+
+  const view::View* find_view() override;
+
+ private:
+  /// At this count every other keyframe is dropped, which bounds memory for any length.
+  static constexpr size_t kKeyframeCountMax = 48;
+
+  struct StoredCommand {
+    ParticipantId sender;
+    bool is_teacher = false;
+    Bytes data;
+  };
+
+  void step_world(world::World& world);
+  void store_keyframe(const world::World& world);
+
+  std::map<Tick, std::vector<StoredCommand>> commands_;
+  std::vector<uint64_t> state_hashes_;
+  std::map<Tick, world::World> keyframes_;
+  uint64_t keyframe_interval_ticks_ = 60;
+  std::vector<world::World> cursors_;
+  std::optional<Tick> differing_tick_;
+  std::optional<view::View> view_;
+};
+
+}  // namespace tickarena::binding

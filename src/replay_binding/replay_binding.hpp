@@ -1,0 +1,29 @@
+#pragma once
+
+#include "binding/binding.hpp"
+
+/// The C interface of the stepper, for replaying a history with random access. It follows the
+/// conventions of binding/binding.hpp, whose queries show the tick of cursor 0. `cursor` is below
+/// BoundReplay::kCursorCount.
+
+TICKARENA_EXPORT TickarenaHandle* tickarena_create_replay();
+/// Outputs nothing, or an error message. All other functions need a loaded scene.
+TICKARENA_EXPORT size_t tickarena_load_scene(TickarenaHandle* replay, const char* data,
+                                             size_t size);
+/// Commands of one tick are added in their order, and hashes in the order of ticks from 1.
+TICKARENA_EXPORT void tickarena_add_command(TickarenaHandle* replay, double tick,
+                                            uint32_t participant_id, int is_teacher,
+                                            const char* data, size_t size);
+TICKARENA_EXPORT void tickarena_add_hash(TickarenaHandle* replay, uint64_t state_hash);
+
+/// Moves `cursor` toward `tick` with at most one step of the world, and returns its new tick.
+TICKARENA_EXPORT double tickarena_advance_cursor(TickarenaHandle* replay, uint32_t cursor,
+                                                 double tick);
+/// Returns the first tick so far whose hash differed from the logged one, or 0.
+TICKARENA_EXPORT double tickarena_get_differing_tick(TickarenaHandle* replay);
+/// Outputs the state hash at `cursor` as 16 hexadecimal digits.
+TICKARENA_EXPORT size_t tickarena_get_state_hash(TickarenaHandle* replay, uint32_t cursor);
+/// Outputs x, y, angle, velocity (x, y), angular velocity, kinetic energy and potential energy of
+/// a body at `cursor`, from the exact state; nothing if there is no such body.
+TICKARENA_EXPORT size_t tickarena_measure_body(TickarenaHandle* replay, uint32_t cursor,
+                                               uint32_t body_id);
