@@ -9,7 +9,7 @@ namespace tickarena::binding {
 Result<void> BoundReplay::load_scene(ByteView scene) {
   const auto world = world::World::create(scene);
   TICKARENA_RETURN_IF_ERROR(world);
-  cursors_.assign(kCursorCount, *world);
+  cursors_ = std::vector(kCursorCount, *world);
   store_keyframe(*world);
   return {};
 }
@@ -22,7 +22,7 @@ Tick BoundReplay::advance_cursor(size_t cursor, Tick target) {
   world::World& world = cursors_.at(cursor);
   const auto& [keyframe_tick, keyframe] = *std::prev(keyframes_.upper_bound(target));
   if (world.get_tick() > target || world.get_tick() < keyframe_tick) {
-    world = keyframe;
+    world = world::World(keyframe);
   } else if (world.get_tick() < target) {
     step_world(world);
     store_keyframe(world);
