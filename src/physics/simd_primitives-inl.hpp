@@ -131,8 +131,15 @@ HWY_INLINE uint32_t get_lane_bits(Mask mask) {
 }
 
 HWY_INLINE WideVector operator*(IntVector a, IntVector b) {
+#if HWY_TARGET == HWY_WASM
+  // Highway 1.0.3 zero-extends the operands of a signed MulEven on this target.
+  const v128_t left = wasm_i32x4_shuffle(a.raw.raw, a.raw.raw, 0, 2, 1, 3);
+  const v128_t right = wasm_i32x4_shuffle(b.raw.raw, b.raw.raw, 0, 2, 1, 3);
+  return {{wasm_i64x2_extmul_low_i32x4(left, right)}, {wasm_i64x2_extmul_high_i32x4(left, right)}};
+#else
   return {hn::BitCast(Tag64(), hn::MulEven(a.raw, b.raw)),
           hn::BitCast(Tag64(), hn::MulEven(hn::DupOdd(a.raw), hn::DupOdd(b.raw)))};
+#endif
 }
 
 /// Divides by 2^`kBitCount`, rounding to nearest. The result must fit in 32 bits.
