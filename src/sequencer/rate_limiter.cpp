@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/limits.hpp"
-
 namespace tickarena {
 namespace {
 
@@ -14,23 +12,26 @@ constexpr double kTokensPerSecond = 1.2 * limits::kCommandsPerSecondMax;
 }  // namespace
 
 bool RateLimiter::try_consume(Instant now) {
-  refill(now, limits::kCommandBurstMax);
+  refill(now);
   if (token_count_ < 1) {
     return false;
   }
   token_count_ -= 1;
+  reserve_token_count_ -= 1;
   return true;
 }
 
 void RateLimiter::allow_resend(Instant now) {
-  refill(now, limits::kCommandBurstMax + limits::kUnresolvedCommandCountMax);
+  refill(now);
+  token_count_ = reserve_token_count_;
 }
 
-void RateLimiter::refill(Instant now, double capacity) {
+void RateLimiter::refill(Instant now) {
   const double added_count =
-      refilled_at_ ? std::chrono::duration<double>(now - *refilled_at_).count() * kTokensPerSecond
-                   : capacity;
-  token_count_ = std::max(token_count_, std::min(token_count_ + added_count, capacity));
+      std::chrono::duration<double>(now - refilled_at_.value_or(now)).count() * kTokensPerSecond;
+  reserve_token_count_ = std::min(reserve_token_count_ + added_count, kReserveCapacity);
+  token_count_ = std::max(token_count_,
+                          std::min<double>(token_count_ + added_count, limits::kCommandBurstMax));
   refilled_at_ = now;
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/limits.hpp"
 #include "base/time.hpp"
 
 namespace tickarena {
@@ -14,13 +15,18 @@ class RateLimiter {
   [[nodiscard]] bool try_consume(Instant now);
 
   /// Call when a session opens a later epoch. The client may then resend everything that it issued
-  /// while it was cut off, so the bucket fills for that time beyond its usual capacity.
+  /// while it was cut off, so the burst may use all of the rate that the identity has not used.
   void allow_resend(Instant now);
 
  private:
-  void refill(Instant now, double capacity);
+  static constexpr double kReserveCapacity =
+      limits::kCommandBurstMax + limits::kUnresolvedCommandCountMax;
 
-  double token_count_ = 0;
+  void refill(Instant now);
+
+  /// Two buckets with the same rate and different capacities. Each command takes a token from both.
+  double token_count_ = limits::kCommandBurstMax;
+  double reserve_token_count_ = kReserveCapacity;
   std::optional<Instant> refilled_at_;
 };
 

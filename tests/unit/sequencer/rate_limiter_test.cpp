@@ -29,12 +29,16 @@ TEST(RateLimiter, ReopeningSessionsDoesNotRaiseTheSustainedRate) {
     admitted_count += limiter.try_consume(now) ? 1 : 0;
     limiter.allow_resend(now);
   }
-  EXPECT_NEAR(admitted_count, 100 * 36 + limits::kCommandBurstMax, 2);
+  EXPECT_NEAR(admitted_count,
+              100 * 36 + limits::kCommandBurstMax + limits::kUnresolvedCommandCountMax, 2);
 }
 
 TEST(RateLimiter, CommandsIssuedDuringAnOutageAreAdmittedAfterReopening) {
   RateLimiter limiter;
   ASSERT_TRUE(limiter.try_consume(Instant{}));
+  // Delayed copies from the old epoch empty the bucket just before the session reopens.
+  while (limiter.try_consume(Instant(10s))) {
+  }
   limiter.allow_resend(Instant(10s));
   for (uint32_t index = 0; index < 10 * limits::kCommandsPerSecondMax; ++index) {
     ASSERT_TRUE(limiter.try_consume(Instant(10s))) << index;
