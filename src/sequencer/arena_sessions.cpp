@@ -110,8 +110,7 @@ Connection* ArenaSessions::find_connection(SessionKey key, uint32_t epoch) const
 }
 
 Connection* ArenaSessions::find_sender(const pb::ProposedCommand& command) const {
-  return find_connection({{command.command().participant_id()}, {command.command().session_id()}},
-                         command.epoch());
+  return find_connection({{command.participant_id()}, {command.session_id()}}, command.epoch());
 }
 
 void ArenaSessions::submit_command(Connection& connection, const pb::SubmitCommand& command,
@@ -182,24 +181,23 @@ Result<void> ArenaSessions::check_target_tick(Tick target_tick, Tick closing_tic
   return {};
 }
 
-void ArenaSessions::take_commands(Tick tick, pb::ArenaUpdate& update) {
+void ArenaSessions::take_commands(Tick tick, ProposedCommands& commands) {
   const auto end = queue_.begin() + static_cast<int>(std::min(queue_.size(), kTickCommandCountMax));
   for (auto queued = queue_.begin(); queued != end; ++queued) {
     if (const Result<void> checked = check_target_tick(queued->target_tick, tick); !checked) {
       refuse_queued_command(*queued, checked.error());
       continue;
     }
-    pb::ProposedCommand& proposed = *update.add_commands();
-    proposed.set_epoch(queued->epoch);
+    pb::ProposedCommand& command = *commands.Add();
+    command.set_epoch(queued->epoch);
     if (queued->target_tick > tick) {
-      proposed.set_target_tick(queued->target_tick.value);
+      command.set_target_tick(queued->target_tick.value);
     }
-    pb::LoggedCommand& command = *proposed.mutable_command();
     command.set_participant_id(queued->session_key.first.value);
     command.set_session_id(queued->session_key.second.value);
     command.set_is_teacher(queued->is_teacher);
     command.set_sequence(queued->sequence);
-    command.set_data(std::move(queued->payload));
+    command.set_data(queued->payload);
   }
   queue_.erase(queue_.begin(), end);
 }
@@ -231,7 +229,7 @@ void ArenaSessions::acknowledge_command(const pb::ProposedCommand& command, Tick
   pb::CommandOutcome& outcome =
       *context_.node.connections.get_responses(connection->gateway_id).add_outcomes();
   outcome.set_handle(connection->handle);
-  outcome.set_sequence(command.command().sequence());
+  outcome.set_sequence(command.sequence());
   outcome.set_tick(tick.value);
   outcome.set_index(index);
   outcome.set_commit_latency_us(commit_latency / 1us);

@@ -28,8 +28,8 @@ class ArenaSessions {
 
   /// Queues or refuses `command`, or closes `connection`, which must be open.
   void submit_command(Connection& connection, const pb::SubmitCommand& command, Instant now);
-  /// Moves queued commands into the `update` that closes `tick`.
-  void take_commands(Tick tick, pb::ArenaUpdate& update);
+  /// Appends the queued commands for `tick` to `commands`.
+  void take_commands(Tick tick, ProposedCommands& commands);
   /// Refuses the commands that have waited too long for a tick.
   void expire_commands(Instant now);
 

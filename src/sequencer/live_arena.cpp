@@ -67,7 +67,7 @@ void LiveArena::add_update(pb::SequencerEntry& entry, Instant now) {
     has_started_ = has_started_ || verifier_.has_new_hashes();
     verifier_.take_new_hashes(*update.mutable_verified_hashes());
     if (closes_tick) {
-      close_tick(update);
+      close_tick(update, *entry.mutable_commands());
     }
   }
   if (was_held) {
@@ -117,7 +117,7 @@ bool LiveArena::is_held() const {
                                    verifier_.get_verified_tick().value + kUnverifiedTickCountMax;
 }
 
-void LiveArena::close_tick(pb::ArenaUpdate& update) {
+void LiveArena::close_tick(pb::ArenaUpdate& update, ProposedCommands& commands) {
   if (hibernation_tick_.value == 0 && is_idle_ && is_unused()) {
     // The offset keeps the arenas of classes that end together from checkpointing together.
     const uint64_t delay = context_.node.options.hibernation_delay_ticks;
@@ -125,7 +125,9 @@ void LiveArena::close_tick(pb::ArenaUpdate& update) {
   }
   closed_tick_ = closed_tick_.next();
   update.set_closes_tick(true);
-  sessions_.take_commands(closed_tick_, update);
+  const int previous_count = commands.size();
+  sessions_.take_commands(closed_tick_, commands);
+  update.set_command_count(commands.size() - previous_count);
 }
 
 void LiveArena::update_overload(bool was_held) {

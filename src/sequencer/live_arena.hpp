@@ -51,7 +51,7 @@ class LiveArena {
   [[nodiscard]] bool is_unused() const;
   [[nodiscard]] bool is_ready_to_hibernate() const;
   [[nodiscard]] bool is_held() const;
-  void close_tick(pb::ArenaUpdate& update);
+  void close_tick(pb::ArenaUpdate& update, ProposedCommands& commands);
   void update_overload(bool was_held);
   void publish_status();
   void send_status(NodeId router_id, pb::ArenaState state);

@@ -33,14 +33,15 @@ Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_
       state_(partition_id, *blobs_) {}
 
 void Partition::apply_entry(const CommittedEntry& entry) {
+  pb::SequencerEntry& parsed = node_.parsed_entry;
   TICKARENA_ASSERT(
-      parsed_entry_.ParseFromArray(entry.payload.data(), static_cast<int>(entry.payload.size())));
+      parsed.ParseFromArray(entry.payload.data(), static_cast<int>(entry.payload.size())));
   if (leader_ == nullptr) {
-    state_.apply_entry(parsed_entry_, nullptr);
+    state_.apply_entry(parsed, nullptr);
     return;
   }
-  leader_->begin_entry(entry.index, parsed_entry_);
-  state_.apply_entry(parsed_entry_, leader_.get());
+  leader_->begin_entry(entry.index, parsed);
+  state_.apply_entry(parsed, leader_.get());
   leader_->finish_entry();
 }
 

@@ -50,8 +50,6 @@ class Partition final : public StateMachine {
   bool may_have_orphaned_blobs_ = true;
   /// Replaced to abandon the snapshot in progress.
   Lifetime snapshot_lifetime_;
-  /// A member, so that its memory is reused.
-  pb::SequencerEntry parsed_entry_;
 };
 
 }  // namespace tickarena

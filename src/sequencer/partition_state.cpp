@@ -99,10 +99,14 @@ void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* obser
   for (pb::ControlRecord& record : *entry.mutable_records()) {
     apply_record(record, observer);
   }
-  for (pb::ArenaUpdate& update : *entry.mutable_updates()) {
+  std::span<const pb::ProposedCommand* const> commands(entry.commands().data(),
+                                                       entry.commands_size());
+  for (const pb::ArenaUpdate& update : entry.updates()) {
+    TICKARENA_ASSERT(update.command_count() <= commands.size());
     if (pb::ArenaRecord* arena = find_arena_to_change({update.arena_id()})) {
-      apply_update(*arena, update, observer);
+      apply_update(*arena, update, commands.first(update.command_count()), observer);
     }
+    commands = commands.subspan(update.command_count());
   }
 }
 
@@ -196,7 +200,8 @@ void PartitionState::stop_arena(pb::ArenaRecord& arena) {
   write_segment(arena);
 }
 
-void PartitionState::apply_update(pb::ArenaRecord& arena, pb::ArenaUpdate& update,
+void PartitionState::apply_update(pb::ArenaRecord& arena, const pb::ArenaUpdate& update,
+                                  std::span<const pb::ProposedCommand* const> commands,
                                   StateObserver* observer) {
   pb::HistoryChunk& tail = *arena.mutable_tail();
   if (!update.verified_hashes().empty()) {
@@ -217,8 +222,8 @@ void PartitionState::apply_update(pb::ArenaRecord& arena, pb::ArenaUpdate& updat
     closing_tick_.Swap(arena.mutable_scheduled_ticks(0));
     arena.mutable_scheduled_ticks()->DeleteSubrange(0, 1);
   }
-  for (pb::ProposedCommand& command : *update.mutable_commands()) {
-    save_command(arena, command, observer);
+  for (const pb::ProposedCommand* command : commands) {
+    save_command(arena, *command, observer);
   }
   append_tick(tail, closing_tick_);
   arena.set_command_count(arena.command_count() + closing_tick_.commands_size());
@@ -227,14 +232,13 @@ void PartitionState::apply_update(pb::ArenaRecord& arena, pb::ArenaUpdate& updat
   }
 }
 
-void PartitionState::save_command(pb::ArenaRecord& arena, pb::ProposedCommand& command,
+void PartitionState::save_command(pb::ArenaRecord& arena, const pb::ProposedCommand& command,
                                   StateObserver* observer) {
   const ArenaId arena_id{arena.arena_id()};
-  pb::LoggedCommand& logged = *command.mutable_command();
   pb::SessionRecord* session =
-      find_session(arena, {logged.participant_id()}, {logged.session_id()});
+      find_session(arena, {command.participant_id()}, {command.session_id()});
   if (session == nullptr || session->epoch() != command.epoch() ||
-      logged.sequence() <= session->last_sequence()) {
+      command.sequence() <= session->last_sequence()) {
     mark_branch("sequencer.command_fenced");
     if (observer != nullptr) {
       observer->on_command_fenced(arena_id, command);
@@ -246,11 +250,16 @@ void PartitionState::save_command(pb::ArenaRecord& arena, pb::ProposedCommand& c
                              ? get_scheduled_tick(arena, command.target_tick())
                              : closing_tick_;
   const auto index = static_cast<uint32_t>(tick.commands_size());
-  record_outcome(*session, logged.sequence(), {tick.tick()}, index);
+  record_outcome(*session, command.sequence(), {tick.tick()}, index);
   if (observer != nullptr) {
     observer->on_command_saved(arena_id, command, {tick.tick()}, index);
   }
-  tick.add_commands()->Swap(&logged);
+  pb::LoggedCommand& logged = *tick.add_commands();
+  logged.set_participant_id(command.participant_id());
+  logged.set_is_teacher(command.is_teacher());
+  logged.set_session_id(command.session_id());
+  logged.set_sequence(command.sequence());
+  logged.set_data(command.data());
 }
 
 void PartitionState::write_segment(pb::ArenaRecord& arena) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -17,6 +18,7 @@ namespace tickarena {
 /// The format of SequencerEntry and SequencerSnapshot.
 inline constexpr uint32_t kPartitionFormatVersion = 1;
 
+using ProposedCommands = google::protobuf::RepeatedPtrField<pb::ProposedCommand>;
 using ReplicaRecords = google::protobuf::RepeatedPtrField<pb::ReplicaRecord>;
 
 /// Learns the effects of an entry while it is applied. Only the leader has one.
@@ -45,7 +47,7 @@ class PartitionState {
  public:
   PartitionState(PartitionId partition_id, PartitionBlobs& blobs);
 
-  /// Takes the commands and scenes out of `entry`. `observer` may be null.
+  /// Takes the scenes out of `entry`. `observer` may be null.
   void apply_entry(pb::SequencerEntry& entry, StateObserver* observer);
 
   /// Starts a snapshot of the current state. Entries may be applied until it is complete.
@@ -71,8 +73,10 @@ class PartitionState {
   void add_checkpoint(pb::ArenaRecord& arena, const pb::CheckpointRecord& checkpoint);
   void stop_arena(pb::ArenaRecord& arena);
 
-  void apply_update(pb::ArenaRecord& arena, pb::ArenaUpdate& update, StateObserver* observer);
-  void save_command(pb::ArenaRecord& arena, pb::ProposedCommand& command, StateObserver* observer);
+  void apply_update(pb::ArenaRecord& arena, const pb::ArenaUpdate& update,
+                    std::span<const pb::ProposedCommand* const> commands, StateObserver* observer);
+  void save_command(pb::ArenaRecord& arena, const pb::ProposedCommand& command,
+                    StateObserver* observer);
   void write_segment(pb::ArenaRecord& arena);
 
   PartitionId partition_id_;

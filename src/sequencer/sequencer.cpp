@@ -1,5 +1,6 @@
 #include "sequencer/sequencer.hpp"
 
+#include <google/protobuf/io/coded_stream.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -126,7 +127,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
     pb::WatchRequest watch_request;
     if (channel == Channel::kSession && parse(session_requests_)) {
       handle_session_requests(node_id);
-    } else if (channel == Channel::kReplica && parse(simulator_message_)) {
+    } else if (channel == Channel::kReplica && parse_simulator_message(message)) {
       handle_simulator_message(node_id);
     } else if (channel == Channel::kArena && parse(arena_request)) {
       handle_arena_request(node_id, arena_request);
@@ -186,6 +187,14 @@ class Sequencer::Implementation final : private StateMachineProvider,
     }
     leader->open_session(gateway_id, request);
     return {};
+  }
+
+  bool parse_simulator_message(ByteView message) {
+    // Clearing the outer message would free every report of the previous batch.
+    simulator_message_.mutable_hash_reports()->Clear();
+    google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
+                                                 static_cast<int>(message.size()));
+    return simulator_message_.MergeFromCodedStream(&input);
   }
 
   void handle_simulator_message(NodeId node_id) {

@@ -10,6 +10,17 @@
 namespace tickarena {
 namespace {
 
+/// The layout of one element of SessionRecord.recent_outcomes.
+constexpr int kSequenceField = 0;
+constexpr int kTickField = 1;
+constexpr int kIndexField = 2;
+constexpr int kOutcomeFieldCount = 3;
+
+/// Returns the offset in recent_outcomes of the session's saved command number `position`, from 0.
+int get_outcome_offset(uint64_t position) {
+  return static_cast<int>(position % kRecentOutcomeCountMax) * kOutcomeFieldCount;
+}
+
 void discard_oldest_session(pb::ParticipantRecord& participant) {
   participant.set_discarded_tick_max(std::max(participant.discarded_tick_max(),
                                               get_saved_tick_max(participant.sessions(0)).value));
@@ -85,21 +96,20 @@ pb::SessionRecord* find_session(pb::ArenaRecord& arena, ParticipantId participan
 }
 
 void record_outcome(pb::SessionRecord& session, uint64_t sequence, Tick tick, uint32_t index) {
-  if (session.recent_sequences_size() < kRecentOutcomeCountMax) {
+  const int offset = get_outcome_offset(session.saved_count());
+  auto& outcomes = *session.mutable_recent_outcomes();
+  if (session.saved_count() < kRecentOutcomeCountMax) {
     // Sequence numbers increase, so this one bounds those of a discarded predecessor.
     session.set_unlisted_sequence_max(std::min(session.unlisted_sequence_max(), sequence - 1));
-    session.add_recent_sequences(sequence);
-    session.add_recent_ticks(tick.value);
-    session.add_recent_indexes(index);
+    outcomes.Resize(offset + kOutcomeFieldCount, 0);
   } else {
-    const auto slot = static_cast<int>(session.saved_count() % kRecentOutcomeCountMax);
-    session.set_unlisted_sequence_max(session.recent_sequences(slot));
+    session.set_unlisted_sequence_max(outcomes[offset + kSequenceField]);
     session.set_unlisted_tick_max(
-        std::max(session.unlisted_tick_max(), session.recent_ticks(slot)));
-    session.set_recent_sequences(slot, sequence);
-    session.set_recent_ticks(slot, tick.value);
-    session.set_recent_indexes(slot, index);
+        std::max(session.unlisted_tick_max(), outcomes[offset + kTickField]));
   }
+  outcomes[offset + kSequenceField] = sequence;
+  outcomes[offset + kTickField] = tick.value;
+  outcomes[offset + kIndexField] = index;
   session.set_saved_count(session.saved_count() + 1);
   session.set_last_sequence(sequence);
 }
@@ -110,14 +120,15 @@ std::optional<std::vector<pb::SavedCommand>> find_recent_outcomes(const pb::Sess
     return std::nullopt;
   }
   std::vector<pb::SavedCommand> outcomes;
-  for (uint64_t position = session.saved_count() - session.recent_sequences_size();
+  for (uint64_t position =
+           session.saved_count() - session.recent_outcomes_size() / kOutcomeFieldCount;
        position < session.saved_count(); ++position) {
-    const auto slot = static_cast<int>(position % kRecentOutcomeCountMax);
-    if (session.recent_sequences(slot) >= first_sequence) {
+    const int offset = get_outcome_offset(position);
+    if (session.recent_outcomes(offset + kSequenceField) >= first_sequence) {
       pb::SavedCommand& outcome = outcomes.emplace_back();
-      outcome.set_sequence(session.recent_sequences(slot));
-      outcome.set_tick(session.recent_ticks(slot));
-      outcome.set_index(session.recent_indexes(slot));
+      outcome.set_sequence(session.recent_outcomes(offset + kSequenceField));
+      outcome.set_tick(session.recent_outcomes(offset + kTickField));
+      outcome.set_index(session.recent_outcomes(offset + kIndexField));
     }
   }
   return outcomes;
@@ -125,8 +136,8 @@ std::optional<std::vector<pb::SavedCommand>> find_recent_outcomes(const pb::Sess
 
 Tick get_saved_tick_max(const pb::SessionRecord& session) {
   uint64_t tick_max = session.unlisted_tick_max();
-  for (const uint64_t tick : session.recent_ticks()) {
-    tick_max = std::max(tick_max, tick);
+  for (int offset = 0; offset < session.recent_outcomes_size(); offset += kOutcomeFieldCount) {
+    tick_max = std::max(tick_max, session.recent_outcomes(offset + kTickField));
   }
   return {tick_max};
 }

@@ -42,11 +42,12 @@ class PartitionStateTest : public testing::Test {
         record.mutable_hibernation();
       } else {
         record.mutable_session_opening()->set_epoch(++last_epoch);
-        pb::ProposedCommand& command = *update.add_commands();
+        pb::ProposedCommand& command = *entry.add_commands();
+        update.set_command_count(1);
         command.set_epoch(last_epoch);
         command.set_target_tick(get_committed_tick(arena).value + random.draw_below(5));
-        command.mutable_command()->set_participant_id(1);
-        command.mutable_command()->set_sequence(last_epoch);
+        command.set_participant_id(1);
+        command.set_sequence(last_epoch);
       }
     }
     apply_entry(entry);
