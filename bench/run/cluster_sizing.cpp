@@ -18,16 +18,12 @@ uint32_t count_processes(double client_count, double clients_per_process) {
   return static_cast<uint32_t>(std::ceil(client_count / clients_per_process));
 }
 
-bool can_hit_role(const Fault& fault, NodeRole role) {
-  return fault.role == role || fault.scope == FaultScope::kMachine;
-}
-
 /// Returns how many processes of a role are needed when `needed_count` must survive each fault.
 uint32_t add_spares(const Workload& workload, NodeRole role, uint32_t needed_count,
                     double clients_per_process) {
   uint32_t spare_count = 0;
   for (const Fault& fault : workload.faults) {
-    if (can_hit_role(fault, role)) {
+    if (fault.can_hit_role(role)) {
       // One of three machines holds half as many processes as the other two.
       const uint32_t machine_count =
           fault.scope == FaultScope::kMachine ? (needed_count + 1) / 2 : 1;
@@ -73,7 +69,7 @@ Result<ClusterLayout> choose_cluster_layout(const Workload& workload,
     if (fault.action == FaultAction::kDiverge) {
       cluster.enable_fault_injection = true;
     }
-    if (can_hit_role(fault, NodeRole::kSequencer) &&
+    if (fault.can_hit_role(NodeRole::kSequencer) &&
         fault.duration.value_or(workload.duration - fault.at) > kMemberReplacementDelay) {
       cluster.sequencer_count = 4;
     }

@@ -13,8 +13,8 @@ namespace fs = std::filesystem;
 
 constexpr Duration kLoadPollInterval = 100ms;
 
-fs::path get_copy_directory(const LocalNode& node) {
-  return node.config.data_directory + ".stale";
+fs::path get_copy_directory(const LocalNode& node, size_t fault_index) {
+  return fmt::format("{}.stale-{}", node.config.data_directory, fault_index);
 }
 
 /// Copies a directory that is in use, as a backup tool would. Skips files that vanish meanwhile.
@@ -96,12 +96,12 @@ void FaultInjector::poll_cluster_load() {
 
 void FaultInjector::copy_disks() {
   disk_copy_ = std::async(std::launch::async, [this] {
-    for (const LocalNode& node : cluster_.get_nodes()) {
-      if (std::ranges::any_of(plan_.workload.faults, [&](const Fault& fault) {
-            return fault.action == FaultAction::kStaleDisk &&
-                   (fault.role == node.config.role || fault.scope == FaultScope::kMachine);
-          })) {
-        copy_directory(node.config.data_directory, get_copy_directory(node));
+    for (size_t index = 0; index < plan_.workload.faults.size(); ++index) {
+      const Fault& fault = plan_.workload.faults[index];
+      for (const LocalNode& node : cluster_.get_nodes()) {
+        if (fault.action == FaultAction::kStaleDisk && fault.can_hit_role(node.config.role)) {
+          copy_directory(node.config.data_directory, get_copy_directory(node, index));
+        }
       }
     }
   });
@@ -129,7 +129,7 @@ void FaultInjector::start_fault(size_t fault_index) {
                fmt::join(injected.node_names, " "));
   record_result(fault_index,
                 targets.empty() ? make_error(ErrorCode::kNotFound, "no node of the role is healthy")
-                                : start_action(fault.action, targets));
+                                : start_action(fault_index, targets));
   const Duration load_end = plan_.workload.duration;
   clock_.schedule_task(std::min(fault.at + fault.duration.value_or(load_end), load_end),
                        [this, fault_index, targets] { end_fault(fault_index, targets); });
@@ -144,7 +144,8 @@ void FaultInjector::end_fault(size_t fault_index, const std::vector<NodeId>& tar
   }
 }
 
-Result<void> FaultInjector::start_action(FaultAction action, const std::vector<NodeId>& targets) {
+Result<void> FaultInjector::start_action(size_t fault_index, const std::vector<NodeId>& targets) {
+  const FaultAction action = plan_.workload.faults[fault_index].action;
   for (const NodeId target : targets) {
     const LocalNode& node = cluster_.get_node(target);
     if (action == FaultAction::kPartition) {
@@ -167,8 +168,7 @@ Result<void> FaultInjector::start_action(FaultAction action, const std::vector<N
   }
   if (action == FaultAction::kWipeDisk || action == FaultAction::kStaleDisk) {
     for (const NodeId target : targets) {
-      TICKARENA_RETURN_IF_ERROR(
-          replace_disk(cluster_.get_node(target), action == FaultAction::kStaleDisk));
+      TICKARENA_RETURN_IF_ERROR(replace_disk(cluster_.get_node(target), fault_index));
     }
   }
   return {};
@@ -189,17 +189,17 @@ Result<void> FaultInjector::end_action(FaultAction action, const std::vector<Nod
              : Result<void>();
 }
 
-Result<void> FaultInjector::replace_disk(const LocalNode& node, bool restores_copy) {
+Result<void> FaultInjector::replace_disk(const LocalNode& node, size_t fault_index) {
   const fs::path directory = node.config.data_directory;
   try {
-    // Deleting the files would stall the syncs of the other nodes, which share the disk.
-    fs::rename(directory, fmt::format("{}.replaced-{}", directory.string(), faults_.size()));
-    if (!restores_copy) {
+    // Deleting or copying files now would stall the syncs of the other nodes, which share the disk.
+    fs::rename(directory, fmt::format("{}.replaced-{}", directory.string(), fault_index));
+    if (plan_.workload.faults[fault_index].action == FaultAction::kStaleDisk) {
+      disk_copy_.wait();
+      fs::rename(get_copy_directory(node, fault_index), directory);
+    } else {
       fs::create_directory(directory);
-      return {};
     }
-    disk_copy_.wait();
-    fs::copy(get_copy_directory(node), directory, fs::copy_options::recursive);
   } catch (const fs::filesystem_error& error) {
     return make_error(ErrorCode::kIoError, "{}", error.what());
   }

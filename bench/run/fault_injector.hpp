@@ -26,9 +26,9 @@ class FaultInjector {
   void copy_disks();
   void start_fault(size_t fault_index);
   void end_fault(size_t fault_index, const std::vector<NodeId>& targets);
-  Result<void> start_action(FaultAction action, const std::vector<NodeId>& targets);
+  Result<void> start_action(size_t fault_index, const std::vector<NodeId>& targets);
   Result<void> end_action(FaultAction action, const std::vector<NodeId>& targets);
-  Result<void> replace_disk(const LocalNode& node, bool restores_copy);
+  Result<void> replace_disk(const LocalNode& node, size_t fault_index);
   void record_result(size_t fault_index, const Result<void>& result);
 
   const Plan& plan_;
@@ -42,7 +42,7 @@ class FaultInjector {
   ClusterLoad load_;
   std::set<NodeId> faulty_node_ids_;
   std::set<std::string> isolated_addresses_;
-  std::shared_future<void> disk_copy_;
+  std::future<void> disk_copy_;
   /// By index in the workload.
   std::map<size_t, InjectedFault> faults_;
   std::vector<std::string> failures_;

@@ -34,7 +34,7 @@ std::vector<TargetCandidate> rank_candidates(const Plan& plan, const Fault& faul
   std::ranges::copy_if(candidates, std::back_inserter(ranked),
                        [&](const TargetCandidate& node) { return node.role == fault.role; });
   // Each role has zero for the measures of the other roles.
-  std::ranges::stable_sort(ranked, std::greater{}, [&](const TargetCandidate& node) {
+  std::ranges::sort(ranked, std::greater{}, [&](const TargetCandidate& node) {
     const NodeStatus status = find_node_status(load, node.node_id);
     return std::tuple(led_rates[node.node_id],
                       std::ranges::count(load.busiest_replica_node_ids, node.node_id),

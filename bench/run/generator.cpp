@@ -90,7 +90,7 @@ std::vector<pb::ReplayRecord> schedule_replays(const Workload& workload) {
                              random.draw_below(arenas.size()));
     }
   }
-  std::ranges::stable_sort(replays, {}, &pb::ReplayRecord::due_us);
+  std::ranges::sort(replays, {}, &pb::ReplayRecord::due_us);
   return replays;
 }
 

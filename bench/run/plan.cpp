@@ -55,7 +55,7 @@ std::vector<CostedBlock> make_blocks(const Workload& workload, bool has_students
                           kTicksPerSecond * arena.student_count * kDecodeSecondsPerRover;
     }
   }
-  std::ranges::stable_sort(blocks, std::greater{}, &CostedBlock::core_count);
+  std::ranges::sort(blocks, std::greater{}, &CostedBlock::core_count);
   return blocks;
 }
 

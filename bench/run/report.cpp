@@ -176,7 +176,7 @@ Result<bool> write_report(const Plan& plan, const std::filesystem::path& record_
   print_summary(report, "");
   std::fflush(stdout);
   std::ofstream file(options.report_file);
-  if (!(file << report.dump(2, ' ', false, Json::error_handler_t::replace) << std::endl)) {
+  if (!(file << report.dump(2, ' ', false, Json::error_handler_t::replace) << '\n' << std::flush)) {
     return make_error(ErrorCode::kIoError, "cannot write report {}", options.report_file.string());
   }
   return has_passed;

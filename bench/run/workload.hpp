@@ -67,6 +67,10 @@ struct Fault {
   FaultScope scope = FaultScope::kProcess;
   /// For FaultScope::kViewers.
   uint32_t viewer_count = 0;
+
+  [[nodiscard]] bool can_hit_role(NodeRole node_role) const {
+    return role == node_role || scope == FaultScope::kMachine;
+  }
 };
 
 struct Workload {

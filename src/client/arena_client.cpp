@@ -7,6 +7,8 @@ namespace {
 
 /// Spectators outnumber students a hundred to one and return after them.
 constexpr Duration kSpectatorReconnectSpread = 1s;
+/// A mass departure from a router that is merely overloaded would overload the next one too.
+constexpr Duration kSpectatorProbeTimeout = 750ms;
 
 }  // namespace
 
@@ -17,6 +19,7 @@ ArenaClientOptions make_client_options(const std::string& token,
   options.view.session = {.urls = std::move(router_urls), .token = token, .seed = mix_bits(seed)};
   if (gateway_urls.empty()) {
     options.view.session.reconnect_spread = kSpectatorReconnectSpread;
+    options.view.session.probe_timeout = kSpectatorProbeTimeout;
   } else {
     options.commands = {.session = {.urls = std::move(gateway_urls), .token = token, .seed = seed}};
   }

@@ -1,0 +1,1 @@
+tickarena_add_test(native_client tickarena::native_client tickarena::support)
