@@ -111,12 +111,15 @@ std::optional<PartitionStatus> HostedPartition::get_status() const {
     status.problem = failure_;
   } else if (!host_.is_disk_working) {
     status.problem = "the WAL cannot be written";
-  } else if (status.problem.empty() &&
-             (state_machine_ == nullptr || !state_machine_->is_backfilled())) {
+  } else if (status.problem.empty() && !(has_caught_up_ && state_machine_->is_backfilled())) {
     status.problem = "stored data is being backfilled";
   }
   status.is_healthy = status.problem.empty();
   return status;
+}
+
+bool HostedPartition::is_healthy() const {
+  return member_ ? get_status()->is_healthy : std::ranges::count(desired_ids_, host_.node_id) == 0;
 }
 
 bool HostedPartition::is_invitation(const pb::RaftMessage& message) const {
@@ -235,10 +238,14 @@ size_t HostedPartition::update_state_machine(size_t bytes_max) {
   }
 
   const size_t applied_bytes = apply_entries(bytes_max);
+  has_caught_up_ |=
+      member_->is_recovered() && applied_index_ == member_->get_log().get_commit_index();
   member_->set_applied_state(applied_index_, state_machine_->is_backfilled());
   if (!announced_term_ && member_->is_established_leader()) {
     announced_term_ = member_->get_term();
     state_machine_->on_leadership_gained(*announced_term_);
+    // The role's poller may have run already in this iteration.
+    mark_dirty();
   }
   complete_confirmations();
   save_snapshot_if_due();
@@ -285,6 +292,7 @@ size_t HostedPartition::apply_entries(size_t bytes_max) {
 
 void HostedPartition::announce_leadership_lost() {
   announced_term_.reset();
+  mark_dirty();
   state_machine_->on_leadership_lost();
   for (const Confirmation& confirmation : std::exchange(confirmations_, {})) {
     confirmation.callback(make_not_leader_error(host_.node_id, partition_id_));
@@ -302,9 +310,10 @@ void HostedPartition::complete_confirmations() {
 
 void HostedPartition::remove_member() {
   spdlog::info("Partition {}: this node is no longer a member", partition_id_);
-  file_ = {file_.removal_count + 1, member_->get_term(), *member_->get_removal()};
+  const RaftMember::Removal& removal = *member_->get_removal();
+  file_ = {file_.removal_count + 1, removal.term, removal.tombstone};
   member_.reset();
-  is_writing_record_ = is_saving_ = is_snapshot_requested_ = false;
+  is_writing_record_ = is_saving_ = is_snapshot_requested_ = has_caught_up_ = false;
   applied_index_ = {};
   ++save_number_;
   is_file_outdated_ = true;

@@ -44,6 +44,7 @@ class HostedPartition {
   void request_snapshot();
   Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
   [[nodiscard]] std::optional<PartitionStatus> get_status() const;
+  [[nodiscard]] bool is_healthy() const;
 
   void receive(NodeId sender_id, pb::RaftMessage& message);
   void on_peer_changed(NodeId node_id);
@@ -55,7 +56,7 @@ class HostedPartition {
   /// Brings the state machine up to date with the member, applying up to about `bytes_max` of
   /// entries, and returns their size.
   size_t update_state_machine(size_t bytes_max);
-  [[nodiscard]] bool is_leading() const { return announced_term_.has_value(); }
+  [[nodiscard]] bool is_leading() const { return member_ && member_->is_leader(); }
   /// Returns the observed time at which the partition must be polled without an input.
   [[nodiscard]] Instant get_deadline() const;
 
@@ -106,6 +107,8 @@ class HostedPartition {
 
   StateMachine* state_machine_ = nullptr;
   LogIndex applied_index_;
+  /// Until then the state machine does not know all the data that it lacks.
+  bool has_caught_up_ = false;
   /// The term in which the state machine believes that it leads.
   std::optional<Term> announced_term_;
   std::deque<Confirmation> confirmations_;

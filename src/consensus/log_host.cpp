@@ -82,8 +82,9 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   }
 
   [[nodiscard]] bool is_healthy() const override {
-    return context_.is_disk_working &&
-           std::ranges::all_of(get_statuses(), &PartitionStatus::is_healthy);
+    return context_.is_disk_working && std::ranges::all_of(partitions_, [](const auto& pair) {
+             return pair.second.is_healthy();
+           });
   }
 
   Result<ForcedRecoveryReport> force_recovery(PartitionId partition_id, bool is_dry_run) override {
@@ -179,7 +180,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     std::swap(polled_partitions_, context_.dirty_partitions);
     for (HostedPartition* partition : polled_partitions_) {
       partition->poll_member();
-      if (partition->needs_write()) {
+      if (partition->needs_write() && std::ranges::count(unwritten_partitions_, partition) == 0) {
         unwritten_partitions_.push_back(partition);
       }
     }
@@ -294,7 +295,6 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   std::vector<ProviderRange> providers_;
   std::map<PartitionId, HostedPartition> partitions_;
   std::vector<HostedPartition*> polled_partitions_;
-  /// May name a partition more than once.
   std::vector<HostedPartition*> unwritten_partitions_;
   std::vector<HostedPartition*> writing_partitions_;
   pb::RaftBatch received_batch_;

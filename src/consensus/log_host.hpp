@@ -46,7 +46,7 @@ class LogHost {
   virtual void set_desired_voters(PartitionId partition_id,
                                   const std::vector<NodeId>& desired_node_ids) = 0;
 
-  /// Appends `payload` (not empty) and returns its index. It is either applied at that index, or
+  /// Appends `payload` and returns its index. It is either applied at that index, or
   /// on_leadership_lost() comes first. Fails with kNoQuorum if this node is not the leader or is
   /// handing leadership over (on_leadership_lost() then follows), and with kOverloaded above
   /// LogOptions::uncommitted_bytes_max. A failed proposal is never applied.
@@ -63,7 +63,8 @@ class LogHost {
       PartitionId partition_id) const = 0;
   /// Returns the status of every local member, in ascending order of partition id.
   [[nodiscard]] virtual std::vector<PartitionStatus> get_statuses() const = 0;
-  /// Returns true if the disk works and every local member is healthy.
+  /// Returns true if the disk works, every local member is healthy, and this node is a member
+  /// wherever it is a desired voter.
   [[nodiscard]] virtual bool is_healthy() const = 0;
 
   /// The operator's last resort for a partition that has lost its majority for good: this member

@@ -159,15 +159,20 @@ void RaftMember::adopt_term(Term term) {
     mark_branch("log.leader_deposed");
     resign({});
   }
-  if (state_.term != Term{0} && get_generation(term) > get_generation(state_.term)) {
-    mark_branch("recovery.log_abandoned");
-    spdlog::warn("Partition {} was recovered by force; discarding the local log at index {}",
-                 state_.partition_id, state_.log.get_last_index());
-    removal_.emplace();
-  }
   state_.term = term;
   voted_id_.reset();
   forget_leader(state_.options.heartbeat_interval);
+}
+
+void RaftMember::abandon_log(Term term) {
+  mark_branch("recovery.log_abandoned");
+  spdlog::warn("Partition {} was recovered by force; discarding the local log at index {}",
+               state_.partition_id, state_.log.get_last_index());
+  if (leadership_) {
+    resign({});
+  }
+  // Only the tombstone may store `term`: next to this log, it would make the log look current.
+  removal_ = {.term = term};
 }
 
 void RaftMember::finish_recovery_round(std::optional<Term> term) {

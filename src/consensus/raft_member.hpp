@@ -21,6 +21,11 @@ namespace tickarena::raft {
 /// once. A response leaves when the state in which it was made is durable.
 class RaftMember {
  public:
+  struct Removal {
+    Term term;
+    Milestone tombstone;
+  };
+
   RaftMember(RaftContext& context, const LogOptions& options, PartitionId partition_id,
              NodeId node_id, StoredLog stored, const Milestone& tombstone);
   RaftMember(const RaftMember&) = delete;
@@ -57,13 +62,15 @@ class RaftMember {
   [[nodiscard]] uint64_t find_confirmed_round() const;
   Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
 
+  [[nodiscard]] bool is_leader() const { return leadership_.has_value(); }
+  [[nodiscard]] bool is_recovered() const { return recovery_.is_complete(); }
   [[nodiscard]] bool is_established_leader() const;
   /// Until then a forced recovery elsewhere may have abandoned the local log.
   [[nodiscard]] bool may_apply_entries() const { return recovery_.has_floor(); }
   [[nodiscard]] Term get_term() const { return state_.term; }
   [[nodiscard]] const RaftLog& get_log() const { return state_.log; }
-  /// Set once the member must be replaced by this tombstone.
-  [[nodiscard]] const std::optional<Milestone>& get_removal() const { return removal_; }
+  /// Set once the member must be replaced by a tombstone.
+  [[nodiscard]] const std::optional<Removal>& get_removal() const { return removal_; }
   /// True if the leader's log contradicts an entry that this member knows to be committed.
   [[nodiscard]] bool has_diverged() const { return has_diverged_; }
   [[nodiscard]] PartitionStatus get_status() const;
@@ -88,6 +95,7 @@ class RaftMember {
   void send_responses(std::vector<Response>& responses);
 
   void adopt_term(Term term);
+  void abandon_log(Term term);
   void finish_recovery_round(std::optional<Term> term);
   void forget_leader(Duration election_delay);
   void resign(NodeId successor_id);
@@ -127,7 +135,7 @@ class RaftMember {
   bool has_diverged_ = false;
   /// A removal from before this position is out of date.
   Position membership_position_;
-  std::optional<Milestone> removal_;
+  std::optional<Removal> removal_;
 };
 
 }  // namespace tickarena::raft

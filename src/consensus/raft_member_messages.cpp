@@ -11,10 +11,11 @@ void RaftMember::receive(NodeId sender_id, pb::RaftMessage& message) {
     return;
   }
   if (get_generation(term) > get_generation(state_.term)) {
-    adopt_term(term);
-    if (removal_) {
+    if (state_.term != Term{0}) {
+      abandon_log(term);
       return;
     }
+    adopt_term(term);
   }
   recovery_.add_contact(sender_id);
   switch (message.body_case()) {
@@ -230,8 +231,7 @@ void RaftMember::handle_removal(NodeId sender_id, const pb::RaftMessage& message
       (log.contains(milestone.position) &&
        !log.is_member_since(milestone.position.index, state_.node_id))) {
     mark_branch("membership.member_removed");
-    adopt_term(term);
-    removal_ = std::move(milestone);
+    removal_ = {std::max(term, state_.term), std::move(milestone)};
   }
 }
 

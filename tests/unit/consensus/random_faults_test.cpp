@@ -147,7 +147,6 @@ class RandomRun {
     const bool targets_leader = !leader_ids.empty() && random_.draw_below(3) == 0;
     const NodeId node_id = draw_from(targets_leader ? leader_ids : cluster_.get_node_ids());
     const NodeId other_id = draw_from(cluster_.get_node_ids());
-    const std::string host = LogCluster::get_host(node_id);
     SimulatedMachine& machine = cluster_.get_machine(node_id);
     switch (random_.draw_below(16)) {
       case 0:
@@ -157,6 +156,9 @@ class RandomRun {
       case 2:
       case 3:
         damage_disk(node_id);
+        break;
+      case 14:
+        stage_lost_majority(node_id, other_id);
         break;
       case 4:
         if (random_.draw_below(3) == 0) {
@@ -169,8 +171,7 @@ class RandomRun {
         }
         break;
       case 6:
-        set_temporarily(
-            [=, this](bool is_set) { cluster_.get_network().set_isolated(host, is_set); });
+        isolate_node(node_id);
         break;
       case 7:
       case 8:
@@ -178,7 +179,7 @@ class RandomRun {
             [=, this](bool is_set) { cluster_.set_blocked(node_id, other_id, is_set); });
         break;
       case 9:
-        cluster_.get_network().reset_random_stream(host);
+        cluster_.get_network().reset_random_stream(LogCluster::get_host(node_id));
         break;
       case 10:
         break_disk(node_id);
@@ -194,6 +195,27 @@ class RandomRun {
         old_images_[node_id] = cluster_.copy_disk(node_id);
         break;
     }
+  }
+
+  /// Makes some members lag, damages one that does not, then cuts off `node_id`, which may be the
+  /// last to hold what was committed meanwhile.
+  void stage_lost_majority(NodeId node_id, NodeId damaged_id) {
+    Simulation& simulation = cluster_.get_simulation();
+    for (const NodeId other_id : cluster_.get_node_ids()) {
+      if (other_id != damaged_id && random_.draw_below(4) > 0) {
+        set_temporarily(
+            [=, this](bool is_set) { cluster_.set_blocked(node_id, other_id, is_set); });
+      }
+    }
+    const Duration delay = random_.draw_duration(10ms, 150ms);
+    simulation.schedule(delay, [=, this] { damage_disk(damaged_id); });
+    simulation.schedule(delay + draw_fault_duration() / 10, [=, this] { isolate_node(node_id); });
+  }
+
+  void isolate_node(NodeId node_id) {
+    set_temporarily([=, this](bool is_set) {
+      cluster_.get_network().set_isolated(LogCluster::get_host(node_id), is_set);
+    });
   }
 
   Duration draw_fault_duration() {
@@ -265,9 +287,9 @@ class RandomRun {
     });
   }
 
-  /// Every fault ends by itself within 3 s.
+  /// Every fault ends by itself within 4 s.
   void heal() {
-    cluster_.run_for(3s);
+    cluster_.run_for(4s);
     std::ranges::for_each(cluster_.get_node_ids(), [&](NodeId node_id) { start_node(node_id); });
   }
 

@@ -241,5 +241,28 @@ TEST(ForcedRecovery, ReportsTheLossAndOverridesReturningMembers) {
   EXPECT_TRUE(cluster.converge());
 }
 
+TEST(ForcedRecovery, AbandonedLogStaysAbandonedAcrossACrash) {
+  CheckedCluster cluster;
+  const LogIndex kept_index = cluster.get_status(kNodeC)->last_index;
+  cluster.get_machine(kNodeC).cut_power();
+  ASSERT_TRUE(cluster.commit_entries(200));
+  cluster.get_machine(kNodeA).cut_power();
+  cluster.get_machine(kNodeB).cut_power();
+  ASSERT_TRUE(cluster.start_node(kNodeC));
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+  cluster.get_checker().forget_after(kept_index);
+
+  // A full disk keeps the tombstone from being written, but not the WAL.
+  cluster.get_machine(kNodeA).get_disk().set_full(true);
+  ASSERT_TRUE(cluster.start_node(kNodeA));
+  ASSERT_TRUE(cluster.get_simulation().run_until([&] { return !cluster.get_status(kNodeA); }, 5s));
+  cluster.run_for(100ms);
+  cluster.get_machine(kNodeA).cut_power();
+  cluster.get_machine(kNodeA).get_disk().set_full(false);
+  ASSERT_TRUE(cluster.start_node(kNodeA) && cluster.start_node(kNodeB));
+  EXPECT_TRUE(cluster.converge());
+}
+
 }  // namespace
 }  // namespace tickarena
