@@ -151,7 +151,10 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     if (pb::WatchUpdate update;
         channel == Channel::kWatch && update.ParseFromArray(message.data(), size)) {
       for (const pb::WatchedArena& status : update.arenas()) {
-        if (ArenaFeed* feed = find_feed({status.arena_id()})) {
+        // A deposed leader's status may arrive after its successor's.
+        ArenaFeed* feed = find_feed({status.arena_id()});
+        if (feed != nullptr &&
+            context_.cluster.find_leader(get_partition_id({status.arena_id()})) == node_id) {
           feed->handle_status(status);
         }
       }
