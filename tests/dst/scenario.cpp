@@ -47,15 +47,12 @@ class Scenario {
   }
 
   void run(ScenarioResult& result) {
-    const bool has_progressed = create_arenas() && run_faults();
+    if (create_arenas()) {
+      run_faults();
+    }
     for (const ArenaRecord& record : records_) {
-      const std::optional<History> history = export_history(record.arena_id);
-      for (const Violation& violation : check_promises(record, history.value_or(History{}))) {
-        // Without progress or a log, only what viewers saw can be judged.
-        if ((has_progressed && history) || violation.checker == "order" ||
-            violation.checker == "stale") {
-          violations_.push_back(violation);
-        }
+      if (const std::optional<History> history = export_history(record.arena_id)) {
+        std::ranges::copy(check_promises(record, *history), std::back_inserter(violations_));
       }
       for (const CommandRecord& command : record.commands) {
         result.acknowledged_count += command.acknowledgements.size();
@@ -110,7 +107,7 @@ class Scenario {
     return true;
   }
 
-  bool run_faults() {
+  void run_faults() {
     FaultInjector injector(simulation_, cluster_, participants_);
     const Instant end_time = simulation_.get_time() + random_.draw_duration(3s, 12s);
     while (simulation_.get_time() < end_time) {
@@ -119,19 +116,19 @@ class Scenario {
     }
     injector.heal();
     if (!wait_for_progress()) {
-      return false;
+      return;
     }
     // What was acknowledged must be on disk, not only in memory.
     if (random_.draw_below(2) == 0) {
       injector.cycle_cluster_power();
       if (!wait_for_progress()) {
-        return false;
+        return;
       }
     }
     for (Participant& participant : participants_) {
       participant.set_sending(false);
     }
-    return wait_until([&] { return find_unresolved_command(); });
+    wait_until([&] { return find_unresolved_command(); });
   }
 
   bool wait_for_progress() {

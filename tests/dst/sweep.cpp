@@ -15,7 +15,7 @@ namespace tickarena::dst {
 namespace {
 
 /// Ends a run that loops without advancing simulated time.
-constexpr unsigned kRunTimeoutSeconds = 600;
+constexpr unsigned kRunTimeoutSeconds = 120;
 constexpr uint64_t kRepeatInterval = 20;
 
 /// Written by a child process into shared memory.

@@ -1,0 +1,140 @@
+#!/usr/bin/env python3
+"""Plants one bug at a time in the production code and expects a checker to report it.
+
+Each bug is a copy of one source file with one substitution, linked ahead of the original. The
+working tree is not modified. Usage: check_planted_bugs.py BUILD_DIRECTORY [BUG_NAME...]
+"""
+
+import dataclasses
+import json
+import os
+import pathlib
+import shlex
+import subprocess
+import sys
+import tempfile
+
+REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
+SEED_COUNT = 2000
+
+
+@dataclasses.dataclass
+class PlantedBug:
+    name: str
+    # Any one of these checkers must report it.
+    checkers: tuple[str, ...]
+    path: str
+    original: str
+    replacement: str
+
+
+PLANTED_BUGS = [
+    PlantedBug(
+        "acknowledge_before_sync",
+        ("saved",),
+        "src/storage/wal.cpp",
+        "TICKARENA_RETURN_IF_ERROR(extent.file->sync());",
+        "",
+    ),
+    PlantedBug(
+        "vote_while_recovering",
+        ("saved", "fork"),
+        "src/consensus/raft_member.cpp",
+        "finish_recovery_round(recovery_.evaluate_answers());",
+        "recovery_.force_completion();",
+    ),
+    PlantedBug(
+        "release_unmatched_frame",
+        ("identical",),
+        "src/router/frame_verifier.cpp",
+        "  if (const auto match = std::ranges::find(candidates, frame,",
+        "  candidates.push_back({replica_id, Bytes(frame), closed_at});\n"
+        "  if (const auto match = std::ranges::find(candidates, frame,",
+    ),
+    PlantedBug(
+        "skip_tick",
+        ("order",),
+        "src/router/fan_out.cpp",
+        "const ByteView message = ring.get_frame(planned_.next_tick)->get_message();",
+        "const bool is_skipped = !buffers_.empty() && planned_.next_tick.value % 16 == 0;\n"
+        "const ByteView message ="
+        '    is_skipped ? "" : ring.get_frame(planned_.next_tick)->get_message();',
+    ),
+    PlantedBug(
+        "forget_session",
+        ("saved", "outcome"),
+        "src/sequencer/arena_sessions.cpp",
+        "if (connection.first_unresolved_sequence == 0) {",
+        "if (true) {",
+    ),
+    PlantedBug(
+        "refuse_pending_command",
+        ("outcome",),
+        "src/client/command_session.cpp",
+        "observer_.on_command_pending(",
+        "[&](CommandId id) { observer_.on_command_refused(id, {}); }(",
+    ),
+    PlantedBug(
+        "report_stale_late",
+        ("stale",),
+        "src/client/view_session.cpp",
+        "kLiveAgeMax = limits::kStaleAge - 20ms;",
+        "kLiveAgeMax = limits::kStaleAge + 20ms;",
+    ),
+]
+
+
+def build_mutant(bug, build_directory, output_directory):
+    """Returns the path of a tickarena-dst executable that has `bug`."""
+    source_path = REPOSITORY / bug.path
+    source = source_path.read_text()
+    if source.count(bug.original) != 1:
+        sys.exit(f"{bug.name}: expected one occurrence of {bug.original!r} in {bug.path}")
+    mutant_source = output_directory / source_path.name
+    mutant_source.write_text(source.replace(bug.original, bug.replacement))
+    mutant_object = output_directory / "mutant.o"
+    executable = output_directory / "tickarena-dst"
+
+    entries = json.loads((build_directory / "compile_commands.json").read_text())
+    entry = next(entry for entry in entries if entry["file"] == str(source_path))
+    compile_command = shlex.split(entry["command"])
+    compile_command[compile_command.index("-o") :] = ["-w", "-o", mutant_object, "-c"]
+    subprocess.run([*compile_command, mutant_source], cwd=build_directory, check=True)
+
+    link_command = subprocess.check_output(
+        ["ninja", "-t", "commands", "-s", "bin/tickarena-dst"], cwd=build_directory, text=True
+    ).replace("-o bin/tickarena-dst", shlex.join([str(mutant_object), "-o", str(executable)]))
+    subprocess.run(link_command, shell=True, cwd=build_directory, check=True)
+    return executable
+
+
+def find_report(bug, executable):
+    """Returns the first report of one of the bug's checkers, or None."""
+    batch_size = len(os.sched_getaffinity(0))
+    for seed in range(1, SEED_COUNT, batch_size):
+        output = subprocess.run(
+            [executable, f"--seed={seed}", f"--count={batch_size}", f"--max-failures={batch_size}"],
+            capture_output=True,
+            text=True,
+        ).stdout
+        for line in output.splitlines():
+            if any(f": {checker}: " in line for checker in bug.checkers):
+                return line
+    return None
+
+
+def main():
+    build_directory = pathlib.Path(sys.argv[1]).resolve()
+    bugs = [bug for bug in PLANTED_BUGS if bug.name in sys.argv[2:] or not sys.argv[2:]]
+    missed_count = 0
+    for bug in bugs:
+        with tempfile.TemporaryDirectory() as directory:
+            report = find_report(bug, build_mutant(bug, build_directory, pathlib.Path(directory)))
+        print(f"{bug.name}: {report or f'NOT DETECTED in {SEED_COUNT} seeds'}", flush=True)
+        missed_count += report is None
+    print(f"{len(bugs) - missed_count} passed, {missed_count} failed")
+    return 1 if missed_count or not bugs else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
