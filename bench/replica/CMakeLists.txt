@@ -1,1 +1,1 @@
-tickarena_add_library(replica_bench tickarena::scene tickarena::simulator)
+tickarena_add_library(replica_bench tickarena::compression tickarena::scene tickarena::simulator)

@@ -8,10 +8,11 @@
 
 #include "base/hash.hpp"
 #include "base/random.hpp"
+#include "compression/compression.hpp"
 #include "replay/logged_ticks.hpp"
 #include "replay/replayer.hpp"
 #include "scene/generators.hpp"
-#include "simulator/checkpoint_codec.hpp"
+#include "simulator/base_state.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -91,9 +92,8 @@ Result<void> measure_checkpoint(const FrameProducer& replica, Figures& figures) 
                          checkpoint = copy->save();
                          state.set_digest(hash_bytes(checkpoint));
                        }));
-  figures.emplace_back("compress_ms", measure_milliseconds([&] {
-                         state.set_data(compress_checkpoint(checkpoint));
-                       }));
+  figures.emplace_back("compress_ms",
+                       measure_milliseconds([&] { state.set_data(compress_blob(checkpoint)); }));
   state.set_tick(replica.get_world().get_tick().value);
   figures.emplace_back("load_ms", measure_milliseconds([&] { loaded = load_base_state(state); }));
   figures.emplace_back("checkpoint_bytes", checkpoint.size());

@@ -43,10 +43,10 @@ Result<world::Scene> generate_scene(const GeneratorParameters& parameters) {
   }
   const SceneSize size{parameters.body_count.value_or(generator->default_body_count),
                        parameters.rover_count};
-  if (size.body_count > world::kMovingBodyCountMax || size.rover_count > world::kRoverCountMax) {
+  if (size.body_count > world::kDynamicBodyCountMax || size.rover_count > world::kRoverCountMax) {
     return make_error(ErrorCode::kInvalidArgument,
                       "bodies={} and rovers={} must not exceed {} and {}", size.body_count,
-                      size.rover_count, world::kMovingBodyCountMax, world::kRoverCountMax);
+                      size.rover_count, world::kDynamicBodyCountMax, world::kRoverCountMax);
   }
   SceneBuilder builder(parameters.seed);
   generator->generate(size, builder);

@@ -29,7 +29,7 @@ world::Scene read_base_scene(const FieldReader& root) {
   parameters.kind =
       kinds[kind.read_choice(kinds, std::ranges::find(kinds, default_kind) - kinds.begin())];
   if (bodies.is_present() && !has_body_list) {
-    parameters.body_count = bodies.read_integer(world::kMovingBodyCountMax, 0);
+    parameters.body_count = bodies.read_integer(world::kDynamicBodyCountMax, 0);
   }
   parameters.rover_count =
       root.get_member("rovers").read_integer(world::kRoverCountMax, parameters.rover_count);

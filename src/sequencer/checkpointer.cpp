@@ -7,7 +7,7 @@
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
 #include "base/random.hpp"
-#include "sequencer/compression.hpp"
+#include "compression/compression.hpp"
 #include "sequencer/history_chunk.hpp"
 
 namespace tickarena {

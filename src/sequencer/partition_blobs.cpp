@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/coverage.hpp"
-#include "sequencer/compression.hpp"
+#include "compression/compression.hpp"
 
 namespace tickarena {
 namespace {

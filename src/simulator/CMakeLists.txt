@@ -1,2 +1,2 @@
 tickarena_add_library(simulator tickarena::cluster tickarena::replay tickarena::view)
-target_link_libraries(tickarena_simulator PRIVATE PkgConfig::zstd spdlog::spdlog)
+target_link_libraries(tickarena_simulator PRIVATE tickarena::compression spdlog::spdlog)

@@ -1,7 +1,7 @@
 #include "simulator/checkpoint_uploader.hpp"
 
 #include "base/hash.hpp"
-#include "simulator/checkpoint_codec.hpp"
+#include "compression/compression.hpp"
 
 namespace tickarena {
 namespace {
@@ -65,7 +65,7 @@ void CheckpointUploader::handle_upload_request(const pb::CheckpointUploadRequest
         upload.set_arena_id(arena_id.value);
         upload.set_replica_id(checkpoint->replica_id.value);
         upload.set_tick(checkpoint->tick.value);
-        upload.set_data(compress_checkpoint(checkpoint->data));
+        upload.set_data(compress_blob(checkpoint->data));
       },
       [this, arena_id, message] { leaders_.send_message(arena_id, *message, Lane::kBulk); });
   checkpoints_.erase(entry);

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.hpp"
-#include "simulator/checkpoint_codec.hpp"
+#include "simulator/base_state.hpp"
 
 namespace tickarena {
 namespace {

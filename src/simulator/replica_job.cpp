@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
-#include "simulator/checkpoint_codec.hpp"
+#include "simulator/base_state.hpp"
 
 namespace tickarena {
 namespace {

@@ -84,7 +84,7 @@ void World::save(Bytes& output) const {
   writer.write(state_.controls.is_paused);
   writer.write(state_.controls.is_spawn_locked);
   write_permissions(writer, state_.controls.permissions);
-  writer.write(state_.counters.static_body_count);
+  writer.write(state_.counters.non_dynamic_body_count);
   writer.write(state_.counters.placement_count);
   writer.write(state_.counters.next_reset_tick.value);
   state_.ownership.body_owners.write(writer);
@@ -108,7 +108,7 @@ Result<World> World::load(ByteView checkpoint) {
                    .controls = {.is_paused = read_bool(reader),
                                 .is_spawn_locked = read_bool(reader),
                                 .permissions = read_permissions(reader)},
-                   .counters = {.static_body_count = reader.read<uint32_t>(),
+                   .counters = {.non_dynamic_body_count = reader.read<uint32_t>(),
                                 .placement_count = reader.read<uint32_t>(),
                                 .next_reset_tick = {reader.read<uint64_t>()}}};
   state.ownership.body_owners.read(reader);

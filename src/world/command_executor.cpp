@@ -98,17 +98,18 @@ CommandExecutor::Outcome CommandExecutor::apply(const SpawnCommand& command) {
   if (!state_.scene->bounds.contains(command.body.position)) {
     return unexpected(kOutOfBounds);
   }
-  const bool is_static = command.body.type == physics::BodyType::kStatic;
-  uint32_t& static_count = state_.counters.static_body_count;
-  const uint32_t moving_count = state_.engine.get_statistics().body_count - static_count;
-  if (is_static ? static_count >= kStaticBodyCountMax : moving_count >= kMovingBodyCountMax) {
+  const bool is_dynamic = command.body.type == physics::BodyType::kDynamic;
+  uint32_t& non_dynamic_count = state_.counters.non_dynamic_body_count;
+  const uint32_t dynamic_count = state_.engine.get_statistics().body_count - non_dynamic_count;
+  if (is_dynamic ? dynamic_count >= kDynamicBodyCountMax
+                 : non_dynamic_count >= kNonDynamicBodyCountMax) {
     return unexpected(kArenaFull);
   }
   const Result<BodyId> body_id = state_.engine.create_body(command.body);
   if (!body_id) {
     return unexpected(convert_engine_error(body_id.error()));
   }
-  static_count += is_static ? 1 : 0;
+  non_dynamic_count += is_dynamic ? 0 : 1;
   ownership.body_owners.assign(*body_id, sender_);
   events_.added_bodies.push_back(*body_id);
   return body_id->value;
@@ -307,8 +308,8 @@ void CommandExecutor::remove_body(BodyId body_id) {
   for (const JointId joint_id : engine.get_joint_ids(index)) {
     remove_joint(joint_id);
   }
-  if (engine.get_body_definition(index).type == physics::BodyType::kStatic) {
-    --state_.counters.static_body_count;
+  if (engine.get_body_definition(index).type != physics::BodyType::kDynamic) {
+    --state_.counters.non_dynamic_body_count;
   }
   engine.remove_body(index);
   if (ownership.is_rover(body_id)) {

@@ -7,12 +7,14 @@
 /// The limits of an arena. They decide command results, so they are part of the engine version.
 namespace tickarena::world {
 
-/// A spawn fails once the arena has this many dynamic and kinematic bodies, rovers included.
-inline constexpr uint32_t kMovingBodyCountMax = 5000;
-inline constexpr uint32_t kStaticBodyCountMax = 2000;
+/// A spawn fails once the arena has this many dynamic bodies, rovers included.
+inline constexpr uint32_t kDynamicBodyCountMax = 5000;
+/// Static and kinematic bodies together.
+inline constexpr uint32_t kNonDynamicBodyCountMax = 2000;
 /// Rovers are admitted to a full arena too, so that spawning cannot lock a student out.
 inline constexpr uint32_t kRoverCountMax = 1000;
-static_assert(kMovingBodyCountMax + kStaticBodyCountMax + kRoverCountMax <= physics::kBodyCountMax);
+static_assert(kDynamicBodyCountMax + kNonDynamicBodyCountMax + kRoverCountMax <=
+              physics::kBodyCountMax);
 
 /// Duration of a force or drive command.
 inline constexpr uint8_t kHoldTicksMax = 120;

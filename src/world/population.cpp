@@ -51,7 +51,7 @@ Result<void> populate_scene(const Scene& scene, WorldState& state) {
     const Result<BodyId> body_id = state.engine.create_body(body, scene.starts_asleep);
     TICKARENA_RETURN_IF_ERROR(body_id);
     body_ids.push_back(*body_id);
-    state.counters.static_body_count += body.type == physics::BodyType::kStatic ? 1 : 0;
+    state.counters.non_dynamic_body_count += body.type != physics::BodyType::kDynamic ? 1 : 0;
   }
   for (size_t index = 0; index < scene.joints.size(); ++index) {
     physics::JointDefinition joint = scene.joints[index];

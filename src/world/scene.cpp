@@ -87,12 +87,13 @@ Result<void> validate_scene(const Scene& scene) {
   TICKARENA_RETURN_IF_ERROR(physics::validate_settings(scene.settings));
   TICKARENA_RETURN_IF_ERROR(validate_rectangle("bounds", scene.bounds));
   TICKARENA_RETURN_IF_ERROR(validate_rectangle("rover_area", scene.rovers.area));
-  const size_t static_count = std::count_if(
+  const size_t non_dynamic_count = std::count_if(
       scene.bodies.begin(), scene.bodies.end(),
-      [](const physics::BodyDefinition& body) { return body.type == physics::BodyType::kStatic; });
-  TICKARENA_RETURN_IF_ERROR(validate_count("static_body_count", static_count, kStaticBodyCountMax));
+      [](const physics::BodyDefinition& body) { return body.type != physics::BodyType::kDynamic; });
   TICKARENA_RETURN_IF_ERROR(
-      validate_count("moving_body_count", scene.bodies.size() - static_count, kMovingBodyCountMax));
+      validate_count("non_dynamic_body_count", non_dynamic_count, kNonDynamicBodyCountMax));
+  TICKARENA_RETURN_IF_ERROR(validate_count(
+      "dynamic_body_count", scene.bodies.size() - non_dynamic_count, kDynamicBodyCountMax));
   TICKARENA_RETURN_IF_ERROR(
       validate_count("joint_count", scene.joints.size(), physics::kJointCountMax));
   TICKARENA_RETURN_IF_ERROR(

@@ -80,7 +80,7 @@ uint64_t World::compute_hash() const {
       state_.tick.value,
       state_.engine.compute_hash(),
       pack_controls(state_.controls),
-      uint64_t{counters.static_body_count} << 32 | counters.placement_count,
+      uint64_t{counters.non_dynamic_body_count} << 32 | counters.placement_count,
       counters.next_reset_tick.value,
       hash_bytes(ownership.body_owners.get_bytes()),
       hash_bytes(ownership.joint_owners.get_bytes()),

@@ -65,7 +65,7 @@ struct Hold {
 };
 
 struct Counters {
-  uint32_t static_body_count = 0;
+  uint32_t non_dynamic_body_count = 0;
   /// Selects the start pose of the next rover.
   uint32_t placement_count = 0;
   /// The first tick at which a reset is allowed.

@@ -115,10 +115,10 @@ TEST(SceneDocument, OversizedDocumentsAreRefused) {
             ErrorCode::kTooLarge);
   EXPECT_THAT(get_error(std::string(100'000, '[')), HasSubstr("nested more than"));
   std::string document = R"({"bodies": [{"radius": 0.1})";
-  for (uint32_t index = 0; index < world::kMovingBodyCountMax; ++index) {
+  for (uint32_t index = 0; index < world::kDynamicBodyCountMax; ++index) {
     document += R"(,{"radius": 0.1})";
   }
-  EXPECT_THAT(get_error(document + "]}"), HasSubstr("moving_body_count=5001"));
+  EXPECT_THAT(get_error(document + "]}"), HasSubstr("dynamic_body_count=5001"));
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
-#include "sequencer/compression.hpp"
+#include "compression/compression.hpp"
 
 namespace tickarena {
 

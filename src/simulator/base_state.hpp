@@ -5,9 +5,6 @@
 
 namespace tickarena {
 
-/// Returns the form of FrameProducer::save() that a leader stores.
-[[nodiscard]] Bytes compress_checkpoint(ByteView checkpoint);
-
 /// Loads a scene, or a compressed checkpoint after checking its digest and tick.
 [[nodiscard]] Result<FrameProducer> load_base_state(const pb::BaseState& base_state);
 

@@ -1,4 +1,4 @@
-#include "sequencer/compression.hpp"
+#include "compression/compression.hpp"
 
 #include <zstd.h>
 
