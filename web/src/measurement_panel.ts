@@ -5,15 +5,19 @@ import type { GestureHandler } from "./camera_controls";
 import { createElement, getElement, setText } from "./dom";
 import { reportError } from "./messages";
 
-type Series = Record<string, (row: Measurement) => number>;
+/** `origin` has the first position and the least potential energy, so that small motions show. */
+type Series = Record<string, (row: Measurement, origin: Measurement) => number>;
 
 const PLOTS: Record<string, Series> = {
-  "Position (m)": { x: (row) => row.x, y: (row) => row.y },
+  "Displacement (m)": {
+    x: (row, origin) => row.x - origin.x,
+    y: (row, origin) => row.y - origin.y,
+  },
   "Speed (m/s)": { speed: (row) => Math.hypot(row.velocityX, row.velocityY) },
   "Energy (J)": {
     kinetic: (row) => row.kineticEnergy,
-    potential: (row) => row.potentialEnergy,
-    total: (row) => row.kineticEnergy + row.potentialEnergy,
+    potential: (row, origin) => row.potentialEnergy - origin.potentialEnergy,
+    total: (row, origin) => row.kineticEnergy + row.potentialEnergy - origin.potentialEnergy,
   },
 };
 const SERIES_COLORS = ["#4fd6c0", "#f0bf7a", "#b794ff"];
@@ -108,8 +112,12 @@ export class MeasurementPanel implements GestureHandler {
     try {
       const rows = await this.replay.measure([this.bodyId], { ...range, intervalTicks, signal });
       const times = rows.map(({ tick }) => tick / TICKS_PER_SECOND);
+      const potentialEnergy = Math.min(...rows.map((row) => row.potentialEnergy));
+      const origin = { ...rows[0], potentialEnergy };
       for (const { plot, getters } of this.plots) {
-        plot.batch(() => plot.setData([times, ...getters.map((get) => rows.map(get))]));
+        plot.batch(() =>
+          plot.setData([times, ...getters.map((get) => rows.map((row) => get(row, origin)))]),
+        );
       }
       this.shownTick = undefined;
       setText("measurement-title", `Body ${this.bodyId}`);

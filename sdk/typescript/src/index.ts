@@ -1,12 +1,6 @@
 export { Api, type ArenaSummary, type ShareLink } from "./api.js";
 export type { Arena, ArenaEvents } from "./arena.js";
-export {
-  type Endpoint,
-  isRetryable,
-  parseLink,
-  readTokenClaims,
-  type TokenClaims,
-} from "./http.js";
+export { type Endpoint, parseLink, readTokenClaims, type TokenClaims } from "./http.js";
 export { joinArena, type JoinOptions } from "./join.js";
 export { formatCsv, loadReplay, type Measurement, type Replay } from "./replay.js";
 export * from "./types.js";

@@ -1,7 +1,7 @@
 import { Arena } from "./arena.js";
 import type { JoinResponse } from "./connection.js";
 import { type Endpoint, isRetryable, parseLink, requestJson } from "./http.js";
-import { TickarenaError } from "./types.js";
+import { type CommandOutcome, TickarenaError } from "./types.js";
 import { WasmInstance } from "./wasm.js";
 
 const RETRY_DELAY_MS = 500;
@@ -33,7 +33,7 @@ export async function joinArena(link: string, options: JoinOptions = {}): Promis
     await arena.waitForTick();
     if (options.claimsRover ?? arena.role === "student") {
       // Claiming is idempotent, so a refusal during a failover is simply retried.
-      while ((await arena.claimRover()).status === "refused") {
+      while (isRetryableRefusal(await arena.claimRover())) {
         await arena.waitForTick(30);
       }
     }
@@ -55,6 +55,10 @@ export async function joinArena(link: string, options: JoinOptions = {}): Promis
   } finally {
     clearTimeout(timer);
   }
+}
+
+function isRetryableRefusal(outcome: CommandOutcome): boolean {
+  return outcome.status === "refused" && isRetryable(new TickarenaError(outcome.code, ""));
 }
 
 async function requestJoin(endpoint: Endpoint, deadline: number): Promise<JoinResponse> {

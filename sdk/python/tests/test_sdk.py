@@ -1,0 +1,80 @@
+"""Run by tests/e2e/python.test.js, which starts a cluster and passes an empty arena's links."""
+
+import json
+import math
+import os
+import threading
+import time
+import unittest
+
+from tickarena import TickarenaError, join_arena, join_arena_async
+
+LINKS = json.loads(os.environ["TICKARENA_LINKS"])
+TIMEOUT_S = 60
+
+
+class BlockingTest(unittest.TestCase):
+    def join(self, role, **options):
+        return self.enterContext(join_arena(LINKS[role], timeout_s=TIMEOUT_S, **options))
+
+    def test_commands_resolve_to_their_results(self):
+        arena = self.join("student")
+        vertices = ((-1, -1), (1, 0), (0, 1))
+        box = arena.spawn_body("box", 4, 6, width=2, height=1).result()
+        polygon = arena.spawn_body("polygon", -4, 6, vertices=vertices).result()
+        self.assertEqual(box.status, "applied")
+        self.assertGreaterEqual(arena.tick_info.tick, box.tick)
+        expected = (box.id, "dynamic", "box", arena.participant_id, 4, 6, 0, 2, 1, ())
+        self.assertEqual(arena.get_body(box.id), expected)
+        self.assertIn(vertices, [body.vertices for body in arena.get_bodies()])
+        self.assertEqual(arena.cast_ray((0, 6), 0, 5), (box.id, 3))
+
+        joint = arena.create_joint("spring", box.id, polygon.id, anchor_a=(0.5, 0)).result()
+        self.assertEqual([(j.id, j.anchor_a) for j in arena.get_joints()], [(joint.id, (0.5, 0))])
+        self.assertEqual(arena.remove_joint(joint.id).result().status, "applied")
+        self.assertEqual(arena.remove_joint(joint.id).result().code, "joint_not_found")
+
+    def test_refusals_name_their_cause(self):
+        arena = self.join("student")
+        self.assertIn("x=nan", arena.apply_force(math.nan, 0).result().message)
+        self.assertIn("torgue", arena.apply_force(0, 0, torgue=1).result().message)
+        self.assertEqual(arena.set_paused(True).result().code, "permission_denied")
+        self.assertEqual(arena.drive(0, 0, tick=1).result().code, "tick_closed")
+        self.assertEqual(self.join("spectator").claim_rover().result().code, "permission_denied")
+        with self.assertRaisesRegex(TickarenaError, "^unauthenticated"):
+            join_arena(LINKS["student"] + "x")
+        with self.assertRaisesRegex(TickarenaError, "^invalid_argument"):
+            join_arena("not a link")
+
+    def test_identity_token_keeps_the_rover(self):
+        first = self.join("student")
+        second = self.join("student", identity_token=first.identity_token)
+        self.assertEqual(first.get_rover().id, second.get_rover().id)
+
+    def test_view_advances_while_the_controller_is_busy(self):
+        arena = self.join("spectator")
+        target_tick = arena.tick_info.tick + 10
+        deadline = time.monotonic() + TIMEOUT_S
+        while arena.tick_info.tick < target_tick:
+            self.assertLess(time.monotonic(), deadline)
+
+    def test_close_ends_waits_and_the_thread(self):
+        earlier_threads = set(threading.enumerate())
+        arena = self.join("student")
+        (thread,) = set(threading.enumerate()) - earlier_threads
+        scheduled = arena.drive(0, 0, tick=arena.tick_info.tick + 110)
+        arena.close()
+        self.assertIn(scheduled.result().status, ("saved", "unresolved"))
+        self.assertEqual((arena.status, arena.drive(0, 0).result().status), ("closed", "refused"))
+        self.assertRaises(TickarenaError, arena.wait_for_tick)
+        thread.join(TIMEOUT_S)
+        self.assertFalse(thread.is_alive())
+
+
+class AsyncTest(unittest.IsolatedAsyncioTestCase):
+    async def test_teacher_pauses_the_world(self):
+        async with await join_arena_async(LINKS["teacher"], timeout_s=TIMEOUT_S) as arena:
+            outcome = await arena.set_paused(True)
+            self.assertGreater((await arena.wait_for_tick()).tick, outcome.tick)
+            self.assertTrue(arena.get_properties().is_paused)
+            self.assertEqual((await arena.set_paused(False)).status, "applied")

@@ -1,0 +1,28 @@
+"""Client SDK for tickarena physics arenas. All quantities are in SI units."""
+
+from .arena import Arena, AsyncArena, join_arena, join_arena_async
+from .types import (
+    ArenaProperties,
+    Body,
+    CommandOutcome,
+    Joint,
+    RayHit,
+    TickarenaError,
+    TickInfo,
+    Vector,
+)
+
+__all__ = [
+    "Arena",
+    "ArenaProperties",
+    "AsyncArena",
+    "Body",
+    "CommandOutcome",
+    "Joint",
+    "RayHit",
+    "TickInfo",
+    "TickarenaError",
+    "Vector",
+    "join_arena",
+    "join_arena_async",
+]

@@ -1,0 +1,225 @@
+"""Gives the C++ client core its WebSockets, timers and clock."""
+
+import asyncio
+import contextlib
+import json
+import threading
+import time
+from collections.abc import Sequence
+from concurrent.futures import Future
+from typing import Any, TypeVar
+
+from websockets.client import connect
+from websockets.exceptions import WebSocketException
+
+from ._core import Core
+from ._http import RETRYABLE_CODES, request_join
+from .types import CommandOutcome, TickarenaError, TickInfo
+
+_Value = TypeVar("_Value")
+
+_POLL_INTERVAL_MAX_MS = 1000.0
+# While it has no connection, the client asks for current server addresses this often.
+_REJOIN_INTERVAL_S = 3
+# A larger gain of the wall clock on the monotonic clock means that the machine slept.
+_CLOCK_JUMP_MIN_S = 0.05
+
+
+def _get_credentials(join: dict[str, Any]) -> list[bytes]:
+    gateway_urls = [] if join["role"] == "spectator" else join["gateway_urls"]
+    texts = [join["token"], " ".join(gateway_urls), " ".join(join["router_urls"])]
+    return [text.encode() for text in texts]
+
+
+def _create_future() -> "Future[_Value]":
+    """Returns a future that cannot be cancelled, as a sent command cannot."""
+    future: Future[_Value] = Future()
+    future.set_running_or_notify_cancel()
+    return future
+
+
+class Connection:
+    """Runs on its own thread, so that the view advances while a controller computes.
+
+    The public methods are thread-safe.
+    """
+
+    def __init__(self, base_url: str, join: dict[str, Any]) -> None:
+        self.join = join
+        self.tick_info = TickInfo(0, "", "")
+        self.participant_id = 0
+        self._base_url = base_url
+        self._lock = threading.RLock()
+        self._core = Core(_get_credentials(join))
+        self._closure: TickarenaError | None = None
+        self._commands: dict[int, Future[CommandOutcome]] = {}
+        self._saved_ticks: dict[int, int] = {}
+        self._tick_waiters: list[tuple[int, Future[TickInfo]]] = []
+        self._wall_clock_lead = time.time() - time.monotonic()
+        # The core's limit on unresolved commands bounds each queue.
+        self._sockets: dict[int, tuple[asyncio.Task[None], asyncio.Queue[bytes]]] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._loop = asyncio.new_event_loop()
+        self._close_event = asyncio.Event()
+        threading.Thread(target=self._run_thread, name="tickarena", daemon=True).start()
+
+    def get_status(self) -> str:
+        with self._lock:
+            if self._closure:
+                return "closed"
+            status = self._core.call_for_bytes("get_status", self._get_time_ms()).decode()
+            return "closed" if status == "failed" else status
+
+    def run_query(self, name: str, *values: float) -> Sequence[float]:
+        with self._lock:
+            return self._core.call_for_numbers(name, *values)
+
+    def submit_command(self, text: str, tick: int) -> "Future[CommandOutcome]":
+        future: Future[CommandOutcome] = _create_future()
+        with self._lock:
+            if error := self._closure:
+                future.set_result(CommandOutcome("refused", 0, 0, error.code, error.message))
+            else:
+                number = self._core.call("submit_command", self._get_time_ms(), text.encode(), tick)
+                self._commands[int(number)] = future
+                self._loop.call_soon_threadsafe(self._dispatch_events)
+        return future
+
+    def wait_for_tick(self, tick_count: int) -> "Future[TickInfo]":
+        future: Future[TickInfo] = _create_future()
+        with self._lock:
+            if self._closure:
+                future.set_exception(self._closure)
+            else:
+                target_tick = self.tick_info.tick + tick_count if self.tick_info.view_hash else 0
+                self._tick_waiters.append((target_tick, future))
+        return future
+
+    def close(self, error: TickarenaError | None = None) -> None:
+        with self._lock:
+            if self._closure:
+                return
+            self._closure = error or TickarenaError("unavailable", "the client is closed")
+            for command_id in list(self._commands):
+                tick = self._saved_ticks.get(command_id, 0)
+                outcome = CommandOutcome("saved" if tick else "unresolved", tick)
+                self._resolve_command(command_id, outcome)
+            for _, future in self._tick_waiters:
+                future.set_exception(self._closure)
+            self._loop.call_soon_threadsafe(self._close_event.set)
+
+    def _run_thread(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._run_until_closed())
+
+    async def _run_until_closed(self) -> None:
+        self._dispatch_events()
+        rejoin_task = asyncio.create_task(self._refresh_addresses())
+        await self._close_event.wait()
+        rejoin_task.cancel()
+
+    async def _refresh_addresses(self) -> None:
+        while True:
+            await asyncio.sleep(_REJOIN_INTERVAL_S)
+            if self.get_status() != "connecting":
+                continue
+            try:
+                join = await asyncio.to_thread(request_join, self._base_url, self.join["token"])
+                with self._lock:
+                    self._core.call("set_credentials", *_get_credentials(join))
+            except TickarenaError as error:
+                if error.code not in RETRYABLE_CODES:
+                    self.close(error)
+
+    def _get_time_ms(self) -> float:
+        now = time.monotonic()
+        lead = time.time() - now
+        if lead - self._wall_clock_lead > _CLOCK_JUMP_MIN_S:
+            self._core.call("on_clock_suspended", now * 1000)
+        self._wall_clock_lead = lead
+        return now * 1000
+
+    def _dispatch_events(self) -> None:
+        """Polls the core and handles its events until it has none."""
+        with self._lock:
+            while not self._closure:
+                now = self._get_time_ms()
+                deadline = min(self._core.call("poll", now), now + _POLL_INTERVAL_MAX_MS)
+                if not (event := self._core.call_for_bytes("take_event")):
+                    if self._timer:
+                        self._timer.cancel()
+                    self._timer = self._loop.call_at(deadline / 1000, self._dispatch_events)
+                    return
+                header, _, payload = event.partition(b"\n")
+                self._handle_event(json.loads(header), payload)
+
+    def _handle_event(self, event: dict[str, Any], payload: bytes) -> None:
+        match event["type"]:
+            case "connect":
+                queue: asyncio.Queue[bytes] = asyncio.Queue()
+                coroutine = self._run_socket(event["socket"], payload.decode(), queue)
+                self._sockets[event["socket"]] = (self._loop.create_task(coroutine), queue)
+            case "send" if event["socket"] in self._sockets:
+                self._sockets[event["socket"]][1].put_nowait(payload)
+            case "close" if event["socket"] in self._sockets:
+                self._sockets.pop(event["socket"])[0].cancel()
+            case "tick":
+                self._handle_tick(TickInfo(event["tick"], event["stateHash"], event["viewHash"]))
+            case "participant":
+                self.participant_id = event["participantId"]
+            case "acknowledged":
+                self._saved_ticks[event["id"]] = event["tick"]
+            case "applied":
+                self._resolve_command(event["id"], _get_applied_outcome(event))
+            case "refused":
+                message = payload.decode(errors="replace")
+                outcome = CommandOutcome("refused", code=event["code"], message=message)
+                self._resolve_command(event["id"], outcome)
+            case "failed":
+                self.close(TickarenaError(event["code"], payload.decode(errors="replace")))
+
+    def _handle_tick(self, info: TickInfo) -> None:
+        self.tick_info = info
+        due_futures = [future for tick, future in self._tick_waiters if tick <= info.tick]
+        self._tick_waiters = [waiter for waiter in self._tick_waiters if waiter[0] > info.tick]
+        for future in due_futures:
+            future.set_result(info)
+
+    def _resolve_command(self, command_id: int, outcome: CommandOutcome) -> None:
+        self._saved_ticks.pop(command_id, None)
+        self._commands.pop(command_id).set_result(outcome)
+
+    def _report_socket_event(self, name: str, index: int, *values: object) -> None:
+        with self._lock:
+            # A socket that the core has closed may still hold buffered messages.
+            if index in self._sockets and self._sockets[index][0] is asyncio.current_task():
+                self._core.call(name, index, self._get_time_ms(), *values)
+                self._dispatch_events()
+
+    async def _run_socket(self, index: int, url: str, queue: "asyncio.Queue[bytes]") -> None:
+        async def send_messages() -> None:
+            with contextlib.suppress(WebSocketException):
+                while True:
+                    await socket.send(await queue.get())
+
+        with contextlib.suppress(OSError, EOFError, WebSocketException):
+            # The core has its own probes and timeouts.
+            socket = await connect(url, compression=None, ping_interval=None, max_size=None)
+            sender = asyncio.create_task(send_messages())
+            try:
+                self._report_socket_event("on_socket_opened", index)
+                async for message in socket:
+                    data = message.encode() if isinstance(message, str) else message
+                    self._report_socket_event("on_socket_message", index, data, len(data))
+            finally:
+                sender.cancel()
+                socket.transport.abort()
+        self._report_socket_event("on_socket_closed", index)
+
+
+def _get_applied_outcome(event: dict[str, Any]) -> CommandOutcome:
+    if "status" not in event:
+        return CommandOutcome("saved", event["tick"])
+    if event["status"] == "ok":
+        return CommandOutcome("applied", event["tick"], event["value"])
+    return CommandOutcome("failed", event["tick"], code=event["status"])

@@ -1,0 +1,66 @@
+"""The C interface of the client core, src/binding/binding.hpp."""
+
+import ctypes
+import importlib.util
+import secrets
+import weakref
+from array import array
+from ctypes import c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
+from typing import Any
+
+# The result type, and the types of the parameters that follow the handle.
+_SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
+    "destroy": (None, []),
+    "set_credentials": (None, [c_char_p] * 3),
+    "get_output": (c_void_p, []),
+    "on_socket_opened": (None, [c_int, c_double]),
+    "on_socket_message": (None, [c_int, c_double, c_char_p, c_size_t]),
+    "on_socket_closed": (None, [c_int, c_double]),
+    "on_clock_suspended": (None, [c_double]),
+    "poll": (c_double, [c_double]),
+    "submit_command": (c_double, [c_double, c_char_p, c_double]),
+    "take_event": (c_size_t, []),
+    "get_status": (c_size_t, [c_double]),
+    "get_properties": (c_size_t, []),
+    "get_bodies": (c_size_t, []),
+    "get_body": (c_size_t, [c_double]),
+    "get_joints": (c_size_t, []),
+    "cast_ray": (c_size_t, [c_double] * 5),
+}
+
+
+def _load_functions() -> dict[str, Any]:
+    specification = importlib.util.find_spec("tickarena._library")
+    if specification is None or specification.origin is None:
+        raise ImportError("tickarena._library is missing; install the package with pip")
+    # PyDLL keeps the GIL: the calls are shorter than a switch between threads.
+    library = ctypes.PyDLL(specification.origin)
+    functions = {name: library[f"tickarena_{name}"] for name in [*_SIGNATURES, "create_client"]}
+    for name, (result_type, parameter_types) in _SIGNATURES.items():
+        functions[name].restype = result_type
+        functions[name].argtypes = [c_void_p, *parameter_types]
+    functions["create_client"].restype = c_void_p
+    functions["create_client"].argtypes = [c_char_p, c_char_p, c_char_p, c_uint64]
+    return functions
+
+
+_FUNCTIONS = _load_functions()
+
+
+class Core:
+    """One native client. Not thread-safe."""
+
+    def __init__(self, credentials: list[bytes]) -> None:
+        self._handle = _FUNCTIONS["create_client"](*credentials, secrets.randbits(64))
+        # At exit, the connection's thread may still be using the handle.
+        weakref.finalize(self, _FUNCTIONS["destroy"], self._handle).atexit = False
+
+    def call(self, name: str, *values: object) -> Any:
+        return _FUNCTIONS[name](self._handle, *values)
+
+    def call_for_bytes(self, name: str, *values: object) -> bytes:
+        size = self.call(name, *values)
+        return ctypes.string_at(self.call("get_output"), size) if size else b""
+
+    def call_for_numbers(self, name: str, *values: object) -> "array[float]":
+        return array("d", self.call_for_bytes(name, *values))

@@ -1,0 +1,199 @@
+"""The queries and commands that the blocking and the asyncio client share."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
+from typing import Generic, TypeVar, get_args
+
+from ._connection import Connection
+from .types import (
+    ArenaProperties,
+    Body,
+    BodyKind,
+    CommandOutcome,
+    Joint,
+    JointKind,
+    RayHit,
+    Shape,
+    TickInfo,
+    Vector,
+)
+
+_Outcome = TypeVar("_Outcome")
+_Point = tuple[float, float]
+
+_BODY_KINDS = get_args(BodyKind)
+_SHAPES = get_args(Shape)
+_JOINT_KINDS = get_args(JointKind)
+# The layouts are those of src/binding/view_queries.hpp.
+_BODY_COLUMN_COUNT = 9
+_JOINT_COLUMN_COUNT = 9
+# Long enough to bridge commands that are sent 10 times per second.
+_DEFAULT_DURATION_TICKS = 15
+
+
+def _split_rows(numbers: Sequence[float], column_count: int) -> Iterator[Sequence[float]]:
+    return zip(*[iter(numbers)] * column_count)
+
+
+def _read_vectors(numbers: Sequence[float]) -> tuple[Vector, ...]:
+    return tuple(Vector(*pair) for pair in _split_rows(numbers, 2)) if numbers else ()
+
+
+def _read_body(row: Sequence[float]) -> Body:
+    body_id, kind, shape, owner_id, x, y, angle, half_width, half_height, *vertices = row
+    identity = (int(body_id), _BODY_KINDS[int(kind)], _SHAPES[int(shape)], int(owner_id))
+    return Body(*identity, x, y, angle, 2 * half_width, 2 * half_height, _read_vectors(vertices))
+
+
+def _read_joint(row: Sequence[float]) -> Joint:
+    joint_id, kind, owner_id, body_a, body_b = map(int, row[:5])
+    return Joint(joint_id, _JOINT_KINDS[kind], owner_id, body_a, body_b, *_read_vectors(row[5:]))
+
+
+def _format_field(name: str, value: object) -> str:
+    """Formats a field for src/binding/command_parser.hpp, which validates it."""
+    if name == "vertices" and isinstance(value, Sequence):
+        return " ".join(_format_field("vertex", vertex) for vertex in value)
+    if isinstance(value, (tuple, list)):
+        x, y = value
+        return f"{_format_field(f'{name}_x', x)} {_format_field(f'{name}_y', y)}"
+    text = str(int(value) if isinstance(value, bool) else value)
+    return f"{name}={text}".replace(" ", "_").replace("\0", "_")
+
+
+class Participant(ABC, Generic[_Outcome]):
+    """Each query reads the newest tick. Each command is sent at once and returns a future.
+
+    A command's `tick` names the tick at which to apply it, up to 2 s ahead. docs/commands.md
+    describes the further keyword fields.
+    """
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self.id: int = connection.join["arena_id"]
+        self.name: str = connection.join["arena_name"]
+        self.role: str = connection.join["role"]
+        #: Join with this token to be the same participant again.
+        self.identity_token: str = connection.join["token"]
+
+    @property
+    def status(self) -> str:
+        """connecting, live, stale, paused (no quorum), overloaded, suspended or closed."""
+        return self._connection.get_status()
+
+    @property
+    def tick_info(self) -> TickInfo:
+        return self._connection.tick_info
+
+    @property
+    def participant_id(self) -> int:
+        return self._connection.participant_id
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def get_properties(self) -> ArenaProperties | None:
+        row = self._connection.run_query("get_properties")
+        return ArenaProperties(bool(row[0]), bool(row[1]), *_read_vectors(row[2:])) if row else None
+
+    def get_body(self, body_id: int) -> Body | None:
+        row = self._connection.run_query("get_body", body_id)
+        return _read_body(row) if row else None
+
+    def get_rover(self) -> Body | None:
+        return self.get_body(0)
+
+    def get_bodies(self) -> list[Body]:
+        rows = _split_rows(self._connection.run_query("get_bodies"), _BODY_COLUMN_COUNT)
+        return [
+            body.shape == "polygon" and self.get_body(body.id) or body
+            for body in map(_read_body, rows)
+        ]
+
+    def get_joints(self) -> list[Joint]:
+        rows = _split_rows(self._connection.run_query("get_joints"), _JOINT_COLUMN_COUNT)
+        return [_read_joint(row) for row in rows]
+
+    def cast_ray(
+        self, origin: _Point, angle: float, length: float, ignored_body_id: int = 0
+    ) -> RayHit | None:
+        hit = self._connection.run_query("cast_ray", *origin, angle, length, ignored_body_id)
+        return RayHit(int(hit[0]), hit[1]) if hit else None
+
+    def measure_range(self, angle: float = 0, range_max: float = 100) -> float:
+        """Returns the distance from the rover's center to a body at `angle` from its heading."""
+        rover = self.get_rover()
+        hit = rover and self.cast_ray((rover.x, rover.y), rover.angle + angle, range_max, rover.id)
+        return hit.distance if hit else range_max
+
+    def claim_rover(self) -> _Outcome:
+        return self._send_command("claim_rover")
+
+    def drive(
+        self,
+        left: float,
+        right: float,
+        duration_ticks: int = _DEFAULT_DURATION_TICKS,
+        **fields: object,
+    ) -> _Outcome:
+        """Holds the wheel speeds, in m/s."""
+        return self._send_command(
+            "drive", left=left, right=right, duration_ticks=duration_ticks, **fields
+        )
+
+    def apply_force(
+        self,
+        x: float,
+        y: float,
+        duration_ticks: int = _DEFAULT_DURATION_TICKS,
+        **fields: object,
+    ) -> _Outcome:
+        """Holds a force in the world's frame, and `torque`, on the rover or on `body_id`."""
+        return self._send_command("force", x=x, y=y, duration_ticks=duration_ticks, **fields)
+
+    def spawn_body(self, shape: Shape, x: float, y: float, **fields: object) -> _Outcome:
+        """A circle needs `radius`, a box `width` and `height`, and a polygon `vertices`."""
+        return self._send_command("spawn", shape=shape, x=x, y=y, **fields)
+
+    def create_joint(self, kind: JointKind, body_a: int, body_b: int, **fields: object) -> _Outcome:
+        return self._send_command("joint", kind=kind, body_a=body_a, body_b=body_b, **fields)
+
+    def remove_body(self, body_id: int, tick: int = 0) -> _Outcome:
+        return self._send_command("remove_body", body_id=body_id, tick=tick)
+
+    def remove_joint(self, joint_id: int, tick: int = 0) -> _Outcome:
+        return self._send_command("remove_joint", joint_id=joint_id, tick=tick)
+
+    # The commands below need the teacher role.
+
+    def set_paused(self, is_paused: bool, tick: int = 0) -> _Outcome:
+        return self._send_command("set_paused", is_paused=is_paused, tick=tick)
+
+    def step_once(self) -> _Outcome:
+        return self._send_command("single_step")
+
+    def reset_world(self) -> _Outcome:
+        return self._send_command("reset")
+
+    def set_spawn_locked(self, is_locked: bool) -> _Outcome:
+        return self._send_command("set_spawn_locked", is_locked=is_locked)
+
+    def remove_participant(self, participant_id: int, is_blocked: bool = True) -> _Outcome:
+        return self._send_command(
+            "remove_participant", participant_id=participant_id, is_blocked=is_blocked
+        )
+
+    def set_permissions(self, **fields: int) -> _Outcome:
+        return self._send_command("set_permissions", **fields)
+
+    @abstractmethod
+    def _wrap_future(self, future: "Future[CommandOutcome]") -> _Outcome:
+        ...
+
+    def _send_command(self, name: str, /, **fields: object) -> _Outcome:
+        tick = fields.pop("tick", 0)
+        if not isinstance(tick, int):
+            raise TypeError(f"tick={tick!r} must be an integer")
+        text = " ".join([name, *(_format_field(*field) for field in fields.items())])
+        return self._wrap_future(self._connection.submit_command(text, tick))

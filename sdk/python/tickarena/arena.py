@@ -1,0 +1,107 @@
+"""The blocking and the asyncio client."""
+
+import asyncio
+import time
+from concurrent.futures import Future
+from typing import Any
+
+from ._connection import Connection
+from ._http import RETRYABLE_CODES, parse_link, request_join
+from ._participant import Participant
+from .types import CommandOutcome, TickarenaError, TickInfo
+
+_RETRY_DELAY_S = 0.5
+
+
+class Arena(Participant["Future[CommandOutcome]"]):
+    """A blocking client. Call result() on a command's future to wait for its outcome."""
+
+    def __enter__(self) -> "Arena":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def wait_for_tick(self, tick_count: int = 1, timeout_s: float | None = None) -> TickInfo:
+        """Blocks until the view has advanced. Raises TickarenaError once the client is closed."""
+        return self._connection.wait_for_tick(tick_count).result(timeout_s)
+
+    def _wrap_future(self, future: "Future[CommandOutcome]") -> "Future[CommandOutcome]":
+        return future
+
+
+class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
+    """An asyncio client. Await a command to get its outcome."""
+
+    async def __aenter__(self) -> "AsyncArena":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    async def wait_for_tick(self, tick_count: int = 1) -> TickInfo:
+        """Waits until the view has advanced. Raises TickarenaError once the client is closed."""
+        return await asyncio.wrap_future(self._connection.wait_for_tick(tick_count))
+
+    def _wrap_future(self, future: "Future[CommandOutcome]") -> "asyncio.Future[CommandOutcome]":
+        return asyncio.wrap_future(future)
+
+
+def join_arena(
+    link: str,
+    identity_token: str | None = None,
+    claims_rover: bool | None = None,
+    timeout_s: float = 15,
+) -> Arena:
+    """Joins the arena of a share link, and returns once the view holds its first tick.
+
+    By default a student also claims a rover. Raises TickarenaError.
+    """
+    return Arena(_open_connection(link, identity_token, claims_rover, timeout_s))
+
+
+async def join_arena_async(
+    link: str,
+    identity_token: str | None = None,
+    claims_rover: bool | None = None,
+    timeout_s: float = 15,
+) -> AsyncArena:
+    """As join_arena()."""
+    arguments = (link, identity_token, claims_rover, timeout_s)
+    return AsyncArena(await asyncio.to_thread(_open_connection, *arguments))
+
+
+def _open_connection(
+    link: str, identity_token: str | None, claims_rover: bool | None, timeout_s: float
+) -> Connection:
+    deadline = time.monotonic() + timeout_s
+    base_url, link_token = parse_link(link)
+    join = _request_join_until(deadline, base_url, identity_token or link_token)
+    if claims_rover is None:
+        claims_rover = join["role"] == "student"
+    connection = Connection(base_url, join)
+    try:
+        connection.wait_for_tick(1).result(deadline - time.monotonic())
+        # Claiming is idempotent, so a refusal during a failover is simply retried.
+        while claims_rover:
+            outcome = connection.submit_command("claim_rover", 0).result(
+                deadline - time.monotonic()
+            )
+            if outcome.status != "refused" or outcome.code not in RETRYABLE_CODES:
+                break
+            connection.wait_for_tick(30).result(deadline - time.monotonic())
+    except TimeoutError:
+        message = f"status={connection.get_status()} after timeout_s={timeout_s}"
+        connection.close()
+        raise TickarenaError("timeout", message) from None
+    return connection
+
+
+def _request_join_until(deadline: float, base_url: str, token: str) -> dict[str, Any]:
+    while True:
+        try:
+            return request_join(base_url, token)
+        except TickarenaError as error:
+            if error.code not in RETRYABLE_CODES or time.monotonic() + _RETRY_DELAY_S > deadline:
+                raise
+            time.sleep(_RETRY_DELAY_S)

@@ -1,0 +1,82 @@
+"""Values in SI units. The y axis points up and angles are counterclockwise radians."""
+
+from typing import Literal, NamedTuple
+
+BodyKind = Literal["static", "kinematic", "dynamic", "rover"]
+Shape = Literal["circle", "box", "polygon"]
+JointKind = Literal["distance", "spring", "revolute", "prismatic", "weld"]
+
+
+class TickarenaError(Exception):
+    """`code` is a stable name such as "token_expired"."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+        self.message = message
+
+
+class Vector(NamedTuple):
+    x: float
+    y: float
+
+
+class TickInfo(NamedTuple):
+    tick: int
+    state_hash: str
+    view_hash: str
+
+
+class ArenaProperties(NamedTuple):
+    is_paused: bool
+    is_spawn_locked: bool
+    gravity: Vector
+    bounds_min: Vector
+    bounds_max: Vector
+
+
+class Body(NamedTuple):
+    """The pose is within 4 mm and 0.5 degrees of the exact state."""
+
+    id: int
+    kind: BodyKind
+    shape: Shape
+    owner_id: int
+    x: float
+    y: float
+    angle: float
+    width: float
+    height: float
+    vertices: tuple[Vector, ...]
+
+
+class Joint(NamedTuple):
+    id: int
+    kind: JointKind
+    owner_id: int
+    body_a: int
+    body_b: int
+    anchor_a: Vector
+    anchor_b: Vector
+
+
+class RayHit(NamedTuple):
+    body_id: int
+    distance: float
+
+
+class CommandOutcome(NamedTuple):
+    """The final outcome of a command.
+
+    applied: carried out at `tick`; `id` is the created or claimed body or joint, or 0.
+    failed: saved at `tick`, where it changed nothing because of `code`.
+    saved: saved at `tick`, but this client did not see the frame that holds the result.
+    refused: never applied; see `code` and `message`.
+    unresolved: the client was closed before it learned whether the command was saved.
+    """
+
+    status: Literal["applied", "failed", "saved", "refused", "unresolved"]
+    tick: int = 0
+    id: int = 0
+    code: str = ""
+    message: str = ""

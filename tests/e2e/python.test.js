@@ -1,0 +1,40 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { joinArena } from "tickarena";
+import { getRepositoryPath, startCluster, TIMEOUT_MS, waitUntil } from "./cluster.js";
+import { installPythonSdk, runPython } from "./python.js";
+
+let cluster;
+before(async () => {
+  await installPythonSdk();
+  cluster = await startCluster();
+});
+after(() => cluster.stop());
+
+const runExample = (name, link) =>
+  runPython([getRepositoryPath(`sdk/python/examples/${name}.py`), link]);
+
+test("the Python SDK passes its own tests", async () => {
+  const TICKARENA_LINKS = JSON.stringify(await cluster.createArena({ kind: "empty" }));
+  const parameters = ["-m", "unittest", "discover", "-s", getRepositoryPath("sdk/python/tests")];
+  const { stderr } = await runPython(parameters, { TICKARENA_LINKS });
+  assert.match(stderr, /Ran [1-9]\d* tests.*\n\nOK/);
+});
+
+test("Python example avoid_walls", async () => {
+  const links = await cluster.createArena({ kind: "maze" });
+  const { stdout, stderr } = await runExample("avoid_walls", links.student);
+  assert.deepEqual([stdout.slice(0, 8), stderr], ["Drove 10", ""]);
+});
+
+test("Python example drive_to_point arrives although every server is killed", async (t) => {
+  const links = await cluster.createArena({ kind: "empty" });
+  const spectator = await joinArena(links.spectator, { timeoutMs: TIMEOUT_MS });
+  t.after(() => spectator.close());
+  const example = runExample("drive_to_point", links.student);
+  const findRover = () => spectator.getBodies().find(({ kind }) => kind === "rover");
+  await waitUntil(findRover);
+  cluster.signalNodes(() => true, "SIGKILL");
+  assert.match((await example).stdout, /^Arrived/);
+  await waitUntil(() => Math.hypot(findRover().x - 3, findRover().y - 2) < 0.5);
+});
