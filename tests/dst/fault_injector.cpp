@@ -13,8 +13,9 @@ FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
       cluster_(cluster),
       participants_(participants),
       damage_budget_(cluster),
-      mean_fault_interval_(random_.draw_duration(100ms, 1s)),
-      fault_duration_max_(random_.draw_duration(300ms, 6s)),
+      time_scale_(random_.draw_below(8) == 0 ? 4 : 1),
+      mean_fault_interval_(time_scale_ * random_.draw_duration(100ms, 1s)),
+      fault_duration_max_(time_scale_ * random_.draw_duration(300ms, 6s)),
       next_fault_time_(simulation.get_time() + random_.draw_duration(0s, 1s)) {
   constexpr std::array kFaults = {
       &FaultInjector::kill_node,           &FaultInjector::kill_node,
@@ -34,6 +35,10 @@ FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
   for (Fault& fault : enabled_faults_) {
     fault = kFaults[random_.draw_below(kFaults.size())];
   }
+}
+
+Duration FaultInjector::draw_run_duration() {
+  return time_scale_ * random_.draw_duration(3s, 12s);
 }
 
 void FaultInjector::advance() {
@@ -311,7 +316,7 @@ void FaultInjector::vacate_arena() {
   for (Participant& participant : participants_) {
     if (participant.get_arena_id() == arena_id) {
       participant.stop();
-      undos_.emplace(simulation_.get_time() + random_.draw_duration(2s, 10s),
+      undos_.emplace(simulation_.get_time() + time_scale_ * random_.draw_duration(2s, 10s),
                      [&participant] { participant.start(); });
     }
   }

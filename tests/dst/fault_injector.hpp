@@ -16,6 +16,7 @@ class FaultInjector {
   FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
                 std::deque<Participant>& participants);
 
+  [[nodiscard]] Duration draw_run_duration();
   /// Starts a fault if one is due and ends those whose time is over. Call it every few
   /// milliseconds.
   void advance();
@@ -70,6 +71,8 @@ class FaultInjector {
   std::deque<Participant>& participants_;
   DiskDamageBudget damage_budget_;
   std::vector<Fault> enabled_faults_;
+  /// Stretches some runs, so that their faults outlast the longer timeouts.
+  int time_scale_;
   Duration mean_fault_interval_;
   Duration fault_duration_max_;
   Instant next_fault_time_;

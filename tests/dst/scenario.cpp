@@ -25,7 +25,8 @@ SimulationOptions draw_simulation_options(uint64_t seed) {
   return {.seed = seed,
           .network_latency = {50us, random.draw_duration(100us, 4ms)},
           .disk_task_latency = {100us, random.draw_duration(1ms, 15ms)},
-          .compute_task_latency = {20us, random.draw_duration(100us, 3ms)}};
+          .compute_task_latency = {20us, random.draw_duration(100us, 3ms)},
+          .send_buffer_bytes_max = size_t{1} << random.draw_between(9, 16)};
 }
 
 class Scenario {
@@ -37,7 +38,7 @@ class Scenario {
         cluster_(simulation_, draw_cluster_shape(random_)),
         admin_machine_(simulation_.add_machine("admin")),
         api_(admin_machine_.emplace<GatewayApi>(admin_machine_.start_process(),
-                                                cluster_.get_gateway_urls(), 2s)),
+                                                cluster_.get_client_urls(NodeRole::kGateway), 2s)),
         admin_token_(cluster_.sign_token(Role::kAdmin, std::nullopt, "admin")) {}
 
   ~Scenario() {
@@ -59,6 +60,12 @@ class Scenario {
       }
       for (const ViewerRecord& viewer : record.viewers) {
         result.frame_count += viewer.updates.size();
+      }
+    }
+    // A lost arena cannot be exported, which export_history() reports.
+    for (const ArenaId arena_id : std::set(spare_arena_ids_)) {
+      if (violations_.empty()) {
+        export_history(arena_id);
       }
     }
     result.violations = violations_;
@@ -100,8 +107,14 @@ class Scenario {
       return false;
     }
     // Viewers of one arena use different routers, as a large audience does.
-    std::iter_swap(join->router_urls.begin(),
-                   join->router_urls.begin() + random_.draw_below(join->router_urls.size()));
+    std::vector<std::string>& urls = join->router_urls;
+    if (role == Role::kSpectator) {
+      urls.clear();
+      for (const std::string& url : cluster_.get_client_urls(NodeRole::kRouter)) {
+        urls.push_back(url + "/v1/view");
+      }
+    }
+    std::swap(urls.front(), urls[random_.draw_below(urls.size())]);
     participants_.emplace_back(simulation_, record, ParticipantOptions{name, *join, commands_per_s})
         .start();
     return true;
@@ -109,9 +122,12 @@ class Scenario {
 
   void run_faults() {
     FaultInjector injector(simulation_, cluster_, participants_);
-    const Instant end_time = simulation_.get_time() + random_.draw_duration(3s, 12s);
+    const Instant end_time = simulation_.get_time() + injector.draw_run_duration();
     while (simulation_.get_time() < end_time) {
       injector.advance();
+      if (random_.draw_below(100) == 0) {
+        create_spare_arena();
+      }
       step();
     }
     injector.heal();
@@ -129,6 +145,15 @@ class Scenario {
       participant.set_sending(false);
     }
     wait_until([&] { return find_unresolved_command(); });
+  }
+
+  /// Creates an arena that no client joins, without waiting for the response.
+  void create_spare_arena() {
+    api_.create_arena(admin_token_, "spare", "{}", [this](const Result<ArenaId>& arena_id) {
+      if (arena_id && !spare_arena_ids_.insert(*arena_id).second) {
+        violations_.push_back({"saved", fmt::format("arena {} was created twice", *arena_id)});
+      }
+    });
   }
 
   bool wait_for_progress() {
@@ -267,6 +292,7 @@ class Scenario {
   GatewayApi& api_;
   std::string admin_token_;
   std::deque<ArenaRecord> records_;
+  std::set<ArenaId> spare_arena_ids_;
   std::deque<Participant> participants_;
   std::map<std::pair<PartitionId, Term>, NodeId> leaders_;
   std::vector<Violation> violations_;

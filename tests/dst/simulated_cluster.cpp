@@ -21,6 +21,8 @@ ClusterShape draw_cluster_shape(Random& random) {
   shape.replication_factor = draw_count(random, {3, 3, 3, 5});
   shape.sequencer_count = shape.replication_factor + draw_count(random, {0, 0, 1, 2});
   shape.simulator_count = draw_count(random, {3, 3, 4});
+  shape.router_count = draw_count(random, {2, 2, 5});
+  shape.resources.router_options.viewer_capacity = draw_count(random, {0, 0, 0, 4});
   shape.router_loop_count = draw_count(random, {0, 0, 2});
 
   LogOptions& log = shape.resources.log_options;
@@ -108,10 +110,10 @@ std::vector<SimulatedNode*> SimulatedCluster::select_nodes(NodeRole role) {
   return selected;
 }
 
-std::vector<std::string> SimulatedCluster::get_gateway_urls() {
+std::vector<std::string> SimulatedCluster::get_client_urls(NodeRole role) {
   std::vector<std::string> urls;
-  for (const SimulatedNode* gateway : select_nodes(NodeRole::kGateway)) {
-    urls.push_back(get_client_url(gateway->config));
+  for (const SimulatedNode* node : select_nodes(role)) {
+    urls.push_back(get_client_url(node->config));
   }
   return urls;
 }

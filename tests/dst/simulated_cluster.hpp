@@ -46,7 +46,7 @@ class SimulatedCluster {
   [[nodiscard]] const ClusterShape& get_shape() const { return shape_; }
   [[nodiscard]] std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   [[nodiscard]] std::vector<SimulatedNode*> select_nodes(NodeRole role);
-  [[nodiscard]] std::vector<std::string> get_gateway_urls();
+  [[nodiscard]] std::vector<std::string> get_client_urls(NodeRole role);
   [[nodiscard]] std::string sign_token(Role role, std::optional<ArenaId> arena_id,
                                        const std::string& subject) const;
 

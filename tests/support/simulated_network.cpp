@@ -170,8 +170,10 @@ SimulatedNetwork::Endpoint& SimulatedNetwork::add_endpoint(SimulatedEnvironment&
              .handler = &handler,
              .host = loop.get_host(),
              .peer_host = peer_host,
-             .capacity_bytes = options.send_buffer_bytes != 0 ? options.send_buffer_bytes
-                                                              : options_.stream_capacity_bytes,
+             .capacity_bytes =
+                 options.send_buffer_bytes != 0
+                     ? std::min(options.send_buffer_bytes, options_.send_buffer_bytes_max)
+                     : options_.stream_capacity_bytes,
          };
 }
 

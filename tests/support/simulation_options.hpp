@@ -23,6 +23,8 @@ struct SimulationOptions {
   DurationRange poll_latency{1us, 100us};
   /// Bytes that a stream accepts before its receiver reads, unless StreamOptions sets a limit.
   size_t stream_capacity_bytes = 1 << 20;
+  /// Lowers StreamOptions::send_buffer_bytes, so that small frames can fill a viewer's stream.
+  size_t send_buffer_bytes_max = 1 << 20;
 };
 
 }  // namespace tickarena
