@@ -53,6 +53,36 @@ Step 6 starts the limit cycles that the prototype warned of. The decay is the on
 knows a scene: 33/1024 per tick is the floor damping of 2/s. With a mismatch of a factor of two the
 field costs 23 to 28% more; the undamped pile does not care.
 
+## On the real stepper
+
+Its scrum is livelier than Box2D's: 1,020 corrections per tick, at all ages. I tried these in an
+entropy model of the codec, on dumped trajectories. Mean bytes per tick, each change alone:
+
+| Change | field | scrum | pile |
+|---|---|---|---|
+| none | 603 | 733 | 1,595 |
+| **extrapolate for 127 ticks instead of 63** (with a saturation context, later dropped) | 580 | 733 | 1,594 |
+| **angle step 7** | 601 | 728 | 1,575 |
+| speed and sign of the velocity as contexts (8 times the correction models) | 595 | 721 | 1,565 |
+| a running activity level per body as context | 600 | 729 | 1,576 |
+| ages of the other axes as context | 600 | 729 | 1,586 |
+| adaptation shift 7 | 601 | 732 | 1,592 |
+| nearest admissible correction instead of the smallest | 632 | 743 | 1,654 |
+| larger steps for old axes | 610 | 732 | 1,596 |
+
+On top of the two in bold, a gain of 0.8 at age 1 saved 2 to 5 bytes and was kept: 574 / 724 / 1,569
+in the real codec. The sign of the previous body's correction as context saved 9 on scrum, but only
+because neighbouring ids start as neighbours. Correcting an axis early, when its body has an event
+anyway and its error is growing, saved 17 on scrum, but needs the previous error as encoder state;
+without that state it saved 4. All of them together would reach about 700 before framing, at a cost in
+encoding time, which is also over its target. So scrum misses its 700 bytes by 5%.
+
+## A fault hook that outvoted the truth
+
+Simulation seed 1155 delivered a frame that failed its view hash. `inject_corruption` moved a body
+by a fixed 1 m, and two replicas of a small arena drew the same body: two identical wrong frames are
+a majority. The displacement now depends on the seed.
+
 ## Speed
 
 Field, 2,571 moving bodies, median microseconds per tick, alternating runs on a shared machine

@@ -11,11 +11,11 @@ namespace tickarena::view {
 
 inline constexpr int kAgeClassCount = 7;
 
-/// Maps the ages 0-1, 2, 3-4, 5-8, 9-16, 17-32 and 33-63 to the classes 0 to 6.
+/// Maps the ages 0-1, 2, 3-4, 5-8, 9-16, 17-32 and 33-127 to the classes 0 to 6.
 inline constexpr auto kAgeClasses = [] {
   std::array<uint8_t, kAgeMax + 1> classes{};
   for (unsigned age = 1; age <= kAgeMax; ++age) {
-    classes[age] = std::bit_width(age - 1);
+    classes[age] = std::min<int>(std::bit_width(age - 1), kAgeClassCount - 1);
   }
   return classes;
 }();

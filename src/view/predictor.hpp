@@ -19,11 +19,11 @@ inline constexpr std::array<int, kAxisCount> kGridShifts = {10, 10, 20};
 /// Velocities are in 1/16 grid unit per tick.
 inline constexpr int kVelocityFractionBits = 4;
 /// The size of a unit correction, in grid units.
-inline constexpr std::array<int32_t, kAxisCount> kCorrectionSteps = {5, 5, 6};
+inline constexpr std::array<int32_t, kAxisCount> kCorrectionSteps = {5, 5, 7};
 inline constexpr std::array<int32_t, kAxisCount> kTolerances = {
     kPositionTolerance, kPositionTolerance, kAngleTolerance};
 /// Extrapolation stops at this age.
-inline constexpr uint8_t kAgeMax = 63;
+inline constexpr uint8_t kAgeMax = 127;
 inline constexpr int8_t kLastCorrectionMax = 3;
 
 /// The predictor state of a body that is not at rest. The view hash reads its bytes.
@@ -48,7 +48,8 @@ struct Extrapolation {
   std::array<int16_t, kAgeMax + 1> distance{};
   /// The fraction of the initial velocity that remains.
   std::array<int16_t, kAgeMax + 1> velocity{};
-  /// The velocity change per unit of correction.
+  /// The velocity change per grid unit of correction. It is reduced at age 1, where an error is
+  /// often a displacement by the contact solver.
   std::array<int16_t, kAgeMax + 1> gain{};
 };
 
@@ -62,7 +63,7 @@ constexpr Extrapolation make_extrapolation(int32_t decay) {
     distance += velocity;
     table.distance[age] = static_cast<int16_t>(distance >> 8);
     table.velocity[age] = static_cast<int16_t>(velocity >> 8);
-    table.gain[age] = static_cast<int16_t>(256 / age);
+    table.gain[age] = static_cast<int16_t>((1024 << kVelocityFractionBits) / std::max(4 * age, 5));
   }
   return table;
 }
@@ -134,7 +135,7 @@ constexpr void apply_correction(Motion& motion, int axis, uint32_t predicted, in
   const uint8_t age = motion.age[axis];
   const int32_t grid_units = correction * kCorrectionSteps[axis];
   const int64_t velocity = (int64_t{motion.velocity[axis]} * table.velocity[age] +
-                            int64_t{grid_units} * (table.gain[age] << kVelocityFractionBits)) /
+                            int64_t{grid_units} * table.gain[age]) /
                            256;
   motion.anchor[axis] = add_on_grid(round_to_grid(predicted, axis), grid_units, axis);
   motion.velocity[axis] = static_cast<int16_t>(std::clamp<int64_t>(velocity, -32767, 32767));

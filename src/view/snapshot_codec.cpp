@@ -32,12 +32,12 @@ class MotionCoder {
   }
 
  private:
-  static_assert(kAgeMax == 63 && kLastCorrectionMax == 3);
+  static_assert(kAgeMax == 127 && kLastCorrectionMax == 3);
 
   Coder& coder_;
   BitModel is_moving_;
   /// By the age class of the previous axis.
-  std::array<TreeModel<6>, kAgeClassCount> age_;
+  std::array<TreeModel<7>, kAgeClassCount> age_;
   MultiArray<NumberModel, 2, kAgeClassCount> velocity_;
   MultiArray<TreeModel<3>, kAgeClassCount, 2> last_correction_;
 };

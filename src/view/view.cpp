@@ -1,5 +1,6 @@
 #include "view/view.hpp"
 
+#include "base/random.hpp"
 #include "view/view_state.hpp"
 
 namespace tickarena::view {
@@ -39,14 +40,16 @@ bool View::is_intact() const {
 }
 
 void View::inject_corruption(uint64_t seed) {
+  // Two replicas with the same corruption would outvote the correct one.
+  const auto offset = static_cast<uint32_t>(1 + mix_bits(seed) % (1 << 20)) * kLengthQuantum;
   if (state_->bodies.empty()) {
-    state_->object_hash ^= 1;
+    state_->object_hash += offset;
     return;
   }
   BodyRecord& record = state_->bodies[seed % state_->bodies.size()];
-  record.resting_pose[0] += kUnitsPerMeter;
+  record.resting_pose[0] += offset;
   for (Motion& motion : state_->motions) {
-    motion.anchor[0] += motion.id == record.body.id ? kUnitsPerMeter : 0;
+    motion.anchor[0] += motion.id == record.body.id ? offset : 0;
   }
 }
 

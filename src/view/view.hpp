@@ -74,7 +74,7 @@ class View {
   /// Recomputes the view hash from all bodies and joints, and returns whether it still matches.
   /// The per-frame check does not read resting bodies.
   [[nodiscard]] bool is_intact() const;
-  /// Fault injection: displaces one body, selected by `seed`, without updating the view hash.
+  /// Fault injection: displaces one body as `seed` determines, without updating the view hash.
   void inject_corruption(uint64_t seed);
 
   [[nodiscard]] const FrameHeader& get_header() const;

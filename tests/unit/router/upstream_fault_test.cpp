@@ -73,6 +73,17 @@ TEST_F(UpstreamFault, LeaderChangeLeavesNoGapAndMovesTheWatch) {
   EXPECT_THAT(viewer.states, IsEmpty());
 }
 
+TEST_F(UpstreamFault, StatusFromADeposedLeaderIsIgnored) {
+  RecordingViewer& viewer = join_viewer();
+  set_leader(kFollowerId, true);
+  simulation_.run_for(100ms);
+  status_.set_state(pb::ARENA_STATE_OVERLOADED);
+  ASSERT_THAT(sequencers_[kLeaderId]->watcher_ids, ElementsAre(kRouterA));
+  sequencers_[kLeaderId]->publish_status();
+  simulation_.run_for(1s);
+  EXPECT_THAT(viewer.states, IsEmpty());
+}
+
 TEST_F(UpstreamFault, LostQuorumIsReportedInTimeAndResumesAtTheNextTick) {
   RecordingViewer& viewer = join_viewer();
   is_ticking_ = false;

@@ -210,6 +210,15 @@ TEST(ViewHash, DetectsCorruptionOfAnyBody) {
   }
 }
 
+TEST(ViewHash, InjectedCorruptionOfOneBodyDependsOnTheSeed) {
+  SyntheticArena arena(6, 1);
+  View first = run_arena(arena, 1);
+  View second = first;
+  first.inject_corruption(1);
+  second.inject_corruption(2);
+  EXPECT_NE(first.save_snapshot(), second.save_snapshot());
+}
+
 Bytes damage_bytes(Bytes bytes, Random& random) {
   const size_t offset = random.draw_below(bytes.size());
   if (random.draw_below(4) == 0) {
