@@ -75,9 +75,10 @@ uint64_t Engine::compute_hash() const {
   return hash_state(*state_);
 }
 
-void Engine::corrupt_body(BodyIndex index) {
-  Fixed& x = state_->bodies[index].transform.position.x;
-  x += x > 0 ? -to_fixed(0.01) : to_fixed(0.01);
+void Engine::corrupt_body(BodyIndex index, uint32_t seed) {
+  Vector2& position = state_->bodies[index].transform.position;
+  position.x += (position.x > 0 ? -1 : 1) * (to_fixed(0.01) + static_cast<Fixed>(seed & 0xFFFF));
+  position.y += (position.y > 0 ? -1 : 1) * static_cast<Fixed>(seed >> 16);
 }
 
 }  // namespace tickarena::physics

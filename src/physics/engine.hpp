@@ -145,9 +145,9 @@ class Engine {
   /// Names the first body, joint or contact and the field in which the two states differ.
   [[nodiscard]] std::optional<std::string> find_difference(const Engine& other) const;
 
-  /// Fault injection: displaces the body by about 1 cm, as a memory error would. The hash shows
-  /// that at once if the body is awake.
-  void corrupt_body(BodyIndex index);
+  /// Fault injection: displaces the body by 1 to 10 cm, as a memory error would. Different values
+  /// of `seed` give different displacements. The hash shows that at once if the body is awake.
+  void corrupt_body(BodyIndex index, uint32_t seed = 0);
 
  private:
   std::unique_ptr<State> state_;

@@ -105,17 +105,12 @@ void World::corrupt_body(bool is_awake, uint64_t seed) {
     }
   }
   Random random(seed);
-  if (!candidates.empty()) {
-    const physics::BodyIndex index = candidates[random.draw_below(candidates.size())];
-    for (int64_t count = random.draw_between(1, 16); count > 0; --count) {
-      engine.corrupt_body(index);
-    }
-  }
-  // Only a sleeping body's corruption has to wait for the scrub. In the other cases, this makes
-  // certain that two corrupted replicas do not agree with each other.
-  if (is_awake || candidates.empty()) {
+  if (candidates.empty()) {
     state_.hash ^= random.draw();
+    return;
   }
+  const physics::BodyIndex index = candidates[random.draw_below(candidates.size())];
+  engine.corrupt_body(index, static_cast<uint32_t>(random.draw()));
 }
 
 }  // namespace tickarena::world
