@@ -13,9 +13,9 @@ constexpr Duration kExtensionDuration = 20s;
 
 }  // namespace
 
-bool FailureDetector::has_exited(NodeId node_id, Instant now) const {
+bool FailureDetector::is_known_down(NodeId node_id, Instant now) const {
   const auto entry = peers_.find(node_id);
-  return entry != peers_.end() && entry->second.exit_time <= now - options_.demotion_delay;
+  return entry != peers_.end() && entry->second.down_time <= now - options_.demotion_delay;
 }
 
 void FailureDetector::watch(NodeId node_id, bool is_connected, Instant now) {
@@ -23,8 +23,7 @@ void FailureDetector::watch(NodeId node_id, bool is_connected, Instant now) {
 }
 
 void FailureDetector::record_connection(NodeId node_id, Instant now) {
-  if (const auto entry = peers_.find(node_id); entry != peers_.end()) {
-    entry->second.exit_time = kNever;
+  if (peers_.contains(node_id)) {
     record_message(node_id, true, now);
   }
 }
@@ -32,7 +31,7 @@ void FailureDetector::record_connection(NodeId node_id, Instant now) {
 void FailureDetector::record_disconnection(NodeId node_id, bool is_closed_by_peer, Instant now) {
   if (const auto entry = peers_.find(node_id); entry != peers_.end()) {
     entry->second.has_timed_out = false;
-    entry->second.exit_time = is_closed_by_peer ? now : kNever;
+    entry->second.down_time = is_closed_by_peer ? now : kNever;
     set_alive(node_id, entry->second, false);
   }
 }
@@ -46,6 +45,7 @@ void FailureDetector::record_message(NodeId node_id, bool is_available, Instant 
     peer.extended_timeout = 2 * silence;
     peer.extension_end = now + kExtensionDuration;
   }
+  peer.down_time = is_available ? kNever : std::min(peer.down_time, now);
   set_alive(node_id, peer, is_available);
 }
 

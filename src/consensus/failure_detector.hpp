@@ -40,7 +40,7 @@ class FailureDetector {
   explicit FailureDetector(const LogOptions& options) : options_(options) {}
 
   [[nodiscard]] bool is_alive(NodeId node_id) const { return peers_.at(node_id).is_alive; }
-  [[nodiscard]] bool has_exited(NodeId node_id, Instant now) const;
+  [[nodiscard]] bool is_known_down(NodeId node_id, Instant now) const;
 
   /// Starts watching `node_id`, without reporting a change.
   void watch(NodeId node_id, bool is_connected, Instant now);
@@ -57,7 +57,7 @@ class FailureDetector {
     bool is_alive = false;
     bool has_timed_out = false;
     Instant message_time{};
-    Instant exit_time = kNever;
+    Instant down_time = kNever;
     /// Replaces the failure timeout until `extension_end`, after a timeout proved wrong.
     Duration extended_timeout{};
     Instant extension_end{};

@@ -20,8 +20,9 @@ class RaftContext {
   virtual uint64_t generate_random() = 0;
   /// True for the local node. Changes are reported to RaftMember::on_peer_changed().
   virtual bool is_alive(NodeId node_id) = 0;
-  /// Returns true if the process of `node_id` exited at least LogOptions::demotion_delay ago.
-  [[nodiscard]] virtual bool has_exited(NodeId node_id) const = 0;
+  /// Returns true if the process of `node_id` has exited, or has reported that its disk fails, for
+  /// LogOptions::demotion_delay. Silence is not enough.
+  [[nodiscard]] virtual bool is_known_down(NodeId node_id) const = 0;
   [[nodiscard]] virtual bool has_send_capacity(NodeId node_id, Lane lane) const = 0;
   /// Messages may be lost or reordered.
   virtual void send(NodeId node_id, pb::RaftMessage&& message, Lane lane) = 0;

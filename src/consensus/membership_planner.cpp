@@ -37,7 +37,7 @@ std::optional<Configuration> plan_configuration(const Configuration& current,
   if (current.is_joint()) {
     return Configuration{voter_ids, {}, subtract(current.get_members(), voter_ids)};
   }
-  const NodeSet running_ids = subtract(voter_ids, conditions.exited_ids);
+  const NodeSet running_ids = subtract(voter_ids, conditions.known_down_ids);
   if (running_ids != voter_ids && running_ids.size() >= kVoterCountMin &&
       std::ranges::includes(conditions.in_service_ids, running_ids)) {
     mark_branch("membership.voter_demoted");

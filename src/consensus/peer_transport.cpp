@@ -33,8 +33,8 @@ bool PeerTransport::is_alive(NodeId node_id) {
   return detector_.is_alive(node_id);
 }
 
-bool PeerTransport::has_exited(NodeId node_id) const {
-  return detector_.has_exited(node_id, get_time());
+bool PeerTransport::is_known_down(NodeId node_id) const {
+  return detector_.is_known_down(node_id, get_time());
 }
 
 bool PeerTransport::has_send_capacity(NodeId node_id, Lane lane) const {

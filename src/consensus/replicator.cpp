@@ -71,8 +71,8 @@ MemberConditions Replicator::get_conditions() const {
   }
   const LogIndex required_index = std::max(caught_up_index_, state_.log.get_configuration_index());
   for (const auto& [node_id, follower] : followers_) {
-    if (state_.context.has_exited(node_id)) {
-      conditions.exited_ids.insert(node_id);
+    if (state_.context.is_known_down(node_id)) {
+      conditions.known_down_ids.insert(node_id);
     } else if (is_responsive(node_id) && follower.recovered_since != kNever &&
                follower.applied_index >= required_index) {
       conditions.in_service_ids.insert(node_id);

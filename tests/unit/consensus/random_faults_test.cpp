@@ -350,6 +350,13 @@ TEST(RandomFaults, SweepKeepsGuaranteesAndReachesRareBranches) {
   }
 }
 
+TEST(RandomFaults, SeedsThatFoundBugsPass) {
+  // A learner was removed and invited in a loop, and its starts voided every recovery round.
+  for (const uint64_t seed : {125}) {
+    EXPECT_EQ(RandomRun(seed).run(), "") << "seed=" << seed;
+  }
+}
+
 TEST(RandomFaults, SeedReproducesRun) {
   RandomRun first(7);
   RandomRun second(7);

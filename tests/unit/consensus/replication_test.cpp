@@ -218,6 +218,16 @@ TEST(Membership, DemotingAnExitedVoterLetsAnotherRestart) {
   EXPECT_TRUE(cluster.converge());
 }
 
+TEST(Membership, DemotesAVoterWhoseDiskHangsButNotASilentOne) {
+  CheckedCluster cluster(make_five_voters(), {.node_count = 5});
+  cluster.get_machine(kNodeE).set_disk_hung(true);
+  ASSERT_TRUE(cluster.commit_entries(1));
+  cluster.run_for(4s);
+  cluster.isolate_node(kNodeD);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, (NodeList{kNodeA, kNodeB, kNodeC, kNodeD}));
+}
+
 TEST(Membership, NeverDemotesBelowTwoVoters) {
   CheckedCluster cluster({kNodeA, kNodeB});
   cluster.kill_node(kNodeB);
