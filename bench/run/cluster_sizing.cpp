@@ -22,7 +22,12 @@ uint32_t count_processes(double client_count, double clients_per_process) {
 uint32_t add_spares(const Workload& workload, NodeRole role, uint32_t needed_count,
                     double clients_per_process) {
   uint32_t spare_count = 0;
+  uint32_t count_min = 2;
   for (const Fault& fault : workload.faults) {
+    if (fault.scope == FaultScope::kMachine) {
+      // Whichever machine fails then has a process of every role.
+      count_min = LocalClusterOptions{}.zone_count;
+    }
     if (fault.can_hit_role(role)) {
       // One of three machines holds half as many processes as the other two.
       const uint32_t machine_count =
@@ -31,7 +36,7 @@ uint32_t add_spares(const Workload& workload, NodeRole role, uint32_t needed_cou
       spare_count = std::max({spare_count, machine_count, viewers_count});
     }
   }
-  return std::max(2U, needed_count + spare_count);
+  return std::max(count_min, needed_count + spare_count);
 }
 
 }  // namespace

@@ -115,13 +115,18 @@ void add_unaffected_latency(std::span<const pb::ShardRecord> shards, FaultEffect
   const Duration started_at = effects.injected.started_at;
   const Interval period{started_at,
                         std::max(effects.recovered_at, started_at + kUnaffectedPeriodMin)};
+  const Fault& fault = effects.injected.fault;
+  const bool can_end_epochs =
+      fault.can_hit_role(NodeRole::kGateway) || fault.can_hit_role(NodeRole::kSequencer);
+  const auto is_in_period = [&](int64_t time_us) { return period.has_time(time_us * 1us); };
   visit_in_limit_students(shards, [&](const pb::StudentRecord& student) {
-    if (std::ranges::any_of(student.interrupted_us(),
-                            [&](int64_t time_us) { return period.has_time(time_us * 1us); })) {
+    if ((fault.can_hit_role(NodeRole::kRouter) &&
+         std::ranges::any_of(student.displaced_us(), is_in_period)) ||
+        (can_end_epochs && std::ranges::any_of(student.reopened_us(), is_in_period))) {
       return;
     }
     for (const pb::CommandRecord& command : student.commands()) {
-      if (period.has_time(command.due_us() * 1us)) {
+      if (is_in_period(command.due_us())) {
         add_view_latency(command, effects.unaffected_student_latency_us);
       }
     }

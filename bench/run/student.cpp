@@ -51,7 +51,7 @@ void Student::handle_joined() {
 }
 
 void Student::handle_displaced(Duration now) {
-  record_.add_interrupted_us(to_record_time(now));
+  record_.add_displaced_us(to_record_time(now));
 }
 
 void Student::on_view_update(const client::ViewUpdate& update) {
@@ -75,7 +75,7 @@ void Student::on_view_update(const client::ViewUpdate& update) {
 
 void Student::on_epoch_opened(const protocol::EpochOpened& /*opened*/) {
   if (std::exchange(has_opened_epoch_, true)) {
-    record_.add_interrupted_us(to_record_time(get_elapsed()));
+    record_.add_reopened_us(to_record_time(get_elapsed()));
   }
 }
 

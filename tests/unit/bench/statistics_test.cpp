@@ -117,7 +117,7 @@ TEST_F(StatisticsTest, RecoveryEndsWithTheOutagesThatTheFaultStarted) {
   get_timeline_slot(shard, 3s).set_student_gap_us(900'000);
   add_command(5250ms, 150ms);
   add_command(7s, 25ms);
-  block.mutable_students(0)->add_interrupted_us(5'100'000);
+  block.mutable_students(0)->add_reopened_us(5'100'000);
   add_command(5100ms, 40ms, 1);
   for (const int64_t time_us : {5'100'000, 5'300'000}) {
     block.add_displacements()->set_time_us(time_us);
