@@ -44,14 +44,14 @@ struct PointConstraint {
 
 template <int kPointCount>
 struct ContactBatch {
-  alignas(sizeof(IntVector)) uint16_t indices_a[kLaneCount];
+  alignas(kLaneCount * sizeof(int32_t)) uint16_t indices_a[kLaneCount];
   uint16_t indices_b[kLaneCount];
   PointVector normal;
   IntVector share_a;
   IntVector immovable_mask;
   PointConstraint points[kPointCount];
-  /// The change in one point's velocity per unit of the other's impulse.
-  IntVector point_coupling;
+  /// The impulse at each point that cancels a unit impulse at the other; unused for one point.
+  IntVector point_couplings[kPointCount];
   Arms tangent_arms;
   IntVector tangent_mass;
   IntVector friction;
@@ -223,7 +223,10 @@ struct BatchPreparer {
           round_shift<kFixedFractionBits - kImpulseFractionBits>(row.x * kSubstepsPerSecond);
       point.impulse = index == 0 ? pair.z : pair.w;
       if (index == 1) {
-        batch.point_coupling = kCouplingOne + compute_coupling(weighted_arms, batch.points[0].arms);
+        const IntVector coupling =
+            kCouplingOne + compute_coupling(weighted_arms, batch.points[0].arms);
+        batch.point_couplings[0] = scale(coupling, batch.points[0].mass);
+        batch.point_couplings[index] = scale(coupling, point.mass);
       }
       batch.impact_velocities[index] = 0;
     }
@@ -263,23 +266,55 @@ struct BatchWarmStarter {
   }
 };
 
-/// Updates the accumulated impulse of `point` and returns its change.
+/// Returns the impulse that `point` needs if the other point's impulse does not change.
 template <SolverPass kPass>
-HWY_INLINE IntVector solve_point(PointConstraint& point, IntVector velocity,
-                                 IntVector immovable_mask) {
+HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVector velocity) {
   // A gap may close within this substep. An overlap acts as a stiff, overdamped spring.
   IntVector bias = clamp(point.separation, 0, kGapSpeedMax);
   if constexpr (kPass == SolverPass::kPush) {
     bias = bias + clamp(shift_right<4>(point.separation), -kPushSpeedMax, 0);
   }
-  IntVector impulse =
-      clamp(point.impulse - scale(velocity + bias, point.mass), 0, kContactImpulseMax);
-  if constexpr (kPass == SolverPass::kPush) {
-    const IntVector compliance =
-        select(immovable_mask < 0, shift_right<5>(impulse), shift_right<4>(impulse));
-    impulse = select(point.separation > 0, impulse, impulse - compliance);
+  return point.impulse - scale(velocity + bias, point.mass);
+}
+
+/// Returns the part of `needed_impulse` that `point` can exert.
+template <SolverPass kPass>
+HWY_INLINE IntVector limit_impulse(const PointConstraint& point, IntVector needed_impulse,
+                                   IntVector immovable_mask) {
+  const IntVector impulse = clamp(needed_impulse, 0, kContactImpulseMax);
+  if constexpr (kPass == SolverPass::kRelax) {
+    return impulse;
   }
-  return impulse - std::exchange(point.impulse, impulse);
+  const IntVector compliance =
+      select(immovable_mask < 0, shift_right<6>(impulse), shift_right<4>(impulse));
+  return select(point.separation > 0, impulse, impulse - compliance);
+}
+
+/// Updates the accumulated normal impulses and writes their changes to `changes`. Two points are
+/// iterated against each other, because solving each once makes a flat impact spin the bodies.
+template <SolverPass kPass, int kPointCount>
+HWY_INLINE void solve_normals(ContactBatch<kPointCount>& batch,
+                              const IntVector (&velocities)[kPointCount],
+                              IntVector (&changes)[kPointCount]) {
+  IntVector needed_impulses[kPointCount];
+  for (int index = 0; index < kPointCount; ++index) {
+    needed_impulses[index] = compute_needed_impulse<kPass>(batch.points[index], velocities[index]);
+  }
+  const auto& first = batch.points[0];
+  changes[0] =
+      limit_impulse<kPass>(first, needed_impulses[0], batch.immovable_mask) - first.impulse;
+  if constexpr (kPointCount == 2) {
+    for (const int index : {1, 0, 1}) {
+      const PointConstraint& point = batch.points[index];
+      const IntVector needed_impulse =
+          needed_impulses[index] - apply_coupling(changes[1 - index], batch.point_couplings[index]);
+      changes[index] =
+          limit_impulse<kPass>(point, needed_impulse, batch.immovable_mask) - point.impulse;
+    }
+  }
+  for (int index = 0; index < kPointCount; ++index) {
+    batch.points[index].impulse = batch.points[index].impulse + changes[index];
+  }
 }
 
 /// Records the velocities at which the points approach until the first impulse.
@@ -319,13 +354,10 @@ struct BatchSolver {
     }
 
     IntVector changes[kPointCount];
-    changes[0] = solve_point<kPass>(batch.points[0], velocities[0], batch.immovable_mask);
+    solve_normals<kPass>(batch, velocities, changes);
     IntVector normal_impulse = batch.points[0].impulse;
     WideVector coupled = changes[0] * batch.points[0].tangent_coupling;
     if constexpr (kPointCount == 2) {
-      changes[1] = solve_point<kPass>(
-          batch.points[1], velocities[1] + apply_coupling(changes[0], batch.point_coupling),
-          batch.immovable_mask);
       normal_impulse = normal_impulse + batch.points[1].impulse;
       coupled = coupled + changes[1] * batch.points[1].tangent_coupling;
     }
@@ -350,7 +382,7 @@ template <int kPointCount>
 HWY_INLINE void apply_restitution(ContactBatch<kPointCount>& batch, SolverBody* bodies) {
   const TwistPair twists = load_twists(batch, bodies, &SolverBody::velocity);
   const WideVector linear = project_linear(twists, batch.normal);
-  IntVector deficits[kPointCount];
+  IntVector needed_impulses[kPointCount];
   IntVector impulses[kPointCount];
   for (int index = 0; index < kPointCount; ++index) {
     const PointConstraint& point = batch.points[index];
@@ -359,20 +391,19 @@ HWY_INLINE void apply_restitution(ContactBatch<kPointCount>& batch, SolverBody* 
         -round_shift<kFixedFractionBits>(batch.impact_velocities[index] * batch.restitution);
     // A point that is still apart must not bounce merely because the other one was hit.
     const IntVector gap = max(point.separation, 0);
-    deficits[index] = target - add_spin(linear, twists, point.arms);
+    needed_impulses[index] = scale(target - add_spin(linear, twists, point.arms), point.mass);
     batch.impact_velocities[index] =
         select(gap + batch.impact_velocities[index] < 0, batch.impact_velocities[index], 0);
     impulses[index] = 0;
   }
   for (int step = 0; step < (kPointCount == 1 ? 1 : 2 * kRestitutionIterationCount); ++step) {
     const int index = step % kPointCount;
-    IntVector deficit = deficits[index];
+    IntVector impulse = needed_impulses[index];
     if constexpr (kPointCount == 2) {
-      deficit = deficit - apply_coupling(impulses[1 - index], batch.point_coupling);
+      impulse = impulse - apply_coupling(impulses[1 - index], batch.point_couplings[index]);
     }
     const Mask is_bouncing = mask_and(batch.impulse_bits > 0, batch.impact_velocities[index] < 0);
-    impulses[index] = select(
-        is_bouncing, clamp(scale(deficit, batch.points[index].mass), 0, kContactImpulseMax), 0);
+    impulses[index] = select(is_bouncing, clamp(impulse, 0, kContactImpulseMax), 0);
   }
   apply_impulses<false>(batch, twists, impulses, 0, bodies);
 }

@@ -17,6 +17,7 @@ void visit_engine_fields(const State& state, Visitor&& visit) {
   visit("body_index_limit", state.body_ids.get_index_limit());
   visit("last_joint_id", state.joint_ids.get_last_id().value);
   visit("joint_index_limit", state.joint_ids.get_index_limit());
+  visit("contact_count", state.contact_count);
   visit("has_obsolete_pairs", state.has_obsolete_pairs);
 }
 
