@@ -71,9 +71,11 @@ Shape center_shape(Shape shape) {
 uint16_t store_polygon(State& state, const Shape& shape) {
   Polygon polygon{.vertex_count = shape.vertex_count};
   for (uint32_t index = 0; index < shape.vertex_count; ++index) {
-    polygon.vertices[index] = shape.vertices[index];
-    polygon.normals[index] = -rotate_quarter_turn(normalize(get_edge(shape, index)));
+    const Vector2 direction = normalize(get_edge(shape, index));
+    polygon.edges[index] = {shape.vertices[index].x, shape.vertices[index].y, direction.y,
+                            -direction.x};
   }
+  std::fill(polygon.edges.begin() + shape.vertex_count, polygon.edges.end(), polygon.edges[0]);
   if (state.free_polygon_indices.empty()) {
     state.polygons.push_back(polygon);
     return static_cast<uint16_t>(state.polygons.size() - 1);
@@ -254,10 +256,10 @@ BodyDefinition Engine::get_body_definition(BodyIndex index) const {
   const auto [x, y] = state_->bodies[index].extent.half_extents;
   Shape shape = properties.shape_type == ShapeType::kCircle ? make_circle(x) : make_box(x, y);
   if (properties.shape_type == ShapeType::kPolygon) {
-    const Polygon& polygon = state_->polygons[properties.polygon_index];
-    shape = {.type = ShapeType::kPolygon,
-             .vertex_count = static_cast<uint8_t>(polygon.vertex_count),
-             .vertices = polygon.vertices};
+    shape = {.type = ShapeType::kPolygon};
+    for (const Polygon::Edge& edge : state_->polygons[properties.polygon_index].get_edges()) {
+      shape.vertices[shape.vertex_count++] = edge.get_start();
+    }
   }
   return {.type = properties.type,
           .shape = shape,

@@ -1,264 +1,255 @@
 #include "physics/joint_solver.hpp"
 
-#include "physics/memory.hpp"
+#include "physics/simd_targets.hpp"
 
-namespace tickarena::physics {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "physics/joint_solver.cpp"
+#include <hwy/foreach_target.h>
+
+#include "physics/joint_rows-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickarena::physics::HWY_NAMESPACE {
 namespace {
 
-using Wrench = JointSolver::Wrench;
-
-/// Bound on each entry of a Jacobian; the longest lever of the smallest body is about 600.
-constexpr int32_t kJacobianMax = to_fixed(1000);
-constexpr int32_t kErrorMax = to_fixed(100);
-/// A rigid joint corrects at most this much error at once, which limits it to about 14 m/s.
+/// Bound on a row's velocity and on its velocity bias.
+constexpr int32_t kRowSpeedMax = to_fixed(500);
+/// A rigid row corrects at most this much error at once, which limits it to about 14 m/s.
 constexpr int32_t kCorrectedErrorMax = to_fixed(0.2);
 constexpr int kStiffnessFractionBits = 23;
 
-int32_t multiply_bounded(int32_t left, int32_t right, int fraction_bits) {
-  return clamp_magnitude(shift_rounded(int64_t{left} * right, fraction_bits), kJacobianMax);
+std::span<JointBatch> get_batches(Workspace& workspace) {
+  return {workspace.joint_batches.get_elements<JointBatch>(), workspace.joint_batch_count};
 }
 
-/// Returns an entry of the inverse mass matrix in Q23.40.
-int64_t compute_coupling(const JointRow& weighted, const JointRow& other) {
-  return dot(weighted.direction, other.direction) + int64_t{weighted.weighted_arm_a} * other.arm_a +
-         int64_t{weighted.weighted_arm_b} * other.arm_b;
+template <typename Getter>
+HWY_INLINE IntVector gather_field(const JointBatch& batch, const Getter& get_field) {
+  int32_t values[kLaneCount];
+  for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+    values[lane] = static_cast<int32_t>(get_field(*batch.joints[lane]));
+  }
+  return load_lanes(values);
 }
 
-/// Writes the rows of one joint.
-class RowBuilder {
- public:
-  RowBuilder(const State& state, const Joint& joint, JointRow* rows)
-      : joint_(joint),
-        a_(state.bodies[joint.body_indices[0]]),
-        b_(state.bodies[joint.body_indices[1]]),
-        lever_a_(rotate(joint.definition.anchor_a, a_.transform.rotation)),
-        lever_b_(rotate(joint.definition.anchor_b, b_.transform.rotation)),
-        offset_((b_.transform.position + lever_b_) - (a_.transform.position + lever_a_)),
-        rows_(rows) {}
-
-  /// Returns the row count, which depends on the definition alone.
-  uint32_t build_rows() {
-    const JointType type = joint_.definition.type;
-    if (type == JointType::kDistance || type == JointType::kSpring) {
-      JointRow row = make_linear_row(normalize(offset_));
-      row.error -= joint_.definition.length;
-      add_row(row, type == JointType::kSpring ? JointRow::Kind::kSpring : JointRow::Kind::kRigid);
-      return row_count_;
-    }
-    const JointConstants& constants = joint_.constants;
-    const Vector2 axis =
-        rotate(constants.axis, (constants.is_axis_on_b ? b_ : a_).transform.rotation);
-    if (type != JointType::kRevolute) {
-      add_row(make_angular_row(), JointRow::Kind::kRigid);
-    }
-    if (type == JointType::kPrismatic) {
-      // The force acts where body B is now, not at body A's anchor.
-      lever_a_ = lever_a_ + offset_;
-    }
-    add_row(make_linear_row(rotate_quarter_turn(axis)), JointRow::Kind::kRigid);
-    if (type == JointType::kPrismatic) {
-      add_motor_and_limits(make_linear_row(axis), kFixedOne);
-      return row_count_;
-    }
-    add_row(make_linear_row(axis), JointRow::Kind::kRigid);
-    if (type == JointType::kRevolute) {
-      add_motor_and_limits(make_angular_row(), constants.angular_length);
-    }
-    return row_count_;
+void load_constants(JointBatch& batch, const Body* bodies) {
+#define TICKARENA_GATHER(expression) \
+  gather_field(batch, [&](const Joint& joint) { return expression; })
+  batch.anchor_a = {TICKARENA_GATHER(joint.definition.anchor_a.x),
+                    TICKARENA_GATHER(joint.definition.anchor_a.y)};
+  batch.anchor_b = {TICKARENA_GATHER(joint.definition.anchor_b.x),
+                    TICKARENA_GATHER(joint.definition.anchor_b.y)};
+  batch.axis = {TICKARENA_GATHER(joint.constants.axis.x), TICKARENA_GATHER(joint.constants.axis.y)};
+  batch.inverse_gyration_radius_a =
+      load_rows(locate_rows(bodies, &Body::extent, batch.indices_a)).z;
+  batch.inverse_gyration_radius_b =
+      load_rows(locate_rows(bodies, &Body::extent, batch.indices_b)).z;
+  batch.share_a = TICKARENA_GATHER(joint.constants.share_a);
+  batch.share_root_a = TICKARENA_GATHER(joint.constants.share_roots[0]);
+  batch.share_root_b = TICKARENA_GATHER(joint.constants.share_roots[1]);
+  batch.is_axis_on_b = TICKARENA_GATHER(joint.constants.is_axis_on_b);
+  batch.retention = TICKARENA_GATHER(joint.constants.softness.retention);
+  batch.stiffness = TICKARENA_GATHER(joint.constants.softness.stiffness);
+  batch.is_spring = batch.length = 0;
+  if (batch.layout.type == JointType::kDistance) {
+    batch.is_spring = TICKARENA_GATHER(joint.definition.type == JointType::kSpring);
+    batch.length = TICKARENA_GATHER(joint.definition.length);
+  } else {
+    batch.angular_length = TICKARENA_GATHER(joint.constants.angular_length);
+    batch.reference_angle = TICKARENA_GATHER(joint.reference_angle);
   }
-
- private:
-  [[nodiscard]] JointRow make_linear_row(Vector2 direction) const {
-    constexpr int kShift = kUnitFractionBits - kFixedFractionBits;
-    const auto compute_arm = [&](Vector2 lever, const Body& body) {
-      return multiply_bounded(narrow(shift_rounded(cross(lever, direction), kUnitFractionBits)),
-                              body.extent.inverse_gyration_radius, kInverseRadiusFractionBits);
-    };
-    return {.direction = {narrow(shift_rounded(direction.x, kShift)),
-                          narrow(shift_rounded(direction.y, kShift))},
-            .arm_a = compute_arm(lever_a_, a_),
-            .arm_b = compute_arm(lever_b_, b_),
-            .error = project(offset_, direction)};
+  if (batch.layout.has_motor_or_limits) {
+    batch.motor_speed = TICKARENA_GATHER(joint.constants.motor_speed);
+    batch.motor_impulse_max = TICKARENA_GATHER(joint.constants.motor_impulse_max);
+    batch.lower_limit = TICKARENA_GATHER(joint.constants.lower_limit);
+    batch.upper_limit = TICKARENA_GATHER(joint.constants.upper_limit);
+    batch.limit_impulse_max = TICKARENA_GATHER(joint.definition.has_limits ? kJointImpulseMax : 0);
   }
-
-  [[nodiscard]] JointRow make_angular_row() const {
-    const Fixed length = joint_.constants.angular_length;
-    const auto angle =
-        static_cast<int32_t>(b_.motion.angle - a_.motion.angle - joint_.reference_angle);
-    const Fixed radians = multiply(angle, to_q<28>(kRadiansPerTurn), 32 + 28 - kFixedFractionBits);
-    return {
-        .arm_a = multiply(length, a_.extent.inverse_gyration_radius, kInverseRadiusFractionBits),
-        .arm_b = multiply(length, b_.extent.inverse_gyration_radius, kInverseRadiusFractionBits),
-        .error = multiply(radians, length, kFixedFractionBits)};
+  for (uint32_t index = 0; index < batch.row_count; ++index) {
+    batch.impulses[index] = TICKARENA_GATHER(joint.impulses[index]);
   }
-
-  /// `unit` converts the definition's speed and limits to the unit of `row`.
-  void add_motor_and_limits(const JointRow& row, Fixed unit) {
-    const JointDefinition& definition = joint_.definition;
-    if (joint_.constants.motor_impulse_max != 0) {
-      JointRow motor = row;
-      motor.error = -multiply(definition.motor_speed, unit, kFixedFractionBits);
-      add_row(motor, JointRow::Kind::kMotor);
-    }
-    if (definition.has_limits) {
-      JointRow lower = row;
-      lower.error -= multiply(definition.lower_limit, unit, kFixedFractionBits);
-      add_row(lower, JointRow::Kind::kLimit);
-      add_row({.direction = -row.direction,
-               .arm_a = -row.arm_a,
-               .arm_b = -row.arm_b,
-               .error = multiply(definition.upper_limit, unit, kFixedFractionBits) - row.error},
-              JointRow::Kind::kLimit);
-    }
-  }
-
-  /// Gram-Schmidt orthogonalization in the metric of the inverse mass.
-  void add_row(JointRow row, JointRow::Kind kind) {
-    row.kind = kind;
-    row.error = clamp_magnitude(row.error, kErrorMax);
-    for (uint32_t index = 0; index < row_count_ && rows_[index].kind == JointRow::Kind::kRigid;
-         ++index) {
-      const JointRow& rigid = rows_[index];
-      const int64_t factor = clamp_magnitude(
-          compute_coupling(rigid, row) / (rigid.inverse_mass >> kFixedFractionBits), kJacobianMax);
-      const auto subtract = [factor](int32_t value, int32_t rigid_value, int32_t magnitude_max) {
-        return clamp_magnitude(value - shift_rounded(factor * rigid_value, kFixedFractionBits),
-                               magnitude_max);
-      };
-      row.direction = {subtract(row.direction.x, rigid.direction.x, kJacobianMax),
-                       subtract(row.direction.y, rigid.direction.y, kJacobianMax)};
-      row.arm_a = subtract(row.arm_a, rigid.arm_a, kJacobianMax);
-      row.arm_b = subtract(row.arm_b, rigid.arm_b, kJacobianMax);
-      if (kind != JointRow::Kind::kMotor) {
-        row.error = subtract(row.error, rigid.error, kErrorMax);
-      }
-    }
-    row.weighted_arm_a = multiply(row.arm_a, joint_.constants.share_a, kUnitFractionBits);
-    row.weighted_arm_b =
-        multiply(row.arm_b, kUnitOne - joint_.constants.share_a, kUnitFractionBits);
-    row.inverse_mass = std::max<int64_t>(compute_coupling(row, row), kFixedOne);
-    rows_[row_count_++] = row;
-  }
-
-  const Joint& joint_;
-  const Body& a_;
-  const Body& b_;
-  Vector2 lever_a_;
-  Vector2 lever_b_;
-  /// From anchor A to anchor B.
-  Vector2 offset_;
-  JointRow* rows_;
-  uint32_t row_count_ = 0;
-};
-
-void add_impulse(Wrench& wrench, const JointRow& row, int64_t impulse) {
-  wrench.x += shift_rounded(impulse * row.direction.x, kFixedFractionBits);
-  wrench.y += shift_rounded(impulse * row.direction.y, kFixedFractionBits);
-  wrench.spin_a += shift_rounded(impulse * row.weighted_arm_a, kFixedFractionBits);
-  wrench.spin_b += shift_rounded(impulse * row.weighted_arm_b, kFixedFractionBits);
+#undef TICKARENA_GATHER
 }
 
-void apply_wrench(const Wrench& wrench, int32_t share_a, Twist& a, Twist& b) {
-  const Vector2 total{clamp_magnitude(wrench.x, kJointImpulseMax),
-                      clamp_magnitude(wrench.y, kJointImpulseMax)};
-  const Vector2 change_a = scale(total, share_a);
-  const auto add = [](Fixed& velocity, int64_t change) {
-    velocity = clamp_magnitude(velocity + change, kSolverSpeedMax);
-  };
-  add(a.linear.x, -change_a.x);
-  add(a.linear.y, -change_a.y);
-  add(a.spin, -wrench.spin_a);
-  add(b.linear.x, total.x - change_a.x);
-  add(b.linear.y, total.y - change_a.y);
-  add(b.spin, wrench.spin_b);
+HWY_INLINE Wrench compute_wrench(const JointRow& row, IntVector impulse) {
+  return {{round_shift<kFixedFractionBits>(impulse * row.direction.x),
+           round_shift<kFixedFractionBits>(impulse * row.direction.y)},
+          round_shift<kFixedFractionBits>(impulse * row.weighted_arm_a),
+          round_shift<kFixedFractionBits>(impulse * row.weighted_arm_b)};
 }
 
-/// Returns the new accumulated impulse of `row`.
-int32_t solve_row(const JointRow& row, int64_t impulse, int64_t velocity,
-                  const JointConstants& constants, SolverPass pass) {
-  using Kind = JointRow::Kind;
-  if (row.kind == Kind::kMotor) {
-    velocity += row.error;
-  } else if (row.kind == Kind::kLimit && row.error > 0) {
-    velocity += int64_t{row.error} * kSubstepsPerSecond;
-  } else if (pass == SolverPass::kPush) {
-    const int64_t error =
-        row.kind == Kind::kSpring ? row.error : clamp_magnitude(row.error, kCorrectedErrorMax);
-    impulse = shift_rounded(impulse * constants.softness.retention, kUnitFractionBits);
-    velocity = shift_rounded(velocity * constants.softness.retention, kUnitFractionBits) +
-               shift_rounded(error * constants.softness.stiffness, kStiffnessFractionBits);
+/// Returns the wrench of the accumulated impulses.
+HWY_INLINE Wrench sum_wrenches(const JointBatch& batch) {
+  Wrench sum{{0, 0}, 0, 0};
+  for (uint32_t index = 0; index < batch.row_count; ++index) {
+    const Wrench wrench = compute_wrench(batch.rows[index], batch.impulses[index]);
+    sum = {sum.linear + wrench.linear, sum.spin_a + wrench.spin_a, sum.spin_b + wrench.spin_b};
   }
-  impulse -= (int64_t{clamp_magnitude(velocity, INT32_MAX)} << 30) / (row.inverse_mass >> 10);
-  const int32_t impulse_max =
-      row.kind == Kind::kMotor ? constants.motor_impulse_max : kJointImpulseMax;
-  return static_cast<int32_t>(
-      std::clamp<int64_t>(impulse, row.kind == Kind::kLimit ? 0 : -impulse_max, impulse_max));
+  return {
+      {clamp_magnitude(sum.linear.x, kRowSpeedMax), clamp_magnitude(sum.linear.y, kRowSpeedMax)},
+      clamp_magnitude(sum.spin_a, kRowSpeedMax),
+      clamp_magnitude(sum.spin_b, kRowSpeedMax)};
+}
+
+HWY_INLINE void apply_wrench(const Wrench& wrench, IntVector share_a, RowVectors& a,
+                             RowVectors& b) {
+  const PointVector change_a{scale(wrench.linear.x, share_a), scale(wrench.linear.y, share_a)};
+  const PointVector change_b = wrench.linear - change_a;
+  a = {clamp_magnitude(a.x - change_a.x, kSolverSpeedMax),
+       clamp_magnitude(a.y - change_a.y, kSolverSpeedMax),
+       clamp_magnitude(a.z - wrench.spin_a, kSolverSpeedMax), 0};
+  b = {clamp_magnitude(b.x + change_b.x, kSolverSpeedMax),
+       clamp_magnitude(b.y + change_b.y, kSolverSpeedMax),
+       clamp_magnitude(b.z + wrench.spin_b, kSolverSpeedMax), 0};
+}
+
+/// Returns the accumulated impulse that row `index` needs at `velocity`.
+HWY_INLINE IntVector solve_row(const JointBatch& batch, uint32_t index, IntVector velocity,
+                               SolverPass pass) {
+  const IntVector error = batch.rows[index].error;
+  const IntVector rigid_impulse = batch.impulses[index] - velocity;
+  if (index == batch.rigid_row_count) {
+    return clamp_magnitude(rigid_impulse - error, batch.motor_row_impulse_max);
+  }
+  const Mask is_spring = batch.is_spring > 0;
+  IntVector impulse = select(is_spring, batch.impulses[index], rigid_impulse);
+  if (pass == SolverPass::kPush) {
+    const IntVector corrected_error =
+        select(is_spring, error, clamp_magnitude(error, kCorrectedErrorMax));
+    impulse = scale(rigid_impulse, batch.retention) -
+              round_shift_clamped<kStiffnessFractionBits>(corrected_error * batch.stiffness,
+                                                          kRowSpeedMax);
+  }
+  if (index < batch.rigid_row_count) {
+    return clamp_magnitude(impulse, kJointImpulseMax);
+  }
+  // A limit that has not been reached lets the gap close within this substep.
+  const IntVector gap_speed =
+      multiply_narrow(clamp(error, 0, kRowSpeedMax / kSubstepsPerSecond), kSubstepsPerSecond);
+  return clamp(select(error > 0, rigid_impulse - gap_speed, impulse), 0, batch.limit_impulse_max);
 }
 
 }  // namespace
 
-bool JointSolver::prepare(State& state) {
-  constraints_.clear();
-  uint32_t row_count = 0;
-  state.awake_joints.for_each([&](uint32_t joint_index) {
-    Joint& joint = state.joints[joint_index];
-    grow_to(rows_, row_count + kJointRowCountMax);
-    Constraint constraint{&joint, row_count,
-                          RowBuilder(state, joint, &rows_[row_count]).build_rows()};
-    for (uint32_t index = 0; index < constraint.row_count; ++index) {
-      add_impulse(constraint.pending_wrench, rows_[row_count++], joint.impulses[index]);
-    }
-    constraints_.push_back(constraint);
-  });
-  return !constraints_.empty();
-}
-
-void JointSolver::update_rows(const State& state) {
-  for (Constraint& constraint : constraints_) {
-    const Joint& joint = *constraint.joint;
-    JointRow* const rows = &rows_[constraint.first_row_index];
-    constraint.pending_wrench = {};
-    for (uint32_t index = 0; index < constraint.row_count; ++index) {
-      add_impulse(constraint.pending_wrench, rows[index], -joint.impulses[index]);
-    }
-    RowBuilder(state, joint, rows).build_rows();
-    for (uint32_t index = 0; index < constraint.row_count; ++index) {
-      add_impulse(constraint.pending_wrench, rows[index], joint.impulses[index]);
+void prepare_joint_batches(State& state, Workspace& workspace) {
+  const std::span<const JointGraph::Group> groups = workspace.joint_graph.build_groups(state);
+  for (const JointGraph::Group& group : groups) {
+    workspace.joint_batch_count += (group.joint_indices.size() + kLaneCount - 1) / kLaneCount;
+  }
+  workspace.joint_batches.reserve_bytes(workspace.joint_batch_count * sizeof(JointBatch));
+  JointBatch* batch = get_batches(workspace).data();
+  for (const auto& [layout, joint_indices] : groups) {
+    for (size_t first = 0; first < joint_indices.size(); first += kLaneCount, ++batch) {
+      // Unused lanes repeat the last joint: they compute and store the same values as its own lane.
+      for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+        Joint& joint =
+            state.joints[joint_indices[std::min(first + lane, joint_indices.size() - 1)]];
+        batch->joints[lane] = &joint;
+        batch->indices_a[lane] = joint.body_indices[0];
+        batch->indices_b[lane] = joint.body_indices[1];
+      }
+      batch->layout = layout;
+      batch->rigid_row_count = layout.type == JointType::kDistance ? 1
+                               : layout.type == JointType::kWeld   ? 3
+                                                                   : 2;
+      batch->row_count = batch->rigid_row_count + (layout.has_motor_or_limits ? 3 : 0);
+      load_constants(*batch, state.bodies.data());
+      build_joint_rows(*batch, state.bodies.data());
+      batch->pending_wrench = sum_wrenches(*batch);
     }
   }
 }
 
-void JointSolver::warm_start(std::span<SolverBody> bodies) {
-  for (const Constraint& constraint : constraints_) {
-    const Joint& joint = *constraint.joint;
-    apply_wrench(constraint.pending_wrench, joint.constants.share_a,
-                 bodies[joint.body_indices[0]].velocity, bodies[joint.body_indices[1]].velocity);
+void update_joint_batches(const State& state, Workspace& workspace) {
+  for (JointBatch& batch : get_batches(workspace)) {
+    const Wrench before = sum_wrenches(batch);
+    build_joint_rows(batch, state.bodies.data());
+    const Wrench after = sum_wrenches(batch);
+    batch.pending_wrench = {after.linear - before.linear, after.spin_a - before.spin_a,
+                            after.spin_b - before.spin_b};
   }
 }
 
-void JointSolver::solve(std::span<SolverBody> bodies, SolverPass pass) {
-  for (const Constraint& constraint : constraints_) {
-    Joint& joint = *constraint.joint;
-    if (pass == SolverPass::kRelax && joint.definition.type == JointType::kSpring) {
-      continue;
+void warm_start_joint_batches(Workspace& workspace) {
+  SolverBody* const bodies = workspace.solver_bodies.data();
+  for (const JointBatch& batch : get_batches(workspace)) {
+    const auto rows_a = locate_rows(bodies, &SolverBody::velocity, batch.indices_a);
+    const auto rows_b = locate_rows(bodies, &SolverBody::velocity, batch.indices_b);
+    RowVectors a = load_rows(rows_a);
+    RowVectors b = load_rows(rows_b);
+    apply_wrench(batch.pending_wrench, batch.share_a, a, b);
+    store_rows(a, rows_a);
+    store_rows(b, rows_b);
+  }
+}
+
+void solve_joint_batches(Workspace& workspace, SolverPass pass) {
+  SolverBody* const bodies = workspace.solver_bodies.data();
+  for (JointBatch& batch : get_batches(workspace)) {
+    const auto rows_a = locate_rows(bodies, &SolverBody::velocity, batch.indices_a);
+    const auto rows_b = locate_rows(bodies, &SolverBody::velocity, batch.indices_b);
+    RowVectors a = load_rows(rows_a);
+    RowVectors b = load_rows(rows_b);
+    for (uint32_t index = 0; index < batch.row_count; ++index) {
+      const JointRow& row = batch.rows[index];
+      const IntVector velocity = round_shift_clamped<kFixedFractionBits>(
+          (b.x - a.x) * row.direction.x + (b.y - a.y) * row.direction.y + b.z * row.arm_b -
+              a.z * row.arm_a,
+          kRowSpeedMax);
+      const IntVector impulse = solve_row(batch, index, velocity, pass);
+      apply_wrench(compute_wrench(row, impulse - batch.impulses[index]), batch.share_a, a, b);
+      batch.impulses[index] = impulse;
     }
-    Twist& a = bodies[joint.body_indices[0]].velocity;
-    Twist& b = bodies[joint.body_indices[1]].velocity;
-    for (uint32_t index = 0; index < constraint.row_count; ++index) {
-      const JointRow& row = rows_[constraint.first_row_index + index];
-      const int32_t velocity = clamp_magnitude(
-          shift_rounded(dot(b.linear - a.linear, row.direction) + int64_t{b.spin} * row.arm_b -
-                            int64_t{a.spin} * row.arm_a,
-                        kFixedFractionBits),
-          INT32_MAX);
-      const int32_t impulse =
-          solve_row(row, joint.impulses[index], velocity, joint.constants, pass);
-      Wrench wrench;
-      add_impulse(wrench, row, int64_t{impulse} - joint.impulses[index]);
-      apply_wrench(wrench, joint.constants.share_a, a, b);
-      joint.impulses[index] = impulse;
+    store_rows(a, rows_a);
+    store_rows(b, rows_b);
+  }
+}
+
+void finish_joint_batches(Workspace& workspace) {
+  for (const JointBatch& batch : get_batches(workspace)) {
+    for (uint32_t index = 0; index < batch.row_count; ++index) {
+      int32_t impulses[kLaneCount];
+      store_lanes(batch.impulses[index], impulses);
+      for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+        batch.joints[lane]->impulses[index] = impulses[lane];
+      }
     }
   }
+}
+
+}  // namespace tickarena::physics::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tickarena::physics {
+
+HWY_EXPORT(prepare_joint_batches);
+HWY_EXPORT(update_joint_batches);
+HWY_EXPORT(warm_start_joint_batches);
+HWY_EXPORT(solve_joint_batches);
+HWY_EXPORT(finish_joint_batches);
+
+void prepare_joints(State& state, Workspace& workspace) {
+  workspace.joint_batch_count = 0;
+  if (!state.awake_joints.is_empty()) {
+    HWY_DYNAMIC_DISPATCH(prepare_joint_batches)(state, workspace);
+  }
+}
+
+void update_joint_rows(const State& state, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(update_joint_batches)(state, workspace);
+}
+
+void warm_start_joints(Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(warm_start_joint_batches)(workspace);
+}
+
+void solve_joints(Workspace& workspace, SolverPass pass) {
+  HWY_DYNAMIC_DISPATCH(solve_joint_batches)(workspace, pass);
+}
+
+void finish_joints(Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(finish_joint_batches)(workspace);
 }
 
 }  // namespace tickarena::physics
+#endif

@@ -67,21 +67,21 @@ Softness compute_softness(Fixed frequency, Fixed damping_ratio, bool is_implicit
       narrow(static_cast<int64_t>((Int128{phase} * phase * kSubstepsPerSecond / divisor) >> 7))};
 }
 
-int32_t compute_motor_impulse_max(const State& state, const Joint& joint, Fixed angular_length) {
+void compute_motor_and_limits(const State& state, const Joint& joint, JointConstants& constants) {
   const JointDefinition& definition = joint.definition;
-  if (definition.type != JointType::kRevolute && definition.type != JointType::kPrismatic) {
-    return 0;
-  }
+  const Fixed unit = definition.type == JointType::kRevolute ? constants.angular_length : kFixedOne;
   int64_t impulse = 0;
   for (const BodyIndex index : joint.body_indices) {
     if (state.properties[index].type == BodyType::kDynamic) {
       impulse += compute_velocity_change(state.properties[index], definition.motor_force_max);
     }
   }
-  if (definition.type == JointType::kRevolute) {
-    impulse = (impulse << kFixedFractionBits) / angular_length;
+  constants.motor_impulse_max = clamp_magnitude((impulse << kFixedFractionBits) / unit, INT32_MAX);
+  constants.motor_speed = multiply(definition.motor_speed, unit, kFixedFractionBits);
+  if (definition.has_limits) {
+    constants.lower_limit = multiply(definition.lower_limit, unit, kFixedFractionBits);
+    constants.upper_limit = multiply(definition.upper_limit, unit, kFixedFractionBits);
   }
-  return clamp_magnitude(impulse, kJointImpulseMax);
 }
 
 JointConstants compute_constants(const State& state, const Joint& joint) {
@@ -106,7 +106,12 @@ JointConstants compute_constants(const State& state, const Joint& joint) {
         measure_lever(index_a, definition.anchor_a, constants.share_a);
     constants.axis = normalize(constants.is_axis_on_b ? definition.anchor_b : definition.anchor_a);
   }
-  constants.motor_impulse_max = compute_motor_impulse_max(state, joint, constants.angular_length);
+  constants.share_roots = {
+      narrow(compute_square_root(int64_t{constants.share_a} << kUnitFractionBits)),
+      narrow(compute_square_root(int64_t{kUnitOne - constants.share_a} << kUnitFractionBits))};
+  if (definition.type == JointType::kRevolute || definition.type == JointType::kPrismatic) {
+    compute_motor_and_limits(state, joint, constants);
+  }
   constants.softness = definition.type == JointType::kSpring
                            ? compute_softness(definition.frequency, definition.damping_ratio, false)
                            : compute_softness(kRigidFrequency, kRigidDampingRatio, true);

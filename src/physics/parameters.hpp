@@ -16,12 +16,6 @@ inline constexpr int32_t kSubstepDuration = to_q<30>(1.0 / kSubstepsPerSecond);
 
 /// Shapes closer than this, plus the distance by which they approach in one step, are in contact.
 inline constexpr Fixed kContactDistance = to_fixed(0.02);
-/// Two edges that overlap by less than this pass each other, so that a box slides over the seam
-/// between two floor tiles.
-inline constexpr Fixed kEdgeOverlapMin = to_fixed(0.005);
-/// The second shape of a pair supplies the reference edge only if it is better by this much, which
-/// keeps the choice from alternating.
-inline constexpr Fixed kReferenceEdgeTolerance = to_fixed(0.0005);
 
 /// Bound on each velocity component between the iterations of a step.
 inline constexpr Fixed kSolverSpeedMax = to_fixed(128);
@@ -32,7 +26,7 @@ inline constexpr Fixed kSubstepVelocityChangeMax = kSpeedMax / kSubstepCount;
 inline constexpr int kImpulseFractionBits = 18;
 inline constexpr int32_t kContactImpulseMax = to_q<kImpulseFractionBits>(128);
 /// A joint impulse is normalized in the same way, in Q11.20.
-inline constexpr int32_t kJointImpulseMax = to_fixed(1000);
+inline constexpr int32_t kJointImpulseMax = to_fixed(256);
 
 /// A body may sleep after it has been slow for this many steps.
 inline constexpr int32_t kRestStepCount = 30;

@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "physics/polygon_collision.hpp"
+#include "physics/bodies.hpp"
 #include "physics/workspace.hpp"
 
 namespace tickarena::physics {
@@ -45,9 +45,9 @@ std::optional<Intersection> intersect_circle(const Ray& ray, Fixed radius) {
 std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& polygon) {
   std::optional<Intersection> entry;
   int64_t exit_distance = ray.length;
-  for (uint32_t index = 0; index < polygon.vertex_count; ++index) {
-    const Vector2 normal = polygon.normals[index];
-    const int64_t height = dot(ray.origin - polygon.vertices[index], normal);
+  for (const Polygon::Edge& edge : polygon.get_edges()) {
+    const Vector2 normal = edge.get_normal();
+    const int64_t height = dot(ray.origin - edge.get_start(), normal);
     const int32_t descent = -project(ray.direction, normal);
     if (height < 0) {
       exit_distance = descent < 0 ? std::min(exit_distance, height / descent) : exit_distance;
@@ -72,9 +72,10 @@ std::optional<Intersection> intersect_body(const State& state, BodyIndex index, 
     return intersect_circle({origin, ray.direction, ray.length}, half_extents.x);
   }
   const Vector2 rotation = body.transform.rotation;
+  Polygon buffer;
   std::optional<Intersection> intersection = intersect_polygon(
       {rotate_inverse(origin, rotation), rotate_inverse(ray.direction, rotation), ray.length},
-      get_polygon(state, index));
+      get_polygon(state, index, buffer));
   if (intersection) {
     intersection->normal = rotate(intersection->normal, rotation);
   }
@@ -107,13 +108,11 @@ bool overlaps_body(const State& state, BodyIndex index, Vector2 center, Fixed ra
   if (state.properties[index].shape_type == ShapeType::kCircle) {
     return compute_length(offset) < radius + body.extent.half_extents.x;
   }
-  const Polygon polygon = get_polygon(state, index);
-  for (uint32_t edge_index = 0; edge_index < polygon.vertex_count; ++edge_index) {
-    if (project(offset - polygon.vertices[edge_index], polygon.normals[edge_index]) >= radius) {
-      return false;
-    }
-  }
-  return true;
+  Polygon buffer;
+  return std::ranges::all_of(
+      get_polygon(state, index, buffer).get_edges(), [&](const Polygon::Edge& edge) {
+        return project(offset - edge.get_start(), edge.get_normal()) < radius;
+      });
 }
 
 }  // namespace

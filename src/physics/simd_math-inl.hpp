@@ -49,6 +49,7 @@ struct PointVector {
 };
 
 // clang-format off
+HWY_INLINE PointVector operator+(PointVector a, PointVector b) { return {a.x + b.x, a.y + b.y}; }
 HWY_INLINE PointVector operator-(PointVector a, PointVector b) { return {a.x - b.x, a.y - b.y}; }
 HWY_INLINE PointVector negate_if(Mask mask, PointVector a) { return {negate_if(mask, a.x), negate_if(mask, a.y)}; }
 HWY_INLINE PointVector select(Mask mask, PointVector yes, PointVector no) { return {select(mask, yes.x, no.x), select(mask, yes.y, no.y)}; }
@@ -79,27 +80,23 @@ HWY_INLINE PointVector rotate_extents(PointVector half_extents, PointVector rota
   return {project(half_extents, {cosine, sine}), project(half_extents, {sine, cosine})};
 }
 
-template <int kBitCount>
-HWY_INLINE void shift_left_if_small(IntVector& magnitude, PointVector& vector) {
+/// Returns the power of two that brings `magnitude`, which is positive and below 2^30, into
+/// [2^29, 2^30). The exponent is at most 2 * `kBitCount` - 1.
+template <int kBitCount = 16>
+HWY_INLINE IntVector find_normalizing_factor(IntVector magnitude, IntVector factor = 1) {
   const Mask is_small = magnitude < (kUnitOne >> kBitCount);
-  magnitude = select(is_small, shift_left_wrapping<kBitCount>(magnitude), magnitude);
-  vector = select(
-      is_small,
-      {shift_left_wrapping<kBitCount>(vector.x), shift_left_wrapping<kBitCount>(vector.y)}, vector);
+  factor = select(is_small, shift_left_wrapping<kBitCount>(factor), factor);
+  if constexpr (kBitCount == 1) {
+    return factor;
+  } else {
+    return find_normalizing_factor<kBitCount / 2>(
+        select(is_small, shift_left_wrapping<kBitCount>(magnitude), magnitude), factor);
+  }
 }
 
-/// Returns the Q1.30 direction of `vector`, whose components must be below 2^30. The direction of
-/// the zero vector is the x axis.
-HWY_INLINE PointVector normalize(PointVector vector) {
-  vector.x = select(is_equal(vector.x | vector.y, 0), 1, vector.x);
-  IntVector magnitude = max(abs(vector.x), abs(vector.y));
-  shift_left_if_small<16>(magnitude, vector);
-  shift_left_if_small<8>(magnitude, vector);
-  shift_left_if_small<4>(magnitude, vector);
-  shift_left_if_small<2>(magnitude, vector);
-  shift_left_if_small<1>(magnitude, vector);
-  // Newton's method for 1 / sqrt(square) in Q2.29, from a piecewise linear estimate on [1/4, 2).
-  const IntVector square = round_shift<31>(vector.x * vector.x + vector.y * vector.y);
+/// Returns 1 / sqrt(`square`) for a `square` in [1/4, 2]; both are in Q2.29. Newton's method from a
+/// piecewise linear estimate.
+HWY_INLINE IntVector compute_inverse_square_root(IntVector square) {
   const Mask is_low = square < to_q<29>(0.707);
   IntVector inverse = select(is_low, to_q<29>(2.366), to_q<29>(1.407)) -
                       round_shift<29>(square * select(is_low, to_q<29>(1.774), to_q<29>(0.373)));
@@ -107,7 +104,18 @@ HWY_INLINE PointVector normalize(PointVector vector) {
     const IntVector half_product = round_shift<30>(round_shift<29>(square * inverse) * inverse);
     inverse = round_shift<29>(inverse * (to_q<29>(1.5) - half_product));
   }
-  return {round_shift<29>(vector.x * inverse), round_shift<29>(vector.y * inverse)};
+  return inverse;
+}
+
+/// Returns the Q1.30 direction of `vector`, whose components must be below 2^30. The direction of
+/// the zero vector is the x axis.
+HWY_INLINE PointVector normalize(PointVector vector) {
+  vector.x = select(is_equal(vector.x | vector.y, 0), 1, vector.x);
+  const IntVector factor = find_normalizing_factor(max(abs(vector.x), abs(vector.y)));
+  const IntVector x = multiply_narrow(vector.x, factor);
+  const IntVector y = multiply_narrow(vector.y, factor);
+  const IntVector inverse = compute_inverse_square_root(round_shift<31>(x * x + y * y));
+  return {round_shift<29>(x * inverse), round_shift<29>(y * inverse)};
 }
 
 /// Returns the Q1.30 reciprocal of the Q5.26 `value` in [1, 11], at most 0.03% too small.

@@ -43,6 +43,7 @@ HWY_INLINE IntVector operator-(IntVector a, IntVector b) { return narrow(int64_t
 HWY_INLINE IntVector operator|(IntVector a, IntVector b) { return a.raw | b.raw; }
 HWY_INLINE IntVector operator&(IntVector a, IntVector b) { return a.raw & b.raw; }
 HWY_INLINE IntVector add_wrapping(IntVector a, IntVector b) { return static_cast<int32_t>(int64_t{a.raw} + b.raw); }
+HWY_INLINE IntVector subtract_wrapping(IntVector a, IntVector b) { return static_cast<int32_t>(int64_t{a.raw} - b.raw); }
 HWY_INLINE IntVector min(IntVector a, IntVector b) { return std::min(a.raw, b.raw); }
 HWY_INLINE IntVector max(IntVector a, IntVector b) { return std::max(a.raw, b.raw); }
 HWY_INLINE IntVector abs(IntVector a) { return narrow(std::max<int64_t>(a.raw, -int64_t{a.raw})); }
@@ -57,6 +58,8 @@ HWY_INLINE IntVector select(Mask mask, IntVector yes, IntVector no) { return mas
 HWY_INLINE uint32_t get_lane_bits(Mask mask) { return mask ? 1 : 0; }
 HWY_INLINE WideVector operator*(IntVector a, IntVector b) { return int64_t{a.raw} * b.raw; }
 template <int kBitCount> HWY_INLINE IntVector round_shift(WideVector a) { return narrow(shift_rounded(a, kBitCount)); }
+template <int kBitCount> HWY_INLINE IntVector round_shift_clamped(WideVector a, int32_t limit) { return physics::clamp_magnitude(shift_rounded(a, kBitCount), limit); }
+HWY_INLINE IntVector multiply_narrow(IntVector a, IntVector b) { return narrow(a * b); }
 HWY_INLINE void store_lanes(IntVector a, int32_t* lanes) { *lanes = a.raw; }
 HWY_INLINE IntVector load_lanes(const int32_t* lanes) { return *lanes; }
 // clang-format on
@@ -105,6 +108,7 @@ HWY_INLINE IntVector operator-(IntVector a, IntVector b) { return hn::Sub(a.raw,
 HWY_INLINE IntVector operator|(IntVector a, IntVector b) { return hn::Or(a.raw, b.raw); }
 HWY_INLINE IntVector operator&(IntVector a, IntVector b) { return hn::And(a.raw, b.raw); }
 HWY_INLINE IntVector add_wrapping(IntVector a, IntVector b) { return a + b; }
+HWY_INLINE IntVector subtract_wrapping(IntVector a, IntVector b) { return a - b; }
 HWY_INLINE IntVector min(IntVector a, IntVector b) { return hn::Min(a.raw, b.raw); }
 HWY_INLINE IntVector max(IntVector a, IntVector b) { return hn::Max(a.raw, b.raw); }
 HWY_INLINE IntVector abs(IntVector a) { return hn::Abs(a.raw); }
@@ -118,6 +122,7 @@ HWY_INLINE Mask mask_or(Mask a, Mask b) { return hn::Or(a, b); }
 HWY_INLINE IntVector select(Mask mask, IntVector yes, IntVector no) { return hn::IfThenElse(mask, yes.raw, no.raw); }
 HWY_INLINE WideVector operator+(WideVector a, WideVector b) { return {hn::Add(a.even, b.even), hn::Add(a.odd, b.odd)}; }
 HWY_INLINE WideVector operator-(WideVector a, WideVector b) { return {hn::Sub(a.even, b.even), hn::Sub(a.odd, b.odd)}; }
+HWY_INLINE IntVector multiply_narrow(IntVector a, IntVector b) { return hn::Mul(a.raw, b.raw); }
 HWY_INLINE void store_lanes(IntVector a, int32_t* lanes) { hn::StoreU(a.raw, Tag32(), lanes); }
 HWY_INLINE IntVector load_lanes(const int32_t* lanes) { return hn::LoadU(Tag32(), lanes); }
 // clang-format on
@@ -148,6 +153,17 @@ HWY_INLINE IntVector round_shift(WideVector a) {
   const auto half = hn::Set(Tag64(), uint64_t{1} << (kBitCount - 1));
   return hn::OddEven(hn::BitCast(Tag32(), hn::ShiftLeft<32 - kBitCount>(hn::Add(a.odd, half))),
                      hn::BitCast(Tag32(), hn::ShiftRight<kBitCount>(hn::Add(a.even, half))));
+}
+
+/// As round_shift(), but limits the magnitude of the result to `limit`.
+template <int kBitCount>
+HWY_INLINE IntVector round_shift_clamped(WideVector a, int32_t limit) {
+  const hn::ScalableTag<int64_t> tag;
+  const auto high = hn::Set(tag, int64_t{limit} << kBitCount);
+  const auto low = hn::Set(tag, -(int64_t{limit} << kBitCount));
+  return round_shift<kBitCount>(
+      {hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.even), low), high)),
+       hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.odd), low), high))});
 }
 
 /// Transposes each 4 x 4 block.

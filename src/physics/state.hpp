@@ -95,11 +95,26 @@ struct BodyProperties {
   uint16_t pair_count = 0;
 };
 
+/// Has no initializers, because the narrow phase declares arrays of these that it rarely fills.
 struct Polygon {
-  uint32_t vertex_count = 0;
-  std::array<Vector2, kPolygonVertexCountMax> vertices{};
-  /// Derived: the Q1.30 outward normal of the edge that starts at each vertex.
-  std::array<Vector2, kPolygonVertexCountMax> normals{};
+  struct Edge {
+    int32_t start_x;
+    int32_t start_y;
+    /// Derived: the Q1.30 outward normal.
+    int32_t normal_x;
+    int32_t normal_y;
+
+    [[nodiscard]] Vector2 get_start() const { return {start_x, start_y}; }
+    [[nodiscard]] Vector2 get_normal() const { return {normal_x, normal_y}; }
+  };
+
+  [[nodiscard]] std::span<const Edge> get_edges() const {
+    return std::span(edges).first(vertex_count);
+  }
+
+  /// The unused elements repeat the first.
+  std::array<Edge, kPolygonVertexCountMax> edges;
+  uint32_t vertex_count;
 };
 
 /// Two bodies whose boxes overlap or recently did. At least one is awake and one is dynamic. Body A
@@ -150,12 +165,18 @@ struct Softness {
 struct JointConstants {
   /// As in PairMaterial.
   int32_t share_a = 0;
+  /// The Q1.30 square roots of the shares of bodies A and B.
+  std::array<int32_t, 2> share_roots{};
   /// Converts an angular velocity to the unit of the other constraints, m/s.
   Fixed angular_length = 0;
   /// The Q1.30 direction of a linear constraint, fixed to body A or to body B.
   Vector2 axis;
   bool is_axis_on_b = false;
   int32_t motor_impulse_max = 0;
+  /// The definition's values, in m/s and m.
+  Fixed motor_speed = 0;
+  Fixed lower_limit = 0;
+  Fixed upper_limit = 0;
   Softness softness;
 };
 

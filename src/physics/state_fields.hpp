@@ -60,9 +60,9 @@ void visit_body_constants(const State& state, BodyIndex index, Visitor&& visit) 
   if (properties.shape_type == ShapeType::kPolygon) {
     const Polygon& polygon = state.polygons[properties.polygon_index];
     visit("vertex_count", polygon.vertex_count);
-    for (const Vector2 vertex : polygon.vertices) {
-      visit("vertex.x", vertex.x);
-      visit("vertex.y", vertex.y);
+    for (const Polygon::Edge& edge : polygon.edges) {
+      visit("vertex.x", edge.start_x);
+      visit("vertex.y", edge.start_y);
     }
   }
 }

@@ -44,8 +44,7 @@ void build_contact_graph(State& state, ContactGraph& graph) {
 }
 
 void solve_constraints(State& state, Workspace& workspace) {
-  thread_local JointSolver joint_solver;
-  const bool has_joints = joint_solver.prepare(state);
+  prepare_joints(state, workspace);
   prepare_contacts(state, workspace);
   begin_integration(state, workspace);
   warm_start_contacts(workspace);
@@ -53,17 +52,18 @@ void solve_constraints(State& state, Workspace& workspace) {
     if (substep > 0) {
       begin_substep(state, workspace);
     }
-    joint_solver.warm_start(workspace.solver_bodies);
-    joint_solver.solve(workspace.solver_bodies, SolverPass::kPush);
+    warm_start_joints(workspace);
+    solve_joints(workspace, SolverPass::kPush);
     solve_contacts(workspace, SolverPass::kPush);
     integrate_displacements(state, workspace);
-    if (has_joints || substep == kSubstepCount - 1) {
+    if (workspace.joint_batch_count != 0 || substep == kSubstepCount - 1) {
       update_transforms(state, workspace);
     }
-    joint_solver.update_rows(state);
-    joint_solver.solve(workspace.solver_bodies, SolverPass::kRelax);
+    update_joint_rows(state, workspace);
+    solve_joints(workspace, SolverPass::kRelax);
     solve_contacts(workspace, SolverPass::kRelax);
   }
+  finish_joints(workspace);
   finish_contacts(state, workspace);
   finish_integration(state, workspace);
 }

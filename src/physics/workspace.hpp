@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "physics/contact_graph.hpp"
+#include "physics/joint_graph.hpp"
 #include "physics/memory.hpp"
 #include "physics/state.hpp"
 
@@ -29,8 +30,11 @@ struct Workspace {
   /// By body index. All zero between steps, which is what a static body's entry must be.
   std::vector<SolverBody> solver_bodies = std::vector<SolverBody>(kBodyCountMax);
   ContactGraph graph;
+  JointGraph joint_graph;
   AlignedBuffer body_batches;
   AlignedBuffer contact_batches;
+  AlignedBuffer joint_batches;
+  uint32_t joint_batch_count = 0;
   bool has_restitution = false;
 
   struct Sweep {
