@@ -7,6 +7,7 @@
 #include "bench/commands.hpp"
 #include "physics_bench/physics_benchmark.hpp"
 #include "replica_bench/replica_benchmark.hpp"
+#include "sequencer_bench/sequencer_benchmark.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -28,6 +29,7 @@ class CommandLine {
     add_report_command();
     add_physics_command();
     add_replica_command();
+    add_sequencer_command();
   }
 
   int run(int argument_count, char** arguments) {
@@ -170,12 +172,30 @@ class CommandLine {
         ->check(CLI::Range(1, 1'000'000));
   }
 
+  void add_sequencer_command() {
+    CLI::App& command =
+        add_command("sequencer", "Time three sequencers against mock peers",
+                    [this] { return to_verdict(run_sequencer_benchmark(sequencer_)); });
+    command.option_defaults()->always_capture_default();
+    command.add_option("--arenas", sequencer_.arena_count, "Live arenas")
+        ->check(CLI::Range(1, 20'000));
+    command.add_option("--students", sequencer_.student_count, "Per arena")
+        ->check(CLI::Range(1, 1000));
+    command.add_option("--commands-per-s", sequencer_.commands_per_s, "Per student")
+        ->check(CLI::Range(1, 30));
+    command.add_option("--duration-s", sequencer_.duration_s, "Timed load")
+        ->check(CLI::Range(1, 36'000));
+    command.add_option("--work-directory", sequencer_.work_directory,
+                       "Where the nodes keep their data");
+  }
+
   CLI::App app_{"Benchmarks of tickarena.", "tickarena-bench"};
   Action action_;
   RunOptions run_;
   GeneratorOptions generator_;
   PhysicsOptions physics_;
   ReplicaOptions replica_;
+  SequencerBenchmarkOptions sequencer_;
   uint32_t host_count_ = 1;
   uint32_t cores_per_host_ = get_available_cpus().size();
   uint32_t index_ = 0;
