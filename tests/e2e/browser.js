@@ -69,6 +69,20 @@ export async function clickWorld(page, point) {
   await page.mouse.click(...(await toPagePoint(page, point)));
 }
 
+/** Returns the red, green and blue that the screen shows at a point of the world. */
+export async function readPixel(page, point) {
+  const [x, y] = await toPagePoint(page, point);
+  const png = await page.screenshot({ clip: { x, y, width: 1, height: 1 } });
+  return page.evaluate(
+    async (bytes) => {
+      const context = new OffscreenCanvas(1, 1).getContext("2d");
+      context.drawImage(await createImageBitmap(new Blob([new Uint8Array(bytes)])), 0, 0);
+      return [...context.getImageData(0, 0, 1, 1).data];
+    },
+    [...png],
+  );
+}
+
 export function saveScreenshot(page, name) {
   return page.screenshot({ path: getRepositoryPath(`test-results/${name}.png`) });
 }

@@ -5,6 +5,7 @@ import {
   clickWorld,
   createProfile,
   launchBrowser,
+  readPixel,
   saveScreenshot,
   toPagePoint,
   waitForStatus,
@@ -90,6 +91,26 @@ test("two windows see the same push into the crates", async (t) => {
   await waitForStatus(driver, "Live");
   assert.equal((await getRover(driver)).id, roverId);
 });
+
+for (const [name, browserArguments] of [
+  ["WebGL", []],
+  ["a 2D canvas", ["--disable-3d-apis"]],
+]) {
+  test(`bodies are drawn at their positions with ${name}`, async (t) => {
+    const ownBrowser = await launchBrowser(browserArguments);
+    const openPage = await createProfile(t, ownBrowser);
+    t.after(() => ownBrowser.close());
+    const page = await openPage((await cluster.createArena({ kind: "demo" })).spectator);
+    await waitForStatus(page, "Live");
+    const bodies = (await getBodies(page)).filter(({ kind }) => kind === "dynamic");
+    const crate = bodies.find(({ shape }) => shape === "box");
+    const ball = bodies.find(({ shape }) => shape === "circle");
+    const isOrange = ([red, , blue]) => red > 120 && red > blue + 40;
+    const isBlue = ([red, , blue]) => blue > 150 && blue > red + 40;
+    await waitUntil(async () => isOrange(await readPixel(page, crate)));
+    assert.ok(isBlue(await readPixel(page, ball)));
+  });
+}
 
 test("a student spawns, links, pushes and removes by pointer", async (t) => {
   const links = await cluster.createArena({ kind: "empty" });

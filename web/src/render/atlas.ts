@@ -16,15 +16,25 @@ export interface Atlas {
   boxes: Texture[];
 }
 
-export function createAtlas(): Atlas {
-  const canvas = Object.assign(document.createElement("canvas"), {
-    width: ATLAS_SIZE_PX,
-    height: ATLAS_SIZE_PX,
-  });
-  const context = canvas.getContext("2d") as CanvasRenderingContext2D;
-  const source = new CanvasSource({ resource: canvas, autoGenerateMipmaps: true });
+function createSource(width: number, height: number) {
+  const canvas = Object.assign(document.createElement("canvas"), { width, height });
+  return {
+    context: canvas.getContext("2d") as CanvasRenderingContext2D,
+    source: new CanvasSource({ resource: canvas, autoGenerateMipmaps: true }),
+  };
+}
+
+function createSeparateSprite(width: number, height: number, paint: Painter): Texture {
+  const { context, source } = createSource(width, height);
+  paint(context, width, height);
+  return new Texture({ source });
+}
+
+/** Returns a function that adds sprites to one texture, row by row. */
+function createSpritePacker(): typeof createSeparateSprite {
+  const { context, source } = createSource(ATLAS_SIZE_PX, ATLAS_SIZE_PX);
   let [x, y, rowHeight] = [PADDING_PX, PADDING_PX, 0];
-  const addSprite = (width: number, height: number, paint: Painter) => {
+  return (width, height, paint) => {
     if (x + width + PADDING_PX > ATLAS_SIZE_PX) {
       [x, y, rowHeight] = [PADDING_PX, y + rowHeight + PADDING_PX, 0];
     }
@@ -35,11 +45,18 @@ export function createAtlas(): Atlas {
     rowHeight = Math.max(rowHeight, height);
     return new Texture({ source, frame });
   };
+}
+
+export function createAtlas(usesWebGl: boolean): Atlas {
+  // The canvas renderer of PixiJS 8.24 draws a tinted particle only if its frame starts at (0, 0).
+  const addSprite = usesWebGl ? createSpritePacker() : createSeparateSprite;
   return {
     ball: addSprite(128, 128, paintBall),
     rover: addSprite(192, 128, paintRover),
-    line: addSprite(64, 32, (_, width, height) => fillBox(context, "#fff", 0, 0, width, height, 0)),
-    dot: addSprite(64, 64, (_, size) => fillBox(context, "#fff", 0, 0, size, size, size / 2)),
+    line: addSprite(64, 32, (context, width, height) =>
+      fillBox(context, "#fff", 0, 0, width, height, 0),
+    ),
+    dot: addSprite(64, 64, (context, size) => fillBox(context, "#fff", 0, 0, size, size, size / 2)),
     boxes: [
       addSprite(128, 128, paintCrate),
       addSprite(192, 96, paintPlank),

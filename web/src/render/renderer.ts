@@ -24,7 +24,7 @@ import {
   readRovers,
   toWorldPoint,
 } from "../geometry";
-import { createAtlas } from "./atlas";
+import { type Atlas, createAtlas } from "./atlas";
 import { Camera } from "./camera";
 import { COLORS, getBodyColor, getParticipantColor } from "./palette";
 import { drawPolygon, drawScenery } from "./scenery";
@@ -66,14 +66,13 @@ class ObjectCache<Item extends Container> {
 /** Draws a body table, with the joints and shapes of the view that it came from. */
 export class Renderer {
   readonly camera: Camera;
-  private readonly atlas = createAtlas();
+  private readonly atlas: Atlas;
   private readonly scenery = new ObjectCache<Graphics>();
   private readonly polygons = new ObjectCache<Container>();
   private readonly labels = new ObjectCache<Text>();
   private readonly sprites = new SpriteBatch();
   private readonly markers = new Graphics();
   private readonly world = new Container({
-    isRenderGroup: true,
     children: [this.scenery.container, this.polygons.container, this.sprites.container],
   });
   private readonly stage = new Container({
@@ -86,6 +85,7 @@ export class Renderer {
     private readonly pixi: PixiRenderer,
     viewport: HTMLElement,
   ) {
+    this.atlas = createAtlas(pixi.name === "webgl");
     this.camera = new Camera(viewport);
     viewport.prepend(pixi.canvas);
   }
