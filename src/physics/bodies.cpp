@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "physics/polygon.hpp"
+#include "physics/queries.hpp"
 #include "physics/sleep.hpp"
 #include "physics/state_hash.hpp"
 #include "physics/workspace.hpp"
@@ -92,9 +93,7 @@ Result<void> check_room(const State& state, Vector2 position) {
                       "body_count={} or last_body_id={} is at its maximum",
                       state.body_ids.get_entries().size(), state.body_ids.get_last_id());
   }
-  std::array<uint16_t, kStackedBodyCountMax - 1> neighbors;
-  if (state.tree.query(make_bounding_box(position, position), BoxTree::Filter::kAll, neighbors) >
-      neighbors.size()) {
+  if (is_point_covered(state, position, kStackedBodyCountMax)) {
     return make_error(ErrorCode::kLimitExceeded, "position_m=({:g}, {:g}) is covered by {} bodies",
                       to_double(position.x), to_double(position.y), kStackedBodyCountMax);
   }
@@ -161,7 +160,6 @@ Box compute_resting_box(const Body& body) {
 void register_body(State& state, BodyIndex index) {
   const bool is_static = state.properties[index].type == BodyType::kStatic;
   state.tree.insert(index, state.bounds[index].box, is_static);
-  state.tree.rebuild_if_degraded();
   state.resting_hash += hash_body_constants(state, index);
   if (is_static) {
     state.resting_hash += hash_resting_body(state, index);
@@ -206,6 +204,7 @@ Result<BodyId> Engine::create_body(const BodyDefinition& definition, bool is_asl
   initialize_body(state, id, index, definition);
   state.bounds[index].box = compute_resting_box(state.bodies[index]);
   register_body(state, index);
+  state.tree.rebuild_if_degraded(BoxTree::Usage::kInsertion);
   if (definition.type == BodyType::kStatic) {
     wake_region(state, state.bounds[index].box);
   } else if (is_asleep && definition.velocity == Vector2{} && definition.angular_velocity == 0) {

@@ -141,8 +141,10 @@ void BoxTree::write_slot(uint32_t slot, const Box& box) {
              std::max(bounds.max_x, box.max_x), std::max(bounds.max_y, box.max_y)});
 }
 
-void BoxTree::rebuild_if_degraded() {
-  if (degradation_ <= kDegradationPerBodyMax * body_count_ + kGroupSize * kInsertionDegradation) {
+void BoxTree::rebuild_if_degraded(Usage usage) {
+  const uint32_t tolerance =
+      kDegradationPerBodyMax * body_count_ + kGroupSize * kInsertionDegradation;
+  if (degradation_ <= (usage == Usage::kStep ? tolerance : 16 * tolerance)) {
     return;
   }
   thread_local std::vector<Entry> entries;

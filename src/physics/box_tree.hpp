@@ -44,12 +44,15 @@ class BoxTree {
  public:
   enum class Filter : uint8_t { kAll, kStatic };
 
+  /// A series of insertions tolerates a worse layout, because it queries each box only once.
+  enum class Usage : uint8_t { kStep, kInsertion };
+
   void insert(uint32_t body_index, const Box& box, bool is_static);
   void update(uint32_t body_index, const Box& box);
   void erase(uint32_t body_index);
 
   /// Regroups the boxes by position once enough of them have changed to repay it.
-  void rebuild_if_degraded();
+  void rebuild_if_degraded(Usage usage);
 
   /// Writes the bodies whose boxes overlap `box` to `output` and returns their count. Returns
   /// `output.size()` + 1 if they do not fit.

@@ -77,7 +77,13 @@ class IdTable {
 
  private:
   [[nodiscard]] auto find_lower_bound(Id id) const {
-    return std::partition_point(entries_.begin(), entries_.end(),
+    // Ids are distinct and ascend from 1 to the last id, which confines the search to as many
+    // entries as ids have been released: usually few.
+    const size_t released_count = last_id_.value - entries_.size();
+    const size_t end_index = std::min<size_t>(id.value, entries_.size());
+    const size_t begin_index =
+        std::min<size_t>(end_index, id.value - std::min<size_t>(id.value, released_count + 1));
+    return std::partition_point(entries_.begin() + begin_index, entries_.begin() + end_index,
                                 [id](const Entry& entry) { return entry.id.value < id.value; });
   }
 

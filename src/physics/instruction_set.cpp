@@ -22,8 +22,12 @@ namespace tickarena::physics {
 namespace {
 
 const std::vector<int64_t>& get_targets() {
+#ifdef HWY_COMPILE_ONLY_STATIC
+  static const std::vector<int64_t> targets = {HWY_STATIC_TARGET};
+#else
   // Read once, because a selection narrows what Highway reports.
   static const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
+#endif
   return targets;
 }
 

@@ -13,7 +13,7 @@ inline constexpr uint32_t kBodyCountMax = 8192;
 inline constexpr uint32_t kJointCountMax = 5120;
 /// Joints of one dynamic or kinematic body.
 inline constexpr uint32_t kJointsPerBodyMax = 16;
-/// A body is refused if the bounding boxes of this many bodies already contain its position.
+/// A body is refused if this many bodies already contain its position.
 inline constexpr uint32_t kStackedBodyCountMax = 32;
 inline constexpr uint32_t kPolygonVertexCountMax = 8;
 

@@ -2,13 +2,10 @@
 
 #include "physics/bodies.hpp"
 #include "physics/joints.hpp"
-#include "physics/workspace.hpp"
 
 namespace tickarena::physics {
 namespace {
 
-/// Results that each query may examine without drawing on PairSearch::remaining_result_count.
-constexpr uint32_t kQueryAllowance = 48;
 /// Two non-static bodies that both have this many pairs form no further one, so that a crowd in one
 /// spot does not use up the pairs of the whole arena.
 constexpr uint32_t kCrowdedPairCount = 32;
@@ -25,16 +22,11 @@ bool has_room_for_pair(const State& state, const BodyProperties& a, const BodyPr
          std::min(a.pair_count, b.pair_count) < kCrowdedPairCount;
 }
 
-/// Returns the bodies near body `index`, or just the static ones if there are too many. The outcome
-/// depends only on counts, never on the order in which the tree finds them.
+/// Returns the bodies near body `index`, or just the static ones if there are too many.
 std::span<uint16_t> find_neighbors(const State& state, BodyIndex index, PairSearch& search) {
-  const std::span<uint16_t> buffer = get_thread_workspace().query_results;
   for (const BoxTree::Filter filter : {BoxTree::Filter::kAll, BoxTree::Filter::kStatic}) {
-    const uint32_t limit = std::min(kQueryAllowance + search.remaining_result_count, kBodyCountMax);
-    const uint32_t count = state.tree.query(state.bounds[index].box, filter, buffer.first(limit));
-    search.remaining_result_count -= std::clamp(count, kQueryAllowance, limit) - kQueryAllowance;
-    if (count <= limit) {
-      return buffer.first(count);
+    if (const auto neighbors = search.budget.query(state, state.bounds[index].box, filter)) {
+      return *neighbors;
     }
     search.deferred_bodies.insert(index);
   }
@@ -43,14 +35,22 @@ std::span<uint16_t> find_neighbors(const State& state, BodyIndex index, PairSear
 
 void find_body_pairs(State& state, BodyIndex index, PairSearch& search) {
   const std::span<uint16_t> neighbors = find_neighbors(state, index, search);
+  const BodyProperties& properties = state.properties[index];
+  const bool may_lack_room = properties.pair_count >= kCrowdedPairCount ||
+                             state.pair_keys.get_size() >= kMovingPairCountMax;
   size_t new_count = 0;
   for (const uint16_t neighbor : neighbors) {
+    // Rejecting here spares a crowd the lookups and the sorting.
+    if (may_lack_room && neighbor != index &&
+        !has_room_for_pair(state, properties, state.properties[neighbor])) {
+      search.deferred_bodies.insert(index);
+      continue;
+    }
     neighbors[new_count] = neighbor;
     new_count +=
         neighbor != index && !state.pair_keys.contains(get_pair_key(index, neighbor)) ? 1 : 0;
   }
   std::sort(neighbors.begin(), neighbors.begin() + static_cast<ptrdiff_t>(new_count));
-  const BodyProperties& properties = state.properties[index];
   for (const uint16_t neighbor : neighbors.first(new_count)) {
     Pair pair{static_cast<uint16_t>(index), neighbor};
     if (!is_pair_ordered(state, index, neighbor)) {

@@ -1,13 +1,12 @@
 #pragma once
 
-#include "physics/state.hpp"
+#include "physics/workspace.hpp"
 
 namespace tickarena::physics {
 
-/// Bounds the work of the broad phase in one step, however many boxes overlap.
+/// The progress of the broad phase within one step.
 struct PairSearch {
-  /// Query results that may still be examined, beyond each query's own allowance.
-  uint32_t remaining_result_count = 65'536;
+  QueryBudget budget{/*allowance=*/32, /*shared_count=*/65'536};
   /// The bodies that met a limit. They search again in the next step.
   BodySet deferred_bodies;
 };

@@ -9,8 +9,6 @@
 namespace tickarena::physics {
 namespace {
 
-/// A sweep past more static bodies than this is cancelled, which bounds its cost.
-constexpr uint32_t kSweptBodyCountMax = 16;
 /// The farthest that a point of a body moves along one axis in a step, by translation and rotation.
 constexpr Fixed kStepTravelMax = 2 * kSpeedMax / kStepsPerSecond;
 
@@ -115,28 +113,42 @@ bool overlaps_body(const State& state, BodyIndex index, Vector2 center, Fixed ra
       });
 }
 
-}  // namespace
-
-void stop_at_static_bodies(State& state, BodyIndex index, Vector2 start) {
-  Vector2& position = state.bodies[index].transform.position;
-  std::array<uint16_t, kSweptBodyCountMax> candidates;
-  const uint32_t count =
-      state.tree.query(make_bounding_box(start, position), BoxTree::Filter::kStatic, candidates);
-  if (count > candidates.size()) {
+void stop_at_static_body(State& state, const Workspace::Sweep& sweep, QueryBudget& budget) {
+  const Vector2 start = sweep.start;
+  Vector2& position = state.bodies[sweep.index].transform.position;
+  const auto candidates =
+      budget.query(state, make_bounding_box(start, position), BoxTree::Filter::kStatic);
+  if (!candidates) {
     position = start;
   }
-  if (count == 0 || position == start) {
+  if (position == start || candidates->empty()) {
     return;
   }
   // The ray runs a little farther, so that rounding cannot leave the center just inside.
   const Fixed clearance = kContactDistance / 2;
   const Vector2 direction = normalize(position - start);
   const Ray ray{start, direction, project(position - start, direction) + clearance};
-  if (const auto hit = find_nearest_hit(state, std::span(candidates).first(count), ray)) {
+  if (const auto hit = find_nearest_hit(state, *candidates, ray)) {
     position = compute_point(ray, std::max(hit->distance - clearance, 0));
     position = {clamp_magnitude(position.x, kCoordinateMax),
                 clamp_magnitude(position.y, kCoordinateMax)};
   }
+}
+
+}  // namespace
+
+void stop_at_static_bodies(State& state, std::span<const Workspace::Sweep> sweeps) {
+  QueryBudget budget(/*allowance=*/4, /*shared_count=*/32'768);
+  for (const Workspace::Sweep& sweep : sweeps) {
+    stop_at_static_body(state, sweep, budget);
+  }
+}
+
+bool is_point_covered(const State& state, Vector2 point, uint32_t count) {
+  const std::span<const uint16_t> candidates = query_bodies(state, make_bounding_box(point, point));
+  return candidates.size() >= count && std::ranges::count_if(candidates, [&](BodyIndex index) {
+                                         return overlaps_body(state, index, point, 0);
+                                       }) >= static_cast<ptrdiff_t>(count);
 }
 
 std::optional<RayHit> Engine::cast_ray(Vector2 origin, Angle direction, Fixed length) const {

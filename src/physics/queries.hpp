@@ -1,12 +1,14 @@
 #pragma once
 
-#include "physics/state.hpp"
+#include "physics/workspace.hpp"
 
 namespace tickarena::physics {
 
-/// Moves the body, whose center was at `start` before this step, back in front of the first static
-/// body that its center has entered since. Contacts stop nearly all bodies; this catches those that
-/// were struck or crushed during the step.
-void stop_at_static_bodies(State& state, BodyIndex index, Vector2 start);
+/// Moves each body of `sweeps` back in front of the first static body that its center has entered
+/// in this step. Contacts stop nearly all bodies; this catches those that were struck or crushed.
+void stop_at_static_bodies(State& state, std::span<const Workspace::Sweep> sweeps);
+
+/// Returns true if at least `count` bodies contain `point`.
+[[nodiscard]] bool is_point_covered(const State& state, Vector2 point, uint32_t count);
 
 }  // namespace tickarena::physics

@@ -84,12 +84,10 @@ void Engine::step() {
   Workspace& workspace = get_thread_workspace();
   list_awake_bodies(state);
   refit_boxes(state);
-  state.tree.rebuild_if_degraded();
+  state.tree.rebuild_if_degraded(BoxTree::Usage::kStep);
   build_contact_graph(state, workspace.graph);
   solve_constraints(state, workspace);
-  for (const Workspace::Sweep& sweep : workspace.sweeps) {
-    stop_at_static_bodies(state, sweep.index, sweep.start);
-  }
+  stop_at_static_bodies(state, workspace.sweeps);
   if (state.step_count % kSleepPeriod == 0 &&
       (put_islands_to_sleep(state, workspace.graph) || state.step_count % kPrunePeriod == 0)) {
     prune_pairs(state);

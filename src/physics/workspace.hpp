@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -51,5 +52,22 @@ struct Workspace {
 
 /// Returns the bodies whose boxes overlap `box`, in no defined order. Valid until the next query.
 [[nodiscard]] std::span<const uint16_t> query_bodies(const State& state, const Box& box);
+
+/// Bounds the total number of results of a series of queries, however many boxes overlap. The
+/// outcome depends only on counts, never on the order in which the tree finds the results.
+class QueryBudget {
+ public:
+  /// Each query may return `allowance` results, and more while `shared_count` lasts.
+  QueryBudget(uint32_t allowance, uint32_t shared_count)
+      : allowance_(allowance), shared_count_(shared_count) {}
+
+  /// As query_bodies(), but returns nothing if the results exceed the budget.
+  [[nodiscard]] std::optional<std::span<uint16_t>> query(const State& state, const Box& box,
+                                                         BoxTree::Filter filter);
+
+ private:
+  uint32_t allowance_;
+  uint32_t shared_count_;
+};
 
 }  // namespace tickarena::physics

@@ -22,7 +22,7 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 1, 300, 1800, 0xd68b5ffc7e961e02},
     PinnedRun{CommandStream::Profile::kFloor, 2, 150, 3600, 0xb2017e98b6c59d90},
     PinnedRun{CommandStream::Profile::kExtreme, 3, 60, 600, 0xadf3187e39907b8e},
-    PinnedRun{CommandStream::Profile::kExtreme, 4, 60, 600, 0xb893ae748eb0f7b5},
+    PinnedRun{CommandStream::Profile::kExtreme, 4, 60, 600, 0x4dd96be881127bc3},
 };
 
 }  // namespace tickarena::physics

@@ -214,6 +214,20 @@ TEST(Mechanics, BoxSlidesOverTheSeamsOfATiledFloor) {
   EXPECT_NEAR(world.get_sample(crate).x, 15, 0.05);
 }
 
+TEST(Mechanics, BallRollsAmongLongRampsWhoseBoundingBoxesAllOverlap) {
+  TestWorld world(kSideView);
+  for (int ramp = -20; ramp < 20; ++ramp) {
+    world.add_body({.type = BodyType::kStatic,
+                    .shape = make_crate(40, 0.05),
+                    .position = to_fixed(0, ramp),
+                    .angle = to_angle(-0.6)});
+  }
+  const BodyIndex ball =
+      world.add_body({.shape = make_ball(0.2), .position = to_fixed(0, 0.25 / std::cos(0.6))});
+  world.run_for(1);
+  EXPECT_NEAR(world.get_sample(ball).x, kGravity * std::sin(0.6) / 3 * std::cos(0.6), 0.02);
+}
+
 TEST(Mechanics, KinematicPlatformCarriesABodyAndIsNotSlowed) {
   TestWorld world(kSideView);
   const BodyIndex platform = world.add_body(

@@ -69,7 +69,7 @@ TEST(BoxTree, MatchesALinearScan) {
     } else {
       tree.update(index, boxes[index].emplace(draw_box()));
     }
-    tree.rebuild_if_degraded();
+    tree.rebuild_if_degraded(BoxTree::Usage::kStep);
     const Box query_box = draw_box();
     const auto filter = count % 2 == 0 ? BoxTree::Filter::kAll : BoxTree::Filter::kStatic;
     std::multiset<uint16_t> expected_results;
