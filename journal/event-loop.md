@@ -71,6 +71,11 @@ next iteration, where nothing bounded them. The limit is now eight accepts per i
 handshakes run from a queue for 300 us per iteration (in effect one), and accepts stop while that
 queue is behind, so waiting clients stay in the kernel's backlog.
 
+A stream in its handshake is invisible to the HTTP server's connection limit, so silent clients could
+have used up all file descriptors for 10 s. At 512 handshakes a loop now stops accepting and applies a
+2 s timeout. Evicting the oldest at once would be simpler, but in a real surge it would drop clients
+that are merely slow.
+
 ## Closing
 
 `close()` on a socket with unread input sends a reset, and the peer loses what it has not read yet:

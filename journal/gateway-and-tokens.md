@@ -29,6 +29,12 @@ beyond 200 messages/s the gateway refuses commands itself and stops reading that
 next 250 ms check. The receive buffer bounds what one read can deliver. Every command still gets an
 outcome, and TCP slows the sender.
 
+Measured on `tickarena up` with a Node client that sent as fast as it could for 5 s (machine load
+average about 50): it got 268 acknowledgements and 76,604 refusals, the gateway went from 0.013 to
+0.021 cores and grew by 1 MiB, and another client's probe round trip did not move (p50 0.52 ms before,
+0.47 ms during). In the same run a join on a new connection cost the gateway 117 us, and 6,000
+connections with unfinished 7 KB headers left 4,000 open, at 51 MiB, while joins still succeeded.
+
 A refusal from the gateway is final only if it never forwarded that sequence. So a repeated sequence
 is a protocol violation that ends the connection, and is checked before the payload.
 

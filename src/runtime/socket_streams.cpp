@@ -21,6 +21,10 @@ constexpr Duration kHandshakeTimePerIteration = 300us;
 constexpr int kAcceptCountMax = 8;
 constexpr Duration kAcceptRetryDelay = 500ms;
 constexpr Duration kHandshakeTimeout = 10s;
+/// Handlers cannot count streams that are still in a handshake, so they have their own limit. At
+/// the limit, accepts pause and the timeout is shorter.
+constexpr size_t kServerHandshakeCountMax = 512;
+constexpr Duration kHandshakeTimeoutAtLimit = 2s;
 /// A closed stream is read until its end, because closing a socket with unread input resets the
 /// connection and discards output. Beyond this time or count, it is released at once.
 constexpr Duration kCloseTimeout = 5s;
@@ -67,6 +71,7 @@ void SocketStreams::end_stream(Stream& stream, const SystemError& error) {
   const StreamId stream_id = stream.id;
   StreamHandler* handler = stream.handler;
   const bool is_known_to_handler = stream.is_open || !stream.is_accepted;
+  server_handshake_count_ -= stream.tls && !is_known_to_handler ? 1 : 0;
   streams_.erase(stream_id);
   if (handler == nullptr) {
     --closing_stream_count_;
@@ -113,6 +118,12 @@ void SocketStreams::wait_for_connection(Listener& listener) {
   });
 }
 
+bool SocketStreams::can_accept(const Listener& listener) const {
+  // While handshakes are behind, new connections stay in the kernel, where they cost nothing.
+  return !listener.options.uses_tls || (handshake_queue_.size() < kAcceptCountMax &&
+                                        server_handshake_count_ < kServerHandshakeCountMax);
+}
+
 void SocketStreams::accept_connection(Listener& listener) {
   SystemError error;
   Socket socket(context_);
@@ -133,6 +144,7 @@ void SocketStreams::accept_connection(Listener& listener) {
   stream.is_accepted = true;
   if (listener.options.uses_tls) {
     stream.tls = tls_context_.make_server_session();
+    ++server_handshake_count_;
   }
   start_stream(stream);
 }
@@ -228,16 +240,22 @@ Instant SocketStreams::poll() {
   const Instant now = get_time();
   while (advance_handshake() && get_time() < now + kHandshakeTimePerIteration) {
   }
-  Instant deadline = std::min(expire_streams(handshake_timeouts_, now, false),
-                              expire_streams(close_timeouts_, now, true));
+  const Duration timeout_reduction = server_handshake_count_ >= kServerHandshakeCountMax
+                                         ? kHandshakeTimeout - kHandshakeTimeoutAtLimit
+                                         : 0s;
+  const Instant handshake_deadline =
+      expire_streams(handshake_timeouts_, now + timeout_reduction, false);
+  Instant deadline =
+      std::min(handshake_deadline - timeout_reduction, expire_streams(close_timeouts_, now, true));
   for (Listener& listener : listeners_) {
-    // While handshakes are behind, new connections stay in the kernel, where they cost nothing.
-    for (int count = 0; count < kAcceptCountMax && listener.next_accept_time <= now &&
-                        handshake_queue_.size() < kAcceptCountMax;
+    for (int count = 0;
+         count < kAcceptCountMax && listener.next_accept_time <= now && can_accept(listener);
          ++count) {
       accept_connection(listener);
     }
-    deadline = std::min(deadline, listener.next_accept_time);
+    if (can_accept(listener)) {
+      deadline = std::min(deadline, listener.next_accept_time);
+    }
   }
   return handshake_queue_.empty() ? deadline : now;
 }
@@ -306,6 +324,7 @@ void SocketStreams::receive_ciphertext(Stream& stream, ByteView ciphertext) {
   const bool has_failed = !has_more || stream.unsent_ciphertext.size() > 2 * kTlsChunkSize;
   if (!stream.is_open && stream.tls->has_completed_handshake()) {
     stream.is_open = true;
+    server_handshake_count_ -= stream.is_accepted ? 1 : 0;
     stream.handler->on_stream_opened(stream_id);
   }
   // Each call of the handler may close the stream.

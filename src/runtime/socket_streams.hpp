@@ -73,6 +73,7 @@ class SocketStreams final : public Poller {
   void end_stream(Stream& stream, const SystemError& error);
 
   void wait_for_connection(Listener& listener);
+  [[nodiscard]] bool can_accept(const Listener& listener) const;
   void accept_connection(Listener& listener);
   void connect_to_endpoint(Stream& stream, const Tcp::endpoint& endpoint,
                            const StreamOptions& options);
@@ -109,6 +110,7 @@ class SocketStreams final : public Poller {
   /// Of TLS handshakes and of closed streams, in order of deadline.
   std::deque<Timeout> handshake_timeouts_;
   std::deque<Timeout> close_timeouts_;
+  size_t server_handshake_count_ = 0;
   size_t closing_stream_count_ = 0;
 
   std::vector<char> input_buffer_;

@@ -170,6 +170,17 @@ TEST(Tls, HandlerNeverSeesAPlaintextClient) {
   EXPECT_EQ(loopback.server.get_opened_count(), 0);
 }
 
+TEST(Tls, StalledHandshakesAreClosedToAdmitANewClient) {
+  const TemporaryDirectory directory;
+  Loopback loopback(write_certificate(directory.get_path() + "/own", "127.0.0.1"), true);
+  const StreamId oldest_id = loopback.client.connect(loopback.address);
+  for (int index = 0; index < 520; ++index) {
+    loopback.client.connect(loopback.address);
+  }
+  EXPECT_TRUE(loopback.connect());
+  EXPECT_EQ(loopback.client.get_stream(oldest_id).close_reason, CloseReason::kClosedByPeer);
+}
+
 TEST(Tls, NamesAKeyThatDoesNotMatch) {
   const TemporaryDirectory directory;
   TlsOptions tls = write_certificate(directory.get_path() + "/own", "127.0.0.1");
