@@ -10,7 +10,6 @@ bool is_retryable(ErrorCode code) {
     case ErrorCode::kNoQuorum:
     case ErrorCode::kOverloaded:
     case ErrorCode::kUnavailable:
-    case ErrorCode::kLimitExceeded:
     case ErrorCode::kIoError:
     case ErrorCode::kTimeout:
       return true;

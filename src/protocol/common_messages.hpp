@@ -37,7 +37,7 @@ struct ConnectionError {
 };
 
 /// Returns true if a new connection can succeed after a ConnectionError with `code`: kRateLimited,
-/// kNoQuorum, kOverloaded, kUnavailable, kLimitExceeded, kIoError and kTimeout.
+/// kNoQuorum, kOverloaded, kUnavailable, kIoError and kTimeout.
 [[nodiscard]] bool is_retryable(ErrorCode code);
 
 void encode(const Probe& message, Bytes& output);

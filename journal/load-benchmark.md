@@ -1,0 +1,67 @@
+# The load benchmark
+
+## Problem
+
+The generator must hold tens of thousands of connections under a limit of 20,000 open files, time
+from when a command was due, and check every promise, on the machine that also runs the cluster.
+
+## Processes and blocks
+
+Clients are cut into blocks (50 students or 1,000 spectators of one arena) and packed onto
+single-threaded processes by estimated cost. Students and spectators never share a process: a tick
+reaches 1,000 spectators at once, and a student queued behind them would measure the generator.
+The same division serves several hosts, so a local run is `prepare`, `generate` and `report` in one.
+
+Measured cost: 1.75 cores for `hot_commands.json`, and 5.9 for `hot_arena.json` with 20,300 viewers.
+A profile of `school_day.json` was flat: 49% (students) to 63% (spectators) in the kernel, and about
+9% in three hash lookups of the stream id, one per layer. I left it.
+
+## Spectator latency without 180 million samples per second
+
+`hot_arena.json` has 9,000 commands/s and 20,000 spectators, and a spectator does not know when a
+command was due. Sampling spectators would hide a starved minority. Instead each block records, per
+tick, run-length counts of arrival times at 0.25 ms, and the report combines them with the due times
+of that tick's commands. That covers every pair. A spectator that skips ticks through a snapshot is
+charged the wait for each of them.
+
+## Checking staleness independently
+
+Comparing a viewer's status with `closed_at` would check the client against its own input. The check
+uses the first time at which any client learned of a tick, and acknowledgements count. They bypass
+simulators and routers, so a pipeline that delays all viewers equally is caught too.
+
+## Stages: a wrong guess
+
+I first split latency at the client's estimate of `closed_at`. On `smoke.json` that gave a median of
+4.1 ms from due to tick deadline, where it must be about 8.3, and 5.8 ms from there to the
+acknowledgement, while the leader measured 1.5 ms to commit. The estimate is a lower bound that
+loosens by 1 ms per second between probes: right for staleness, useless for timing. The stages now
+use the commit latency that the leader puts in each acknowledgement.
+
+## Faults
+
+- `tc netem` is not available on the test kernel. nftables in a private network namespace is, and it
+  cannot touch other traffic or outlive the run. The rules drop on input, so the sender gets no error.
+- Copying the old disk into place at the time of `stale_disk` made the next fault of
+  `overlapping_faults.json` 126 ms late on a loaded machine. Copies are now made during warm-up and
+  renamed.
+- "Unaffected students" first excluded everyone who lost any connection or epoch. In `chaos.json` that
+  left nobody during the router fault, because leaders were moving back after the previous fault at
+  the same time. Only the kind of loss that a fault can cause now counts.
+
+## First results
+
+Commit `54b12a8`, one run each, on a 32-core AMD EPYC virtual machine that was also compiling (load
+average 15 to 33). No run had a violation.
+
+| Workload | Student p99 | Other |
+|---|---|---|
+| `smoke.json` on 2 cores | 21.8 ms | 1.2 cores with the generator |
+| `hot_commands.json` | 22.6 ms | Commit p99 4.3 ms, max 19 ms; spectator p99 32 ms; 668 bytes per frame; 2.5 server cores |
+| `failover.json` | 68 ms steady | Gaps: sequencer killed 79 ms, paused 208 ms; generator lateness p99 7 ms |
+| `chaos.json` | 48 ms steady | Gaps: sequencer cut off 196 ms, machine killed 106 ms, no quorum 2.13 s |
+
+Later runs at load averages of 40 to 70 say nothing about speed, but they tested overload: with
+latencies of up to 29 s, `school_day.json` (twice), `hot_arena.json` (25,533 resyncs) and
+`overlapping_faults.json` still had no violation. Both runs of `school_day.json` failed the separate
+check that every arena ticks at the end (241 and 31 of 2,000 did not).
