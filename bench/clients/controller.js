@@ -2,6 +2,7 @@
 import { joinArena } from "tickarena";
 
 const arena = await joinArena(process.argv[2]);
+await arena.waitForTick(60);
 const [startTime, startUsage] = [performance.now(), process.cpuUsage()];
 while (performance.now() - startTime < process.argv[3] * 1000) {
   arena.drive({ left: Math.min(2, arena.measureRange()), right: 1 });

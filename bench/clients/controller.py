@@ -6,6 +6,7 @@ import time
 from tickarena import join_arena
 
 with join_arena(sys.argv[1]) as arena:
+    arena.wait_for_tick(60)
     start_time, start_cpu_time = time.monotonic(), time.process_time()
     while time.monotonic() - start_time < float(sys.argv[2]):
         arena.drive(min(2, arena.measure_range()), 1)

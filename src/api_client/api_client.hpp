@@ -26,6 +26,8 @@ class ApiClient {
   Result<Bytes> send_request(std::string method, std::string target, Bytes json_body = {},
                              Duration timeout = 30s);
 
+  [[nodiscard]] const ApiEndpoint& get_endpoint() const { return endpoint_; }
+
  private:
   ApiClient(ApiEndpoint endpoint, std::unique_ptr<Runtime> runtime);
 

@@ -1,4 +1,5 @@
-tickarena_add_library(cli tickarena::local_cluster tickarena::node tickarena::replay
+tickarena_add_library(cli tickarena::local_cluster tickarena::native_client tickarena::node
+                      tickarena::replay
                       nlohmann_json::nlohmann_json)
 
 add_executable(tickarena main.cpp)

@@ -7,6 +7,7 @@
 #include "cli/log_commands.hpp"
 #include "cli/node_command.hpp"
 #include "cli/replay_command.hpp"
+#include "cli/teacher_commands.hpp"
 #include "cli/up_command.hpp"
 
 namespace tickarena::cli {
@@ -102,6 +103,13 @@ class CommandLine {
     });
   }
 
+  CLI::App& add_arena_command(CLI::App& parent, const char* name, const char* summary,
+                              std::function<Result<void>(ApiClient&)> action) {
+    CLI::App& command = add_api_command(parent, name, summary, std::move(action));
+    command.add_option("arena_id", arena_id_, "As shown by `arena list`")->required();
+    return command;
+  }
+
   void add_json_flag(CLI::App& command) {
     command.add_flag("--json", prints_json_, "Print the result, or the error, as one JSON line");
   }
@@ -140,7 +148,7 @@ class CommandLine {
   }
 
   void add_arena_commands() {
-    CLI::App& arena = *app_.add_subcommand("arena", "Create, inspect, share and delete arenas");
+    CLI::App& arena = *app_.add_subcommand("arena", "Create, inspect, share and control arenas");
     arena.require_subcommand(1);
     CLI::App& create = add_api_command(
         arena, "create", "Create an arena and print its links",
@@ -155,25 +163,43 @@ class CommandLine {
     add_api_command(arena, "list", "List arenas",
                     [this](ApiClient& client) { return list_arenas(client, prints_json_); });
 
-    const auto add_arena_command = [&](const char* name, const char* summary,
-                                       auto action) -> CLI::App& {
-      CLI::App& command = add_api_command(arena, name, summary, action);
-      command.add_option("arena_id", arena_id_, "As shown by `arena list`")->required();
-      return command;
-    };
-    add_arena_command("show", "Show an arena's state, log members and replicas",
+    add_arena_command(arena, "show", "Show an arena's state, log members and replicas",
                       [this](auto& client) { return show_arena(client, arena_id_, prints_json_); });
     add_ttl_option(add_arena_command(
-        "links", "Print new teacher, student and spectator links",
+        arena, "links", "Print new teacher, student and spectator links",
         [this](auto& client) { return create_links(client, arena_id_, ttl_s_, prints_json_); }));
     add_arena_command(
-        "export", "Save an arena's history in a file for `replay`",
+        arena, "export", "Save an arena's history in a file for `replay`",
         [this](auto& client) { return export_history(client, arena_id_, path_, prints_json_); })
         .add_option("file", path_, "Output file")
         ->required();
     add_arena_command(
-        "delete", "Delete an arena and its history, irreversibly",
+        arena, "delete", "Delete an arena and its history, irreversibly",
         [this](auto& client) { return delete_arena(client, arena_id_, prints_json_); });
+    add_teacher_commands(arena);
+  }
+
+  void add_teacher_commands(CLI::App& arena) {
+    using Entry = std::tuple<const char*, const char*, world::Command>;
+    for (const auto& [name, summary, command] : std::initializer_list<Entry>{
+             {"pause", "Hold every body still; ticks continue", world::SetPausedCommand{true}},
+             {"resume", "Continue a paused world", world::SetPausedCommand{false}},
+             {"step", "Step a paused world once", world::SingleStepCommand{}},
+             {"reset", "Restore the scene", world::ResetCommand{}},
+             {"lock", "Stop students from spawning", world::SetSpawnLockedCommand{true}},
+             {"unlock", "Let students spawn again", world::SetSpawnLockedCommand{false}}}) {
+      add_arena_command(arena, name, summary, [this, command = command](ApiClient& client) {
+        return send_teacher_command(client, arena_id_, command, prints_json_);
+      });
+    }
+    CLI::App& remove = add_arena_command(
+        arena, "remove-student", "Remove a participant's rover and objects, and block them",
+        [this](ApiClient& client) {
+          return send_teacher_command(client, arena_id_, removal_, prints_json_);
+        });
+    remove.add_option("participant_id", removal_.participant_id.value, "The number on the rover")
+        ->required();
+    remove.add_flag("!--no-block", removal_.is_blocked, "Let them return; also lifts a block");
   }
 
   void add_token_command() {
@@ -228,6 +254,7 @@ class CommandLine {
   CreateArenaOptions create_;
   TokenOptions token_;
   RecoveryOptions recovery_;
+  world::RemoveParticipantCommand removal_;
   uint64_t arena_id_ = 0;
   uint32_t ttl_s_ = 7 * 86'400;
   std::string path_;

@@ -129,6 +129,18 @@ TEST_F(Up, ExportedHistoryReplaysWithoutAClusterUnlessDamaged) {
   expect_failure(run_command({"replay", path}), "checksum mismatch");
 }
 
+TEST_F(Up, TeacherCommandsReportTheirTickOrFailure) {
+  const std::string id = start_up().at("arena_id").dump();
+  const auto step_command = add_directory({"arena", "step", id});
+  expect_failure(run_command(step_command), "status=not_paused");
+  const Json pause = run_json_command(add_directory({"arena", "pause", id}));
+  EXPECT_GT(run_json_command(step_command).at("tick"), pause.at("tick"));
+  run_json_command(add_directory({"arena", "resume", id}));
+  expect_failure(run_command(step_command), "status=not_paused");
+  EXPECT_EQ(run_json_command(add_directory({"arena", "remove-student", id, "7"})).at("status"),
+            "applied");
+}
+
 TEST_F(Up, TeacherTokenManagesOnlyItsOwnArenas) {
   const Json description = start_up();
   const std::string token =

@@ -146,12 +146,22 @@ class Connection:
                 now = self._get_time_ms()
                 deadline = min(self._core.call("poll", now), now + _POLL_INTERVAL_MAX_MS)
                 if not (event := self._core.call_for_bytes("take_event")):
-                    if self._timer:
-                        self._timer.cancel()
-                    self._timer = self._loop.call_at(deadline / 1000, self._dispatch_events)
+                    self._schedule_dispatch(deadline / 1000)
                     return
                 header, _, payload = event.partition(b"\n")
-                self._handle_event(json.loads(header), payload)
+                self._handle_event(json.loads(header.decode()), payload)
+
+    def _schedule_dispatch(self, deadline_s: float) -> None:
+        """Keeps an earlier timer, so that a deadline that recedes with each frame costs nothing."""
+        if self._timer and self._timer.when() <= deadline_s:
+            return
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self._loop.call_at(deadline_s, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        self._dispatch_events()
 
     def _handle_event(self, event: dict[str, Any], payload: bytes) -> None:
         match event["type"]:

@@ -37,25 +37,32 @@ export class WasmInstance {
       wasi_snapshot_preview1: { ...systemCalls, environ_sizes_get: reportEmptyEnvironment },
     });
     (exports as Exports)._initialize();
-    return new WasmInstance(exports as Exports, exports.memory as WebAssembly.Memory);
+    const entries = Object.entries(exports).map(([name, value]) => [
+      name.replace("tickarena_", ""),
+      value,
+    ]);
+    return new WasmInstance(
+      Object.fromEntries(entries) as Exports,
+      exports.memory as WebAssembly.Memory,
+    );
   }
 
   /** A string is passed as a NUL-terminated copy, and a byte array as a pointer and a size. */
   call(name: string, ...values: Value[]): number {
+    const parameters: (number | bigint)[] = [];
     const pointers: number[] = [];
-    const copyIn = (bytes: Uint8Array) => {
-      const pointer = this.exports.malloc(bytes.length + 1);
-      pointers.push(pointer);
-      this.getBytes(pointer, bytes.length).set(bytes);
-      return pointer;
-    };
-    const parameters = values.flatMap((value) => {
-      if (typeof value === "string") {
-        return copyIn(encoder.encode(`${value}\0`));
+    for (const value of values) {
+      if (typeof value === "number" || typeof value === "bigint") {
+        parameters.push(value);
+        continue;
       }
-      return value instanceof Uint8Array ? [copyIn(value), value.length] : value;
-    });
-    const result = this.exports[`tickarena_${name}`](...parameters);
+      const bytes = typeof value === "string" ? encoder.encode(`${value}\0`) : value;
+      const pointer = this.exports.malloc(bytes.length + 1);
+      this.getBytes(pointer, bytes.length).set(bytes);
+      pointers.push(pointer);
+      parameters.push(...(bytes === value ? [pointer, bytes.length] : [pointer]));
+    }
+    const result = this.exports[name](...parameters);
     pointers.forEach((pointer) => this.exports.free(pointer));
     return result;
   }
