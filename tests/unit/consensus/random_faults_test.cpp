@@ -352,7 +352,7 @@ TEST(RandomFaults, SweepKeepsGuaranteesAndReachesRareBranches) {
 
 TEST(RandomFaults, SeedsThatFoundBugsPass) {
   // A learner was removed and invited in a loop, and its starts voided every recovery round.
-  for (const uint64_t seed : {125}) {
+  for (const uint64_t seed : {61, 139}) {
     EXPECT_EQ(RandomRun(seed).run(), "") << "seed=" << seed;
   }
 }
