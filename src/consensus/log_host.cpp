@@ -16,6 +16,10 @@ using raft::HostedPartition;
 /// Entries applied per poll, over all partitions that this node does not lead, so that catching up
 /// does not delay live ticks.
 constexpr size_t kApplyBytesMax = size_t{256} << 10;
+/// A leader's own write has a round trip of slack. Delaying it lets the entries that other leaders
+/// proposed at the same tick deadline share its sync instead of waiting for it
+/// (journal/log-wal.md).
+constexpr Duration kLeaderWriteDelay = 250us;
 constexpr Duration kWalReviewInterval = 50ms;
 
 class WalLogHost final : public LogHost, private PeerHandler, private Poller {
@@ -184,7 +188,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
         unwritten_partitions_.push_back(partition);
       }
     }
-    start_write();
+    deadline = std::min(deadline, start_write_if_due());
     deadline = std::min(deadline, transport_.flush(context_.is_disk_working));
     if (!polled_partitions_.empty()) {
       network_.flush();
@@ -217,10 +221,21 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   }
 
   /// Group commit: everything that accumulated during the previous write goes into one batch.
-  void start_write() {
-    if (!wal_->is_idle() || unwritten_partitions_.empty()) {
-      return;
+  /// Returns the time of the next call.
+  Instant start_write_if_due() {
+    if (unwritten_partitions_.empty()) {
+      return kNever;
     }
+    const Instant now = transport_.get_time();
+    leader_write_time_ = std::min(leader_write_time_, now + kLeaderWriteDelay);
+    if (!wal_->is_idle()) {
+      return kNever;
+    }
+    if (now < leader_write_time_ &&
+        std::ranges::all_of(unwritten_partitions_, &HostedPartition::is_leading)) {
+      return leader_write_time_;
+    }
+    leader_write_time_ = kNever;
     pb::WalBatch batch;
     for (HostedPartition* partition : unwritten_partitions_) {
       if (partition->needs_write()) {
@@ -230,9 +245,10 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     }
     unwritten_partitions_.clear();
     if (!writing_partitions_.empty()) {
-      write_start_time_ = transport_.get_time();
+      write_start_time_ = now;
       wal_->append(batch.SerializeAsString(), [this] { finish_write(); });
     }
+    return kNever;
   }
 
   void finish_write() {
@@ -301,6 +317,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   /// No partition's deadline is earlier.
   Instant partition_deadline_ = kNever;
   Instant write_start_time_;
+  Instant leader_write_time_ = kNever;
   Instant next_wal_review_time_{};
 };
 
