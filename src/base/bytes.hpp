@@ -61,7 +61,7 @@ class ByteReader {
   Integer read() {
     Integer value = 0;
     if (const ByteView bytes = read_bytes(sizeof(value)); !bytes.empty()) {
-      std::memcpy(&value, bytes.data(), sizeof(value));
+      std::memcpy(&value, bytes.data(), bytes.size());
     }
     return value;
   }
@@ -89,7 +89,7 @@ class ByteReader {
       fail();
       return {};
     }
-    const ByteView bytes(input_.data(), static_cast<size_t>(size));
+    const ByteView bytes = input_.substr(0, static_cast<size_t>(size));
     input_.remove_prefix(bytes.size());
     return bytes;
   }
