@@ -5,7 +5,7 @@ import typescript from "typescript-eslint";
 export default typescript.config(
   { ignores: ["build/", "**/dist/"] },
   js.configs.recommended,
-  { files: ["**/*.js"], languageOptions: { globals: globals.node } },
+  { files: ["**/*.{js,mjs}"], languageOptions: { globals: globals.node } },
   // These tests also pass functions to a page, where they run with its globals.
   {
     files: ["tests/e2e/*.js", "bench/clients/*.js"],
