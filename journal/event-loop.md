@@ -76,6 +76,15 @@ have used up all file descriptors for 10 s. At 512 handshakes a loop now stops a
 2 s timeout. Evicting the oldest at once would be simpler, but in a real surge it would drop clients
 that are merely slow.
 
+With TLS, killing a router that carried about 2,150 viewers (two routers on four cores, machine load
+average 40-55) had them live again in 1.1, 1.3, 1.3, 1.3 and 3.4 s. I suspected that a fixed 300 us
+starves handshakes when iterations are long, and tried half of the iteration's own time, up to 1.2 ms:
+0.8, 1.1, 1.2 and 1.4 s. That is within the noise, so it was not kept.
+
+`router_crash.json` with `--tls` displaced 19,384 viewers and took 25 s to recover, with no violation.
+That run was starved of CPU (the generator's timers were 38 ms late at p99), so it shows only that
+the system recovers; it needs repeating on an idle machine.
+
 ## Closing
 
 `close()` on a socket with unread input sends a reset, and the peer loses what it has not read yet:
