@@ -4,6 +4,7 @@
 
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
+#include "storage/whole_file.hpp"
 
 namespace tickarena::raft {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 constexpr uint32_t kFileVersion = 1;
 constexpr const char* kDirectory = "log";
 constexpr std::string_view kFilePrefix = "partition-";
-constexpr std::string_view kTemporarySuffix = ".tmp";
 
 using PartitionMap = std::map<PartitionId, StoredPartition>;
 
@@ -50,10 +50,7 @@ Result<void> read_partition_files(FileSystem& file_system, PartitionMap& partiti
       continue;
     }
     const std::string path = fmt::format("{}/{}", kDirectory, name);
-    const auto file = file_system.open_file(path, OpenMode::kExisting);
-    TICKARENA_RETURN_IF_ERROR(file);
-    const auto content =
-        (*file)->get_size().and_then([&](uint64_t size) { return (*file)->read(0, size); });
+    const auto content = read_file(file_system, path);
     TICKARENA_RETURN_IF_ERROR(content);
     if (const auto result = decode_partition_file(*content, partitions); !result) {
       if (result.error().code != ErrorCode::kCorruptData) {
@@ -157,12 +154,7 @@ Result<void> write_partition_file(FileSystem& file_system, PartitionId partition
   std::memcpy(content.data(), &checksum, sizeof(checksum));
 
   const std::string path = fmt::format("{}/{}{:04}", kDirectory, kFilePrefix, partition_id);
-  const std::string temporary_path = fmt::format("{}{}", path, kTemporarySuffix);
-  const auto output = file_system.open_file(temporary_path, OpenMode::kCreate);
-  TICKARENA_RETURN_IF_ERROR(output);
-  TICKARENA_RETURN_IF_ERROR((*output)->write(0, content));
-  TICKARENA_RETURN_IF_ERROR((*output)->sync());
-  TICKARENA_RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
+  TICKARENA_RETURN_IF_ERROR(replace_file(file_system, path, content));
   return file_system.sync_directory(kDirectory);
 }
 

@@ -3,13 +3,13 @@
 #include <charconv>
 
 #include "base/hash.hpp"
+#include "storage/whole_file.hpp"
 
 namespace tickarena {
 namespace {
 
 constexpr uint32_t kBlobFormatVersion = 1;
 constexpr std::string_view kRootDirectory = "blobs";
-constexpr std::string_view kTemporarySuffix = ".tmp";
 
 std::string get_directory(PartitionId partition_id) {
   return fmt::format("{}/{}", kRootDirectory, partition_id);
@@ -51,23 +51,14 @@ Result<ByteView> decode_blob_file(const BlobKey& key, ByteView file) {
 }
 
 Result<Bytes> read_blob_file(FileSystem& file_system, const BlobKey& key) {
-  const auto file = file_system.open_file(get_path(key), OpenMode::kExisting);
-  TICKARENA_RETURN_IF_ERROR(file);
-  Result<Bytes> content =
-      (*file)->get_size().and_then([&](uint64_t size) { return (*file)->read(0, size); });
+  Result<Bytes> content = read_file(file_system, get_path(key));
   TICKARENA_RETURN_IF_ERROR(content);
   TICKARENA_RETURN_IF_ERROR(decode_blob_file(key, *content));
   return content;
 }
 
 Result<void> write_blob_file(FileSystem& file_system, const BlobKey& key, ByteView file) {
-  const std::string path = get_path(key);
-  const std::string temporary_path = path + std::string(kTemporarySuffix);
-  const auto temporary_file = file_system.open_file(temporary_path, OpenMode::kCreate);
-  TICKARENA_RETURN_IF_ERROR(temporary_file);
-  TICKARENA_RETURN_IF_ERROR((*temporary_file)->write(0, file));
-  TICKARENA_RETURN_IF_ERROR((*temporary_file)->sync());
-  return file_system.rename_file(temporary_path, path);
+  return replace_file(file_system, get_path(key), file);
 }
 
 Result<void> sync_blob_directory(FileSystem& file_system, PartitionId partition_id) {

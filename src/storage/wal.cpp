@@ -8,14 +8,13 @@
 #include "base/assert.hpp"
 #include "base/coverage.hpp"
 #include "storage/wal_block.hpp"
+#include "storage/whole_file.hpp"
 
 namespace tickarena {
 namespace {
 
 constexpr std::string_view kSegmentPrefix = "wal-";
 constexpr Duration kRetryInterval = 500ms;
-/// Zero-filling proceeds in pieces, so that a concurrent WAL write never queues behind much data.
-constexpr size_t kZeroFillBytes = size_t{256} << 10;
 
 std::optional<uint64_t> parse_segment_number(std::string_view name) {
   if (!name.starts_with(kSegmentPrefix)) {
@@ -33,7 +32,7 @@ Result<std::unique_ptr<File>> create_zeroed_file(FileSystem& file_system,
   TICKARENA_RETURN_IF_ERROR(file_system.open_file(path, OpenMode::kCreate));
   auto file = file_system.open_file(path, OpenMode::kDirect);
   TICKARENA_RETURN_IF_ERROR(file);
-  const Bytes zeros(std::min(size, kZeroFillBytes), '\0');
+  const Bytes zeros(std::min(size, kBulkWriteBytes), '\0');
   for (size_t offset = 0; offset < size; offset += zeros.size()) {
     TICKARENA_RETURN_IF_ERROR((*file)->write(offset, ByteView(zeros).substr(0, size - offset)));
   }
@@ -84,10 +83,7 @@ Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions opti
 Result<void> Wal::load_segment(uint64_t number, WalBatchAssembler& assembler) {
   const std::string path = get_segment_path(number);
   FileSystem& file_system = environment_.get_file_system();
-  const auto reader = file_system.open_file(path, OpenMode::kExisting);
-  TICKARENA_RETURN_IF_ERROR(reader);
-  const auto content =
-      (*reader)->get_size().and_then([&](uint64_t size) { return (*reader)->read(0, size); });
+  const auto content = read_file(file_system, path);
   TICKARENA_RETURN_IF_ERROR(content);
   auto writer = file_system.open_file(path, OpenMode::kDirect);
   TICKARENA_RETURN_IF_ERROR(writer);
@@ -145,7 +141,7 @@ size_t Wal::get_free_bytes() const {
 }
 
 void Wal::allocate_and_write() {
-  if (pending_batch_ && pending_batch_->extents.empty()) {
+  if (is_batch_waiting()) {
     size_t remaining_bytes = count_wal_blocks(pending_batch_->batch.size()) * kWalBlockSize;
     if (remaining_bytes <= get_free_bytes()) {
       while (remaining_bytes > 0) {
@@ -199,35 +195,49 @@ void Wal::finish_write() {
   }
 }
 
+bool Wal::is_batch_waiting() const {
+  return pending_batch_ && pending_batch_->extents.empty();
+}
+
 void Wal::prepare_segment_if_needed() {
-  const bool is_batch_waiting = pending_batch_ && pending_batch_->extents.empty();
+  if (preparation_retry_time_ != kNever || urgent_preparation_.is_running) {
+    return;
+  }
   // A node that has filled no segment yet may be idle, so it keeps a smaller reserve.
   const size_t reserve_bytes =
       live_segments_.size() > 1 ? 2 * options_.segment_bytes : options_.segment_bytes / 4 * 3;
-  if (is_preparing_ || preparation_retry_time_ != kNever ||
-      (!is_batch_waiting && get_free_bytes() >= reserve_bytes)) {
-    return;
+  if (is_batch_waiting()) {
+    // TaskQueue::kDisk may have a long backlog, and kLog has nothing else to do.
+    prepare_segment(TaskQueue::kLog, urgent_preparation_);
+  } else if (!spare_preparation_.is_running && get_free_bytes() < reserve_bytes) {
+    prepare_segment(TaskQueue::kDisk, spare_preparation_);
   }
-  is_preparing_ = true;
+}
+
+void Wal::prepare_segment(TaskQueue queue, Preparation& preparation) {
+  preparation.is_running = true;
+  if (preparation.number == 0) {
+    preparation.number = next_segment_number_++;
+  }
   const auto file = std::make_shared<Result<std::unique_ptr<File>>>();
   environment_.run_task(
-      TaskQueue::kDisk, kNever,
-      [this, file, path = get_segment_path(next_segment_number_)] {
+      queue, kNever,
+      [this, file, path = get_segment_path(preparation.number)] {
         *file = create_zeroed_file(environment_.get_file_system(), options_.directory, path,
                                    options_.segment_bytes);
       },
-      [this, file] {
-        is_preparing_ = false;
+      [this, file, &preparation] {
+        preparation.is_running = false;
         if (!*file) {
           mark_branch("wal.preparation_failed");
-          if (pending_batch_ && pending_batch_->extents.empty()) {
+          if (is_batch_waiting()) {
             record_failure(file->error());
           }
           preparation_retry_time_ = environment_.get_time() + kRetryInterval;
           return;
         }
         total_bytes_ += options_.segment_bytes;
-        free_segments_.push_back({.number = next_segment_number_++,
+        free_segments_.push_back({.number = std::exchange(preparation.number, 0),
                                   .file = std::move(**file),
                                   .size = options_.segment_bytes});
         allocate_and_write();

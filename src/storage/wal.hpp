@@ -76,6 +76,12 @@ class Wal {
     Result<void> result;
   };
 
+  struct Preparation {
+    bool is_running = false;
+    /// Kept after a failure, so that the next attempt overwrites its remains. Otherwise 0.
+    uint64_t number = 0;
+  };
+
   Wal(Environment& environment, WalOptions options)
       : environment_(environment), options_(std::move(options)) {}
 
@@ -85,7 +91,9 @@ class Wal {
   void allocate_and_write();
   void write_pending_batch();
   void finish_write();
+  [[nodiscard]] bool is_batch_waiting() const;
   void prepare_segment_if_needed();
+  void prepare_segment(TaskQueue queue, Preparation& preparation);
   void record_failure(const Error& error);
 
   Environment& environment_;
@@ -97,7 +105,8 @@ class Wal {
   uint64_t next_segment_number_ = 1;
   uint64_t next_sequence_ = 1;
   std::shared_ptr<PendingBatch> pending_batch_;
-  bool is_preparing_ = false;
+  Preparation spare_preparation_;
+  Preparation urgent_preparation_;
   Instant write_retry_time_ = kNever;
   Instant preparation_retry_time_ = kNever;
   std::optional<Error> error_;

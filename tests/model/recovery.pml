@@ -7,7 +7,7 @@
  * snapshots, requests that outlive their sender, and forced recovery.
  *
  * `run` sets these bounds, and at most one macro that removes a safeguard:
- *   NODE_COUNT             nodes 0 to NODE_COUNT - 1
+ *   MEMBER_COUNT           nodes 0 to MEMBER_COUNT - 1
  *   OLD_VOTERS, NEW_VOTERS bit masks; leaders reconfigure from one to the other if they differ
  *   TERM_MAX, ENTRY_MAX    node 0 leads term 1 at the start
  *   CAMPAIGN_MAX           campaigns in all, by the nodes in the bit mask CAMPAIGNING_NODES
@@ -41,12 +41,12 @@ byte entry_prefix[ENTRY_MAX + 1];
 #define SELECT_BETTER(left, right) (IS_BETTER(left, right) -> (left) : (right))
 
 mtype = { Asking, Follower, Candidate, Leader, Removed };
-mtype role[NODE_COUNT] = Follower;
-byte term[NODE_COUNT];
-byte log[NODE_COUNT];
+mtype role[MEMBER_COUNT] = Follower;
+byte term[MEMBER_COUNT];
+byte log[MEMBER_COUNT];
 /* Zero once the log has reached it. */
-byte log_floor[NODE_COUNT];
-bool has_voted[NODE_COUNT];
+byte log_floor[MEMBER_COUNT];
+bool has_voted[MEMBER_COUNT];
 #define CONFIGURATION(node) entry_configuration[log[node]]
 #define IS_ACTIVE(node) (role[node] != Asking && role[node] != Removed)
 #define IS_RECOVERED(node) (IS_ACTIVE(node) && log_floor[node] == 0)
@@ -55,16 +55,16 @@ bool has_voted[NODE_COUNT];
    (role[node] == Leader && !CONTAINS(committed, log[node])))
 
 /* The current round of a node: who has responded, and whose stamp has changed since it began. */
-byte responders[NODE_COUNT];
-byte restamped[NODE_COUNT];
+byte responders[MEMBER_COUNT];
+byte restamped[MEMBER_COUNT];
 /* The voters of a candidate, which repeat their vote in a later round. */
-byte supporters[NODE_COUNT];
+byte supporters[MEMBER_COUNT];
 /* Of a recovering node: who has seen its nonce, and what the current round's answers say. */
-byte informed[NODE_COUNT];
-byte recovered_responders[NODE_COUNT];
-byte answered_term[NODE_COUNT];
-byte best_old_log[NODE_COUNT];
-byte best_new_log[NODE_COUNT];
+byte informed[MEMBER_COUNT];
+byte recovered_responders[MEMBER_COUNT];
+byte answered_term[MEMBER_COUNT];
+byte best_old_log[MEMBER_COUNT];
+byte best_new_log[MEMBER_COUNT];
 
 /* For the fault assumptions and the checks only. */
 byte campaign_count;
@@ -93,7 +93,7 @@ inline set_role(node, new_role) {
 
 inline change_stamp(node) {
 #ifndef WITHOUT_STAMPS
-  for (other : 0 .. NODE_COUNT - 1) {
+  for (other : 0 .. MEMBER_COUNT - 1) {
     if
     :: other != node && IS_COLLECTING(other) && !HAS(responders[other], node) ->
       restamped[other] = restamped[other] | BIT(node)
@@ -135,7 +135,7 @@ inline append_entry(new_configuration) {
 #define CAN_RESTART (restart_count < RESTART_MAX && HAS(RESTARTING_NODES, _pid))
 
 inline restart() {
-  for (other : 0 .. NODE_COUNT - 1) { supporters[other] = supporters[other] & ~BIT(_pid) };
+  for (other : 0 .. MEMBER_COUNT - 1) { supporters[other] = supporters[other] & ~BIT(_pid) };
   restart_count++;
   log_floor[_pid] = 0;
   has_voted[_pid] = true;
@@ -150,7 +150,7 @@ inline restart() {
 }
 
 #define IS_COUNTABLE(peer) \
-  (peer < NODE_COUNT && peer != _pid && !HAS(responders[_pid] | restamped[_pid], peer))
+  (peer < MEMBER_COUNT && peer != _pid && !HAS(responders[_pid] | restamped[_pid], peer))
 
 #define CAN_VOTE(peer) \
   (HAS(supporters[_pid], peer) || \
@@ -260,14 +260,14 @@ inline try_to_finish_recovery() {
 #define NEXT_CONFIGURATION (CONFIGURATION(_pid) + 1)
 #endif
 
-active [NODE_COUNT] proctype member() {
+active [MEMBER_COUNT] proctype member() {
   if
   :: d_step {
     _pid == 0 ->
     entry_prefix[0] = BIT(0);
     entry_prefix[1] = BIT(0) | BIT(1);
     entry_term[1] = 1;
-    for (other : 0 .. NODE_COUNT - 1) {
+    for (other : 0 .. MEMBER_COUNT - 1) {
       term[other] = 1;
       has_voted[other] = true
     };

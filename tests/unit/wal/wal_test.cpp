@@ -37,6 +37,7 @@ class WalMachine final : private Poller {
       get_disk().restore_image(*image);
     }
     Environment& environment = machine_.start_process();
+    environment_ = &environment;
     std::vector<Bytes> batches;
     auto wal = Wal::open(environment, {"log", kSegmentBytes, 8 * kSegmentBytes},
                          [&](uint64_t /*sequence*/, ByteView batch) {
@@ -58,6 +59,7 @@ class WalMachine final : private Poller {
     return simulation_.run_until([&] { return *is_durable; }, timeout);
   }
 
+  Environment& get_environment() { return *environment_; }
   Wal& get_wal() { return *wal_; }
   MemoryFileSystem& get_disk() { return machine_.get_disk(); }
   SimulatedMachine& get_machine() { return machine_; }
@@ -68,6 +70,7 @@ class WalMachine final : private Poller {
 
   Simulation simulation_;
   SimulatedMachine& machine_ = simulation_.add_machine("a");
+  Environment* environment_ = nullptr;
   Wal* wal_ = nullptr;
 };
 
@@ -143,6 +146,14 @@ TEST(Wal, FullDiskDelaysABatchUntilThereIsSpace) {
   machine.get_disk().set_full(false);
   ASSERT_TRUE(machine.append("second"));
   EXPECT_THAT(*machine.restart(), ElementsAre("first", "second"));
+}
+
+TEST(Wal, DoesNotWaitForABacklogOfOtherDiskTasks) {
+  WalMachine machine;
+  for (int count = 0; count < 10'000; ++count) {
+    machine.get_environment().run_task(TaskQueue::kDisk, kNever, [] {}, {});
+  }
+  EXPECT_TRUE(machine.append(Bytes(5 * kSegmentBytes, 'a'), 100ms));
 }
 
 TEST(Wal, RecyclesReleasedSegmentsAndDeletesTheExcess) {
