@@ -61,5 +61,8 @@ The test sends a million Poisson arrivals, bunched into half seconds, without a 
 
 A capacity of 602 would also absorb the resend after a long outage, but would let a client at 100
 commands/s run for 9 s before its first refusal. So the larger capacity applies only at the moment a
-session reopens, and only for time in which the identity sent nothing. Reopening in a loop gains
-nothing, which a test checks.
+session reopens. My first version credited the time since the identity's last command. Simulation
+seed 2200 broke it: when a partition healed, the delayed commands of the old epoch arrived first,
+emptied the bucket and reset that time, and the resend was refused. The limiter now keeps a second,
+larger bucket at all times, and a reopen raises the small one to its level. Reopening in a loop does
+not raise the sustained rate, which a test checks.

@@ -106,6 +106,7 @@ bool Partition::is_backfilled() const {
 }
 
 void Partition::maintain_blobs() {
+  blobs_->retry_failed_writes();
   const std::optional<PartitionStatus> status = node_.log_host.get_status(partition_id_);
   if (!status) {
     return;

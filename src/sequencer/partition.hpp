@@ -25,7 +25,8 @@ class Partition final : public StateMachine {
   Result<void> load_snapshot(ByteView snapshot) override;
   [[nodiscard]] bool is_backfilled() const override;
 
-  /// Tells the blob store its peers, and deletes blobs whose deletion this member missed.
+  /// Repeats failed writes, tells the blob store its peers, and deletes blobs whose deletion this
+  /// member missed.
   void maintain_blobs();
   /// Deletes all stored data. Destruction must follow.
   void remove_data();

@@ -12,6 +12,8 @@ namespace {
 
 /// Lets reads, for which someone waits, pass compression in the background queue.
 constexpr Duration kCompressionDelay = 1s;
+/// Per call, which bounds the work while the disk stays full.
+constexpr int kRetryCountMax = 16;
 
 template <typename Visitor>
 void visit_blobs(const pb::ArenaRecord& arena, Visitor visit) {
@@ -90,12 +92,16 @@ void PartitionBlobs::finish_write(const std::string& name, uint64_t number,
 void PartitionBlobs::wait_until_durable(Callback callback) {
   on_durable_ = std::move(callback);
   awaited_write_number_ = last_write_number_;
+  notify_if_durable();
+}
+
+void PartitionBlobs::retry_failed_writes() {
+  int retry_count = 0;
   for (auto& [name, write] : writes_) {
-    if (write.has_failed) {
+    if (write.has_failed && retry_count++ < kRetryCountMax) {
       start_write(name, write);
     }
   }
-  notify_if_durable();
 }
 
 void PartitionBlobs::notify_if_durable() {

@@ -33,8 +33,11 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   /// Compresses, stores and requires a scene or segment.
   void write(const std::string& name, Bytes content);
   /// Calls `callback`, possibly inline, once all earlier writes are durable or one has failed.
-  /// Repeats those that failed earlier. A later call replaces a callback that still waits.
+  /// A later call replaces a callback that still waits.
   void wait_until_durable(Callback callback);
+  /// Repeats some of the writes that failed. Call it periodically: if a write failed on every
+  /// member, the blob store has no peer from which to fetch the blob.
+  void retry_failed_writes();
   /// Passes the content given to write() to `consume`, then its result to `on_finished`.
   void read(const std::string& name, Consumer consume, Callback on_finished);
   /// Runs `work` in the background, as one active read, then passes its result to `on_finished`.

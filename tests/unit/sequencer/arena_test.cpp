@@ -167,6 +167,25 @@ TEST_F(Arenas, ArenaWakesFromItsSceneIfEveryCheckpointIsLost) {
   EXPECT_EQ(export_commands(), commands);
 }
 
+TEST_F(Arenas, SceneThatNoMemberCouldStoreIsStoredOnceTheDisksHaveRoom) {
+  start_cluster();
+  const auto set_disks_full = [&](bool is_full) {
+    for (const NodeId node_id : kSequencerIds) {
+      get_machine(node_id).get_disk().set_full(is_full);
+    }
+  };
+  set_disks_full(true);
+  arena_id = {create_arena("second").arena().arena_id()};
+  simulation.run_for(1s);
+  EXPECT_EQ(count_arena_files({1}), 0);
+  EXPECT_THAT(export_commands(), IsEmpty());
+  set_disks_full(false);
+  simulation.run_for(1s);
+  for (const NodeId node_id : kSequencerIds) {
+    EXPECT_EQ(count_arena_files(node_id), 1);
+  }
+}
+
 TEST_F(Arenas, DeletionEndsSessionsAndWatchesAndRemovesAllData) {
   start_cluster();
   watch_arena();

@@ -120,6 +120,7 @@ TEST_F(PartitionStateTest, SnapshotWaitsForBlobsAndRepeatsAFailedWrite) {
   };
   EXPECT_FALSE(wait_until_durable());
   machine.get_disk().set_full(false);
+  blobs->retry_failed_writes();
   EXPECT_TRUE(wait_until_durable());
 }
 

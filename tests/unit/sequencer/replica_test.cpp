@@ -65,9 +65,14 @@ TEST_F(Replicas, NewLeaderKeepsTheReplicasAndContinuesWithoutABurst) {
   for (const NodeId node_id : {NodeId{1}, NodeId{2}, NodeId{3}}) {
     start_node(node_id);
   }
-  wait_for_leader();
-  EXPECT_NEAR(inspect_arena().committed_tick(), tick + 2, 3);
-  simulation.run_for(6s);
+  const Instant restarted_at = simulation.get_time();
+  for (int index = 0; index < 60; ++index) {
+    const uint64_t committed_tick = inspect_arena().committed_tick();
+    EXPECT_GE(committed_tick, tick);
+    // One tick may have been in flight, and a new leader closes one at once.
+    EXPECT_LE(committed_tick, tick + 2 + (simulation.get_time() - restarted_at) / kTickPeriod);
+    simulation.run_for(100ms);
+  }
   watch_arena();
   expect_full_tick_rate(2s);
   EXPECT_EQ(get_status().replica_set_version(), version);
