@@ -32,7 +32,7 @@ struct CountingIterator {
   using reference = const char&;
   // NOLINTEND(readability-identifier-naming)
 
-  const char* position;
+  std::string_view::const_iterator position;
   LineCounter* counter;
 
   reference operator*() const { return *position; }
@@ -51,8 +51,8 @@ struct CountingIterator {
 class TreeBuilder final : public nlohmann::json_sax<Json> {
  public:
   Result<JsonNode> parse_document(std::string_view document) {
-    const CountingIterator begin{document.data(), &counter_};
-    const CountingIterator end{document.data() + document.size(), &counter_};
+    const CountingIterator begin{document.begin(), &counter_};
+    const CountingIterator end{document.end(), &counter_};
     if (!Json::sax_parse(begin, end, this)) {
       return make_error(ErrorCode::kMalformed, "line {}: {}", counter_.token_line, error_);
     }

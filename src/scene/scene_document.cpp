@@ -98,9 +98,9 @@ void read_rover_placement(const FieldReader& root, world::Scene& scene) {
 
 /// Returns the field that defines the shape.
 FieldReader read_shape(const FieldReader& body, physics::Shape& shape) {
-  const FieldReader radius = body.get_member("radius");
-  const FieldReader size = body.get_member("size");
-  const FieldReader vertices = body.get_member("vertices");
+  FieldReader radius = body.get_member("radius");
+  FieldReader size = body.get_member("size");
+  FieldReader vertices = body.get_member("vertices");
   if (int{radius.is_present()} + int{size.is_present()} + int{vertices.is_present()} != 1) {
     body.fail("expected exactly one of radius, size and vertices");
   }

@@ -40,6 +40,7 @@ void fill_square_floor(SceneSize size, double pitch, SceneBuilder& builder) {
   const uint32_t side = compute_square_side(size.body_count + size.rover_count);
   builder.make_top_down(std::max(kHalfExtentMin, pitch * side / 2 + 0.3));
   std::vector<Point> cells;
+  cells.reserve(size_t{side} * side);
   for (uint32_t index = 0; index < side * side; ++index) {
     cells.push_back(
         {locate_cell(index % side, side, pitch), locate_cell(index / side, side, pitch)});

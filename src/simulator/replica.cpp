@@ -162,8 +162,12 @@ std::optional<JobPlan> Replica::prepare_job() {
   return plan;
 }
 
-JobPlan Replica::prepare_ticks() {
+void Replica::update_liveness() {
   is_live_ = queue_.get_lag() <= (is_live_ ? kBackgroundLagTicks : kLiveLagTicks);
+}
+
+JobPlan Replica::prepare_ticks() {
+  update_liveness();
   const Duration cost_max = is_live_ ? kLiveJobCostMax : kBackgroundJobCostMax;
   const Tick first_tick = planned_tick_.next();
   JobPlan plan{is_live_ ? JobClass::kLive : JobClass::kBackground};
@@ -235,6 +239,7 @@ void Replica::finish_load() {
 void Replica::finish_ticks() {
   const Duration cost = job_.tick_duration / static_cast<int64_t>(job_.outputs.size());
   tick_cost_ += (cost - tick_cost_) / 4;
+  update_liveness();
   is_idle_ = job_.producer->get_world().is_idle();
   const Tick first_tick = job_.outputs.front().tick;
   for (TickOutput& output : job_.outputs) {

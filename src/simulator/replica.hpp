@@ -69,6 +69,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   /// Requests a job or a fetch, if there is anything to do.
   void advance();
   [[nodiscard]] bool can_save_snapshot() const;
+  void update_liveness();
   JobPlan prepare_ticks();
   void finish_load();
   void finish_ticks();

@@ -189,6 +189,17 @@ TEST_F(SimulatorRole, LateSubscriberGetsRingAndMatchingSnapshot) {
       view::parse_frame_header(get_log().arena.get_record({200}).frame).value());
 }
 
+TEST_F(SimulatorRole, RebuiltReplicaOfStalledArenaServesSnapshot) {
+  commit_ticks(50);
+  get_log().verified_tick = Tick{50};
+  assign_replicas();
+  router_->request_snapshot(kArenaId, ReplicaId{1});
+  simulation_.run_for(100ms);
+  ASSERT_EQ(router_->received.snapshots_size(), 1);
+  EXPECT_EQ(view::parse_frame_header(router_->received.snapshots(0).snapshot()).value().tick,
+            Tick{50});
+}
+
 TEST_F(SimulatorRole, EndsSubscriptionsOfReplicasThatItDoesNotHost) {
   assign_replicas();
   router_->subscribe(kArenaId, ReplicaId{7}, Tick{1});
