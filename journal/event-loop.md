@@ -74,7 +74,8 @@ queue is behind, so waiting clients stay in the kernel's backlog.
 A stream in its handshake is invisible to the HTTP server's connection limit, so silent clients could
 have used up all file descriptors for 10 s. At 512 handshakes a loop now stops accepting and applies a
 2 s timeout. Evicting the oldest at once would be simpler, but in a real surge it would drop clients
-that are merely slow.
+that are merely slow. At first the shorter timeout also ended outgoing handshakes of the same loop,
+which failed its test in 20 of 150 runs; it now applies to accepted streams only.
 
 With TLS, killing a router that carried about 2,150 viewers (two routers on four cores, machine load
 average 40-55) had them live again in 1.1, 1.3, 1.3, 1.3 and 3.4 s. I suspected that a fixed 300 us

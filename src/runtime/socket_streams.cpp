@@ -20,6 +20,7 @@ constexpr Duration kHandshakeTimePerIteration = 300us;
 /// Per iteration: each accepted stream brings a request that costs several times its accept.
 constexpr int kAcceptCountMax = 8;
 constexpr Duration kAcceptRetryDelay = 500ms;
+/// For accepted streams. The caller of connect() has its own timeout.
 constexpr Duration kHandshakeTimeout = 10s;
 /// Handlers cannot count streams that are still in a handshake, so they have their own limit. At
 /// the limit, accepts pause and the timeout is shorter.
@@ -145,6 +146,7 @@ void SocketStreams::accept_connection(Listener& listener) {
   if (listener.options.uses_tls) {
     stream.tls = tls_context_.make_server_session();
     ++server_handshake_count_;
+    handshake_timeouts_.push_back({get_time() + kHandshakeTimeout, stream.id});
   }
   start_stream(stream);
 }
@@ -215,7 +217,6 @@ void SocketStreams::start_stream(Stream& stream) {
   if (SystemError error; stream.socket.non_blocking(true, error)) {
     end_stream(stream, error);
   } else if (stream.tls) {
-    handshake_timeouts_.push_back({get_time() + kHandshakeTimeout, stream.id});
     handshake_queue_.push_back(stream.id);
   } else {
     stream.is_open = true;
