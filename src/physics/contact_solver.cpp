@@ -1,7 +1,6 @@
 #include "physics/contact_solver.hpp"
 
 #include <cstdlib>
-#include <utility>
 
 #include "physics/simd_targets.hpp"
 
@@ -370,9 +369,8 @@ struct BatchSolver {
         min(round_shift<kFixedFractionBits>(normal_impulse * batch.friction), kContactImpulseMax);
     const IntVector tangent_impulse =
         clamp_magnitude(batch.tangent_impulse - scale(tangent_velocity, batch.tangent_mass), limit);
-    apply_impulses<true>(batch, twists, changes,
-                         tangent_impulse - std::exchange(batch.tangent_impulse, tangent_impulse),
-                         bodies);
+    apply_impulses<true>(batch, twists, changes, tangent_impulse - batch.tangent_impulse, bodies);
+    batch.tangent_impulse = tangent_impulse;
   }
 };
 

@@ -19,6 +19,9 @@ namespace tickarena::physics::HWY_NAMESPACE {
 
 // IntVector: one int32 per lane. Mask: one bool per lane. WideVector: one int64 per lane.
 // RowVectors: one row of four int32 per lane, transposed into four vectors.
+//
+// Never pass these to a standard function template. It is compiled for the baseline instruction
+// set, so unless it is inlined it uses another calling convention for wide vectors.
 
 #if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
 
