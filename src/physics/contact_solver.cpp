@@ -26,7 +26,8 @@ constexpr int32_t kGapSpeedMax = to_q<kImpulseFractionBits>(512);
 /// Slower impacts are inelastic. So are those slower than three steps of gravity, which lets a
 /// bouncing body come to rest.
 constexpr Fixed kBounceSpeedMin = to_fixed(0.05);
-constexpr int kRestitutionIterationCount = 4;
+/// Each pass carries an impact at least one body further along a row of touching bodies.
+constexpr int kBouncePassCountMax = 5;
 
 struct Arms {
   IntVector a, b;
@@ -56,10 +57,6 @@ struct ContactBatch {
   IntVector friction;
   IntVector tangent_impulse;
   IntVector restitution;
-  /// The normal velocity before the first impulse; zero if the point does not bounce.
-  IntVector impact_velocities[kPointCount];
-  /// Non-zero once a point has had an impulse.
-  IntVector impulse_bits;
 };
 
 struct TwistPair {
@@ -109,7 +106,7 @@ HWY_INLINE IntVector limit_speed(IntVector velocity) {
 }
 
 /// Adds the impulses to `velocities` and stores the result.
-template <bool kHasTangentImpulse, int kPointCount>
+template <int kPointCount>
 HWY_INLINE void apply_impulses(const ContactBatch<kPointCount>& batch, const TwistPair& velocities,
                                const IntVector (&normal_impulses)[kPointCount],
                                IntVector tangent_impulse, SolverBody* bodies) {
@@ -121,14 +118,10 @@ HWY_INLINE void apply_impulses(const ContactBatch<kPointCount>& batch, const Twi
     torque_a = torque_a + normal_impulses[1] * batch.points[1].arms.a;
     torque_b = torque_b + normal_impulses[1] * batch.points[1].arms.b;
   }
-  WideVector wide_x = normal_impulse * batch.normal.x;
-  WideVector wide_y = normal_impulse * batch.normal.y;
-  if constexpr (kHasTangentImpulse) {
-    wide_x = wide_x - tangent_impulse * batch.normal.y;
-    wide_y = wide_y + tangent_impulse * batch.normal.x;
-    torque_a = torque_a + tangent_impulse * batch.tangent_arms.a;
-    torque_b = torque_b + tangent_impulse * batch.tangent_arms.b;
-  }
+  const WideVector wide_x = normal_impulse * batch.normal.x - tangent_impulse * batch.normal.y;
+  const WideVector wide_y = normal_impulse * batch.normal.y + tangent_impulse * batch.normal.x;
+  torque_a = torque_a + tangent_impulse * batch.tangent_arms.a;
+  torque_b = torque_b + tangent_impulse * batch.tangent_arms.b;
   const IntVector x = round_shift<kConstraintToBodyShift>(wide_x);
   const IntVector y = round_shift<kConstraintToBodyShift>(wide_y);
   const IntVector x_a = scale(x, batch.share_a);
@@ -227,28 +220,8 @@ struct BatchPreparer {
         batch.point_couplings[0] = scale(coupling, batch.points[0].mass);
         batch.point_couplings[index] = scale(coupling, point.mass);
       }
-      batch.impact_velocities[index] = 0;
     }
-    batch.impulse_bits = 0;
-    if (get_lane_bits(batch.restitution > 0) != 0) {
-      workspace.has_restitution = true;
-      prepare_restitution(batch, state);
-    }
-  }
-
-  template <int kPointCount>
-  static HWY_INLINE void prepare_restitution(ContactBatch<kPointCount>& batch, const State& state) {
-    const Vector2 gravity = state.settings.gravity;
-    const Fixed threshold = std::max(
-        kBounceSpeedMin, 3 * (std::abs(gravity.x) + std::abs(gravity.y)) / kStepsPerSecond);
-    const TwistPair velocities = load_twists(batch, state.bodies.data(), &Body::motion);
-    const WideVector linear = project_linear(velocities, batch.normal);
-    for (int index = 0; index < kPointCount; ++index) {
-      const IntVector velocity = add_spin(linear, velocities, batch.points[index].arms);
-      const Mask is_fast = velocity < -(threshold >> (kFixedFractionBits - kImpulseFractionBits));
-      batch.impact_velocities[index] =
-          select(mask_and(is_fast, batch.restitution > 0), velocity, 0);
-    }
+    workspace.has_restitution |= get_lane_bits(batch.restitution > 0) != 0;
   }
 };
 
@@ -260,8 +233,8 @@ struct BatchWarmStarter {
     for (int index = 0; index < kPointCount; ++index) {
       impulses[index] = batch.points[index].impulse;
     }
-    apply_impulses<true>(batch, load_twists(batch, bodies, &SolverBody::velocity), impulses,
-                         batch.tangent_impulse, bodies);
+    apply_impulses(batch, load_twists(batch, bodies, &SolverBody::velocity), impulses,
+                   batch.tangent_impulse, bodies);
   }
 };
 
@@ -316,31 +289,41 @@ HWY_INLINE void solve_normals(ContactBatch<kPointCount>& batch,
   }
 }
 
-/// Records the velocities at which the points approach until the first impulse.
 template <int kPointCount>
-HWY_INLINE void track_impact(ContactBatch<kPointCount>& batch,
-                             const IntVector (&velocities)[kPointCount]) {
-  for (const PointConstraint& point : batch.points) {
-    batch.impulse_bits = batch.impulse_bits | point.impulse;
+HWY_INLINE void update_separations(ContactBatch<kPointCount>& batch, const SolverBody* bodies) {
+  const TwistPair displacements = load_twists(batch, bodies, &SolverBody::displacement);
+  const WideVector linear = project_linear(displacements, batch.normal);
+  for (PointConstraint& point : batch.points) {
+    point.separation = point.initial_separation + add_spin(linear, displacements, point.arms);
   }
-  for (int index = 0; index < kPointCount; ++index) {
-    IntVector& impact_velocity = batch.impact_velocities[index];
-    const Mask is_approaching = mask_and(is_equal(batch.impulse_bits, 0), impact_velocity < 0);
-    impact_velocity = select(is_approaching, min(velocities[index], 0), impact_velocity);
+}
+
+/// Returns the tangent impulse, starting from `tangent_impulse`, that stops the sliding which
+/// remains after the normal impulses change by `changes`, as far as friction under `normal_impulse`
+/// can.
+template <int kPointCount>
+HWY_INLINE IntVector solve_friction(const ContactBatch<kPointCount>& batch, const TwistPair& twists,
+                                    const IntVector (&changes)[kPointCount],
+                                    IntVector normal_impulse, IntVector tangent_impulse) {
+  WideVector coupled = changes[0] * batch.points[0].tangent_coupling;
+  if constexpr (kPointCount == 2) {
+    coupled = coupled + changes[1] * batch.points[1].tangent_coupling;
   }
+  const IntVector velocity = add_spin(project_linear(twists, {-batch.normal.y, batch.normal.x}),
+                                      twists, batch.tangent_arms) +
+                             round_shift<kCouplingFractionBits>(coupled);
+  const IntVector limit =
+      min(round_shift<kFixedFractionBits>(normal_impulse * batch.friction), kContactImpulseMax);
+  return clamp_magnitude(tangent_impulse - scale(velocity, batch.tangent_mass), limit);
 }
 
 template <SolverPass kPass>
 struct BatchSolver {
   template <int kPointCount>
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
-                             SolverBody* bodies, bool has_restitution) const {
+                             SolverBody* bodies) const {
     if constexpr (kPass == SolverPass::kRelax) {
-      const TwistPair displacements = load_twists(batch, bodies, &SolverBody::displacement);
-      const WideVector linear = project_linear(displacements, batch.normal);
-      for (PointConstraint& point : batch.points) {
-        point.separation = point.initial_separation + add_spin(linear, displacements, point.arms);
-      }
+      update_separations(batch, bodies);
     }
     const TwistPair twists = load_twists(batch, bodies, &SolverBody::velocity);
     const WideVector linear = project_linear(twists, batch.normal);
@@ -348,72 +331,73 @@ struct BatchSolver {
     for (int index = 0; index < kPointCount; ++index) {
       velocities[index] = add_spin(linear, twists, batch.points[index].arms);
     }
-    if (has_restitution) {
-      track_impact(batch, velocities);
-    }
-
     IntVector changes[kPointCount];
     solve_normals<kPass>(batch, velocities, changes);
-    IntVector normal_impulse = batch.points[0].impulse;
-    WideVector coupled = changes[0] * batch.points[0].tangent_coupling;
-    if constexpr (kPointCount == 2) {
-      normal_impulse = normal_impulse + batch.points[1].impulse;
-      coupled = coupled + changes[1] * batch.points[1].tangent_coupling;
-    }
-
-    const IntVector tangent_velocity =
-        add_spin(project_linear(twists, {-batch.normal.y, batch.normal.x}), twists,
-                 batch.tangent_arms) +
-        round_shift<kCouplingFractionBits>(coupled);
-    const IntVector limit =
-        min(round_shift<kFixedFractionBits>(normal_impulse * batch.friction), kContactImpulseMax);
+    const IntVector normal_impulse =
+        batch.points[0].impulse + (kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0);
     const IntVector tangent_impulse =
-        clamp_magnitude(batch.tangent_impulse - scale(tangent_velocity, batch.tangent_mass), limit);
-    apply_impulses<true>(batch, twists, changes, tangent_impulse - batch.tangent_impulse, bodies);
+        solve_friction(batch, twists, changes, normal_impulse, batch.tangent_impulse);
+    apply_impulses(batch, twists, changes, tangent_impulse - batch.tangent_impulse, bodies);
     batch.tangent_impulse = tangent_impulse;
   }
 };
 
-/// Makes each point that was hit leave at its impact speed times the restitution. These impulses
-/// are not kept for warm starting.
-template <int kPointCount>
-HWY_INLINE void apply_restitution(ContactBatch<kPointCount>& batch, SolverBody* bodies) {
-  const TwistPair twists = load_twists(batch, bodies, &SolverBody::velocity);
-  const WideVector linear = project_linear(twists, batch.normal);
-  IntVector needed_impulses[kPointCount];
-  IntVector impulses[kPointCount];
-  for (int index = 0; index < kPointCount; ++index) {
-    const PointConstraint& point = batch.points[index];
-    batch.impulse_bits = batch.impulse_bits | point.impulse;
-    const IntVector target =
-        -round_shift<kFixedFractionBits>(batch.impact_velocities[index] * batch.restitution);
-    // A point that is still apart must not bounce merely because the other one was hit.
-    const IntVector gap = max(point.separation, 0);
-    needed_impulses[index] = scale(target - add_spin(linear, twists, point.arms), point.mass);
-    batch.impact_velocities[index] =
-        select(gap + batch.impact_velocities[index] < 0, batch.impact_velocities[index], 0);
-    impulses[index] = 0;
-  }
-  for (int step = 0; step < (kPointCount == 1 ? 1 : 2 * kRestitutionIterationCount); ++step) {
-    const int index = step % kPointCount;
-    IntVector impulse = needed_impulses[index];
-    if constexpr (kPointCount == 2) {
-      impulse = impulse - apply_coupling(impulses[1 - index], batch.point_couplings[index]);
+struct BouncePass {
+  SolverBody* bodies;
+  /// In the format of a constraint's velocity.
+  int32_t speed_min;
+  bool has_bounced = false;
+};
+
+/// Resolves each impact that would happen within the next substep as a collision of two free
+/// bodies.
+struct BatchBouncer {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
+                             BouncePass& pass) const {
+    if (get_lane_bits(batch.restitution > 0) == 0) {
+      return;
     }
-    const Mask is_bouncing = mask_and(batch.impulse_bits > 0, batch.impact_velocities[index] < 0);
-    impulses[index] = select(is_bouncing, clamp(impulse, 0, kContactImpulseMax), 0);
+    update_separations(batch, pass.bodies);
+    const TwistPair twists = load_twists(batch, pass.bodies, &SolverBody::velocity);
+    const WideVector linear = project_linear(twists, batch.normal);
+    IntVector needed_impulses[kPointCount];
+    IntVector impulse_limits[kPointCount];
+    IntVector impulses[kPointCount];
+    for (int index = 0; index < kPointCount; ++index) {
+      const PointConstraint& point = batch.points[index];
+      const IntVector speed = -add_spin(linear, twists, point.arms);
+      const Mask is_hit =
+          mask_and(speed > max(point.separation, pass.speed_min), batch.restitution > 0);
+      needed_impulses[index] = scale(
+          round_shift<kFixedFractionBits>(speed * (batch.restitution + kFixedOne)), point.mass);
+      impulse_limits[index] = select(is_hit, kContactImpulseMax, 0);
+      impulses[index] = clamp(needed_impulses[index], 0, impulse_limits[index]);
+    }
+    if (get_lane_bits((impulse_limits[0] | impulse_limits[kPointCount - 1]) > 0) == 0) {
+      return;
+    }
+    pass.has_bounced = true;
+    if constexpr (kPointCount == 2) {
+      for (const int index : {1, 0, 1, 0, 1, 0, 1}) {
+        impulses[index] =
+            clamp(needed_impulses[index] -
+                      apply_coupling(impulses[1 - index], batch.point_couplings[index]),
+                  0, impulse_limits[index]);
+      }
+    }
+    const IntVector normal_impulse =
+        impulses[0] + (kPointCount == 2 ? impulses[kPointCount - 1] : 0);
+    apply_impulses(batch, twists, impulses,
+                   solve_friction(batch, twists, impulses, normal_impulse, 0), pass.bodies);
   }
-  apply_impulses<false>(batch, twists, impulses, 0, bodies);
-}
+};
 
 struct BatchFinisher {
   template <int kPointCount>
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch,
                              std::span<const uint32_t> contact_indices, State& state,
                              Workspace& workspace) const {
-    if (workspace.has_restitution) {
-      apply_restitution(batch, workspace.solver_bodies.data());
-    }
     const BatchSources sources(state, workspace.graph, contact_indices);
     store_rows({load_rows(sources.pairs).x, batch.tangent_impulse, batch.points[0].impulse,
                 kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0},
@@ -440,11 +424,23 @@ void warm_start_batches(Workspace& workspace) {
 
 void solve_batches(Workspace& workspace, SolverPass pass) {
   SolverBody* const bodies = workspace.solver_bodies.data();
-  const bool has_restitution = workspace.has_restitution;
   if (pass == SolverPass::kPush) {
-    for_each_batch(workspace, BatchSolver<SolverPass::kPush>(), bodies, has_restitution);
+    for_each_batch(workspace, BatchSolver<SolverPass::kPush>(), bodies);
   } else {
-    for_each_batch(workspace, BatchSolver<SolverPass::kRelax>(), bodies, has_restitution);
+    for_each_batch(workspace, BatchSolver<SolverPass::kRelax>(), bodies);
+  }
+}
+
+void bounce_batches(const Settings& settings, Workspace& workspace) {
+  const Fixed gravity = std::abs(settings.gravity.x) + std::abs(settings.gravity.y);
+  const Fixed speed_min = std::max(kBounceSpeedMin, 3 * gravity / kStepsPerSecond);
+  for (int count = 0; count < kBouncePassCountMax; ++count) {
+    BouncePass pass{workspace.solver_bodies.data(),
+                    speed_min >> (kFixedFractionBits - kImpulseFractionBits)};
+    for_each_batch(workspace, BatchBouncer(), pass);
+    if (!pass.has_bounced) {
+      break;
+    }
   }
 }
 
@@ -461,6 +457,7 @@ namespace tickarena::physics {
 HWY_EXPORT(prepare_batches);
 HWY_EXPORT(warm_start_batches);
 HWY_EXPORT(solve_batches);
+HWY_EXPORT(bounce_batches);
 HWY_EXPORT(finish_batches);
 
 void prepare_contacts(const State& state, Workspace& workspace) {
@@ -473,6 +470,10 @@ void warm_start_contacts(Workspace& workspace) {
 
 void solve_contacts(Workspace& workspace, SolverPass pass) {
   HWY_DYNAMIC_DISPATCH(solve_batches)(workspace, pass);
+}
+
+void bounce_contacts(const Settings& settings, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(bounce_batches)(settings, workspace);
 }
 
 void finish_contacts(State& state, Workspace& workspace) {

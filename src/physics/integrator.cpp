@@ -143,7 +143,7 @@ void refit_box_batches(State& state) {
 void load_body_batches(const State& state, Workspace& workspace) {
   workspace.body_batches.reserve_bytes((state.moved_body_count / kLaneCount + 1) *
                                        sizeof(BodyBatch));
-  const Field field(state.settings);
+  const Vector2 gravity = Field(state.settings).gravity;
   const Body* const bodies = state.bodies.data();
   auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
@@ -157,17 +157,16 @@ void load_body_batches(const State& state, Workspace& workspace) {
     batch->inner_radius = traits.x;
     batch->spin_max = traits.y;
     batch->dynamic_mask = traits.z;
-    batch->acceleration = {(activity.x + field.gravity.x) & traits.z,
-                           (activity.y + field.gravity.y) & traits.z, activity.z & traits.z};
+    batch->acceleration = {(activity.x + gravity.x) & traits.z, (activity.y + gravity.y) & traits.z,
+                           activity.z & traits.z};
     batch->rest_step_count = activity.w;
     batch->displacement = {0, 0, 0};
     batch->start_position = {transform.x, transform.y};
     batch->start_angle = motion.w;
     batch->inverse_gyration_radius = extent.z;
     batch->spin_leverage = extent.w;
-    const TwistVector velocity = batch->free_velocity =
-        compute_free_velocity(*batch, motion, field);
-    store_rows({velocity.x, velocity.y, velocity.spin, 0},
+    batch->free_velocity = {motion.x, motion.y, motion.z};
+    store_rows({motion.x, motion.y, motion.z, 0},
                locate_rows(workspace.solver_bodies.data(), &SolverBody::velocity, indices));
   }
 }
@@ -185,6 +184,17 @@ void accelerate_body_batches(const State& state, Workspace& workspace) {
                 clamp_magnitude(next.y + velocity.y - previous.y, kSolverSpeedMax),
                 clamp_magnitude(next.spin + velocity.z - previous.spin, kSolverSpeedMax), 0},
                rows);
+  }
+}
+
+/// Exchanges each free velocity with the change that the constraints have caused since.
+void toggle_body_batches(const State& state, Workspace& workspace) {
+  auto* batch = workspace.body_batches.get_elements<BodyBatch>();
+  for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
+    const RowVectors velocity = load_rows(locate_rows(
+        workspace.solver_bodies.data(), &SolverBody::velocity, &state.moved_bodies[first]));
+    TwistVector& free = batch->free_velocity;
+    free = {velocity.x - free.x, velocity.y - free.y, velocity.z - free.spin};
   }
 }
 
@@ -301,6 +311,7 @@ namespace tickarena::physics {
 HWY_EXPORT(refit_box_batches);
 HWY_EXPORT(load_body_batches);
 HWY_EXPORT(accelerate_body_batches);
+HWY_EXPORT(toggle_body_batches);
 HWY_EXPORT(displace_body_batches);
 HWY_EXPORT(move_body_batches);
 HWY_EXPORT(store_body_batches);
@@ -316,6 +327,10 @@ void begin_integration(const State& state, Workspace& workspace) {
 
 void begin_substep(const State& state, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(accelerate_body_batches)(state, workspace);
+}
+
+void toggle_warm_start_tracking(const State& state, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(toggle_body_batches)(state, workspace);
 }
 
 void integrate_displacements(const State& state, Workspace& workspace) {

@@ -8,12 +8,16 @@ namespace tickarena::physics {
 /// Replaces each box that would not contain its body during this step, and marks the body unpaired.
 void refit_boxes(State& state);
 
-/// Writes the velocities of the first substep to `workspace`.
+/// Writes the velocities to `workspace`.
 void begin_integration(const State& state, Workspace& workspace);
 
-/// Starts a later substep: applies forces and damping, and repeats the velocity change that the
+/// Applies forces and damping, and repeats the velocity change that the
 /// constraints caused in the previous substep. That warm starts them without visiting them.
 void begin_substep(const State& state, Workspace& workspace);
+
+/// Velocity changes between two calls count as part of the free motion: begin_substep() does not
+/// repeat them.
+void toggle_warm_start_tracking(const State& state, Workspace& workspace);
 
 /// Adds the present velocities to the displacements.
 void integrate_displacements(const State& state, Workspace& workspace);

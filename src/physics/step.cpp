@@ -43,14 +43,23 @@ void build_contact_graph(State& state, ContactGraph& graph) {
   graph.build_groups();
 }
 
+void apply_restitution(const State& state, Workspace& workspace) {
+  if (workspace.has_restitution) {
+    toggle_warm_start_tracking(state, workspace);
+    bounce_contacts(state.settings, workspace);
+    toggle_warm_start_tracking(state, workspace);
+  }
+}
+
 void solve_constraints(State& state, Workspace& workspace) {
   prepare_joints(state, workspace);
   prepare_contacts(state, workspace);
   begin_integration(state, workspace);
-  warm_start_contacts(workspace);
+  apply_restitution(state, workspace);
   for (int substep = 0; substep < kSubstepCount; ++substep) {
-    if (substep > 0) {
-      begin_substep(state, workspace);
+    begin_substep(state, workspace);
+    if (substep == 0) {
+      warm_start_contacts(workspace);
     }
     warm_start_joints(workspace);
     solve_joints(workspace, SolverPass::kPush);
@@ -59,6 +68,7 @@ void solve_constraints(State& state, Workspace& workspace) {
     if (workspace.joint_batch_count != 0 || substep == kSubstepCount - 1) {
       update_transforms(state, workspace);
     }
+    apply_restitution(state, workspace);
     update_joint_rows(state, workspace);
     solve_joints(workspace, SolverPass::kRelax);
     solve_contacts(workspace, SolverPass::kRelax);

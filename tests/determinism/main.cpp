@@ -1,4 +1,4 @@
-// Usage: physics_determinism verify [INSTRUCTION_SET]
+// Usage: physics_determinism verify|verify-short [INSTRUCTION_SET]
 //        physics_determinism list
 //        physics_determinism fuzz FIRST_SEED SEED_COUNT
 
@@ -46,7 +46,7 @@ uint64_t compute_run_hash(const PinnedRun& run) {
   return hash_bytes(save_engine(engine), hash + stream.get_result_hash());
 }
 
-bool verify_pinned_runs(const std::string& instruction_set) {
+bool verify_pinned_runs(const std::string& instruction_set, uint32_t tick_count_max) {
   if (const Result<void> result = select_instruction_set(instruction_set); !result) {
     fmt::print(stderr, "{}\n", result.error().message);
     return false;
@@ -54,6 +54,9 @@ bool verify_pinned_runs(const std::string& instruction_set) {
   TICKARENA_ASSERT_EQ(get_instruction_set(), instruction_set);
   bool is_equal = true;
   for (const PinnedRun& run : kPinnedRuns) {
+    if (run.tick_count > tick_count_max) {
+      continue;
+    }
     if (const uint64_t hash = compute_run_hash(run); hash != run.expected_hash) {
       fmt::print("{}: seed={} has hash={:#018x}, expected {:#018x}\n", instruction_set, run.seed,
                  hash, run.expected_hash);
@@ -118,11 +121,14 @@ bool run_command(const std::vector<std::string>& arguments) {
     }
     return true;
   }
-  if (!arguments.empty() && arguments.size() <= 2 && arguments[0] == "verify") {
-    return verify_pinned_runs(arguments.size() == 2 ? arguments[1] : get_instruction_set());
+  if (!arguments.empty() && arguments.size() <= 2 &&
+      (arguments[0] == "verify" || arguments[0] == "verify-short")) {
+    return verify_pinned_runs(arguments.size() == 2 ? arguments[1] : get_instruction_set(),
+                              arguments[0] == "verify" ? UINT32_MAX : kShortRunTickCountMax);
   }
-  fmt::print(stderr,
-             "expected one of: verify [INSTRUCTION_SET], list, fuzz FIRST_SEED SEED_COUNT\n");
+  fmt::print(
+      stderr,
+      "expected one of: verify|verify-short [INSTRUCTION_SET], list, fuzz FIRST_SEED SEED_COUNT\n");
   return false;
 }
 

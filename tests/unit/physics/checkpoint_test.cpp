@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <thread>
 
 #include "determinism/command_stream.hpp"
@@ -120,6 +121,18 @@ TEST(Checkpoint, EveryTruncationAndAnExtraByteAreRefused) {
     ASSERT_EQ(result.error().code, ErrorCode::kCorruptData);
   }
   EXPECT_FALSE(Engine::load(checkpoint + "x").has_value());
+}
+
+// The file holds Replica(Profile::kHeap, 31, 100) after 170 ticks, as engine version 1 saved it.
+TEST(Checkpoint, RecordingOfEngineVersionOneStillLoadsAndContinues) {
+  std::ifstream file(TICKARENA_PHYSICS_RECORDING, std::ios::binary);
+  const Bytes checkpoint{std::istreambuf_iterator<char>(file), {}};
+  Engine engine = Engine::load(checkpoint).value();
+  EXPECT_TRUE(save_engine(engine) == checkpoint);
+  for (int step = 0; step < 600; ++step) {
+    engine.step();
+  }
+  EXPECT_EQ(engine.compute_hash(), 0x74eee5ae6b7c3438U);
 }
 
 TEST(Checkpoint, OtherEngineVersionIsRefused) {

@@ -109,8 +109,63 @@ TEST(Mechanics, BounceHeightIsRestitutionSquared) {
       world.engine.step();
       height = std::max(height, world.get_sample(ball).y - 0.2);
     }
-    EXPECT_NEAR(height, 3 * restitution * restitution, 0.05);
+    EXPECT_NEAR(height, 3 * restitution * restitution, 0.03);
   }
+}
+
+TEST(Mechanics, NewtonsCradlePassesTheImpactToTheLastBall) {
+  TestWorld world(kEmptySpace);
+  for (int index = 0; index < 7; ++index) {
+    world.add_body({.shape = make_ball(0.25),
+                    .position = to_fixed(index == 0 ? -1 : 0.5 * index, 0),
+                    .velocity = to_fixed(index == 0 ? 3 : 0, 0),
+                    .restitution = kFixedOne});
+  }
+  world.run_for(1);
+  for (BodyIndex index = 0; index < 7; ++index) {
+    EXPECT_NEAR(world.get_sample(index).velocity_x, index == 6 ? 3 : 0, 0.01);
+  }
+}
+
+TEST(Mechanics, ElasticGasKeepsItsEnergy) {
+  TestWorld world(kEmptySpace);
+  Random random(1);
+  for (int index = 0; index < 100; ++index) {
+    const int row = index / 10;
+    const double direction = 2 * pi * random.draw_fraction();
+    world.add_body({.shape = make_ball(0.2),
+                    .position = to_fixed(index % 10 - 4.5, row - 4.5),
+                    .velocity = to_fixed(3 * std::cos(direction), 3 * std::sin(direction)),
+                    .friction = 0,
+                    .restitution = kFixedOne});
+  }
+  for (const double offset : {-5.5, 5.5}) {
+    world.add_wall(make_crate(0.5, 6), offset, 0);
+    world.add_wall(make_crate(6, 0.5), 0, offset);
+  }
+  world.run_for(30);
+  double mean_square_speed = 0;
+  for (BodyIndex index = 0; index < 100; ++index) {
+    const Sample ball = world.get_sample(index);
+    mean_square_speed +=
+        (ball.velocity_x * ball.velocity_x + ball.velocity_y * ball.velocity_y) / 100;
+  }
+  EXPECT_NEAR(mean_square_speed, 9, 0.3);
+}
+
+TEST(Mechanics, PitOfBouncyBallsComesToRest) {
+  TestWorld world(kSideView);
+  world.add_floor();
+  world.add_wall(make_crate(0.5, 30), -5.5, 0);
+  world.add_wall(make_crate(0.5, 30), 5.5, 0);
+  for (int index = 0; index < 400; ++index) {
+    const int row = index / 16;
+    world.add_body({.shape = make_ball(0.2 + 0.01 * (index % 7)),
+                    .position = to_fixed(0.6 * (index % 16 - 7.5) + 0.1 * (row % 2), 1 + 0.6 * row),
+                    .restitution = to_fixed(0.8)});
+  }
+  world.run_for(20);
+  EXPECT_FALSE(world.engine.has_awake_bodies());
 }
 
 /// Returns the acceleration down a slope, measured between 1 s and 2 s.
