@@ -31,14 +31,14 @@ class FieldReader {
   }
 
   void read_fixed(std::string_view name, physics::Fixed& value) {
-    constexpr double kMagnitudeMax = INT32_MAX / physics::kFixedOne;
+    constexpr double kMagnitudeMax = INT32_MAX >> physics::kFixedFractionBits;
     if (const auto number = take_number(name, -kMagnitudeMax, kMagnitudeMax)) {
       value = physics::to_fixed(*number);
     }
   }
 
   void read_force(std::string_view name, physics::Force& value) {
-    constexpr double kMagnitudeMax = physics::kForceMax / physics::kForceOne;
+    constexpr double kMagnitudeMax = physics::kForceMax >> physics::kForceFractionBits;
     if (const auto number = take_number(name, -kMagnitudeMax, kMagnitudeMax)) {
       value = physics::to_force(*number);
     }
