@@ -35,7 +35,8 @@ Result<void> read_source(const ConnectionOptions& connection, const std::string&
                          const HistoryConsumer& consumer) {
   uint64_t arena_id = 0;
   const char* source_end = source.data() + source.size();
-  if (std::from_chars(source.data(), source_end, arena_id).ptr != source_end) {
+  if (const auto [end, error] = std::from_chars(source.data(), source_end, arena_id);
+      error != std::errc{} || end != source_end) {
     return read_history_file(source, consumer);
   }
   const auto client = connect_to_cluster(connection);

@@ -85,7 +85,7 @@ Result<Json> describe_cluster(LocalCluster& cluster) {
 }
 
 void print_description(const Json& description, const LocalClusterOptions& options) {
-  fmt::print("tickarena is up at {}: {} nodes, with data and logs in {}\n\n",
+  fmt::print("tickarena is up at {} with {} nodes. Data and logs are in {}\n\n",
              description.at("url").get<std::string>(), description.at("nodes").size(),
              options.data_directory.string());
   fmt::print("Links to arena {}, valid for {} days. The dashboard creates more arenas.\n\n",

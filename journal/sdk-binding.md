@@ -1,0 +1,58 @@
+# One client core for the browser, Node.js and Python
+
+## Problem
+
+Sessions, exactly-once commands, stale detection and the frame decoder are subtle, and the simulation
+tests exercise only the C++ copy. The SDKs must use that copy, and stay small.
+
+## The interface
+
+`src/binding` is a C interface without callbacks. The host reports input, polls, and takes events, each
+a JSON line with a payload. Commands go in as text (`force x=1.5 duration_ticks=6`).
+
+I considered two alternatives without building them. Imported callbacks would let application code
+re-enter the core in the middle of an update, and would need separate glue for WebAssembly and ctypes.
+Encoding commands in each host language would copy the byte layout, the fixed-point conversion and the
+range checks twice. With text, one parser rejects `x=NaN` and a misspelled field by name in both SDKs.
+The Python SDK then needed no C++ of its own.
+
+Python runs the core on a background thread for the asyncio API too. A student's controller that
+computes for a second would otherwise stop the probes and read a backlog afterwards.
+
+## The WebAssembly build
+
+| Change | Effect |
+|---|---|
+| First build, header-only fmt | 107 CPU-seconds |
+| fmt compiled once | 86 CPU-seconds |
+| A precompiled header of the standard library | 37 CPU-seconds |
+| Explicit exports instead of `--export-dynamic`, which exported 532 symbols, mostly of libc++ | 388 kB to 313 kB |
+| The stepper added, for replay | 549 kB |
+
+The times are from a machine that others were building on, and from before the stepper was added.
+Students download the stepper without using it. I accepted that to have one module.
+
+## The first browser replay differed at tick 1
+
+The live views were right, because decoding is scalar. The stepper's solver uses Highway, and in
+Highway 1.0.3 the signed `MulEven` for WebAssembly masks the even lanes instead of sign-extending them,
+so a product with a negative operand was wrong. It compiles without a warning. I first read the hash
+functions, expecting a `size_t` in hashed data; there was none. The fix is two `extmul` instructions.
+The SDK's tests now replay a pile in WebAssembly against the hashes of native replicas.
+
+## Cost of a controller
+
+The target is under 10 % of a core with 5,000 bodies. `node bench/clients/run.js` keeps 4,970 moving.
+
+| Version | TypeScript | Python |
+|---|---|---|
+| First, two runs | 12.6, 12.5 % | 10.8, 10.7 % |
+| No temporary arrays or name building per call; Python keeps its timer instead of replacing it on every frame; the first second is not measured | 9.8, 11.3, 10.9 % | 8.6, 10.0, 9.5 % |
+
+These changes were not measured separately, the load average was 25 to 63, and leaving out the first
+second flatters the second row. So the gain is uncertain, and TypeScript misses the target here.
+
+I expected decoding to dominate. In `perf`, the native library was 24 % of Python's time and the
+interpreter 52 %. In Node.js, WebAssembly took about 0.6 s of a 16 s profile, and the rest was spread
+thinly over streams, timers and event handling. That suggests code that runs 60 times a second with
+cold caches, with no single place to fix.

@@ -1,0 +1,42 @@
+# Drawing 5,000 bodies
+
+## Problem
+
+The page must draw 5,000 moving bodies smoothly on a small laptop. Spectators get up to four ticks in
+one write. The test machine has no GPU.
+
+## Design
+
+The core copies all bodies into one table of doubles per tick. The renderer lists every sprite anew from
+that table for each frame, in one PixiJS particle container. It keeps no object per crate or ball, so
+spawns, removals, resets, resyncs and replay jumps need no code of their own. With 4,970 moving bodies
+that takes 2.5 to 3.1 ms of script per frame, so I did not build the incremental version.
+
+A frame is skipped when the table and the camera are unchanged, which is most of the time in a lesson.
+
+Motion is interpolated between ticks, as far behind the newest tick as arrivals have recently been
+apart, and at most five ticks. A fixed buffer would have cost students three more ticks of latency for
+the spectators' sake. I could not judge smoothness by eye here: software WebGL reached 11 to 22 frames
+per second.
+
+## The canvas fallback drew no bodies
+
+All end-to-end tests passed, and the first benchmark reported 37 frames per second without WebGL, three
+times the WebGL figure. The screenshot showed an empty floor. PixiJS 8.24 crops a tinted sprite to its
+frame and then reads it at the frame's offset in the atlas, which is outside the crop. The fallback now
+gives each sprite its own texture, and runs at 14 to 17 frames per second. A test reads the pixels at a
+crate and a ball with both renderers.
+
+## What the screenshots changed
+
+- The toolbar at the bottom covered the heap in every arena with gravity. It is now at the left.
+- Plots of absolute position and energy showed a swinging pendulum as flat lines (0.6 J of 149 J). They
+  now show displacement, and energy above the lowest point.
+- The tick and hash changed ten times a second, too fast to compare between two windows. They now
+  change at every 30th tick, the same ticks on every page.
+
+## Identity
+
+The identity token is in `sessionStorage`, keyed by the link. `localStorage` would give two windows one
+rover, and no storage would give a new rover on every reload. The cost is that a closed tab loses its
+rover.
