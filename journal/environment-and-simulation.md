@@ -58,7 +58,10 @@ Wrong guesses on the way:
 - Seed 126 logged a wrong hash as verified. The product was right: the fault hook had only 16
   distinct displacements, and two replicas of a paused arena drew the same one. Two identical
   corruptions outvote the third replica by design. That is now a stated assumption, and the hook draws
-  from a wide range.
+  from a wide range. That was not enough: in seed 900 two replicas had the same sleeping body displaced
+  by different amounts, a rover passed through the vacated spot in both, and the hashes agreed because
+  a sleeper is hashed only when the scrub reaches it. It is again a faulty majority. A run now corrupts
+  an arena's sleepers on one simulator only; other corruptions still overlap freely.
 - With frames of about 40 bytes, no viewer ever filled its 64 KiB socket buffer, and no fault
   outlasted the 5 s timeouts. The count of runs per rare branch showed it. Runs now draw the buffer
   size from 512 bytes up, and one run in eight is four times as long.

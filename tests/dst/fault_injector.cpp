@@ -269,12 +269,18 @@ void FaultInjector::hang_disk() {
 // Simulators, routers and clocks.
 
 void FaultInjector::diverge_replica() {
-  if (const SimulatedNode& node = draw_node(NodeRole::kSimulator); node.is_running()) {
-    const auto fault = static_cast<ReplicaFault>(random_.draw_below(3));
-    const ArenaId arena_id = draw_participant().get_arena_id();
+  const auto fault = static_cast<ReplicaFault>(random_.draw_below(3));
+  const ArenaId arena_id = draw_participant().get_arena_id();
+  SimulatedNode* node = &draw_node(NodeRole::kSimulator);
+  // A corrupt sleeping body is not in the hash until the scrub reaches it. If two replicas have the
+  // same one displaced, they can agree on its absence from a collision: a faulty majority.
+  if (fault == ReplicaFault::kSleepingBody) {
+    node = sleeping_fault_nodes_.try_emplace(arena_id, node).first->second;
+  }
+  if (node->is_running()) {
     spdlog::info("FAULT corrupt arena {} on {} (ReplicaFault {})", arena_id,
-                 node.machine->get_host(), fmt::underlying(fault));
-    node.node->find_simulator()->inject_fault(fault, arena_id);
+                 node->machine->get_host(), fmt::underlying(fault));
+    node->node->find_simulator()->inject_fault(fault, arena_id);
   }
 }
 

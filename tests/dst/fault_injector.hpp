@@ -78,6 +78,7 @@ class FaultInjector {
   Instant next_fault_time_;
   std::multimap<Instant, Task> undos_;
   std::map<NodeId, DiskImage> old_images_;
+  std::map<ArenaId, SimulatedNode*> sleeping_fault_nodes_;
 };
 
 }  // namespace tickarena::dst
