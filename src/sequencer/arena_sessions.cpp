@@ -217,6 +217,8 @@ void ArenaSessions::expire_commands(Instant now) {
 void ArenaSessions::refuse_queued_command(const QueuedCommand& command, const Error& error) {
   if (const Connection* connection = find_connection(command.session_key, command.epoch)) {
     context_.node.connections.refuse_command(*connection, command.sequence, error);
+  } else {
+    rate_limiters_[command.session_key.first].refund_command();
   }
 }
 
@@ -236,6 +238,7 @@ void ArenaSessions::acknowledge_command(const pb::ProposedCommand& command, Tick
 }
 
 void ArenaSessions::fence_command(const pb::ProposedCommand& command) {
+  rate_limiters_[{command.participant_id()}].refund_command();
   if (Connection* connection = find_sender(command)) {
     context_.node.connections.close(
         *connection, {ErrorCode::kUnavailable,

@@ -26,6 +26,11 @@ void RateLimiter::allow_resend(Instant now) {
   token_count_ = reserve_token_count_;
 }
 
+void RateLimiter::refund_command() {
+  reserve_token_count_ = std::min(reserve_token_count_ + 1, kReserveCapacity);
+  token_count_ = std::min(token_count_ + 1, reserve_token_count_);
+}
+
 void RateLimiter::refill(Instant now) {
   const double added_count =
       std::chrono::duration<double>(now - refilled_at_.value_or(now)).count() * kTokensPerSecond;

@@ -17,6 +17,8 @@ class RateLimiter {
   /// Call when a session opens a later epoch. The client may then resend everything that it issued
   /// while it was cut off, so the burst may use all of the rate that the identity has not used.
   void allow_resend(Instant now);
+  /// Call for an admitted command that is dropped without an outcome, since it will be resent.
+  void refund_command();
 
  private:
   static constexpr double kReserveCapacity =

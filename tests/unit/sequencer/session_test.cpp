@@ -210,6 +210,21 @@ TEST_F(Sessions, ResendOfEveryUnresolvedCommandAfterFailoverIsNotRateLimited) {
   EXPECT_THAT(get_acknowledged_commands(handle), SizeIs(limits::kUnresolvedCommandCountMax));
 }
 
+TEST_F(Sessions, CommandsThatAreResentInSeveralEpochsCountOnceTowardTheRateLimit) {
+  start_cluster(0);
+  constexpr uint64_t kCommandCount = 250;
+  open_session({});
+  uint64_t sequence = 0;
+  for (uint32_t epoch = 2; epoch < 8; ++epoch) {
+    const auto& handle = open_session({.epoch = epoch});
+    for (uint64_t index = 0; index < kCommandCount; ++index) {
+      get_gateway().submit_command(handle, ++sequence);
+    }
+    simulation.run_for(1500ms);
+    EXPECT_THAT(handle.outcomes, IsEmpty()) << "epoch " << epoch;
+  }
+}
+
 TEST_F(Sessions, CommandIsRefusedWhenNoSimulatorExists) {
   start_cluster(0);
   const auto& handle = open_session({});
