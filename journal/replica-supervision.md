@@ -35,3 +35,13 @@ A simulator brackets the ticks of a suspect arena with notices, and an exit betw
 a crash by that arena. I first planned to suspend after three. But after the loss of all simulators
 every arena is suspect and all three simulators try them in the same order, so one further outage
 can produce three counts against an innocent arena. Suspension is permanent, so the threshold is six.
+
+## Pacing rebuilds
+
+On a quiet machine, `failover.json` showed tick gaps of 30, 69 and 50 ms around the simulator kill,
+against a target of 40. When the simulator returned, all 201 replicas were assigned within 100 ms,
+and each fetched its scene and history from the leaders' event loops. I suspected that burst, but
+could not confirm it: on the busy machine that I had, the generator itself ran 70 to 260 ms late.
+Replacements for arenas that still have two replicas are now 8 ms apart per sequencer. The cost is a
+longer time with two replicas: about 6 s for 2,000 arenas on three sequencers (derived). The gain is
+not measured.

@@ -27,6 +27,8 @@ struct NodeContext {
   Outbox<pb::WatchUpdate> watch_updates{network, Channel::kWatch};
   /// No partition that this node leads closes a tick earlier.
   Instant next_tick_deadline = kNever;
+  /// No arena that still has two replicas gets a replacement from this node earlier.
+  Instant next_repair_time{};
   /// The entry that is being applied. Shared, so that its memory stays in the CPU cache.
   pb::SequencerEntry parsed_entry;
 

@@ -24,6 +24,10 @@ constexpr Duration kRebuildTimeoutMax = 20min;
 constexpr uint64_t kCaughtUpTickCount = kTicksPerSecond / 2;
 constexpr uint64_t kLaggingTickCount = 3 * kTicksPerSecond;
 
+/// Spaces the rebuilds after the loss of one simulator, so that their fetches and loads do not
+/// arrive together and delay live ticks.
+constexpr Duration kRepairInterval = 8ms;
+
 constexpr Duration kFenceBackoffMin = 250ms;
 constexpr Duration kFenceBackoffMax = 8s;
 /// A fence that follows the previous one by more than this is not delayed.
@@ -105,10 +109,11 @@ std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_change(Instant now) {
   for (const Replica& replica : replicas_) {
     plan.node_ids.push_back(replica.node_id);
   }
-  size_t lost_count = 0;
+  const int lost_count = count_lost_replicas();
+  const bool is_repair = lost_count == 1 && replicas_.size() == kReplicaCount;
+  plan.may_replace_lost = !is_repair || verifier_.is_tied() || now >= node_.next_repair_time;
   for (Replica& replica : replicas_) {
     handle_replica(replica, assess_replica(replica, now), plan, now);
-    lost_count += node_.network.get_incarnation(replica.node_id) != replica.incarnation ? 1 : 0;
   }
   if (now >= fenced_at_ + fence_backoff_) {
     if (verifier_.is_tied() && plan.change.removed_replica_ids().empty()) {
@@ -124,6 +129,9 @@ std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_change(Instant now) {
   }
   if (plan.change.removed_replica_ids().empty() && plan.change.added_replicas().empty()) {
     return std::nullopt;
+  }
+  if (is_repair) {
+    node_.next_repair_time = now + kRepairInterval;
   }
   if (lost_count >= kQuorumSize) {
     mark_branch("sequencer.replica_majority_lost");
@@ -141,7 +149,8 @@ void ReplicaSupervisor::handle_replica(const Replica& replica, Health health, Pl
     case Health::kLagging:
     case Health::kDisconnected:
       // The replica may recover, which is cheaper than a rebuild on the same simulator.
-      if (add_replica(plan, verifier_.is_tied() || is_quorum_disconnected(), now)) {
+      if (plan.may_replace_lost &&
+          add_replica(plan, verifier_.is_tied() || is_quorum_disconnected(), now)) {
         mark_branch(health == Health::kLagging ? "sequencer.replica_lagging"
                                                : "sequencer.replica_disconnected");
         remove_replica(replica, plan);
@@ -159,8 +168,10 @@ void ReplicaSupervisor::handle_replica(const Replica& replica, Health health, Pl
       remove_replica(replica, plan);
       break;
     case Health::kRestarted:
-      mark_branch("sequencer.replica_restarted");
-      remove_replica(replica, plan);
+      if (plan.may_replace_lost) {
+        mark_branch("sequencer.replica_restarted");
+        remove_replica(replica, plan);
+      }
       break;
     case Health::kDiverged:
       mark_branch("sequencer.fence");
@@ -168,6 +179,12 @@ void ReplicaSupervisor::handle_replica(const Replica& replica, Health health, Pl
       fence_replica(replica, /*is_tie=*/false, plan, now);
       break;
   }
+}
+
+int ReplicaSupervisor::count_lost_replicas() const {
+  return static_cast<int>(std::ranges::count_if(replicas_, [&](const Replica& replica) {
+    return node_.network.get_incarnation(replica.node_id) != replica.incarnation;
+  }));
 }
 
 bool ReplicaSupervisor::is_quorum_disconnected() const {

@@ -59,10 +59,14 @@ class ReplicaSupervisor {
     /// The resulting replicas that can report hashes.
     int usable_count = 0;
     std::optional<NodeId> vacated_node_id;
+    /// False while the replacement of a lost replica waits for those of other arenas.
+    bool may_replace_lost = true;
   };
 
   Health assess_replica(Replica& replica, Instant now);
   void handle_replica(const Replica& replica, Health health, Plan& plan, Instant now);
+  /// Counts the replicas whose process is disconnected or has ended.
+  [[nodiscard]] int count_lost_replicas() const;
   [[nodiscard]] bool is_quorum_disconnected() const;
   static void remove_replica(const Replica& replica, Plan& plan);
   void fence_replica(const Replica& replica, bool is_tie, Plan& plan, Instant now);

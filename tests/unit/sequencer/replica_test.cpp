@@ -88,6 +88,33 @@ TEST_F(Replicas, DeadSimulatorIsReplacedWithoutLosingATick) {
   EXPECT_FALSE(has_replica_on(node_id));
 }
 
+TEST_F(Replicas, RebuildsArePacedUnlessArenasLackAMajority) {
+  constexpr size_t kArenaCount = 100;
+  start_cluster();
+  for (size_t index = 0; index < kArenaCount; ++index) {
+    arena_id = {create_arena(std::to_string(index)).arena().arena_id()};
+    open_session({});
+  }
+  simulation.run_for(1s);
+  const auto count_early_rebuilds = [&](const std::vector<NodeId>& restarted_ids) {
+    for (const NodeId node_id : restarted_ids) {
+      get_machine(node_id).kill_process();
+      start_node(node_id);
+    }
+    const auto& replicas = simulators.at(kFirstSimulatorId)->replicas;
+    wait_until([&] { return !replicas.empty(); });
+    simulation.run_for(200ms);
+    const size_t early_count = replicas.size();
+    simulation.run_for(2s);
+    EXPECT_THAT(replicas, SizeIs(kArenaCount));
+    return early_count;
+  };
+  EXPECT_LE(count_early_rebuilds({kFirstSimulatorId}), 30);
+  EXPECT_EQ(count_early_rebuilds(
+                {kFirstSimulatorId, kFirstSimulatorId.next(), kFirstSimulatorId.next().next()}),
+            kArenaCount);
+}
+
 TEST_F(Replicas, SilentOrLaggingReplicaIsReplaced) {
   start_cluster(4);
   watch_arena();
