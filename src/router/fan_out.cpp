@@ -12,6 +12,8 @@ using protocol::StreamState;
 /// Writes per slice: about 0.2 ms. Each kBytesPerWriteCost of a write count as one more.
 constexpr size_t kSliceCost = 20;
 constexpr size_t kBytesPerWriteCost = 16 << 10;
+/// Paced writes accumulate for this long, so that one wake-up makes many.
+constexpr Duration kPacedSliceInterval = 2ms;
 constexpr size_t kBuffersPerWriteMax = 64;
 /// While spectators are overdue, one write in this many still goes to a joining spectator.
 constexpr uint32_t kOverdueWritesPerCatchUp = 16;
@@ -137,17 +139,22 @@ void FanOut::schedule_catch_up(Viewer& viewer) {
   catch_up_queues_[viewer.priority].push_back(viewer);
 }
 
-bool FanOut::write_slice(Instant now) {
+Instant FanOut::write_slice(Instant now, uint32_t spectator_count) {
   for (size_t cost = 0; cost < kSliceCost;) {
     ViewerList* queue = select_queue(now);
     if (queue == nullptr) {
-      return false;
+      return live_queues_[kSpectatorPriority].empty()
+                 ? kNever
+                 : pacer_.get_next_write_time() + kPacedSliceInterval;
+    }
+    if (queue == &live_queues_[kSpectatorPriority]) {
+      pacer_.record_write(now, spectator_count);
     }
     Viewer& viewer = queue->front();
     queue->pop_front();
     cost += 1 + serve_viewer(viewer, now) / kBytesPerWriteCost;
   }
-  return true;
+  return now;
 }
 
 ViewerList* FanOut::select_queue(Instant now) {
@@ -158,10 +165,11 @@ ViewerList* FanOut::select_queue(Instant now) {
   }
   ViewerList& live_queue = live_queues_[kSpectatorPriority];
   ViewerList& catch_up_queue = catch_up_queues_[kSpectatorPriority];
+  const bool is_live_write_due = !live_queue.empty() && now >= pacer_.get_next_write_time();
   if (catch_up_queue.empty()) {
-    return live_queue.empty() ? nullptr : &live_queue;
+    return is_live_write_due ? &live_queue : nullptr;
   }
-  const bool serves_live_queue = !live_queue.empty() && is_overdue(live_queue.front(), now) &&
+  const bool serves_live_queue = is_live_write_due && is_overdue(live_queue.front(), now) &&
                                  ++overdue_write_count_ % kOverdueWritesPerCatchUp != 0;
   return serves_live_queue ? &live_queue : &catch_up_queue;
 }

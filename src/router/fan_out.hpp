@@ -5,13 +5,14 @@
 
 #include "net/websocket_transport.hpp"
 #include "router/audience.hpp"
+#include "router/spectator_pacer.hpp"
 
 namespace tickarena {
 
 /// Decides which viewer of a loop is written next, and what it gets.
 ///
 /// A write costs the same whatever its size, and each one carries all the ticks that its viewer
-/// lacks. So spectators get one write per tick while the loop keeps up, and otherwise several
+/// lacks. So spectators get one write per tick while there is CPU to spare, and otherwise several
 /// ticks per write, at evenly staggered times, without any setting.
 class FanOut {
  public:
@@ -32,9 +33,11 @@ class FanOut {
   /// Queues a viewer that has just subscribed, became writable or is due for a periodic snapshot.
   void schedule_catch_up(Viewer& viewer);
 
-  /// Makes the most urgent writes, few enough that a new tick is not kept waiting. Returns true if
-  /// more are due.
-  bool write_slice(Instant now);
+  /// Makes the most urgent writes, few enough that a new tick is not kept waiting. Returns the time
+  /// of the next slice. `spectator_count` is the number of spectators on this loop.
+  Instant write_slice(Instant now, uint32_t spectator_count);
+
+  SpectatorPacer& get_pacer() { return pacer_; }
 
  private:
   /// One buffer of a write, and the state of the viewer once the transport has taken it.
@@ -61,6 +64,7 @@ class FanOut {
   ViewerLists live_queues_;
   ViewerLists catch_up_queues_;
   uint32_t overdue_write_count_ = 0;
+  SpectatorPacer pacer_;
 
   /// The write being planned.
   std::vector<ByteView> buffers_;

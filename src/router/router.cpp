@@ -265,16 +265,16 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   }
 
   Instant poll() override {
-    if (const Instant now = context_.environment.get_time(); now >= next_advance_at_) {
+    const Instant now = context_.environment.get_time();
+    if (now >= next_advance_at_) {
       advance_feeds(now);
       next_advance_at_ = now + ArenaFeed::kAdvanceInterval;
     }
     for (size_t index = 0; index < loops_.size(); ++index) {
       if (std::vector<FeedUpdate>& updates = context_.pending_updates[index]; !updates.empty()) {
-        loops_[index].environment->post(
-            [&viewers = *loops_[index].viewers, batch = std::exchange(updates, {})] {
-              viewers.apply_updates(batch);
-            });
+        loops_[index].environment->post([&viewers = *loops_[index].viewers,
+                                         batch = std::exchange(updates, {}),
+                                         now] { viewers.apply_updates(batch, now); });
       }
     }
     context_.outbox.flush(context_.network);

@@ -53,7 +53,8 @@ Result<void> ViewerLoop::listen(const RouterOptions& options, bool shares_addres
                                                       .shares_address = shares_address});
 }
 
-void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates) {
+void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at) {
+  fan_out_.get_pacer().record_delay(environment_.get_time() - posted_at, quota_.get_count());
   for (const auto& [arena_id, event] : updates) {
     const auto found = audiences_.find(arena_id);
     if (found == audiences_.end()) {
@@ -123,7 +124,7 @@ Instant ViewerLoop::poll() {
     sweep_audiences(now);
     next_sweep_at_ = now + kSweepInterval;
   }
-  return fan_out_.write_slice(now) ? now : next_sweep_at_;
+  return std::min(fan_out_.write_slice(now, spectator_count_), next_sweep_at_);
 }
 
 Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
@@ -171,6 +172,7 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
     callbacks_.send_request({FeedRequest::Kind::kAddStudent, audience.arena_id});
   }
   ++audience.viewer_count;
+  spectator_count_ += viewer.priority == kSpectatorPriority;
   viewer.audience = &audience;
   if (audience.is_arena_missing) {
     return make_missing_arena_error(audience.arena_id);
@@ -261,7 +263,9 @@ void ViewerLoop::fail_viewer(StreamId stream_id, const Error& error) {
 }
 
 void ViewerLoop::remove_viewer(StreamId stream_id) {
-  if (Audience* audience = viewers_.at(stream_id).audience) {
+  const Viewer& viewer = viewers_.at(stream_id);
+  if (Audience* audience = viewer.audience) {
+    spectator_count_ -= viewer.priority == kSpectatorPriority;
     quota_.release();
     --audience->viewer_count;
     audience->emptied_at = environment_.get_time();

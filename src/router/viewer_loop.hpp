@@ -52,7 +52,7 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
              Callbacks callbacks);
 
   Result<void> listen(const RouterOptions& options, bool shares_address);
-  void apply_updates(const std::vector<FeedUpdate>& updates);
+  void apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at);
   /// Records that the router has a cluster map. `redirect_url` names another router with room, or
   /// is empty.
   void mark_ready(std::string redirect_url);
@@ -85,6 +85,7 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   FanOut fan_out_;
   std::unordered_map<ArenaId, Audience> audiences_;
   std::unordered_map<StreamId, Viewer> viewers_;
+  uint32_t spectator_count_ = 0;
   bool is_ready_ = false;
   std::string redirect_url_;
   Instant next_sweep_at_ = Instant::min();

@@ -82,7 +82,7 @@ TEST_F(Admission, FullRouterRefusesOrRedirectsSpectatorsAndKeepsRoomForStudents)
   simulation_.run_for(100ms);
   RecordingViewer& redirected = connect_viewer();
   ASSERT_TRUE(simulation_.run_until([&] { return redirected.is_closed; }, 1s));
-  EXPECT_EQ(redirected.redirect_url, "ws://node22:80/v1/view");
+  EXPECT_EQ(redirected.redirect_url, "ws://simulated-22:80/v1/view");
 
   join_viewer({.role = Role::kStudent}).close();
   first_viewer.close();

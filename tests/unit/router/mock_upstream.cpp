@@ -19,7 +19,7 @@ Message parse_message(ByteView bytes) {
 NodeLinks::NodeLinks(Environment& node_environment, const pb::NodeDescription& description)
     : environment(node_environment),
       network(environment, NodeId{description.node_id()}, "test"),
-      cluster(environment, network, description, {{NodeId{1}, "node1:1"}}) {
+      cluster(environment, network, description, {{NodeId{1}, "simulated-1:1"}}) {
   TICKARENA_ASSERT(network.listen(description.peer_address()).has_value());
 }
 

@@ -30,7 +30,7 @@ struct ReferenceStream {
   std::vector<Instant> closing_times;
 };
 
-/// The links and cluster view of one simulated node, whose host is "node<id>".
+/// The links and cluster view of one simulated node, whose host is "simulated-<id>".
 struct NodeLinks {
   NodeLinks(Environment& node_environment, const pb::NodeDescription& description);
 

@@ -132,7 +132,7 @@ int RouterFixture::count_source_snapshots() const {
 }
 
 std::string RouterFixture::get_host(NodeId node_id) {
-  return fmt::format("node{}", node_id);
+  return fmt::format("simulated-{}", node_id);
 }
 
 NodeLinks& RouterFixture::start_node(NodeId node_id, pb::NodeRole role) {

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.hpp"
+
+namespace tickarena {
+
+/// Limits the rate of a loop's writes to spectators while its machine is short of CPU. Performs no
+/// I/O.
+///
+/// A loop with a core of its own needs no limit: it batches as soon as it cannot keep up. One that
+/// shares cores would take them from the threads that students wait for. The sign of that is a
+/// tick that reaches the loop late, so the pacer lengthens the cycle in which every spectator is
+/// written once until only one tick in 200 is late (journal/fan-out.md).
+class SpectatorPacer {
+ public:
+  static constexpr Duration kLateDelay = 2ms;
+  /// Just under four ticks per write.
+  static constexpr Duration kCycleMax = 60ms;
+
+  /// Records that updates took `delay` from the router's main loop to this one.
+  void record_delay(Duration delay, uint32_t router_viewer_count) {
+    cycle_ += delay > kLateDelay ? kCycleIncrease : -kCycleIncrease / 200;
+    cycle_ = std::clamp(cycle_, {}, std::min(kCycleMax, router_viewer_count * kCyclePerViewerMax));
+  }
+
+  /// Records a write to one of the loop's `spectator_count` spectators.
+  void record_write(Instant now, uint32_t spectator_count) {
+    next_write_at_ = std::max(next_write_at_, now - kTickPeriod) + cycle_ / spectator_count;
+  }
+
+  [[nodiscard]] Instant get_next_write_time() const { return next_write_at_; }
+
+ private:
+  static constexpr Duration kCycleIncrease = 8ms;
+  /// Delaying a small audience would free no CPU.
+  static constexpr Duration kCyclePerViewerMax = 20us;
+
+  Duration cycle_{};
+  Instant next_write_at_ = Instant::min();
+};
+
+}  // namespace tickarena
