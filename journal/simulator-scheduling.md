@@ -22,6 +22,12 @@ four alternating runs:
 They save about a fifth of the tick, but double the load time and add 17% of memory, and a fault
 that clears 2 MiB can land in a live tick. They stay off; an operator can set the variable.
 
+In a real cluster, 250 such arenas cost 50 us per replica and tick, against 14 to 23 us in the
+benchmark. The worker threads' own code was 65% of the samples, the kernel 22% (mostly context switches and
+wake-ups) and the event loop's code 8%. At that rate 2,000 arenas need twice the 8 cores that I aimed
+for. Not tried: larger tasks when many jobs are ready, prefetching the next replica of a task, and
+parsing commands on the workers instead of the event loop.
+
 ## Deadlines
 
 The obvious deadline of a job is its tick's closing time. An overloaded arena then always has the
