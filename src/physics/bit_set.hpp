@@ -22,7 +22,8 @@ class BitSet {
   }
 
   void erase(uint32_t index) {
-    if ((words_[index / 64] &= ~get_bit(index)) == 0) {
+    words_[index / 64] &= ~get_bit(index);
+    if (words_[index / 64] == 0) {
       occupied_words_[index / 4096] &= ~get_bit(index / 64);
     }
   }
