@@ -6,19 +6,19 @@
 namespace tickarena::physics {
 namespace {
 
-/// Two non-static bodies that both have this many pairs form no further one, so that a crowd in one
+/// Two dynamic bodies that both have this many pairs form no further one, so that a crowd in one
 /// spot does not use up the pairs of the whole arena.
 constexpr uint32_t kCrowdedPairCount = 32;
-/// The last pairs are reserved for static bodies, so that walls hold in any crowd.
-constexpr uint32_t kMovingPairCountMax = kPairCountMax - 8192;
+/// The last pairs are reserved for static and kinematic bodies, so that walls hold in any crowd.
+constexpr uint32_t kDynamicPairCountMax = kPairCountMax - 8192;
 /// A list of at most this capacity keeps its memory.
 constexpr size_t kRetainedPairCapacity = 2048;
 
 bool has_room_for_pair(const State& state, const BodyProperties& a, const BodyProperties& b) {
-  if (a.type == BodyType::kStatic || b.type == BodyType::kStatic) {
+  if (a.type != BodyType::kDynamic || b.type != BodyType::kDynamic) {
     return state.pair_keys.get_size() < kPairCountMax;
   }
-  return state.pair_keys.get_size() < kMovingPairCountMax &&
+  return state.pair_keys.get_size() < kDynamicPairCountMax &&
          std::min(a.pair_count, b.pair_count) < kCrowdedPairCount;
 }
 
@@ -37,7 +37,7 @@ void find_body_pairs(State& state, BodyIndex index, PairSearch& search) {
   const std::span<uint16_t> neighbors = find_neighbors(state, index, search);
   const BodyProperties& properties = state.properties[index];
   const bool may_lack_room = properties.pair_count >= kCrowdedPairCount ||
-                             state.pair_keys.get_size() >= kMovingPairCountMax;
+                             state.pair_keys.get_size() >= kDynamicPairCountMax;
   size_t new_count = 0;
   for (const uint16_t neighbor : neighbors) {
     // Rejecting here spares a crowd the lookups and the sorting.

@@ -127,14 +127,22 @@ TEST(Limits, CrowdPulledIntoOneSpotHasBoundedContactsAndStaysEnclosed) {
     world.add_body({.shape = make_ball(0.14),
                     .position = to_fixed(0.3 * (index % 50 - 25), 0.3 * (row - 25))});
   }
+  // Reloading changes the layout of the box tree, which must not decide what the limits drop.
+  Engine reloaded(world.engine);
   for (int step = 0; step < 40; ++step) {
-    for (BodyIndex index = 4; index < world.engine.get_body_index_limit(); ++index) {
-      world.engine.apply_force(index, {kForceMax, kForceMax}, 0);
+    reloaded = Engine::load(save_engine(reloaded)).value();
+    for (Engine* engine : {&world.engine, &reloaded}) {
+      for (BodyIndex index = 4; index < engine->get_body_index_limit(); ++index) {
+        engine->apply_force(index, {kForceMax, kForceMax}, 0);
+      }
+      engine->step();
     }
-    world.engine.step();
     ASSERT_LE(world.engine.get_statistics().contact_count, kPairCountMax);
+    ASSERT_EQ(world.engine.compute_hash(), reloaded.compute_hash()) << "step=" << step;
   }
   EXPECT_EQ(count_escaped_bodies(world, 8), 0);
+  // The result of engine version 1; the pinned command streams do not reach these limits.
+  EXPECT_EQ(world.engine.compute_hash(), 0xff3c6643b64dac2aU);
 }
 
 TEST(Limits, NothingPassesThroughAThinWallAtTheMaximumSpeed) {
