@@ -11,6 +11,9 @@ constexpr double kOpenFileShare = 0.8;
 /// What one gateway thread handles without adding latency.
 constexpr double kCommandsPerGatewayPerSecond = 20'000;
 constexpr uint32_t kCoresPerGateway = 6;
+/// Keeps the one thread on which a router verifies frames below a quarter of a core.
+constexpr double kArenasPerRouter = 500;
+constexpr uint32_t kCoresPerRouter = 8;
 /// The controller replaces a log member that has been dead this long, if there is a spare.
 constexpr Duration kMemberReplacementDelay = 60s;
 
@@ -63,13 +66,16 @@ Result<ClusterLayout> choose_cluster_layout(const Workload& workload,
       std::max(count_processes(student_count, capacity / 2),
                std::min<uint32_t>(count_processes(commands_per_s, kCommandsPerGatewayPerSecond),
                                   machine.cpus.size() / kCoresPerGateway));
+  const uint32_t router_count =
+      std::max(count_processes(viewer_count, capacity),
+               std::min<uint32_t>(count_processes(workload.arenas.size(), kArenasPerRouter),
+                                  machine.cpus.size() / kCoresPerRouter));
 
   ClusterLayout layout;
   LocalClusterOptions& cluster = layout.cluster;
   cluster.uses_distinct_addresses = true;
   cluster.gateway_count = add_spares(workload, NodeRole::kGateway, gateway_count, capacity);
-  cluster.router_count =
-      add_spares(workload, NodeRole::kRouter, count_processes(viewer_count, capacity), capacity);
+  cluster.router_count = add_spares(workload, NodeRole::kRouter, router_count, capacity);
   for (const Fault& fault : workload.faults) {
     if (fault.action == FaultAction::kDiverge) {
       cluster.enable_fault_injection = true;

@@ -12,7 +12,7 @@ namespace tickarena {
 namespace {
 
 /// Leaves time for the next advance() and for the write, within limits::kStaleAge.
-constexpr Duration kLiveAgeMax = limits::kStaleAge - 2 * ArenaFeed::kAdvanceInterval;
+constexpr Duration kLiveAgeMax = limits::kStaleAge - kTickPeriod - ArenaFeed::kAdvanceInterval;
 /// Without a usable snapshot after this time, the feed asks another replica.
 constexpr Duration kSourceSnapshotTimeout = 400ms;
 /// A second-tier router whose newest tick is this old turns to the replicas, for kBypassDuration.
@@ -120,7 +120,9 @@ void ArenaFeed::handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Inst
           ? context_.network.convert_peer_time(node_id, make_instant(frame.closed_at_ns()))
           : std::nullopt;
   verifier_.add_frame(replica_id, frame.frame(), closed_at, now);
-  advance(now);
+  if (verifier_.has_matched_frames()) {
+    advance(now);
+  }
 }
 
 void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
@@ -130,6 +132,7 @@ void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
 
 void ArenaFeed::advance(Instant now) {
   while (SharedFrame frame = verifier_.take_frame(now)) {
+    released_at_ = now;
     publish(frame);
     relay_.publish_frame(*frame);
     ring_.add_frame(std::move(frame));

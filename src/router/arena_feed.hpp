@@ -29,7 +29,7 @@ struct FeedContext {
 /// Either way two must agree, and one may fail unnoticed.
 class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
  public:
-  /// advance() must be called at least this often.
+  /// advance_if_idle() must be called this often.
   static constexpr Duration kAdvanceInterval = 10ms;
 
   ArenaFeed(FeedContext& context, ArenaId arena_id);
@@ -63,12 +63,18 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void handle_snapshot(const pb::ReplicaSnapshot& snapshot);
   SourceSubscriptions& get_subscriptions() { return subscriptions_; }
 
-  /// Releases matched frames and starts whatever else is due.
-  void advance(Instant now);
+  /// Runs the timers of a feed that has released no frame for a tick period.
+  void advance_if_idle(Instant now) {
+    if (now > released_at_ + kTickPeriod) {
+      advance(now);
+    }
+  }
 
   void corrupt_view();
 
  private:
+  /// Releases matched frames and starts whatever else is due.
+  void advance(Instant now);
   void publish(const FeedUpdate::Event& event);
   void publish_snapshot();
   void advance_view(Instant now);
@@ -80,6 +86,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   FeedContext& context_;
   ArenaId arena_id_;
   Instant created_at_;
+  Instant released_at_ = Instant::min();
   std::vector<size_t> loop_indices_;
   std::optional<NodeId> leader_id_;
   pb::ArenaState arena_state_ = pb::ARENA_STATE_STARTING;
@@ -93,7 +100,8 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   SourceSubscriptions subscriptions_;
   FrameRelay relay_;
   FrameVerifier verifier_;
-  FrameRing ring_;
+  /// Longer than the rings of the viewer loops, so that the thread that allocated a frame frees it.
+  FrameRing ring_{FrameRing::kDefaultCapacity + 8};
   ViewKeeper view_keeper_;
   Instant next_source_request_at_ = Instant::min();
   SharedSnapshot snapshot_;

@@ -9,8 +9,10 @@ namespace tickarena {
 /// The newest verified frames of one arena. Their ticks are contiguous.
 class FrameRing {
  public:
-  /// A further frame replaces the oldest.
-  static constexpr size_t kFrameCountMax = size_t{6} * kTicksPerSecond;
+  static constexpr size_t kDefaultCapacity = size_t{6} * kTicksPerSecond;
+
+  /// Beyond `capacity`, a frame replaces the oldest.
+  explicit FrameRing(size_t capacity = kDefaultCapacity) : entries_(capacity) {}
 
   /// Ignores a frame that is not newer than the newest. After a gap, drops all earlier frames.
   void add_frame(SharedFrame frame) {
@@ -57,7 +59,7 @@ class FrameRing {
     return entries_[tick.value - get_first_tick().value];
   }
 
-  boost::circular_buffer<Entry> entries_{kFrameCountMax};
+  boost::circular_buffer<Entry> entries_;
   Tick end_tick_;
   Tick contiguous_since_;
   uint64_t total_bytes_ = 0;

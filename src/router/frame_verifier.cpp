@@ -1,6 +1,8 @@
 #include "router/frame_verifier.hpp"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 #include "base/coverage.hpp"
 #include "net/websocket_frame.hpp"
@@ -8,49 +10,78 @@
 
 namespace tickarena {
 
-VerifiedFrame::VerifiedFrame(Key /*key*/, const view::FrameHeader& header, ByteView payload,
-                             std::optional<Instant> closed_at, Instant verified_at)
-    : header_(header),
-      closed_at_(closed_at),
-      verified_at_(verified_at),
-      payload_size_(payload.size()) {
-  append_websocket_frame(message_, protocol::encode(protocol::Frame{closed_at, payload}));
+namespace {
+
+Bytes make_frame_message(ByteView frame, std::optional<Instant> closed_at) {
+  constexpr size_t kEnvelopeBytesMax = 11;
+  constexpr size_t kWebSocketHeaderBytesMax = 10;
+  Bytes envelope;
+  envelope.reserve(kEnvelopeBytesMax + frame.size());
+  protocol::encode(protocol::Frame{closed_at, frame}, envelope);
+  Bytes message;
+  message.reserve(kWebSocketHeaderBytesMax + envelope.size());
+  append_websocket_frame(message, envelope);
+  return message;
+}
+
+}  // namespace
+
+template <typename Predicate>
+void FrameVerifier::remove_candidates(Predicate should_remove) {
+  const auto removed = std::ranges::partition(candidates_, std::not_fn(should_remove));
+  if (!removed.empty()) {
+    spare_buffer_.swap(removed.front().frame);
+    candidates_.erase(removed.begin(), removed.end());
+  }
 }
 
 void FrameVerifier::set_replicas(std::vector<CountedReplica> replicas) {
   replicas_ = std::move(replicas);
-  for (auto& [tick, candidates] : candidates_) {
-    std::erase_if(candidates, [this, tick = tick](const Candidate& candidate) {
-      return !is_counted(candidate.replica_id, tick);
-    });
-  }
+  remove_candidates([this](const Candidate& candidate) {
+    return !is_counted(candidate.replica_id, candidate.tick);
+  });
 }
 
 void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
                               std::optional<Instant> closed_at, Instant now) {
   const Result<view::FrameHeader> header = view::parse_frame_header(frame);
-  if (!header || header->tick < next_tick_ || !is_counted(replica_id, header->tick) ||
-      matched_frames_.contains(header->tick)) {
+  if (!header || header->tick < next_tick_ || !is_counted(replica_id, header->tick)) {
     return;
   }
-  std::vector<Candidate>& candidates = candidates_[header->tick];
-  if (std::ranges::count(candidates, replica_id, &Candidate::replica_id) != 0) {
+  const Tick tick = header->tick;
+  const auto position =
+      std::ranges::lower_bound(matched_frames_, tick, {}, &VerifiedFrame::get_tick);
+  if (position != matched_frames_.end() && (*position)->get_tick() == tick) {
     return;
   }
-  if (const auto match = std::ranges::find(candidates, frame, &Candidate::frame);
-      match != candidates.end()) {
+  const Candidate* match = nullptr;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.tick != tick) {
+      continue;
+    }
+    if (candidate.replica_id == replica_id) {
+      return;
+    }
+    if (candidate.frame == frame) {
+      match = &candidate;
+    } else {
+      mark_branch("router.frame_mismatch");
+    }
+  }
+  if (match != nullptr) {
     // Both times are lower bounds, so the later one is too.
-    matched_frames_[header->tick] = std::make_shared<const VerifiedFrame>(
-        VerifiedFrame::Key{}, *header, frame, std::max(closed_at, match->closed_at), now);
-    candidates_.erase(header->tick);
+    closed_at = std::max(closed_at, match->closed_at);
+    matched_frames_.insert(
+        position, std::make_shared<const VerifiedFrame>(VerifiedFrame::Key{}, *header,
+                                                        make_frame_message(frame, closed_at),
+                                                        frame.size(), closed_at, now));
+    remove_candidates([tick](const Candidate& candidate) { return candidate.tick == tick; });
     return;
   }
-  if (!candidates.empty()) {
-    mark_branch("router.frame_mismatch");
-  }
-  candidates.push_back({replica_id, Bytes(frame), closed_at});
-  if (candidates_.size() > kPendingTickCountMax) {
-    candidates_.erase(candidates_.begin());
+  candidates_.push_back({tick, replica_id, std::exchange(spare_buffer_, {}), closed_at});
+  candidates_.back().frame.assign(frame);
+  if (candidates_.size() > kPendingFrameCountMax) {
+    candidates_.erase(std::ranges::min_element(candidates_, {}, &Candidate::tick));
   }
 }
 
@@ -58,17 +89,18 @@ SharedFrame FrameVerifier::take_frame(Instant now) {
   if (matched_frames_.empty()) {
     return nullptr;
   }
-  SharedFrame frame = matched_frames_.begin()->second;
-  if (frame->get_tick() != next_tick_ && next_tick_ != Tick{}) {
-    if (now < frame->get_verified_at() + kGapTimeout &&
-        matched_frames_.size() <= kPendingTickCountMax) {
+  if (const VerifiedFrame& first = *matched_frames_.front();
+      first.get_tick() != next_tick_ && next_tick_ != Tick{}) {
+    if (now < first.get_verified_at() + kGapTimeout &&
+        matched_frames_.size() <= kPendingFrameCountMax) {
       return nullptr;
     }
     mark_branch("router.stream_gap");
   }
+  SharedFrame frame = std::move(matched_frames_.front());
   matched_frames_.erase(matched_frames_.begin());
   next_tick_ = frame->get_tick().next();
-  candidates_.erase(candidates_.begin(), candidates_.lower_bound(next_tick_));
+  remove_candidates([this](const Candidate& candidate) { return candidate.tick < next_tick_; });
   return frame;
 }
 

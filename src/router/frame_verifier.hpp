@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -19,8 +18,14 @@ class VerifiedFrame {
     Key() = default;
   };
 
-  VerifiedFrame(Key key, const view::FrameHeader& header, ByteView payload,
-                std::optional<Instant> closed_at, Instant verified_at);
+  /// `message` ends with the `payload_size` bytes of the frame.
+  VerifiedFrame(Key /*key*/, const view::FrameHeader& header, Bytes message, size_t payload_size,
+                std::optional<Instant> closed_at, Instant verified_at)
+      : header_(header),
+        closed_at_(closed_at),
+        verified_at_(verified_at),
+        payload_size_(payload_size),
+        message_(std::move(message)) {}
 
   [[nodiscard]] const view::FrameHeader& get_header() const { return header_; }
   [[nodiscard]] Tick get_tick() const { return header_.tick; }
@@ -60,8 +65,8 @@ class FrameVerifier {
  public:
   /// A matched tick waits this long for a match of the ticks before it.
   static constexpr Duration kGapTimeout = 200ms;
-  /// Beyond this number of unreleased ticks, the oldest is dropped.
-  static constexpr size_t kPendingTickCountMax = 512;
+  /// Bounds the unmatched frames, of which the oldest is dropped, and the matched ones that wait.
+  static constexpr size_t kPendingFrameCountMax = 512;
 
   /// Discards the unmatched frames of replicas that no longer count.
   void set_replicas(std::vector<CountedReplica> replicas);
@@ -71,6 +76,7 @@ class FrameVerifier {
   void add_frame(ReplicaId replica_id, ByteView frame, std::optional<Instant> closed_at,
                  Instant now);
 
+  [[nodiscard]] bool has_matched_frames() const { return !matched_frames_.empty(); }
   /// Returns the next matched frame, or null. Ticks ascend, and are contiguous unless a tick stayed
   /// unmatched for kGapTimeout after a later one matched.
   [[nodiscard]] SharedFrame take_frame(Instant now);
@@ -80,17 +86,24 @@ class FrameVerifier {
 
  private:
   struct Candidate {
+    Tick tick;
     ReplicaId replica_id;
     Bytes frame;
     std::optional<Instant> closed_at;
   };
 
   [[nodiscard]] bool is_counted(ReplicaId replica_id, Tick tick) const;
+  template <typename Predicate>
+  void remove_candidates(Predicate should_remove);
 
-  std::vector<CountedReplica> replicas_;
-  std::map<Tick, std::vector<Candidate>> candidates_;
-  std::map<Tick, SharedFrame> matched_frames_;
   Tick next_tick_;
+  /// In the steady state each of these holds at most one element, and nothing is allocated.
+  std::vector<Candidate> candidates_;
+  /// In ascending order of tick.
+  std::vector<SharedFrame> matched_frames_;
+  /// The memory of a removed candidate.
+  Bytes spare_buffer_;
+  std::vector<CountedReplica> replicas_;
 };
 
 }  // namespace tickarena

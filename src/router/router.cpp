@@ -1,5 +1,6 @@
 #include "router/router.hpp"
 
+#include <google/protobuf/io/coded_stream.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -158,7 +159,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
           feed->handle_status(status);
         }
       }
-    } else if (channel == Channel::kFrame && frame_message_.ParseFromArray(message.data(), size)) {
+    } else if (channel == Channel::kFrame && parse_frame_message(message)) {
       handle_router_requests(node_id, frame_message_.requests());
       handle_deliveries(node_id, frame_message_.deliveries());
     } else {
@@ -166,6 +167,14 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
                    static_cast<int>(channel));
       context_.network.reset_link(node_id);
     }
+  }
+
+  bool parse_frame_message(ByteView message) {
+    // Clearing the deliveries instead of the message keeps the memory of their frames.
+    frame_message_.mutable_deliveries()->Clear();
+    google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
+                                                 static_cast<int>(message.size()));
+    return frame_message_.MergeFromCodedStream(&input);
   }
 
   void handle_deliveries(NodeId node_id, const pb::FrameDeliveries& deliveries) {
@@ -258,7 +267,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         feed.stop();
         entry = feeds_.erase(entry);
       } else {
-        feed.advance(now);
+        feed.advance_if_idle(now);
         ++entry;
       }
     }
@@ -272,8 +281,11 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     }
     for (size_t index = 0; index < loops_.size(); ++index) {
       if (std::vector<FeedUpdate>& updates = context_.pending_updates[index]; !updates.empty()) {
+        std::vector<FeedUpdate> batch(std::move_iterator(updates.begin()),
+                                      std::move_iterator(updates.end()));
+        updates.clear();
         loops_[index].environment->post([&viewers = *loops_[index].viewers,
-                                         batch = std::exchange(updates, {}),
+                                         batch = std::move(batch),
                                          now] { viewers.apply_updates(batch, now); });
       }
     }

@@ -48,11 +48,15 @@ void ViewKeeper::add_source_snapshot(Bytes snapshot) {
 }
 
 std::shared_ptr<ViewJob> ViewKeeper::start_job(const FrameRing& ring) {
-  const std::optional<Tick> base_tick = is_job_running_ ? std::nullopt : find_base_tick(ring);
-  if (!base_tick || (view_ && !is_snapshot_requested_ &&
-                     ring.get_end_tick().value <= base_tick->value + kBatchTickCount)) {
+  if (is_job_running_ ||
+      (view_ && !is_snapshot_requested_ && ring.get_end_tick() <= batch_end_tick_)) {
     return nullptr;
   }
+  const std::optional<Tick> base_tick = find_base_tick(ring);
+  if (!base_tick) {
+    return nullptr;
+  }
+  batch_end_tick_ = {ring.get_end_tick().value + kBatchTickCount};
   if (view_ && corruption_seed_) {
     view_->inject_corruption(*std::exchange(corruption_seed_, std::nullopt));
   }
@@ -96,7 +100,7 @@ std::optional<Tick> ViewKeeper::find_base_tick(const FrameRing& ring) {
   // The replica may be ahead of the verified ticks, but not by more than the verifier can hold.
   const bool awaits_frame =
       header && header->tick >= ring.get_end_tick() &&
-      header->tick.value - ring.get_end_tick().value < FrameVerifier::kPendingTickCountMax;
+      header->tick.value - ring.get_end_tick().value < FrameVerifier::kPendingFrameCountMax;
   if (!awaits_frame) {
     mark_branch("router.source_snapshot_rejected");
     source_snapshot_.clear();

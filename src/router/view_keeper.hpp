@@ -53,6 +53,8 @@ class ViewKeeper {
 
   std::optional<view::View> view_;
   Bytes source_snapshot_;
+  /// The next job is due once the ring has this tick.
+  Tick batch_end_tick_;
   bool is_job_running_ = false;
   bool is_snapshot_requested_ = false;
   std::optional<uint64_t> corruption_seed_;

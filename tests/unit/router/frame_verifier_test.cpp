@@ -95,7 +95,7 @@ TEST_F(FrameVerifierTest, SkipsAnUnobtainableTickAfterTheGapTimeout) {
 }
 
 TEST_F(FrameVerifierTest, BoundsTheFramesOfALoneReplica) {
-  const uint64_t last_tick = FrameVerifier::kPendingTickCountMax + 1;
+  const uint64_t last_tick = FrameVerifier::kPendingFrameCountMax + 1;
   for (uint64_t tick = 1; tick <= last_tick; ++tick) {
     add(kReplicaA, make_frame(tick));
   }
