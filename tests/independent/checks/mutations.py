@@ -1,0 +1,222 @@
+"""Doctors a record so that it breaks a promise, to show that each check can fire.
+
+A mutation receives a copy whose containers it may change. Their elements are immutable.
+"""
+
+import copy
+import dataclasses
+import functools
+
+from checks import cluster, commands, timeline, views
+from client import payloads
+from record import LoggedCommand, QuorumLoss, Record
+
+
+def copy_record(record):
+    fields = {f.name: copy.copy(getattr(record, f.name)) for f in dataclasses.fields(record)}
+    fields["histories"] = {
+        arena_id: h._replace(commands=dict(h.commands), state_hashes=dict(h.state_hashes))
+        for arena_id, h in record.histories.items()
+    }
+    return Record(**fields)
+
+
+def replace_first(events, predicate, get_changes):
+    index, event = next((i, event) for i, event in enumerate(events) if predicate(event))
+    events[index] = event._replace(**get_changes(event))
+
+
+def get_first_saved(record):
+    """Returns an acknowledgement, and the commands by tick of its arena."""
+    outcome = next(outcome for outcome in record.outcomes if outcome.is_saved)
+    return outcome, record.histories[outcome.arena_id].commands
+
+
+def get_first_frame(record):
+    return next(delivery for delivery in record.deliveries if not delivery.snapshot_reason)
+
+
+def append_to_log(record, command):
+    logged = LoggedCommand(*commands.get_key(command), command.participant_id, command.payload)
+    log = record.histories[command.arena_id].commands
+    log[1] = log[1] + [logged]
+
+
+def append_by_outcome(record, kind):
+    key = commands.get_key(next(outcome for outcome in record.outcomes if outcome.kind == kind))
+    append_to_log(record, next(c for c in record.commands if commands.get_key(c) == key))
+
+
+def lose_command(record):
+    outcome, log = get_first_saved(record)
+    log[outcome.tick] = []
+
+
+def acknowledge_wrong_tick(record):
+    replace_first(record.outcomes, lambda o: o.is_saved, lambda o: {"tick": o.tick + 1})
+
+
+def duplicate_command(record):
+    append_by_outcome(record, "acknowledged")
+
+
+def apply_refused_command(record):
+    append_by_outcome(record, "refused")
+
+
+def apply_delayed_copy(record):
+    append_by_outcome(record, "not_saved")
+
+
+def apply_invalid_command(record):
+    append_to_log(record, next(command for command in record.commands if not command.is_valid))
+
+
+def apply_late_command(record):
+    append_to_log(record, record.commands[-1]._replace(sequence=0))
+    record.commands.append(record.commands[-1]._replace(sequence=0))
+
+
+def alter_payload(record):
+    outcome, log = get_first_saved(record)
+    log[outcome.tick] = [command._replace(payload=b"\0") for command in log[outcome.tick]]
+
+
+def miss_target_tick(record):
+    record.commands = [
+        c._replace(target_tick=c.target_tick + 1) if c.target_tick else c for c in record.commands
+    ]
+
+
+def drop_outcome(record):
+    key = commands.get_key(record.outcomes[0])
+    record.outcomes = [outcome for outcome in record.outcomes if commands.get_key(outcome) != key]
+
+
+def limit_compliant_sender(record):
+    record.outcomes.append(get_first_saved(record)[0]._replace(kind="refused", code="rate_limited"))
+
+
+def admit_whole_burst(record):
+    burst = min(record.bursts, key=lambda burst: burst.ended_at - burst.started_at)
+    for command in record.commands:
+        if command.session_id in burst.session_ids:
+            append_to_log(record, command)
+
+
+def skip_frame(record):
+    record.deliveries.remove(get_first_frame(record))
+
+
+def repeat_frame(record):
+    record.deliveries.append(record.deliveries[-1]._replace(snapshot_reason=0))
+
+
+def send_older_snapshot(record):
+    record.deliveries.append(record.deliveries[-1]._replace(snapshot_reason=2, tick=1))
+
+
+def serve_different_frame(record):
+    frame = get_first_frame(record)
+    record.deliveries.append(frame._replace(viewer="other", payload=frame.payload + b"\1"))
+
+
+def serve_diverged_state(record):
+    replace_first(record.deliveries, lambda d: d.tick, lambda d: {"state_hash": d.state_hash ^ 1})
+
+
+def log_unapplied_command(record):
+    frame = get_first_frame(record)
+    log = record.histories[frame.arena_id].commands
+    log[frame.tick] = log[frame.tick] + [LoggedCommand(0, 0, 0, payloads.encode_claim_rover())]
+
+
+def corrupt_snapshot(record):
+    def flip_bit(snapshot):
+        payload = bytearray(snapshot.payload)
+        payload[len(payload) // 2] ^= 1
+        return {"payload": bytes(payload)}
+
+    replace_first(record.deliveries, lambda delivery: delivery.snapshot_reason, flip_bit)
+
+
+def spawn_for_wrong_owner(record):
+    for history in record.histories.values():
+        for tick, logged in history.commands.items():
+            history.commands[tick] = [command._replace(participant_id=0) for command in logged]
+
+
+def understate_age(record):
+    replace_first(record.deliveries, bool, lambda d: {"local_closed_at": d.received_at + 0.001})
+
+
+def commit_without_quorum(record):
+    record.quorum_losses = [QuorumLoss("doctored", 0, get_first_saved(record)[0].received_at + 1)]
+    record.deliveries = []
+
+
+def serve_without_quorum(record):
+    record.quorum_losses = [QuorumLoss("doctored", 0, record.deliveries[-1].received_at)]
+    record.outcomes = []
+
+
+def fork_history(record):
+    record.intermediate_histories = list(copy_record(record).histories.values())
+    lose_command(record)
+
+
+def omit_tick(record):
+    del get_first_saved(record)[1][1]
+
+
+def fail_replay(record):
+    record.replays[min(record.replays)] = 1, {}
+
+
+def lose_arena(record):
+    record.expected_arenas["temporary-lost"] = True
+
+
+def restore_deleted_arena(record):
+    record.expected_arenas["temporary-deleted"] = False
+    record.listed_arenas.append("temporary-deleted")
+
+
+def omit_required_event(record):
+    del record.event_counts[cluster.REQUIRED_EVENTS[0]]
+
+
+def miss_expectation(group, record):
+    record.add_expectation(group, "doctored", None, "timeout")
+
+
+# Every check, with the mutations that it must detect.
+MUTATIONS_BY_CHECK = {
+    commands.check_saved_at_acknowledged_position: [lose_command, acknowledge_wrong_tick],
+    commands.check_logged_once: [duplicate_command],
+    commands.check_logged_as_sent: [alter_payload],
+    commands.check_scheduled_at_target_tick: [miss_target_tick],
+    commands.check_every_command_has_outcome: [drop_outcome],
+    commands.check_refused_never_applied: [apply_refused_command, apply_delayed_copy],
+    commands.check_refusal_codes: [limit_compliant_sender],
+    commands.check_invalid_never_applied: [apply_invalid_command],
+    commands.check_rate_limit_across_gateways: [admit_whole_burst],
+    views.check_tick_order: [skip_frame, repeat_frame, send_older_snapshot],
+    views.check_viewers_agree: [serve_different_frame],
+    views.check_viewed_hash_is_logged: [serve_diverged_state],
+    views.check_frames_count_logged_commands: [log_unapplied_command],
+    views.check_decoded_views: [corrupt_snapshot, spawn_for_wrong_owner],
+    timeline.check_age_never_understated: [understate_age],
+    timeline.check_closed_ticks_gain_no_commands: [apply_late_command],
+    timeline.check_no_commit_without_quorum: [commit_without_quorum, serve_without_quorum],
+    cluster.check_history_never_changes: [fork_history],
+    cluster.check_history_has_no_gap: [omit_tick],
+    cluster.check_replay_matches: [fail_replay],
+    cluster.check_arena_directory: [lose_arena, restore_deleted_arena],
+    cluster.check_progress: [functools.partial(miss_expectation, "progress")],
+    cluster.check_pause_is_reported: [functools.partial(miss_expectation, "paused")],
+    cluster.check_diverged_replica_is_fenced: [functools.partial(miss_expectation, "fence")],
+    cluster.check_documented_errors: [functools.partial(miss_expectation, "api")],
+    cluster.check_no_node_crashes: [functools.partial(miss_expectation, "crash")],
+    cluster.check_required_events: [omit_required_event],
+}

@@ -1,0 +1,158 @@
+"""A session of the command WebSocket (docs/protocol.md), which records all that it exchanges."""
+
+import asyncio
+import contextlib
+import time
+
+from client import messages
+from client.wire import DecodeError, Reader
+from record import Command, Outcome
+
+RESPONSE_TIMEOUT_S = 2
+# An abandoned connection stays open for this long, so that its late outcomes are checked too.
+LINGER_S = 5
+
+
+class Connection:
+    def __init__(self, websocket):
+        self.websocket = websocket
+        self.epoch = 0
+        self.is_epoch_open = False
+        self.retry_after_s = 0
+        self.has_response = asyncio.Event()
+
+    async def send_message(self, message):
+        with contextlib.suppress(*messages.TRANSPORT_ERRORS):
+            await self.websocket.send(message)
+
+
+class CommandSession:
+    def __init__(self, record, task_group, identity, random):
+        self.record = record
+        self.task_group = task_group
+        self.identity = identity
+        self.session_id = random.getrandbits(64)
+        self.gateway_index = random.randrange(len(identity["gateway_urls"]))
+        self.url = self.connection = None
+        self.epoch = self.sequence = self.participant_id = 0
+        self.unresolved = {}
+        # Commands that an epoch proved not to be saved. The owner may send them again.
+        self.unsaved = []
+        self.newest_tick = 0
+        self.newest_saved_sent_at = 0
+
+    def is_usable(self):
+        if not (self.connection and self.connection.is_epoch_open):
+            return False
+        oldest = next(iter(self.unresolved.values()), None)
+        return not oldest or time.monotonic() - oldest.sent_at < RESPONSE_TIMEOUT_S
+
+    def abandon_connection(self, linger_s=LINGER_S):
+        if self.connection:
+            transport = self.connection.websocket.transport
+            asyncio.get_running_loop().call_later(linger_s, transport.abort)
+        self.connection = None
+        self.gateway_index += 1
+
+    async def connect_gateway(self):
+        urls = self.identity["gateway_urls"]
+        self.url = urls[self.gateway_index % len(urls)]
+        connection = Connection(await messages.connect_websocket(self.url))
+        self.task_group.create_task(self.read_messages(connection))
+        return connection
+
+    async def open_epoch(self):
+        """Opens the next epoch, which resolves all pending commands. Retries without limit."""
+        previous = self.connection
+        if previous and previous.websocket.open and not previous.is_epoch_open:
+            await asyncio.sleep(previous.retry_after_s)
+        elif previous:
+            self.abandon_connection()
+        while True:
+            with contextlib.suppress(*messages.TRANSPORT_ERRORS):
+                self.connection = connection = self.connection or await self.connect_gateway()
+                self.epoch = connection.epoch = self.epoch + 1
+                connection.has_response.clear()
+                await connection.send_message(self.encode_open_epoch(self.epoch))
+                async with asyncio.timeout(RESPONSE_TIMEOUT_S):
+                    await connection.has_response.wait()
+                if connection.is_epoch_open:
+                    return
+            self.abandon_connection(linger_s=0)
+            await asyncio.sleep(0.1)
+
+    def encode_open_epoch(self, epoch):
+        first_sequence = min(self.unresolved, default=0)
+        token = self.identity["token"]
+        return messages.encode_open_epoch(self.session_id, epoch, first_sequence, token)
+
+    def prepare_command(self, payload, target_tick=0, permitted_refusals=(), is_valid=True):
+        """Records a command as sent and returns its message."""
+        self.sequence += 1
+        command = Command(
+            *(self.session_id, self.sequence, self.identity["arena_id"], self.participant_id),
+            *(payload, target_tick, time.monotonic(), frozenset(permitted_refusals), is_valid),
+        )
+        self.unresolved[self.sequence] = command
+        self.record.commands.append(command)
+        return messages.encode_submit_command(self.sequence, target_tick, payload)
+
+    async def submit_command(self, *arguments, **options):
+        await self.connection.send_message(self.prepare_command(*arguments, **options))
+
+    async def resolve_commands(self):
+        while self.unresolved:
+            await (asyncio.sleep(0.01) if self.is_usable() else self.open_epoch())
+
+    async def read_messages(self, connection):
+        with contextlib.suppress(*messages.TRANSPORT_ERRORS):
+            async for message in connection.websocket:
+                self.handle_message(connection, Reader(message))
+        connection.is_epoch_open = False
+        connection.has_response.set()
+
+    def handle_message(self, connection, reader):
+        message_type = reader.read_u8()
+        if message_type == messages.ACKNOWLEDGEMENT:
+            arena_id, sequence, tick, index, _ = reader.read_varints(5)
+            self.add_outcome(sequence, "acknowledged", arena_id=arena_id, tick=tick, index=index)
+        elif message_type == messages.REFUSAL:
+            sequence = reader.read_varint()
+            self.add_outcome(sequence, "refused", code=messages.ERROR_NAMES[reader.read_u8()])
+        elif message_type == messages.EPOCH_OPENED:
+            self.handle_epoch_opened(connection, reader)
+        elif message_type == messages.EPOCH_ENDED:
+            epoch, _, retry_after_ms = reader.read_varint(), reader.read_u8(), reader.read_varint()
+            if epoch == connection.epoch:
+                connection.is_epoch_open = False
+                connection.retry_after_s = retry_after_ms / 1000
+                connection.has_response.set()
+        elif message_type == messages.CONNECTION_ERROR:
+            code = messages.ERROR_NAMES[reader.read_u8()]
+            if code not in messages.RETRYABLE_ERRORS and connection is self.connection:
+                subject = f"session_id={self.session_id}: {reader.read_tail()!r}"
+                self.record.add_expectation("api", subject, "a retryable error", code)
+        else:
+            raise DecodeError(f"a gateway sent message_type={message_type}")
+
+    def handle_epoch_opened(self, connection, reader):
+        epoch, arena_id, self.participant_id, tick, saved_count = reader.read_varints(5)
+        self.newest_tick = max(self.newest_tick, tick)
+        for _ in range(saved_count):
+            sequence, tick, index = reader.read_varints(3)
+            self.add_outcome(sequence, "saved", arena_id=arena_id, tick=tick, index=index)
+        if epoch == self.epoch and connection is self.connection:
+            for command in list(self.unresolved.values()):
+                self.unsaved.append(command)
+                self.add_outcome(command.sequence, "not_saved")
+            connection.is_epoch_open = True
+            connection.has_response.set()
+
+    def add_outcome(self, sequence, kind, **fields):
+        outcome = Outcome(self.session_id, sequence, kind, time.monotonic(), **fields)
+        self.record.outcomes.append(outcome)
+        self.record.event_counts[f"command {kind} {outcome.code}".strip()] += 1
+        command = self.unresolved.pop(sequence, None)
+        if command and outcome.is_saved and not command.target_tick:
+            self.newest_tick = max(self.newest_tick, outcome.tick)
+            self.newest_saved_sent_at = max(self.newest_saved_sent_at, command.sent_at)

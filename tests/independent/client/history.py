@@ -1,0 +1,35 @@
+"""Exports an arena's history, with the schema proto/history.proto."""
+
+import functools
+import subprocess
+from pathlib import Path
+
+from google.protobuf import descriptor_pb2, message_factory
+
+from record import History, LoggedCommand
+
+PROTO_DIRECTORY = Path(__file__).resolve().parents[3] / "proto"
+
+
+@functools.cache
+def load_page_class():
+    command = ["protoc", f"-I{PROTO_DIRECTORY}", "-o/dev/stdout", "history.proto"]
+    descriptors = descriptor_pb2.FileDescriptorSet.FromString(subprocess.check_output(command))
+    return message_factory.GetMessages(descriptors.file)["tickarena.pb.HistoryPage"]
+
+
+async def export_history(api, arena_id, first_tick=1):
+    history = History(arena_id, {}, {})
+    while True:
+        path = f"/v1/arenas/{arena_id}/history?from_tick={first_tick}&limit=600"
+        page = load_page_class().FromString(await api.fetch_bytes("GET", path))
+        history.commands.update({page.first_tick + index: [] for index in range(page.tick_count)})
+        history.state_hashes.update(enumerate(page.state_hashes, page.first_tick))
+        for tick in page.ticks:
+            history.commands[tick.tick] += [
+                LoggedCommand(entry.session_id, entry.sequence, entry.participant_id, entry.data)
+                for entry in tick.commands
+            ]
+        first_tick = page.first_tick + page.tick_count
+        if first_tick > page.committed_tick:
+            return history

@@ -1,0 +1,59 @@
+"""The WebSocket messages of docs/protocol.md."""
+
+import asyncio
+import struct
+
+import websockets
+
+from client.wire import encode_varint
+
+VERSION = 1
+PROBE, PROBE_ANSWER, CONNECTION_ERROR = range(0x01, 0x04)
+OPEN_EPOCH, SUBMIT_COMMAND, EPOCH_OPENED, ACKNOWLEDGEMENT, REFUSAL, EPOCH_ENDED = range(0x10, 0x16)
+SUBSCRIBE, SNAPSHOT, FRAME, STREAM_STATUS, REDIRECT = range(0x20, 0x25)
+STATE_LIVE, STATE_STALE, STATE_PAUSED = 1, 2, 3
+
+ERROR_NAMES = (
+    "none malformed too_large invalid_argument unauthenticated token_expired permission_denied "
+    "not_found rate_limited tick_closed no_quorum overloaded unavailable limit_exceeded suspended "
+    "protocol_violation unsupported_version corrupt_data io_error timeout"
+).split()
+RETRYABLE_ERRORS = {"rate_limited", "no_quorum", "overloaded", "unavailable", "io_error", "timeout"}
+TRANSPORT_ERRORS = (OSError, EOFError, asyncio.TimeoutError, websockets.WebSocketException)
+
+
+async def connect_websocket(url, timeout_s=2, **options):
+    protocol = None
+
+    def create_protocol(**protocol_options):
+        nonlocal protocol
+        protocol = websockets.WebSocketClientProtocol(**protocol_options)
+        return protocol
+
+    options.update(open_timeout=None, ping_interval=None, compression=None, max_size=None)
+    try:
+        async with asyncio.timeout(timeout_s):
+            return await websockets.connect(url, create_protocol=create_protocol, **options)
+    except BaseException:
+        # The library leaves the socket open if its handshake is cancelled.
+        if hasattr(protocol, "transport"):
+            protocol.transport.abort()
+        raise
+
+
+def encode_probe(probe_id):
+    return bytes([PROBE]) + encode_varint(probe_id)
+
+
+def encode_open_epoch(session_id, epoch, first_unresolved_sequence, token):
+    fields = encode_varint(epoch) + encode_varint(first_unresolved_sequence)
+    return struct.pack("<BBQ", OPEN_EPOCH, VERSION, session_id) + fields + token.encode()
+
+
+def encode_submit_command(sequence, target_tick, payload):
+    return bytes([SUBMIT_COMMAND]) + encode_varint(sequence) + encode_varint(target_tick) + payload
+
+
+def encode_subscribe(next_tick, view_hash, token):
+    position = encode_varint(next_tick) + (struct.pack("<Q", view_hash) if next_tick else b"")
+    return bytes([SUBSCRIBE, VERSION]) + position + token.encode()

@@ -1,0 +1,173 @@
+"""A cluster of `tickarena node` processes on loopback, linked through the relay."""
+
+import asyncio
+import json
+import os
+import secrets
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from client.http_api import Api, send_request, sign_token
+
+CLUSTER_ID = "independent"
+# Each run has its own loopback addresses, so fixed ports do not collide.
+RELAY_PORT, PEER_PORT, CLIENT_PORT = 7101, 7102, 7103
+EXIT_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
+
+
+class Cluster:
+    def __init__(self, binary, directory, member_count):
+        self.binary, self.directory = binary, directory
+        self.sequencers = list(range(1, member_count + 1))
+        self.simulators, self.routers, self.gateways = [11, 12, 13], [21, 22], [31, 32]
+        self.node_ids = self.sequencers + self.simulators + self.routers + self.gateways
+        self.minority_size = member_count // 2
+        self.subnet = f"127.{100 + secrets.randbelow(100)}.{secrets.randbelow(256)}"
+        self.token_key = secrets.token_hex(32).encode()
+        self.processes, self.delays, self.unexpected_exits = {}, {}, []
+        gateway_urls = [f"http://{self.subnet}.{id}:{CLIENT_PORT}" for id in self.gateways]
+        self.api = Api(gateway_urls, self.sign_token(role="admin", sub="checker"))
+
+    def __enter__(self):
+        (self.directory / "token.key").write_bytes(self.token_key)
+        self.relay = subprocess.Popen(
+            [*EXIT_WITH_PARENT, sys.executable, "-B", Path(__file__).with_name("relay.py")],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        for node_id in self.node_ids:
+            self.write_configuration(node_id)
+        return self
+
+    def __exit__(self, *exception):
+        self.kill_processes(self.processes)
+        self.relay.kill()
+        self.relay.wait()
+
+    def sign_token(self, **claims):
+        return sign_token(self.token_key, **{"aud": CLUSTER_ID, **claims})
+
+    def get_node_id(self, url):
+        return int(urlsplit(url).hostname.removeprefix(f"{self.subnet}."))
+
+    def get_data_directory(self, node_id):
+        return self.directory / f"data-{node_id}"
+
+    def get_configuration_path(self, node_id):
+        return self.directory / f"node-{node_id}.toml"
+
+    def write_configuration(self, node_id):
+        role = ("sequencer", "simulator", "router", "gateway")[node_id // 10]
+        host = f"{self.subnet}.{node_id}"
+        controllers = ", ".join(
+            f'{{ id = {id}, peer_address = "{self.subnet}.{id}:{RELAY_PORT}" }}'
+            for id in self.sequencers
+        )
+        text = f"""
+            [node]
+            id = {node_id}
+            role = "{role}"
+            peer_address = "{host}:{RELAY_PORT}"
+            peer_listen_address = "{host}:{PEER_PORT}"
+            data_directory = "{self.get_data_directory(node_id)}"
+            thread_count = 2
+            enable_fault_injection = {json.dumps(role == "simulator")}
+            [cluster]
+            id = "{CLUSTER_ID}"
+            replication_factor = {len(self.sequencers)}
+            controllers = [{controllers}]
+        """
+        if role in ("router", "gateway"):
+            text += f"""
+                [client]
+                listen_address = "{host}:{CLIENT_PORT}"
+                token_key_file = "token.key"
+            """
+        self.get_configuration_path(node_id).write_text(text)
+
+    def call_relay(self, *request):
+        self.relay.stdin.write(json.dumps(request).encode() + b"\n")
+        self.relay.stdin.flush()
+        if not self.relay.stdout.readline():
+            raise RuntimeError(f"the relay exited during request={request}")
+
+    def start_nodes(self, node_ids):
+        for node_id in node_ids:
+            if node_id in self.processes:
+                continue
+            command = [self.binary, "node", "--config", self.get_configuration_path(node_id)]
+            with open(self.directory / f"node-{node_id}.log", "ab") as log:
+                process = subprocess.Popen(EXIT_WITH_PARENT + command, stdout=log, stderr=log)
+            self.processes[node_id] = process
+            host = f"{self.subnet}.{node_id}"
+            self.call_relay("add_node", node_id, process.pid, host, RELAY_PORT, PEER_PORT)
+
+    def kill_processes(self, node_ids):
+        processes = {id: self.processes.pop(id) for id in list(node_ids) if id in self.processes}
+        for process in processes.values():
+            process.kill()
+        for node_id, process in processes.items():
+            if process.wait() != -signal.SIGKILL:
+                self.unexpected_exits.append((node_id, process.returncode))
+        return processes
+
+    def kill_nodes(self, node_ids):
+        for node_id in self.kill_processes(node_ids):
+            self.call_relay("remove_node", node_id)
+
+    def signal_nodes(self, node_ids, signal_number):
+        for node_id in node_ids:
+            if node_id in self.processes:
+                self.processes[node_id].send_signal(signal_number)
+
+    def stop_nodes(self, node_ids):
+        """Sends SIGSTOP, and returns once the processes have stopped."""
+        self.signal_nodes(node_ids, signal.SIGSTOP)
+        for process in filter(None, map(self.processes.get, node_ids)):
+            if process.returncode is None:
+                os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def delay_links(self, sources, destinations, delay_s):
+        """Delays one direction. A `delay_s` of None blocks it, and 0 restores it."""
+        self.delays.update({(a, b): delay_s for a in sources for b in destinations})
+        self.call_relay("set_delays", [(*route, delay) for route, delay in self.delays.items()])
+
+    def partition_nodes(self, side, other_side=None, delay_s=None):
+        other_side = other_side or [id for id in self.node_ids if id not in side]
+        self.delay_links(side, other_side, delay_s)
+        self.delay_links(other_side, side, delay_s)
+
+    def heal_faults(self):
+        self.delay_links(self.node_ids, self.node_ids, 0)
+        self.signal_nodes(self.node_ids, signal.SIGCONT)
+        self.start_nodes(self.node_ids)
+
+    async def run_command(self, *arguments):
+        """Runs `tickarena ARGUMENTS --json` and returns the exit code and the parsed output."""
+        command = [*EXIT_WITH_PARENT, self.binary, *map(str, arguments), "--json"]
+        result = await asyncio.to_thread(subprocess.run, command, capture_output=True, timeout=600)
+        return result.returncode, json.loads(result.stdout or result.stderr or "null")
+
+    async def find_repair_problem(self):
+        """Returns None if the documented indicators say that all members are repaired."""
+        for node_id, process in self.processes.items():
+            if process.poll() is not None:
+                raise RuntimeError(f"node_id={node_id} exited with code={process.returncode}")
+        for node_id in self.sequencers:
+            path = self.get_configuration_path(node_id)
+            exit_code, partitions = await self.run_command("log", "status", "--config", path)
+            if exit_code or not partitions:
+                return f"node_id={node_id}: {partitions}"
+            for partition in partitions:
+                if partition["problem"] or sorted(partition["voter_ids"]) != self.sequencers:
+                    return f"node_id={node_id}: {partition}"
+        for url in self.api.gateway_urls:
+            status, body = await send_request(url, "GET", "/readyz", "")
+            if status != 200:
+                return f"{url}/readyz: status={status} body={body!r}"
+        nodes = (await self.api.fetch_json("GET", "/v1/cluster"))["nodes"]
+        healthy_ids = [node["id"] for node in nodes if node["is_alive"] and not node["is_degraded"]]
+        return None if sorted(healthy_ids) == self.node_ids else f"healthy_ids={healthy_ids}"

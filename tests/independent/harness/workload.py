@@ -1,0 +1,153 @@
+"""The clients that follow the protocol and the limits."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import random as random_module
+
+from client import payloads
+from client.command_session import CommandSession
+from client.http_api import send_request
+from client.viewer import Viewer
+
+# Sleeping between commands keeps every sender at or below 30 per second, resends included.
+COMMAND_INTERVAL_S = 1 / 30
+SCENE_BODY_COUNT = 60
+
+
+def generate_bouncing_scene(random):
+    """Bodies that never rest: large frames, frequent checkpoints, and every shape."""
+    shapes = {"radius": 0.15}, {"size": [0.3, 0.2]}, {"vertices": [[0, 0], [0.3, 0], [0, 0.3]]}
+    bodies = [
+        {
+            "position": [index % 12 * 0.6 - 3.3, index // 12 * 0.6 - 3.3],
+            "velocity": [random.uniform(-8, 8), random.uniform(-8, 8)],
+            "angular_velocity": random.uniform(-20, 20),
+            "restitution": 1,
+            "friction": 0,
+            **shapes[index % 3],
+        }
+        for index in range(120)
+    ]
+    bodies.append(
+        {"type": "kinematic", "size": [4, 0.2], "position": [0, 5], "angular_velocity": 3}
+    )
+    return {"kind": "empty", "bodies": bodies, "linear_damping": 0, "angular_damping": 0}
+
+
+class Workload:
+    def __init__(self, cluster, record, task_group, seed):
+        self.cluster, self.api = cluster, cluster.api
+        self.record, self.task_group = record, task_group
+        self.random = random_module.Random(seed)
+        self.arena_ids, self.sessions, self.sender_tasks, self.viewer_tasks = [], [], [], []
+        self.bouncing_arena_id = None
+        # The clients that must make progress whenever the cluster can.
+        self.steady_sessions, self.steady_viewers = [], []
+
+    async def create_arena(self, name, scene):
+        self.arena_ids.append(await self.api.create_arena(name, scene))
+        return self.arena_ids[-1]
+
+    def create_session(self, identity):
+        self.sessions.append(CommandSession(self.record, self.task_group, identity, self.random))
+        return self.sessions[-1]
+
+    async def join_student(self, arena_id):
+        return self.create_session(await self.api.join_arena(arena_id, "student"))
+
+    async def join_viewer(self, arena_id, role, router_index=0):
+        identity = await self.api.join_arena(arena_id, role)
+        return Viewer(self.record, f"{role}-{identity['subject']}", identity, router_index)
+
+    def start_sender(self, coroutine):
+        self.sender_tasks.append(self.task_group.create_task(coroutine))
+
+    def start_viewer(self, coroutine):
+        self.viewer_tasks.append(self.task_group.create_task(coroutine))
+        return self.viewer_tasks[-1]
+
+    async def start_class(self, arena_id, student_count):
+        for router_index, role in enumerate(("student", "spectator")):
+            viewer = await self.join_viewer(arena_id, role, router_index)
+            self.steady_viewers.append(viewer)
+            self.start_viewer(viewer.watch_arena())
+        for _ in range(student_count):
+            session = await self.join_student(arena_id)
+            self.steady_sessions.append(session)
+            self.start_sender(self.run_student(session, viewer))
+
+    def generate_force(self, body_id=payloads.OWN_ROVER):
+        x, y = self.random.uniform(-80, 80), self.random.uniform(-80, 80)
+        return payloads.encode_force(body_id, x, y, self.random.randint(1, 20))
+
+    def generate_payload(self, viewer):
+        uniform, draw = self.random.uniform, self.random.random()
+        recent_body_id = max(1, viewer.newest_result_value - self.random.randrange(30))
+        if draw < 0.01:
+            return payloads.encode_spawn_circle(uniform(0.1, 0.3), uniform(-4, 4), uniform(-4, 4))
+        if draw < 0.10:
+            return payloads.encode_remove_body(recent_body_id)
+        if draw < 0.11:
+            return payloads.encode_spring(payloads.OWN_ROVER, recent_body_id)
+        if draw < 0.13:
+            return self.generate_force(self.random.randint(1, SCENE_BODY_COUNT))
+        if draw < 0.55:
+            return payloads.encode_drive(uniform(-1, 4), uniform(-1, 4), 10)
+        return self.generate_force()
+
+    async def run_student(self, session, viewer):
+        for command_index in itertools.count():
+            await asyncio.sleep(COMMAND_INTERVAL_S)
+            if not session.is_usable():
+                await session.open_epoch()
+            if session.unsaved:
+                await session.submit_command(session.unsaved.pop().payload)
+            elif command_index == 0:
+                await session.submit_command(payloads.encode_claim_rover())
+            elif self.random.random() < 0.15:
+                # newest_tick has committed, so a new leader also accepts these distances.
+                target_tick = session.newest_tick + self.random.choice((1, 2, 3, 5, 30, 120))
+                payload = self.generate_payload(viewer)
+                await session.submit_command(payload, target_tick, ["tick_closed"])
+            else:
+                await session.submit_command(self.generate_payload(viewer))
+
+    async def run_intermittent_viewer(self, arena_id):
+        """Resumes after absences within and beyond the router's ring, or with a wrong hash."""
+        viewer = await self.join_viewer(arena_id, "spectator")
+        for absence_s in itertools.cycle((0, 0.2, 0, 2, 0.5, 7)):
+            with contextlib.suppress(asyncio.TimeoutError):
+                async with asyncio.timeout(1):
+                    await viewer.watch_router(has_wrong_hash=absence_s == 2)
+            await asyncio.sleep(absence_s)
+
+    async def leave_commands_pending(self, arena_id):
+        """Disconnects without reading outcomes. They are resolved at the end of the run."""
+        session = await self.join_student(arena_id)
+        await session.open_epoch()
+        session.connection.websocket.transport.pause_reading()
+        # Exceeds the 32 outcomes that a session's replicated state holds.
+        for _ in range(45):
+            await session.submit_command(self.generate_force())
+            await asyncio.sleep(COMMAND_INTERVAL_S)
+        session.abandon_connection(linger_s=0)
+
+    async def run_administrator(self):
+        """Creates and deletes arenas, and notes what each response implies."""
+        expected_arenas = self.record.expected_arenas
+        for index in itertools.count():
+            await asyncio.sleep(1)
+            name, url = f"temporary-{index}", self.random.choice(self.api.gateway_urls)
+            token, body = self.api.admin_token, {"name": name, "scene": {}}
+            status, content = await send_request(url, "POST", "/v1/arenas", token, body)
+            if status in (201, 503):
+                expected_arenas[name] = status == 201
+            if status == 201 and index % 2:
+                await asyncio.sleep(1)
+                del expected_arenas[name]
+                path = f"/v1/arenas/{json.loads(content)['id']}"
+                status, _ = await send_request(url, "DELETE", path, token)
+                if status in (204, 503):
+                    expected_arenas[name] = status == 503
