@@ -4,7 +4,6 @@ import argparse
 import asyncio
 import itertools
 import pickle
-import re
 import shutil
 import signal
 import sys
@@ -19,6 +18,8 @@ from record import Record
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/bin/tickarena"
 REPORTED_VIOLATIONS_MAX = 5
+# Without --members, partitions of 5 get only the faults that hit several members at once.
+FIVE_MEMBER_FAULTS = "node leader|lose_quorum|damage_only_copies|kill_all_nodes"
 ROUND_TIMEOUT_S = 1200
 
 
@@ -26,21 +27,19 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="tests/independent/run", description=__doc__)
     add_option = parser.add_argument
     add_option("--seed", type=int, default=1, help="selects the order and targets of faults")
-    add_option(
-        "--members", type=int, choices=(3, 5), nargs="+", default=[3, 5], help="partition sizes"
-    )
+    add_option("--members", type=int, choices=(3, 5), help="run only this partition size")
     add_option("--rounds", type=int, default=1, help="repetitions of the list of faults")
     add_option("--students", type=int, default=10, help="senders in the busy arena")
-    add_option("--faults", type=re.compile, default="", help="regular expression of fault names")
+    add_option("--faults", default="", help="regular expression of fault names")
     add_option("--binary", type=Path, default=DEFAULT_BINARY, help="the tickarena executable")
     add_option("--keep-files", action="store_true", help="keep logs and record of a passing run")
     return parser.parse_args()
 
 
-def run_cluster(directory, member_count, record, options):
+def run_cluster(directory, record, options):
     """Fills `record`, and returns the errors that ended the run early."""
     errors = []
-    with Cluster(options.binary, directory, member_count) as cluster:
+    with Cluster(options.binary, directory, options.members) as cluster:
         scenario = run_scenario(cluster, record, options)
         try:
             asyncio.run(asyncio.wait_for(scenario, ROUND_TIMEOUT_S * options.rounds))
@@ -69,11 +68,11 @@ def print_volumes(record):
     print(", ".join(f"{name}: {count}" for name, count in sorted(record.event_counts.items())))
 
 
-def check_cluster(member_count, options):
+def check_cluster(options):
     """Returns whether each check passed."""
     directory, record = Path(tempfile.mkdtemp(prefix="tickarena-independent-")), Record()
-    print(f"seed {options.seed}, partitions of {member_count}, files in {directory}")
-    errors = run_cluster(directory, member_count, record, options)
+    print(f"seed {options.seed}, partitions of {options.members}, files in {directory}")
+    errors = run_cluster(directory, record, options)
     (directory / "record.pickle").write_bytes(pickle.dumps(record))
     print_volumes(record)
     checks = [] if errors else run_checks(record)
@@ -89,7 +88,14 @@ def check_cluster(member_count, options):
 def main():
     options = parse_options()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    results = [result for count in options.members for result in check_cluster(count, options)]
+    variants = (
+        [{}]
+        if options.members
+        else [{"members": 3}, {"members": 5, "faults": options.faults or FIVE_MEMBER_FAULTS}]
+    )
+    results = []
+    for variant in variants:
+        results += check_cluster(argparse.Namespace(**vars(options) | variant))
     print(f"{results.count(True)} passed, {results.count(False)} failed")
     return 0 if all(results) else 1
 

@@ -27,13 +27,14 @@ class Faults:
         calls += [(self.block_leader, direction) for direction in ("input", "output")]
         calls += [(self.lose_quorum, method) for method in ("kill", "stop", "partition")]
         calls += [(self.damage_only_copies, damage) for damage in disks.DAMAGE_FUNCTIONS[:2]]
-        calls += [(self.damage_each_member, disks.flip_bits)]
         calls += [(self.kill_all_nodes, self.random.choice(disks.DAMAGE_FUNCTIONS))]
         calls += [(self.delay_pipeline, stage) for stage in ("ticks", "frames", "commands")]
         calls += [(self.diverge_replica, count) for count in (3, 2)]
         calls += [(self.split_cluster,), (self.kill_simulators,), (self.overlap_faults,)]
         calls += [(self.stall_viewer,)]
         self.random.shuffle(calls)
+        # Last, because history segments and checkpoints exist only after a minute of load.
+        calls += [(self.damage_each_member, f) for f in (disks.flip_bits, disks.wipe_disk)]
         return [
             (" ".join(getattr(x, "__name__", str(x)) for x in call), functools.partial(*call))
             for call in calls

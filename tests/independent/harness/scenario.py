@@ -1,6 +1,7 @@
 """One run: starts the load, injects each fault in turn, and exports the histories."""
 
 import asyncio
+import re
 import time
 
 from client.history import export_history
@@ -50,7 +51,7 @@ class Scenario:
             disks.copy_disks(self.cluster, self.cluster.sequencers)
             await self.recover_cluster()
             for name, inject_fault in faults.list_faults():
-                if not self.options.faults.search(name):
+                if not re.search(self.options.faults, name):
                     continue
                 self.observer.fault_name, started_at = name, time.monotonic()
                 await faults.find_leader()
