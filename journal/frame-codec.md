@@ -100,7 +100,14 @@ through the range update and the model update, so the passes alone made decoding
 `asm` on the mask stops that. The passes cost 4 bytes per tick, because an axis flag can no longer
 use the size of the previous axis's correction as context.
 
-In WebAssembly (Node 20), decoding takes 0.11 ms on field and 0.21 to 0.23 ms on pile.
+In WebAssembly (Node 20), decoding took 0.11 ms on field and 0.21 to 0.23 ms on pile; on the real
+stepper's frames, later, 0.06 and 0.15 ms.
+
+Encoding the real field takes 68 to 76 us in a loop of its own, but 135 us between steps, where it
+includes gathering the poses and starts with cold caches. The step turned out to be 0.19 ms instead
+of the estimated 0.5, so hash plus encode is far over a quarter of it. It is 0.5% of a student's wait.
+What remains is about 7,800 dependent binary decisions per frame; fewer would need multi-symbol
+coding, which I did not try.
 
 To check docs/frames.md I wrote a throwaway Python decoder that follows the page; it reproduced the
 view hash of a snapshot and 299 frames with every shape, joints and property changes.

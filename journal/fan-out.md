@@ -1,0 +1,55 @@
+# Fan-out under load
+
+All runs were on a 32-core machine shared with builds and other benchmarks. Where the load
+generator's own timers were over a few milliseconds late, a run says little about latency.
+
+## Four router cores
+
+`hot_arena.json --router-cores 4`, with the queues of router-design.md and nothing else:
+
+| Generator timer lateness p99 | Student p99 | Spectator p50 / p99 | Resyncs |
+|---|---|---|---|
+| 2.0 ms | 23.7 ms | 38 / 75 ms | 0 |
+| 0.6 ms, with `perf record` on the routers' cores | 35 ms | 49 / 1,450 ms | 2,335 |
+| 44 ms | 80 ms | 158 / 1,892 ms | 5,375 |
+| 152 ms | 109 ms | 450 / 4,456 ms | 26,724 |
+
+81% of the router's time is in `sendmsg`, so there is little left to gain in user space. In the bad
+runs `ss` showed the backlog in the viewers' receive queues, not in the routers' send queues. The
+resyncs come from clients that left a router after a probe timeout of 250 ms, which adds snapshots to
+an overload; the first row is the only one with the spectators' timeout at 750 ms.
+
+## Pacing
+
+Wrong guess: that a loop which writes whenever it can uses only spare CPU. That holds on cores of its
+own. With everything on one otherwise idle machine, the routers took 7.5 cores and the viewers that
+they woke 10 more, in bursts, and student p99 was 49 ms with commit p99 at 19 ms.
+
+A loop cannot see the machine's load through `Environment`, but it can see that a tick posted by the
+main loop arrived late. `SpectatorPacer` adds 8 ms to the spectators' write cycle on each such tick
+and takes 0.04 ms off on each other one. Pacing by rate keeps the writes staggered; holding each
+spectator for three ticks would have released them all at once.
+
+| Run, without / with pacing | Router cores | Generator cores | Ack to view p99 | Resyncs |
+|---|---|---|---|---|
+| `hot_arena` | 7.7 / 4.2 | 10.3 / 7.7 | 8.6 / 5.8 ms | 0 / 0 |
+| `router_crash`, machine saturated | 4.2 / 3.7 | 7.2 / 7.0 | 126 / 94 ms | 15,522 / 8,389 |
+
+These are single runs, and the paced `hot_arena` run hit a 3 s disk stall, so it has no student p99.
+Three alternating pairs with 3,000 spectators and all processes on four contended cores showed no
+gain: student p99 63 / 69, 43 / 40 and 32 / 36 ms. There the routers were already starved into
+batching. So the CPU saving is measured and the latency gain is not yet.
+
+## Many small arenas
+
+With 1,000 arenas per router (`school_day.json`), frames queued for seconds in the sockets from the
+simulators. Half of the verifying loop's time was in the allocator:
+
+- Clearing a Protobuf `oneof` frees its submessage, so the "reused" message allocated every frame.
+- The verifier kept ticks in two `std::map`s.
+- Frames were freed by a viewer loop, into the main loop's malloc arena.
+
+The fix merges into a kept submessage, uses two vectors that normally hold one element, and makes the
+main loop's ring slightly the longest. Timers also skip feeds that released a frame within the last
+tick. Together, with 500 arenas per router, the loop went from 0.36 to 0.18 cores (one `perf` sample
+of 3 s each); I did not measure the four changes apart.
