@@ -62,6 +62,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
       response.headers.push_back({"Sec-WebSocket-Version", "13"});
       reject(*connection, std::move(response));
     } else {
+      environment_.set_reading(stream_id, true);
       remove_connection(*connection);
     }
   }
@@ -118,8 +119,10 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     connection.state = State::kReadingHeader;
     connection.is_head_request = false;
     set_deadline(connection, environment_.get_time() + options_.transfer_timeout);
-    if (input.empty()) {
-      environment_.set_reading(connection.id, true);
+    // Reading resumes once the buffered requests are answered, which bounds the buffer.
+    const bool is_pipelined = !connection.parser->get_unparsed_input().empty();
+    environment_.set_reading(connection.id, !is_pipelined);
+    if (!is_pipelined) {
       return;
     }
     environment_.post([this, stream_id = connection.id] {

@@ -1,1 +1,1 @@
-tickarena_add_test(runtime tickarena::runtime tickarena::support)
+tickarena_add_test(runtime tickarena::runtime tickarena::net tickarena::support)
