@@ -19,6 +19,9 @@ constexpr Duration kCheckInterval = 5s;
 constexpr Duration kCheckDelayMax = 100ms;
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr uint32_t kResponseHeaderBytesMax = 8 << 10;
+/// Pings, pongs and non-final fragments between two checks. No handler sees or limits them, so a
+/// further one closes an accepted connection.
+constexpr uint32_t kOverheadFrameCountMax = 1024;
 
 struct ClientHandshake {
   HttpRequest request;
@@ -43,6 +46,7 @@ struct Connection {
   bool is_in_fragmented_message = false;
   /// Since the last input, or since closing began.
   uint32_t check_count = 0;
+  uint32_t overhead_frame_count = 0;
   /// The part of `output` that counts toward WebSocketOptions::queued_bytes_max.
   size_t queued_bytes = 0;
   OutputBuffer output;
@@ -203,6 +207,7 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
       checks_.pop_front();
       if (connection != nullptr) {
         checks_.push_back({now + kCheckInterval, connection->id});
+        connection->overhead_frame_count = 0;
         check_timeouts(*connection);
       }
     }
@@ -287,6 +292,12 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
   }
 
   void receive_frame(Connection& connection, const WebSocketFrame& frame) {
+    const bool is_overhead = !frame.is_final || frame.opcode == WebSocketOpcode::kPing ||
+                             frame.opcode == WebSocketOpcode::kPong;
+    if (is_overhead && !connection.is_client &&
+        ++connection.overhead_frame_count > kOverheadFrameCountMax) {
+      return end_connection(connection, close_code::kPolicyViolation);
+    }
     switch (frame.opcode) {
       case WebSocketOpcode::kBinary:
       case WebSocketOpcode::kContinuation:

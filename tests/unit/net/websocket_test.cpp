@@ -42,7 +42,11 @@ struct Endpoint final : HttpHandler, WebSocketHandler {
         server(environment, {}, *this) {}
 
   void on_http_request(StreamId id, HttpRequest request) override {
-    server.upgrade(id, request, transport);
+    if (request.get_path() == "/plain") {
+      server.respond(id, {});
+    } else {
+      server.upgrade(id, request, transport);
+    }
   }
   void on_websocket_opened(StreamId id) override { stream_id = id; }
   void on_websocket_message(StreamId /*id*/, ByteView message) override {
@@ -172,6 +176,34 @@ TEST_F(WebSocketTest, ClosesWithTheCodeOfTheBrokenRule) {
     EXPECT_EQ(server.transport.get_connection_count(), 0);
   }
   EXPECT_THAT(server.messages, IsEmpty());
+}
+
+TEST_F(WebSocketTest, ClosesAPeerThatFloodsFramesWithoutAMessage) {
+  for (const uint8_t first_byte : {0x89, 0x8A, 0x00}) {
+    SCOPED_TRACE(int{first_byte});
+    Bytes frames;
+    for (int index = 0; index < 200; ++index) {
+      frames += make_client_frame(first_byte, "");
+    }
+    connect_raw_client();
+    exchange_raw(make_client_frame(0x02, ""));
+    for (int period = 0; period < 12; ++period) {
+      exchange_raw(frames);
+      simulation.run_for(2s);
+    }
+    EXPECT_THAT(server.close_codes, IsEmpty());
+    for (int burst = 0; burst < 12; ++burst) {
+      exchange_raw(frames);
+    }
+    EXPECT_THAT(std::exchange(server.close_codes, {}), ElementsAre(close_code::kPolicyViolation));
+  }
+}
+
+TEST_F(WebSocketTest, ReadsFramesAfterAPipelinedHandshake) {
+  EXPECT_THAT(connect_raw_client("GET /plain HTTP/1.1\r\n\r\n" + make_handshake()),
+              HasSubstr("HTTP/1.1 101"));
+  exchange_raw(make_client_frame(0x82, "Hello"));
+  EXPECT_THAT(server.messages, ElementsAre("Hello"));
 }
 
 TEST_F(WebSocketTest, EchoesACloseFrameWithoutCode) {
