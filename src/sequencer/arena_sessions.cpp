@@ -19,6 +19,10 @@ constexpr size_t kTickCommandCountMax = 2048;
 constexpr int kScheduledCommandCountMax = 2048;
 /// A command for which no tick closes within this time is refused with kOverloaded.
 constexpr Duration kQueueTimeout = 2s;
+/// Concurrent outcome searches, which share the partition's history reads with replica rebuilds.
+/// An open that needs a further one is closed with kOverloaded.
+constexpr size_t kSearchesPerArenaMax = 64;
+constexpr size_t kSearchesPerParticipantMax = 2;
 
 }  // namespace
 
@@ -52,8 +56,18 @@ void ArenaSessions::attach(Connection& connection, ParticipantId participant_id)
   }
 }
 
-void ArenaSessions::resolve_from_history(const Connection& connection,
-                                         const pb::SessionRecord& session) {
+void ArenaSessions::resolve_from_history(Connection& connection, const pb::SessionRecord& session) {
+  const size_t own_search_count = searching_participants_.count(connection.participant_id);
+  if (own_search_count >= kSearchesPerParticipantMax ||
+      searching_participants_.size() >= kSearchesPerArenaMax) {
+    context_.node.connections.close(
+        connection,
+        {ErrorCode::kOverloaded,
+         fmt::format("arena_id={} runs {} history searches, {} for this participant",
+                     arena_.arena_id(), searching_participants_.size(), own_search_count)});
+    return;
+  }
+  searching_participants_.insert(connection.participant_id);
   const OutcomeQuery query{.participant_id = connection.participant_id,
                            .session_id = connection.session_id,
                            .first_sequence = connection.first_unresolved_sequence,
@@ -61,10 +75,12 @@ void ArenaSessions::resolve_from_history(const Connection& connection,
   search_outcomes(context_.blobs, arena_, query,
                   [this, token = lifetime_.get_token(), query, epoch = connection.epoch](
                       const Result<std::vector<pb::SavedCommand>>& outcomes) {
+                    if (token.expired()) {
+                      return;
+                    }
+                    searching_participants_.extract(query.participant_id);
                     Connection* waiting =
-                        token.expired()
-                            ? nullptr
-                            : find_connection({query.participant_id, query.session_id}, epoch);
+                        find_connection({query.participant_id, query.session_id}, epoch);
                     if (waiting == nullptr || waiting->is_open) {
                       return;
                     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -57,7 +58,7 @@ class ArenaSessions {
   /// Returns null unless the session is connected in `epoch`.
   [[nodiscard]] Connection* find_connection(SessionKey key, uint32_t epoch) const;
   [[nodiscard]] Connection* find_sender(const pb::ProposedCommand& command) const;
-  void resolve_from_history(const Connection& connection, const pb::SessionRecord& session);
+  void resolve_from_history(Connection& connection, const pb::SessionRecord& session);
   void confirm_connection(Connection& connection, const std::vector<pb::SavedCommand>& outcomes);
   Result<void> admit_command(const Connection& connection, const pb::SubmitCommand& command,
                              Instant now);
@@ -69,6 +70,8 @@ class ArenaSessions {
   std::map<SessionKey, Connection*> connections_;
   std::map<ParticipantId, RateLimiter> rate_limiters_;
   std::vector<QueuedCommand> queue_;
+  /// One element per outcome search in progress.
+  std::multiset<ParticipantId> searching_participants_;
   Lifetime lifetime_;
 };
 

@@ -134,6 +134,41 @@ TEST_F(Sessions, OutcomesThatLeftTheTableAreFoundInSegmentsTailAndSchedule) {
   EXPECT_TRUE(branches.contains("sequencer.outcome_in_segment"));
 }
 
+TEST_F(Sessions, FloodOfOutcomeSearchesLeavesHistoryReadableForOthers) {
+  options.segment_tick_count = 20;
+  start_cluster();
+  const auto& handle = open_session({});
+  const auto& other_handle = open_session({.subject = "grace"});
+  submit_commands(other_handle, 1, 2 * kRecentOutcomeCountMax);
+  submit_commands(handle, 1, 2 * kRecentOutcomeCountMax);
+
+  // The searches outlast the opens that follow them, as they do on a long history.
+  get_machine(handle.leader_id).set_compute_delay(200ms);
+  pb::OpenSession open_request;
+  open_request.set_arena_id(arena_id.value);
+  open_request.set_subject("ada");
+  open_request.set_session_id(7);
+  open_request.set_first_unresolved_sequence(1);
+  const FakeGateway::Handle* last_handle = nullptr;
+  for (uint32_t epoch = 2; epoch < 400; ++epoch) {
+    open_request.set_epoch(epoch);
+    last_handle = &get_gateway().open_session(handle.leader_id, open_request);
+  }
+  simulation.run_for(50ms);
+
+  pb::ArenaRequest export_request;
+  export_request.mutable_export_history()->set_arena_id(arena_id.value);
+  EXPECT_EQ(call_leader(export_request).error_message(), "");
+  ASSERT_TRUE(last_handle->closed);
+  EXPECT_EQ(static_cast<ErrorCode>(last_handle->closed->error_code()), ErrorCode::kOverloaded);
+  EXPECT_EQ(get_resolved_commands(
+                open_session({.subject = "grace", .epoch = 2, .first_unresolved_sequence = 1})),
+            get_acknowledged_commands(other_handle));
+  simulation.run_for(10s);
+  EXPECT_EQ(get_resolved_commands(open_session({.epoch = 400, .first_unresolved_sequence = 1})),
+            get_acknowledged_commands(handle));
+}
+
 TEST_F(Sessions, EvictedSessionIsClosedAndResolvedFromHistoryInEachLaterEpoch) {
   start_cluster();
   const auto& handle = open_session({});
