@@ -63,6 +63,11 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
     return target->get_arena_id();
   }
 
+  [[nodiscard]] std::optional<ReplicaId> find_replica_id(ArenaId arena_id) const {
+    const auto entry = replicas_.find(arena_id);
+    return entry == replicas_.end() ? std::nullopt : std::optional(entry->second->get_replica_id());
+  }
+
  private:
   Instant poll() override {
     const Instant now = environment_.get_time();
@@ -235,6 +240,10 @@ Simulator::~Simulator() = default;
 std::optional<ArenaId> Simulator::inject_fault(ReplicaFault fault,
                                                std::optional<ArenaId> arena_id) {
   return implementation_->inject_fault(fault, arena_id);
+}
+
+std::optional<ReplicaId> Simulator::find_replica_id(ArenaId arena_id) const {
+  return implementation_->find_replica_id(arena_id);
 }
 
 }  // namespace tickarena

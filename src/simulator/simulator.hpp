@@ -30,6 +30,8 @@ class Simulator {
   /// Corrupts the replica of `arena_id`, or else the live replica with the most computation,
   /// before its next tick. Returns the arena, or nothing if there is no such replica.
   std::optional<ArenaId> inject_fault(ReplicaFault fault, std::optional<ArenaId> arena_id = {});
+  /// Returns the replica of `arena_id` that this node hosts.
+  [[nodiscard]] std::optional<ReplicaId> find_replica_id(ArenaId arena_id) const;
 
  private:
   class Implementation;

@@ -274,14 +274,32 @@ void FaultInjector::diverge_replica() {
   SimulatedNode* node = &draw_node(NodeRole::kSimulator);
   // A corrupt sleeping body is not in the hash until the scrub reaches it. If two replicas have the
   // same one displaced, they can agree on its absence from a collision: a faulty majority.
-  if (fault == ReplicaFault::kSleepingBody) {
-    node = sleeping_fault_nodes_.try_emplace(arena_id, node).first->second;
+  const bool is_sleeping_fault = fault == ReplicaFault::kSleepingBody;
+  if (SimulatedNode* corrupt_node = find_sleeping_fault_node(arena_id);
+      is_sleeping_fault && corrupt_node != nullptr) {
+    node = corrupt_node;
   }
   if (node->is_running()) {
     spdlog::info("FAULT corrupt arena {} on {} (ReplicaFault {})", arena_id,
                  node->machine->get_host(), fmt::underlying(fault));
-    node->node->find_simulator()->inject_fault(fault, arena_id);
+    Simulator& simulator = *node->node->find_simulator();
+    if (simulator.inject_fault(fault, arena_id) && is_sleeping_fault) {
+      sleeping_faults_[arena_id] = {node, *simulator.find_replica_id(arena_id)};
+    }
   }
+}
+
+SimulatedNode* FaultInjector::find_sleeping_fault_node(ArenaId arena_id) const {
+  const auto entry = sleeping_faults_.find(arena_id);
+  if (entry == sleeping_faults_.end()) {
+    return nullptr;
+  }
+  // A restart does not suffice: the replica's frames count until the log replaces it.
+  const auto [node, replica_id] = entry->second;
+  const bool is_replaced =
+      node->is_running() &&
+      node->node->find_simulator()->find_replica_id(arena_id).value_or(replica_id) != replica_id;
+  return is_replaced ? nullptr : node;
 }
 
 void FaultInjector::corrupt_router_view() {

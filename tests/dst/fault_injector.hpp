@@ -29,6 +29,11 @@ class FaultInjector {
  private:
   using Fault = void (FaultInjector::*)();
 
+  struct CorruptReplica {
+    SimulatedNode* node = nullptr;
+    ReplicaId replica_id;
+  };
+
   void kill_node();
   void kill_role();
   void cut_cluster_power();
@@ -55,6 +60,8 @@ class FaultInjector {
 
   /// Kills `node` or cuts its power, applies `damage_disk` if given, and restarts it later.
   void crash_node(SimulatedNode& node, const Task& damage_disk = {});
+  /// Returns the node whose replica of `arena_id` may still count with a corrupt sleeping body.
+  [[nodiscard]] SimulatedNode* find_sleeping_fault_node(ArenaId arena_id) const;
   /// Runs `undo` after a random time, or in heal().
   void schedule_undo(Task undo);
   [[nodiscard]] Duration draw_fault_duration();
@@ -78,7 +85,7 @@ class FaultInjector {
   Instant next_fault_time_;
   std::multimap<Instant, Task> undos_;
   std::map<NodeId, DiskImage> old_images_;
-  std::map<ArenaId, SimulatedNode*> sleeping_fault_nodes_;
+  std::map<ArenaId, CorruptReplica> sleeping_faults_;
 };
 
 }  // namespace tickarena::dst
