@@ -23,6 +23,8 @@ struct Blob {
   /// Set while the replicated state refers to the blob.
   std::optional<BlobKind> required_kind;
   bool is_durable = false;
+  /// The durable file could not be read. The error may be transient, so reads keep trying it.
+  bool has_read_error = false;
   bool is_stored_by_this_process = false;
   /// True while the blob is in the backfill queue or being fetched.
   bool is_backfilling = false;
@@ -33,6 +35,17 @@ struct Blob {
     return required_kind == BlobKind::kIrreplaceable && !is_durable;
   }
   [[nodiscard]] bool needs_fetch() const { return required_kind && !is_durable && !unwritten_file; }
+
+  void record_read(const Result<Bytes>& file) {
+    // A file of a newer release is left untouched.
+    if (file || file.error().code == ErrorCode::kUnsupportedVersion) {
+      is_durable |= std::exchange(has_read_error, false);
+    } else if (std::exchange(is_durable, false)) {
+      mark_branch("blob.damage_detected");
+      spdlog::error("repairing a blob from peers: {}", file.error().message);
+      has_read_error = file.error().code == ErrorCode::kIoError && !unwritten_file;
+    }
+  }
 };
 
 struct Partition {
@@ -90,6 +103,7 @@ class BlobStore::Implementation final : private Poller {
     auto shared_file = std::make_shared<const Bytes>(std::move(file));
     update_blob(key, [&](Blob& blob) {
       blob.is_stored_by_this_process = true;
+      blob.has_read_error = false;
       blob.unwritten_file = shared_file;
     });
     operations_.push_back({key, std::move(shared_file), std::move(on_stored)});
@@ -206,7 +220,8 @@ class BlobStore::Implementation final : private Poller {
     if (is_in_memory) {
       *file = *entry->second.unwritten_file;
     }
-    if (is_in_memory || entry == blobs_.end() || !entry->second.is_durable) {
+    if (is_in_memory || entry == blobs_.end() ||
+        (!entry->second.is_durable && !entry->second.has_read_error)) {
       environment_.post([file, callback = std::move(callback)] { callback(std::move(*file)); });
       return;
     }
@@ -214,12 +229,8 @@ class BlobStore::Implementation final : private Poller {
         TaskQueue::kDisk, kNever,
         [this, key, file] { *file = read_blob_file(environment_.get_file_system(), key); },
         [this, key, file, callback = std::move(callback)] {
-          // A file of a newer release is left untouched.
-          if (!*file && file->error().code != ErrorCode::kUnsupportedVersion &&
-              blobs_.contains(key)) {
-            mark_branch("blob.damage_detected");
-            spdlog::error("repairing a blob from peers: {}", file->error().message);
-            update_blob(key, [](Blob& blob) { blob.is_durable = false; });
+          if (blobs_.contains(key)) {
+            update_blob(key, [&](Blob& blob) { blob.record_read(*file); });
           }
           callback(std::move(*file));
         });

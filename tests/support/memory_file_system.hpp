@@ -36,6 +36,8 @@ class MemoryFileSystem final : public FileSystem {
 
   /// While full, creating or growing a file fails.
   void set_full(bool is_full) { is_full_ = is_full; }
+  /// While set, reading a file fails and changes nothing.
+  void set_unreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
   /// Makes the next `count` file syncs fail. Their data stays readable but never becomes durable.
   void fail_syncs(int count) { failing_sync_count_ = count; }
   /// Makes every modification after the next `count` fail without effect, as if the process had
@@ -71,6 +73,7 @@ class MemoryFileSystem final : public FileSystem {
   Namespace durable_files_;
   std::map<std::string, std::vector<DirectoryOperation>> unsynced_operations_;
   bool is_full_ = false;
+  bool is_unreadable_ = false;
   int failing_sync_count_ = 0;
   std::optional<uint64_t> modification_budget_;
 };

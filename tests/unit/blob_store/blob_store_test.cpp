@@ -96,6 +96,27 @@ TEST_F(BlobStoreTest, DamagedOnlyCopyIsNeverReturned) {
   EXPECT_EQ(load_blob(1, "a").error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(BlobStoreTest, TransientReadErrorOnEveryMemberLosesNothing) {
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(store_blob(index, "a", "content"));
+    require_blob(index, "a");
+  }
+  for (SimulatedMachine* machine : machines) {
+    machine->get_disk().set_unreadable(true);
+  }
+  simulation.run_for(1s);
+  EXPECT_FALSE(load_blob(0, "a"));
+  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 1);
+  for (SimulatedMachine* machine : machines) {
+    machine->get_disk().set_unreadable(false);
+  }
+  simulation.run_for(1s);
+  EXPECT_EQ(load_blob(0, "a").value_or(""), "content");
+  for (const BlobStore* store : stores) {
+    EXPECT_EQ(store->get_missing_count(kPartitionId), 0);
+  }
+}
+
 TEST_F(BlobStoreTest, LoadPassesOverAPeerWithAHungDisk) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
   ASSERT_TRUE(store_blob(1, "a", "content"));
