@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "net/api_response.hpp"
+#include "net/api_message.hpp"
 
 namespace tickarena {
 
@@ -20,14 +20,8 @@ ApiClient::ApiClient(ApiEndpoint endpoint, std::unique_ptr<Runtime> runtime)
 
 Result<Bytes> ApiClient::send_request(std::string method, std::string target, Bytes json_body,
                                       Duration timeout) {
-  HttpRequest request{
-      .method = std::move(method), .target = std::move(target), .body = std::move(json_body)};
-  if (!endpoint_.token.empty()) {
-    request.headers.push_back({"Authorization", "Bearer " + endpoint_.token});
-  }
-  if (!request.body.empty()) {
-    request.headers.push_back({"Content-Type", "application/json"});
-  }
+  const HttpRequest request =
+      make_api_request(std::move(method), std::move(target), endpoint_.token, std::move(json_body));
   std::optional<Result<HttpResponse>> outcome;
   http_client_.send_request(endpoint_.gateway_url, request, timeout,
                             [&](Result<HttpResponse> response) { outcome = std::move(response); });

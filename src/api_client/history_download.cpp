@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "net/api_message.hpp"
+
 namespace tickarena {
 
 Result<void> download_history(ApiClient& client, ArenaId arena_id,
@@ -23,15 +25,6 @@ Result<void> download_history(ApiClient& client, ArenaId arena_id,
     next_tick += page->tick_count();
   }
   return {};
-}
-
-Result<pb::HistoryPage> parse_history_page(ByteView bytes) {
-  pb::HistoryPage page;
-  if (!page.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return make_error(ErrorCode::kMalformed, "history page of {} bytes does not parse",
-                      bytes.size());
-  }
-  return page;
 }
 
 }  // namespace tickarena

@@ -13,6 +13,4 @@ using HistoryConsumer = std::function<Result<void>(const pb::HistoryPage&)>;
 /// committed when the first page was read. Stops at the first error.
 Result<void> download_history(ApiClient& client, ArenaId arena_id, const HistoryConsumer& consumer);
 
-Result<pb::HistoryPage> parse_history_page(ByteView bytes);
-
 }  // namespace tickarena

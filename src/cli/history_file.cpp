@@ -5,6 +5,7 @@
 
 #include "base/hash.hpp"
 #include "config/text_file.hpp"
+#include "net/api_message.hpp"
 
 namespace tickarena::cli {
 namespace {

@@ -22,7 +22,6 @@ class ResponseRounds {
 
   /// Returns the round to put in requests.
   [[nodiscard]] uint64_t get_round() const { return round_; }
-  [[nodiscard]] uint64_t get_minimum_round() const { return minimum_round_; }
   [[nodiscard]] bool is_own(uint64_t round) const {
     return round >= first_round_ && round <= round_;
   }

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/assert.hpp"
-#include "net/api_response.hpp"
+#include "net/api_message.hpp"
 #include "protocol/common_messages.hpp"
 
 namespace tickarena {
@@ -11,16 +11,8 @@ namespace {
 
 using nlohmann::json;
 
-HttpRequest make_request(std::string method, std::string target, std::string_view token,
-                         const json& body = {}) {
-  HttpRequest request{.method = std::move(method),
-                      .target = std::move(target),
-                      .headers = {{"Authorization", fmt::format("Bearer {}", token)}}};
-  if (!body.is_null()) {
-    request.headers.push_back({"Content-Type", "application/json"});
-    request.body = body.dump(-1, ' ', false, json::error_handler_t::replace);
-  }
-  return request;
+Bytes serialize_body(const json& body) {
+  return body.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 /// Returns a callback that converts a JSON body with `parse` and passes it to `callback`.
@@ -99,7 +91,8 @@ GatewayApi::GatewayApi(Environment& environment, std::vector<std::string> base_u
 
 void GatewayApi::create_arena(std::string_view token, std::string_view name, std::string_view scene,
                               Callback<ArenaId> callback) {
-  send_request(make_request("POST", "/v1/arenas", token, {{"name", name}, {"scene", scene}}),
+  send_request(make_api_request("POST", "/v1/arenas", token,
+                                serialize_body({{"name", name}, {"scene", scene}})),
                make_json_callback(std::move(callback),
                                   [](const json& body) { return ArenaId{body.at("id")}; }),
                /*is_repeatable=*/false);
@@ -107,43 +100,36 @@ void GatewayApi::create_arena(std::string_view token, std::string_view name, std
 
 void GatewayApi::create_link(std::string_view token, ArenaId arena_id, Role role,
                              Callback<std::string> callback) {
-  send_request(make_request("POST", fmt::format("/v1/arenas/{}/links", arena_id), token,
-                            {{"role", get_role_name(role)}}),
+  send_request(make_api_request("POST", fmt::format("/v1/arenas/{}/links", arena_id), token,
+                                serialize_body({{"role", get_role_name(role)}})),
                make_json_callback(std::move(callback), [](const json& body) {
                  return body.at("token").get<std::string>();
                }));
 }
 
 void GatewayApi::join_arena(std::string_view token, Callback<JoinResponse> callback) {
-  send_request(make_request("POST", "/v1/join", token),
+  send_request(make_api_request("POST", "/v1/join", token),
                make_json_callback(std::move(callback), parse_join_response));
 }
 
 void GatewayApi::get_arena(std::string_view token, ArenaId arena_id,
                            Callback<ArenaDetails> callback) {
-  send_request(make_request("GET", fmt::format("/v1/arenas/{}", arena_id), token),
+  send_request(make_api_request("GET", fmt::format("/v1/arenas/{}", arena_id), token),
                make_json_callback(std::move(callback), parse_arena_details));
 }
 
 void GatewayApi::get_history_page(std::string_view token, ArenaId arena_id, Tick from_tick,
                                   Callback<pb::HistoryPage> callback) {
-  const auto parse_page = [](const Bytes& body) -> Result<pb::HistoryPage> {
-    pb::HistoryPage page;
-    if (!page.ParseFromString(body)) {
-      return make_error(ErrorCode::kMalformed, "history page of size={} is invalid", body.size());
-    }
-    return page;
-  };
   send_request(
-      make_request("GET", fmt::format("/v1/arenas/{}/history?from_tick={}", arena_id, from_tick),
-                   token),
-      [callback = std::move(callback), parse_page](const Result<Bytes>& body) {
-        callback(body.and_then(parse_page));
+      make_api_request(
+          "GET", fmt::format("/v1/arenas/{}/history?from_tick={}", arena_id, from_tick), token),
+      [callback = std::move(callback)](const Result<Bytes>& body) {
+        callback(body.and_then(parse_history_page));
       });
 }
 
 void GatewayApi::get_cluster(std::string_view token, Callback<ClusterStatus> callback) {
-  send_request(make_request("GET", "/v1/cluster", token),
+  send_request(make_api_request("GET", "/v1/cluster", token),
                make_json_callback(std::move(callback), parse_cluster_status));
 }
 

@@ -21,7 +21,6 @@ enum class WebSocketOpcode : uint8_t {
 /// Close status codes of RFC 6455 section 7.4. Applications may also use 4000 to 4999.
 namespace close_code {
 inline constexpr uint16_t kNormal = 1000;
-inline constexpr uint16_t kGoingAway = 1001;
 inline constexpr uint16_t kProtocolError = 1002;
 inline constexpr uint16_t kUnsupportedData = 1003;
 /// Never sent: the peer's close frame had no code.

@@ -21,7 +21,6 @@ class DiskDamageBudget {
 
   /// Releases the disks that are repaired.
   void update();
-  [[nodiscard]] bool is_any_disk_damaged() const { return !damages_.empty(); }
 
  private:
   struct Damage {
