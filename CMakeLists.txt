@@ -14,3 +14,4 @@ include(cmake/targets.cmake)
 
 enable_testing()
 tickarena_add_subdirectories(proto src/* bench tests/* tests/unit/*)
+include(cmake/package.cmake)

@@ -1,0 +1,17 @@
+# Installed files besides the executable and the web app (src/cli), and the Debian package.
+install(FILES deploy/tickarena@.service DESTINATION lib/systemd/system)
+install(DIRECTORY docs/ DESTINATION share/doc/tickarena)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/build/package)
+set(CPACK_PACKAGE_CONTACT "tickarena maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Shared physics arenas on a replicated simulation")
+set(CPACK_PACKAGE_DESCRIPTION "The tickarena server and command line, with the web app.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION education)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)
