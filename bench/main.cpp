@@ -91,6 +91,8 @@ class CommandLine {
     add_report_options(command);
     CLI::Option* url = add_cluster_options(command);
     command.add_flag("--tls", run_.uses_tls, "Serve clients over TLS")->excludes(url);
+    command.add_flag("--peer-tls", run_.uses_peer_tls, "Link the nodes with mutual TLS")
+        ->excludes(url);
     command.add_option("--router-cores", run_.router_core_count, "Confine all routers to N cores")
         ->check(CLI::PositiveNumber)
         ->excludes(url);

@@ -115,6 +115,7 @@ class BenchmarkRun {
     }
     layout->cluster.data_directory = directory_;
     layout->cluster.uses_tls = options_.uses_tls;
+    layout->cluster.uses_peer_tls = options_.uses_peer_tls;
     spdlog::info("starting a cluster in {}", directory_.string());
     auto cluster = LocalCluster::start(layout->cluster);
     TICKARENA_RETURN_IF_ERROR(cluster);

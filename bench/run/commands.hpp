@@ -22,6 +22,7 @@ struct RunOptions {
   /// Without gateway URLs, a local cluster is started.
   ExistingCluster existing_cluster;
   bool uses_tls = false;
+  bool uses_peer_tls = false;
   /// 0: the routers are not confined.
   uint32_t router_core_count = 0;
   /// Gets a new subdirectory for the nodes' data and the generators' records.

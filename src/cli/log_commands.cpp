@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/node_identity.hpp"
 #include "cli/table.hpp"
 #include "config/config_file.hpp"
-#include "net/peer_network.hpp"
+#include "local_cluster/cluster_directory.hpp"
+#include "node/node.hpp"
 #include "proto/operator.pb.h"
 #include "runtime/runtime.hpp"
 
@@ -12,8 +14,6 @@ namespace tickarena::cli {
 namespace {
 
 constexpr Duration kReplyTimeout = 5s;
-/// The command line joins the peer network under a random id with this bit.
-constexpr uint32_t kOperatorNodeIdBit = uint32_t{1} << 31;
 
 class SequencerLink final : private PeerHandler {
  public:
@@ -24,7 +24,7 @@ class SequencerLink final : private PeerHandler {
       return make_error(ErrorCode::kInvalidArgument, "{} has node.role = \"{}\", not a sequencer",
                         config_file, get_role_name(config->role));
     }
-    auto runtime = Runtime::create({});
+    auto runtime = Runtime::create({.tls = {.mutual = get_mutual_tls_options(*config)}});
     TICKARENA_RETURN_IF_ERROR(runtime);
     // Link events would mix with the command's output.
     spdlog::set_level(spdlog::level::off);
@@ -37,7 +37,7 @@ class SequencerLink final : private PeerHandler {
         network_(runtime_->get_environment(),
                  NodeId{static_cast<uint32_t>(runtime_->get_environment().generate_random()) |
                         kOperatorNodeIdBit},
-                 config_.cluster.id) {
+                 config_.cluster.id, get_peer_security(config_)) {
     network_.add_handler(Channel::kOperator, *this);
     network_.connect(config_.node_id, config_.peer_address);
   }

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cli/admin_commands.hpp"
+#include "cli/init_command.hpp"
 #include "cli/json_api.hpp"
 #include "cli/log_commands.hpp"
 #include "cli/node_command.hpp"
@@ -31,6 +32,8 @@ class CommandLine {
     add_token_command();
     add_replay_command();
     add_log_commands();
+    add_init_command();
+    add_certificate_command();
   }
 
   int run(int argument_count, char** arguments) {
@@ -244,6 +247,45 @@ class CommandLine {
                      "Without this flag, only report what may be lost");
   }
 
+  void add_init_command() {
+    CLI::App& command = add_command(
+        app_, "init", "Generate keys, certificates and configurations for a list of hosts",
+        [this] { return initialize_cluster(init_, prints_json_); });
+    command.add_option("hosts", init_.hosts, "Names or IP addresses; each runs all four roles");
+    command.add_option("--output-directory", init_.output_directory, "Must not exist")->required();
+    for (const NodeRole role : kNodeRoles) {
+      command
+          .add_option(fmt::format("--{}s", get_role_name(role)), init_.role_hosts[role],
+                      "Comma-separated hosts that run this role instead")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+    }
+    command.option_defaults()->always_capture_default();
+    command.add_option("--state-directory", init_.state_directory,
+                       "Parent of each sequencer's data directory, on its host");
+    command
+        .add_option("--peer-port", init_.peer_port, "First of four ports for links between nodes")
+        ->check(CLI::Range(1, 65'532));
+    command.add_option("--gateway-port", init_.gateway_port, "Port of the web app and API");
+    command.add_option("--router-port", init_.router_port, "Port of the view WebSocket");
+    add_json_flag(command);
+  }
+
+  void add_certificate_command() {
+    CLI::App& command =
+        add_command(app_, "certificate", "Issue a key and certificate for one node",
+                    [this] { return issue_certificate(certificate_, prints_json_); });
+    command
+        .add_option("--ca-directory", certificate_.ca_directory, "The output directory of `init`")
+        ->required();
+    command.add_option("--node", certificate_.node_id.value, "The node's id")->required();
+    command
+        .add_option("--output-prefix", certificate_.output_prefix,
+                    "Writes PREFIX.crt and PREFIX.key, which must not exist")
+        ->required();
+    add_json_flag(command);
+  }
+
   CLI::App app_{"Shared physics arenas on a replicated, deterministic simulation.", "tickarena"};
   Action action_;
   bool prints_json_ = false;
@@ -254,6 +296,8 @@ class CommandLine {
   CreateArenaOptions create_;
   TokenOptions token_;
   RecoveryOptions recovery_;
+  InitOptions init_;
+  CertificateOptions certificate_;
   world::RemoveParticipantCommand removal_;
   uint64_t arena_id_ = 0;
   uint32_t ttl_s_ = 7 * 86'400;

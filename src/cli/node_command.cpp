@@ -34,31 +34,47 @@ class AsyncLogging {
   ~AsyncLogging() { spdlog::shutdown(); }
 };
 
-/// Corrupts the simulator's busiest replica on each SIGUSR1, which all threads must have blocked.
-class FaultSignalListener {
+sigset_t make_signal_set(int signal_number) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal_number);
+  return signals;
+}
+
+/// Threads that start later inherit the mask.
+void block_signal(int signal_number) {
+  const sigset_t signals = make_signal_set(signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+/// Runs `task` on its own thread for each `signal_number`, which all threads must have blocked.
+class SignalListener {
  public:
-  FaultSignalListener(Environment& environment, Simulator& simulator)
-      : thread_([&environment, &simulator](const std::stop_token& stop_token) {
-          const sigset_t signals = get_signal_set();
+  SignalListener(int signal_number, Task task)
+      : signal_number_(signal_number),
+        thread_([signal_number, task = std::move(task)](const std::stop_token& stop_token) {
+          const sigset_t signals = make_signal_set(signal_number);
           for (int number = 0; sigwait(&signals, &number) == 0 && !stop_token.stop_requested();) {
-            environment.post([&simulator] { simulator.inject_fault(ReplicaFault::kAwakeBody); });
+            task();
           }
         }) {}
-  ~FaultSignalListener() {
+  ~SignalListener() {
     thread_.request_stop();
-    pthread_kill(thread_.native_handle(), SIGUSR1);
-  }
-
-  static sigset_t get_signal_set() {
-    sigset_t signals;
-    sigemptyset(&signals);
-    sigaddset(&signals, SIGUSR1);
-    return signals;
+    pthread_kill(thread_.native_handle(), signal_number_);
   }
 
  private:
+  int signal_number_;
   std::jthread thread_;
 };
+
+void reload_certificates(Runtime& runtime) {
+  if (const Result<void> result = runtime.reload_certificates()) {
+    spdlog::info("reloaded the certificates");
+  } else {
+    spdlog::error("keeping the previous certificates: {}", result.error().message);
+  }
+}
 
 /// Raises the soft limit to the hard limit.
 void adjust_open_file_limit(const NodeConfig& config) {
@@ -104,7 +120,8 @@ RuntimeOptions make_runtime_options(const NodeConfig& config) {
   RuntimeOptions options{.data_directory = config.data_directory,
                          .live_thread_count = config.thread_count,
                          .tls = {.certificate_file = config.client.tls_certificate_file,
-                                 .private_key_file = config.client.tls_private_key_file}};
+                                 .private_key_file = config.client.tls_private_key_file,
+                                 .mutual = get_mutual_tls_options(config)}};
   // Links leave from the node's own address, so that packet filters can tell nodes apart.
   const std::string host = parse_host_and_port(config.peer_address)->host;
   if (in_addr ignored{};
@@ -125,9 +142,9 @@ RuntimeOptions make_runtime_options(const NodeConfig& config) {
 Result<void> run_node(const std::string& config_file) {
   const auto config = load_node_config(config_file);
   TICKARENA_RETURN_IF_ERROR(config);
+  block_signal(SIGHUP);
   if (config->enable_fault_injection) {
-    const sigset_t signals = FaultSignalListener::get_signal_set();
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    block_signal(SIGUSR1);
   }
   const AsyncLogging logging(config->log_level);
   adjust_open_file_limit(*config);
@@ -143,10 +160,14 @@ Result<void> run_node(const std::string& config_file) {
 
   const auto node = Node::start(runtime.get_environment(), *config, std::move(*resources));
   TICKARENA_RETURN_IF_ERROR(node);
-  std::optional<FaultSignalListener> fault_listener;
+  const SignalListener reload_listener(SIGHUP, [&runtime] { reload_certificates(runtime); });
+  std::optional<SignalListener> fault_listener;
   if (Simulator* simulator = (*node)->find_simulator();
       simulator != nullptr && config->enable_fault_injection) {
-    fault_listener.emplace(runtime.get_environment(), *simulator);
+    fault_listener.emplace(SIGUSR1, [&runtime, simulator] {
+      runtime.get_environment().post(
+          [simulator] { simulator->inject_fault(ReplicaFault::kAwakeBody); });
+    });
   }
   spdlog::info("started role={} node_id={} peer_address={}", get_role_name(config->role),
                config->node_id, config->peer_address);

@@ -30,6 +30,7 @@ void visit_keys(Visitor& visitor, ClusterConfig& cluster) {
   visitor.visit_key("id", cluster.id, Presence::kRequired);
   visitor.visit_key("controllers", cluster.controllers, Presence::kRequired);
   visitor.visit_key("replication_factor", cluster.replication_factor);
+  visitor.visit_key("ca_file", cluster.ca_file);
   visitor.visit_key("trusted_network", cluster.is_network_trusted);
 }
 
@@ -53,6 +54,8 @@ void visit_keys(Visitor& visitor, NodeConfig& node) {
   visitor.visit_key("data_directory", node.data_directory);
   visitor.visit_key("peer_address", node.peer_address, Presence::kRequired);
   visitor.visit_key("peer_listen_address", node.peer_listen_address);
+  visitor.visit_key("tls_certificate_file", node.tls_certificate_file);
+  visitor.visit_key("tls_private_key_file", node.tls_private_key_file);
   visitor.visit_key("thread_count", node.thread_count);
   visitor.visit_key("log_level", node.log_level);
   visitor.visit_key("enable_fault_injection", node.enable_fault_injection);
@@ -239,7 +242,8 @@ Result<NodeConfig> load_node_config(const std::filesystem::path& path) {
   }
   ClientEndpointConfig& client = config->client;
   for (std::string* value :
-       {&config->data_directory, &client.token_key_file, &client.tls_certificate_file,
+       {&config->data_directory, &config->tls_certificate_file, &config->tls_private_key_file,
+        &config->cluster.ca_file, &client.token_key_file, &client.tls_certificate_file,
         &client.tls_private_key_file, &client.web_directory}) {
     if (!value->empty()) {
       *value = path.parent_path() / *value;

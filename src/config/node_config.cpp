@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "base/node_identity.hpp"
 #include "config/address.hpp"
 
 namespace tickarena {
@@ -33,11 +34,10 @@ Result<void> validate_peer_address(std::string_view key, const std::string& addr
                                    const ClusterConfig& cluster) {
   const auto parsed = parse_address_value(key, address);
   TICKARENA_RETURN_IF_ERROR(parsed);
-  if (!parsed->is_loopback() && !cluster.is_network_trusted) {
+  if (!parsed->is_loopback() && cluster.ca_file.empty() && !cluster.is_network_trusted) {
     return reject_value(key, address,
-                        "is not a loopback address, and links between nodes are not "
-                        "authenticated; set cluster.trusted_network = true if only cluster nodes "
-                        "can reach it");
+                        "is not a loopback address; set cluster.ca_file for mutual TLS, or "
+                        "cluster.trusted_network = true if only cluster nodes can reach it");
   }
   return {};
 }
@@ -45,6 +45,16 @@ Result<void> validate_peer_address(std::string_view key, const std::string& addr
 Result<void> validate_node_table(const NodeConfig& config) {
   if (config.node_id == NodeId{}) {
     return reject_value("node.id", 0, "must be at least 1");
+  }
+  if (is_operator_id(config.node_id)) {
+    return reject_value("node.id", config.node_id,
+                        fmt::format("exceeds the maximum of {}", kOperatorNodeIdBit - 1));
+  }
+  if (config.tls_certificate_file.empty() != config.cluster.ca_file.empty() ||
+      config.tls_private_key_file.empty() != config.cluster.ca_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cluster.ca_file, node.tls_certificate_file and node.tls_private_key_file "
+                      "must be set together");
   }
   if (config.role == NodeRole::kSequencer && config.data_directory.empty()) {
     return reject_value("node.data_directory", "", "must be set on a sequencer");

@@ -40,7 +40,10 @@ struct ClusterConfig {
   std::vector<ControllerConfig> controllers;
   /// Members of each partition: 3 or 5.
   uint32_t replication_factor = 3;
-  /// Declares that only cluster nodes can reach a peer address that is not loopback.
+  /// The PEM certificates of the cluster's CA. If set, links between nodes use mutual TLS.
+  std::string ca_file;
+  /// Declares that only cluster nodes can reach a peer address that is not loopback, so that
+  /// `ca_file` may be empty.
   bool is_network_trusted = false;
 
   bool operator==(const ClusterConfig&) const = default;
@@ -77,6 +80,9 @@ struct NodeConfig {
   std::string peer_address;
   /// Empty: `peer_address`.
   std::string peer_listen_address;
+  /// PEM files for links between nodes. Set if and only if `cluster.ca_file` is.
+  std::string tls_certificate_file;
+  std::string tls_private_key_file;
   /// Simulator: stepping threads. Router: event loops. 0: one per available core.
   uint32_t thread_count = 0;
   /// An spdlog level name.

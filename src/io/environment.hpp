@@ -29,6 +29,9 @@ enum class CloseReason {
 struct StreamOptions {
   /// Uses the environment's TLS configuration. Handlers see plaintext, after the handshake.
   bool uses_tls = false;
+  /// As `uses_tls`, but with the node's certificate: each end must present one from the cluster's
+  /// certificate authority (CA). The caller checks get_peer_name(); the host is not verified.
+  bool uses_mutual_tls = false;
   /// Bounds the unsent bytes that the kernel holds for the stream; 0 keeps the system default.
   size_t send_buffer_bytes = 0;
   /// Bounds the unread bytes that the kernel holds for the stream; 0 keeps the system default.
@@ -121,6 +124,9 @@ class Environment {
   /// While `is_reading` is false, neither data nor the end of the stream is read, so the peer's
   /// writes fall short once the buffers between the two are full.
   virtual void set_reading(StreamId stream_id, bool is_reading) = 0;
+  /// Returns the common name of the verified certificate of the stream's other end, or an empty
+  /// string if it has none.
+  [[nodiscard]] virtual std::string get_peer_name(StreamId stream_id) = 0;
 
   /// Runs `task` on this loop's thread, in posting order.
   virtual void post(Task task) = 0;

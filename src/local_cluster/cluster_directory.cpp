@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/node_identity.hpp"
 #include "config/address.hpp"
 #include "config/config_file.hpp"
 #include "config/text_file.hpp"
+#include "local_cluster/node_numbering.hpp"
 #include "runtime/certificate.hpp"
 
 namespace tickarena {
@@ -16,9 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Node ids are `100 * (role - 1) + number`, so they do not depend on the other roles' counts.
-constexpr uint32_t kNodeCountPerRoleMax = 99;
-constexpr uint32_t kControllerCount = 3;
 constexpr size_t kKeyBytesMax = 4096;
 
 uint32_t get_node_count(const LocalClusterOptions& options, NodeRole role) {
@@ -32,14 +31,8 @@ std::string get_node_name(NodeRole role, uint32_t number) {
 }
 
 Result<void> validate_options(const LocalClusterOptions& options) {
-  constexpr std::array<uint32_t, 4> kNodeCountsMin = {kControllerCount, 2, 1, 1};
   for (const NodeRole role : kNodeRoles) {
-    const uint32_t count = get_node_count(options, role);
-    const uint32_t count_min = kNodeCountsMin[static_cast<size_t>(role) - 1];
-    if (count < count_min || count > kNodeCountPerRoleMax) {
-      return make_error(ErrorCode::kInvalidArgument, "{}_count={} must be from {} to {}",
-                        get_role_name(role), count, count_min, kNodeCountPerRoleMax);
-    }
+    TICKARENA_RETURN_IF_ERROR(validate_node_count(role, get_node_count(options, role)));
   }
   if (options.zone_count == 0) {
     return make_error(ErrorCode::kInvalidArgument, "zone_count=0 must be at least 1");
@@ -106,6 +99,9 @@ class DirectoryBuilder {
     std::ranges::sort(directory_.nodes, {},
                       [](const LocalNode& node) { return node.config.node_id; });
     TICKARENA_RETURN_IF_ERROR(write_keys());
+    if (options_.uses_peer_tls) {
+      TICKARENA_RETURN_IF_ERROR(write_node_certificates());
+    }
     TICKARENA_RETURN_IF_ERROR(write_configs());
     return std::move(directory_);
   }
@@ -121,7 +117,7 @@ class DirectoryBuilder {
                                  ? fmt::format("127.0.{}.{}", role_index + 1, number)
                                  : "127.0.0.1";
     NodeConfig& config = node.config;
-    config.node_id = {role_index * (kNodeCountPerRoleMax + 1) + number};
+    config.node_id = make_node_id(role, number);
     config.role = role;
     config.zone = fmt::format("zone-{}", (number - 1) % options_.zone_count + 1);
     config.data_directory = root_ / node.name / "data";
@@ -178,11 +174,30 @@ class DirectoryBuilder {
     return write_private_file(root_ / "tls.crt", certificate->certificate_pem);
   }
 
+  Result<void> write_node_certificates() {
+    const auto authority = generate_authority();
+    TICKARENA_RETURN_IF_ERROR(authority);
+    for (LocalNode& node : directory_.nodes) {
+      NodeConfig& config = node.config;
+      config.tls_certificate_file = root_ / node.name / "node.crt";
+      config.tls_private_key_file = root_ / node.name / "node.key";
+      const auto certificate = issue_node_certificate(*authority, config.node_id);
+      TICKARENA_RETURN_IF_ERROR(certificate);
+      TICKARENA_RETURN_IF_ERROR(make_directory(root_ / node.name));
+      TICKARENA_RETURN_IF_ERROR(
+          write_private_file(config.tls_certificate_file, certificate->certificate_pem));
+      TICKARENA_RETURN_IF_ERROR(
+          write_private_file(config.tls_private_key_file, certificate->private_key_pem));
+    }
+    return write_private_file(root_ / "ca.crt", authority->certificate_pem);
+  }
+
   Result<void> write_configs() {
     const auto cluster_id =
         load_or_create_file(root_ / "cluster_id", "local-" + generate_token_key().substr(0, 8));
     TICKARENA_RETURN_IF_ERROR(cluster_id);
-    ClusterConfig cluster{.id = *cluster_id};
+    ClusterConfig cluster{.id = *cluster_id,
+                          .ca_file = options_.uses_peer_tls ? root_ / "ca.crt" : ""};
     for (const LocalNode& node : directory_.nodes | std::views::take(kControllerCount)) {
       cluster.controllers.push_back({node.config.node_id, node.config.peer_address});
     }
@@ -220,6 +235,13 @@ Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& op
 
 Result<NodeConfig> load_gateway_config(const fs::path& data_directory) {
   return load_node_config(data_directory / get_node_name(NodeRole::kGateway, 1) / "node.toml");
+}
+
+MutualTlsOptions get_mutual_tls_options(const NodeConfig& config) {
+  return {.ca_file = config.cluster.ca_file,
+          .certificate_file = config.tls_certificate_file,
+          .private_key_file = config.tls_private_key_file,
+          .expected_name = get_certificate_name(config.node_id)};
 }
 
 Result<std::string> load_token_key(const NodeConfig& config) {

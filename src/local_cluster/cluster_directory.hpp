@@ -9,13 +9,14 @@
 #include "config/file_descriptor.hpp"
 #include "local_cluster/local_cluster.hpp"
 #include "local_cluster/port_reservation.hpp"
+#include "runtime/runtime.hpp"
 
 namespace tickarena {
 
 /// The data directory of a local cluster, with its ports, held for the life of this object:
 ///
-///     lock, cluster_id, token.key, tls.crt, tls.key
-///     <role>-<number>/node.toml, node.log, data/
+///     lock, cluster_id, token.key, tls.crt, tls.key, ca.crt
+///     <role>-<number>/node.toml, node.log, node.crt, node.key, data/
 struct ClusterDirectory {
   FileDescriptor lock;
   std::vector<PortReservation> ports;
@@ -28,6 +29,9 @@ Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& op
 
 /// Loads the configuration of the first gateway of the local cluster in `data_directory`.
 Result<NodeConfig> load_gateway_config(const std::filesystem::path& data_directory);
+
+/// Returns the certificates with which the node `config`, or its operator, opens peer links.
+[[nodiscard]] MutualTlsOptions get_mutual_tls_options(const NodeConfig& config);
 
 /// Loads the token key that the configuration of a gateway or router names.
 Result<std::string> load_token_key(const NodeConfig& config);

@@ -38,6 +38,8 @@ struct LocalClusterOptions {
   bool uses_distinct_addresses = false;
   /// Serves clients over TLS with a self-signed certificate; see get_certificate_file().
   bool uses_tls = false;
+  /// Links the nodes with mutual TLS, under a CA that is generated at each start.
+  bool uses_peer_tls = false;
   bool enable_fault_injection = false;
   /// The CPUs to which the processes of a role are confined. A missing role inherits the caller's.
   std::map<NodeRole, std::vector<int>> cpu_affinity;

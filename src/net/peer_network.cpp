@@ -10,6 +10,7 @@
 #include "base/assert.hpp"
 #include "base/clock_offset.hpp"
 #include "base/coverage.hpp"
+#include "base/node_identity.hpp"
 #include "base/random.hpp"
 #include "net/peer_send_queue.hpp"
 #include "net/peer_wire.hpp"
@@ -36,7 +37,7 @@ constexpr size_t kLiveQueueBytesMax = size_t{64} << 20;
 constexpr size_t kBulkQueueBytesMax = size_t{512} << 20;
 
 /// Keeps bulk data in the send queue, where live messages can pass it.
-constexpr StreamOptions kStreamOptions{.send_buffer_bytes = 256 << 10};
+constexpr size_t kSendBufferBytes = 256 << 10;
 
 struct Link {
   enum class State { kConnecting, kAwaitingHello, kAwaitingProbeReply, kOpen };
@@ -69,15 +70,18 @@ struct Dialer {
 
 class PeerNetwork::Implementation final : private StreamHandler, private Poller {
  public:
-  Implementation(Environment& environment, NodeId node_id, std::string cluster_id)
+  Implementation(Environment& environment, NodeId node_id, std::string cluster_id,
+                 PeerSecurity security)
       : environment_(environment),
+        stream_options_{.uses_mutual_tls = security == PeerSecurity::kMutualTls,
+                        .send_buffer_bytes = kSendBufferBytes},
         identity_{std::move(cluster_id), node_id, {environment.generate_random()}},
         random_(environment.generate_random()) {
     environment_.add_poller(*this);
   }
 
   Result<void> listen(const std::string& address) {
-    return environment_.listen(address, kStreamOptions, *this);
+    return environment_.listen(address, stream_options_, *this);
   }
 
   void connect(NodeId node_id, const std::string& address) {
@@ -224,7 +228,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     for (auto& [node_id, dialer] : dialers_) {
       if (dialer.next_attempt_time <= now) {
         dialer.next_attempt_time = kNever;
-        const StreamId stream_id = environment_.connect(dialer.address, kStreamOptions, *this);
+        const StreamId stream_id = environment_.connect(dialer.address, stream_options_, *this);
         links_[stream_id] = {.stream_id = stream_id, .node_id = node_id, .is_dialed = true};
       }
       next_dial_time_ = std::min(next_dial_time_, dialer.next_attempt_time);
@@ -323,10 +327,24 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       return make_error(ErrorCode::kInvalidArgument, "the peer has the unexpected node_id={}",
                         hello->node_id);
     }
+    TICKARENA_RETURN_IF_ERROR(authenticate_peer(link, hello->node_id));
     link.node_id = hello->node_id;
     link.incarnation = hello->incarnation;
     link.state = Link::State::kAwaitingProbeReply;
     send_clock_reading(link, FrameType::kProbe, {});
+    return {};
+  }
+
+  Result<void> authenticate_peer(const Link& link, NodeId claimed_id) {
+    if (!stream_options_.uses_mutual_tls) {
+      return {};
+    }
+    const std::string name = environment_.get_peer_name(link.stream_id);
+    if (name != get_certificate_name(is_operator_id(claimed_id) ? identity_.node_id : claimed_id)) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the peer claims node_id={}, but its certificate names {:?}", claimed_id,
+                        name);
+    }
     return {};
   }
 
@@ -376,6 +394,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   Environment& environment_;
+  const StreamOptions stream_options_;
   const peer_wire::Hello identity_;
   Random random_;
   std::array<PeerHandler*, 256> channel_handlers_{};
@@ -392,9 +411,10 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   Instant next_warning_time_{};
 };
 
-PeerNetwork::PeerNetwork(Environment& environment, NodeId node_id, std::string cluster_id)
-    : implementation_(
-          std::make_unique<Implementation>(environment, node_id, std::move(cluster_id))) {}
+PeerNetwork::PeerNetwork(Environment& environment, NodeId node_id, std::string cluster_id,
+                         PeerSecurity security)
+    : implementation_(std::make_unique<Implementation>(environment, node_id, std::move(cluster_id),
+                                                       security)) {}
 
 PeerNetwork::~PeerNetwork() = default;
 

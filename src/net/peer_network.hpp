@@ -32,6 +32,14 @@ enum class Lane : uint8_t {
   kBulk,
 };
 
+enum class PeerSecurity : uint8_t {
+  /// Plain TCP: a peer's claim of a node id is believed.
+  kNone,
+  /// A peer's certificate must name the node id that it claims. One that claims an operator id must
+  /// present the certificate of the node to which it links.
+  kMutualTls,
+};
+
 class PeerHandler {
  public:
   virtual ~PeerHandler() = default;
@@ -54,7 +62,8 @@ class PeerHandler {
 class PeerNetwork {
  public:
   /// Peers with another `cluster_id` are rejected.
-  PeerNetwork(Environment& environment, NodeId node_id, std::string cluster_id);
+  PeerNetwork(Environment& environment, NodeId node_id, std::string cluster_id,
+              PeerSecurity security = PeerSecurity::kNone);
   ~PeerNetwork();
 
   Result<void> listen(const std::string& address);

@@ -26,6 +26,10 @@ std::vector<ControllerAddress> get_controller_addresses(const ClusterConfig& clu
 
 }  // namespace
 
+PeerSecurity get_peer_security(const NodeConfig& config) {
+  return config.cluster.ca_file.empty() ? PeerSecurity::kNone : PeerSecurity::kMutualTls;
+}
+
 Result<std::unique_ptr<Node>> Node::start(Environment& environment, const NodeConfig& config,
                                           NodeResources resources) {
   std::unique_ptr<Node> node(new Node(environment, config));
@@ -37,7 +41,7 @@ Result<std::unique_ptr<Node>> Node::start(Environment& environment, const NodeCo
 
 Node::Node(Environment& environment, const NodeConfig& config)
     : environment_(environment),
-      network_(environment, config.node_id, config.cluster.id),
+      network_(environment, config.node_id, config.cluster.id, get_peer_security(config)),
       cluster_(environment, network_, describe_node(config),
                get_controller_addresses(config.cluster)) {}
 

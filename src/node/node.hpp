@@ -30,6 +30,8 @@ struct NodeResources {
   RouterOptions router_options;
 };
 
+[[nodiscard]] PeerSecurity get_peer_security(const NodeConfig& config);
+
 /// One cluster node: its peer links, its view of the cluster and its role.
 class Node {
  public:

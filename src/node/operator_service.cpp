@@ -1,5 +1,6 @@
 #include "node/operator_service.hpp"
 
+#include "base/node_identity.hpp"
 #include "proto/operator.pb.h"
 
 namespace tickarena {
@@ -27,7 +28,9 @@ OperatorService::OperatorService(PeerNetwork& network, LogHost& log_host)
 
 void OperatorService::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
   pb::OperatorRequest request;
-  if (!request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+  // Another node's certificate does not entitle it to force a recovery.
+  if (!is_operator_id(node_id) ||
+      !request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
     network_.reset_link(node_id);
     return;
   }

@@ -50,6 +50,9 @@ class EventLoop final : public Environment {
   void set_reading(StreamId stream_id, bool is_reading) override {
     streams_.set_reading(stream_id, is_reading);
   }
+  std::string get_peer_name(StreamId stream_id) override {
+    return streams_.get_peer_name(stream_id);
+  }
 
   void post(Task task) override;
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;

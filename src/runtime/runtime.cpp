@@ -49,6 +49,7 @@ class Runtime::Implementation {
   }
 
   [[nodiscard]] const std::vector<std::unique_ptr<EventLoop>>& get_loops() const { return loops_; }
+  [[nodiscard]] TlsContext& get_tls_context() { return *tls_context_; }
 
  private:
   std::unique_ptr<TlsContext> tls_context_;
@@ -99,6 +100,10 @@ bool Runtime::run_until(const std::function<bool()>& is_done, Duration timeout) 
 
 void Runtime::stop() {
   implementation_->stop();
+}
+
+Result<void> Runtime::reload_certificates() {
+  return implementation_->get_tls_context().load_files();
 }
 
 void Runtime::stop_on_signals() {

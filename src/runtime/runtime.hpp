@@ -9,6 +9,16 @@
 
 namespace tickarena {
 
+/// Paths of PEM files, for streams with StreamOptions::uses_mutual_tls. All or none are set.
+struct MutualTlsOptions {
+  /// One or more CA certificates. No other issuer is trusted.
+  std::string ca_file;
+  std::string certificate_file;
+  std::string private_key_file;
+  /// If not empty, `certificate_file` must have this common name and be valid under `ca_file`.
+  std::string expected_name;
+};
+
 /// Paths of PEM files, for streams with StreamOptions::uses_tls.
 struct TlsOptions {
   /// The certificate chain and private key that listeners present.
@@ -16,6 +26,7 @@ struct TlsOptions {
   std::string private_key_file;
   /// The certificates that connect() trusts; the system's if empty. The host is always verified.
   std::string trusted_certificate_file;
+  MutualTlsOptions mutual;
 };
 
 struct RuntimeOptions {
@@ -55,6 +66,9 @@ class Runtime {
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
   /// Makes run() and run_until() return. Thread-safe.
   void stop();
+  /// Reads the files of RuntimeOptions::tls again, for later handshakes. Open streams are not
+  /// affected, and a failure changes nothing. Thread-safe.
+  Result<void> reload_certificates();
   /// Makes SIGINT and SIGTERM call stop().
   void stop_on_signals();
   /// Waits for the other loops and for running tasks, and discards queued tasks. No callback runs

@@ -26,6 +26,9 @@ constexpr Duration kHandshakeTimeout = 10s;
 /// the limit, accepts pause and the timeout is shorter.
 constexpr size_t kServerHandshakeCountMax = 512;
 constexpr Duration kHandshakeTimeoutAtLimit = 2s;
+/// Further handshakes for links between nodes, which a surge of clients must not lock out.
+constexpr size_t kMutualHandshakeReserveCount = 128;
+constexpr Duration kWarningInterval = 1s;
 /// A closed stream is read until its end, because closing a socket with unread input resets the
 /// connection and discards output. Beyond this time or count, it is released at once.
 constexpr Duration kCloseTimeout = 5s;
@@ -87,7 +90,8 @@ Result<void> SocketStreams::listen(const std::string& address, const StreamOptio
   if (!parts) {
     return make_error(ErrorCode::kInvalidArgument, "address={} is not host:port", address);
   }
-  if (options.uses_tls && !tls_context_.can_accept()) {
+  if ((options.uses_tls && !tls_context_.can_accept()) ||
+      (options.uses_mutual_tls && !tls_context_.has_node_certificate())) {
     return make_error(ErrorCode::kInvalidArgument, "TLS on address={} needs a certificate",
                       address);
   }
@@ -120,6 +124,9 @@ void SocketStreams::wait_for_connection(Listener& listener) {
 }
 
 bool SocketStreams::can_accept(const Listener& listener) const {
+  if (listener.options.uses_mutual_tls) {
+    return server_handshake_count_ < kServerHandshakeCountMax + kMutualHandshakeReserveCount;
+  }
   // While handshakes are behind, new connections stay in the kernel, where they cost nothing.
   return !listener.options.uses_tls || (handshake_queue_.size() < kAcceptCountMax &&
                                         server_handshake_count_ < kServerHandshakeCountMax);
@@ -143,8 +150,10 @@ void SocketStreams::accept_connection(Listener& listener) {
   }
   Stream& stream = add_stream(std::move(socket), listener.handler);
   stream.is_accepted = true;
-  if (listener.options.uses_tls) {
-    stream.tls = tls_context_.make_server_session();
+  stream.uses_mutual_tls = listener.options.uses_mutual_tls;
+  if (listener.options.uses_tls || stream.uses_mutual_tls) {
+    stream.tls = stream.uses_mutual_tls ? tls_context_.make_mutual_session(/*is_server=*/true)
+                                        : tls_context_.make_server_session();
     ++server_handshake_count_;
     handshake_timeouts_.push_back({get_time() + kHandshakeTimeout, stream.id});
   }
@@ -155,13 +164,16 @@ StreamId SocketStreams::connect(const std::string& address, const StreamOptions&
                                 StreamHandler& handler) {
   Stream& stream = add_stream(Socket(context_), handler);
   const std::optional<HostAndPort> parts = split_address(address);
-  if (!parts) {
+  if (!parts || (options.uses_mutual_tls && !tls_context_.has_node_certificate())) {
     asio::post(context_, bind_stream(stream, [this](Stream& failed) {
                  end_stream(failed, asio::error::invalid_argument);
                }));
     return stream.id;
   }
-  if (options.uses_tls) {
+  stream.uses_mutual_tls = options.uses_mutual_tls;
+  if (options.uses_mutual_tls) {
+    stream.tls = tls_context_.make_mutual_session(/*is_server=*/false);
+  } else if (options.uses_tls) {
     stream.tls = tls_context_.make_client_session(parts->host);
   }
   SystemError parse_error;
@@ -318,8 +330,8 @@ void SocketStreams::receive_ciphertext(Stream& stream, ByteView ciphertext) {
   const Result<bool> has_more =
       stream.tls->receive(ciphertext, decrypted_input_, ciphertext_output_);
   send_ciphertext(stream);
-  if (!has_more && !stream.is_accepted) {
-    spdlog::warn("{}", has_more.error().message);
+  if (!has_more && (!stream.is_accepted || stream.uses_mutual_tls)) {
+    log_tls_failure(stream, has_more.error());
   }
   // A peer could otherwise request key updates without reading the replies.
   const bool has_failed = !has_more || stream.unsent_ciphertext.size() > 2 * kTlsChunkSize;
@@ -337,6 +349,21 @@ void SocketStreams::receive_ciphertext(Stream& stream, ByteView ciphertext) {
   if (current != nullptr && (has_failed || !*has_more)) {
     end_stream(*current, has_failed ? SystemError(asio::error::fault) : asio::error::eof);
   }
+}
+
+void SocketStreams::log_tls_failure(const Stream& stream, const Error& error) {
+  if (const Instant now = get_time(); now >= next_warning_time_) {
+    next_warning_time_ = now + kWarningInterval;
+    SystemError ignored_error;
+    const tcp::endpoint endpoint = stream.socket.remote_endpoint(ignored_error);
+    spdlog::warn("peer_address={}:{}: {}", endpoint.address().to_string(), endpoint.port(),
+                 error.message);
+  }
+}
+
+std::string SocketStreams::get_peer_name(StreamId stream_id) {
+  const Stream* stream = find_stream(stream_id);
+  return stream != nullptr && stream->is_open && stream->tls ? stream->tls->get_peer_name() : "";
 }
 
 size_t SocketStreams::write(StreamId stream_id, std::span<const ByteView> buffers) {

@@ -29,6 +29,7 @@ class SocketStreams final : public Poller {
   void close(StreamId stream_id);
   void set_handler(StreamId stream_id, StreamHandler& handler);
   void set_reading(StreamId stream_id, bool is_reading);
+  [[nodiscard]] std::string get_peer_name(StreamId stream_id);
 
   /// Spends a bounded time on accepts and TLS handshakes, and enforces timeouts.
   Instant poll() override;
@@ -45,6 +46,7 @@ class SocketStreams final : public Poller {
     /// Null after close(), while the remaining output drains.
     StreamHandler* handler;
     bool is_accepted = false;
+    bool uses_mutual_tls = false;
     bool is_open = false;
     bool is_reading = true;
     bool is_waiting_for_input = false;
@@ -86,6 +88,7 @@ class SocketStreams final : public Poller {
   void wait_for_input(Stream& stream);
   void read_input(Stream& stream);
   void receive_ciphertext(Stream& stream, ByteView ciphertext);
+  void log_tls_failure(const Stream& stream, const Error& error);
 
   void wait_for_room(Stream& stream);
   size_t send_buffers(Stream& stream, std::span<const ByteView> buffers);
@@ -112,6 +115,7 @@ class SocketStreams final : public Poller {
   std::deque<Timeout> close_timeouts_;
   size_t server_handshake_count_ = 0;
   size_t closing_stream_count_ = 0;
+  Instant next_warning_time_{};
 
   std::vector<char> input_buffer_;
   std::vector<boost::asio::const_buffer> gathered_buffers_;

@@ -9,8 +9,10 @@
 namespace tickarena {
 namespace {
 
-OpenSslPointer<SSL_CTX, SSL_CTX_free> make_context(const SSL_METHOD* method) {
-  OpenSslPointer<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(method));
+using Context = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
+
+Context make_context(const SSL_METHOD* method) {
+  Context context(SSL_CTX_new(method));
   TICKARENA_ASSERT(context != nullptr);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   // A system configuration may prefer P-384, whose handshake costs eight times that of X25519.
@@ -29,6 +31,100 @@ OpenSslPointer<SSL_CTX, SSL_CTX_free> make_context(const SSL_METHOD* method) {
 tl::unexpected<Error> make_load_error(std::string_view parameter, const std::string& path) {
   return make_error(ErrorCode::kInvalidArgument, "cannot load {}={}: {}", parameter, path,
                     take_openssl_error());
+}
+
+/// Returns an empty string unless the subject has exactly one common name.
+std::string get_common_name(const X509* certificate) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) {
+    return {};
+  }
+  const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
+          static_cast<size_t>(ASN1_STRING_length(name))};
+}
+
+Result<void> load_certificate(SSL_CTX* context, const std::string& certificate_file,
+                              const std::string& private_key_file) {
+  if (SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()) != 1) {
+    return make_load_error("certificate_file", certificate_file);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, private_key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return make_load_error("private_key_file", private_key_file);
+  }
+  return {};
+}
+
+/// Applies the checks of the node's peers to its own certificate, to fail early and clearly.
+Result<void> verify_own_certificate(SSL_CTX* context, const MutualTlsOptions& options) {
+  X509* certificate = SSL_CTX_get0_certificate(context);
+  if (const std::string name = get_common_name(certificate); name != options.expected_name) {
+    return make_error(ErrorCode::kInvalidArgument, "certificate_file={} names {:?}; expected {:?}",
+                      options.certificate_file, name, options.expected_name);
+  }
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {
+    const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+    if (X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, chain) !=
+            1 ||
+        X509_STORE_CTX_set_purpose(verifier.get(), purpose) != 1 ||
+        X509_verify_cert(verifier.get()) != 1) {
+      ERR_clear_error();
+      return make_error(ErrorCode::kInvalidArgument,
+                        "certificate_file={} is not valid under ca_file={}: {}",
+                        options.certificate_file, options.ca_file,
+                        X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
+    }
+  }
+  return {};
+}
+
+Result<Context> load_server_context(const TlsOptions& options) {
+  if (options.certificate_file.empty() && options.private_key_file.empty()) {
+    return nullptr;
+  }
+  Context context = make_context(TLS_server_method());
+  TICKARENA_RETURN_IF_ERROR(
+      load_certificate(context.get(), options.certificate_file, options.private_key_file));
+  return context;
+}
+
+Result<Context> load_client_context(const TlsOptions& options) {
+  Context context = make_context(TLS_client_method());
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+  if (options.trusted_certificate_file.empty()) {
+    SSL_CTX_set_default_verify_dir(context.get());
+    return context;
+  }
+  if (SSL_CTX_load_verify_file(context.get(), options.trusted_certificate_file.c_str()) != 1) {
+    return make_load_error("trusted_certificate_file", options.trusted_certificate_file);
+  }
+  // The command line trusts a gateway's own chain file, which lacks the root of a public CA.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
+  return context;
+}
+
+Result<Context> load_mutual_context(const MutualTlsOptions& options) {
+  if (options.certificate_file.empty()) {
+    return nullptr;
+  }
+  Context context = make_context(TLS_method());
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
+  // A node has few links and they are busy, so their record buffers stay allocated.
+  SSL_CTX_clear_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  if (SSL_CTX_load_verify_file(context.get(), options.ca_file.c_str()) != 1) {
+    return make_load_error("ca_file", options.ca_file);
+  }
+  TICKARENA_RETURN_IF_ERROR(
+      load_certificate(context.get(), options.certificate_file, options.private_key_file));
+  if (!options.expected_name.empty()) {
+    TICKARENA_RETURN_IF_ERROR(verify_own_certificate(context.get(), options));
+  }
+  return context;
 }
 
 }  // namespace
@@ -85,7 +181,16 @@ Result<bool> TlsSession::receive(ByteView ciphertext, Bytes& plaintext, Bytes& o
   if (status == SSL_ERROR_WANT_READ || status == SSL_ERROR_ZERO_RETURN) {
     return status == SSL_ERROR_WANT_READ;
   }
-  return make_error(ErrorCode::kProtocolViolation, "TLS failed: {}", take_openssl_error());
+  std::string reason = take_openssl_error();
+  if (const long code = SSL_get_verify_result(connection_.get()); code != X509_V_OK) {
+    reason += fmt::format(" ({})", X509_verify_cert_error_string(code));
+  }
+  return make_error(ErrorCode::kProtocolViolation, "TLS failed: {}", reason);
+}
+
+std::string TlsSession::get_peer_name() const {
+  const X509* certificate = SSL_get0_peer_certificate(connection_.get());
+  return certificate == nullptr ? "" : get_common_name(certificate);
 }
 
 void TlsSession::encrypt(ByteView plaintext, Bytes& output) {
@@ -103,45 +208,52 @@ void TlsSession::close(Bytes& output) {
 }
 
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions& options) {
-  auto context = std::make_unique<TlsContext>();
-  if (!options.certificate_file.empty() || !options.private_key_file.empty()) {
-    context->server_context_ = make_context(TLS_server_method());
-    SSL_CTX* server = context->server_context_.get();
-    if (SSL_CTX_use_certificate_chain_file(server, options.certificate_file.c_str()) != 1) {
-      return make_load_error("certificate_file", options.certificate_file);
-    }
-    if (SSL_CTX_use_PrivateKey_file(server, options.private_key_file.c_str(), SSL_FILETYPE_PEM) !=
-            1 ||
-        SSL_CTX_check_private_key(server) != 1) {
-      return make_load_error("private_key_file", options.private_key_file);
-    }
-  }
-  context->client_context_ = make_context(TLS_client_method());
-  SSL_CTX* client = context->client_context_.get();
-  SSL_CTX_set_verify(client, SSL_VERIFY_PEER, nullptr);
-  if (options.trusted_certificate_file.empty()) {
-    SSL_CTX_set_default_verify_dir(client);
-  } else if (SSL_CTX_load_verify_file(client, options.trusted_certificate_file.c_str()) != 1) {
-    return make_load_error("trusted_certificate_file", options.trusted_certificate_file);
-  }
+  auto context = std::make_unique<TlsContext>(options);
+  TICKARENA_RETURN_IF_ERROR(context->load_files());
   return context;
 }
 
+Result<void> TlsContext::load_files() {
+  Result<Context> server_context = load_server_context(options_);
+  TICKARENA_RETURN_IF_ERROR(server_context);
+  Result<Context> client_context = load_client_context(options_);
+  TICKARENA_RETURN_IF_ERROR(client_context);
+  Result<Context> mutual_context = load_mutual_context(options_.mutual);
+  TICKARENA_RETURN_IF_ERROR(mutual_context);
+  const std::scoped_lock lock(mutex_);
+  server_context_.swap(*server_context);
+  client_context_.swap(*client_context);
+  mutual_context_.swap(*mutual_context);
+  return {};
+}
+
+SSL* TlsContext::make_connection(const Context& context) const {
+  const std::scoped_lock lock(mutex_);
+  return SSL_new(context.get());
+}
+
 std::unique_ptr<TlsSession> TlsContext::make_server_session() const {
-  SSL* connection = SSL_new(server_context_.get());
+  SSL* connection = make_connection(server_context_);
   auto session = std::make_unique<TlsSession>(connection);
   SSL_set_accept_state(connection);
   return session;
 }
 
 std::unique_ptr<TlsSession> TlsContext::make_client_session(const std::string& host) const {
-  SSL* connection = SSL_new(client_context_.get());
+  SSL* connection = make_connection(client_context_);
   auto session = std::make_unique<TlsSession>(connection);
   SSL_set_connect_state(connection);
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(connection), host.c_str()) != 1) {
     SSL_set1_host(connection, host.c_str());
     SSL_set_tlsext_host_name(connection, host.c_str());
   }
+  return session;
+}
+
+std::unique_ptr<TlsSession> TlsContext::make_mutual_session(bool is_server) const {
+  SSL* connection = make_connection(mutual_context_);
+  auto session = std::make_unique<TlsSession>(connection);
+  (is_server ? SSL_set_accept_state : SSL_set_connect_state)(connection);
   return session;
 }
 

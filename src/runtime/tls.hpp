@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "base/bytes.hpp"
@@ -27,6 +28,8 @@ class TlsSession {
   void close(Bytes& output);
 
   [[nodiscard]] bool has_completed_handshake() const { return has_completed_handshake_; }
+  /// As Environment::get_peer_name(), once the handshake has completed.
+  [[nodiscard]] std::string get_peer_name() const;
 
  private:
   static const BIO_METHOD* get_bio_method();
@@ -43,15 +46,34 @@ class TlsContext {
  public:
   static Result<std::unique_ptr<TlsContext>> create(const TlsOptions& options);
 
-  [[nodiscard]] bool can_accept() const { return server_context_ != nullptr; }
+  explicit TlsContext(TlsOptions options) : options_(std::move(options)) {}
+
+  /// Replaces the certificates of later sessions, unless it fails.
+  Result<void> load_files();
+
+  [[nodiscard]] bool can_accept() const { return !options_.certificate_file.empty(); }
+  [[nodiscard]] bool has_node_certificate() const {
+    return !options_.mutual.certificate_file.empty();
+  }
   /// Requires can_accept().
   [[nodiscard]] std::unique_ptr<TlsSession> make_server_session() const;
   /// The handshake fails unless the server's certificate is trusted and names `host`.
   [[nodiscard]] std::unique_ptr<TlsSession> make_client_session(const std::string& host) const;
+  /// Requires has_node_certificate(). The handshake fails unless the other end presents a
+  /// certificate from the cluster's CA.
+  [[nodiscard]] std::unique_ptr<TlsSession> make_mutual_session(bool is_server) const;
 
  private:
-  OpenSslPointer<SSL_CTX, SSL_CTX_free> server_context_;
-  OpenSslPointer<SSL_CTX, SSL_CTX_free> client_context_;
+  using Context = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
+
+  [[nodiscard]] SSL* make_connection(const Context& context) const;
+
+  const TlsOptions options_;
+  /// Guards the pointers. A connection holds its own reference to its context.
+  mutable std::mutex mutex_;
+  Context server_context_;
+  Context client_context_;
+  Context mutual_context_;
 };
 
 }  // namespace tickarena

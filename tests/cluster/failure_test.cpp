@@ -95,7 +95,7 @@ TEST(ProcessFailure, FrozenLeaderIsReplacedAndReturnsHarmlessly) {
 }
 
 TEST(ProcessFailure, AllNodesKilledAndRestartedLoseNoAcknowledgedCommand) {
-  LoadedCluster test({.uses_tls = true});
+  LoadedCluster test({.uses_tls = true, .uses_peer_tls = true});
   std::vector<NodeId> node_ids;
   for (const LocalNode& node : test.cluster->get_nodes()) {
     node_ids.push_back(node.config.node_id);
@@ -120,7 +120,7 @@ TEST(ProcessFailure, DivergedReplicaIsReplacedAndNeverSeen) {
 }
 
 TEST(ProcessFailure, ForcedRecoveryContinuesFromTheOnlySurvivingDisk) {
-  LoadedCluster test;
+  LoadedCluster test({.uses_peer_tls = true});
   const LocalNode& survivor = test.cluster->get_node(test.find_leader());
   const std::vector<std::string> command = {"log", "force-recovery", "--config",
                                             survivor.config_file};

@@ -27,6 +27,8 @@ class SimulatedEnvironment final : public Environment {
   size_t write(StreamId stream_id, std::span<const ByteView> buffers) override;
   void set_stream_handler(StreamId stream_id, StreamHandler& handler) override;
   void set_reading(StreamId stream_id, bool is_reading) override;
+  /// Simulated streams have no certificates.
+  std::string get_peer_name(StreamId /*stream_id*/) override { return {}; }
   void close(StreamId stream_id) override;
   void post(Task task) override;
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;

@@ -72,6 +72,7 @@ TEST(ConfigFile, ErrorNamesKeyAndValue) {
       {"id = 7", "id = \"7\"", "line 2: node.id = \"7\" must be an unsigned"},
       {"id = 7", "id = -1", "node.id = -1 must be an unsigned"},
       {"id = 7", "id = 0", "node.id = 0 must be at least 1"},
+      {"id = 7", "id = 2147483648", "node.id = 2147483648 exceeds the maximum"},
       {"id = 7", "id = 1", "node.id = 1 is in cluster.controllers"},
       {"id = 7", "id = ", "line 2: "},
       {"id = 7", "id = 7\nlog_level = \"loud\"", "node.log_level = \"loud\""},
@@ -93,6 +94,16 @@ TEST(ConfigFile, NonLoopbackPeerAddressNeedsTrustedNetwork) {
   std::string document = edit_document("127.0.0.1:7007", "192.0.2.7:7007");
   EXPECT_THAT(get_error_message(document), HasSubstr("cluster.trusted_network"));
   document.insert(document.find("controllers"), "trusted_network = true\n");
+  EXPECT_EQ(get_error_message(document), "accepted");
+}
+
+TEST(ConfigFile, NonLoopbackPeerAddressIsAcceptedWithMutualTls) {
+  std::string document = edit_document("127.0.0.1:7007", "192.0.2.7:7007");
+  document.insert(document.find("controllers"), "ca_file = \"ca.crt\"\n");
+  EXPECT_THAT(get_error_message(document), HasSubstr("must be set together"));
+  document.insert(document.find("role"), "tls_certificate_file = \"node.crt\"\n");
+  EXPECT_THAT(get_error_message(document), HasSubstr("must be set together"));
+  document.insert(document.find("role"), "tls_private_key_file = \"node.key\"\n");
   EXPECT_EQ(get_error_message(document), "accepted");
 }
 
