@@ -42,6 +42,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "io_error";
     case ErrorCode::kTimeout:
       return "timeout";
+    case ErrorCode::kConflict:
+      return "conflict";
   }
   return "unknown";
 }

@@ -32,6 +32,7 @@ enum class ErrorCode : uint8_t {
   kCorruptData = 17,
   kIoError = 18,
   kTimeout = 19,
+  kConflict = 20,
 };
 
 /// Returns the stable snake_case name of `code`, or "unknown" for a value outside the enum.

@@ -77,6 +77,18 @@ Result<uint64_t> read_integer(const json& object, const char* name, uint64_t def
   return parse_integer(name, object.value(name, json(default_value)).dump(), maximum);
 }
 
+Result<std::string> read_name(const json& object) {
+  Result<std::string> name = read_string(object, "name");
+  TICKARENA_RETURN_IF_ERROR(name);
+  // Names reach terminals and logs, where control characters would be interpreted.
+  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7F; };
+  if (name->empty() || name->size() > kNameBytesMax || std::ranges::any_of(*name, is_control)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "name must have 1 to {} bytes and no control characters", kNameBytesMax);
+  }
+  return name;
+}
+
 Result<TokenClaims> read_claims(const json& object, std::chrono::sys_seconds wall_time) {
   const Result<Role> role = read_string(object, "role").and_then(parse_role);
   TICKARENA_RETURN_IF_ERROR(role);
@@ -118,14 +130,8 @@ Result<uint64_t> parse_query_integer(const HttpRequest& request, std::string_vie
 Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
   const Result<json> object = parse_object(body, {"name", "scene"});
   TICKARENA_RETURN_IF_ERROR(object);
-  const Result<std::string> name = read_string(*object, "name");
+  const Result<std::string> name = read_name(*object);
   TICKARENA_RETURN_IF_ERROR(name);
-  // Names reach terminals and logs, where control characters would be interpreted.
-  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7F; };
-  if (name->empty() || name->size() > kNameBytesMax || std::ranges::any_of(*name, is_control)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "name must have 1 to {} bytes and no control characters", kNameBytesMax);
-  }
   const auto document = object->find("scene");
   if (document == object->end()) {
     return make_error(ErrorCode::kInvalidArgument, "the field scene is missing");
@@ -138,6 +144,22 @@ Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
   request.set_scene(std::move(*scene));
   request.set_engine_version(physics::kEngineVersion);
   return request;
+}
+
+Result<pb::Experiment> parse_experiment_request(ByteView body, uint64_t verified_tick) {
+  const Result<json> object = parse_object(body, {"name", "first_tick", "last_tick"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<std::string> name = read_name(*object);
+  TICKARENA_RETURN_IF_ERROR(name);
+  const Result<uint64_t> first_tick = read_integer(*object, "first_tick", 1, INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(first_tick);
+  const Result<uint64_t> last_tick = read_integer(*object, "last_tick", verified_tick, INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(last_tick);
+  pb::Experiment experiment;
+  experiment.set_name(*name);
+  experiment.set_first_tick(*first_tick);
+  experiment.set_last_tick(*last_tick);
+  return experiment;
 }
 
 Result<TokenClaims> parse_link_request(ByteView body, std::chrono::sys_seconds wall_time) {

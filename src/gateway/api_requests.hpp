@@ -19,6 +19,10 @@ namespace tickarena::api {
 /// Returns the name and compiled scene. Takes up to tens of milliseconds.
 [[nodiscard]] Result<pb::CreateArenaRequest> parse_create_request(ByteView body);
 
+/// The range defaults to all ticks up to `verified_tick`. The leader validates it.
+[[nodiscard]] Result<pb::Experiment> parse_experiment_request(ByteView body,
+                                                              uint64_t verified_tick);
+
 /// These return the claims that the body asks for.
 [[nodiscard]] Result<TokenClaims> parse_link_request(ByteView body,
                                                      std::chrono::sys_seconds wall_time);

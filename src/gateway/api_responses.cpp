@@ -41,6 +41,16 @@ Json format_arena_summary(const pb::ArenaDescription& arena) {
           {"tick", arena.committed_tick()}};
 }
 
+Json format_experiment(const pb::ArenaDescription& arena, const pb::Experiment& experiment) {
+  return {{"id", experiment.experiment_id()},
+          {"arena_id", arena.arena_id()},
+          {"name", experiment.name()},
+          {"first_tick", experiment.first_tick()},
+          {"last_tick", experiment.last_tick()},
+          {"engine_version", arena.engine_version()},
+          {"created_at", experiment.created_at_unix_s()}};
+}
+
 Json format_replica(const pb::ReplicaPlacement& replica) {
   return {{"replica_id", replica.replica_id()},
           {"node_id", replica.node_id()},
@@ -94,6 +104,7 @@ HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& ar
                {"participant_count", arena.participant_count()},
                {"open_session_count", arena.open_session_count()},
                {"command_count", arena.command_count()},
+               {"experiment_count", arena.experiment_count()},
                {"partition_id", get_partition_id(ArenaId{arena.arena_id()}).value},
                {"leader_node_id", arena.leader_node_id()},
                {"member_node_ids", format_array(arena.member_node_ids(), std::identity())},
@@ -106,6 +117,17 @@ HttpResponse make_list_response(std::span<const pb::ArenaDescription> arenas, bo
   return make_json_response(
       200, {{"arenas", format_array(arenas, format_arena_summary)},
             {"next_after", has_more && !arenas.empty() ? Json(arenas.back().arena_id()) : Json()}});
+}
+
+HttpResponse make_experiment_response(unsigned status, const pb::ArenaDescription& arena,
+                                      const pb::Experiment& experiment) {
+  return make_json_response(status, format_experiment(arena, experiment));
+}
+
+HttpResponse make_experiment_list_response(const pb::ArenaDescription& arena,
+                                           const pb::ExperimentList& list) {
+  const auto format = [&](const auto& experiment) { return format_experiment(arena, experiment); };
+  return make_json_response(200, {{"experiments", format_array(list.experiments(), format)}});
 }
 
 HttpResponse make_token_response(const std::string& token, const TokenClaims& claims,

@@ -21,6 +21,11 @@ struct JoinResult {
 [[nodiscard]] HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& arena);
 [[nodiscard]] HttpResponse make_list_response(std::span<const pb::ArenaDescription> arenas,
                                               bool has_more);
+[[nodiscard]] HttpResponse make_experiment_response(unsigned status,
+                                                    const pb::ArenaDescription& arena,
+                                                    const pb::Experiment& experiment);
+[[nodiscard]] HttpResponse make_experiment_list_response(const pb::ArenaDescription& arena,
+                                                         const pb::ExperimentList& list);
 /// Includes a share link to `gateway_url` if `claims` names an arena.
 [[nodiscard]] HttpResponse make_token_response(const std::string& token, const TokenClaims& claims,
                                                std::string_view gateway_url);

@@ -11,6 +11,7 @@ namespace tickarena {
 namespace {
 
 constexpr std::string_view kArenaPathPrefix = "/v1/arenas/";
+constexpr std::string_view kExperimentPathPrefix = "/v1/arenas/{id}/experiments/";
 constexpr std::string_view kViewPath = "/v1/view";
 constexpr size_t kSmallBodyBytesMax = 4 << 10;
 /// Leaves room for the escapes of a scene document that is sent as a JSON string.
@@ -43,14 +44,15 @@ Result<TokenClaims> authenticate_request(const HttpRequest& request,
   return authority.verify_token(header.substr(kScheme.size()), wall_time);
 }
 
-/// Returns the arena id in `path`, if any, and the path with "{id}" in its place.
-std::pair<std::string_view, std::string> split_path(std::string_view path) {
-  if (!path.starts_with(kArenaPathPrefix)) {
-    return {{}, std::string(path)};
+/// If `path` starts with `prefix`, replaces the next segment with `placeholder` and returns it.
+std::optional<std::string> extract_segment(std::string& path, std::string_view prefix,
+                                           std::string_view placeholder) {
+  if (!path.starts_with(prefix)) {
+    return std::nullopt;
   }
-  path.remove_prefix(kArenaPathPrefix.size());
-  const std::string_view id = path.substr(0, path.find('/'));
-  return {id, fmt::format("{}{{id}}{}", kArenaPathPrefix, path.substr(id.size()))};
+  std::string segment = path.substr(prefix.size(), path.find('/', prefix.size()) - prefix.size());
+  path.replace(prefix.size(), segment.size(), placeholder);
+  return segment;
 }
 
 /// Merges the pages of all partitions into one.
@@ -98,16 +100,6 @@ struct HttpApi::Route {
   size_t body_bytes_max = kSmallBodyBytesMax;
 };
 
-struct HttpApi::Call {
-  const Route* route;
-  TokenClaims claims;
-  /// These two are set unless the route's scope is kAccount.
-  ArenaId arena_id;
-  pb::ArenaDescription arena;
-  HttpRequest request;
-  Responder respond;
-};
-
 HttpApi::HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
                  const TokenAuthority& authority)
     : environment_(environment),
@@ -127,12 +119,19 @@ Result<HttpApi::Call> HttpApi::authorize_request(const HttpRequest& request) con
       {"DELETE", "/v1/arenas/{id}", kTeacher, kOwnedArena, &HttpApi::delete_arena},
       {"POST", "/v1/arenas/{id}/links", kTeacher, kArena, &HttpApi::create_link},
       {"GET", "/v1/arenas/{id}/history", kTeacher, kArena, &HttpApi::export_history},
+      {"POST", "/v1/arenas/{id}/experiments", kTeacher, kArena, &HttpApi::save_experiment},
+      {"GET", "/v1/arenas/{id}/experiments", kTeacher, kArena, &HttpApi::list_experiments},
+      {"GET", "/v1/arenas/{id}/experiments/{n}", kTeacher, kArena, &HttpApi::inspect_experiment},
+      {"DELETE", "/v1/arenas/{id}/experiments/{n}", kTeacher, kOwnedArena,
+       &HttpApi::delete_experiment},
       {"POST", "/v1/arenas/{id}/join", kSpectator, kArena, &HttpApi::join_arena},
       {"POST", "/v1/join", kSpectator, kArena, &HttpApi::join_arena},
       {"POST", "/v1/tokens", kAdmin, kAccount, &HttpApi::create_token},
       {"GET", "/v1/cluster", kAdmin, kAccount, &HttpApi::inspect_cluster},
   });
-  const auto [id_text, path] = split_path(request.get_path());
+  std::string path(request.get_path());
+  const auto id_text = extract_segment(path, kArenaPathPrefix, "{id}");
+  const auto experiment_id_text = extract_segment(path, kExperimentPathPrefix, "{n}");
   const auto* route = std::ranges::find(
       kRoutes, std::pair<std::string_view, std::string_view>(request.method, path),
       [](const Route& other) { return std::pair(other.method, other.path); });
@@ -152,8 +151,13 @@ Result<HttpApi::Call> HttpApi::authorize_request(const HttpRequest& request) con
                       route->method, route->path);
   }
   Call call{.route = route, .claims = *claims, .arena_id = claims->arena_id.value_or(ArenaId{})};
-  if (path.starts_with(kArenaPathPrefix)) {
-    const Result<uint64_t> id = api::parse_integer("id", id_text, INT64_MAX);
+  if (experiment_id_text) {
+    const Result<uint64_t> id = api::parse_integer("experiment_id", *experiment_id_text, INT64_MAX);
+    TICKARENA_RETURN_IF_ERROR(id);
+    call.experiment_id = *id;
+  }
+  if (id_text) {
+    const Result<uint64_t> id = api::parse_integer("id", *id_text, INT64_MAX);
     TICKARENA_RETURN_IF_ERROR(id);
     call.arena_id = {*id};
   } else if (route->scope == kArena && !claims->arena_id) {
@@ -300,18 +304,29 @@ Result<void> HttpApi::inspect_arena(const CallPointer& call) {
 }
 
 Result<void> HttpApi::delete_arena(const CallPointer& call) {
+  const std::string_view flag =
+      call->request.find_query_parameter("delete_experiments").value_or("false");
+  if (flag != "true" && flag != "false") {
+    return make_error(ErrorCode::kInvalidArgument, "delete_experiments={} is not true or false",
+                      flag.substr(0, 40));
+  }
   pb::ArenaRequest request;
   request.mutable_deletion()->set_arena_id(call->arena_id.value);
+  request.mutable_deletion()->set_deletes_experiments(flag == "true");
+  submit_deletion(call, std::move(request));
+  return {};
+}
+
+void HttpApi::submit_deletion(const CallPointer& call, pb::ArenaRequest request) {
   requester_.send_request(get_partition_id(call->arena_id), std::move(request),
                           [call](const Result<pb::ArenaResponse>& response) {
-                            // The arena existed a moment ago, so kNotFound answers a repetition of
+                            // The object existed a moment ago, so kNotFound answers a repetition of
                             // this request.
                             const bool is_deleted =
                                 response || response.error().code == ErrorCode::kNotFound;
                             call->respond(is_deleted ? HttpResponse{.status = 204}
                                                      : make_error_response(response.error()));
                           });
-  return {};
 }
 
 Result<void> HttpApi::create_link(const CallPointer& call) {

@@ -28,7 +28,17 @@ class HttpApi {
 
  private:
   struct Route;
-  struct Call;
+  struct Call {
+    const Route* route;
+    TokenClaims claims;
+    /// These two are set unless the route's scope is kAccount.
+    ArenaId arena_id;
+    pb::ArenaDescription arena;
+    /// Set if the path names an experiment.
+    uint64_t experiment_id = 0;
+    HttpRequest request;
+    Responder respond;
+  };
   using CallPointer = std::shared_ptr<Call>;
 
   /// Finds the route and checks everything but ownership, which only the leader knows.
@@ -46,7 +56,18 @@ class HttpApi {
   Result<void> export_history(const CallPointer& call);
   Result<void> create_token(const CallPointer& call);
   Result<void> inspect_cluster(const CallPointer& call);
+  /// These are in experiment_endpoints.cpp.
+  Result<void> save_experiment(const CallPointer& call);
+  Result<void> list_experiments(const CallPointer& call);
+  Result<void> inspect_experiment(const CallPointer& call);
+  Result<void> delete_experiment(const CallPointer& call);
 
+  /// Responds with 204 once the leader has applied `request`, which deletes something that existed.
+  void submit_deletion(const CallPointer& call, pb::ArenaRequest request);
+  /// Responds with the error, or calls `on_found`, after reading the experiment that the path
+  /// names.
+  void find_experiment(const CallPointer& call,
+                       std::function<void(const pb::Experiment&)> on_found);
   Result<void> submit_creation(const CallPointer& call, pb::CreateArenaRequest creation);
   Result<void> respond_with_token(const CallPointer& call, const TokenClaims& claims);
   [[nodiscard]] std::vector<std::string> select_command_urls();

@@ -54,6 +54,7 @@ unsigned get_http_status(ErrorCode code) {
       return 404;
     case ErrorCode::kTickClosed:
     case ErrorCode::kSuspended:
+    case ErrorCode::kConflict:
       return 409;
     case ErrorCode::kTooLarge:
       return 413;

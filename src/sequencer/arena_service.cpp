@@ -67,6 +67,14 @@ void export_history(PartitionBlobs& blobs, const pb::ArenaRecord& arena,
                     });
 }
 
+ArenaId get_read_arena_id(const pb::ArenaRequest& request) {
+  if (request.has_list_experiments()) {
+    return {request.list_experiments().arena_id()};
+  }
+  return {request.has_inspect() ? request.inspect().arena_id()
+                                : request.export_history().arena_id()};
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_not_leader_error(PartitionId partition_id) {
@@ -92,7 +100,8 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
     message.set_error_message(response.error().message);
   }
   message.set_request_id(request_id_);
-  const bool is_large = message.has_history() || message.has_list();
+  const bool is_large =
+      message.has_history() || message.has_list() || message.has_experiment_list();
   network_->send(gateway_id_, Channel::kArena, message, is_large ? Lane::kBulk : Lane::kLive);
 }
 
@@ -100,7 +109,8 @@ ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas
     : context_(context), live_arenas_(live_arenas) {}
 
 void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
-  if (request.has_create() || request.has_deletion()) {
+  if (request.has_create() || request.has_deletion() || request.has_save_experiment() ||
+      request.has_delete_experiment()) {
     if (const Result<void> proposed = propose_change(request, responder); !proposed) {
       responder.send(tl::unexpected(proposed.error()));
     }
@@ -125,9 +135,17 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   if (request.has_create()) {
     TICKARENA_RETURN_IF_ERROR(fill_creation(*request.mutable_create(), context_.node.options,
                                             *record.mutable_creation()));
+  } else if (request.has_save_experiment()) {
+    const pb::Experiment& experiment = request.save_experiment().experiment();
+    TICKARENA_RETURN_IF_ERROR(check_size("name", experiment.name(), 1, kNameBytesMax));
+    record.set_arena_id(request.save_experiment().arena_id());
+    *record.mutable_saved_experiment() = experiment;
+  } else if (request.has_delete_experiment()) {
+    record.set_arena_id(request.delete_experiment().arena_id());
+    record.set_deleted_experiment_id(request.delete_experiment().experiment_id());
   } else {
     record.set_arena_id(request.deletion().arena_id());
-    record.mutable_deletion();
+    record.mutable_deletion()->set_deletes_experiments(request.deletion().deletes_experiments());
   }
   const size_t size_bytes = entry.ByteSizeLong();
   if (proposed_bytes_ + size_bytes > kProposedBytesMax) {
@@ -155,6 +173,14 @@ void ArenaService::finish_deletion(ArenaId arena_id, bool has_existed) {
   finish_proposal(has_existed ? Result<pb::ArenaResponse>() : make_arena_not_found_error(arena_id));
 }
 
+void ArenaService::finish_experiment_change(const Result<pb::Experiment>& experiment) {
+  finish_proposal(experiment.map([](const pb::Experiment& changed) {
+    pb::ArenaResponse response;
+    *response.mutable_experiment() = changed;
+    return response;
+  }));
+}
+
 void ArenaService::fail_proposals(const Error& error) {
   while (!proposals_.empty()) {
     finish_proposal(tl::unexpected(error));
@@ -173,13 +199,16 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
     responder.send(list_arenas(request.list()));
     return;
   }
-  const ArenaId arena_id{request.has_inspect() ? request.inspect().arena_id()
-                                               : request.export_history().arena_id()};
+  const ArenaId arena_id = get_read_arena_id(request);
   const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
   if (arena == nullptr) {
     responder.send(make_arena_not_found_error(arena_id));
   } else if (request.has_inspect()) {
     responder.send(inspect_arena(*arena));
+  } else if (request.has_list_experiments()) {
+    pb::ArenaResponse response;
+    *response.mutable_experiment_list()->mutable_experiments() = arena->experiments();
+    responder.send(std::move(response));
   } else {
     export_history(context_.blobs, *arena, request.export_history(), responder);
   }
@@ -237,6 +266,7 @@ void ArenaService::describe_arena(const pb::ArenaRecord& arena,
   add_placements(arena, *description.mutable_replicas());
   *description.mutable_fences() = arena.fences();
   description.set_participant_count(arena.participants_size());
+  description.set_experiment_count(arena.experiments_size());
   description.set_command_count(arena.command_count());
   if (const auto live = live_arenas_.find({arena.arena_id()}); live != live_arenas_.end()) {
     description.set_state(live->second.get_state());

@@ -24,8 +24,8 @@ class ArenaResponder {
   uint64_t request_id_;
 };
 
-/// The leader's service for creating, listing, inspecting and deleting arenas and exporting their
-/// history. Reads are linearizable.
+/// The leader's service for creating, listing, inspecting and deleting arenas and experiments, and
+/// for exporting history. Reads are linearizable.
 class ArenaService {
  public:
   ArenaService(LeaderContext& context, const LiveArenas& live_arenas);
@@ -36,6 +36,7 @@ class ArenaService {
   /// These answer the oldest proposed request, since entries are applied in order.
   void finish_creation(const pb::ArenaRecord& arena);
   void finish_deletion(ArenaId arena_id, bool has_existed);
+  void finish_experiment_change(const Result<pb::Experiment>& experiment);
   /// Answers all proposed requests, whose outcome is unknown, with `error`.
   void fail_proposals(const Error& error);
 

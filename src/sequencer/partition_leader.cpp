@@ -174,6 +174,10 @@ void PartitionLeader::on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord*
   arena_service_.finish_deletion(arena_id, arena != nullptr);
 }
 
+void PartitionLeader::on_experiment_changed(const Result<pb::Experiment>& experiment) {
+  arena_service_.finish_experiment_change(experiment);
+}
+
 void PartitionLeader::on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                                         const Result<ParticipantId>& participant_id) {
   Connection* connection =

@@ -43,6 +43,7 @@ class PartitionLeader final : public StateObserver {
  private:
   void on_arena_created(const pb::ArenaRecord& arena) override;
   void on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) override;
+  void on_experiment_changed(const Result<pb::Experiment>& experiment) override;
   void on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                          const Result<ParticipantId>& participant_id) override;
   void on_replicas_changed(const pb::ArenaRecord& arena, const pb::ControlRecord& record,

@@ -5,6 +5,7 @@
 #include "base/assert.hpp"
 #include "base/coverage.hpp"
 #include "base/random.hpp"
+#include "sequencer/experiment_records.hpp"
 #include "sequencer/history_chunk.hpp"
 #include "sequencer/session_records.hpp"
 
@@ -120,11 +121,13 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
       observer->on_arena_created(created_arena);
     }
   } else if (record.has_deletion()) {
+    apply_deletion(arena, record, observer);
+  } else if (record.has_saved_experiment() || record.has_deleted_experiment_id()) {
+    const Result<pb::Experiment> experiment = arena != nullptr
+                                                  ? change_experiments(*arena, record)
+                                                  : make_arena_not_found_error(arena_id);
     if (observer != nullptr) {
-      observer->on_arena_deleting(arena_id, arena);
-    }
-    if (arena != nullptr) {
-      delete_arena(*arena);
+      observer->on_experiment_changed(experiment);
     }
   } else if (record.has_session_opening()) {
     const Result<ParticipantId> participant_id =
@@ -151,6 +154,28 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
     if (observer != nullptr) {
       observer->on_replicas_changed(*arena, record, previous_replicas);
     }
+  }
+}
+
+void PartitionState::apply_deletion(pb::ArenaRecord* arena, const pb::ControlRecord& record,
+                                    StateObserver* observer) {
+  // Decided here, not when proposed, because a save may precede the deletion in the log.
+  if (arena != nullptr && !arena->experiments().empty() &&
+      !record.deletion().deletes_experiments()) {
+    if (observer != nullptr) {
+      observer->on_experiment_changed(
+          make_error(ErrorCode::kConflict,
+                     "arena_id={} has experiment_count={}; delete its experiments first, or set "
+                     "delete_experiments",
+                     arena->arena_id(), arena->experiments_size()));
+    }
+    return;
+  }
+  if (observer != nullptr) {
+    observer->on_arena_deleting({record.arena_id()}, arena);
+  }
+  if (arena != nullptr) {
+    delete_arena(*arena);
   }
 }
 

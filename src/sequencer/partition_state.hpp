@@ -30,6 +30,9 @@ class StateObserver {
   virtual void on_arena_created(const pb::ArenaRecord& arena) = 0;
   /// Precedes the deletion. `arena` is null if it does not exist.
   virtual void on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) = 0;
+  /// Follows the saving or deletion of an experiment. Also reports, as an error, an arena deletion
+  /// that experiments prevented.
+  virtual void on_experiment_changed(const Result<pb::Experiment>& experiment) = 0;
   virtual void on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                                  const Result<ParticipantId>& participant_id) = 0;
   /// Follows a `record` with a replica change, a hibernation or a suspension.
@@ -68,6 +71,8 @@ class PartitionState {
   /// The only way to a mutable record. Returns null if the arena does not exist.
   pb::ArenaRecord* find_arena_to_change(ArenaId arena_id);
   void apply_record(pb::ControlRecord& record, StateObserver* observer);
+  void apply_deletion(pb::ArenaRecord* arena, const pb::ControlRecord& record,
+                      StateObserver* observer);
   const pb::ArenaRecord& create_arena(pb::ArenaCreation& creation);
   void delete_arena(pb::ArenaRecord& arena);
   void add_checkpoint(pb::ArenaRecord& arena, const pb::CheckpointRecord& checkpoint);

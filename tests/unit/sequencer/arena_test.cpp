@@ -46,6 +46,94 @@ class Arenas : public SequencerFixture {
   }
 };
 
+class Experiments : public Arenas {
+ protected:
+  pb::ArenaResponse save_experiment(const std::string& name, uint64_t first_tick,
+                                    uint64_t last_tick) {
+    pb::ArenaRequest request;
+    request.mutable_save_experiment()->set_arena_id(arena_id.value);
+    pb::Experiment& experiment = *request.mutable_save_experiment()->mutable_experiment();
+    experiment.set_name(name);
+    experiment.set_first_tick(first_tick);
+    experiment.set_last_tick(last_tick);
+    return call_leader(request);
+  }
+
+  pb::ArenaResponse delete_experiment(uint64_t experiment_id) {
+    pb::ArenaRequest request;
+    request.mutable_delete_experiment()->set_arena_id(arena_id.value);
+    request.mutable_delete_experiment()->set_experiment_id(experiment_id);
+    return call_leader(request);
+  }
+
+  pb::ExperimentList list_experiments() {
+    pb::ArenaRequest request;
+    request.mutable_list_experiments()->set_arena_id(arena_id.value);
+    return call_leader(request).experiment_list();
+  }
+};
+
+TEST_F(Experiments, SavingIsIdempotentAcrossLeadersAndNeedsVerifiedTicks) {
+  start_cluster();
+  run_lesson();
+  const uint64_t verified_tick = inspect_arena().verified_tick();
+  EXPECT_EQ(save_experiment("a", 5, verified_tick).experiment().experiment_id(), 1);
+  get_machine(wait_for_leader()).kill_process();
+  EXPECT_EQ(save_experiment("a", 5, verified_tick).experiment().experiment_id(), 1);
+  EXPECT_THAT(save_experiment("a", 6, verified_tick).error_message(), HasSubstr("same name"));
+  EXPECT_THAT(save_experiment("b", 1, verified_tick + 1).error_message(), HasSubstr("not a range"));
+  EXPECT_THAT(save_experiment("b", 0, 5).error_message(), HasSubstr("not a range"));
+  EXPECT_THAT(save_experiment("b", 6, 5).error_message(), HasSubstr("not a range"));
+  EXPECT_THAT(list_experiments().experiments(), SizeIs(1));
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
+}
+
+TEST_F(Experiments, CountIsLimitedAndIdsAreNotReused) {
+  start_cluster();
+  run_lesson();
+  for (int index = 1; index <= 100; ++index) {
+    ASSERT_EQ(save_experiment(std::to_string(index), 1, 5).experiment().experiment_id(), index);
+  }
+  EXPECT_THAT(save_experiment("extra", 1, 5).error_message(), HasSubstr("maximum of 100"));
+  EXPECT_EQ(delete_experiment(100).experiment().name(), "100");
+  EXPECT_THAT(delete_experiment(100).error_message(), HasSubstr("no experiment_id=100"));
+  EXPECT_EQ(save_experiment("extra", 1, 5).experiment().experiment_id(), 101);
+}
+
+TEST_F(Experiments, PreventTheDeletionOfTheirArenaUnlessIncluded) {
+  start_cluster();
+  const std::vector<ExportedCommand> commands = run_lesson();
+  ASSERT_TRUE(save_experiment("a", 1, 100).has_experiment());
+  EXPECT_THAT(delete_arena().error_message(), HasSubstr("experiment_count=1"));
+  EXPECT_EQ(export_commands(), commands);
+
+  pb::ArenaRequest request;
+  request.mutable_deletion()->set_arena_id(arena_id.value);
+  request.mutable_deletion()->set_deletes_experiments(true);
+  EXPECT_EQ(call_leader(request).error_code(), 0);
+  EXPECT_THAT(save_experiment("a", 1, 100).error_message(), HasSubstr("does not exist"));
+}
+
+TEST_F(Experiments, SurviveEachMemberBeingWipedInTurn) {
+  start_cluster();
+  const std::vector<ExportedCommand> commands = run_lesson();
+  const uint64_t verified_tick = inspect_arena().verified_tick();
+  // Enough entries that the first experiments are in a snapshot and no longer in the log.
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    ASSERT_TRUE(save_experiment(std::string(200, letter), 2, verified_tick).has_experiment());
+  }
+  const std::string expected_list = list_experiments().SerializeAsString();
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).kill_process();
+    get_machine(node_id).get_disk().restore_image({});
+    start_node(node_id);
+    simulation.run_for(10s);
+  }
+  EXPECT_THAT(list_experiments().experiments(), SizeIs(26));
+  EXPECT_EQ(list_experiments().SerializeAsString(), expected_list);
+  EXPECT_EQ(export_commands(), commands);
+}
+
 TEST_F(Arenas, CreationIsIdempotentPerOwnerAndKeyAcrossLeaders) {
   start_cluster();
   get_machine(wait_for_leader()).kill_process();
