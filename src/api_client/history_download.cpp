@@ -1,13 +1,14 @@
 #include "api_client/history_download.hpp"
 
+#include <algorithm>
 #include <optional>
 
 #include "net/api_message.hpp"
 
 namespace tickarena {
 
-Result<void> download_history(ApiClient& client, ArenaId arena_id,
-                              const HistoryConsumer& consumer) {
+Result<void> download_history(ApiClient& client, ArenaId arena_id, const HistoryConsumer& consumer,
+                              Tick tick_max) {
   std::optional<uint64_t> last_tick;
   for (uint64_t next_tick = 1; !last_tick || next_tick <= *last_tick;) {
     const auto page = client
@@ -15,7 +16,7 @@ Result<void> download_history(ApiClient& client, ArenaId arena_id,
                                                            arena_id, next_tick))
                           .and_then(parse_history_page);
     TICKARENA_RETURN_IF_ERROR(page);
-    last_tick = last_tick.value_or(page->committed_tick());
+    last_tick = last_tick.value_or(std::min(page->committed_tick(), tick_max.value));
     if (page->first_tick() != next_tick || (page->tick_count() == 0 && next_tick <= *last_tick)) {
       return make_error(ErrorCode::kMalformed,
                         "history page has first_tick={} and tick_count={}; expected tick {}",

@@ -10,7 +10,9 @@ namespace tickarena {
 using HistoryConsumer = std::function<Result<void>(const pb::HistoryPage&)>;
 
 /// Passes the pages of an arena's history to `consumer`, from tick 1 to at least the tick that was
-/// committed when the first page was read. Stops at the first error.
-Result<void> download_history(ApiClient& client, ArenaId arena_id, const HistoryConsumer& consumer);
+/// committed when the first page was read, or at least `tick_max` if that is earlier. Stops at the
+/// first error.
+Result<void> download_history(ApiClient& client, ArenaId arena_id, const HistoryConsumer& consumer,
+                              Tick tick_max = {UINT64_MAX});
 
 }  // namespace tickarena

@@ -12,16 +12,6 @@ std::string get_arena_path(uint64_t arena_id) {
   return fmt::format("/v1/arenas/{}", arena_id);
 }
 
-Result<void> print_object(const Result<Json>& object, bool prints_json) {
-  TICKARENA_RETURN_IF_ERROR(object);
-  if (prints_json) {
-    fmt::print("{}\n", object->dump());
-  } else {
-    print_fields(*object);
-  }
-  return {};
-}
-
 Result<Json> request_links(ApiClient& client, uint64_t arena_id, uint32_t ttl_s) {
   Json links;
   for (const char* role : {"teacher", "student", "spectator"}) {
@@ -103,8 +93,12 @@ Result<void> create_arena(ApiClient& client, const CreateArenaOptions& options, 
                           bool prints_json) {
   const auto scene = load_scene(options);
   TICKARENA_RETURN_IF_ERROR(scene);
-  auto arena =
-      request_json(client, "POST", "/v1/arenas", {{"name", options.name}, {"scene", *scene}});
+  return submit_creation(client, {{"name", options.name}, {"scene", *scene}}, ttl_s, prints_json);
+}
+
+Result<void> submit_creation(ApiClient& client, const Json& body, uint32_t ttl_s,
+                             bool prints_json) {
+  auto arena = request_json(client, "POST", "/v1/arenas", body);
   TICKARENA_RETURN_IF_ERROR(arena);
   const auto arena_id = arena->at("id").get<uint64_t>();
   const auto links = request_links(client, arena_id, ttl_s);
@@ -133,8 +127,11 @@ Result<void> show_arena(ApiClient& client, uint64_t arena_id, bool prints_json) 
   return print_object(request_json(client, "GET", get_arena_path(arena_id)), prints_json);
 }
 
-Result<void> delete_arena(ApiClient& client, uint64_t arena_id, bool prints_json) {
-  TICKARENA_RETURN_IF_ERROR(client.send_request("DELETE", get_arena_path(arena_id)));
+Result<void> delete_arena(ApiClient& client, uint64_t arena_id, bool deletes_experiments,
+                          bool prints_json) {
+  TICKARENA_RETURN_IF_ERROR(client.send_request(
+      "DELETE",
+      fmt::format("{}?delete_experiments={}", get_arena_path(arena_id), deletes_experiments)));
   return print_object(Json{{"deleted_arena_id", arena_id}}, prints_json);
 }
 

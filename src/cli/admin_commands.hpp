@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cli/connection.hpp"
+#include "cli/json_api.hpp"
 
 /// The commands that map onto the HTTP API. Each prints its result as text or as one JSON value.
 namespace tickarena::cli {
@@ -27,9 +28,12 @@ struct TokenOptions {
 Result<void> show_status(ApiClient& client, bool prints_json);
 Result<void> create_arena(ApiClient& client, const CreateArenaOptions& options, uint32_t ttl_s,
                           bool prints_json);
+/// Sends `body` to POST /v1/arenas, and prints the arena with new links.
+Result<void> submit_creation(ApiClient& client, const Json& body, uint32_t ttl_s, bool prints_json);
 Result<void> list_arenas(ApiClient& client, bool prints_json);
 Result<void> show_arena(ApiClient& client, uint64_t arena_id, bool prints_json);
-Result<void> delete_arena(ApiClient& client, uint64_t arena_id, bool prints_json);
+Result<void> delete_arena(ApiClient& client, uint64_t arena_id, bool deletes_experiments,
+                          bool prints_json);
 Result<void> create_links(ApiClient& client, uint64_t arena_id, uint32_t ttl_s, bool prints_json);
 /// Signs with the token key, without a running cluster, unless `connection.url` is set.
 Result<void> create_token(const ConnectionOptions& connection, const TokenOptions& options,

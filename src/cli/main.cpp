@@ -3,6 +3,8 @@
 #include <functional>
 
 #include "cli/admin_commands.hpp"
+#include "cli/csv_command.hpp"
+#include "cli/experiment_commands.hpp"
 #include "cli/init_command.hpp"
 #include "cli/json_api.hpp"
 #include "cli/log_commands.hpp"
@@ -29,6 +31,7 @@ class CommandLine {
     add_api_command(app_, "status", "Show the nodes and partitions; fail unless ready",
                     [this](ApiClient& client) { return show_status(client, prints_json_); });
     add_arena_commands();
+    add_experiment_commands();
     add_token_command();
     add_replay_command();
     add_log_commands();
@@ -113,6 +116,27 @@ class CommandLine {
     return command;
   }
 
+  CLI::App& add_source_command(CLI::App& parent, const char* name, const char* summary,
+                               std::function<Result<void>(const ExperimentSource&)> action) {
+    CLI::App& command =
+        add_client_command(parent, name, summary, [this, action = std::move(action)] {
+          return ExperimentSource::open(connection_, source_).and_then(action);
+        });
+    command
+        .add_option("source", source_,
+                    "An arena (10001), an experiment (10001:1) or an exported file")
+        ->required();
+    return command;
+  }
+
+  void add_export_command(CLI::App& parent) {
+    add_source_command(
+        parent, "export", "Write one self-contained file that `replay` verifies",
+        [this](const auto& source) { return export_experiment(source, path_, prints_json_); })
+        .add_option("file", path_, "Output file")
+        ->required();
+  }
+
   void add_json_flag(CLI::App& command) {
     command.add_flag("--json", prints_json_, "Print the result, or the error, as one JSON line");
   }
@@ -171,14 +195,23 @@ class CommandLine {
     add_ttl_option(add_arena_command(
         arena, "links", "Print new teacher, student and spectator links",
         [this](auto& client) { return create_links(client, arena_id_, ttl_s_, prints_json_); }));
-    add_arena_command(
-        arena, "export", "Save an arena's history in a file for `replay`",
-        [this](auto& client) { return export_history(client, arena_id_, path_, prints_json_); })
-        .add_option("file", path_, "Output file")
-        ->required();
-    add_arena_command(
-        arena, "delete", "Delete an arena and its history, irreversibly",
-        [this](auto& client) { return delete_arena(client, arena_id_, prints_json_); });
+    add_export_command(arena);
+    CLI::App& fork = add_source_command(
+        arena, "fork", "Create an arena from the state at a verified tick, and print its links",
+        [this](const ExperimentSource& source) {
+          return connect_to_cluster(connection_).and_then([&](const auto& client) {
+            return fork_arena(*client, source, fork_, ttl_s_, prints_json_);
+          });
+        });
+    fork.add_option("name", fork_.name, "Name of the new arena; default: that of the source");
+    fork.add_option("--tick", fork_.tick, "Default: the last verified tick");
+    add_ttl_option(fork);
+    add_arena_command(arena, "delete", "Delete an arena and its history, irreversibly",
+                      [this](auto& client) {
+                        return delete_arena(client, arena_id_, deletes_experiments_, prints_json_);
+                      })
+        .add_flag("--delete-experiments", deletes_experiments_,
+                  "Also delete its saved experiments");
     add_teacher_commands(arena);
   }
 
@@ -217,13 +250,63 @@ class CommandLine {
     add_ttl_option(command);
   }
 
+  void add_experiment_commands() {
+    CLI::App& experiment =
+        *app_.add_subcommand("experiment", "Save, export and import tick ranges");
+    experiment.require_subcommand(1);
+    CLI::App& save = add_arena_command(
+        experiment, "save", "Save a range of verified ticks under a name",
+        [this](auto& client) { return save_experiment(client, arena_id_, save_, prints_json_); });
+    save.add_option("name", save_.name, "Unique in the arena")->required();
+    save.add_option("--first-tick", save_.first_tick)->capture_default_str();
+    save.add_option("--last-tick", save_.last_tick, "Default: the newest verified tick");
+    add_arena_command(experiment, "list", "List an arena's experiments", [this](auto& client) {
+      return list_experiments(client, arena_id_, prints_json_);
+    });
+    for (CLI::App* command :
+         {&add_api_command(
+              experiment, "show", "Show an experiment",
+              [this](auto& client) { return show_experiment(client, source_, prints_json_); }),
+          &add_api_command(
+              experiment, "delete", "Delete an experiment; the arena keeps its history",
+              [this](auto& client) { return delete_experiment(client, source_, prints_json_); })}) {
+      command->add_option("experiment", source_, "ARENA:EXPERIMENT, such as 10001:1")->required();
+    }
+    add_export_command(experiment);
+    CLI::App& import_command = add_source_command(
+        experiment, "import", "Verify an exported file and create an arena in its starting state",
+        [this](const ExperimentSource& source) {
+          return connect_to_cluster(connection_).and_then([&](const auto& client) {
+            return import_experiment(*client, source, fork_.name, ttl_s_, prints_json_);
+          });
+        });
+    import_command.add_option("name", fork_.name,
+                              "Name of the new arena; default: that of the source");
+    add_ttl_option(import_command);
+    add_csv_command(experiment);
+  }
+
+  void add_csv_command(CLI::App& parent) {
+    CLI::App& command = add_source_command(
+        parent, "csv", "Write exact positions and velocities in SI units",
+        [this](const auto& source) { return export_csv(source, csv_, path_, prints_json_); });
+    command.add_option("file", path_, "Output file")->required();
+    command
+        .add_option("--bodies", csv_.body_ids,
+                    "Body ids, such as 3,7; default: all but static ones")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    command.add_option("--first-tick", csv_.first_tick, "Default: the source's first tick");
+    command.add_option("--last-tick", csv_.last_tick, "Default: the source's last verified tick");
+    command.add_option("--interval-ticks", csv_.interval_ticks, "Distance between sampled ticks")
+        ->check(CLI::Range(1, INT32_MAX))
+        ->capture_default_str();
+  }
+
   void add_replay_command() {
-    add_client_command(app_, "replay",
-                       "Re-run an arena's log and compare every hash with the one verified live",
-                       [this] { return replay_history(connection_, path_, prints_json_); })
-        .add_option("source", path_,
-                    "An arena id, or a file from `arena export` (needs no cluster)")
-        ->required();
+    add_source_command(
+        app_, "replay", "Re-run a log and compare every hash with the one verified live",
+        [this](const auto& source) { return verify_experiment(source, prints_json_); });
   }
 
   void add_log_commands() {
@@ -302,6 +385,11 @@ class CommandLine {
   uint64_t arena_id_ = 0;
   uint32_t ttl_s_ = 7 * 86'400;
   std::string path_;
+  std::string source_;
+  bool deletes_experiments_ = false;
+  SaveExperimentOptions save_;
+  ForkOptions fork_;
+  CsvOptions csv_;
 };
 
 }  // namespace

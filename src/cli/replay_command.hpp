@@ -1,19 +1,34 @@
 #pragma once
 
-#include <cstdint>
+#include <optional>
 #include <string>
 
-#include "cli/connection.hpp"
+#include "cli/experiment_source.hpp"
 
+/// The commands that replay on this machine, so that the cluster does no work but read history.
 namespace tickarena::cli {
 
-/// Replays `source`, an arena id or the path of an exported history, and compares every hash with
-/// the one that was verified live. Fails, naming the tick, at the first difference.
-Result<void> replay_history(const ConnectionOptions& connection, const std::string& source,
-                            bool prints_json);
+struct ForkOptions {
+  /// The source's name if empty.
+  std::string name;
+  /// The last verified tick if absent.
+  std::optional<uint64_t> tick;
+};
 
-/// Saves the history of `arena_id`, up to its current tick, in `output_file`.
-Result<void> export_history(ApiClient& client, uint64_t arena_id, const std::string& output_file,
-                            bool prints_json);
+/// Compares every hash with the one that was verified live. Fails, naming the tick, at the first
+/// difference.
+Result<void> verify_experiment(const ExperimentSource& source, bool prints_json);
+
+Result<void> export_experiment(const ExperimentSource& source, const std::string& output_file,
+                               bool prints_json);
+
+/// Creates an arena whose tick 0 is the state of `source` after `options.tick`, and prints its
+/// links.
+Result<void> fork_arena(ApiClient& client, const ExperimentSource& source,
+                        const ForkOptions& options, uint32_t ttl_s, bool prints_json);
+
+/// Verifies all of `source`, then forks it at its starting state. An empty `name` is the source's.
+Result<void> import_experiment(ApiClient& client, const ExperimentSource& source,
+                               const std::string& name, uint32_t ttl_s, bool prints_json);
 
 }  // namespace tickarena::cli

@@ -45,4 +45,14 @@ void print_fields(const Json& object) {
   }
 }
 
+Result<void> print_object(const Result<Json>& object, bool prints_json) {
+  TICKARENA_RETURN_IF_ERROR(object);
+  if (prints_json) {
+    fmt::print("{}\n", object->dump());
+  } else {
+    print_fields(*object);
+  }
+  return {};
+}
+
 }  // namespace tickarena::cli

@@ -17,4 +17,7 @@ void print_table(const Json& rows, const std::vector<std::string>& columns);
 /// Prints each field of `object` on its own line.
 void print_fields(const Json& object);
 
+/// Prints `object` as fields or as one JSON line, or returns its error.
+Result<void> print_object(const Result<Json>& object, bool prints_json);
+
 }  // namespace tickarena::cli

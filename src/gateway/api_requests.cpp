@@ -5,8 +5,11 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/limits.hpp"
+#include "net/base64.hpp"
 #include "physics/engine.hpp"
 #include "scene/scene_document.hpp"
+#include "world/world.hpp"
 
 namespace tickarena::api {
 namespace {
@@ -89,6 +92,29 @@ Result<std::string> read_name(const json& object) {
   return name;
 }
 
+Result<Bytes> read_scene(const json& object) {
+  const json& document = object.at("scene");
+  return scene::compile_scene(document.is_string() ? document.get<std::string>() : document.dump());
+}
+
+Result<Bytes> read_checkpoint(const json& object) {
+  const Result<std::string> text = read_string(object, "checkpoint");
+  TICKARENA_RETURN_IF_ERROR(text);
+  std::optional<Bytes> checkpoint = decode_base64(*text);
+  if (!checkpoint) {
+    return make_error(ErrorCode::kInvalidArgument, "checkpoint is not base64");
+  }
+  if (checkpoint->size() > limits::kSceneBytesMax) {
+    return make_error(ErrorCode::kTooLarge, "checkpoint has {} bytes, more than the maximum of {}",
+                      checkpoint->size(), limits::kSceneBytesMax);
+  }
+  if (const Result<world::World> world = world::World::load(*checkpoint); !world) {
+    return make_error(ErrorCode::kInvalidArgument, "checkpoint is invalid: {}",
+                      world.error().message);
+  }
+  return std::move(*checkpoint);
+}
+
 Result<TokenClaims> read_claims(const json& object, std::chrono::sys_seconds wall_time) {
   const Result<Role> role = read_string(object, "role").and_then(parse_role);
   TICKARENA_RETURN_IF_ERROR(role);
@@ -128,16 +154,15 @@ Result<uint64_t> parse_query_integer(const HttpRequest& request, std::string_vie
 }
 
 Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
-  const Result<json> object = parse_object(body, {"name", "scene"});
+  const Result<json> object = parse_object(body, {"name", "scene", "checkpoint"});
   TICKARENA_RETURN_IF_ERROR(object);
   const Result<std::string> name = read_name(*object);
   TICKARENA_RETURN_IF_ERROR(name);
-  const auto document = object->find("scene");
-  if (document == object->end()) {
-    return make_error(ErrorCode::kInvalidArgument, "the field scene is missing");
+  if (object->contains("scene") == object->contains("checkpoint")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the body must have either the field scene or the field checkpoint");
   }
-  Result<Bytes> scene =
-      scene::compile_scene(document->is_string() ? document->get<std::string>() : document->dump());
+  Result<Bytes> scene = object->contains("scene") ? read_scene(*object) : read_checkpoint(*object);
   TICKARENA_RETURN_IF_ERROR(scene);
   pb::CreateArenaRequest request;
   request.set_name(*name);

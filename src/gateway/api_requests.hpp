@@ -16,7 +16,8 @@ namespace tickarena::api {
                                                    std::string_view name, uint64_t default_value,
                                                    uint64_t maximum);
 
-/// Returns the name and compiled scene. Takes up to tens of milliseconds.
+/// Returns the name, and the compiled scene or validated checkpoint. Takes up to tens of
+/// milliseconds.
 [[nodiscard]] Result<pb::CreateArenaRequest> parse_create_request(ByteView body);
 
 /// The range defaults to all ticks up to `verified_tick`. The leader validates it.

@@ -1,11 +1,12 @@
 #include "net/websocket_handshake.hpp"
 
-#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <array>
 
 #include "net/http_codec.hpp"
+
+#include "net/base64.hpp"
 
 namespace tickarena {
 namespace {
@@ -16,18 +17,11 @@ constexpr const char* kVersionHeader = "Sec-WebSocket-Version";
 constexpr const char* kVersion = "13";
 constexpr size_t kEncodedKeySize = 24;
 
-std::string encode_base64(const void* data, size_t size) {
-  std::string text(4 * ((size + 2) / 3), '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  static_cast<const unsigned char*>(data), static_cast<int>(size));
-  return text;
-}
-
 std::string compute_accept_value(std::string_view key) {
   const std::string text = std::string(key) + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
   std::array<unsigned char, SHA_DIGEST_LENGTH> digest{};
   SHA1(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
-  return encode_base64(digest.data(), digest.size());
+  return encode_base64({reinterpret_cast<const char*>(digest.data()), digest.size()});
 }
 
 bool has_upgrade_headers(const HttpHeaders& headers) {
@@ -42,7 +36,8 @@ HttpRequest make_upgrade_request(std::string target, ByteView nonce) {
           .headers = {{"Connection", "Upgrade"},
                       {"Upgrade", "websocket"},
                       {kVersionHeader, kVersion},
-                      {kKeyHeader, encode_base64(nonce.data(), nonce.size())}}};
+                      {kKeyHeader, encode_base64({reinterpret_cast<const char*>(nonce.data()),
+                                                  nonce.size()})}}};
 }
 
 Result<HttpResponse> make_upgrade_response(const HttpRequest& request) {

@@ -33,6 +33,29 @@ Result<void> validate_page(const pb::HistoryPage& page, Tick first_tick) {
   return {};
 }
 
+pb::HistoryPage slice_page(const pb::HistoryPage& page, Tick first_tick, Tick last_tick) {
+  pb::HistoryPage slice;
+  slice.set_first_tick(std::max(page.first_tick(), first_tick.value));
+  if (slice.first_tick() == page.first_tick()) {
+    slice.set_scene(page.scene());
+    slice.set_checkpoint(page.checkpoint());
+  }
+  for (Tick tick{slice.first_tick()};
+       tick <= last_tick && tick.value - page.first_tick() < page.tick_count();
+       tick = tick.next()) {
+    slice.set_tick_count(slice.tick_count() + 1);
+    if (const LoggedCommands& commands = get_logged_commands(page, tick); !commands.empty()) {
+      pb::LoggedTick& logged_tick = *slice.add_ticks();
+      logged_tick.set_tick(tick.value);
+      *logged_tick.mutable_commands() = commands;
+    }
+    if (const std::optional<uint64_t> hash = find_logged_hash(page, tick)) {
+      slice.add_state_hashes(*hash);
+    }
+  }
+  return slice;
+}
+
 const LoggedCommands& get_logged_commands(const pb::HistoryPage& page, Tick tick) {
   const auto entry = std::partition_point(
       page.ticks().begin(), page.ticks().end(),

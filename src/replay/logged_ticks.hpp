@@ -16,6 +16,11 @@ void convert_commands(const LoggedCommands& logged_commands,
 /// Checks that `page` starts at `first_tick`, and that its ticks and hashes lie within its range.
 [[nodiscard]] Result<void> validate_page(const pb::HistoryPage& page, Tick first_tick);
 
+/// Returns the ticks of a valid page that lie in [first_tick, last_tick], which may be none. The
+/// result keeps the scene or checkpoint if it starts where `page` does.
+[[nodiscard]] pb::HistoryPage slice_page(const pb::HistoryPage& page, Tick first_tick,
+                                         Tick last_tick);
+
 /// Returns the commands of `tick` in a valid page; none if the page does not list the tick.
 [[nodiscard]] const LoggedCommands& get_logged_commands(const pb::HistoryPage& page, Tick tick);
 

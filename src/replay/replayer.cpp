@@ -5,6 +5,11 @@
 namespace tickarena {
 
 Result<void> Replayer::replay_page(const pb::HistoryPage& page) {
+  if (!world_ && !page.checkpoint().empty()) {
+    Result<world::World> world = world::World::load(page.checkpoint());
+    TICKARENA_RETURN_IF_ERROR(world);
+    world_.emplace(std::move(*world));
+  }
   TICKARENA_RETURN_IF_ERROR(validate_page(page, get_tick().next()));
   if (!world_) {
     Result<world::World> world = world::World::create(page.scene());

@@ -18,7 +18,7 @@ class Replayer {
 
   explicit Replayer(TickObserver observer = {}) : observer_(std::move(observer)) {}
 
-  /// The first page starts at tick 1 and has the scene; each later one continues the previous one.
+  /// The first page has the scene or a checkpoint; each later one continues the previous one.
   /// Returns kCorruptData, naming the tick, at the first hash that differs; kMalformed for a page
   /// that is inconsistent or out of order; or the error of the scene. After an error the replayer
   /// must not get further pages.

@@ -1,6 +1,7 @@
 // The members of World that save, load and compare whole states.
 #include <algorithm>
 
+#include "base/hash.hpp"
 #include "world/population.hpp"
 #include "world/world.hpp"
 
@@ -125,6 +126,22 @@ Result<World> World::load(ByteView checkpoint) {
   state.engine = std::move(*engine);
   TICKARENA_RETURN_IF_ERROR(validate_references(state));
   return World(std::move(state));
+}
+
+bool World::is_checkpoint(ByteView bytes) {
+  return bytes.starts_with(kCheckpointMagic);
+}
+
+Result<World> World::create_fork(ByteView checkpoint) {
+  Result<World> world = load(checkpoint);
+  TICKARENA_RETURN_IF_ERROR(world);
+  WorldState& state = world->state_;
+  state.tick = {};
+  state.hash = hash_bytes(checkpoint);
+  state.counters.next_reset_tick = {};
+  state.ownership = {};
+  state.holds = {};
+  return world;
 }
 
 std::optional<std::string> World::find_difference(const World& other_world) const {

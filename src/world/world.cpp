@@ -33,6 +33,9 @@ uint64_t pack_controls(const Controls& controls) {
 }  // namespace
 
 Result<World> World::create(ByteView scene_bytes) {
+  if (is_checkpoint(scene_bytes)) {
+    return create_fork(scene_bytes);
+  }
   Result<Scene> scene = decode_scene(scene_bytes);
   TICKARENA_RETURN_IF_ERROR(scene);
   WorldState state{.scene = store_scene(scene_bytes, *scene),

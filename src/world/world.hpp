@@ -27,7 +27,9 @@ struct TickCommand {
 /// One thread at a time may use a world. A copy is cheap, so save() can run on one elsewhere.
 class World {
  public:
-  /// Returns the world at tick 0. `scene_bytes` is the untrusted output of encode_scene().
+  /// Returns the world at tick 0. `scene_bytes` is the untrusted output of encode_scene(), or of
+  /// save() for a fork. A fork keeps the physical state and the controls. It drops ownership and
+  /// held commands, because participant ids are per arena.
   [[nodiscard]] static Result<World> create(ByteView scene_bytes);
   /// Loads the untrusted output of save(). Returns kUnsupportedVersion or kCorruptData.
   [[nodiscard]] static Result<World> load(ByteView checkpoint);
@@ -59,6 +61,9 @@ class World {
 
  private:
   explicit World(WorldState state) : state_(std::move(state)) {}
+
+  [[nodiscard]] static bool is_checkpoint(ByteView bytes);
+  [[nodiscard]] static Result<World> create_fork(ByteView checkpoint);
 
   void step();
   [[nodiscard]] uint64_t compute_hash() const;

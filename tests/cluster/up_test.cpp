@@ -129,6 +129,76 @@ TEST_F(Up, ExportedHistoryReplaysWithoutAClusterUnlessDamaged) {
   expect_failure(run_command({"replay", path}), "checksum mismatch");
 }
 
+TEST_F(Up, ExperimentSurvivesARestartAndIsExportedForkedAndImported) {
+  const Json description = start_up();
+  const std::string id = description.at("arena_id").dump();
+  StudentGroup(get_student_endpoint(description), 2).run_until_acknowledged(40);
+  const Json saved =
+      run_json_command(add_directory({"experiment", "save", id, "実験 <b>", "--first-tick", "20"}));
+  const std::string source = saved.at("source");
+  stop_up();
+  start_up();
+  EXPECT_EQ(run_json_command(add_directory({"experiment", "list", id})), Json::array({saved}));
+
+  const std::string path = directory_.get_path() / "trial.experiment";
+  run_json_command(add_directory({"experiment", "export", source, path}));
+  const Json replay = run_json_command({"replay", path});
+  EXPECT_EQ(replay, run_json_command(add_directory({"replay", source})));
+  EXPECT_EQ(replay.at("matched_hash_count"), saved.at("last_tick").get<int>() - 19);
+  EXPECT_GT(replay.at("command_count"), 0);
+
+  expect_failure(run_command(add_directory({"arena", "fork", source, "--tick", "18"})), "tick=18");
+  const Json fork = run_json_command(add_directory({"arena", "fork", source, "Fork"}));
+  StudentGroup(get_student_endpoint(fork), 2).run_until_acknowledged(20);
+  EXPECT_GT(
+      run_json_command(add_directory({"replay", fork.at("id").dump()})).at("matched_hash_count"),
+      0);
+
+  expect_failure(run_command(add_directory({"arena", "delete", id})), "experiment_count=1");
+  run_json_command(add_directory({"arena", "delete", id, "--delete-experiments"}));
+  expect_failure(run_command(add_directory({"experiment", "show", source})), "does not exist");
+  const Json imported = run_json_command(add_directory({"experiment", "import", path}));
+  EXPECT_EQ(imported.at("name"), saved.at("name"));
+  StudentGroup(get_student_endpoint(imported), 1).run_until_acknowledged(5);
+}
+
+TEST_F(Up, ExperimentsAreReachableOnlyByTheTeachersOfTheirArena) {
+  const Json description = start_up();
+  const std::string id = description.at("arena_id").dump();
+  StudentGroup(get_student_endpoint(description), 1).run_until_acknowledged(20);
+  const auto run_with_token = [&](const std::vector<std::string>& token_options,
+                                  std::vector<std::string> arguments) {
+    std::vector<std::string> token_command = add_directory({"token"});
+    token_command.insert(token_command.end(), token_options.begin(), token_options.end());
+    const std::string token = run_json_command(token_command).at("token");
+    arguments.insert(arguments.end(), {"--url", description.at("url"), "--token", token, "--json"});
+    return run_command(arguments);
+  };
+  const std::vector<std::string> teacher_link = {"--role", "teacher", "--arena", id};
+  EXPECT_EQ(run_with_token(teacher_link, {"experiment", "save", id, "a"}).exit_cause,
+            "exit code 0");
+  expect_failure(run_with_token(teacher_link, {"experiment", "save", id, "a", "--first-tick", "2"}),
+                 "conflict");
+  const std::string source = id + ":1";
+  expect_failure(run_with_token(teacher_link, {"experiment", "delete", source}),
+                 "permission_denied");
+
+  using Arguments = std::vector<std::string>;
+  for (const Arguments& token_options : {Arguments{"--role", "teacher", "--subject", "bob"},
+                                         Arguments{"--role", "teacher", "--arena", "990001"},
+                                         Arguments{"--role", "student", "--arena", id}}) {
+    for (const Arguments& command :
+         {Arguments{"experiment", "save", id, "b"}, Arguments{"experiment", "list", id},
+          Arguments{"experiment", "show", source}, Arguments{"experiment", "delete", source},
+          Arguments{"arena", "fork", source}}) {
+      expect_failure(run_with_token(token_options, command), "permission_denied");
+    }
+  }
+  run_json_command(add_directory({"experiment", "delete", source}));
+  expect_failure(run_command(add_directory({"experiment", "delete", source})),
+                 "no experiment_id=1");
+}
+
 TEST_F(Up, TeacherCommandsReportTheirTickOrFailure) {
   const std::string id = start_up().at("arena_id").dump();
   const auto step_command = add_directory({"arena", "step", id});

@@ -166,7 +166,8 @@ export type ErrorCode =
   | "unsupported_version"
   | "corrupt_data"
   | "io_error"
-  | "timeout";
+  | "timeout"
+  | "conflict";
 
 /** Why the world could not carry out a saved command. */
 export type FailureCode =

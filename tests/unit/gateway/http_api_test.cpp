@@ -3,6 +3,9 @@
 #include <set>
 
 #include "gateway_fixture.hpp"
+#include "net/base64.hpp"
+#include "scene/scene_document.hpp"
+#include "world/world.hpp"
 
 namespace tickarena {
 namespace {
@@ -88,6 +91,27 @@ TEST_F(HttpApiTest, CreatesInspectsAndDeletesAnArena) {
   EXPECT_EQ(call_api(owner_token, "GET", target + "/history?from_tick=9").raw.body, "page from 9");
   EXPECT_EQ(call_api(owner_token, "DELETE", target).status, 204);
   EXPECT_EQ(call_api(owner_token, "GET", target).status, 404);
+}
+
+TEST_F(HttpApiTest, CreatesAnArenaOnlyFromAValidCheckpoint) {
+  Bytes checkpoint;
+  world::World::create(scene::compile_scene("{}").value())->save(checkpoint);
+  const auto create_fork = [&](const std::string& text) {
+    return call_api(owner_token, "POST", "/v1/arenas",
+                    json{{"name", "a"}, {"checkpoint", text}}.dump());
+  };
+  EXPECT_EQ(create_fork(encode_base64(checkpoint)).status, 201);
+  EXPECT_EQ(sequencer.arena_requests.back().create().scene(), checkpoint);
+  for (const char* text : {"=", "====", "QQ=Q", "QUJ*", "    "}) {
+    EXPECT_THAT(create_fork(text).raw.body, HasSubstr("not base64")) << text;
+  }
+  for (size_t removed_size = 1; removed_size <= 3; ++removed_size) {
+    const ApiResponse response =
+        create_fork(encode_base64(checkpoint.substr(0, checkpoint.size() - removed_size)));
+    EXPECT_EQ(response.status, 400);
+    EXPECT_THAT(response.raw.body, HasSubstr("truncated"));
+  }
+  EXPECT_EQ(create_fork(encode_base64(Bytes((2 << 20) + 1, 'x'))).status, 413);
 }
 
 TEST_F(HttpApiTest, ListsOwnArenasAcrossPartitionsInPages) {

@@ -22,6 +22,28 @@ World create_world(std::string_view document) {
   return World::create(scene::compile_scene(document).value()).value();
 }
 
+TEST(Checkpoint, ForkRestartsAtTickZeroWithoutOwnersAndKeepsTheExactMotion) {
+  World original = create_world(R"({"kind": "pile", "bodies": 60, "rovers": 4})");
+  const Bytes claim = encode_command(ClaimRoverCommand{});
+  const TickCommand command{.sender = {1}, .data = claim};
+  original.run_tick({&command, 1});
+  while (original.get_tick().value < 100) {
+    original.run_tick({});
+  }
+  ASSERT_EQ(original.get_ownership().rovers.get_size(), 1);
+  ASSERT_FALSE(original.is_idle());
+
+  World fork = World::create(save_world(original)).value();
+  EXPECT_EQ(fork.get_tick(), Tick{});
+  EXPECT_EQ(fork.get_ownership().rovers.get_size(), 0);
+  for (int index = 0; index < 200; ++index) {
+    original.run_tick({});
+    fork.run_tick({});
+  }
+  EXPECT_EQ(fork.get_engine().find_difference(original.get_engine()), std::nullopt);
+  EXPECT_EQ(World::load(save_world(fork))->find_difference(fork), std::nullopt);
+}
+
 TEST(Checkpoint, WorldReloadedAtAnyTickStaysEqualUnderRandomCommands) {
   std::set<CommandStatus> statuses;
   uint64_t seed = 0;

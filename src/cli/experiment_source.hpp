@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "api_client/history_download.hpp"
+#include "cli/connection.hpp"
+#include "replay/replayer.hpp"
+
+namespace tickarena::cli {
+
+/// The text "ARENA" or "ARENA:EXPERIMENT".
+struct HistoryId {
+  ArenaId arena_id;
+  std::optional<uint64_t> experiment_id;
+
+  [[nodiscard]] static std::optional<HistoryId> parse(std::string_view text);
+  /// Returns the resource's path in the HTTP API.
+  [[nodiscard]] std::string get_path() const;
+};
+
+/// A range of ticks to replay: an arena's whole history, a saved experiment, or a file.
+class ExperimentSource {
+ public:
+  /// `text` is a HistoryId or else a path. A file needs no cluster, and its checksums are verified
+  /// here.
+  static Result<ExperimentSource> open(const ConnectionOptions& connection,
+                                       const std::string& text);
+
+  [[nodiscard]] const pb::ExperimentHeader& get_header() const { return header_; }
+
+  /// Passes on at least one page, from the scene or checkpoint, which may precede the range, to
+  /// `last_tick`. Shows the progress on a terminal.
+  Result<void> read_pages(Tick last_tick, const HistoryConsumer& consumer) const;
+  /// Fails, naming the tick, at the first hash that differs.
+  Result<void> replay_ticks(Tick last_tick, Replayer& replayer) const;
+
+ private:
+  pb::ExperimentHeader header_;
+  /// Null for a file.
+  std::unique_ptr<ApiClient> client_;
+  std::string path_;
+};
+
+}  // namespace tickarena::cli

@@ -1,0 +1,30 @@
+#include "net/base64.hpp"
+
+#include <openssl/evp.h>
+
+namespace tickarena {
+
+std::string encode_base64(ByteView bytes) {
+  std::string text(4 * ((bytes.size() + 2) / 3), '\0');
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                  reinterpret_cast<const unsigned char*>(bytes.data()),
+                  static_cast<int>(bytes.size()));
+  return text;
+}
+
+std::optional<Bytes> decode_base64(std::string_view text) {
+  if (text.size() % 4 != 0) {
+    return std::nullopt;
+  }
+  Bytes bytes(text.size() / 4 * 3, '\0');
+  if (EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+                      reinterpret_cast<const unsigned char*>(text.data()),
+                      static_cast<int>(text.size())) < 0) {
+    return std::nullopt;
+  }
+  // OpenSSL decodes padding as zero bytes, and tolerates white space and misplaced padding.
+  bytes.resize(bytes.size() - (text.ends_with('=') ? 1 : 0) - (text.ends_with("==") ? 1 : 0));
+  return encode_base64(bytes) == text ? std::optional(std::move(bytes)) : std::nullopt;
+}
+
+}  // namespace tickarena
