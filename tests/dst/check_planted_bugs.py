@@ -47,9 +47,8 @@ PLANTED_BUGS = [
         "release_unmatched_frame",
         ("identical",),
         "src/router/frame_verifier.cpp",
-        "  if (const auto match = std::ranges::find(candidates, frame,",
-        "  candidates.push_back({replica_id, Bytes(frame), closed_at});\n"
-        "  if (const auto match = std::ranges::find(candidates, frame,",
+        "const Candidate* match = nullptr;",
+        "const Candidate own_candidate{}; const Candidate* match = &own_candidate;",
     ),
     PlantedBug(
         "skip_tick",
