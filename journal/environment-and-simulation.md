@@ -69,3 +69,38 @@ Wrong guesses on the way:
 Real bugs in the first 3,000 seeds: a student at exactly 30 commands per second was rate limited
 after an outage (seed 2200), and a router believed a deposed leader's "overloaded" for ever (seed
 1430).
+
+## Second check of the changes to the replica faults
+
+A model that wrote neither change checked both.
+
+**"Seed the displacement of an injected fault with 32 bits": correct, and stricter than before.**
+With 16 displacements, two of three replicas could hold the same wrong state. That is a faulty
+majority, and the promises cover a minority. The old hook also mixed a random value into the hash
+for every awake body, so that case passed even if the engine's hash ignored the body. Now the
+engine's hash has to detect it. Seed 126 was not run again.
+
+**"Corrupt an arena's sleeping bodies on one simulator only": the old test was wrong, and the new one
+was weaker than the promises allow.** Seed 900 at 31d1434 reproduces: replicas 2 and 3 are corrupted
+50 ms apart, they outvote replica 1 at tick 332, and every rebuild then stops there. Two of three
+replicas are faulty at once, which no vote can survive. But the replacement fixed one simulator for
+the whole run. That dropped schedules that are promised: corrupt one replica, let it be fenced and
+rebuilt, then corrupt another. The fault may now move once the first simulator hosts a new replica
+of the arena. A restart alone does not release it, because the old replica's frames still count.
+Of seeds 1 to 600, 78 corrupt a sleeper, and 7 of those do so on two or three simulators of one
+arena. Seeds 1 to 1,500 pass.
+
+Seed 900 also shows a weakness that remains: two different corruptions had the same effect, and the
+arena stopped for good. Hashing each sleeper that a moving body's broad phase finds would tell them
+apart. It changes the engine's hashes, so it needs a new engine version. Not tried.
+
+## What the simulation did not see
+
+Reading the code found four bugs. Each has a test that failed before its fix.
+
+| Bug | Why no seed found it |
+|---|---|
+| Pipelined HTTP requests were read faster than they were answered, into an unbounded buffer that was copied once per request | Handling a request takes no simulated time, so no backlog forms |
+| Pings, pongs and empty fragments bypassed every rate limit | Simulated clients are well behaved |
+| One student's repeated opens used all 256 history reads of a partition, so other reads were refused | The same |
+| After one transient read error, a member never read that blob again until it restarted | The simulated disk has no read errors in whole-system runs |

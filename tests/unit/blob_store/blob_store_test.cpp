@@ -34,14 +34,14 @@ class BlobStoreTest : public testing::Test {
 
   Result<void> store_blob(size_t index, const std::string& name, const Bytes& content) {
     std::optional<Result<void>> result;
-    stores[index]->store(kPartitionId, name, content, [&](auto stored) { result = stored; });
+    stores[index]->store(kPartitionId, name, content, [&](const auto& stored) { result = stored; });
     EXPECT_TRUE(simulation.run_until([&] { return result.has_value(); }, 10s));
     return result.value();
   }
 
   Result<Bytes> load_blob(size_t index, const std::string& name) {
     std::optional<Result<Bytes>> result;
-    stores[index]->load(kPartitionId, name, [&](auto loaded) { result = loaded; });
+    stores[index]->load(kPartitionId, name, [&](const auto& loaded) { result = loaded; });
     EXPECT_TRUE(simulation.run_until([&] { return result.has_value(); }, 10s));
     return result.value();
   }
