@@ -23,22 +23,9 @@ TRANSPORT_ERRORS = (OSError, EOFError, asyncio.TimeoutError, websockets.WebSocke
 
 
 async def connect_websocket(url, timeout_s=2, **options):
-    protocol = None
-
-    def create_protocol(**protocol_options):
-        nonlocal protocol
-        protocol = websockets.WebSocketClientProtocol(**protocol_options)
-        return protocol
-
-    options.update(open_timeout=None, ping_interval=None, compression=None, max_size=None)
-    try:
-        async with asyncio.timeout(timeout_s):
-            return await websockets.connect(url, create_protocol=create_protocol, **options)
-    except BaseException:
-        # The library leaves the socket open if its handshake is cancelled.
-        if hasattr(protocol, "transport"):
-            protocol.transport.abort()
-        raise
+    # With a bounded queue, the library leaks its reader task if a full connection is aborted.
+    options.update(ping_interval=None, compression=None, max_size=None, max_queue=None)
+    return await websockets.connect(url, open_timeout=timeout_s, close_timeout=0.1, **options)
 
 
 def encode_probe(probe_id):

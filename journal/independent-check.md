@@ -1,0 +1,70 @@
+# The independent promise check
+
+The product's tests share its client and its authors' assumptions. `tests/independent` was written by
+a model that read only the brief, `docs/`, `--help` and `proto/history.proto`. Its README lists each
+promise and its check.
+
+## Design
+
+| Question | Choice | Why |
+|---|---|---|
+| Partitions | A TCP relay on every peer link | Needs no privileges, unlike nftables. It delays, and blocks one direction while the other flows, which dropping packets cannot do to one TCP connection. I did not build the nftables version. |
+| Which node opened a link | `sock_diag`, then `/proc/PID/fd` | With `peer_listen_address`, links do not leave from the node's own address, and the peer protocol is not documented. |
+| Staleness on an overloaded machine | Compare the rule's `local_closed_at` with the first acknowledgement or frame that proved the tick closed | All clients share one monotonic clock, so the bound is exact and needs no tolerance. Slowness cannot fail it. Delaying frames by 400 ms while acknowledgements stay fast makes it sharp. |
+| When the next disk may be damaged | As soon as `/readyz`, `is_degraded` and `log status` report a repair | It makes those indicators a checked promise: after damage to each member in turn, no original file is left. |
+| Can the checks fire | 34 mutations of each run's own record | A fixed sample would stop matching the record's format. |
+
+As a control of the whole harness, I restored old disks on all three members, which is outside the
+assumptions. Nine checks failed, among them `saved_at_acknowledged_position`, `viewers_agree`,
+`closed_ticks_gain_no_commands` and `arena_directory`.
+
+## Results
+
+At 6c5d948, on a shared 32-core machine with a load average of 60 to 100. No check failed.
+
+| Seed | Members | Fault schedules | Commands | Frames and snapshots | Ticks |
+|---|---|---|---|---|---|
+| 1 (default run, 2 cores, 121 s) | 3 and 5 | 40 | 37,948 | 22,886 | 15,230 |
+| 4 | 3 | 93 | 88,430 | 55,641 | 33,065 |
+| 5 | 5 | 93 | 103,683 | 66,227 | 41,322 |
+| 6 (disk and overlapping faults) | 3 | 40 | 50,235 | 29,076 | 19,222 |
+| 7 (the same) | 5 | 40 | 55,342 | 34,150 | 22,111 |
+
+Seeds 1 to 3 also passed every fault on both sizes at 722236b. The client and the frame decoder,
+view hash included, worked on their first run, so the docs are enough to write them.
+
+## Findings
+
+No run lost, repeated or forked anything. Both findings concern the rate limit, and both were
+settled by correcting the docs.
+
+1. **The burst is 602, not 90.** At 03d3c59, `rate_limit_across_gateways` failed on all five seeds:
+   for example, 200 commands of a new identity were saved within 24 ms. Without faults, an identity
+   that sent 500 at once had 90 saved; 0.3 s later it opened epoch 2 and had 500 of 500 saved. A new
+   session that starts at epoch 2 also had 500 saved. Later bursts got 12 to 15 per 0.35 s, so the
+   long-run rate holds. protocol.md said 90, and sequencer.md said that a later epoch is credited
+   "for the time since its last command", which would have been 11 commands. There is in fact a
+   reserve of 602, which any client can reach by reopening.
+2. **"30 per second is never refused" had an unstated condition.** A sender of 30 per second whose
+   connection stalls for 5 s, and that keeps its epoch, had 60 of 150 commands refused. The leader
+   cannot tell that from a burst. guarantees.md now requires a new epoch after 2 s.
+
+The first finding changed a check. It had bounded every burst by 90, although the docs did name a
+credit for later epochs, and an open that fails during a fault makes the next epoch 2. It now keeps
+90 for first epochs and holds later ones to 602; those bursts grew from 200 to 800 commands so that
+they can exceed it, and every fourth burst reopens on purpose. The same five seeds then passed. The
+failed records did not include epochs, so their cause is inferred from the experiment and the reruns.
+Nobody else has reviewed this change yet.
+
+## Wrong guesses
+
+- The first run passed, but some faults tested nothing: isolating a random router took 0.2 s, because
+  earlier faults had moved every viewer to the other one. Targets are now nodes that a client uses.
+- A background viewer that stalled for 20 s never got a slow-viewer snapshot. Frames of a small arena
+  are tens of bytes, and filling the router's 64 KB took over 30 s. The stall is now a fault of its
+  own, counted in bytes and ticks, in an arena whose bodies never rest.
+- I expected bit flips to hit history segments at any point of a run. The first segment appears after
+  some 3,000 ticks, and in one long run the idle arena stayed awake for 4,862 ticks under continual
+  faults. Damage to each member in turn now comes last.
+- I expected a flipped bit in a blob to go unnoticed until it is read, so that flipping every member
+  in turn would lose it. No export or replay showed a loss.
