@@ -30,7 +30,7 @@ At 6c5d948, on a shared 32-core machine with a load average of 60 to 100. No che
 | 6 (disk and overlapping faults) | 3 | 40 | 50,235 | 29,076 | 19,222 |
 | 7 (the same) | 5 | 40 | 55,342 | 34,150 | 22,111 |
 
-Seeds 1 to 3 also passed every fault on both sizes at 722236b. The client and the frame decoder,
+Seeds 1 to 3 also passed on both sizes at 722236b, and seeds 1 and 8 at c9e18a8. The client and the frame decoder,
 view hash included, worked on their first run, so the docs are enough to write them.
 
 ## Findings
