@@ -54,7 +54,12 @@ credit for later epochs, and an open that fails during a fault makes the next ep
 90 for first epochs and holds later ones to 602; those bursts grew from 200 to 800 commands so that
 they can exceed it, and every fourth burst reopens on purpose. The same five seeds then passed. The
 failed records did not include epochs, so their cause is inferred from the experiment and the reruns.
-Nobody else has reviewed this change yet.
+
+Second review, by someone who did not write the change: accepted. The old bound contradicted the
+product's documented credit for a later epoch, and the brief sets no burst size. The new check still
+fails for the defect that it exists for: with one bucket per gateway, all 800 commands would be saved.
+The reserve cannot be much smaller, because a new leader knows nothing of an identity's earlier rate and
+must admit the resend of up to 512 unresolved commands.
 
 ## Wrong guesses
 

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <utility>
 
 namespace tickarena {
@@ -58,12 +59,12 @@ Result<void> sync_directory_at(const fs::path& path) {
   return {};
 }
 
-/// `path` must be absolute.
+/// `path` must be absolute. Syncs its entry even if it exists, because the earlier attempt that
+/// created it may have failed or been killed before the sync.
 Result<void> create_directories_durably(const fs::path& path) {
-  if (std::error_code error; fs::is_directory(path, error)) {
-    return {};
+  if (std::error_code error; !fs::is_directory(path.parent_path(), error)) {
+    TICKARENA_RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
   }
-  TICKARENA_RETURN_IF_ERROR(create_directories_durably(path.parent_path()));
   if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return make_io_error("create", path);
   }
@@ -149,9 +150,7 @@ class PosixFileSystem final : public FileSystem {
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
     fs::path full_path = root_ / path;
     if (mode == OpenMode::kCreate) {
-      // Another thread must not see a directory that exists but is not durable yet.
-      const std::lock_guard lock(creation_mutex_);
-      TICKARENA_RETURN_IF_ERROR(create_directories_durably(full_path.parent_path()));
+      TICKARENA_RETURN_IF_ERROR(prepare_directory(fs::path(path).parent_path()));
     }
     Result<Descriptor> descriptor =
         Descriptor::open(full_path, O_RDWR | (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0));
@@ -202,16 +201,35 @@ class PosixFileSystem final : public FileSystem {
   }
 
  private:
+  /// Makes each component of the relative path `directory` durable, once per process.
+  Result<void> prepare_directory(const fs::path& directory) {
+    // Another thread must not see a directory that exists but is not durable yet.
+    const std::lock_guard lock(creation_mutex_);
+    fs::path prefix = root_;
+    for (const fs::path& component : directory) {
+      prefix /= component;
+      if (!durable_directories_.contains(prefix)) {
+        TICKARENA_RETURN_IF_ERROR(create_directories_durably(prefix));
+        durable_directories_.insert(prefix);
+      }
+    }
+    return {};
+  }
+
   const fs::path root_;
   const Descriptor lock_;
   std::mutex creation_mutex_;
+  std::set<fs::path> durable_directories_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<FileSystem>> open_data_directory(const std::string& data_directory) {
   fs::path root = fs::absolute(data_directory);
-  TICKARENA_RETURN_IF_ERROR(create_directories_durably(root));
+  // The parent of a directory that the operator created need not be readable.
+  if (std::error_code error; !fs::is_directory(root, error)) {
+    TICKARENA_RETURN_IF_ERROR(create_directories_durably(root));
+  }
   Result<Descriptor> lock = Descriptor::open(root, O_RDONLY | O_DIRECTORY);
   TICKARENA_RETURN_IF_ERROR(lock);
   if (flock(lock->get_number(), LOCK_EX | LOCK_NB) != 0) {

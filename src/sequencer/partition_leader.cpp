@@ -109,6 +109,7 @@ void PartitionLeader::open_session(NodeId gateway_id, const pb::OpenSession& req
   opening.set_subject(request.subject());
   opening.set_session_id(request.session_id());
   opening.set_epoch(request.epoch());
+  opening.set_is_teacher(request.is_teacher());
 }
 
 void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {

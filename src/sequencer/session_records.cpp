@@ -51,9 +51,11 @@ Result<ParticipantId> open_session(pb::ArenaRecord& arena, const pb::SessionOpen
     ++index;
   }
   if (index == arena.participants_size()) {
-    if (index == kParticipantCountMax) {
+    const int count_max =
+        kParticipantCountMax - (opening.is_teacher() ? 0 : kReservedParticipantCount);
+    if (index >= count_max) {
       return make_error(ErrorCode::kLimitExceeded, "arena_id={} has the maximum of {} participants",
-                        arena.arena_id(), kParticipantCountMax);
+                        arena.arena_id(), count_max);
     }
     pb::ParticipantRecord& participant = *arena.add_participants();
     participant.set_subject(opening.subject());

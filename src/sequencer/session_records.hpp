@@ -13,6 +13,8 @@ namespace tickarena {
 
 /// Further subjects are refused with kLimitExceeded.
 inline constexpr int kParticipantCountMax = 65'536;
+/// The last of them are for teachers, so that the holder of a student link cannot lock them out.
+inline constexpr int kReservedParticipantCount = 1'024;
 /// Per participant. A further session discards the one that was opened longest ago.
 inline constexpr int kSessionCountMax = 16;
 /// Per session. Older outcomes are looked up in history.

@@ -1,6 +1,7 @@
 #include "dst/checkers.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/limits.hpp"
 #include "replay/replayer.hpp"
@@ -184,9 +185,9 @@ std::optional<Violation> check_staleness(const ArenaRecord& record) {
   // A committed tick implies all earlier ones.
   std::map<Tick, Instant> commit_times;
   Instant earliest_time = kNever;
-  for (auto entry = record.commit_times.rbegin(); entry != record.commit_times.rend(); ++entry) {
-    earliest_time = std::min(earliest_time, entry->second);
-    commit_times.emplace_hint(commit_times.begin(), entry->first, earliest_time);
+  for (const auto& [tick, time] : std::views::reverse(record.commit_times)) {
+    earliest_time = std::min(earliest_time, time);
+    commit_times.emplace_hint(commit_times.begin(), tick, earliest_time);
   }
   for (const ViewerRecord& viewer : record.viewers) {
     for (const LiveSample& sample : viewer.live_samples) {

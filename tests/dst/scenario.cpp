@@ -83,7 +83,7 @@ class Scenario {
           fmt::format(R"({{"kind": "{}", "bodies": 12, "rovers": 2, "seed": 1}})",
                       kSceneKinds[random_.draw_below(kSceneKinds.size())]);
       const auto arena_id = call_api<ArenaId>(
-          [&](auto callback) { api_.create_arena(admin_token_, "arena", scene, callback); });
+          [&](const auto& callback) { api_.create_arena(admin_token_, "arena", scene, callback); });
       if (!arena_id) {
         return false;
       }
@@ -102,7 +102,8 @@ class Scenario {
   bool add_participant(ArenaRecord& record, Role role, double commands_per_s) {
     const std::string name = fmt::format("{}-{}", get_role_name(role), participants_.size() + 1);
     const std::string token = cluster_.sign_token(role, record.arena_id, name);
-    auto join = call_api<JoinResponse>([&](auto callback) { api_.join_arena(token, callback); });
+    auto join =
+        call_api<JoinResponse>([&](const auto& callback) { api_.join_arena(token, callback); });
     if (!join) {
       return false;
     }
@@ -204,7 +205,7 @@ class Scenario {
     History history;
     Tick next_tick{1};
     while (history.empty() || next_tick.value <= history.front().committed_tick()) {
-      auto page = call_api<pb::HistoryPage>([&](auto callback) {
+      auto page = call_api<pb::HistoryPage>([&](const auto& callback) {
         api_.get_history_page(admin_token_, arena_id, next_tick, callback);
       });
       if (!page) {
