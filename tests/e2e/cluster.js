@@ -1,4 +1,4 @@
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { Api, parseLink } from "tickarena";
 
 /** Generous, because the tests also run on two loaded cores. */
@@ -50,6 +51,11 @@ export async function startCluster() {
     links,
     api,
     directory,
+    /** Runs `tickarena` as this cluster's admin and returns its JSON output. */
+    async runCommand(...parameters) {
+      parameters.push("--json", "--data-directory", directory);
+      return JSON.parse((await promisify(execFile)(EXECUTABLE, parameters)).stdout);
+    },
     /** Returns the id and the links of a new arena. */
     async createArena(scene, name = "Test arena") {
       const arena = { id: (await api.createArena(name, scene)).id };

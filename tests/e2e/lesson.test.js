@@ -1,10 +1,8 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
-import { promisify } from "node:util";
 import { createProfile, launchBrowser, waitForStatus } from "./browser.js";
-import { EXECUTABLE, getRepositoryPath, startCluster, waitUntil } from "./cluster.js";
+import { getRepositoryPath, startCluster, waitUntil } from "./cluster.js";
 import { installPythonSdk, runPython } from "./python.js";
 
 test("a lesson continues through a killed router and leader, and then replays", async (t) => {
@@ -16,10 +14,7 @@ test("a lesson continues through a killed router and leader, and then replays", 
     await browser.close();
     await cluster.stop();
   });
-  const runCommand = async (...parameters) => {
-    const options = ["--json", "--data-directory", cluster.directory];
-    return JSON.parse((await promisify(execFile)(EXECUTABLE, [...parameters, ...options])).stdout);
-  };
+  const { runCommand } = cluster;
 
   const { id, links } = await runCommand("arena", "create", "Lesson", "--template", "sumo");
   const pages = [];
@@ -56,8 +51,9 @@ test("a lesson continues through a killed router and leader, and then replays", 
   assert.equal(expected.length, 3);
   others.forEach((rovers) => assert.deepEqual(rovers, expected));
 
-  const file = join(cluster.directory, "lesson.history");
-  await runCommand("arena", "export", `${id}`, file);
+  const file = join(cluster.directory, "lesson.experiment");
+  const { source } = await runCommand("experiment", "save", `${id}`, "Whole lesson");
+  await runCommand("experiment", "export", source, file);
   assert.ok((await runCommand("replay", file)).tick_count > tick);
   await teacher.goto(`${links.teacher}&replay=${tick}`);
   await waitForStatus(teacher, /All \d+ hashes match/);

@@ -257,6 +257,52 @@ test("a teacher replays a pendulum, plots it and exports CSV", async (t) => {
   await page.waitForFunction(() => replay.tick === replay.lastTick);
 });
 
+test("a teacher saves an experiment, replays it, and is warned before deleting it", async (t) => {
+  const links = await cluster.createArena({ kind: "pendulums" }, "Trials");
+  const [page] = await joinPages(t, [links.teacher]);
+  await page.evaluate(() => arena.waitForTick(120));
+  await page.goto(`${links.teacher}&replay=0`);
+  await waitForStatus(page, /All \d+ hashes match/);
+  const saveExperiment = async (lastTick) => {
+    await page.getByLabel("Save as").fill("<b>実験</b>");
+    await page.getByLabel("First tick").fill("20");
+    await page.getByLabel("Last tick").fill(`${lastTick}`);
+    await clickButton(page, "Save");
+  };
+  await saveExperiment(50);
+  const row = page.locator("#experiment-list li").filter({ hasText: "<b>実験</b>" });
+  await clickButton(row, "Replay");
+  await page.getByRole("button", { name: "Play", exact: true }).waitFor();
+  await page.waitForFunction(() => replay.tick === 50);
+  assert.equal(await page.locator("#last-tick").inputValue(), "50");
+  await saveExperiment(60);
+  await waitForText(page, "already has that name");
+  await saveScreenshot(page, "experiments");
+
+  const extra = await cluster.api.saveExperiment(links.id, "Extra");
+  await cluster.api.deleteExperiment(links.id, extra.id);
+  await assert.rejects(cluster.api.deleteArena(links.id), { code: "conflict" });
+  await page.goto(cluster.links.dashboard);
+  const arenaRow = page.locator("#arena-list li").filter({ hasText: "Trials" });
+  const [dialog] = await Promise.all([
+    page.waitForEvent("dialog"),
+    clickButton(arenaRow, "Delete"),
+  ]);
+  assert.match(dialog.message(), /saved experiments \(1\)/);
+  await arenaRow.waitFor({ state: "detached" });
+});
+
+test("a forked arena replays in the browser", async (t) => {
+  const links = await cluster.createArena({ kind: "pile", bodies: 50 });
+  const [page] = await joinPages(t, [links.teacher]);
+  await page.evaluate(() => arena.waitForTick(30));
+  const fork = await cluster.runCommand("arena", "fork", `${links.id}`);
+  const [forkPage] = await joinPages(t, [fork.links.teacher]);
+  await forkPage.evaluate(() => arena.waitForTick(30));
+  await forkPage.goto(`${fork.links.teacher}&replay=0`);
+  await waitForStatus(forkPage, /All [1-9]\d* hashes match/);
+});
+
 test("a missing or damaged link gets an explanation", async (t) => {
   const openPage = await createProfile(t, browser);
   await waitForText(await openPage(cluster.url), "Open a link to join");

@@ -79,8 +79,15 @@ function createArenaRow(api: Api, arena: ArenaSummary): HTMLElement {
       await shareLink((await api.createLink(arena.id, "student")).url, "student link");
     }),
     createButton("Delete", "danger", async () => {
-      if (confirm(`Delete “${arena.name}” and its whole history? This cannot be undone.`)) {
-        await api.deleteArena(arena.id);
+      const experimentCount = (await api.listExperiments(arena.id)).length;
+      const deleteExperiments = experimentCount > 0;
+      const warning = deleteExperiments
+        ? ` Its saved experiments (${experimentCount}) are deleted too.`
+        : "";
+      if (
+        confirm(`Delete “${arena.name}” and its whole history?${warning} This cannot be undone.`)
+      ) {
+        await api.deleteArena(arena.id, { deleteExperiments });
         await refreshArenaList(api);
       }
     }),

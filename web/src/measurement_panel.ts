@@ -92,6 +92,12 @@ export class MeasurementPanel implements GestureHandler {
     }
   }
 
+  setRange(firstTick: number, lastTick: number): void {
+    this.rangeInputs[0].valueAsNumber = firstTick;
+    this.rangeInputs[1].valueAsNumber = lastTick;
+    void this.updatePlots();
+  }
+
   private getRange() {
     const [firstTick, lastTick] = this.rangeInputs.map((input) => input.valueAsNumber);
     return { firstTick, lastTick };

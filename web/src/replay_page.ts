@@ -8,6 +8,7 @@ import {
 } from "tickarena";
 import { CameraControls } from "./camera_controls";
 import { addShortcutListener, getElement, setText, showHeading, showNotice, showPage } from "./dom";
+import { startExperimentPanel } from "./experiment_panel";
 import { makeReplayLink, shareLink } from "./links";
 import { MeasurementPanel } from "./measurement_panel";
 import { Renderer } from "./render/renderer";
@@ -20,9 +21,8 @@ export async function openReplayPage(endpoint: Endpoint, initialTick: number): P
   const showProgress = (fraction: number) =>
     showNotice("Loading the history…", `${Math.floor(100 * fraction)} %`);
   showProgress(0);
-  const { name, id } = await new Api(endpoint).getArena(
-    readTokenClaims(endpoint.token).arenaId ?? 0,
-  );
+  const api = new Api(endpoint);
+  const { name, id } = await api.getArena(readTokenClaims(endpoint.token).arenaId ?? 0);
   const replay = await loadReplay(location.href, showProgress);
   const renderer = await Renderer.create(getElement("stage"));
   // For the browser's console and for tests.
@@ -37,6 +37,10 @@ export async function openReplayPage(endpoint: Endpoint, initialTick: number): P
   getElement("copy-tick-link").onclick = () =>
     shareLink(makeReplayLink(endpoint, replay.tick), "teacher link to this tick");
   const panel = new MeasurementPanel(replay, `arena-${id}.csv`);
+  startExperimentPanel(api, id, replay, (firstTick, lastTick) => {
+    timeline.playRange(firstTick, lastTick);
+    panel.setRange(firstTick, lastTick);
+  });
   const cameraControls = new CameraControls(renderer, replay);
   cameraControls.setGestureHandler(panel);
   void showVerification(replay);
@@ -71,16 +75,23 @@ async function showVerification(replay: Replay): Promise<void> {
 class Timeline {
   private readonly slider = getElement<HTMLInputElement>("timeline-slider");
   private isPlaying = false;
+  /** Playing stops here. */
+  private endTick: number;
   private frameTime = performance.now();
 
   constructor(
-    private readonly lastTick: number,
+    lastTick: number,
     /** Fractional while playing. */
     private tick: number,
   ) {
     this.slider.max = String(lastTick);
-    this.slider.oninput = () => (this.tick = this.slider.valueAsNumber);
+    this.endTick = lastTick;
+    this.slider.oninput = () => {
+      this.endTick = lastTick;
+      this.tick = this.slider.valueAsNumber;
+    };
     const togglePlaying = () => {
+      this.endTick = this.tick >= this.endTick ? lastTick : this.endTick;
       this.isPlaying = !this.isPlaying;
       this.tick = this.tick >= lastTick ? 0 : this.tick;
     };
@@ -88,13 +99,19 @@ class Timeline {
     addShortcutListener(({ key }) => key === "k" && togglePlaying());
   }
 
+  playRange(firstTick: number, lastTick: number): void {
+    this.tick = firstTick;
+    this.endTick = lastTick;
+    this.isPlaying = true;
+  }
+
   /** Returns the tick to show now. */
   advance(now = performance.now()): number {
     const speed = this.isPlaying ? Number(getElement<HTMLSelectElement>("speed").value) : 0;
     const elapsedTicks = ((now - this.frameTime) / 1000) * TICKS_PER_SECOND;
-    this.tick = Math.max(0, Math.min(this.lastTick, this.tick + speed * elapsedTicks));
+    this.tick = Math.max(0, Math.min(this.endTick, this.tick + speed * elapsedTicks));
     this.frameTime = now;
-    this.isPlaying &&= this.tick < this.lastTick;
+    this.isPlaying &&= this.tick < this.endTick;
     this.slider.valueAsNumber = Math.floor(this.tick);
     setText("play", this.isPlaying ? "Pause" : "Play");
     setText("timeline-time", `${(this.tick / TICKS_PER_SECOND).toFixed(2)} s`);

@@ -11,6 +11,18 @@ export interface ArenaSummary {
   tick: number;
 }
 
+/** A named, inclusive range of an arena's verified ticks. */
+export interface Experiment {
+  id: number;
+  arenaId: number;
+  name: string;
+  firstTick: number;
+  lastTick: number;
+  engineVersion: number;
+  /** Seconds since 1970. */
+  createdAt: number;
+}
+
 export interface ShareLink {
   url: string;
   token: string;
@@ -48,8 +60,30 @@ export class Api {
     return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}`);
   }
 
-  async deleteArena(arenaId: number): Promise<void> {
-    await sendRequest(this.endpoint, "DELETE", `/v1/arenas/${arenaId}`);
+  /** Fails with "conflict" if the arena has experiments, unless `deleteExperiments` is set. */
+  async deleteArena(arenaId: number, { deleteExperiments = false } = {}): Promise<void> {
+    const path = `/v1/arenas/${arenaId}?delete_experiments=${deleteExperiments}`;
+    await sendRequest(this.endpoint, "DELETE", path);
+  }
+
+  /** The range defaults to all verified ticks. Fails with "conflict" if `name` has another range. */
+  saveExperiment(
+    arenaId: number,
+    name: string,
+    range: { firstTick?: number; lastTick?: number } = {},
+  ): Promise<Experiment> {
+    const body = { name, first_tick: range.firstTick, last_tick: range.lastTick };
+    return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/experiments`, body);
+  }
+
+  async listExperiments(arenaId: number): Promise<Experiment[]> {
+    const path = `/v1/arenas/${arenaId}/experiments`;
+    return (await requestJson<{ experiments: Experiment[] }>(this.endpoint, "GET", path))
+      .experiments;
+  }
+
+  async deleteExperiment(arenaId: number, experimentId: number): Promise<void> {
+    await sendRequest(this.endpoint, "DELETE", `/v1/arenas/${arenaId}/experiments/${experimentId}`);
   }
 
   createLink(

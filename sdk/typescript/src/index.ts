@@ -1,4 +1,4 @@
-export { Api, type ArenaSummary, type ShareLink } from "./api.js";
+export { Api, type ArenaSummary, type Experiment, type ShareLink } from "./api.js";
 export type { Arena, ArenaEvents } from "./arena.js";
 export { type Endpoint, parseLink, readTokenClaims, type TokenClaims } from "./http.js";
 export { joinArena, type JoinOptions } from "./join.js";
