@@ -41,7 +41,7 @@ void print_table(const Json& rows, const std::vector<std::string>& columns) {
 
 void print_fields(const Json& object) {
   for (const auto& [key, value] : object.items()) {
-    fmt::print("{:<18}{}\n", key, format_value(value));
+    fmt::print("{:<18} {}\n", key, format_value(value));
   }
 }
 
