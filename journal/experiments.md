@@ -43,3 +43,11 @@ The earlier history file had no name, range or checkpoint, and ended at an empty
 independent checksums, so bytes after the end were ignored. The experiment file replaces it. A whole
 arena is the range from tick 1. The header's range defines the end, and checksums are chained. The
 test truncates a file at every offset and flips a bit in every byte.
+
+## Checks
+
+A 5,000-body pile exported from tick 200 to 399 is 403 kB, nearly all checkpoint; a 20-body pile with
+211 ticks is 3.4 kB. Since a fork's checkpoint comes from a client, a test replaces each byte of two
+small checkpoints, and runs every accepted one through commands, frame encoding, decoding and reload.
+It found nothing, also under the sanitizers. A fork of a really suspended arena was not run: that needs
+a planted crash in the simulators.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "replay/logged_ticks.hpp"
+#include "world_support/random_commands.hpp"
 #include "world_support/recorded_arena.hpp"
 
 namespace tickarena {
@@ -39,6 +40,42 @@ TEST(FrameProducer, DecodedViewFollowsTheWorldUnderRandomCommands) {
       EXPECT_EQ(view::parse_frame_commands(record.frame).value().results.size(),
                 world.get_events().results.size());
     }
+  }
+}
+
+/// A teacher uploads the checkpoint of a fork, so whatever is accepted must be safe to replicate.
+TEST(FrameProducer, DamagedForkIsRefusedOrRunsAndEncodesSafely) {
+  for (const std::string_view kind : {"chains", "pile"}) {
+    RecordedArena arena(fmt::format(R"({{"kind": "{}", "bodies": 10, "rovers": 2}})", kind), 3);
+    while (arena.get_tick().value < 60) {
+      arena.run_tick();
+    }
+    Bytes checkpoint;
+    arena.get_producer().get_world().save(checkpoint);
+    Random random(1);
+    int accepted_count = 0;
+    for (size_t offset = 0; offset < checkpoint.size() && !HasFailure(); ++offset) {
+      SCOPED_TRACE(fmt::format("{} offset={}", kind, offset));
+      Bytes damaged = checkpoint;
+      damaged[offset] = static_cast<char>(random.draw());
+      Result<FrameProducer> fork = FrameProducer::create(damaged);
+      if (!fork) {
+        continue;
+      }
+      ++accepted_count;
+      view::View view = view::View::load_snapshot(fork->get_view().save_snapshot()).value();
+      for (int index = 0; index < 10; ++index) {
+        const pb::LoggedCommand logged = draw_command(fork->get_world(), random);
+        const world::TickCommand command{
+            {logged.participant_id()}, logged.is_teacher(), logged.data()};
+        Bytes frame;
+        fork->run_tick({&command, 1}, frame);
+        ASSERT_TRUE(view.apply_frame(frame));
+      }
+      expect_view_shows_world(view, fork->get_world());
+      EXPECT_TRUE(FrameProducer::load(fork->save()));
+    }
+    EXPECT_GT(accepted_count, 0);
   }
 }
 
