@@ -103,6 +103,10 @@ class Engine {
   /// that it put to sleep. No other pose changed in that step. Valid from step() until the next
   /// call of a non-const method.
   [[nodiscard]] std::span<const BodyIndex> get_moved_bodies() const;
+  /// Calls `visit(id, pose, is_awake)` for each of get_moved_bodies(). Defined in moved_poses.hpp,
+  /// so that the caller's loop has no function call per body.
+  template <typename Visitor>
+  void visit_moved_poses(Visitor visit) const;
 
   [[nodiscard]] const Settings& get_settings() const;
   [[nodiscard]] Statistics get_statistics() const;

@@ -1,5 +1,7 @@
 #include "simulator/frame_producer.hpp"
 
+#include "physics/moved_poses.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -106,10 +108,11 @@ void add_changed_objects(const world::World& world, view::TickChanges& changes) 
 }
 
 void add_poses(const physics::Engine& engine, view::TickChanges& changes) {
-  for (const physics::BodyIndex index : engine.get_moved_bodies()) {
-    const physics::BodyState state = engine.get_body_state(index);
-    changes.poses.push_back({engine.get_body_id(index), convert_pose(state.pose), !state.is_awake});
-  }
+  changes.poses.resize(engine.get_moved_bodies().size());
+  engine.visit_moved_poses([update = changes.poses.data()](BodyId id, const physics::Pose& pose,
+                                                           bool is_awake) mutable {
+    *update++ = {id, convert_pose(pose), !is_awake};
+  });
 }
 
 view::ArenaProperties describe_properties(const world::World& world) {

@@ -7,8 +7,7 @@
 
 namespace tickarena::view {
 
-/// Maps body ids to storage slots, with open addressing: the encoder looks up every awake body in
-/// every tick, and the WebAssembly build has no flat hash map.
+/// Maps body ids to storage slots, with open addressing: the WebAssembly build has no flat hash map.
 class BodyIndex {
  public:
   struct Entry {
@@ -16,7 +15,7 @@ class BodyIndex {
     BodyId id;
     uint16_t slot : 15 = 0;
     uint16_t is_moving : 1 = 0;
-    /// Encoder scratch: where the body was last listed in TickChanges::poses.
+    /// Encoder scratch: an index into TickChanges::poses, which may be stale.
     uint16_t update_index = 0;
   };
   static_assert(kBodyCountMax <= 1 << 15);

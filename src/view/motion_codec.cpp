@@ -68,26 +68,33 @@ template <typename Coder>
 std::span<Event> code_event_flags(ViewState& state, PoseUpdates poses, Coder& coder) {
   const std::span<Motion> motions = state.motions;
   Event* const events = reserve_elements(state.scratch.events, motions.size());
+  const uint16_t* next_update_index = state.scratch.ordered_update_indices.data();
   size_t event_count = 0;
   for (size_t index = 0; index < motions.size(); ++index) {
     Motion& motion = motions[index];
-    const auto advance_age = [&motion](int axis) {
-      return kAgeClasses[motion.age[axis] += motion.age[axis] < kAgeMax];
-    };
+    const uint32_t ages = advance_ages(motion);
     BitModel& model =
-        state.model.has_event[motion.is_driven][advance_age(0)][advance_age(1)][advance_age(2)];
-    Event event{.motion_index = static_cast<uint16_t>(index)};
+        state.model.has_event[motion.is_driven][kAgeClasses[ages & 0xFF]]
+                             [kAgeClasses[ages >> 8 & 0xFF]][kAgeClasses[ages >> 16 & 0xFF]];
+    Event& event = events[event_count];
+    event.motion_index = static_cast<uint16_t>(index);
     bool has_event = true;
     if constexpr (Coder::kIsEncoder) {
-      event.update_index = state.index.find(motion.id)->update_index;
-      if (is_listed(poses, event.update_index, motion.id) && !poses[event.update_index].is_resting)
-          [[likely]] {
-        event.axis_mask = compute_error_mask(predict(motion),
-                                             to_coordinates(poses[event.update_index].pose), false);
-        has_event = event.axis_mask != 0;
+      uint16_t update_index = *next_update_index;
+      if (is_listed(poses, update_index, motion.id)) [[likely]] {
+        ++next_update_index;
+      } else {
+        update_index = state.index.find(motion.id)->update_index;
       }
+      uint8_t axis_mask = 0;
+      if (is_listed(poses, update_index, motion.id) && !poses[update_index].is_resting) [[likely]] {
+        axis_mask =
+            compute_error_mask(predict(motion), to_coordinates(poses[update_index].pose), false);
+        has_event = axis_mask != 0;
+      }
+      event.update_index = update_index;
+      event.axis_mask = axis_mask;
     }
-    events[event_count] = event;
     event_count += coder.code_bit(model, has_event);
   }
   return {events, event_count};
@@ -209,8 +216,17 @@ void index_poses(ViewState& state, std::span<const PoseUpdate> poses) {
   TICKARENA_ASSERT(poses.size() <= UINT16_MAX);
   std::vector<BodyId>& woken_ids = state.scratch.woken_ids;
   woken_ids.clear();
+  const std::span<const Motion> motions = state.motions;
+  uint16_t* const ordered_indices =
+      reserve_elements(state.scratch.ordered_update_indices, motions.size() + 1);
+  size_t ordered_count = 0;
   for (size_t i = 0; i < poses.size(); ++i) {
     const PoseUpdate& update = poses[i];
+    // The stepper lists bodies by ascending id, except those that reuse a removed body's index.
+    if (ordered_count < motions.size() && motions[ordered_count].id == update.id) [[likely]] {
+      ordered_indices[ordered_count++] = static_cast<uint16_t>(i);
+      continue;
+    }
     BodyIndex::Entry* entry = state.index.find(update.id);
     if (entry == nullptr) {
       continue;
@@ -222,6 +238,7 @@ void index_poses(ViewState& state, std::span<const PoseUpdate> poses) {
       woken_ids.push_back(update.id);
     }
   }
+  ordered_indices[ordered_count] = UINT16_MAX;
   std::sort(woken_ids.begin(), woken_ids.end());
   woken_ids.erase(std::unique(woken_ids.begin(), woken_ids.end()), woken_ids.end());
 }

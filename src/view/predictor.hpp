@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <type_traits>
 
 #include "view/types.hpp"
@@ -109,6 +112,20 @@ constexpr uint32_t predict_axis(const Motion& motion, int axis) {
 
 constexpr Coordinates predict(const Motion& motion) {
   return {predict_axis(motion, 0), predict_axis(motion, 1), predict_axis(motion, 2)};
+}
+
+/// Increments each age up to kAgeMax with one addition. Returns the ages, x in the low byte.
+inline uint32_t advance_ages(Motion& motion) {
+  static_assert(kAgeMax == 127 && std::endian::native == std::endian::little);
+  constexpr uint32_t kOnes = 0x010101;
+  // The fourth byte is last_correction[0], which no carry reaches.
+  char* const bytes = reinterpret_cast<char*>(&motion) + offsetof(Motion, age);
+  uint32_t ages = 0;
+  std::memcpy(&ages, bytes, sizeof(ages));
+  ages += kOnes;
+  ages -= ages >> 7 & kOnes;
+  std::memcpy(bytes, &ages, sizeof(ages));
+  return ages;
 }
 
 /// Without a branch, and modulo 2^32.

@@ -35,6 +35,9 @@ struct MotionScratch {
   };
 
   std::vector<BodyId> woken_ids;
+  /// Encoder only: the indices in TickChanges::poses of the bodies that it lists in the order of
+  /// ViewState::motions, and then UINT16_MAX. BodyIndex holds the indices of the other bodies.
+  std::vector<uint16_t> ordered_update_indices;
   std::vector<Event> events;
   std::vector<Event> resting_events;
   std::vector<Correction> corrections;
