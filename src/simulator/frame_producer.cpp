@@ -109,10 +109,10 @@ void add_changed_objects(const world::World& world, view::TickChanges& changes) 
 
 void add_poses(const physics::Engine& engine, view::TickChanges& changes) {
   changes.poses.resize(engine.get_moved_bodies().size());
-  engine.visit_moved_poses([update = changes.poses.data()](BodyId id, const physics::Pose& pose,
-                                                           bool is_awake) mutable {
-    *update++ = {id, convert_pose(pose), !is_awake};
-  });
+  engine.visit_moved_poses(
+      [update = changes.poses.data()](BodyId id, const physics::Pose& pose, bool is_awake) mutable {
+        *update++ = {id, convert_pose(pose), !is_awake};
+      });
 }
 
 view::ArenaProperties describe_properties(const world::World& world) {

@@ -7,7 +7,8 @@
 
 namespace tickarena::view {
 
-/// Maps body ids to storage slots, with open addressing: the WebAssembly build has no flat hash map.
+/// Maps body ids to storage slots, with open addressing: the WebAssembly build has no flat hash
+/// map.
 class BodyIndex {
  public:
   struct Entry {

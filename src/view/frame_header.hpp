@@ -9,7 +9,7 @@
 namespace tickarena::view {
 
 /// The first byte of every frame and snapshot.
-inline constexpr uint8_t kCodecVersion = 1;
+inline constexpr uint8_t kCodecVersion = 2;
 
 /// The prefix that frames and snapshots share.
 struct FrameHeader {

@@ -36,13 +36,20 @@ using MultiArray = typename MultiArrayType<Element, kSizes...>::Type;
 /// Codes one axis of a body that has an event.
 struct CorrectionModel {
   static constexpr int kExponentModelCount = 3;
+  /// The magnitude of the last correction: at most 1, 2, more.
+  static constexpr int kSizeClassCount = 3;
+  /// The magnitude of the velocity: at most 8, at most 48, more.
+  static constexpr int kSpeedClassCount = 3;
 
-  /// By the mask of the body's earlier axes that are corrected in this tick.
-  std::array<BitModel, 4> is_corrected;
-  /// The sign differs from that of the last correction.
-  BitModel is_reversed;
-  /// The unary digits of the exponent, by whether an earlier axis had a correction above 1.
-  MultiArray<BitModel, 2, kExponentModelCount> exceeds_exponent;
+  /// By the size class, the speed class and the mask of the body's earlier axes that are corrected
+  /// in this tick.
+  MultiArray<BitModel, kSizeClassCount, kSpeedClassCount, 4> is_corrected;
+  /// The sign differs from that of the last correction. By the speed class, and by whether that is
+  /// so for the sign of the velocity and for that of the frame's previous correction of this axis.
+  MultiArray<BitModel, kSpeedClassCount, 2, 2> is_reversed;
+  /// The unary digits of the exponent, by the size class and by whether an earlier axis had a
+  /// correction above 1.
+  MultiArray<BitModel, kSizeClassCount, 2, kExponentModelCount> exceeds_exponent;
 };
 
 /// The probabilities with which frames are coded. They start at 1/2 and adapt to the arena, so
@@ -57,8 +64,8 @@ struct FrameModel {
   MultiArray<BitModel, 2, kAgeClassCount, kAgeClassCount, kAgeClassCount> has_event;
   /// By whether the axis is the angle.
   std::array<NumberModel, 2> resting_offset;
-  /// By is_driven, axis, age class and the size of the last correction (at most 1, 2, more).
-  MultiArray<CorrectionModel, 2, kAxisCount, kAgeClassCount, 3> correction;
+  /// By is_driven, axis and age class.
+  MultiArray<CorrectionModel, 2, kAxisCount, kAgeClassCount> correction;
 };
 static_assert(std::has_unique_object_representations_v<FrameModel>);
 

@@ -21,8 +21,16 @@ using Correction = MotionScratch::Correction;
 using PoseUpdates = std::span<const PoseUpdate>;
 
 CorrectionModel& get_correction_model(FrameModel& model, const Motion& motion, int axis) {
-  return model.correction[motion.is_driven][axis][kAgeClasses[motion.age[axis]]]
-                         [kCorrectionClasses[motion.last_correction[axis] + kLastCorrectionMax]];
+  return model.correction[motion.is_driven][axis][kAgeClasses[motion.age[axis]]];
+}
+
+int get_size_class(const Motion& motion, int axis) {
+  return kCorrectionClasses[motion.last_correction[axis] + kLastCorrectionMax];
+}
+
+int get_speed_class(const Motion& motion, int axis) {
+  const int speed = std::abs(motion.velocity[axis]);
+  return int{speed > 8} + int{speed > 48};
 }
 
 /// Makes room for `count` elements without initializing them again in later frames.
@@ -44,15 +52,19 @@ bool is_listed(PoseUpdates poses, size_t update_index, BodyId id) {
   return update_index < poses.size() && poses[update_index].id == id;
 }
 
-/// Codes a non-zero correction: its sign, a unary exponent and raw bits.
+/// Codes a non-zero correction: its sign, a unary exponent and raw bits. `follows_negative` is the
+/// sign of the frame's previous correction of `axis`.
 template <typename Coder>
-int32_t code_correction(Coder& coder, CorrectionModel& model, int8_t last_correction,
-                        bool follows_large_correction, int32_t correction) {
-  const bool was_negative = last_correction < 0;
+int32_t code_correction(Coder& coder, CorrectionModel& model, const Motion& motion, int axis,
+                        bool follows_negative, bool follows_large_correction, int32_t correction) {
+  const bool was_negative = motion.last_correction[axis] < 0;
+  BitModel& sign_model = model.is_reversed[get_speed_class(
+      motion, axis)][(motion.velocity[axis] < 0) != was_negative][follows_negative != was_negative];
   const bool is_negative =
-      coder.code_bit(model.is_reversed, (correction < 0) != was_negative) != was_negative;
+      coder.code_bit(sign_model, (correction < 0) != was_negative) != was_negative;
   const auto magnitude = static_cast<uint32_t>(std::abs(correction));
-  auto& digit_models = model.exceeds_exponent[follows_large_correction];
+  auto& digit_models =
+      model.exceeds_exponent[get_size_class(motion, axis)][follows_large_correction];
   int exponent = 0;
   while (exponent < kCorrectionExponentMax &&
          coder.code_bit(digit_models[std::min(exponent, CorrectionModel::kExponentModelCount - 1)],
@@ -113,9 +125,10 @@ std::span<Correction> code_axis_masks(ViewState& state, std::span<const Event> e
     const Motion& motion = state.motions[event.motion_index];
     uint32_t axis_mask = 0;
     const auto code_axis = [&](uint8_t axis) {
-      const bool is_corrected =
-          coder.code_bit(get_correction_model(state.model, motion, axis).is_corrected[axis_mask],
-                         (event.axis_mask >> axis & 1) != 0);
+      BitModel& model =
+          get_correction_model(state.model, motion, axis)
+              .is_corrected[get_size_class(motion, axis)][get_speed_class(motion, axis)][axis_mask];
+      const bool is_corrected = coder.code_bit(model, (event.axis_mask >> axis & 1) != 0);
       axis_mask |= uint32_t{is_corrected} << axis;
       corrections[correction_count] = {event.motion_index, event.update_index, axis};
       correction_count += is_corrected;
@@ -134,17 +147,19 @@ template <typename Coder>
 void code_corrections(ViewState& state, PoseUpdates poses, std::span<const Correction> corrections,
                       Coder& coder) {
   size_t largely_corrected_index = SIZE_MAX;
+  std::array<bool, kAxisCount> follows_negative{};
   for (const auto& [motion_index, update_index, axis] : corrections) {
     Motion& motion = state.motions[motion_index];
     const uint32_t predicted = predict_axis(motion, axis);
     int32_t correction = 0;
     if constexpr (Coder::kIsEncoder) {
-      correction =
-          compute_correction(predicted, to_coordinates(poses[update_index].pose)[axis], axis);
+      correction = compute_correction(motion, axis, predicted,
+                                      to_coordinates(poses[update_index].pose)[axis]);
     }
-    correction = code_correction(coder, get_correction_model(state.model, motion, axis),
-                                 motion.last_correction[axis],
+    correction = code_correction(coder, get_correction_model(state.model, motion, axis), motion,
+                                 axis, follows_negative[axis],
                                  motion_index == largely_corrected_index, correction);
+    follows_negative[axis] = correction < 0;
     apply_correction(motion, axis, predicted, correction);
     largely_corrected_index = std::abs(correction) > 1 ? motion_index : largely_corrected_index;
   }

@@ -21,8 +21,8 @@ using Coordinates = std::array<uint32_t, kAxisCount>;
 inline constexpr std::array<int, kAxisCount> kGridShifts = {10, 10, 20};
 /// Velocities are in 1/16 grid unit per tick.
 inline constexpr int kVelocityFractionBits = 4;
-/// The size of a unit correction, in grid units.
-inline constexpr std::array<int32_t, kAxisCount> kCorrectionSteps = {5, 5, 7};
+/// What each unit of a correction after the first adds, in grid units.
+inline constexpr std::array<int32_t, kAxisCount> kCorrectionSteps = {6, 6, 9};
 inline constexpr std::array<int32_t, kAxisCount> kTolerances = {
     kPositionTolerance, kPositionTolerance, kAngleTolerance};
 /// Extrapolation stops at this age.
@@ -51,7 +51,7 @@ struct Extrapolation {
   std::array<int16_t, kAgeMax + 1> distance{};
   /// The fraction of the initial velocity that remains.
   std::array<int16_t, kAgeMax + 1> velocity{};
-  /// The velocity change per grid unit of correction. It is reduced at age 1, where an error is
+  /// The velocity change per grid unit of drift. It is reduced at age 1, where an error is
   /// often a displacement by the contact solver.
   std::array<int16_t, kAgeMax + 1> gain{};
 };
@@ -133,27 +133,53 @@ constexpr int32_t negate_if(int32_t value, bool condition) {
   return static_cast<int32_t>((static_cast<uint32_t>(value) ^ (0U - condition)) + condition);
 }
 
+/// The effect of the first unit of a correction.
+struct FirstStep {
+  /// The move of the anchor, in grid units. At most twice the tolerance less half a grid unit.
+  int8_t offset;
+  /// The error that is attributed to the velocity, in half grid units.
+  int8_t drift;
+};
+
+/// By whether the axis is the angle, the age exceeds 2, and the sign differs from that of the last
+/// correction. A reversal often undoes an overshoot, so its lower drift damps limit cycles.
+inline constexpr std::array<FirstStep, 8> kFirstSteps = {
+    {{7, 9}, {6, 8}, {6, 11}, {6, 6}, {10, 12}, {9, 10}, {8, 12}, {8, 8}}};
+
+constexpr FirstStep get_first_step(const Motion& motion, int axis, bool is_negative) {
+  const bool is_reversed = is_negative != (motion.last_correction[axis] < 0);
+  return kFirstSteps[4 * int{axis == 2} + 2 * int{motion.age[axis] > 2} + int{is_reversed}];
+}
+
 /// Returns the smallest non-zero correction that brings `predicted` within the tolerance of
-/// `exact`.
-constexpr int32_t compute_correction(uint32_t predicted, uint32_t exact, int axis) {
+/// `exact`, which it must exceed.
+constexpr int32_t compute_correction(const Motion& motion, int axis, uint32_t predicted,
+                                     uint32_t exact) {
   const auto error = static_cast<int32_t>(exact - round_to_grid(predicted, axis));
-  const uint32_t magnitude = static_cast<uint32_t>(negate_if(error, error < 0));
-  const uint32_t tolerance = kTolerances[axis];
-  const uint32_t step = kCorrectionSteps[axis] << kGridShifts[axis];
-  const auto step_count =
-      static_cast<int32_t>(1 + (std::max(magnitude, tolerance + 1) - tolerance - 1) / step);
+  const auto magnitude = static_cast<uint32_t>(negate_if(error, error < 0));
+  const uint32_t first_limit =
+      add_on_grid(kTolerances[axis], get_first_step(motion, axis, error < 0).offset, axis);
+  int32_t step_count = 1;
+  if (magnitude > first_limit) {
+    const uint32_t step = kCorrectionSteps[axis] << kGridShifts[axis];
+    step_count = static_cast<int32_t>(2 + (magnitude - first_limit - 1) / step);
+  }
   return negate_if(step_count, error < 0);
 }
 
-/// Moves the anchor by `correction` steps from `predicted`, and attributes the error to a constant
-/// velocity error since the previous correction. |correction| must be below 2^24.
+/// Moves the anchor by `correction` steps from `predicted`, and attributes the drift to a constant
+/// velocity error since the previous correction. |correction| must be from 1 to 2^24.
 constexpr void apply_correction(Motion& motion, int axis, uint32_t predicted, int32_t correction) {
   const Extrapolation& table = kExtrapolations[motion.is_driven];
   const uint8_t age = motion.age[axis];
-  const int32_t grid_units = correction * kCorrectionSteps[axis];
-  const int64_t velocity = (int64_t{motion.velocity[axis]} * table.velocity[age] +
-                            int64_t{grid_units} * table.gain[age]) /
-                           256;
+  const bool is_negative = correction < 0;
+  const FirstStep first = get_first_step(motion, axis, is_negative);
+  const int32_t excess = (negate_if(correction, is_negative) - 1) * kCorrectionSteps[axis];
+  const int32_t grid_units = negate_if(first.offset + excess, is_negative);
+  const int32_t drift = negate_if(first.drift + 2 * excess, is_negative);
+  const int64_t velocity = (2 * int64_t{motion.velocity[axis]} * table.velocity[age] +
+                            int64_t{drift} * table.gain[age]) /
+                           512;
   motion.anchor[axis] = add_on_grid(round_to_grid(predicted, axis), grid_units, axis);
   motion.velocity[axis] = static_cast<int16_t>(std::clamp<int64_t>(velocity, -32767, 32767));
   motion.age[axis] = 0;

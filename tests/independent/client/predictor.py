@@ -3,7 +3,12 @@
 from dataclasses import dataclass
 
 GRID_UNITS = (2**10, 2**10, 2**20)
-CORRECTION_STEPS = (5, 5, 7)
+CORRECTION_STEPS = (6, 6, 9)
+# (offset, drift) by whether the axis is the angle, the age is above 2, and the sign is reversed.
+FIRST_STEPS = (
+    (((7, 9), (6, 8)), ((6, 11), (6, 6))),
+    (((10, 12), (9, 10)), ((8, 12), (8, 8))),
+)
 AGE_MAX = 127
 
 
@@ -35,6 +40,12 @@ class AxisPredictor:
     age: int = AGE_MAX
     last: int = 0
 
+    def get_size(self):
+        return max(abs(self.last), 1) - 1
+
+    def get_speed(self):
+        return (abs(self.velocity) > 8) + (abs(self.velocity) > 48)
+
     def predict_on_grid(self):
         grid = GRID_UNITS[self.axis]
         distance = TABLES_BY_DRIVEN[self.driven][0][self.age]
@@ -42,12 +53,16 @@ class AxisPredictor:
         return (predicted + grid // 2) // grid * grid
 
     def apply_correction(self, correction):
-        offset = correction * CORRECTION_STEPS[self.axis]
+        is_reversed = (correction < 0) != (self.last < 0)
+        offset, drift = FIRST_STEPS[self.axis == 2][self.age > 2][is_reversed]
+        excess = (abs(correction) - 1) * CORRECTION_STEPS[self.axis]
+        sign = -1 if correction < 0 else 1
+        offset, drift = sign * (offset + excess), sign * (drift + 2 * excess)
         gain = 16384 // max(4 * self.age, 5)
         remaining = TABLES_BY_DRIVEN[self.driven][1][self.age]
         self.anchor = (self.predict_on_grid() + offset * GRID_UNITS[self.axis]) % 2**32
         self.velocity = clamp_magnitude(
-            int((self.velocity * remaining + offset * gain) / 256), 32767
+            int((2 * self.velocity * remaining + drift * gain) / 512), 32767
         )
         self.age = 0
         self.last = clamp_magnitude(correction, 3)

@@ -17,9 +17,9 @@ WAKE_GAP = WAKE_COUNT + NUMBER_MODEL_COUNT
 HAS_EVENT = WAKE_GAP + NUMBER_MODEL_COUNT
 RESTING_OFFSET = HAS_EVENT + 686
 CORRECTION = RESTING_OFFSET + 2 * NUMBER_MODEL_COUNT
-MODEL_COUNT = CORRECTION + 1386
+MODEL_COUNT = CORRECTION + 2772
 # Offsets into one group of correction models.
-IS_REVERSED, EXPONENT, CORRECTION_GROUP_SIZE = 4, 5, 11
+IS_REVERSED, EXPONENT, CORRECTION_GROUP_SIZE = 36, 48, 66
 
 
 class Header(NamedTuple):
@@ -30,8 +30,8 @@ class Header(NamedTuple):
 
 def read_header(reader):
     version = reader.read_u8()
-    if version != 1:
-        raise DecodeError(f"codec version={version}; expected 1")
+    if version != 2:
+        raise DecodeError(f"codec version={version}; expected 2")
     return Header(reader.read_varint(), reader.read_u64(), reader.read_u64())
 
 
@@ -47,7 +47,7 @@ def read_results(reader):
 
 def get_correction_offset(predictor):
     context = (predictor.driven * 3 + predictor.axis) * 7 + AGE_CLASSES[predictor.age]
-    return CORRECTION + (context * 3 + max(abs(predictor.last), 1) - 1) * CORRECTION_GROUP_SIZE
+    return CORRECTION + context * CORRECTION_GROUP_SIZE
 
 
 class View:
@@ -137,8 +137,9 @@ class View:
             self.wake_body(body_id)
         event_ids = [id for id in sorted(self.predictors) if self.read_event(decoder, id)]
         masks = {id: self.read_mask(decoder, id) for id in event_ids}
+        previous_corrections = [0, 0, 0]
         for body_id, mask in masks.items():
-            self.read_corrections(decoder, body_id, mask)
+            self.read_corrections(decoder, body_id, mask, previous_corrections)
         for body_id, mask in masks.items():
             if mask == 0:
                 self.read_resting_pose(decoder, body_id)
@@ -153,24 +154,30 @@ class View:
     def read_mask(self, decoder, body_id):
         mask = 0
         for predictor in self.predictors[body_id]:
-            is_corrected = decoder.read_bit(self.models, get_correction_offset(predictor) + mask)
+            context = (predictor.get_size() * 3 + predictor.get_speed()) * 4 + mask
+            is_corrected = decoder.read_bit(self.models, get_correction_offset(predictor) + context)
             mask |= is_corrected << predictor.axis
         return mask
 
-    def read_corrections(self, decoder, body_id, mask):
+    def read_corrections(self, decoder, body_id, mask, previous_corrections):
         is_large = False
         for predictor in self.predictors[body_id]:
             if not mask >> predictor.axis & 1:
                 continue
             offset = get_correction_offset(predictor)
-            is_reversed = decoder.read_bit(self.models, offset + IS_REVERSED)
-            offset += EXPONENT + 3 * is_large
+            context = predictor.get_speed()
+            for value in predictor.velocity, previous_corrections[predictor.axis]:
+                context = 2 * context + ((value < 0) != (predictor.last < 0))
+            is_reversed = decoder.read_bit(self.models, offset + IS_REVERSED + context)
+            offset += EXPONENT + 3 * (2 * predictor.get_size() + is_large)
             exponent = 0
             while exponent < 20 and decoder.read_bit(self.models, offset + min(exponent, 2)):
                 exponent += 1
             magnitude = decoder.read_mantissa(exponent)
             is_negative = is_reversed != (predictor.last < 0)
-            predictor.apply_correction(-magnitude if is_negative else magnitude)
+            correction = -magnitude if is_negative else magnitude
+            predictor.apply_correction(correction)
+            previous_corrections[predictor.axis] = correction
             is_large |= magnitude > 1
 
     def read_resting_pose(self, decoder, body_id):
