@@ -12,6 +12,7 @@
 #include "physics_bench/benchmark_scene.hpp"
 #include "physics_bench/penetration.hpp"
 #include "simulator/frame_producer.hpp"
+#include "simulator/heap_tuning.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -170,6 +171,7 @@ Result<void> measure_replica(BenchmarkScene scene, Json& report) {
                  {"decode_mean_ms", compute_mean(decode_ms)},
                  {"frame_bytes_mean", compute_mean(frame_sizes)},
                  {"snapshot_bytes", viewer.save_snapshot().size()},
+                 {"checkpoint_copy_median_ms", compute_percentile(copy_ms, 0.5)},
                  {"checkpoint_copy_max_ms", compute_percentile(copy_ms, 1)},
                  {"checkpoint_bytes", replica->save().size()}});
   return {};
@@ -188,6 +190,7 @@ Result<void> run_physics_benchmark(const PhysicsOptions& options) {
   Json report = {{"scene", options.scene_name},
                  {"engine_version", physics::kEngineVersion},
                  {"instruction_set", physics::get_instruction_set()}};
+  configure_heap_retention();
   const BenchmarkScene scene(options.scene_name);
   TICKARENA_RETURN_IF_ERROR(measure_stepper(scene, report));
   TICKARENA_RETURN_IF_ERROR(measure_replica(scene, report));

@@ -14,6 +14,7 @@
 #include "local_cluster/cluster_directory.hpp"
 #include "node/node.hpp"
 #include "runtime/runtime.hpp"
+#include "simulator/heap_tuning.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -148,6 +149,7 @@ Result<void> run_node(const std::string& config_file) {
   }
   const AsyncLogging logging(config->log_level);
   adjust_open_file_limit(*config);
+  configure_heap_retention();
   auto resources = load_resources(*config);
   TICKARENA_RETURN_IF_ERROR(resources);
   const auto created_runtime = Runtime::create(make_runtime_options(*config));
