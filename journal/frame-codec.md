@@ -75,7 +75,7 @@ in the real codec. The sign of the previous body's correction as context saved 9
 because neighbouring ids start as neighbours. Correcting an axis early, when its body has an event
 anyway and its error is growing, saved 17 on scrum, but needs the previous error as encoder state;
 without that state it saved 4. All of them together would reach about 700 before framing, at a cost in
-encoding time, which is also over its target. So scrum misses its 700 bytes by 5%.
+encoding time, which is also over its target. So version 1 missed scrum's 700 bytes by 5%.
 
 ## A fault hook that outvoted the truth
 
@@ -111,3 +111,76 @@ coding, which I did not try.
 
 To check docs/frames.md I wrote a throwaway Python decoder that follows the page; it reproduced the
 view hash of a snapshot and 299 frames with every shape, joints and property changes.
+
+## Version 2: scrum under 700 bytes
+
+I dumped the benchmark's poses and wrote an entropy model that matched the real codec to 1 byte on
+the three large scenes. Mean bytes per tick, each change alone:
+
+| Change | field | scrum | pile |
+|---|---|---|---|
+| version 1 | 579.6 | 718.5 | 1,606 |
+| **speed as context of the axis flags** | 577.7 | 714.3 | 1,594 |
+| **speed and sign of the velocity as context of the sign** | 577.1 | 712.3 | 1,594 |
+| **the previous correction's sign as context of the sign** | 579.6 | 712.6 | 1,598 |
+| speed as context of the event flag (on the hottest loop, so not adopted) | 574.4 | 716.3 | 1,594 |
+| the earlier axis's reversal as context | 579.1 | 718.5 | 1,606 |
+| the previous three bodies' event flags as context | 579.7 | 717.8 | 1,593 |
+| correct an axis early at 90% / 70% of its tolerance | 578.9 / 600.2 | 716.5 / 731.6 | 1,610 / 1,642 |
+| first position step 6 | 613.8 | 714.2 | 1,574 |
+| first position step 6, only when not reversed | 577.6 | 712.2 | 1,584 |
+| **first position step 6, with 60% of the gain on reversals above age 4** | 573.0 | 709.6 | 1,574 |
+| **later angle steps 9** | 579.0 | 718.3 | 1,598 |
+
+Wrong guess: that step 6 itself causes the limit cycles. They come from the velocity gain, which was
+tied to the step. A reversal mostly undoes the previous overshoot; with less gain there, the anchor
+can move by more of the 8 mm window. Coordinate descent on offset and drift, jointly over the three
+scenes, gave 560 / 699 / 1,530 without the new contexts and 556 / 685 / 1,500 with them. I merged its
+three age groups into two: **556 / 686 / 1,502** in the real codec. The header is unchanged.
+
+These 16 constants are fitted, though not per scene. Scenes that the descent never saw, with 900
+ticks of random commands:
+
+| Scene | Version 1 | Version 2 |
+|---|---|---|
+| chains, 2,000 bodies | 585 | 557 |
+| maze, 2,000 bodies | 115 | 113 |
+| generated pile of 4,700, including its fall | 2,526 | 2,323 |
+| generated field of 4,700 | 184 | 180 |
+| demo | 89 | 87 |
+
+The cost: the models grow from 4.4 to 7.2 KB, a snapshot by 0.5 to 1.6 KB, and the pile encodes about
+a tenth slower relative to its step.
+
+## Hash plus encode against the step
+
+Three alternating runs on pinned cores of a loaded machine, in which the step itself varied by half.
+Encode in microseconds, then hash plus encode as a share of the step. Each row includes those above.
+
+| Change | field | scrum | pile |
+|---|---|---|---|
+| none | 116-135, 59-72% | 179-251, 26-32% | 315-358, 36-37% |
+| Read poses in an inlined loop, without computing velocities | 97-147, 63-66% | 154-188, 24-27% | 288-321, 28-30% |
+| A cursor instead of two hash lookups per body; ages in one addition | 90-131, 47-75% | 135-168, 24-25% | 226-242, 20-27% |
+| Version 2, and XXH3 with AVX2 | 95-131, 54-63% | 140-150, 22-23% | 202-297, 21-24% |
+
+AVX2 alone took the state hash from 26 / 43 / 52 to 24 / 37 / 38 us. Other runs of the final code
+gave up to 26% on pile, so it has no margin.
+
+Tried without a gain: separate branch-free passes that compute and apply the corrections, together
+with deferring the lookups of resting bodies (field 121-131 before, 128-130 after). Compiling the
+encoder for AVX2 and BMI2 gave 0 to 7%, within the noise.
+
+Field misses by more than a factor of two. A quarter of its step is 47 us, and the state hash takes
+18. The range coder's dependency chain, about 6 cycles for each of 7,800 decisions, is an estimated
+12 us. That leaves 7 ns per moving body to read, predict, test, correct and hash it. The profile of
+the motion encoder is flat: about 37% event flags, 28% corrections, 19% matching poses to bodies and
+15% axis flags. I expect that it needs a structure-of-arrays predictor in SIMD and run-length coded
+event flags, and did not try them.
+
+## Checkpoint copy
+
+The copy was mostly page faults: glibc returned each freed copy to the kernel. With a trim threshold
+of 16 MiB the median of ten copies is 0.11-0.24 / 0.17-0.21 / 0.20-0.40 ms. The maximum did not
+improve (0.8-1.0 / 0.9-1.5 / 1.1-1.7 ms, and 2.6 ms once), because a copy into a heap that has no
+free pages yet still faults. Not tried: a copy without the derived arrays, which `save` does not read.
