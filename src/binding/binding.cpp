@@ -1,6 +1,9 @@
 #include "binding/binding.hpp"
 
+#include <algorithm>
+
 #include "binding/bound_client.hpp"
+#include "binding/sensor_queries.hpp"
 #include "binding/text.hpp"
 
 using namespace tickarena;
@@ -89,6 +92,33 @@ size_t tickarena_take_event(TickarenaHandle* client) {
 size_t tickarena_get_status(TickarenaHandle* client, double now) {
   return get_client(client).output_text(
       Bytes(get_status_name(get_client(client).get_view_session().get_status(to_instant(now)))));
+}
+
+size_t tickarena_enable_sensors(TickarenaHandle* client, double range_max, const char* angles,
+                                size_t size) {
+  Numbers numbers(size / sizeof(double));
+  std::copy_n(angles, numbers.size() * sizeof(double), reinterpret_cast<char*>(numbers.data()));
+  Result<protocol::SensorSettings> settings = make_sensor_settings(range_max, numbers);
+  if (get_client(client).find_session(0) == nullptr) {
+    settings = make_error(ErrorCode::kPermissionDenied, "role=spectator has no rover sensors");
+  }
+  if (!settings) {
+    return client->output_text(
+        fmt::format("{}\n{}", get_error_name(settings.error().code), settings.error().message));
+  }
+  get_client(client).get_view_session().set_sensor(std::move(*settings));
+  return 0;
+}
+
+void tickarena_disable_sensors(TickarenaHandle* client) {
+  get_client(client).get_view_session().set_sensor(std::nullopt);
+}
+
+size_t tickarena_get_reading(TickarenaHandle* client) {
+  const protocol::RoverState* state = get_client(client).get_view_session().find_reading();
+  return state == nullptr
+             ? 0
+             : client->output_numbers([&](Numbers& output) { append_rover_state(*state, output); });
 }
 
 size_t tickarena_get_properties(TickarenaHandle* handle) {

@@ -63,6 +63,14 @@ TICKARENA_EXPORT size_t tickarena_take_event(TickarenaHandle* client);
 /// The name of the view's status at `now`.
 TICKARENA_EXPORT size_t tickarena_get_status(TickarenaHandle* client, double now);
 
+/// Starts readings of the participant's rover. `angles` holds `size` bytes of doubles. Outputs
+/// nothing, or an error code, a line feed and a message.
+TICKARENA_EXPORT size_t tickarena_enable_sensors(TickarenaHandle* client, double range_max,
+                                                 const char* angles, size_t size);
+TICKARENA_EXPORT void tickarena_disable_sensors(TickarenaHandle* client);
+/// The current reading in the layout of sensor_queries.hpp; empty if there is none.
+TICKARENA_EXPORT size_t tickarena_get_reading(TickarenaHandle* client);
+
 // Queries of the newest view; view_queries.hpp gives the layouts. Each is empty without a view.
 TICKARENA_EXPORT size_t tickarena_get_properties(TickarenaHandle* handle);
 TICKARENA_EXPORT size_t tickarena_get_bodies(TickarenaHandle* handle);

@@ -60,6 +60,24 @@ void ViewSession::request_snapshot(Instant now) {
   }
 }
 
+void ViewSession::set_sensor(std::optional<protocol::SensorSettings> settings) {
+  if (settings == (sensor_.sensor_id == 0 ? std::nullopt : std::optional(sensor_.settings))) {
+    return;
+  }
+  sensor_ = settings ? protocol::SetSensor{++last_sensor_id_, std::move(*settings)}
+                     : protocol::SetSensor{};
+  reading_.reset();
+  if (is_connected()) {
+    send_message(sensor_);
+  }
+}
+
+const protocol::RoverState* ViewSession::find_reading() const {
+  const bool is_usable = reading_ && header_ && reading_->rover_id != BodyId{} &&
+                         reading_->tick.value + kReadingLagTicksMax >= header_->tick.value;
+  return is_usable ? &*reading_ : nullptr;
+}
+
 ViewStatus ViewSession::get_status(Instant now) const {
   if (get_failure()) {
     return ViewStatus::kFailed;
@@ -92,6 +110,9 @@ void ViewSession::handle_connected(Instant now) {
   }
   send_message(subscribe);
   send_clock_probe(now);
+  if (sensor_.sensor_id != 0) {
+    send_message(sensor_);
+  }
 }
 
 void ViewSession::handle_message(Instant now, ByteView message) {
@@ -103,6 +124,8 @@ void ViewSession::handle_message(Instant now, ByteView message) {
     result = handle_frame(now, *frame, message.size());
   } else if (const auto* snapshot = std::get_if<protocol::Snapshot>(&*response)) {
     result = handle_snapshot(now, *snapshot, message.size());
+  } else if (const auto* reading = std::get_if<protocol::SensorReading>(&*response)) {
+    result = handle_reading(*reading);
   } else {
     handle_control_message(now, *response);
   }
@@ -199,6 +222,16 @@ Result<void> ViewSession::handle_snapshot(Instant now, const protocol::Snapshot&
                   .payload = snapshot.payload,
                   .message_size = message_size},
                  snapshot.closed_at);
+  return {};
+}
+
+Result<void> ViewSession::handle_reading(const protocol::SensorReading& reading) {
+  Result<protocol::RoverState> state = protocol::decode_rover_state(reading.payload);
+  TICKARENA_RETURN_IF_ERROR(state);
+  // Readings for earlier settings may still be in transit, and a new router may be behind.
+  if (reading.sensor_id == sensor_.sensor_id && (!reading_ || state->tick > reading_->tick)) {
+    reading_ = std::move(*state);
+  }
   return {};
 }
 

@@ -60,6 +60,8 @@ struct ViewSessionOptions {
 /// judges staleness by its own clock, because a frozen router or a blocked connection cannot say.
 class ViewSession final : public Session {
  public:
+  static constexpr uint64_t kReadingLagTicksMax = 6;
+
   ViewSession(Socket& socket, ViewSessionOptions options, ViewObserver& observer);
 
   /// Reports that the monotonic clock may have stopped while real time passed, as in a laptop's
@@ -69,6 +71,12 @@ class ViewSession final : public Session {
   void set_decoding(bool decodes_frames) { decodes_frames_ = decodes_frames; }
   /// Reconnects and continues from a current snapshot, skipping any backlog.
   void request_snapshot(Instant now);
+  /// Asks for readings of the participant's rover, on this and every later connection, or ends
+  /// them. `settings` must be valid. A router refuses a spectator, which fails the session.
+  void set_sensor(std::optional<protocol::SensorSettings> settings);
+  /// Returns the newest reading for the current settings. Returns null if there is none, if the
+  /// participant has no rover, or if the reading is over kReadingLagTicksMax older than the view.
+  [[nodiscard]] const protocol::RoverState* find_reading() const;
 
   /// Exact at `now`, even if poll() is overdue.
   [[nodiscard]] ViewStatus get_status(Instant now) const;
@@ -88,6 +96,7 @@ class ViewSession final : public Session {
   Result<void> handle_frame(Instant now, const protocol::Frame& frame, size_t message_size);
   Result<void> handle_snapshot(Instant now, const protocol::Snapshot& snapshot,
                                size_t message_size);
+  Result<void> handle_reading(const protocol::SensorReading& reading);
   void handle_control_message(Instant now, const protocol::RouterResponse& response);
   void deliver_update(Instant now, const ViewUpdate& update,
                       std::optional<Instant> router_closed_at);
@@ -105,6 +114,10 @@ class ViewSession final : public Session {
   ViewStatus reported_status_ = ViewStatus::kConnecting;
   /// Connections abandoned for lack of progress since the view was last live.
   uint32_t abandoned_count_ = 0;
+  /// Its id is 0 without a sensor.
+  protocol::SetSensor sensor_;
+  uint32_t last_sensor_id_ = 0;
+  std::optional<protocol::RoverState> reading_;
 
   // The remaining members describe the current connection.
   Instant connected_at_;

@@ -1,5 +1,7 @@
 #include "protocol/view_messages.hpp"
 
+#include <utility>
+
 #include "protocol/wire_format.hpp"
 
 namespace tickarena::protocol {
@@ -79,12 +81,14 @@ void encode(const Redirect& message, Bytes& output) {
 Result<RouterRequest> decode_router_request(ByteView input) {
   ByteReader reader(input);
   const auto finish = [&](auto message) {
-    return finish_message<RouterRequest>(message, reader, input);
+    return finish_message<RouterRequest>(std::move(message), reader, input);
   };
   switch (MessageType{reader.read<uint8_t>()}) {
     case MessageType::kSubscribe:
       TICKARENA_RETURN_IF_ERROR(check_version(reader));
       return finish(read_subscribe(reader));
+    case MessageType::kSetSensor:
+      return finish(read_set_sensor(reader));
     case MessageType::kProbe:
       return finish(Probe{reader.read_varint()});
     default:
@@ -109,6 +113,9 @@ Result<RouterResponse> decode_router_response(ByteView input) {
       return finish(StreamStatus{read_enum(reader, StreamState::kSuspended)});
     case MessageType::kRedirect:
       return finish(Redirect{.retry_after_ms = read_varint32(reader), .url = read_tail(reader)});
+    case MessageType::kSensorReading:
+      return finish(
+          SensorReading{.sensor_id = read_varint32(reader), .payload = read_tail(reader)});
     case MessageType::kProbeAnswer:
       return finish(read_probe_answer(reader));
     case MessageType::kConnectionError:

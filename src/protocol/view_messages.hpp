@@ -7,6 +7,7 @@
 
 #include "base/ids.hpp"
 #include "protocol/common_messages.hpp"
+#include "protocol/sensor_messages.hpp"
 
 /// The view WebSocket: `/v1/view` on a router. A connection carries the arena that its token names.
 namespace tickarena::protocol {
@@ -78,9 +79,9 @@ struct Redirect {
   std::string_view url;
 };
 
-using RouterRequest = std::variant<Subscribe, Probe>;
-using RouterResponse =
-    std::variant<Frame, Snapshot, StreamStatus, Redirect, ProbeAnswer, ConnectionError>;
+using RouterRequest = std::variant<Subscribe, Probe, SetSensor>;
+using RouterResponse = std::variant<Frame, Snapshot, StreamStatus, Redirect, ProbeAnswer,
+                                    ConnectionError, SensorReading>;
 
 void encode(const Subscribe& message, Bytes& output);
 void encode(const Snapshot& message, Bytes& output);

@@ -24,6 +24,8 @@ enum class MessageType : uint8_t {
   kFrame = 0x22,
   kStreamStatus = 0x23,
   kRedirect = 0x24,
+  kSetSensor = 0x25,
+  kSensorReading = 0x26,
 };
 
 /// Appends the type byte and returns a writer for the fields.

@@ -65,6 +65,7 @@ void ArenaFeed::select_sources() {
     relayed_since_ = std::min(relayed_since_, context_.environment.get_time());
   }
   subscriptions_.set_replicas(sources);
+  sensors_.set_replicas(sources);
   verifier_.set_replicas(std::move(sources));
 }
 
@@ -119,9 +120,23 @@ void ArenaFeed::handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Inst
       frame.has_closed_at_ns()
           ? context_.network.convert_peer_time(node_id, make_instant(frame.closed_at_ns()))
           : std::nullopt;
+  // First, so that a client holds the reading of a tick when it gets the frame.
+  match_readings(frame);
   verifier_.add_frame(replica_id, frame.frame(), closed_at, now);
   if (verifier_.has_matched_frames()) {
     advance(now);
+  }
+}
+
+void ArenaFeed::match_readings(const pb::ReplicaFrame& frame) {
+  const ReplicaId replica_id{frame.replica_id()};
+  for (const pb::ReplicaReading& reading : frame.readings()) {
+    if (!verifier_.is_counted(replica_id, {reading.tick()})) {
+      continue;
+    }
+    if (std::optional<SensorFeed::Match> match = sensors_.add_reading(replica_id, reading)) {
+      context_.pending_updates[match->loop_index].push_back({arena_id_, std::move(match->reading)});
+    }
   }
 }
 
@@ -143,6 +158,10 @@ void ArenaFeed::advance(Instant now) {
     publish(state);
   }
   subscriptions_.subscribe(verifier_.get_next_tick(), now);
+  subscriptions_.send_sensors(sensors_);
+  if (leader_id_) {
+    sensors_.request_participants(arena_id_, *leader_id_, context_.outbox, now);
+  }
   advance_view(now);
 }
 

@@ -62,6 +62,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now);
   void handle_snapshot(const pb::ReplicaSnapshot& snapshot);
   SourceSubscriptions& get_subscriptions() { return subscriptions_; }
+  SensorFeed& get_sensors() { return sensors_; }
 
   /// Runs the timers of a feed that has released no frame for a tick period.
   void advance_if_idle(Instant now) {
@@ -77,6 +78,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void advance(Instant now);
   void publish(const FeedUpdate::Event& event);
   void publish_snapshot();
+  void match_readings(const pb::ReplicaFrame& frame);
   void advance_view(Instant now);
   void finish_view_job(ViewJob& job);
   [[nodiscard]] std::vector<CountedReplica> find_first_tier() const;
@@ -100,6 +102,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   SourceSubscriptions subscriptions_;
   FrameRelay relay_;
   FrameVerifier verifier_;
+  SensorFeed sensors_;
   /// Longer than the rings of the viewer loops, so that the thread that allocated a frame frees it.
   FrameRing ring_{FrameRing::kDefaultCapacity + 8};
   ViewKeeper view_keeper_;

@@ -4,6 +4,7 @@
 #include <boost/intrusive/list.hpp>
 #include <chrono>
 #include <optional>
+#include <string>
 
 #include "io/environment.hpp"
 #include "router/feed_messages.hpp"
@@ -31,7 +32,7 @@ struct Viewer
   std::optional<uint64_t> resume_view_hash;
   protocol::StreamState sent_state = protocol::StreamState::kLive;
   Priority priority = kSpectatorPriority;
-  /// Probes since the last sweep.
+  /// Probes and sensor changes since the last sweep.
   uint16_t probe_count = 0;
   Instant connected_at{};
   Instant blocked_since = kNever;
@@ -42,6 +43,10 @@ struct Viewer
   /// Set between two periodic snapshots.
   Instant next_snapshot_at = kNever;
   std::chrono::sys_seconds token_expires_at{};
+  /// The token's subject; empty for a spectator.
+  std::string subject;
+  /// 0 without a sensor.
+  uint64_t sensor_serial_number = 0;
 };
 
 using ViewerList = boost::intrusive::list<Viewer, boost::intrusive::constant_time_size<false>>;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <variant>
 
 #include "protocol/view_messages.hpp"
@@ -20,9 +21,26 @@ using SharedSnapshot = std::shared_ptr<const VerifiedSnapshot>;
 
 struct ArenaNotFound {};
 
+/// A sensor reading that two counted replicas produced identically.
+struct VerifiedReading {
+  /// See FeedRequest::sensor_serial_number.
+  uint64_t sensor_serial_number = 0;
+  /// A protocol::SensorReading.
+  Bytes message;
+};
+
+using SharedReading = std::shared_ptr<const VerifiedReading>;
+
+struct SensorRequest {
+  /// From the viewer's verified token. It alone selects the rover.
+  std::string subject;
+  protocol::SetSensor message;
+};
+
 /// Main loop to viewer loop. A snapshot follows the frame of its tick.
 struct FeedUpdate {
-  using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, ArenaNotFound>;
+  using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
+                             ArenaNotFound>;
 
   ArenaId arena_id;
   Event event;
@@ -38,11 +56,17 @@ struct FeedRequest {
     kAddStudent,
     /// Asks for a snapshot whose tick is at least `tick`.
     kSnapshot,
+    kAddSensor,
+    kRemoveSensor,
   };
 
   Kind kind = Kind::kOpen;
   ArenaId arena_id;
   Tick tick;
+  /// Names a sensor within its viewer loop. Never reused.
+  uint64_t sensor_serial_number = 0;
+  /// Set for kAddSensor.
+  std::shared_ptr<const SensorRequest> sensor;
 };
 
 }  // namespace tickarena

@@ -83,6 +83,7 @@ class FrameVerifier {
 
   /// Returns the tick after the newest released one; 0 before the first.
   [[nodiscard]] Tick get_next_tick() const { return next_tick_; }
+  [[nodiscard]] bool is_counted(ReplicaId replica_id, Tick tick) const;
 
  private:
   struct Candidate {
@@ -92,7 +93,6 @@ class FrameVerifier {
     std::optional<Instant> closed_at;
   };
 
-  [[nodiscard]] bool is_counted(ReplicaId replica_id, Tick tick) const;
   template <typename Predicate>
   void remove_candidates(Predicate should_remove);
 

@@ -128,6 +128,13 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       case FeedRequest::Kind::kSnapshot:
         feed.request_snapshot(request.tick);
         break;
+      case FeedRequest::Kind::kAddSensor:
+        feed.get_sensors().add_sensor(context_.environment.generate_random(), loop_index,
+                                      request.sensor_serial_number, *request.sensor);
+        break;
+      case FeedRequest::Kind::kRemoveSensor:
+        feed.get_sensors().remove_sensor(loop_index, request.sensor_serial_number);
+        break;
     }
   }
 
@@ -157,6 +164,11 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         if (feed != nullptr &&
             context_.cluster.find_leader(get_partition_id({status.arena_id()})) == node_id) {
           feed->handle_status(status);
+        }
+      }
+      for (const pb::ParticipantLookup& answer : update.participants()) {
+        if (ArenaFeed* feed = find_feed({answer.arena_id()})) {
+          feed->get_sensors().set_participant(answer.subject(), {answer.participant_id()});
         }
       }
     } else if (channel == Channel::kFrame && parse_frame_message(message)) {

@@ -63,6 +63,18 @@ void SourceSubscriptions::subscribe(Tick next_tick, Instant now) {
       request.set_replica_id(subscription.replica_id.value);
       request.set_next_tick(next_tick.value);
       subscription.is_requested = true;
+      subscription.sensor_version = 0;
+    }
+  }
+}
+
+void SourceSubscriptions::send_sensors(const SensorFeed& sensors) {
+  for (Subscription& subscription : subscriptions_) {
+    if (subscription.is_requested && subscription.sensor_version != sensors.get_version()) {
+      subscription.sensor_version = sensors.get_version();
+      pb::SensorSet& request = *outbox_.get_frame_requests(subscription.node_id).add_sensor_sets();
+      describe_source(subscription, *request.mutable_source());
+      sensors.append_sensors(request);
     }
   }
 }

@@ -4,6 +4,7 @@
 
 #include "router/frame_verifier.hpp"
 #include "router/peer_outbox.hpp"
+#include "router/sensor_feed.hpp"
 
 namespace tickarena {
 
@@ -23,6 +24,8 @@ class SourceSubscriptions {
 
   /// Subscribes, from `next_tick`, to each reachable replica that has no subscription.
   void subscribe(Tick next_tick, Instant now);
+  /// Sends the current sensors to each subscribed replica that lacks them.
+  void send_sensors(const SensorFeed& sensors);
   /// Asks the next replica that delivers frames for a snapshot. Returns false if there is none.
   bool request_snapshot();
 
@@ -37,6 +40,8 @@ class SourceSubscriptions {
     bool is_delivering = false;
     Instant retry_at = Instant::min();
     Duration retry_delay = kRetryDelayMin;
+    /// The SensorFeed version that the replica was sent.
+    uint64_t sensor_version = 0;
   };
 
   Subscription* find_subscription(NodeId node_id, ReplicaId replica_id);

@@ -67,6 +67,8 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
       fan_out_.set_snapshot(audience, *snapshot);
     } else if (const auto* state = std::get_if<protocol::StreamState>(&event)) {
       fan_out_.set_state(audience, *state);
+    } else if (const auto* reading = std::get_if<SharedReading>(&event)) {
+      send_reading(**reading);
     } else {
       audience.is_arena_missing = true;
       next_sweep_at_ = Instant::min();
@@ -139,8 +141,12 @@ Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
     return subscribe_viewer(viewer, *subscribe);
   }
   if (++viewer.probe_count > kProbesPerSweepMax) {
-    return make_error(ErrorCode::kRateLimited, "more than {} probes arrived within {} ms",
+    return make_error(ErrorCode::kRateLimited,
+                      "more than {} probes and sensor changes arrived within {} ms",
                       kProbesPerSweepMax, to_milliseconds(kSweepInterval));
+  }
+  if (const auto* sensor = std::get_if<protocol::SetSensor>(&*request)) {
+    return set_sensor(viewer, *sensor);
   }
   const protocol::ProbeAnswer answer{std::get<protocol::Probe>(*request).probe_id,
                                      environment_.get_time()};
@@ -178,6 +184,9 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
     return make_missing_arena_error(audience.arena_id);
   }
   viewer.token_expires_at = claims->expires_at;
+  if (viewer.priority == kStudentPriority) {
+    viewer.subject = claims->subject;
+  }
   if (subscribe.resume_tick) {
     viewer.next_tick = subscribe.resume_tick->next();
     viewer.resume_view_hash = subscribe.resume_view_hash;
@@ -186,6 +195,42 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   }
   fan_out_.schedule_catch_up(viewer);
   return {};
+}
+
+Result<void> ViewerLoop::set_sensor(Viewer& viewer, const protocol::SetSensor& message) {
+  if (viewer.subject.empty()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "SetSensor needs the identity token of a student or teacher");
+  }
+  TICKARENA_RETURN_IF_ERROR(protocol::validate_sensor_settings(message.settings));
+  remove_sensor(viewer);
+  if (message.sensor_id != 0) {
+    viewer.sensor_serial_number = ++last_sensor_serial_number_;
+    sensor_stream_ids_[viewer.sensor_serial_number] = viewer.stream_id;
+    callbacks_.send_request(
+        {.kind = FeedRequest::Kind::kAddSensor,
+         .arena_id = viewer.audience->arena_id,
+         .sensor_serial_number = viewer.sensor_serial_number,
+         .sensor = std::make_shared<const SensorRequest>(SensorRequest{viewer.subject, message})});
+  }
+  return {};
+}
+
+void ViewerLoop::remove_sensor(Viewer& viewer) {
+  if (const uint64_t serial_number = std::exchange(viewer.sensor_serial_number, 0)) {
+    sensor_stream_ids_.erase(serial_number);
+    callbacks_.send_request({.kind = FeedRequest::Kind::kRemoveSensor,
+                             .arena_id = viewer.audience->arena_id,
+                             .sensor_serial_number = serial_number});
+  }
+}
+
+/// Drops the reading of a blocked viewer, because the next one supersedes it.
+void ViewerLoop::send_reading(const VerifiedReading& reading) {
+  const auto found = sensor_stream_ids_.find(reading.sensor_serial_number);
+  if (found != sensor_stream_ids_.end() && !transport_.is_blocked(found->second)) {
+    transport_.send(found->second, reading.message);
+  }
 }
 
 Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
@@ -263,7 +308,8 @@ void ViewerLoop::fail_viewer(StreamId stream_id, const Error& error) {
 }
 
 void ViewerLoop::remove_viewer(StreamId stream_id) {
-  const Viewer& viewer = viewers_.at(stream_id);
+  Viewer& viewer = viewers_.at(stream_id);
+  remove_sensor(viewer);
   if (Audience* audience = viewer.audience) {
     spectator_count_ -= viewer.priority == kSpectatorPriority;
     quota_.release();

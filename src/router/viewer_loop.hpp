@@ -67,6 +67,9 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
 
   Result<void> handle_request(Viewer& viewer, ByteView message);
   Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);
+  Result<void> set_sensor(Viewer& viewer, const protocol::SetSensor& message);
+  void remove_sensor(Viewer& viewer);
+  void send_reading(const VerifiedReading& reading);
   void sweep_viewers(Instant now);
   void sweep_audiences(Instant now);
   [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now,
@@ -85,6 +88,9 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   FanOut fan_out_;
   std::unordered_map<ArenaId, Audience> audiences_;
   std::unordered_map<StreamId, Viewer> viewers_;
+  /// By sensor serial number.
+  std::unordered_map<uint64_t, StreamId> sensor_stream_ids_;
+  uint64_t last_sensor_serial_number_ = 0;
   uint32_t spectator_count_ = 0;
   bool is_ready_ = false;
   std::string redirect_url_;

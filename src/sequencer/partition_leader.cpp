@@ -136,6 +136,20 @@ void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
       });
 }
 
+void PartitionLeader::answer_participant_lookup(NodeId router_id,
+                                                const pb::ParticipantLookup& lookup) {
+  const pb::ArenaRecord* arena = context_.state.find_arena({lookup.arena_id()});
+  for (int index = 0; arena != nullptr && index < arena->participants_size(); ++index) {
+    if (arena->participants(index).subject() == lookup.subject()) {
+      pb::ParticipantLookup& answer =
+          *context_.node.watch_updates.get_message(router_id).add_participants();
+      answer = lookup;
+      answer.set_participant_id(index + 1);
+      return;
+    }
+  }
+}
+
 void PartitionLeader::synchronize_simulators() {
   for (const NodeId node_id : context_.node.simulators.get_node_ids()) {
     feed_.add_simulator(node_id);

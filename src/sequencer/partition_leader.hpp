@@ -30,6 +30,7 @@ class PartitionLeader final : public StateObserver {
 
   void open_session(NodeId gateway_id, const pb::OpenSession& request);
   void watch_arena(NodeId router_id, ArenaId arena_id);
+  void answer_participant_lookup(NodeId router_id, const pb::ParticipantLookup& lookup);
   /// Sends a complete assignment update to each connected simulator that lacks one.
   void synchronize_simulators();
   void handle_disconnection(NodeId node_id, CloseReason reason);

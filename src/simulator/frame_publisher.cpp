@@ -1,5 +1,6 @@
 #include "simulator/frame_publisher.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -51,6 +52,9 @@ void FramePublisher::subscribe(NodeId router_id, Tick next_tick) {
 }
 
 void FramePublisher::unsubscribe(NodeId router_id) {
+  if (sensors_) {
+    set_sensors(router_id, {});
+  }
   std::erase_if(subscriptions_,
                 [&](const Subscription& entry) { return entry.router_id == router_id; });
 }
@@ -59,6 +63,23 @@ void FramePublisher::end_subscriptions() {
   for (const Subscription& subscription : std::exchange(subscriptions_, {})) {
     outbox_.add_ended_subscription(subscription.router_id, arena_id_, replica_id_);
   }
+}
+
+void FramePublisher::set_sensors(NodeId router_id, const pb::SensorSet& sensor_set) {
+  if (std::ranges::count(subscriptions_, router_id, &Subscription::router_id) == 0) {
+    return;
+  }
+  std::vector<RoverSensor> sensors = sensors_ ? *sensors_ : std::vector<RoverSensor>();
+  std::erase_if(sensors, [&](const RoverSensor& sensor) { return sensor.router_id == router_id; });
+  for (const pb::Sensor& sensor : sensor_set.sensors()) {
+    protocol::SensorSettings settings{sensor.range_max(),
+                                      {sensor.ray_angles().begin(), sensor.ray_angles().end()}};
+    if (protocol::validate_sensor_settings(settings)) {
+      sensors.push_back({router_id, sensor.key(), {sensor.participant_id()}, std::move(settings)});
+    }
+  }
+  sensors_ = sensors.empty() ? nullptr
+                             : std::make_shared<const std::vector<RoverSensor>>(std::move(sensors));
 }
 
 void FramePublisher::publish_frame(TickOutput& output) {
@@ -72,6 +93,8 @@ void FramePublisher::publish_frame(TickOutput& output) {
       send_frame(subscription.router_id, output);
     }
   }
+  // The ring does not retain readings.
+  output.readings = std::vector<SensorOutput>();
   if (ring_.size() < kRingSize) {
     ring_.emplace_back();
   }
@@ -85,6 +108,14 @@ void FramePublisher::send_frame(NodeId router_id, const TickOutput& output) {
   frame.mutable_frame()->assign(output.frame);
   if (output.closed_at) {
     frame.set_closed_at_ns(to_nanoseconds(*output.closed_at));
+  }
+  for (const SensorOutput& reading : output.readings) {
+    if (reading.router_id == router_id) {
+      pb::ReplicaReading& entry = *frame.add_readings();
+      entry.set_key(reading.key);
+      entry.set_tick(output.tick.value);
+      entry.set_payload(reading.payload);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "net/peer_network.hpp"
@@ -39,6 +40,12 @@ class FramePublisher {
   void subscribe(NodeId router_id, Tick next_tick);
   void unsubscribe(NodeId router_id);
   void end_subscriptions();
+  /// Replaces the sensors of the router's subscription, if it has one. Skips invalid settings.
+  void set_sensors(NodeId router_id, const pb::SensorSet& sensor_set);
+  /// Returns the sensors of all subscriptions, or null. The list never changes, so jobs share it.
+  [[nodiscard]] const std::shared_ptr<const std::vector<RoverSensor>>& get_sensors() const {
+    return sensors_;
+  }
 
   /// `output` follows the previously published tick. It receives a buffer to reuse in exchange.
   void publish_frame(TickOutput& output);
@@ -65,6 +72,7 @@ class FramePublisher {
   ArenaId arena_id_;
   ReplicaId replica_id_;
   std::vector<Subscription> subscriptions_;
+  std::shared_ptr<const std::vector<RoverSensor>> sensors_;
   std::vector<TickOutput> ring_;
   Tick first_published_tick_;
   Tick end_tick_;

@@ -179,6 +179,7 @@ JobPlan Replica::prepare_ticks() {
            plan.estimated_cost + tick_cost_ <= cost_max);
   planned_tick_ = job_.ticks.back().tick;
   job_.fault = std::exchange(fault_, std::nullopt);
+  job_.sensors = is_live_ ? publisher_.get_sensors() : nullptr;
   if (trial_last_tick_ && planned_tick_ > verified_tick_ && first_tick <= *trial_last_tick_) {
     plan.job_class = JobClass::kTrial;
   }

@@ -32,6 +32,7 @@ std::optional<Divergence> run_tick(const TickInput& input, uint64_t view_check_p
   output.state_hash = producer.get_world().get_hash();
   output.frame_hash = hash_bytes(output.frame);
   output.closed_at = input.closed_at;
+  output.readings.clear();
   if (input.logged_hash && *input.logged_hash != output.state_hash) {
     return Divergence{input.tick, fmt::format("state_hash={:016x} is not the logged {:016x}",
                                               output.state_hash, *input.logged_hash)};
@@ -41,6 +42,15 @@ std::optional<Divergence> run_tick(const TickInput& input, uint64_t view_check_p
     return Divergence{input.tick, "encoder_state does not match the view hash"};
   }
   return std::nullopt;
+}
+
+void read_sensors(const std::vector<RoverSensor>& sensors, const world::World& world,
+                  TickOutput& output) {
+  for (const RoverSensor& sensor : sensors) {
+    output.readings.push_back({sensor.router_id, sensor.key,
+                               protocol::encode_rover_state(
+                                   measure_rover(world, sensor.participant_id, sensor.settings))});
+  }
 }
 
 }  // namespace
@@ -64,10 +74,13 @@ void ReplicaJob::run(const Environment& environment) {
     divergence = run_tick(ticks[index], view_check_phase, *producer, outputs[index]);
     if (divergence) {
       outputs.resize(index);
+    } else if (sensors) {
+      read_sensors(*sensors, producer->get_world(), outputs[index]);
     }
   }
   tick_duration = environment.get_time() - start_time;
   ticks.clear();
+  sensors.reset();
   if (std::exchange(copies_state, false)) {
     state_copy = std::make_shared<const FrameProducer>(*producer);
   }

@@ -8,6 +8,7 @@
 #include "io/environment.hpp"
 #include "proto/replica.pb.h"
 #include "simulator/frame_producer.hpp"
+#include "simulator/rover_sensor.hpp"
 #include "simulator/simulator.hpp"
 #include "simulator/tick_queue.hpp"
 
@@ -19,6 +20,7 @@ struct TickOutput {
   uint64_t frame_hash = 0;
   std::optional<Instant> closed_at;
   Bytes frame;
+  std::vector<SensorOutput> readings;
 };
 
 struct SeededFault {
@@ -44,6 +46,8 @@ struct ReplicaJob {
   std::shared_ptr<const pb::BaseState> base_state;
   std::optional<SeededFault> fault;
   std::vector<TickInput> ticks;
+  /// Read after each of `ticks`. May be null.
+  std::shared_ptr<const std::vector<RoverSensor>> sensors;
   bool copies_state = false;
   bool saves_snapshot = false;
 

@@ -213,6 +213,12 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
         replica->request_snapshot(router_id);
       }
     }
+    for (const pb::SensorSet& sensor_set : message.requests().sensor_sets()) {
+      const pb::FrameSource& source = sensor_set.source();
+      if (Replica* replica = find_replica({source.arena_id()}, {source.replica_id()})) {
+        replica->get_publisher().set_sensors(router_id, sensor_set);
+      }
+    }
     return true;
   }
 

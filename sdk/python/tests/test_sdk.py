@@ -46,6 +46,20 @@ class BlockingTest(unittest.TestCase):
         with self.assertRaisesRegex(TickarenaError, "^invalid_argument"):
             join_arena("not a link")
 
+    def test_sensors_read_the_own_rover(self):
+        arena = self.join("student")
+        self.assertRaisesRegex(TickarenaError, "range_max=0", arena.enable_sensors, range_max=0)
+        self.assertRaisesRegex(TickarenaError, "enable_sensors", arena.wait_for_reading)
+        arena.enable_sensors([0, math.pi], range_max=0.125)
+        reading = arena.wait_for_reading(timeout_s=TIMEOUT_S)
+        self.assertEqual(reading.rover_id, arena.get_rover().id)
+        self.assertAlmostEqual(reading.x, arena.get_rover().x, delta=0.005)
+        self.assertEqual(reading.ranges, ((0, 0.125), (0, 0.125)))
+        arena.enable_sensors()
+        self.assertEqual(arena.wait_for_reading(timeout_s=TIMEOUT_S).ranges, ())
+        arena.disable_sensors()
+        self.assertIsNone(arena.get_reading())
+
     def test_identity_token_keeps_the_rover(self):
         first = self.join("student")
         second = self.join("student", identity_token=first.identity_token)

@@ -5,6 +5,7 @@ import contextlib
 import json
 import threading
 import time
+from array import array
 from collections.abc import Sequence
 from concurrent.futures import Future
 from typing import Any, TypeVar
@@ -48,6 +49,7 @@ class Connection:
         self.join = join
         self.tick_info = TickInfo(0, "", "")
         self.participant_id = 0
+        self.has_sensors = False
         self._base_url = base_url
         self._lock = threading.RLock()
         self._core = Core(_get_credentials(join))
@@ -84,6 +86,19 @@ class Connection:
                 self._commands[int(number)] = future
                 self._loop.call_soon_threadsafe(self._dispatch_events)
         return future
+
+    def set_sensors(self, angles: Sequence[float] | None, range_max: float = 0) -> None:
+        """Disables the sensors if `angles` is None."""
+        with self._lock:
+            if angles is None:
+                self._core.call("disable_sensors")
+            else:
+                data = array("d", angles).tobytes()
+                if error := self._core.call_for_bytes("enable_sensors", range_max, data, len(data)):
+                    raise TickarenaError(*error.decode().split("\n", 1))
+            self.has_sensors = angles is not None
+            if not self._closure:
+                self._loop.call_soon_threadsafe(self._dispatch_events)
 
     def wait_for_tick(self, tick_count: int) -> "Future[TickInfo]":
         future: Future[TickInfo] = _create_future()

@@ -14,7 +14,9 @@ from .types import (
     Joint,
     JointKind,
     RayHit,
+    SensorReading,
     Shape,
+    TickarenaError,
     TickInfo,
     Vector,
 )
@@ -127,6 +129,25 @@ class Participant(ABC, Generic[_Outcome]):
         hit = rover and self.cast_ray((rover.x, rover.y), rover.angle + angle, range_max, rover.id)
         return hit.distance if hit else range_max
 
+    def enable_sensors(self, angles: Sequence[float] = (), range_max: float = 10) -> None:
+        """Starts exact readings of the rover at every tick, with a ray at each of up to 16 angles.
+
+        The angles are counterclockwise from the rover's heading. `range_max` is at most 100 m.
+        """
+        self._connection.set_sensors(angles, range_max)
+
+    def disable_sensors(self) -> None:
+        self._connection.set_sensors(None)
+
+    def get_reading(self) -> SensorReading | None:
+        """Returns None without a rover, or if the reading is over 6 ticks older than the view."""
+        if not (row := self._connection.run_query("get_reading")):
+            return None
+        tick, rover_id, x, y, angle, velocity_x, velocity_y, angular_velocity, *rays = row
+        ranges = tuple(RayHit(int(ray[0]), ray[1]) for ray in _split_rows(rays, 2))
+        velocities = (velocity_x, velocity_y, angular_velocity)
+        return SensorReading(int(tick), int(rover_id), x, y, angle, *velocities, ranges)
+
     def claim_rover(self) -> _Outcome:
         return self._send_command("claim_rover")
 
@@ -186,6 +207,12 @@ class Participant(ABC, Generic[_Outcome]):
 
     def set_permissions(self, **fields: int) -> _Outcome:
         return self._send_command("set_permissions", **fields)
+
+    def _require_reading(self) -> SensorReading | None:
+        """As get_reading(), but raises TickarenaError if no reading can ever arrive."""
+        if not self._connection.has_sensors:
+            raise TickarenaError("invalid_argument", "wait_for_reading() needs enable_sensors()")
+        return self.get_reading()
 
     @abstractmethod
     def _wrap_future(self, future: "Future[CommandOutcome]") -> _Outcome:

@@ -8,7 +8,7 @@ from typing import Any
 from ._connection import Connection
 from ._http import RETRYABLE_CODES, parse_link, request_join
 from ._participant import Participant
-from .types import CommandOutcome, TickarenaError, TickInfo
+from .types import CommandOutcome, SensorReading, TickarenaError, TickInfo
 
 _RETRY_DELAY_S = 0.5
 
@@ -26,6 +26,16 @@ class Arena(Participant["Future[CommandOutcome]"]):
         """Blocks until the view has advanced. Raises TickarenaError once the client is closed."""
         return self._connection.wait_for_tick(tick_count).result(timeout_s)
 
+    def wait_for_reading(
+        self, tick_count: int = 1, timeout_s: float | None = None
+    ) -> SensorReading:
+        """Blocks for `tick_count` ticks, and then until get_reading() has a result."""
+        deadline = None if timeout_s is None else time.monotonic() + timeout_s
+        self.wait_for_tick(tick_count, timeout_s)
+        while not (reading := self._require_reading()):
+            self.wait_for_tick(1, None if deadline is None else deadline - time.monotonic())
+        return reading
+
     def _wrap_future(self, future: "Future[CommandOutcome]") -> "Future[CommandOutcome]":
         return future
 
@@ -42,6 +52,13 @@ class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
     async def wait_for_tick(self, tick_count: int = 1) -> TickInfo:
         """Waits until the view has advanced. Raises TickarenaError once the client is closed."""
         return await asyncio.wrap_future(self._connection.wait_for_tick(tick_count))
+
+    async def wait_for_reading(self, tick_count: int = 1) -> SensorReading:
+        """Waits for `tick_count` ticks, and then until get_reading() has a result."""
+        await self.wait_for_tick(tick_count)
+        while not (reading := self._require_reading()):
+            await self.wait_for_tick()
+        return reading
 
     def _wrap_future(self, future: "Future[CommandOutcome]") -> "asyncio.Future[CommandOutcome]":
         return asyncio.wrap_future(future)

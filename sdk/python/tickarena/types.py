@@ -65,6 +65,23 @@ class RayHit(NamedTuple):
     distance: float
 
 
+class SensorReading(NamedTuple):
+    """The exact state of this participant's rover after `tick`; velocities are in the world frame.
+
+    `ranges` has one entry per angle. A ray that hits nothing has `body_id` 0 and `range_max`.
+    """
+
+    tick: int
+    rover_id: int
+    x: float
+    y: float
+    angle: float
+    velocity_x: float
+    velocity_y: float
+    angular_velocity: float
+    ranges: tuple[RayHit, ...]
+
+
 class CommandOutcome(NamedTuple):
     """The final outcome of a command.
 

@@ -3,14 +3,15 @@
 import { joinArena } from "tickarena";
 
 const arena = await joinArena(process.argv[2], { claimsRover: true });
+arena.enableSensors({ angles: [-0.6, 0, 0.6], rangeMax: 2 });
+let reading = await arena.waitForReading();
 let distance = 0;
 while (distance < 10) {
-  const start = arena.getRover();
-  const clearance = Math.min(...[-0.6, 0, 0.6].map((angle) => arena.measureRange(angle)));
+  const { x, y, ranges } = reading;
+  const clearance = Math.min(...ranges.map((ray) => ray.distance));
   arena.drive(clearance > 1 ? { left: 2, right: 2 } : { left: -0.8, right: 0.8 });
-  await arena.waitForTick(3);
-  const end = arena.getRover();
-  distance += Math.hypot(end.x - start.x, end.y - start.y);
+  reading = await arena.waitForReading(3);
+  distance += Math.hypot(reading.x - x, reading.y - y);
 }
 console.log(`Drove ${distance.toFixed(1)} m`);
 arena.close();

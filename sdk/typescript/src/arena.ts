@@ -50,6 +50,7 @@ export class Arena extends WorldView {
   private readonly rejoinTimer: ReturnType<typeof setInterval>;
   private newestTick: types.TickInfo = { tick: 0, stateHash: "", viewHash: "", isSnapshot: true };
   private participant = 0;
+  private hasSensors = false;
   private closure?: { error?: TickarenaError };
 
   /** @internal */
@@ -131,6 +132,46 @@ export class Arena extends WorldView {
     const rover = this.getRover();
     const hit = rover && this.castRay(rover, rover.angle + angle, rangeMax, rover.id);
     return hit?.distance ?? rangeMax;
+  }
+
+  /** Starts exact readings of this participant's rover at every tick, or changes their options. */
+  enableSensors({ angles = [], rangeMax = 10 }: types.SensorOptions = {}): void {
+    const [code, message] = this.connection.enableSensors(angles, rangeMax).split("\n");
+    if (code) {
+      throw new TickarenaError(code as types.ErrorCode, message);
+    }
+    this.hasSensors = true;
+  }
+
+  disableSensors(): void {
+    this.connection.disableSensors();
+    this.hasSensors = false;
+  }
+
+  /** The newest reading, unless there is no rover or it is over 6 ticks older than the view. */
+  getReading(): types.SensorReading | undefined {
+    const row = this.runQuery("get_reading");
+    if (row.length === 0) {
+      return undefined;
+    }
+    const [tick, roverId, x, y, angle, velocityX, velocityY, angularVelocity, ...rays] = row;
+    const ranges = Array.from({ length: rays.length / 2 }, (_, index) => ({
+      bodyId: rays[2 * index],
+      distance: rays[2 * index + 1],
+    }));
+    return { tick, roverId, x, y, angle, velocityX, velocityY, angularVelocity, ranges };
+  }
+
+  /** Waits for `tickCount` ticks, and then until getReading() has a result. */
+  async waitForReading(tickCount = 1): Promise<types.SensorReading> {
+    for (let count = tickCount; this.hasSensors; count = 1) {
+      await this.waitForTick(count);
+      const reading = this.getReading();
+      if (reading) {
+        return reading;
+      }
+    }
+    throw new TickarenaError("invalid_argument", "waitForReading() needs enableSensors()");
   }
 
   /** Creates this participant's rover unless it exists. */

@@ -73,6 +73,18 @@ export class Connection {
     this.requestDispatch();
   }
 
+  /** Returns an empty string, or an error code, a line feed and a message. */
+  enableSensors(angles: readonly number[], rangeMax: number): string {
+    this.requestDispatch();
+    const bytes = new Uint8Array(Float64Array.from(angles).buffer);
+    return this.wasm.callForText("enable_sensors", this.client, rangeMax, bytes);
+  }
+
+  disableSensors(): void {
+    this.wasm.call("disable_sensors", this.client);
+    this.requestDispatch();
+  }
+
   /** Returns the id that the events of the command carry. */
   submitCommand(command: string, targetTick: number): number {
     this.requestDispatch();

@@ -73,6 +73,27 @@ export interface RayHit {
   distance: number;
 }
 
+export interface SensorOptions {
+  /** Up to 16 ray directions, counterclockwise from the rover's heading. Default: none. */
+  angles?: readonly number[];
+  /** At most 100 m. Default: 10 m. */
+  rangeMax?: number;
+}
+
+/** The exact state of this participant's rover after `tick`. Velocities are in the world's frame. */
+export interface SensorReading {
+  tick: number;
+  roverId: number;
+  x: number;
+  y: number;
+  angle: number;
+  velocityX: number;
+  velocityY: number;
+  angularVelocity: number;
+  /** One per angle, from the rover's center. A ray that hits nothing has `bodyId` 0 and `rangeMax`. */
+  ranges: RayHit[];
+}
+
 export interface CommandOptions {
   /** The tick at which to apply the command, up to 2 s ahead. Default: the next one. */
   tick?: number;

@@ -1,6 +1,7 @@
 #include "mock_upstream.hpp"
 
 #include "base/assert.hpp"
+#include "protocol/sensor_messages.hpp"
 
 namespace tickarena {
 namespace {
@@ -39,6 +40,14 @@ void MockSequencer::publish_status() {
 
 void MockSequencer::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
   const auto request = parse_message<pb::WatchRequest>(message);
+  for (const pb::ParticipantLookup& lookup : request.participant_lookups()) {
+    if (participant_ids.contains(lookup.subject())) {
+      pb::WatchUpdate update;
+      pb::ParticipantLookup& answer = *update.add_participants() = lookup;
+      answer.set_participant_id(participant_ids[lookup.subject()]);
+      links.network.send(node_id, Channel::kWatch, update);
+    }
+  }
   if (!request.unwatched_arena_ids().empty()) {
     watcher_ids.erase(node_id);
   }
@@ -66,10 +75,24 @@ void MockSimulator::publish_frames() {
       frame.set_replica_id(replica_id.value);
       frame.set_frame(stream_.frames[next_tick.value] + divergence);
       frame.set_closed_at_ns(to_nanoseconds(stream_.closing_times[next_tick.value] + clock_offset));
+      add_readings(node_id, next_tick, frame);
     }
     links_.network.send(node_id, Channel::kFrame, message);
   }
   links_.network.flush();
+}
+
+void MockSimulator::add_readings(NodeId node_id, Tick tick, pb::ReplicaFrame& frame) const {
+  if (!sensor_sets.contains(node_id)) {
+    return;
+  }
+  for (const pb::Sensor& sensor : sensor_sets.at(node_id).sensors()) {
+    pb::ReplicaReading& reading = *frame.add_readings();
+    reading.set_key(sensor.key());
+    reading.set_tick(tick.value);
+    reading.set_payload(protocol::encode_rover_state(
+        {.tick = tick, .rover_id = {sensor.participant_id()}, .x = reading_error}));
+  }
 }
 
 void MockSimulator::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
@@ -83,10 +106,16 @@ void MockSimulator::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
   for (const pb::FrameSubscribe& subscribe : requests.subscribes()) {
     if (subscribe.replica_id() == replica_id.value) {
       subscriptions[node_id] = Tick{subscribe.next_tick()};
+      sensor_sets.erase(node_id);
     } else {
       pb::FrameSource& source = *reply.mutable_deliveries()->add_ended_subscriptions();
       source.set_arena_id(subscribe.arena_id());
       source.set_replica_id(subscribe.replica_id());
+    }
+  }
+  for (const pb::SensorSet& sensor_set : requests.sensor_sets()) {
+    if (sensor_set.source().replica_id() == replica_id.value) {
+      sensor_sets[node_id] = sensor_set;
     }
   }
   for (const pb::FrameSource& source : requests.snapshot_requests()) {

@@ -49,6 +49,8 @@ class MockSequencer final : private PeerHandler {
 
   NodeLinks& links;
   std::set<NodeId> watcher_ids;
+  /// By subject.
+  std::map<std::string, uint32_t> participant_ids;
 
  private:
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
@@ -72,10 +74,15 @@ class MockSimulator final : private PeerHandler {
   int snapshot_count = 0;
   /// The next tick of each subscribed router.
   std::map<NodeId, Tick> subscriptions;
+  std::map<NodeId, pb::SensorSet> sensor_sets;
+  /// The `x` of every reading.
+  int32_t reading_error = 0;
 
  private:
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
   void on_peer_disconnected(NodeId node_id, CloseReason reason) override;
+  /// A reading holds only its tick and, as the rover id, the participant id.
+  void add_readings(NodeId node_id, Tick tick, pb::ReplicaFrame& frame) const;
 
   NodeLinks& links_;
   const Simulation& simulation_;

@@ -41,6 +41,7 @@ class RecordingViewer final : private WebSocketHandler {
   uint64_t lag_ticks_max = 0;
   std::vector<protocol::SnapshotReason> snapshot_reasons;
   std::vector<protocol::StreamState> states;
+  std::vector<protocol::RoverState> readings;
   std::optional<protocol::ProbeAnswer> probe_answer;
   std::optional<ErrorCode> error_code;
   std::optional<std::string> redirect_url;
@@ -78,6 +79,10 @@ class RecordingViewer final : private WebSocketHandler {
     ASSERT_TRUE(!header || tick >= header->tick);
     header = view->get_header();
     snapshot_reasons.push_back(snapshot.reason);
+  }
+
+  void record(const protocol::SensorReading& reading) {
+    readings.push_back(protocol::decode_rover_state(reading.payload).value());
   }
 
   void record(const protocol::StreamStatus& status) { states.push_back(status.state); }

@@ -88,7 +88,7 @@ pb::NodeEntry& RouterFixture::get_map_entry(NodeId node_id) {
 
 RecordingViewer& RouterFixture::connect_viewer(const ViewerOptions& options) {
   const std::string token =
-      sign_token({options.role, kArenaId, "subject",
+      sign_token({options.role, kArenaId, options.subject,
                   viewer_environment_->get_wall_time() +
                       std::chrono::floor<std::chrono::seconds>(options.token_lifetime)});
   protocol::Subscribe subscribe{.token = token};

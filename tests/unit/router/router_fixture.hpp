@@ -15,6 +15,7 @@ struct ViewerOptions {
   NodeId router_id{21};
   std::optional<view::FrameHeader> resume_from;
   Duration token_lifetime = 1h;
+  std::string subject = "subject";
 };
 
 /// Real routers between a mock upstream and recording viewers, on a simulated network. The arena

@@ -157,6 +157,19 @@ void FakeRouter::request_snapshot(ArenaId arena_id, ReplicaId replica_id) {
   network_.send(kSimulatorNodeId, Channel::kFrame, message);
 }
 
+void FakeRouter::set_sensor(ArenaId arena_id, ReplicaId replica_id, ParticipantId participant_id,
+                            int32_t range_max) {
+  pb::FrameMessage message;
+  pb::SensorSet& sensor_set = *message.mutable_requests()->add_sensor_sets();
+  set_source(*sensor_set.mutable_source(), arena_id, replica_id);
+  pb::Sensor& sensor = *sensor_set.add_sensors();
+  sensor.set_key(participant_id.value);
+  sensor.set_participant_id(participant_id.value);
+  sensor.set_range_max(range_max);
+  sensor.add_ray_angles(0);
+  network_.send(kSimulatorNodeId, Channel::kFrame, message);
+}
+
 void FakeRouter::on_peer_message(NodeId /*node_id*/, Channel /*channel*/, ByteView bytes) {
   pb::FrameMessage message;
   ASSERT_TRUE(message.ParseFromString(Bytes(bytes)));

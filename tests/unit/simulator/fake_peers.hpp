@@ -70,6 +70,9 @@ class FakeRouter final : PeerHandler {
   void subscribe(ArenaId arena_id, ReplicaId replica_id, Tick next_tick);
   void unsubscribe(ArenaId arena_id, ReplicaId replica_id);
   void request_snapshot(ArenaId arena_id, ReplicaId replica_id);
+  /// Asks for one sensor with a forward ray. Its key is the participant id.
+  void set_sensor(ArenaId arena_id, ReplicaId replica_id, ParticipantId participant_id,
+                  int32_t range_max);
 
   /// All deliveries, merged.
   pb::FrameDeliveries received;

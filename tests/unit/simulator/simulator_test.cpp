@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "fake_peers.hpp"
+#include "simulator/rover_sensor.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {
@@ -139,6 +140,38 @@ class SimulatorRole : public testing::Test {
   Term term_;
   uint32_t command_count_max_ = 3;
 };
+
+TEST_F(SimulatorRole, SensorsReadEveryTickOfTheirSubscriptionAndChangeNoHash) {
+  assign_replicas();
+  run_ticks(100);
+  const world::World& world = get_log().arena.get_producer().get_world();
+  ASSERT_GT(world.get_ownership().rovers.get_size(), 0);
+  const ParticipantId participant_id = world.get_ownership().rovers.get_entries().front().key;
+  router_->subscribe(kArenaId, ReplicaId{1}, Tick{101});
+  router_->set_sensor(kArenaId, ReplicaId{1}, participant_id, protocol::kSensorRangeMax);
+  simulation_.run_for(10ms);
+  std::vector<Bytes> expected_payloads;
+  for (int index = 0; index < 40; ++index) {
+    run_ticks(1);
+    expected_payloads.push_back(protocol::encode_rover_state(
+        measure_rover(world, participant_id, {protocol::kSensorRangeMax, {0}})));
+  }
+  expect_all_verified();
+  // A new subscription gets the retained frames without readings, and has no sensors.
+  router_->subscribe(kArenaId, ReplicaId{1}, Tick{101});
+  simulation_.run_for(10ms);
+  run_ticks(5);
+  router_->set_sensor(kArenaId, ReplicaId{1}, participant_id, -1);
+  run_ticks(5);
+  std::vector<Bytes> payloads;
+  for (const pb::ReplicaFrame& frame : router_->received.frames()) {
+    for (const pb::ReplicaReading& reading : frame.readings()) {
+      payloads.push_back(reading.payload());
+    }
+  }
+  EXPECT_EQ(payloads, expected_payloads);
+  EXPECT_GE(take_frame_ticks().size(), 80);
+}
 
 TEST_F(SimulatorRole, PublishesFramesAndHashesOfEveryTick) {
   assign_replicas();
