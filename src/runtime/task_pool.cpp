@@ -16,10 +16,13 @@ constexpr size_t kBackgroundThreadCountMax = 4;
 TaskPool::TaskPool(std::string thread_name, size_t thread_count_max, int niceness)
     : thread_name_(std::move(thread_name)),
       thread_count_max_(thread_count_max),
-      niceness_(niceness) {}
+      niceness_(niceness) {
+  sem_init(&wake_ups_, 0, 0);
+}
 
 TaskPool::~TaskPool() {
   stop();
+  sem_destroy(&wake_ups_);
 }
 
 void TaskPool::submit(Instant deadline, Task task) {
@@ -33,7 +36,7 @@ void TaskPool::submit(Instant deadline, Task task) {
       threads_.emplace_back([this] { run_worker(); });
     }
   }
-  has_work_.notify_one();
+  sem_post(&wake_ups_);
 }
 
 void TaskPool::stop() {
@@ -41,7 +44,9 @@ void TaskPool::stop() {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
   }
-  has_work_.notify_all();
+  for (size_t count = threads_.size(); count > 0; --count) {
+    sem_post(&wake_ups_);
+  }
   threads_.clear();
   tasks_.clear();
 }
@@ -53,7 +58,10 @@ void TaskPool::run_worker() {
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_thread_count_;
-    has_work_.wait(lock, [this] { return is_stopped_ || !tasks_.empty(); });
+    lock.unlock();
+    while (sem_wait(&wake_ups_) != 0) {  // Interrupted by a signal.
+    }
+    lock.lock();
     --idle_thread_count_;
     if (is_stopped_) {
       return;

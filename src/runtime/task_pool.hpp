@@ -1,6 +1,7 @@
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <map>
 #include <mutex>
 #include <string>
@@ -30,7 +31,9 @@ class TaskPool {
   const size_t thread_count_max_;
   const int niceness_;
   std::mutex mutex_;
-  std::condition_variable has_work_;
+  /// One per task, and one per thread at the end. Not a condition variable: signalling one in glibc
+  /// 2.36 can block the event loop until an earlier-woken, low-priority worker gets a CPU.
+  sem_t wake_ups_{};
   std::multimap<Instant, Task> tasks_;
   std::vector<std::jthread> threads_;
   size_t idle_thread_count_ = 0;
