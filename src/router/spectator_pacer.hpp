@@ -21,9 +21,10 @@ class SpectatorPacer {
   static constexpr Duration kCycleMax = 60ms;
 
   /// Records that updates took `delay` from the router's main loop to this one.
-  void record_delay(Duration delay, uint32_t router_viewer_count) {
+  void record_delay(Duration delay, uint32_t router_spectator_count) {
     cycle_ += delay > kLateDelay ? kCycleIncrease : -kCycleIncrease / 200;
-    cycle_ = std::clamp(cycle_, {}, std::min(kCycleMax, router_viewer_count * kCyclePerViewerMax));
+    cycle_ =
+        std::clamp(cycle_, {}, std::min(kCycleMax, router_spectator_count * kCyclePerSpectatorMax));
   }
 
   /// Records a write to one of the loop's `spectator_count` spectators.
@@ -36,7 +37,7 @@ class SpectatorPacer {
  private:
   static constexpr Duration kCycleIncrease = 8ms;
   /// Delaying a small audience would free no CPU.
-  static constexpr Duration kCyclePerViewerMax = 20us;
+  static constexpr Duration kCyclePerSpectatorMax = 20us;
 
   Duration cycle_{};
   Instant next_write_at_ = Instant::min();

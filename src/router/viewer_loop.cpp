@@ -54,7 +54,10 @@ Result<void> ViewerLoop::listen(const RouterOptions& options, bool shares_addres
 }
 
 void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at) {
-  fan_out_.get_pacer().record_delay(environment_.get_time() - posted_at, quota_.get_count());
+  // Viewers are spread evenly over the loops, so this loop's share of spectators is the router's.
+  const auto router_spectator_count = static_cast<uint32_t>(
+      uint64_t{quota_.get_count()} * spectator_count_ / std::max<size_t>(viewers_.size(), 1));
+  fan_out_.get_pacer().record_delay(environment_.get_time() - posted_at, router_spectator_count);
   for (const auto& [arena_id, event] : updates) {
     const auto found = audiences_.find(arena_id);
     if (found == audiences_.end()) {
