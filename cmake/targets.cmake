@@ -25,6 +25,10 @@ function(tickarena_add_library name)
   set_target_properties(tickarena_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(tickarena_${name} PUBLIC ${include_directory})
   target_link_libraries(tickarena_${name} PUBLIC ${ARGN})
+  # These instantiate large template libraries and are on no hot path: -O1 shortens the build.
+  if(name MATCHES "^(api_client|cli|config|controller|local_cluster)$")
+    target_compile_options(tickarena_${name} PRIVATE -O1)
+  endif()
 endfunction()
 
 # Defines the GoogleTest executable `<name>_test` from the .cpp files of the current directory and

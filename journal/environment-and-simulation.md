@@ -104,3 +104,14 @@ Reading the code found four bugs. Each has a test that failed before its fix.
 | Pings, pongs and empty fragments bypassed every rate limit | Simulated clients are well behaved |
 | One student's repeated opens used all 256 history reads of a partition, so other reads were refused | The same |
 | After one transient read error, a member never read that blob again until it restarted | The simulated disk has no read errors in whole-system runs |
+
+## Sweeps
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 6048280 | 100,000 to 159,999 | One failure. Seed 143078: while an arena was stalled, each resend of a command was charged to the rate limit again. |
+| 90c89f6 | 1,000,000 to 1,103,999 | No failure in 53.1 million acknowledged commands and 232 million frames; 106 rare branches reached. Two minutes on 320 cores. |
+
+Rarest branches in the second sweep: periodic snapshots for a slow viewer and a simulator's fetch retry
+(1 run each), a lagging replica (3), a slow viewer's resync (50). Suspension, forced recovery and
+session eviction are not reached; scenario tests cover them. The sweep has no experiments or sensors.

@@ -53,3 +53,19 @@ The fix merges into a kept submessage, uses two vectors that normally hold one e
 main loop's ring slightly the longest. Timers also skip feeds that released a frame within the last
 tick. Together, with 500 arenas per router, the loop went from 0.36 to 0.18 cores (one `perf` sample
 of 3 s each); I did not measure the four changes apart.
+
+## On an idle machine
+
+One run each at 13f2e77, 32 cores, generators on the same machine, with pacing:
+
+| Run | Router cores | Student p99 | Spectator p99 | Commit p99 / max |
+|---|---|---|---|---|
+| `hot_arena` | 7.2 | 21.8 ms | 56 ms | 2.9 / 6.2 ms |
+| `--router-cores 4` | 3.7 | 23.1 ms | 75 ms | 2.2 / 6.4 ms |
+| `--tls --router-cores 6` | 5.8 | 23.4 ms | 86 ms | 1.9 / 23.7 ms |
+
+Before pacing, unconfined `hot_arena` had a student p99 of 49 ms, but on a host that was short of CPU,
+so that is no evidence for pacing. `router_crash` had 14,039 viewers live again in 2.1 s, with other
+students at a p99 of 43 ms (36 ms in one run before pacing). In `school_day`, the cheaper verifying
+loop and four routers instead of two took the p50 from acknowledgement to view from 1,520 to 35 ms;
+student p99 is 156 ms, with 27 of the 32 cores in use, 9 of them by the generator.

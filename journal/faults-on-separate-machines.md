@@ -37,3 +37,11 @@ packets per second all entered one host. With 110 clients on the same cluster, s
 29.6 ms (wait and transit 22.2, commit 6.3, acknowledgement to view 5.8). The generator host had
 retransmitted 85,000 segments by then, so the tunnel's packet rate is the likely limit; this was not
 isolated further. Larger runs need generators beside the routers.
+
+## Ten minutes without a fault
+
+Commit a32574f on nine machines, with ext4 disks: 101 arenas, 250 students at 30 commands/s, 610 s.
+All 13 partitions stayed in term 1, and all 4,557,891 commands were acknowledged. Student p99 was
+33.9 ms in the busy arena (4,600 bodies, 150 students) and 31.1 ms in the others; commit p99 6.0 ms,
+maximum 68 ms. The same test on one shared development machine had elections whenever its disk
+stalled for more than a second, which is the intended response.

@@ -44,4 +44,4 @@ and each fetched its scene and history from the leaders' event loops. I suspecte
 could not confirm it: on the busy machine that I had, the generator itself ran 70 to 260 ms late.
 Replacements for arenas that still have two replicas are now 8 ms apart per sequencer. The cost is a
 longer time with two replicas: about 6 s for 2,000 arenas on three sequencers (derived). The gain is
-not measured.
+not measured here; simulator-loss-gap.md has the later measurement, which showed none.
