@@ -44,6 +44,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "timeout";
     case ErrorCode::kConflict:
       return "conflict";
+    case ErrorCode::kTokenRevoked:
+      return "token_revoked";
   }
   return "unknown";
 }

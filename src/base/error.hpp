@@ -33,6 +33,7 @@ enum class ErrorCode : uint8_t {
   kIoError = 18,
   kTimeout = 19,
   kConflict = 20,
+  kTokenRevoked = 21,
 };
 
 /// Returns the stable snake_case name of `code`, or "unknown" for a value outside the enum.

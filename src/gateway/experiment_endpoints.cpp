@@ -70,13 +70,13 @@ void HttpApi::find_experiment(const CallPointer& call,
           return;
         }
         for (const pb::Experiment& experiment : response->experiment_list().experiments()) {
-          if (experiment.experiment_id() == call->experiment_id) {
+          if (experiment.experiment_id() == call->item_id) {
             on_found(experiment);
             return;
           }
         }
         call->respond(make_error(ErrorCode::kNotFound, "arena_id={} has no experiment_id={}",
-                                 call->arena_id, call->experiment_id));
+                                 call->arena_id, call->item_id));
       });
 }
 

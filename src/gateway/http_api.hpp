@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "auth/token.hpp"
 #include "gateway/arena_requester.hpp"
@@ -15,8 +16,33 @@ inline constexpr std::string_view kCommandPath = "/v1/commands";
 /// The endpoints under /v1 (docs/http-api.md). The route table states who may call each one, and
 /// no endpoint runs before that is checked.
 class HttpApi {
+  struct Call;
+  using CallPointer = std::shared_ptr<Call>;
+
  public:
   using Responder = std::function<void(Result<HttpResponse> response)>;
+
+  /// What a token must open, besides having the route's role.
+  enum class Scope {
+    /// The token is an admin's or a teacher's account token.
+    kAccount,
+    /// The token names the arena, or is an admin's, or is the account token of the arena's owner.
+    kArena,
+    /// As kArena, but a token that names the arena does not suffice.
+    kOwnedArena,
+  };
+
+  struct Route {
+    std::string_view method;
+    /// Placeholders are integers: `{id}` is the arena id, and any other one is Call::item_id.
+    std::string_view path;
+    Role role;
+    Scope scope;
+    Result<void> (HttpApi::*endpoint)(const CallPointer& call);
+    size_t body_bytes_max = 4 << 10;
+  };
+
+  [[nodiscard]] static std::span<const Route> get_routes();
 
   HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
           const TokenAuthority& authority);
@@ -27,19 +53,17 @@ class HttpApi {
   void handle_request(HttpRequest request, Responder respond);
 
  private:
-  struct Route;
   struct Call {
     const Route* route;
     TokenClaims claims;
     /// These two are set unless the route's scope is kAccount.
     ArenaId arena_id;
     pb::ArenaDescription arena;
-    /// Set if the path names an experiment.
-    uint64_t experiment_id = 0;
+    /// Set if the path names an experiment, a link or another item.
+    uint64_t item_id = 0;
     HttpRequest request;
     Responder respond;
   };
-  using CallPointer = std::shared_ptr<Call>;
 
   /// Finds the route and checks everything but ownership, which only the leader knows.
   [[nodiscard]] Result<Call> authorize_request(const HttpRequest& request) const;
@@ -81,5 +105,7 @@ class HttpApi {
   PartitionSelector partition_selector_;
   size_t creation_count_ = 0;
 };
+
+[[nodiscard]] tl::unexpected<Error> make_no_partition_error();
 
 }  // namespace tickarena

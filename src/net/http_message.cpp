@@ -47,6 +47,7 @@ unsigned get_http_status(ErrorCode code) {
       return 400;
     case ErrorCode::kUnauthenticated:
     case ErrorCode::kTokenExpired:
+    case ErrorCode::kTokenRevoked:
       return 401;
     case ErrorCode::kPermissionDenied:
       return 403;

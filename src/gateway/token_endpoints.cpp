@@ -1,0 +1,88 @@
+// The members of HttpApi that issue tokens.
+#include <algorithm>
+
+#include "gateway/api_requests.hpp"
+#include "gateway/api_responses.hpp"
+#include "gateway/http_api.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr std::string_view kViewPath = "/v1/view";
+constexpr size_t kCommandUrlCountMax = 4;
+
+}  // namespace
+
+Result<void> HttpApi::create_link(const CallPointer& call) {
+  Result<TokenClaims> claims =
+      api::parse_link_request(call->request.body, environment_.get_wall_time());
+  TICKARENA_RETURN_IF_ERROR(claims);
+  claims->arena_id = call->arena_id;
+  if (call->claims.role != Role::kAdmin) {
+    claims->expires_at = std::min(claims->expires_at, call->claims.expires_at);
+  }
+  return respond_with_token(call, *claims);
+}
+
+Result<void> HttpApi::create_token(const CallPointer& call) {
+  const Result<TokenClaims> claims =
+      api::parse_token_request(call->request.body, environment_.get_wall_time());
+  TICKARENA_RETURN_IF_ERROR(claims);
+  return respond_with_token(call, *claims);
+}
+
+Result<void> HttpApi::respond_with_token(const CallPointer& call, const TokenClaims& claims) {
+  const Result<std::string> token = authority_.sign_token(claims);
+  TICKARENA_RETURN_IF_ERROR(token);
+  call->respond(api::make_token_response(*token, claims, cluster_.get_description().client_url()));
+  return {};
+}
+
+Result<void> HttpApi::join_arena(const CallPointer& call) {
+  api::JoinResult result{.claims = call->claims,
+                         .arena_name = call->arena.name(),
+                         .gateway_urls = select_command_urls(),
+                         .router_urls = router_selector_.select_routers(
+                             cluster_.get_map(), call->arena_id,
+                             call->claims.role == Role::kSpectator, environment_.get_time())};
+  if (result.router_urls.empty()) {
+    return make_error(ErrorCode::kUnavailable, "the cluster has no router");
+  }
+  for (std::string& url : result.router_urls) {
+    url += kViewPath;
+  }
+  result.claims.role = std::min(result.claims.role, Role::kTeacher);
+  result.claims.arena_id = call->arena_id;
+  if (result.claims.subject.empty()) {
+    result.claims.subject = "guest-" + generate_identifier();
+  }
+  const Result<std::string> token = authority_.sign_token(result.claims);
+  TICKARENA_RETURN_IF_ERROR(token);
+  result.token = *token;
+  call->respond(api::make_join_response(result));
+  return {};
+}
+
+std::vector<std::string> HttpApi::select_command_urls() {
+  // This gateway is first, because the client has just reached it; live ones follow at random.
+  const pb::NodeDescription& own = cluster_.get_description();
+  std::vector<std::tuple<int, uint64_t, std::string_view>> gateways = {{0, 0, own.client_url()}};
+  for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
+    const pb::NodeDescription& other = node.description();
+    if (other.role() == pb::NODE_ROLE_GATEWAY && other.node_id() != own.node_id()) {
+      gateways.emplace_back(node.is_alive() ? 1 : 2, environment_.generate_random(),
+                            other.client_url());
+    }
+  }
+  std::ranges::sort(gateways);
+  gateways.resize(std::min(gateways.size(), kCommandUrlCountMax));
+  std::vector<std::string> urls;
+  for (auto [rank, tie_breaker, url] : gateways) {
+    constexpr std::string_view kHttpScheme = "http";
+    url.remove_prefix(std::min(url.size(), kHttpScheme.size()));
+    urls.push_back(fmt::format("ws{}{}", url, kCommandPath));
+  }
+  return urls;
+}
+
+}  // namespace tickarena
