@@ -74,6 +74,10 @@ class CommandLine {
 
   void add_report_options(CLI::App& command) {
     command.add_option("--report", run_.report.report_file, "Output file (JSON)")->required();
+    add_history_option(command);
+  }
+
+  void add_history_option(CLI::App& command) {
     command.add_option("--history", run_.report.history_directory,
                        "Directory for each arena's log and what its clients sent and received");
   }
@@ -105,8 +109,7 @@ class CommandLine {
   void add_prepare_command() {
     CLI::App& command = add_command(
         "prepare", "Create a workload's arenas on an existing cluster, for several hosts", [this] {
-          const GeneratorCapacity capacity{host_count_, host_count_ * cores_per_host_,
-                                           get_open_file_limit()};
+          const GeneratorCapacity capacity{host_count_, cores_per_host_, get_open_file_limit()};
           return to_verdict(prepare_plan(run_.workload_file, run_.existing_cluster, capacity,
                                          generator_.plan_file));
         });
@@ -122,9 +125,10 @@ class CommandLine {
 
   void add_generator_commands() {
     CLI::App& generate = add_command("generate", "Run one host's share of a plan", [this] {
-      return to_verdict(generate_load(generator_, index_));
+      return to_verdict(generate_load(generator_, index_, run_.report.history_directory));
     });
     generate.add_option("--host-index", index_, "From 0")->required();
+    add_history_option(generate);
     CLI::App& shard = add_command("shard", "Run one generator process",
                                   [this] { return to_verdict(run_shard(generator_, index_)); });
     shard.group("")->add_option("--index", index_)->required();
@@ -135,16 +139,21 @@ class CommandLine {
                        "Start of the run in seconds since 1970; the same on every host")
           ->check(CLI::Range(0.0, 4e9))
           ->required();
+      command
+          ->add_option("--gateway-url", generator_.pinned_urls.gateway_urls,
+                       "Use only these command WebSockets; repeatable")
+          ->allow_extra_args(false);
+      command
+          ->add_option("--router-url", generator_.pinned_urls.router_urls,
+                       "Use only these view WebSockets; repeatable")
+          ->allow_extra_args(false);
     }
   }
 
   void add_report_command() {
     CLI::App& command =
-        add_command("report", "Merge the records of all hosts and check the promises", [this] {
-          return load_plan(generator_.plan_file).and_then([this](const Plan& plan) {
-            return write_report(plan, generator_.record_directory, {}, run_.report);
-          });
-        });
+        add_command("report", "Merge the records of all hosts and check the promises",
+                    [this] { return report_hosts(generator_, run_.report); });
     add_plan_options(command);
     add_report_options(command);
   }

@@ -4,10 +4,12 @@
 
 #include <cstdlib>
 #include <fstream>
+#include <thread>
 
 #include "bench/cluster_access.hpp"
 #include "bench/cluster_sizing.hpp"
 #include "bench/fault_injector.hpp"
+#include "bench/host_record.hpp"
 #include "config/text_file.hpp"
 
 namespace tickarena::bench {
@@ -20,6 +22,7 @@ constexpr size_t kSetupThreadCount = 16;
 /// Time for the generators to start and build their clients.
 constexpr double kStartDelayS = 1;
 constexpr Duration kSupervisionInterval = 100ms;
+constexpr Duration kHostEndSkew = 1s;
 constexpr Duration kLoadPollTimeout = 500ms;
 
 struct WorkloadFile {
@@ -33,7 +36,7 @@ Result<WorkloadFile> load_workload(const fs::path& path, bool is_cluster_local) 
   Result<Workload> workload = parse_workload(*text);
   TICKARENA_RETURN_IF_ERROR(workload);
   if (!is_cluster_local && !workload->faults.empty()) {
-    spdlog::warn("faults are not injected into an existing cluster; cause them yourself");
+    spdlog::warn("faults are not injected into an existing cluster; cause them on schedule");
   }
   return WorkloadFile{std::move(*text), std::move(*workload)};
 }
@@ -98,7 +101,15 @@ class BenchmarkRun {
     TICKARENA_RETURN_IF_ERROR(
         drive_cluster(*plan, endpoint, {plan_file, directory_, get_unix_time_s() + kStartDelayS}));
     spdlog::info("checking the records against the logs");
-    return write_report(*plan, directory_, std::move(observations_), options_.report);
+    const auto shards = load_records(*plan, 0, directory_);
+    TICKARENA_RETURN_IF_ERROR(shards);
+    RunSummary summary =
+        summarize_shards(plan->workload, *shards,
+                         cluster_ ? observations_.faults : get_planned_faults(plan->workload));
+    summarize_arenas(
+        *plan, *shards, [](size_t) { return true; }, options_.report.history_directory, summary);
+    return write_report(plan->workload, summary, std::move(observations_),
+                        options_.report.report_file);
   }
 
  private:
@@ -196,7 +207,8 @@ Result<void> prepare_plan(const fs::path& workload_file, const ExistingCluster& 
   return create_plan(*file, cluster, capacity, /*is_cluster_local=*/false, plan_file);
 }
 
-Result<void> generate_load(const GeneratorOptions& options, uint32_t host_index) {
+Result<void> generate_load(const GeneratorOptions& options, uint32_t host_index,
+                           const fs::path& history_directory) {
   const Result<Plan> plan = load_plan(options.plan_file);
   TICKARENA_RETURN_IF_ERROR(plan);
   if (host_index >= plan->message.host_count()) {
@@ -212,7 +224,19 @@ Result<void> generate_load(const GeneratorOptions& options, uint32_t host_index)
   TICKARENA_RETURN_IF_ERROR(generators);
   const auto runtime = Runtime::create({});
   TICKARENA_RETURN_IF_ERROR(runtime);
-  return await_generators(**runtime, *generators);
+  TICKARENA_RETURN_IF_ERROR(await_generators(**runtime, *generators));
+  // The checks load the cluster, so they wait for clients of other hosts that are still draining.
+  std::this_thread::sleep_for(kHostEndSkew);
+  return write_host_record(*plan, host_index, options.record_directory, history_directory);
+}
+
+Result<bool> report_hosts(const GeneratorOptions& options, const ReportOptions& report_options) {
+  const Result<Plan> plan = load_plan(options.plan_file);
+  TICKARENA_RETURN_IF_ERROR(plan);
+  const Result<RunSummary> summary =
+      merge_host_records(*plan, options.record_directory, report_options.history_directory);
+  TICKARENA_RETURN_IF_ERROR(summary);
+  return write_report(plan->workload, *summary, {}, report_options.report_file);
 }
 
 }  // namespace tickarena::bench

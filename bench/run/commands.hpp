@@ -6,6 +6,7 @@
 
 #include "bench/generator.hpp"
 #include "bench/report.hpp"
+#include "bench/shard_assignment.hpp"
 
 namespace tickarena::bench {
 
@@ -40,7 +41,12 @@ struct RunOptions {
                                         const GeneratorCapacity& capacity,
                                         const std::filesystem::path& plan_file);
 
-/// Runs one host's share of a plan, and writes its records.
-[[nodiscard]] Result<void> generate_load(const GeneratorOptions& options, uint32_t host_index);
+/// Runs one host's share of a plan, and writes the host's record.
+[[nodiscard]] Result<void> generate_load(const GeneratorOptions& options, uint32_t host_index,
+                                         const std::filesystem::path& history_directory);
+
+/// Reports on the records of all hosts. Returns whether the run passed.
+[[nodiscard]] Result<bool> report_hosts(const GeneratorOptions& options,
+                                        const ReportOptions& report_options);
 
 }  // namespace tickarena::bench

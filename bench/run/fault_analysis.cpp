@@ -135,6 +135,25 @@ void add_unaffected_latency(std::span<const pb::ShardRecord> shards, FaultEffect
 
 }  // namespace
 
+void FaultEffects::merge_effects(const FaultEffects& other) {
+  recovered_at = std::max(recovered_at, other.recovered_at);
+  student_gap_max = std::max(student_gap_max, other.student_gap_max);
+  spectator_gap_max = std::max(spectator_gap_max, other.spectator_gap_max);
+  displaced_viewer_count += other.displaced_viewer_count;
+  unaffected_student_latency_us.merge_samples(other.unaffected_student_latency_us);
+}
+
+std::vector<InjectedFault> get_planned_faults(const Workload& workload) {
+  std::vector<InjectedFault> faults;
+  faults.reserve(workload.faults.size());
+  for (const Fault& fault : workload.faults) {
+    faults.push_back({.fault = fault,
+                      .started_at = fault.at,
+                      .ended_at = fault.duration ? fault.at + *fault.duration : workload.duration});
+  }
+  return faults;
+}
+
 void add_view_latency(const pb::CommandRecord& command, Histogram& histogram_us) {
   if (command.seen_us() == 0) {
     histogram_us.add_miss();

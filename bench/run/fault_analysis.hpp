@@ -20,6 +20,9 @@ struct InjectedFault {
 
 /// What clients noticed of a fault. docs/benchmark.md defines the fields.
 struct FaultEffects {
+  /// Adds what the clients of another host noticed.
+  void merge_effects(const FaultEffects& other);
+
   InjectedFault injected;
   Duration recovered_at{};
   Duration student_gap_max{};
@@ -27,6 +30,9 @@ struct FaultEffects {
   size_t displaced_viewer_count = 0;
   Histogram unaffected_student_latency_us;
 };
+
+/// Returns the faults of `workload` as if each had been caused on schedule.
+[[nodiscard]] std::vector<InjectedFault> get_planned_faults(const Workload& workload);
 
 /// Adds the time from when `command` was due until its sender saw it, or a miss.
 void add_view_latency(const pb::CommandRecord& command, Histogram& histogram_us);

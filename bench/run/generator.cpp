@@ -50,8 +50,8 @@ void sample_timer_lateness(ShardContext& shard, Duration due) {
   }
 }
 
-Result<void> run_clients(const Plan& plan, size_t shard_index, Instant start,
-                         pb::ShardRecord& record) {
+Result<void> run_clients(const Plan& plan, size_t shard_index, const NodeUrls& pinned_urls,
+                         Instant start, pb::ShardRecord& record) {
   const auto runtime = Runtime::create(make_runtime_options(plan, shard_index));
   TICKARENA_RETURN_IF_ERROR(runtime);
   Environment& environment = (*runtime)->get_environment();
@@ -59,7 +59,7 @@ Result<void> run_clients(const Plan& plan, size_t shard_index, Instant start,
   const auto& urls = plan.message.gateway_urls();
   GatewayApi api(environment, {urls.begin(), urls.end()}, kJoinTimeout);
   RunClock clock(environment, start);
-  ShardContext shard{plan.workload, host, api, clock, record};
+  ShardContext shard{plan.workload, host, api, clock, record, pinned_urls};
 
   size_t finished_count = 0;
   std::vector<std::unique_ptr<ClientBlock>> blocks;
@@ -153,9 +153,10 @@ Result<void> run_shard(const GeneratorOptions& options, size_t shard_index) {
   std::future<ResourceUse> own_use =
       std::async(std::launch::async, measure_own_use, std::cref(plan->workload), start);
   pb::ShardRecord record;
-  TICKARENA_RETURN_IF_ERROR(plan->message.shards(static_cast<int>(shard_index)).runs_replays()
-                                ? run_replays(*plan, start, record)
-                                : run_clients(*plan, shard_index, start, record));
+  TICKARENA_RETURN_IF_ERROR(
+      plan->message.shards(static_cast<int>(shard_index)).runs_replays()
+          ? run_replays(*plan, start, record)
+          : run_clients(*plan, shard_index, options.pinned_urls, start, record));
   const ResourceUse use = own_use.get();
   record.set_cpu_cores(use.cpu_cores);
   record.set_rss_mib(use.rss_mib);
@@ -169,16 +170,28 @@ Result<GeneratorProcesses> GeneratorProcesses::start(const Plan& plan,
                                                      uint32_t host_index,
                                                      const std::vector<int>& cpu_affinity) {
   GeneratorProcesses generators;
-  for (int index = static_cast<int>(host_index); index < plan.message.shards_size();
-       index += static_cast<int>(plan.message.host_count())) {
+  std::vector<std::string> arguments = {get_executable_directory() / "tickarena-bench",
+                                        "shard",
+                                        options.plan_file,
+                                        "--records",
+                                        options.record_directory,
+                                        "--start-at",
+                                        fmt::format("{:.6f}", options.start_unix_time_s)};
+  for (const std::string& url : options.pinned_urls.gateway_urls) {
+    arguments.push_back("--gateway-url=" + url);
+  }
+  for (const std::string& url : options.pinned_urls.router_urls) {
+    arguments.push_back("--router-url=" + url);
+  }
+  arguments.emplace_back();
+  for (int index = 0; index < plan.message.shards_size(); ++index) {
+    if (plan.message.shards(index).host_index() != host_index) {
+      continue;
+    }
+    arguments.back() = fmt::format("--index={}", index);
     const auto log_file = get_record_path(options.record_directory, index).replace_extension("log");
     auto child = ChildProcess::spawn(
-        {.arguments = {get_executable_directory() / "tickarena-bench", "shard", options.plan_file,
-                       "--records", options.record_directory, "--start-at",
-                       fmt::format("{:.6f}", options.start_unix_time_s), "--index",
-                       std::to_string(index)},
-         .output_file = log_file,
-         .cpu_affinity = cpu_affinity});
+        {.arguments = arguments, .output_file = log_file, .cpu_affinity = cpu_affinity});
     TICKARENA_RETURN_IF_ERROR(child);
     generators.processes_.push_back({std::move(*child), log_file});
   }

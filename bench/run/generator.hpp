@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "bench/node_urls.hpp"
 #include "bench/plan.hpp"
 #include "local_cluster/child_process.hpp"
 
@@ -16,6 +17,8 @@ struct GeneratorOptions {
   std::filesystem::path record_directory;
   /// The start of the run, in seconds since 1970.
   double start_unix_time_s = 0;
+  /// Unless empty, the nodes that this host's clients use, whatever the cluster proposes.
+  NodeUrls pinned_urls;
 };
 
 /// Runs one shard in this process and writes its record.

@@ -28,23 +28,34 @@ void Histogram::add_sample(int64_t value, uint64_t weight) {
   }
   value = std::max<int64_t>(value, 0);
   const size_t index = get_bucket_index(value);
-  if (index >= bucket_counts_.size()) {
-    bucket_counts_.resize(index + 1);
+  if (index >= bucket_counts.size()) {
+    bucket_counts.resize(index + 1);
   }
-  bucket_counts_[index] += weight;
-  sample_count_ += weight;
-  maximum_ = std::max(maximum_, value);
-  sum_ += static_cast<double>(value) * static_cast<double>(weight);
+  bucket_counts[index] += weight;
+  sample_count += weight;
+  maximum = std::max(maximum, value);
+  sum += static_cast<double>(value) * static_cast<double>(weight);
+}
+
+void Histogram::merge_samples(const Histogram& other) {
+  bucket_counts.resize(std::max(bucket_counts.size(), other.bucket_counts.size()));
+  for (size_t index = 0; index < other.bucket_counts.size(); ++index) {
+    bucket_counts[index] += other.bucket_counts[index];
+  }
+  sample_count += other.sample_count;
+  miss_count += other.miss_count;
+  maximum = std::max(maximum, other.maximum);
+  sum += other.sum;
 }
 
 std::optional<int64_t> Histogram::get_quantile(double fraction) const {
-  const auto total = static_cast<double>(sample_count_ + miss_count_);
+  const auto total = static_cast<double>(sample_count + miss_count);
   const auto rank = std::max<uint64_t>(1, static_cast<uint64_t>(std::ceil(fraction * total)));
   uint64_t count = 0;
-  for (size_t index = 0; index < bucket_counts_.size(); ++index) {
-    count += bucket_counts_[index];
+  for (size_t index = 0; index < bucket_counts.size(); ++index) {
+    count += bucket_counts[index];
     if (count >= rank) {
-      return std::min(get_bucket_maximum(index), maximum_);
+      return std::min(get_bucket_maximum(index), maximum);
     }
   }
   return std::nullopt;

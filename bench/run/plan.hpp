@@ -5,9 +5,12 @@
 #include <vector>
 
 #include "bench/workload.hpp"
+#include "config/text_file.hpp"
 #include "proto/benchmark.pb.h"
 
 namespace tickarena::bench {
+
+inline constexpr size_t kProtobufFileBytesMax = (size_t{2} << 30) - 1;
 
 /// A workload whose arenas exist, and the division of its clients among generator processes.
 struct Plan {
@@ -21,28 +24,27 @@ struct Plan {
   }
 };
 
-/// The resources of the load generator.
-struct GeneratorCapacity {
-  uint32_t host_count = 1;
-  /// Of all hosts together.
-  uint32_t core_count = 1;
-  /// Per process.
-  uint32_t open_file_limit = 0;
-};
-
-/// Divides the clients of `workload` among single-threaded processes. Students and spectators never
-/// share one, so that a large audience does not delay the measurement of students.
-[[nodiscard]] std::vector<pb::PlannedShard> assign_shards(const Workload& workload,
-                                                          const GeneratorCapacity& capacity);
-
 /// The file holds tokens, so only its owner can read it.
 [[nodiscard]] Result<void> save_plan(pb::BenchmarkPlan message, const std::filesystem::path& path);
 [[nodiscard]] Result<Plan> load_plan(const std::filesystem::path& path);
 
 [[nodiscard]] std::filesystem::path get_record_path(const std::filesystem::path& directory,
                                                     size_t shard_index);
-/// Loads the record of every shard. Fails if one is missing or belongs to another plan.
+
+/// Fails if the file is missing or belongs to another plan.
+template <typename Record>
+[[nodiscard]] Result<Record> load_record(const Plan& plan, const std::filesystem::path& path) {
+  const Result<std::string> bytes = read_text_file(path, kProtobufFileBytesMax);
+  TICKARENA_RETURN_IF_ERROR(bytes);
+  Record record;
+  if (!record.ParseFromString(*bytes) || record.plan_checksum() != plan.checksum) {
+    return make_error(ErrorCode::kCorruptData, "{} is not a record of this plan", path.string());
+  }
+  return record;
+}
+
+/// Loads the record of every shard of one host.
 [[nodiscard]] Result<std::vector<pb::ShardRecord>> load_records(
-    const Plan& plan, const std::filesystem::path& directory);
+    const Plan& plan, uint32_t host_index, const std::filesystem::path& directory);
 
 }  // namespace tickarena::bench

@@ -54,6 +54,7 @@ struct CheckResults {
 
 /// Everything that the generators recorded about one arena.
 struct ArenaRecords {
+  size_t arena_index = 0;
   ArenaId arena_id;
   std::vector<const pb::BlockRecord*> blocks;
   std::vector<const pb::ReplayRecord*> replays;

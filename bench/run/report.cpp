@@ -5,9 +5,6 @@
 #include <cmath>
 #include <fstream>
 
-#include "bench/statistics.hpp"
-#include "bench/verification.hpp"
-
 namespace tickarena::bench {
 namespace {
 
@@ -32,14 +29,6 @@ void add_latency(Json& parent, const char* key, const Histogram& histogram_us) {
   }
 }
 
-Json format_counts(const std::map<std::string_view, uint64_t>& counts) {
-  Json object = Json::object();
-  for (const auto& [name, count] : counts) {
-    object[std::string(name)] = count;
-  }
-  return object;
-}
-
 Json format_group(const GroupStatistics& statistics) {
   Json group;
   add_latency(group, "student_latency_ms", statistics.student_latency);
@@ -57,12 +46,12 @@ Json format_group(const GroupStatistics& statistics) {
   }
   group["commands"] = {{"offered", statistics.offered_count},
                        {"acknowledged", statistics.acknowledged_count},
-                       {"refused", format_counts(statistics.refusal_counts)},
+                       {"refused", statistics.refusal_counts},
                        {"unresolved", statistics.unresolved_count}};
-  group["command_results"] = format_counts(statistics.result_counts);
+  group["command_results"] = statistics.result_counts;
   group["resync_count"] = statistics.resync_count;
-  if (statistics.tick_rate_hz_min) {
-    group["tick_rate_hz_min"] = round_figure(*statistics.tick_rate_hz_min);
+  if (!statistics.tick_rates_hz.empty()) {
+    group["tick_rate_hz_min"] = round_figure(std::ranges::min(statistics.tick_rates_hz));
   }
   if (!statistics.frame_bytes.is_empty()) {
     group["frame_bytes"] = {{"mean", round_figure(statistics.frame_bytes.get_mean())},
@@ -90,18 +79,10 @@ Json format_fault(const FaultEffects& effects) {
   return fault;
 }
 
-void add_resources(Json& report, std::span<const pb::ShardRecord> shards,
-                   ClusterObservations& observations) {
-  Histogram timer_lateness_us;
-  for (const pb::ShardRecord& shard : shards) {
-    observations.resource_use["generator"].cpu_cores += shard.cpu_cores();
-    observations.resource_use["generator"].rss_mib += shard.rss_mib();
-    ++observations.process_counts["generator"];
-    for (const int64_t lateness_us : shard.timer_lateness_us()) {
-      timer_lateness_us.add_sample(lateness_us);
-    }
-  }
-  add_latency(report, "generator_timer_lateness_ms", timer_lateness_us);
+void add_resources(Json& report, const RunSummary& summary, ClusterObservations& observations) {
+  observations.resource_use["generator"] = summary.generator_use;
+  observations.process_counts["generator"] = summary.generator_count;
+  add_latency(report, "generator_timer_lateness_ms", summary.generator_timer_lateness);
   for (const auto& [role, use] : observations.resource_use) {
     report["cpu_cores"][role] = round_figure(use.cpu_cores);
     report["rss_mib"][role] = std::round(use.rss_mib);
@@ -140,25 +121,21 @@ void print_summary(const Json& value, const std::string& path) {
 
 }  // namespace
 
-Result<bool> write_report(const Plan& plan, const std::filesystem::path& record_directory,
-                          ClusterObservations observations, const ReportOptions& options) {
-  const auto shards = load_records(plan, record_directory);
-  TICKARENA_RETURN_IF_ERROR(shards);
-  const std::vector<ArenaRecords> arenas = group_records_by_arena(plan, *shards);
-  const std::vector<FaultEffects> faults = analyze_faults(observations.faults, *shards);
-  const RunStatistics statistics = compute_statistics(plan.workload, arenas, faults);
-
-  Json report = {{"workload", plan.workload.name}};
+Result<bool> write_report(const Workload& workload, const RunSummary& summary,
+                          ClusterObservations observations,
+                          const std::filesystem::path& report_file) {
+  const RunStatistics& statistics = summary.statistics;
+  Json report = {{"workload", workload.name}};
   for (size_t index = 0; index < statistics.groups.size(); ++index) {
-    report["groups"][plan.workload.groups[index].name] = format_group(statistics.groups[index]);
+    report["groups"][workload.groups[index].name] = format_group(statistics.groups[index]);
   }
   add_latency(report, "tick_commit_ms", statistics.tick_commit);
   add_latency(report, "generator_lateness_ms", statistics.generator_lateness);
   report["faults"] = Json::array();
-  for (const FaultEffects& effects : faults) {
+  for (const FaultEffects& effects : summary.faults) {
     report["faults"].push_back(format_fault(effects));
   }
-  add_resources(report, *shards, observations);
+  add_resources(report, summary, observations);
 
   std::vector<std::string>& failures = observations.failures;
   if (!statistics.stalled_arena_ids.empty()) {
@@ -166,18 +143,15 @@ Result<bool> write_report(const Plan& plan, const std::filesystem::path& record_
                                    statistics.stalled_arena_ids.size(),
                                    statistics.stalled_arena_ids.front()));
   }
-  const Result<CheckResults> results = verify_arenas(plan, arenas, options.history_directory);
-  if (!results) {
-    failures.push_back("the promises were not checked: " + results.error().message);
-  }
-  const bool has_passed = results && add_check_results(report, *results) && failures.empty();
+  failures.insert(failures.end(), summary.failures.begin(), summary.failures.end());
+  const bool has_passed = add_check_results(report, summary.checks) && failures.empty();
   report["failures"] = failures;
   report["has_passed"] = has_passed;
   print_summary(report, "");
   std::fflush(stdout);
-  std::ofstream file(options.report_file);
+  std::ofstream file(report_file);
   if (!(file << report.dump(2, ' ', false, Json::error_handler_t::replace) << '\n' << std::flush)) {
-    return make_error(ErrorCode::kIoError, "cannot write report {}", options.report_file.string());
+    return make_error(ErrorCode::kIoError, "cannot write report {}", report_file.string());
   }
   return has_passed;
 }

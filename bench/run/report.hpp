@@ -5,9 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/fault_analysis.hpp"
-#include "bench/plan.hpp"
-#include "bench/process_usage.hpp"
+#include "bench/summary.hpp"
 
 namespace tickarena::bench {
 
@@ -27,11 +25,9 @@ struct ReportOptions {
   std::filesystem::path history_directory;
 };
 
-/// Merges the records in `record_directory`, checks them against the cluster's logs, writes the
-/// report, and prints a summary. Returns whether the run passed.
-[[nodiscard]] Result<bool> write_report(const Plan& plan,
-                                        const std::filesystem::path& record_directory,
+/// Writes the report and prints its figures. Returns whether the run passed.
+[[nodiscard]] Result<bool> write_report(const Workload& workload, const RunSummary& summary,
                                         ClusterObservations observations,
-                                        const ReportOptions& options);
+                                        const std::filesystem::path& report_file);
 
 }  // namespace tickarena::bench

@@ -12,10 +12,10 @@ namespace {
 /// Adds one arena to the statistics of its group and of the run.
 class ArenaAnalysis {
  public:
-  ArenaAnalysis(const Workload& workload, size_t arena_index, const ArenaRecords& records,
+  ArenaAnalysis(const Workload& workload, const ArenaRecords& records,
                 std::span<const FaultEffects> faults, RunStatistics& run)
-      : load_(workload.arenas[arena_index]),
-        group_(workload.get_group(arena_index)),
+      : load_(workload.arenas[records.arena_index]),
+        group_(workload.get_group(records.arena_index)),
         records_(records),
         faults_(faults),
         warmup_us_(to_microseconds(workload.warmup)),
@@ -78,13 +78,14 @@ class ArenaAnalysis {
     if (command.resolved_us() == 0) {
       ++statistics_.unresolved_count;
     } else if (command.refusal_code() != 0) {
-      ++statistics_.refusal_counts[get_error_name(static_cast<ErrorCode>(command.refusal_code()))];
+      ++statistics_.refusal_counts[std::string(
+          get_error_name(static_cast<ErrorCode>(command.refusal_code())))];
     } else {
       ++statistics_.acknowledged_count;
     }
     if (command.has_status()) {
-      ++statistics_.result_counts[world::get_status_name(
-          static_cast<world::CommandStatus>(command.status()))];
+      ++statistics_.result_counts[std::string(
+          world::get_status_name(static_cast<world::CommandStatus>(command.status())))];
     }
   }
 
@@ -165,15 +166,13 @@ class ArenaAnalysis {
     }
     const int last_tick = find_newest_tick(stop_us);
     if (find_newest_tick(INT64_MAX) == last_tick) {
-      run_.stalled_arena_ids.push_back(records_.arena_id);
+      run_.stalled_arena_ids.push_back(records_.arena_id.value);
     }
     // An arena does not tick before its first client, whose wait is reported as join latency.
     const int64_t start_us = std::max(warmup_us_, first_join_us + to_microseconds(1s));
     if (start_us < stop_us) {
-      const double rate_hz =
-          (last_tick - find_newest_tick(start_us)) / to_seconds((stop_us - start_us) * 1us);
-      statistics_.tick_rate_hz_min =
-          std::min(rate_hz, statistics_.tick_rate_hz_min.value_or(rate_hz));
+      statistics_.tick_rates_hz.push_back((last_tick - find_newest_tick(start_us)) /
+                                          to_seconds((stop_us - start_us) * 1us));
     }
   }
 
@@ -191,11 +190,41 @@ class ArenaAnalysis {
 
 }  // namespace
 
+void GroupStatistics::merge_statistics(const GroupStatistics& other) {
+  using Group = GroupStatistics;
+  for (const auto member :
+       {&Group::student_latency, &Group::student_steady_latency, &Group::spectator_latency,
+        &Group::ack_latency, &Group::join_latency, &Group::warmup_join_latency,
+        &Group::replay_latency, &Group::wait_and_transit, &Group::commit, &Group::ack_to_view,
+        &Group::frame_bytes}) {
+    (this->*member).merge_samples(other.*member);
+  }
+  for (const auto member : {&Group::offered_count, &Group::acknowledged_count,
+                            &Group::unresolved_count, &Group::resync_count}) {
+    this->*member += other.*member;
+  }
+  for (const auto member : {&Group::refusal_counts, &Group::result_counts}) {
+    for (const auto& [name, count] : other.*member) {
+      (this->*member)[name] += count;
+    }
+  }
+  std::ranges::copy(other.tick_rates_hz, std::back_inserter(tick_rates_hz));
+}
+
+void RunStatistics::merge_statistics(const RunStatistics& other) {
+  for (size_t index = 0; index < groups.size(); ++index) {
+    groups[index].merge_statistics(other.groups.at(index));
+  }
+  tick_commit.merge_samples(other.tick_commit);
+  generator_lateness.merge_samples(other.generator_lateness);
+  std::ranges::copy(other.stalled_arena_ids, std::back_inserter(stalled_arena_ids));
+}
+
 RunStatistics compute_statistics(const Workload& workload, std::span<const ArenaRecords> arenas,
                                  std::span<const FaultEffects> faults) {
   RunStatistics run{.groups = std::vector<GroupStatistics>(workload.groups.size())};
-  for (size_t index = 0; index < arenas.size(); ++index) {
-    ArenaAnalysis(workload, index, arenas[index], faults, run).add_arena();
+  for (const ArenaRecords& records : arenas) {
+    ArenaAnalysis(workload, records, faults, run).add_arena();
   }
   return run;
 }

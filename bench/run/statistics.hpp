@@ -1,9 +1,8 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <span>
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "bench/fault_analysis.hpp"
@@ -12,6 +11,8 @@ namespace tickarena::bench {
 
 /// docs/benchmark.md defines the figures. Latencies are in microseconds.
 struct GroupStatistics {
+  void merge_statistics(const GroupStatistics& other);
+
   Histogram student_latency;
   Histogram student_steady_latency;
   Histogram spectator_latency;
@@ -29,21 +30,23 @@ struct GroupStatistics {
   uint64_t unresolved_count = 0;
   uint64_t resync_count = 0;
   /// By name of the error code, and of the world's status.
-  std::map<std::string_view, uint64_t> refusal_counts;
-  std::map<std::string_view, uint64_t> result_counts;
-  std::optional<double> tick_rate_hz_min;
+  std::map<std::string, uint64_t> refusal_counts;
+  std::map<std::string, uint64_t> result_counts;
+  /// Of each arena that had clients for long enough.
+  std::vector<double> tick_rates_hz;
 };
 
 struct RunStatistics {
+  void merge_statistics(const RunStatistics& other);
+
   /// Parallel to Workload::groups.
   std::vector<GroupStatistics> groups;
   Histogram tick_commit;
   Histogram generator_lateness;
   /// Arenas whose viewers received no tick after the load ended.
-  std::vector<ArenaId> stalled_arena_ids;
+  std::vector<uint64_t> stalled_arena_ids;
 };
 
-/// `arenas` is parallel to Workload::arenas.
 [[nodiscard]] RunStatistics compute_statistics(const Workload& workload,
                                                std::span<const ArenaRecords> arenas,
                                                std::span<const FaultEffects> faults);

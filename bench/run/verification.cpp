@@ -78,7 +78,7 @@ std::vector<ArenaRecords> group_records_by_arena(const Plan& plan,
                                                  std::span<const pb::ShardRecord> shards) {
   std::vector<ArenaRecords> arenas;
   for (const pb::PlannedArena& arena : plan.message.arenas()) {
-    arenas.push_back({.arena_id = {arena.arena_id()}});
+    arenas.push_back({.arena_index = arenas.size(), .arena_id = {arena.arena_id()}});
   }
   for (const pb::ShardRecord& shard : shards) {
     for (const pb::BlockRecord& block : shard.blocks()) {
@@ -99,8 +99,9 @@ Result<CheckResults> verify_arenas(const Plan& plan, std::span<const ArenaRecord
   std::mutex mutex;
   CheckResults total;
   const auto verify = [&](ClusterAccess& access, size_t index) -> Result<void> {
-    const Result<CheckResults> results = verify_arena(
-        access, plan.message.arenas(static_cast<int>(index)), arenas[index], history_directory);
+    const Result<CheckResults> results =
+        verify_arena(access, plan.message.arenas(static_cast<int>(arenas[index].arena_index)),
+                     arenas[index], history_directory);
     TICKARENA_RETURN_IF_ERROR(results);
     const std::scoped_lock lock(mutex);
     total.merge_results(*results);

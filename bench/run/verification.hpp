@@ -13,7 +13,7 @@ namespace tickarena::bench {
 [[nodiscard]] std::vector<ArenaRecords> group_records_by_arena(
     const Plan& plan, std::span<const pb::ShardRecord> shards);
 
-/// Exports and replays the log of every arena, and runs all checks. Unless `history_directory` is
+/// Exports and replays the logs of `arenas`, and runs all checks. Unless `history_directory` is
 /// empty, writes each arena's log and client records there.
 [[nodiscard]] Result<CheckResults> verify_arenas(const Plan& plan,
                                                  std::span<const ArenaRecords> arenas,

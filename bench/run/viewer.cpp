@@ -128,9 +128,19 @@ void Viewer::join_arena() {
   });
 }
 
-void Viewer::create_client(const JoinResponse& join) {
+void Viewer::create_client(JoinResponse join) {
   if (has_left_) {
     return;
+  }
+  const NodeUrls& pinned = context_.shard.pinned_urls;
+  if (!pinned.gateway_urls.empty()) {
+    join.gateway_urls = pinned.gateway_urls;
+  }
+  if (!pinned.router_urls.empty()) {
+    join.router_urls = pinned.router_urls;
+    // Keeps an arena on one router, as the cluster would.
+    const size_t first_index = context_.record.arena_index() % join.router_urls.size();
+    std::ranges::rotate(join.router_urls, join.router_urls.begin() + std::ptrdiff_t(first_index));
   }
   ClientHost& host = context_.shard.host;
   client::ArenaClientOptions options =

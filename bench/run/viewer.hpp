@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/random.hpp"
+#include "bench/node_urls.hpp"
 #include "bench/run_clock.hpp"
 #include "bench/view_recorder.hpp"
 #include "native_client/native_client.hpp"
@@ -17,6 +18,7 @@ struct ShardContext {
   GatewayApi& api;
   RunClock& clock;
   pb::ShardRecord& record;
+  const NodeUrls& pinned_urls;
 };
 
 /// What the clients of one block share.
@@ -74,7 +76,7 @@ class Viewer : protected client::ArenaObserver {
   void on_view_error(const Error& error) override;
 
   void join_arena();
-  void create_client(const JoinResponse& join);
+  void create_client(JoinResponse join);
   [[nodiscard]] bool is_live(Duration now) const;
   void record_gap(Duration now);
   void record_outage(Duration now);

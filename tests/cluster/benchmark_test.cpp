@@ -20,7 +20,9 @@ class Benchmark : public ::testing::Test {
   std::string write_workload(int duration_s, const Json& faults = Json::array()) const {
     Json workload = Json::parse(R"({"name": "test", "seed": 1, "warmup_s": 1, "arena_groups": [
         {"name": "g", "count": 2, "scene": {"kind": "field", "bodies": 20}, "students": 2,
-         "spectators": 2, "commands_per_s": 10, "replays_per_s": 1}]})");
+         "spectators": 2, "commands_per_s": 10, "replays_per_s": 1},
+        {"name": "h", "count": 2, "scene": {"kind": "empty", "bodies": 0}, "students": 1,
+         "spectators": 1, "commands_per_s": 10}]})");
     workload["duration_s"] = duration_s;
     workload["faults"] = faults;
     std::ofstream(get_path("workload.json")) << workload;
@@ -37,6 +39,14 @@ class Benchmark : public ::testing::Test {
   }
 
   Json read_report() const { return Json::parse(std::ifstream(get_path("report.json"))); }
+
+  static uint64_t count_offered_commands(const Json& report) {
+    uint64_t count = 0;
+    for (const Json& group : report["groups"]) {
+      count += group["commands"]["offered"].get<uint64_t>();
+    }
+    return count;
+  }
 
   /// Returns the processes whose command line has `text` and names this test's directory.
   std::vector<pid_t> find_processes(const std::string& text) const {
@@ -68,7 +78,7 @@ TEST_F(Benchmark, InjectsFaultsOverTlsAndChecksEveryCommand) {
   const Json report = read_report();
   EXPECT_EQ(report["faults"].size(), 2);
   EXPECT_GE(report["checked"]["commands"], 4 * 10 * 2);
-  EXPECT_EQ(report["checked"]["commands"], report["groups"]["g"]["commands"]["offered"]);
+  EXPECT_EQ(report["checked"]["commands"], count_offered_commands(report));
   EXPECT_FALSE(std::filesystem::is_empty(get_path("history")));
 }
 
@@ -118,11 +128,15 @@ TEST_F(Benchmark, MergesTheRecordsOfTwoHostsOnAnExistingCluster) {
                                                      "--records", get_path("records"),
                                                      "--report",  get_path("report.json")};
   expect_success(CommandProcess(report_arguments, kExecutable));
-  EXPECT_TRUE(read_report()["groups"]["g"].contains("spectator_latency_ms"));
+  // Host 0 replays the arenas of group g, so one of them is checked by `report`.
+  const Json report = read_report();
+  EXPECT_TRUE(report["groups"]["g"].contains("spectator_latency_ms"));
+  EXPECT_TRUE(report["groups"]["h"].contains("spectator_latency_ms"));
+  EXPECT_EQ(report["checked"]["commands"], count_offered_commands(report));
 
-  std::filesystem::remove(get_path("records/shard-1.record"));
+  std::filesystem::remove(get_path("records/host-1.record"));
   EXPECT_THAT(CommandProcess(report_arguments, kExecutable).wait_for_exit().output,
-              HasSubstr("shard-1.record"));
+              HasSubstr("host-1.record"));
 }
 
 }  // namespace

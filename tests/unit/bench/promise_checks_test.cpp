@@ -76,7 +76,7 @@ class PromiseChecksTest : public ::testing::Test {
   }
 
   std::vector<std::string> find_violations() {
-    const ArenaRecords records{kArenaId, {&blocks[0], &blocks[1]}, {&replay}};
+    const ArenaRecords records{0, kArenaId, {&blocks[0], &blocks[1]}, {&replay}};
     ArenaLogBuilder builder;
     builder.add_page(page);
     results = {};

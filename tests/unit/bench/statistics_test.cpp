@@ -106,7 +106,7 @@ TEST_F(StatisticsTest, ArenaThatStopsTickingIsSlowAndStalled) {
     recorder.record_update(tick * kTickPeriod, Tick{tick - 1}, {.header = {{tick}}});
   }
   const RunStatistics run = compute();
-  EXPECT_NEAR(run.groups[0].tick_rate_hz_min.value(), 30, 0.2);
+  EXPECT_NEAR(run.groups[0].tick_rates_hz.at(0), 30, 0.2);
   EXPECT_EQ(run.stalled_arena_ids.size(), 1);
 }
 

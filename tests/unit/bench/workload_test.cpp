@@ -1,4 +1,5 @@
 #include "bench/workload.hpp"
+#include "bench/shard_assignment.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

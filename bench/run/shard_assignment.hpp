@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/workload.hpp"
+#include "proto/benchmark.pb.h"
+
+namespace tickarena::bench {
+
+/// The resources of the load generator.
+struct GeneratorCapacity {
+  uint32_t host_count = 1;
+  /// Per host.
+  uint32_t core_count = 1;
+  /// Per process.
+  uint32_t open_file_limit = 0;
+};
+
+/// Divides the clients of `workload` among single-threaded processes. Students and spectators never
+/// share one, so that a large audience does not delay the measurement of students. An arena's
+/// clients run on one host, except for the spectators of a large audience.
+[[nodiscard]] std::vector<pb::PlannedShard> assign_shards(const Workload& workload,
+                                                          const GeneratorCapacity& capacity);
+
+}  // namespace tickarena::bench
