@@ -10,6 +10,7 @@
 #include "bench/cluster_sizing.hpp"
 #include "bench/fault_injector.hpp"
 #include "bench/host_record.hpp"
+#include "bench/stage_monitor.hpp"
 #include "config/text_file.hpp"
 
 namespace tickarena::bench {
@@ -149,6 +150,7 @@ class BenchmarkRun {
     GatewayApi api(environment, endpoint.gateway_urls, kLoadPollTimeout);
     RunClock clock(environment, convert_unix_time(generator_options.start_unix_time_s));
     const ResourceMonitor monitor(plan.workload, *cluster_, clock);
+    StageMonitor stages(environment, plan.workload, *cluster_, clock);
     const FaultInjector injector(plan, *cluster_, packet_filter_ ? &*packet_filter_ : nullptr,
                                  monitor, api, clock);
     TICKARENA_RETURN_IF_ERROR(await_generators(**runtime, *generators));
@@ -156,8 +158,10 @@ class BenchmarkRun {
     bool has_load_ended = false;
     clock.schedule_task(std::max(plan.workload.duration, clock.get_elapsed()) + 1us,
                         [&] { has_load_ended = true; });
-    (*runtime)->run_until([&] { return has_load_ended; }, 2 * plan.workload.duration);
+    (*runtime)->run_until([&] { return has_load_ended && !stages.is_scraping(); },
+                          2 * plan.workload.duration);
     monitor.add_observations(observations_);
+    observations_.stages = stages.get_histograms();
     injector.add_observations(observations_);
     for (const NodeExit& exit : cluster_->collect_exits()) {
       const LocalNode& node = cluster_->get_node(exit.node_id);

@@ -29,6 +29,27 @@ void add_latency(Json& parent, const char* key, const Histogram& histogram_us) {
   }
 }
 
+void add_server_stages(Json& report, const StageHistograms& stages) {
+  // A key keeps the position of its first insertion.
+  for (const std::string stage : {"proposed", "committed", "acknowledged", "received", "published",
+                                  "verified", "written_to_student", "written_to_spectator"}) {
+    if (stages.contains("tick_age." + stage)) {
+      report["server_stages_ms"]["tick_age"][stage] = nullptr;
+    }
+  }
+  for (const auto& [name, histogram] : stages) {
+    if (histogram.get_count() > 0) {
+      const size_t separator = name.find('.');
+      report["server_stages_ms"][name.substr(0, separator)][name.substr(separator + 1)] = {
+          {"mean", round_figure(1000 * histogram.sum_s / histogram.get_count())},
+          {"p50", round_figure(1000 * histogram.get_quantile_s(0.5))},
+          {"p99", round_figure(1000 * histogram.get_quantile_s(0.99))},
+          {"p999", round_figure(1000 * histogram.get_quantile_s(0.999))},
+          {"count", std::llround(histogram.get_count())}};
+    }
+  }
+}
+
 Json format_group(const GroupStatistics& statistics) {
   Json group;
   add_latency(group, "student_latency_ms", statistics.student_latency);
@@ -130,6 +151,7 @@ Result<bool> write_report(const Workload& workload, const RunSummary& summary,
     report["groups"][workload.groups[index].name] = format_group(statistics.groups[index]);
   }
   add_latency(report, "tick_commit_ms", statistics.tick_commit);
+  add_server_stages(report, observations.stages);
   add_latency(report, "generator_lateness_ms", statistics.generator_lateness);
   report["faults"] = Json::array();
   for (const FaultEffects& effects : summary.faults) {

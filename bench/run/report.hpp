@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/stage_histograms.hpp"
 #include "bench/summary.hpp"
 
 namespace tickarena::bench {
@@ -15,6 +16,7 @@ struct ClusterObservations {
   /// By role name.
   std::map<std::string, ResourceUse> resource_use;
   std::map<std::string, uint32_t> process_counts;
+  StageHistograms stages;
   /// Events that fail a run without being violations, such as a node that crashed.
   std::vector<std::string> failures;
 };

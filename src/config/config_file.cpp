@@ -61,6 +61,12 @@ void visit_keys(Visitor& visitor, NodeConfig& node) {
   visitor.visit_key("enable_fault_injection", node.enable_fault_injection);
 }
 
+template <typename Visitor>
+void visit_keys(Visitor& visitor, MetricsConfig& metrics) {
+  visitor.visit_key("listen_address", metrics.listen_address, Presence::kRequired);
+  visitor.visit_key("trusted_network", metrics.is_network_trusted);
+}
+
 struct Document {
   uint32_t version = kFormatVersion;
   NodeConfig config;
@@ -71,6 +77,7 @@ void visit_keys(Visitor& visitor, Document& document) {
   visitor.visit_key("version", document.version);
   visitor.visit_key("node", document.config, Presence::kRequired);
   visitor.visit_key("cluster", document.config.cluster, Presence::kRequired);
+  visitor.visit_key("metrics", document.config.metrics);
   if (serves_clients(document.config.role)) {
     visitor.visit_key("client", document.config.client, Presence::kRequired);
   }

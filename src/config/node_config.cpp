@@ -154,6 +154,20 @@ Result<void> validate_client_table(const NodeConfig& config) {
   return {};
 }
 
+Result<void> validate_metrics_table(const MetricsConfig& metrics) {
+  if (metrics.listen_address.empty()) {
+    return {};
+  }
+  const auto address = parse_address_value("metrics.listen_address", metrics.listen_address);
+  TICKARENA_RETURN_IF_ERROR(address);
+  if (!address->is_loopback() && !metrics.is_network_trusted) {
+    return reject_value("metrics.listen_address", metrics.listen_address,
+                        "is not a loopback address; set metrics.trusted_network = true if only "
+                        "operators can reach it");
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string_view get_role_name(NodeRole role) {
@@ -173,6 +187,7 @@ std::string_view get_role_name(NodeRole role) {
 Result<void> validate_node_config(const NodeConfig& config) {
   TICKARENA_RETURN_IF_ERROR(validate_node_table(config));
   TICKARENA_RETURN_IF_ERROR(validate_cluster_table(config));
+  TICKARENA_RETURN_IF_ERROR(validate_metrics_table(config.metrics));
   return validate_client_table(config);
 }
 

@@ -69,6 +69,16 @@ struct ClientEndpointConfig {
   bool operator==(const ClientEndpointConfig&) const = default;
 };
 
+/// The `[metrics]` table.
+struct MetricsConfig {
+  /// Serves /metrics, /healthz and /readyz. Empty: no listener.
+  std::string listen_address;
+  /// Declares that only operators can reach a `listen_address` that is not loopback.
+  bool is_network_trusted = false;
+
+  bool operator==(const MetricsConfig&) const = default;
+};
+
 /// The configuration of one node. docs/configuration.md describes its TOML form.
 struct NodeConfig {
   NodeId node_id;
@@ -91,6 +101,7 @@ struct NodeConfig {
   bool enable_fault_injection = false;
   ClusterConfig cluster;
   ClientEndpointConfig client;
+  MetricsConfig metrics;
 
   bool operator==(const NodeConfig&) const = default;
 };

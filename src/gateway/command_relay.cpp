@@ -2,6 +2,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "metrics/metrics.hpp"
 #include "world/command.hpp"
 
 namespace tickarena {
@@ -147,6 +148,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
   forwarded.set_sequence(command.sequence);
   forwarded.set_target_tick(command.target_tick.value);
   forwarded.mutable_payload()->assign(command.payload);
+  first_command_time_ = std::min(first_command_time_, client.allowance_time);
   return {};
 }
 
@@ -223,6 +225,12 @@ void CommandRelay::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView
   handle_responses(response_batch_.opened());
   handle_responses(response_batch_.outcomes());
   handle_responses(response_batch_.closed());
+  if (response_batch_.has_closed_at_ns()) {
+    record_tick_age(
+        environment_.get_metrics().tick_acknowledged,
+        network_.convert_peer_time(node_id, make_instant(response_batch_.closed_at_ns())),
+        environment_.get_time());
+  }
 }
 
 void CommandRelay::handle_response(Client& client, const pb::SessionOpened& opened) {
@@ -295,6 +303,10 @@ Instant CommandRelay::poll() {
   if (has_sent) {
     // Commands race the tick's deadline, so they go ahead of this iteration's acknowledgements.
     network_.flush();
+  }
+  if (first_command_time_ != kNever) {
+    environment_.get_metrics().command_forward.record(environment_.get_time() -
+                                                      std::exchange(first_command_time_, kNever));
   }
   return next_check_time_;
 }

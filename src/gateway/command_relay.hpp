@@ -87,6 +87,8 @@ class CommandRelay final : private WebSocketHandler,
   uint64_t last_handle_ = 0;
   /// The requests of this iteration, by leader. The messages are reused.
   std::map<NodeId, pb::SessionRequestBatch> request_batches_;
+  /// When the oldest command in `request_batches_` was read.
+  Instant first_command_time_ = kNever;
   pb::SessionResponseBatch response_batch_;
   Bytes encoded_message_;
   Instant next_check_time_{};

@@ -1,1 +1,1 @@
-tickarena_add_library(io tickarena::base spdlog::spdlog)
+tickarena_add_library(io tickarena::base tickarena::metrics spdlog::spdlog)

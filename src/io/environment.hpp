@@ -14,6 +14,8 @@
 
 namespace tickarena {
 
+struct Metrics;
+
 /// One TCP connection. Never reused within an Environment.
 using StreamId = StrongId<struct StreamIdTag, uint64_t>;
 
@@ -135,6 +137,8 @@ class Environment {
   virtual void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) = 0;
 
   virtual FileSystem& get_file_system() = 0;
+  /// See metrics/metrics.hpp. Any thread may record into the result.
+  virtual Metrics& get_metrics() = 0;
 };
 
 }  // namespace tickarena

@@ -140,6 +140,9 @@ class DirectoryBuilder {
     const auto peer_address = reserve_address(host, previous.peer_address);
     TICKARENA_RETURN_IF_ERROR(peer_address);
     config.peer_address = *peer_address;
+    const auto metrics_address = reserve_address(host, previous.metrics.listen_address);
+    TICKARENA_RETURN_IF_ERROR(metrics_address);
+    config.metrics.listen_address = *metrics_address;
     directory_.nodes.push_back(std::move(node));
     return {};
   }

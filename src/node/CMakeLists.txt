@@ -1,2 +1,3 @@
 tickarena_add_library(node tickarena::config tickarena::controller tickarena::gateway
-                      tickarena::router tickarena::sequencer tickarena::simulator)
+                      tickarena::monitoring tickarena::router tickarena::sequencer
+                      tickarena::simulator)

@@ -33,9 +33,16 @@ PeerSecurity get_peer_security(const NodeConfig& config) {
 Result<std::unique_ptr<Node>> Node::start(Environment& environment, const NodeConfig& config,
                                           NodeResources resources) {
   std::unique_ptr<Node> node(new Node(environment, config));
+  std::vector<Environment*> event_loops = resources.extra_event_loops;
+  event_loops.insert(event_loops.begin(), &environment);
   TICKARENA_RETURN_IF_ERROR(node->start_role(config, std::move(resources)));
   TICKARENA_RETURN_IF_ERROR(node->network_.listen(
       config.peer_listen_address.empty() ? config.peer_address : config.peer_listen_address));
+  if (!config.metrics.listen_address.empty()) {
+    node->monitor_ = std::make_unique<NodeMonitor>(config.role, event_loops, node->cluster_,
+                                                   node->log_host_.get());
+    TICKARENA_RETURN_IF_ERROR(node->monitor_->listen(config.metrics.listen_address));
+  }
   return node;
 }
 

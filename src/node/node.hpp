@@ -7,6 +7,7 @@
 #include "config/node_config.hpp"
 #include "controller/controller.hpp"
 #include "gateway/gateway.hpp"
+#include "node/node_monitor.hpp"
 #include "node/operator_service.hpp"
 #include "router/router.hpp"
 #include "sequencer/sequencer.hpp"
@@ -63,6 +64,7 @@ class Node {
   std::unique_ptr<Simulator> simulator_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<Gateway> gateway_;
+  std::unique_ptr<NodeMonitor> monitor_;
 };
 
 }  // namespace tickarena

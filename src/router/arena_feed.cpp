@@ -7,6 +7,7 @@
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "cluster/router_affinity.hpp"
+#include "metrics/metrics.hpp"
 
 namespace tickarena {
 namespace {
@@ -148,6 +149,7 @@ void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
 void ArenaFeed::advance(Instant now) {
   while (SharedFrame frame = verifier_.take_frame(now)) {
     released_at_ = now;
+    record_tick_age(context_.environment.get_metrics().tick_verified, frame->get_closed_at(), now);
     publish(frame);
     relay_.publish_frame(*frame);
     ring_.add_frame(std::move(frame));

@@ -2,6 +2,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "metrics/metrics.hpp"
 
 namespace tickarena {
 namespace {
@@ -101,10 +102,22 @@ bool is_overdue(const Viewer& viewer, Instant now) {
          ring.get_frame(viewer.next_tick)->get_verified_at() + FanOut::kSpectatorDelayMax <= now;
 }
 
+/// Records the age of each tick that `viewer` was sent from `first_tick` on.
+void record_written_ticks(Metrics& metrics, const Viewer& viewer, Tick first_tick, Instant now) {
+  DurationHistogram& stage = viewer.priority == kStudentPriority
+                                 ? metrics.tick_written_to_student
+                                 : metrics.tick_written_to_spectator;
+  const FrameRing& ring = viewer.audience->ring;
+  for (Tick tick = first_tick; tick < viewer.next_tick && ring.contains(tick); tick = tick.next()) {
+    record_tick_age(stage, ring.get_frame(tick)->get_closed_at(), now);
+  }
+}
+
 }  // namespace
 
-FanOut::FanOut(WebSocketTransport& transport, std::function<void(const FeedRequest&)> send_request)
-    : transport_(transport), send_request_(std::move(send_request)) {
+FanOut::FanOut(WebSocketTransport& transport, Metrics& metrics,
+               std::function<void(const FeedRequest&)> send_request)
+    : transport_(transport), metrics_(metrics), send_request_(std::move(send_request)) {
   for (size_t i = 0; i < state_messages_.size(); ++i) {
     state_messages_[i] =
         make_websocket_message(protocol::StreamStatus{static_cast<StreamState>(i + 1)});
@@ -152,7 +165,11 @@ Instant FanOut::write_slice(Instant now, uint32_t spectator_count) {
     }
     Viewer& viewer = queue->front();
     queue->pop_front();
+    const Tick first_tick = viewer.next_tick;
     cost += 1 + serve_viewer(viewer, now) / kBytesPerWriteCost;
+    if (queue == &live_queues_[viewer.priority]) {
+      record_written_ticks(metrics_, viewer, first_tick, now);
+    }
   }
   return now;
 }

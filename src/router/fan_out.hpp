@@ -24,7 +24,8 @@ class FanOut {
   static constexpr Duration kSlowViewerPeriod = 30s;
   static constexpr Duration kPeriodicSnapshotInterval = 2s;
 
-  FanOut(WebSocketTransport& transport, std::function<void(const FeedRequest&)> send_request);
+  FanOut(WebSocketTransport& transport, Metrics& metrics,
+         std::function<void(const FeedRequest&)> send_request);
 
   void add_frame(Audience& audience, SharedFrame frame);
   void set_snapshot(Audience& audience, SharedSnapshot snapshot);
@@ -57,6 +58,7 @@ class FanOut {
   void request_snapshot(Audience& audience);
 
   WebSocketTransport& transport_;
+  Metrics& metrics_;
   std::function<void(const FeedRequest&)> send_request_;
   /// StreamStatus messages as WebSocket frames, by StreamState.
   std::array<Bytes, 5> state_messages_;

@@ -43,7 +43,7 @@ ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_aut
                   .queued_bytes_max = kQueuedBytesMax},
                  *this),
       http_server_(environment, {.transfer_timeout = kSubscribeTimeout}, *this),
-      fan_out_(transport_, callbacks_.send_request) {
+      fan_out_(transport_, environment.get_metrics(), callbacks_.send_request) {
   environment.add_poller(*this);
 }
 

@@ -82,8 +82,9 @@ void EventLoop::set_timer(Instant deadline) {
   }
   timer_deadline_ = deadline;
   timer_.expires_at(deadline);
-  timer_.async_wait([this](const boost::system::error_code& error) {
+  timer_.async_wait([this, deadline](const boost::system::error_code& error) {
     if (!error) {
+      metrics_.event_loop_lag.record(get_time() - deadline);
       timer_deadline_ = kNever;
       schedule_poll();
     }

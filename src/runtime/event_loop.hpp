@@ -5,6 +5,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "metrics/metrics.hpp"
 #include "runtime/socket_streams.hpp"
 #include "runtime/task_pool.hpp"
 
@@ -57,6 +58,7 @@ class EventLoop final : public Environment {
   void post(Task task) override;
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;
   FileSystem& get_file_system() override;
+  Metrics& get_metrics() override { return metrics_; }
 
  private:
   void schedule_poll();
@@ -71,6 +73,7 @@ class EventLoop final : public Environment {
   std::optional<boost::asio::signal_set> signals_;
   SocketStreams streams_;
   std::vector<Poller*> pollers_;
+  Metrics metrics_;
   bool is_poll_scheduled_ = false;
   Instant timer_deadline_ = kNever;
   std::atomic<bool> is_stopped_ = false;

@@ -244,8 +244,9 @@ void ArenaSessions::acknowledge_command(const pb::ProposedCommand& command, Tick
   if (connection == nullptr) {
     return;
   }
-  pb::CommandOutcome& outcome =
-      *context_.node.connections.get_responses(connection->gateway_id).add_outcomes();
+  pb::SessionResponseBatch& batch = context_.node.connections.get_responses(connection->gateway_id);
+  batch.set_closed_at_ns(to_nanoseconds(context_.applied_deadline));
+  pb::CommandOutcome& outcome = *batch.add_outcomes();
   outcome.set_handle(connection->handle);
   outcome.set_sequence(command.sequence());
   outcome.set_tick(tick.value);

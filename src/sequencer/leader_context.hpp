@@ -48,6 +48,8 @@ struct LeaderContext {
   PartitionBlobs& blobs;
   /// Proposed at the next tick deadline. Each arena and connection adds a bounded number.
   google::protobuf::RepeatedPtrField<pb::ControlRecord> pending_records;
+  /// The tick deadline of the entry that is being applied.
+  Instant applied_deadline;
 
   pb::ControlRecord& add_record(ArenaId arena_id) {
     pb::ControlRecord& record = *pending_records.Add();

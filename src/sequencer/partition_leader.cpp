@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/coverage.hpp"
+#include "metrics/metrics.hpp"
 #include "sequencer/tick_schedule.hpp"
 
 namespace tickarena {
@@ -85,18 +86,22 @@ void PartitionLeader::propose_entry() {
   }
   is_entry_unproposed_ = false;
   uncommitted_indexes_.push_back(*index);
+  Environment& environment = context_.node.environment;
+  environment.get_metrics().tick_proposed.record(environment.get_time() -
+                                                 make_instant(entry_.deadline_ns()));
 }
 
 void PartitionLeader::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
   if (!uncommitted_indexes_.empty() && uncommitted_indexes_.front() == index) {
     uncommitted_indexes_.pop_front();
   }
-  applied_deadline_ = make_instant(entry.deadline_ns());
-  commit_latency_ = context_.node.environment.get_time() - applied_deadline_;
+  context_.applied_deadline = make_instant(entry.deadline_ns());
+  commit_latency_ = context_.node.environment.get_time() - context_.applied_deadline;
+  context_.node.environment.get_metrics().tick_committed.record(commit_latency_);
 }
 
 void PartitionLeader::finish_entry() {
-  feed_.flush(applied_deadline_);
+  feed_.flush(context_.applied_deadline);
   context_.node.flush();
 }
 

@@ -70,7 +70,6 @@ class PartitionLeader final : public StateObserver {
   std::deque<LogIndex> uncommitted_indexes_;
 
   /// Of the entry that is being applied.
-  Instant applied_deadline_;
   Duration commit_latency_{};
 
   uint64_t saved_command_count_ = 0;

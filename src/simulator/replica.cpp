@@ -7,6 +7,7 @@
 
 #include "base/coverage.hpp"
 #include "base/random.hpp"
+#include "metrics/metrics.hpp"
 
 namespace tickarena {
 namespace {
@@ -243,9 +244,11 @@ void Replica::finish_ticks() {
   update_liveness();
   is_idle_ = job_.producer->get_world().is_idle();
   const Tick first_tick = job_.outputs.front().tick;
+  const Instant now = services_.environment.get_time();
   for (TickOutput& output : job_.outputs) {
     // Routers have no use for the old frames of a rebuild.
     if (output.tick.value + FramePublisher::kRingSize > verified_tick_.value) {
+      record_tick_age(services_.environment.get_metrics().tick_published, output.closed_at, now);
       publisher_.publish_frame(output);
     }
   }

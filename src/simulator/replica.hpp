@@ -16,13 +16,15 @@ namespace tickarena {
 /// What the replicas of one simulator share.
 struct ReplicaServices {
   ReplicaServices(Environment& environment, PeerNetwork& network)
-      : leaders(network),
+      : environment(environment),
+        leaders(network),
         routers(network),
         fetcher(leaders),
         scheduler(environment, leaders),
         checkpoints(environment, leaders),
         diagnoser(environment, leaders, fetcher) {}
 
+  Environment& environment;
   LeaderLinks leaders;
   RouterOutbox routers;
   HistoryFetcher fetcher;

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/coverage.hpp"
+#include "metrics/metrics.hpp"
 #include "simulator/replica.hpp"
 
 namespace tickarena {
@@ -124,6 +125,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
         batch.has_closed_at_ns()
             ? network_.convert_peer_time(node_id, make_instant(batch.closed_at_ns()))
             : std::nullopt;
+    record_tick_age(environment_.get_metrics().tick_received, closed_at, environment_.get_time());
     for (const pb::CommittedTick& tick : batch.ticks()) {
       const auto entry = replicas_.find({tick.arena_id()});
       if (entry == replicas_.end()) {

@@ -7,6 +7,7 @@
 
 #include "base/assert.hpp"
 #include "base/coverage.hpp"
+#include "metrics/metrics.hpp"
 #include "storage/wal_block.hpp"
 #include "storage/whole_file.hpp"
 
@@ -126,6 +127,7 @@ void Wal::append(Bytes batch, Task completion) {
   TICKARENA_ASSERT(is_idle());
   pending_batch_ =
       std::make_shared<PendingBatch>(PendingBatch{.sequence = next_sequence_++,
+                                                  .submitted_at = environment_.get_time(),
                                                   .batch = std::move(batch),
                                                   .completion = std::move(completion)});
   allocate_and_write();
@@ -188,6 +190,8 @@ void Wal::finish_write() {
     return;
   }
   error_.reset();
+  environment_.get_metrics().wal_sync.record(environment_.get_time() -
+                                             pending_batch_->submitted_at);
   const Task completion = std::move(pending_batch_->completion);
   pending_batch_.reset();
   if (completion) {

@@ -69,6 +69,7 @@ class Wal {
 
   struct PendingBatch {
     uint64_t sequence = 0;
+    Instant submitted_at;
     Bytes batch;
     Task completion;
     /// Empty until enough free segments exist.

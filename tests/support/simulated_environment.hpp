@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "io/environment.hpp"
+#include "metrics/metrics.hpp"
 
 namespace tickarena {
 
@@ -33,6 +34,7 @@ class SimulatedEnvironment final : public Environment {
   void post(Task task) override;
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;
   FileSystem& get_file_system() override;
+  Metrics& get_metrics() override { return metrics_; }
 
   void post_after(Duration delay, Task task);
   void request_poll();
@@ -44,6 +46,7 @@ class SimulatedEnvironment final : public Environment {
   Simulation& simulation_;
   SimulatedMachine& machine_;
   std::vector<Poller*> pollers_;
+  Metrics metrics_;
   bool is_poll_requested_ = false;
   /// The earliest scheduled timer event.
   Instant timer_deadline_ = kNever;

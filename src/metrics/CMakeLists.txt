@@ -1,0 +1,1 @@
+tickarena_add_library(metrics tickarena::base)

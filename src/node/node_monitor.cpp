@@ -1,0 +1,36 @@
+#include "node/node_monitor.hpp"
+
+#include "monitoring/metric_catalog.hpp"
+
+namespace tickarena {
+
+NodeMonitor::NodeMonitor(NodeRole role, const std::vector<Environment*>& event_loops,
+                         const ClusterClient& cluster, const LogHost* log_host)
+    : role_(role),
+      cluster_(cluster),
+      log_host_(log_host),
+      server_(*event_loops.front(),
+              {.write_metrics = [this](MetricWriter& writer) { write_metrics(writer); },
+               .check_readiness = [this] { return check_readiness(); }}) {
+  for (Environment* event_loop : event_loops) {
+    loop_metrics_.push_back(&event_loop->get_metrics());
+  }
+}
+
+void NodeMonitor::write_metrics(MetricWriter& writer) const {
+  write_recorded_metrics(role_, loop_metrics_, writer);
+}
+
+Result<void> NodeMonitor::check_readiness() const {
+  const pb::NodeEntry* entry = cluster_.find_node({cluster_.get_description().node_id()});
+  if (entry == nullptr || !entry->is_alive()) {
+    return make_error(ErrorCode::kUnavailable, "the controller does not list this node as alive");
+  }
+  if (log_host_ != nullptr && !log_host_->is_healthy()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the log is recovering or cannot be written; see `tickarena log status`");
+  }
+  return {};
+}
+
+}  // namespace tickarena

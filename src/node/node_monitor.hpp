@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_client.hpp"
+#include "config/node_config.hpp"
+#include "consensus/log_host.hpp"
+#include "monitoring/metrics_server.hpp"
+
+namespace tickarena {
+
+struct Metrics;
+
+/// Answers a node's scrapes and readiness checks from the state of its parts.
+class NodeMonitor {
+ public:
+  /// The first of `event_loops` is the node's own. `log_host` is null unless `role` is sequencer.
+  NodeMonitor(NodeRole role, const std::vector<Environment*>& event_loops,
+              const ClusterClient& cluster, const LogHost* log_host);
+
+  Result<void> listen(const std::string& address) { return server_.listen(address); }
+
+ private:
+  void write_metrics(MetricWriter& writer) const;
+  [[nodiscard]] Result<void> check_readiness() const;
+
+  NodeRole role_;
+  std::vector<const Metrics*> loop_metrics_;
+  const ClusterClient& cluster_;
+  const LogHost* log_host_;
+  MetricsServer server_;
+};
+
+}  // namespace tickarena
