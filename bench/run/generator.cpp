@@ -1,5 +1,6 @@
 #include "bench/generator.hpp"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <future>
@@ -21,6 +22,8 @@ constexpr Duration kLatenessSampleInterval = 20ms;
 /// router would pay for waking it, which it does not do for a remote viewer.
 constexpr uint32_t kPollingSpectatorCountMin = 200;
 constexpr Duration kSpectatorPollInterval = 300us;
+/// Real spectators have their own machines, so they must not take CPU time from nodes or students.
+constexpr int kSpectatorNiceValue = 10;
 constexpr size_t kReplayThreadCount = 8;
 
 RuntimeOptions make_runtime_options(const Plan& plan, size_t shard_index) {
@@ -52,6 +55,9 @@ void sample_timer_lateness(ShardContext& shard, Duration due) {
 
 Result<void> run_clients(const Plan& plan, size_t shard_index, const NodeUrls& pinned_urls,
                          Instant start, pb::ShardRecord& record) {
+  if (!plan.message.shards(static_cast<int>(shard_index)).blocks(0).has_students()) {
+    setpriority(PRIO_PROCESS, 0, kSpectatorNiceValue);
+  }
   const auto runtime = Runtime::create(make_runtime_options(plan, shard_index));
   TICKARENA_RETURN_IF_ERROR(runtime);
   Environment& environment = (*runtime)->get_environment();
