@@ -103,8 +103,7 @@ size_t tickarena_enable_sensors(TickarenaHandle* client, double range_max, const
     settings = make_error(ErrorCode::kPermissionDenied, "role=spectator has no rover sensors");
   }
   if (!settings) {
-    return client->output_text(
-        fmt::format("{}\n{}", get_error_name(settings.error().code), settings.error().message));
+    return client->output_error(settings.error());
   }
   get_client(client).get_view_session().set_sensor(std::move(*settings));
   return 0;

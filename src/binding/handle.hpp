@@ -21,6 +21,11 @@ class Handle {
     return text_.size();
   }
 
+  /// Outputs the name of the code, a line feed and the message.
+  size_t output_error(const Error& error) {
+    return output_text(fmt::format("{}\n{}", get_error_name(error.code), error.message));
+  }
+
   /// Calls `append(numbers)`.
   template <typename Appender>
   size_t output_numbers(Appender append) {

@@ -104,9 +104,15 @@ void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output) {
   double nearest_distance = ray.length;
   std::optional<BodyId> nearest_id;
   view.visit_bodies([&](const view::Body& body, const view::Pose& pose) {
-    const Point center = (to_point({pose.x, pose.y}) - Point(ray.x, ray.y)) * to_ray_frame;
+    // Nearly all bodies fail this test, so it avoids the checks of a complex multiplication.
+    const double offset_x = to_meters(pose.x) - ray.x;
+    const double offset_y = to_meters(pose.y) - ray.y;
+    const Point center(offset_x * to_ray_frame.real() - offset_y * to_ray_frame.imag(),
+                       offset_x * to_ray_frame.imag() + offset_y * to_ray_frame.real());
     const Point extent = to_point(get_half_extent(body));
-    if (body.id == ray.ignored_body_id || std::abs(center.imag()) > extent.real() + extent.imag()) {
+    const double radius_max = extent.real() + extent.imag();
+    if (std::abs(center.imag()) > radius_max || center.real() < -radius_max ||
+        center.real() - radius_max > nearest_distance || body.id == ray.ignored_body_id) {
       return;
     }
     const auto distance =

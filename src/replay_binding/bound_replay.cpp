@@ -2,20 +2,41 @@
 
 #include <algorithm>
 
+#include "replay_binding/history_page.hpp"
 #include "simulator/frame_producer.hpp"
 
 namespace tickarena::binding {
 
-Result<void> BoundReplay::load_scene(ByteView scene) {
-  const auto world = world::World::create(scene);
-  TICKARENA_RETURN_IF_ERROR(world);
-  cursors_ = std::vector(kCursorCount, *world);
-  store_keyframe(*world);
+Result<void> BoundReplay::add_page(ByteView bytes) {
+  const Result<HistoryPage> page = parse_history_page(bytes);
+  TICKARENA_RETURN_IF_ERROR(page);
+  std::optional<world::World> start;
+  if (cursors_.empty()) {
+    auto world = page->checkpoint.empty() ? world::World::create(page->scene)
+                                          : world::World::load(page->checkpoint);
+    TICKARENA_RETURN_IF_ERROR(world);
+    start.emplace(std::move(*world));
+  }
+  const Tick expected_tick = (start ? start->get_tick() : get_last_tick()).next();
+  if (page->first_tick != expected_tick) {
+    return make_error(ErrorCode::kMalformed, "the history page has first_tick={}, expected {}",
+                      page->first_tick, expected_tick);
+  }
+  if (start) {
+    first_tick_ = start->get_tick();
+    cursors_ = std::vector(kCursorCount, *start);
+    store_keyframe(*start);
+  }
+  state_hashes_.insert(state_hashes_.end(), page->state_hashes.begin(), page->state_hashes.end());
+  for (const auto& [tick, commands] : page->ticks) {
+    // The next page repeats the ticks that have no hash yet.
+    if (tick >= expected_tick && tick <= get_last_tick()) {
+      for (const world::TickCommand& command : commands) {
+        commands_[tick].push_back({command.sender, command.is_teacher, Bytes(command.data)});
+      }
+    }
+  }
   return {};
-}
-
-void BoundReplay::add_command(Tick tick, ParticipantId sender, bool is_teacher, ByteView data) {
-  commands_[tick].push_back({sender, is_teacher, Bytes(data)});
 }
 
 Tick BoundReplay::advance_cursor(size_t cursor, Tick target) {
@@ -46,21 +67,23 @@ void BoundReplay::step_world(world::World& world) {
     }
   }
   world.run_tick(commands);
-  if (tick.value <= state_hashes_.size() && state_hashes_[tick.value - 1] != world.get_hash()) {
+  if (state_hashes_.at(tick.value - first_tick_.value - 1) != world.get_hash()) {
     differing_tick_ = std::min(tick, differing_tick_.value_or(tick));
   }
 }
 
+bool BoundReplay::is_keyframe_tick(Tick tick) const {
+  return (tick.value - first_tick_.value) % keyframe_interval_ticks_ == 0;
+}
+
 void BoundReplay::store_keyframe(const world::World& world) {
-  if (world.get_tick().value % keyframe_interval_ticks_ != 0) {
+  if (!is_keyframe_tick(world.get_tick())) {
     return;
   }
   keyframes_.try_emplace(world.get_tick(), world);
   if (keyframes_.size() >= kKeyframeCountMax) {
     keyframe_interval_ticks_ *= 2;
-    std::erase_if(keyframes_, [&](const auto& entry) {
-      return entry.first.value % keyframe_interval_ticks_ != 0;
-    });
+    std::erase_if(keyframes_, [&](const auto& entry) { return !is_keyframe_tick(entry.first); });
   }
 }
 

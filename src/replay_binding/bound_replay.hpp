@@ -15,11 +15,15 @@ class BoundReplay final : public Handle {
   /// One to show, one to verify and one to measure.
   static constexpr size_t kCursorCount = 3;
 
-  Result<void> load_scene(ByteView scene);
-  void add_command(Tick tick, ParticipantId sender, bool is_teacher, ByteView data);
-  void add_hash(uint64_t state_hash) { state_hashes_.push_back(state_hash); }
+  /// Appends the verified ticks of an encoded HistoryPage. The first page has a scene or a
+  /// checkpoint, and each later one starts after get_last_tick(). An error changes nothing.
+  Result<void> add_page(ByteView bytes);
+  /// The tick of the starting state.
+  [[nodiscard]] Tick get_first_tick() const { return first_tick_; }
+  [[nodiscard]] Tick get_last_tick() const { return {first_tick_.value + state_hashes_.size()}; }
 
-  /// Jumps to the nearest keyframe if that helps, and otherwise steps once unless at `target`.
+  /// Jumps to the nearest keyframe if that helps, and otherwise steps once unless at `target`,
+  /// which is from get_first_tick() to get_last_tick().
   Tick advance_cursor(size_t cursor, Tick target);
   [[nodiscard]] const world::World& get_world(size_t cursor) const { return cursors_.at(cursor); }
   [[nodiscard]] std::optional<Tick> get_differing_tick() const { return differing_tick_; }
@@ -37,9 +41,12 @@ class BoundReplay final : public Handle {
   };
 
   void step_world(world::World& world);
+  [[nodiscard]] bool is_keyframe_tick(Tick tick) const;
   void store_keyframe(const world::World& world);
 
+  Tick first_tick_;
   std::map<Tick, std::vector<StoredCommand>> commands_;
+  /// Of the ticks after `first_tick_`.
   std::vector<uint64_t> state_hashes_;
   std::map<Tick, world::World> keyframes_;
   uint64_t keyframe_interval_ticks_ = 60;

@@ -71,19 +71,16 @@ TickarenaHandle* tickarena_create_replay() {
   return new BoundReplay();
 }
 
-size_t tickarena_load_scene(TickarenaHandle* replay, const char* data, size_t size) {
-  const auto result = get_replay(replay).load_scene({data, size});
-  return result ? 0 : replay->output_text(result.error().message);
+size_t tickarena_add_page(TickarenaHandle* replay, const char* data, size_t size) {
+  const auto result = get_replay(replay).add_page({data, size});
+  return result ? 0 : replay->output_error(result.error());
 }
 
-void tickarena_add_command(TickarenaHandle* replay, double tick, uint32_t participant_id,
-                           int is_teacher, const char* data, size_t size) {
-  get_replay(replay).add_command(Tick{static_cast<uint64_t>(tick)}, ParticipantId{participant_id},
-                                 is_teacher != 0, {data, size});
-}
-
-void tickarena_add_hash(TickarenaHandle* replay, uint64_t state_hash) {
-  get_replay(replay).add_hash(state_hash);
+size_t tickarena_get_tick_range(TickarenaHandle* replay) {
+  return replay->output_numbers([&](Numbers& output) {
+    output = {static_cast<double>(get_replay(replay).get_first_tick().value),
+              static_cast<double>(get_replay(replay).get_last_tick().value)};
+  });
 }
 
 double tickarena_advance_cursor(TickarenaHandle* replay, uint32_t cursor, double tick) {

@@ -7,14 +7,11 @@
 /// BoundReplay::kCursorCount.
 
 TICKARENA_EXPORT TickarenaHandle* tickarena_create_replay();
-/// Outputs nothing, or an error message. All other functions need a loaded scene.
-TICKARENA_EXPORT size_t tickarena_load_scene(TickarenaHandle* replay, const char* data,
-                                             size_t size);
-/// Commands of one tick are added in their order, and hashes in the order of ticks from 1.
-TICKARENA_EXPORT void tickarena_add_command(TickarenaHandle* replay, double tick,
-                                            uint32_t participant_id, int is_teacher,
-                                            const char* data, size_t size);
-TICKARENA_EXPORT void tickarena_add_hash(TickarenaHandle* replay, uint64_t state_hash);
+/// Appends an encoded HistoryPage; see BoundReplay::add_page(). Outputs nothing, or an error code,
+/// a line feed and a message. All other functions need a first page.
+TICKARENA_EXPORT size_t tickarena_add_page(TickarenaHandle* replay, const char* data, size_t size);
+/// Outputs the tick of the starting state, and the last tick.
+TICKARENA_EXPORT size_t tickarena_get_tick_range(TickarenaHandle* replay);
 
 /// Moves `cursor` toward `tick` with at most one step of the world, and returns its new tick.
 TICKARENA_EXPORT double tickarena_advance_cursor(TickarenaHandle* replay, uint32_t cursor,

@@ -23,7 +23,7 @@ export async function openReplayPage(endpoint: Endpoint, initialTick: number): P
   showProgress(0);
   const api = new Api(endpoint);
   const { name, id } = await api.getArena(readTokenClaims(endpoint.token).arenaId ?? 0);
-  const replay = await loadReplay(location.href, showProgress);
+  const replay = await loadReplay(location.href, { onProgress: showProgress });
   const renderer = await Renderer.create(getElement("stage"));
   // For the browser's console and for tests.
   Object.assign(window, { replay, camera: renderer.camera });

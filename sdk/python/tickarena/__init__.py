@@ -1,11 +1,15 @@
 """Client SDK for tickarena physics arenas. All quantities are in SI units."""
 
+from .api import Api, ArenaDetails, ArenaSummary, Experiment, LinkRecord, RosterEntry, ShareLink
 from .arena import Arena, AsyncArena, join_arena, join_arena_async
+from .replay import Replay, load_replay, write_csv
 from .types import (
+    TICKS_PER_SECOND,
     ArenaProperties,
     Body,
     CommandOutcome,
     Joint,
+    Measurement,
     RayHit,
     SensorReading,
     TickarenaError,
@@ -14,17 +18,29 @@ from .types import (
 )
 
 __all__ = [
+    "Api",
     "Arena",
+    "ArenaDetails",
     "ArenaProperties",
+    "ArenaSummary",
     "AsyncArena",
     "Body",
     "CommandOutcome",
+    "Experiment",
     "Joint",
+    "LinkRecord",
+    "Measurement",
     "RayHit",
+    "Replay",
+    "RosterEntry",
     "SensorReading",
+    "ShareLink",
+    "TICKS_PER_SECOND",
     "TickInfo",
     "TickarenaError",
     "Vector",
     "join_arena",
     "join_arena_async",
+    "load_replay",
+    "write_csv",
 ]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import secrets
 import threading
 import time
 from array import array
@@ -14,7 +15,7 @@ from websockets.client import connect
 from websockets.exceptions import WebSocketException
 
 from ._core import Core
-from ._http import RETRYABLE_CODES, request_join
+from ._http import RETRYABLE_CODES, Link, request_join
 from .types import CommandOutcome, TickarenaError, TickInfo
 
 _Value = TypeVar("_Value")
@@ -50,9 +51,9 @@ class Connection:
         self.tick_info = TickInfo(0, "", "")
         self.participant_id = 0
         self.has_sensors = False
-        self._base_url = base_url
+        self._identity_link = Link(base_url, join["token"], join["arena_id"])
         self._lock = threading.RLock()
-        self._core = Core(_get_credentials(join))
+        self._core = Core("create_client", *_get_credentials(join), secrets.randbits(64))
         self._closure: TickarenaError | None = None
         self._commands: dict[int, Future[CommandOutcome]] = {}
         self._saved_ticks: dict[int, int] = {}
@@ -94,8 +95,7 @@ class Connection:
                 self._core.call("disable_sensors")
             else:
                 data = array("d", angles).tobytes()
-                if error := self._core.call_for_bytes("enable_sensors", range_max, data, len(data)):
-                    raise TickarenaError(*error.decode().split("\n", 1))
+                self._core.call_or_raise("enable_sensors", range_max, data, len(data))
             self.has_sensors = angles is not None
             if not self._closure:
                 self._loop.call_soon_threadsafe(self._dispatch_events)
@@ -139,7 +139,7 @@ class Connection:
             if self.get_status() != "connecting":
                 continue
             try:
-                join = await asyncio.to_thread(request_join, self._base_url, self.join["token"])
+                join = await asyncio.to_thread(request_join, self._identity_link)
                 with self._lock:
                     self._core.call("set_credentials", *_get_credentials(join))
             except TickarenaError as error:
@@ -154,15 +154,15 @@ class Connection:
         self._wall_clock_lead = lead
         return now * 1000
 
-    def _dispatch_events(self) -> None:
-        """Polls the core and handles its events until it has none."""
+    def _dispatch_events(self, now_ms: float | None = None) -> None:
+        """Polls the core and handles its events."""
         with self._lock:
-            while not self._closure:
-                now = self._get_time_ms()
-                deadline = min(self._core.call("poll", now), now + _POLL_INTERVAL_MAX_MS)
-                if not (event := self._core.call_for_bytes("take_event")):
-                    self._schedule_dispatch(deadline / 1000)
-                    return
+            if self._closure:
+                return
+            now_ms = now_ms or self._get_time_ms()
+            deadline_ms = min(self._core.call("poll", now_ms), now_ms + _POLL_INTERVAL_MAX_MS)
+            self._schedule_dispatch(deadline_ms / 1000)
+            while not self._closure and (event := self._core.call_for_bytes("take_event")):
                 header, _, payload = event.partition(b"\n")
                 self._handle_event(json.loads(header.decode()), payload)
 
@@ -218,8 +218,9 @@ class Connection:
         with self._lock:
             # A socket that the core has closed may still hold buffered messages.
             if index in self._sockets and self._sockets[index][0] is asyncio.current_task():
-                self._core.call(name, index, self._get_time_ms(), *values)
-                self._dispatch_events()
+                now_ms = self._get_time_ms()
+                self._core.call(name, index, now_ms, *values)
+                self._dispatch_events(now_ms)
 
     async def _run_socket(self, index: int, url: str, queue: "asyncio.Queue[bytes]") -> None:
         async def send_messages() -> None:

@@ -1,12 +1,13 @@
-"""The C interface of the client core, src/binding/binding.hpp."""
+"""The C interface of the client core and the stepper: src/binding and src/replay_binding."""
 
 import ctypes
 import importlib.util
-import secrets
 import weakref
 from array import array
-from ctypes import c_char_p, c_double, c_int, c_size_t, c_uint64, c_void_p
+from ctypes import c_char_p, c_double, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from typing import Any
+
+from .types import TickarenaError
 
 # The result type, and the types of the parameters that follow the handle.
 _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
@@ -29,6 +30,17 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "get_body": (c_size_t, [c_double]),
     "get_joints": (c_size_t, []),
     "cast_ray": (c_size_t, [c_double] * 5),
+    "add_page": (c_size_t, [c_char_p, c_size_t]),
+    "get_tick_range": (c_size_t, []),
+    "advance_cursor": (c_double, [c_uint32, c_double]),
+    "get_differing_tick": (c_double, []),
+    "get_state_hash": (c_size_t, [c_uint32]),
+    "measure_body": (c_size_t, [c_uint32, c_uint32]),
+}
+# The types of the parameters of the functions that return a handle.
+_CONSTRUCTORS: dict[str, list[Any]] = {
+    "create_client": [c_char_p, c_char_p, c_char_p, c_uint64],
+    "create_replay": [],
 }
 
 
@@ -38,12 +50,13 @@ def _load_functions() -> dict[str, Any]:
         raise ImportError("tickarena._library is missing; install the package with pip")
     # PyDLL keeps the GIL: the calls are shorter than a switch between threads.
     library = ctypes.PyDLL(specification.origin)
-    functions = {name: library[f"tickarena_{name}"] for name in [*_SIGNATURES, "create_client"]}
+    functions = {name: library[f"tickarena_{name}"] for name in [*_SIGNATURES, *_CONSTRUCTORS]}
     for name, (result_type, parameter_types) in _SIGNATURES.items():
         functions[name].restype = result_type
         functions[name].argtypes = [c_void_p, *parameter_types]
-    functions["create_client"].restype = c_void_p
-    functions["create_client"].argtypes = [c_char_p, c_char_p, c_char_p, c_uint64]
+    for name, parameter_types in _CONSTRUCTORS.items():
+        functions[name].restype = c_void_p
+        functions[name].argtypes = parameter_types
     return functions
 
 
@@ -51,10 +64,10 @@ _FUNCTIONS = _load_functions()
 
 
 class Core:
-    """One native client. Not thread-safe."""
+    """One native client or replay. Not thread-safe."""
 
-    def __init__(self, credentials: list[bytes]) -> None:
-        self._handle = _FUNCTIONS["create_client"](*credentials, secrets.randbits(64))
+    def __init__(self, constructor_name: str, *values: object) -> None:
+        self._handle = _FUNCTIONS[constructor_name](*values)
         # At exit, the connection's thread may still be using the handle.
         weakref.finalize(self, _FUNCTIONS["destroy"], self._handle).atexit = False
 
@@ -62,8 +75,13 @@ class Core:
         return _FUNCTIONS[name](self._handle, *values)
 
     def call_for_bytes(self, name: str, *values: object) -> bytes:
-        size = self.call(name, *values)
-        return ctypes.string_at(self.call("get_output"), size) if size else b""
+        size = _FUNCTIONS[name](self._handle, *values)
+        return ctypes.string_at(_FUNCTIONS["get_output"](self._handle), size) if size else b""
 
     def call_for_numbers(self, name: str, *values: object) -> "array[float]":
         return array("d", self.call_for_bytes(name, *values))
+
+    def call_or_raise(self, name: str, *values: object) -> None:
+        """Calls a function that outputs nothing, or an error code, a line feed and a message."""
+        if error := self.call_for_bytes(name, *values):
+            raise TickarenaError(*error.decode(errors="replace").split("\n", 1))

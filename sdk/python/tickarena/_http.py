@@ -1,36 +1,105 @@
-"""Exchanges a token for an identity and the addresses of the servers."""
+"""Links, and requests to the HTTP API."""
 
+import base64
 import http.client
 import json
+import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeVar
 
 from .types import TickarenaError
 
+_Result = TypeVar("_Result")
+
 RETRYABLE_CODES = {"no_quorum", "overloaded", "rate_limited", "timeout", "unavailable"}
-_REQUEST_TIMEOUT_S = 10
+_RETRY_DELAY_S = 0.5
+# A save, fork or import may replay for 30 s before it answers.
+_REQUEST_TIMEOUT_S = 60
+_JOIN_TIMEOUT_S = 10
 
 
-def parse_link(link: str) -> tuple[str, str]:
-    """Returns the base URL and the token."""
-    url = urllib.parse.urlsplit(link)
-    tokens = urllib.parse.parse_qs(url.fragment).get("token")
-    if url.scheme not in ("http", "https") or not tokens:
+class Link(NamedTuple):
+    base_url: str
+    token: str
+    arena_id: int | None = None
+    experiment_id: int | None = None
+
+    def require_arena_id(self) -> int:
+        if self.arena_id is None:
+            message = "link names no arena; use a share link, or append &arena=ID to this one"
+            raise TickarenaError("invalid_argument", message)
+        return self.arena_id
+
+
+def parse_link(link: str) -> Link:
+    url = urllib.parse.urlsplit(link.strip())
+    parameters = dict(urllib.parse.parse_qsl(url.fragment))
+    if url.scheme not in ("http", "https") or "token" not in parameters:
         raise TickarenaError("invalid_argument", "link must have the form http://host/#token=...")
-    return f"{url.scheme}://{url.netloc}", tokens[0]
+
+    def read_id(name: str) -> int | None:
+        if (text := parameters.get(name)) and not text.isdecimal():
+            raise TickarenaError("invalid_argument", f"{name}={text} in link must be an integer")
+        return int(text) if text else None
+
+    token = parameters["token"]
+    try:
+        arena_id = json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "==")).get("arena")
+    except (AttributeError, IndexError, ValueError):
+        raise TickarenaError("unauthenticated", "token is not a JSON Web Token") from None
+    base_url = f"{url.scheme}://{url.netloc}"
+    return Link(base_url, token, arena_id or read_id("arena"), read_id("experiment"))
 
 
-def request_join(base_url: str, token: str) -> dict[str, Any]:
-    headers = {"Authorization": f"Bearer {token}"}
-    request = urllib.request.Request(f"{base_url}/v1/join", b"", headers)
+def send_request(
+    link: Link,
+    method: str,
+    path: str,
+    body: dict[str, Any] | bytes | None = None,
+    timeout_s: float = _REQUEST_TIMEOUT_S,
+) -> bytes:
+    """Sends a dict as JSON without its None values, and returns the body of a 2xx response."""
+    headers = {"Authorization": f"Bearer {link.token}", "Content-Type": "application/octet-stream"}
+    if isinstance(body, dict):
+        headers["Content-Type"] = "application/json"
+        fields = {key: value for key, value in body.items() if value is not None}
+        body = json.dumps(fields).encode()
+    request = urllib.request.Request(link.base_url + path, body, headers, method=method)
     try:
         try:
-            with urllib.request.urlopen(request, timeout=_REQUEST_TIMEOUT_S) as response:
-                return dict(json.load(response))
+            with urllib.request.urlopen(request, timeout=timeout_s) as response:
+                return bytes(response.read())
         except urllib.error.HTTPError as response:
-            error = json.load(response)["error"]
+            with response:
+                error = json.load(response)["error"]
             raise TickarenaError(error["code"], error["message"]) from None
     except (OSError, ValueError, KeyError, http.client.HTTPException) as cause:
-        raise TickarenaError("unavailable", f"cannot join through {base_url}: {cause}") from cause
+        code = "timeout" if isinstance(cause, TimeoutError) else "unavailable"
+        raise TickarenaError(code, f"cannot reach {link.base_url}: {cause}") from cause
+
+
+def parse_json(body: bytes) -> dict[str, Any]:
+    try:
+        return dict(json.loads(body))
+    except ValueError:
+        raise TickarenaError("malformed", "the response is not a JSON object") from None
+
+
+def request_join(link: Link, name: str | None = None) -> dict[str, Any]:
+    """Exchanges a token for an identity and the addresses of the servers."""
+    path = f"/v1/arenas/{link.require_arena_id()}/join"
+    return parse_json(send_request(link, "POST", path, {"name": name}, _JOIN_TIMEOUT_S))
+
+
+def retry_request(request: Callable[[], _Result], deadline: float) -> _Result:
+    """Repeats `request` after each retryable error, until `deadline` on time.monotonic()."""
+    while True:
+        try:
+            return request()
+        except TickarenaError as error:
+            if error.code not in RETRYABLE_CODES or time.monotonic() + _RETRY_DELAY_S > deadline:
+                raise
+            time.sleep(_RETRY_DELAY_S)

@@ -1,56 +1,27 @@
 """The queries and commands that the blocking and the asyncio client share."""
 
-from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from abc import abstractmethod
+from collections.abc import Sequence
 from concurrent.futures import Future
-from typing import Generic, TypeVar, get_args
+from typing import Generic, TypeVar
 
 from ._connection import Connection
+from ._world_view import WorldView, split_rows
 from .types import (
-    ArenaProperties,
     Body,
-    BodyKind,
     CommandOutcome,
-    Joint,
     JointKind,
     RayHit,
     SensorReading,
     Shape,
     TickarenaError,
     TickInfo,
-    Vector,
 )
 
 _Outcome = TypeVar("_Outcome")
-_Point = tuple[float, float]
 
-_BODY_KINDS = get_args(BodyKind)
-_SHAPES = get_args(Shape)
-_JOINT_KINDS = get_args(JointKind)
-# The layouts are those of src/binding/view_queries.hpp.
-_BODY_COLUMN_COUNT = 9
-_JOINT_COLUMN_COUNT = 9
 # Long enough to bridge commands that are sent 10 times per second.
 _DEFAULT_DURATION_TICKS = 15
-
-
-def _split_rows(numbers: Sequence[float], column_count: int) -> Iterator[Sequence[float]]:
-    return zip(*[iter(numbers)] * column_count)
-
-
-def _read_vectors(numbers: Sequence[float]) -> tuple[Vector, ...]:
-    return tuple(Vector(*pair) for pair in _split_rows(numbers, 2)) if numbers else ()
-
-
-def _read_body(row: Sequence[float]) -> Body:
-    body_id, kind, shape, owner_id, x, y, angle, half_width, half_height, *vertices = row
-    identity = (int(body_id), _BODY_KINDS[int(kind)], _SHAPES[int(shape)], int(owner_id))
-    return Body(*identity, x, y, angle, 2 * half_width, 2 * half_height, _read_vectors(vertices))
-
-
-def _read_joint(row: Sequence[float]) -> Joint:
-    joint_id, kind, owner_id, body_a, body_b = map(int, row[:5])
-    return Joint(joint_id, _JOINT_KINDS[kind], owner_id, body_a, body_b, *_read_vectors(row[5:]))
 
 
 def _format_field(name: str, value: object) -> str:
@@ -64,7 +35,7 @@ def _format_field(name: str, value: object) -> str:
     return f"{name}={text}".replace(" ", "_").replace("\0", "_")
 
 
-class Participant(ABC, Generic[_Outcome]):
+class Participant(WorldView, Generic[_Outcome]):
     """Each query reads the newest tick. Each command is sent at once and returns a future.
 
     A command's `tick` names the tick at which to apply it, up to 2 s ahead. docs/commands.md
@@ -95,33 +66,8 @@ class Participant(ABC, Generic[_Outcome]):
     def close(self) -> None:
         self._connection.close()
 
-    def get_properties(self) -> ArenaProperties | None:
-        row = self._connection.run_query("get_properties")
-        return ArenaProperties(bool(row[0]), bool(row[1]), *_read_vectors(row[2:])) if row else None
-
-    def get_body(self, body_id: int) -> Body | None:
-        row = self._connection.run_query("get_body", body_id)
-        return _read_body(row) if row else None
-
     def get_rover(self) -> Body | None:
         return self.get_body(0)
-
-    def get_bodies(self) -> list[Body]:
-        rows = _split_rows(self._connection.run_query("get_bodies"), _BODY_COLUMN_COUNT)
-        return [
-            body.shape == "polygon" and self.get_body(body.id) or body
-            for body in map(_read_body, rows)
-        ]
-
-    def get_joints(self) -> list[Joint]:
-        rows = _split_rows(self._connection.run_query("get_joints"), _JOINT_COLUMN_COUNT)
-        return [_read_joint(row) for row in rows]
-
-    def cast_ray(
-        self, origin: _Point, angle: float, length: float, ignored_body_id: int = 0
-    ) -> RayHit | None:
-        hit = self._connection.run_query("cast_ray", *origin, angle, length, ignored_body_id)
-        return RayHit(int(hit[0]), hit[1]) if hit else None
 
     def measure_range(self, angle: float = 0, range_max: float = 100) -> float:
         """Returns the distance from the rover's center to a body at `angle` from its heading."""
@@ -141,10 +87,10 @@ class Participant(ABC, Generic[_Outcome]):
 
     def get_reading(self) -> SensorReading | None:
         """Returns None without a rover, or if the reading is over 6 ticks older than the view."""
-        if not (row := self._connection.run_query("get_reading")):
+        if not (row := self._run_query("get_reading")):
             return None
         tick, rover_id, x, y, angle, velocity_x, velocity_y, angular_velocity, *rays = row
-        ranges = tuple(RayHit(int(ray[0]), ray[1]) for ray in _split_rows(rays, 2))
+        ranges = tuple(RayHit(int(ray[0]), ray[1]) for ray in split_rows(rays, 2))
         velocities = (velocity_x, velocity_y, angular_velocity)
         return SensorReading(int(tick), int(rover_id), x, y, angle, *velocities, ranges)
 
@@ -207,6 +153,9 @@ class Participant(ABC, Generic[_Outcome]):
 
     def set_permissions(self, **fields: int) -> _Outcome:
         return self._send_command("set_permissions", **fields)
+
+    def _run_query(self, name: str, *values: float) -> Sequence[float]:
+        return self._connection.run_query(name, *values)
 
     def _require_reading(self) -> SensorReading | None:
         """As get_reading(), but raises TickarenaError if no reading can ever arrive."""

@@ -3,14 +3,11 @@
 import asyncio
 import time
 from concurrent.futures import Future
-from typing import Any
 
 from ._connection import Connection
-from ._http import RETRYABLE_CODES, parse_link, request_join
+from ._http import RETRYABLE_CODES, parse_link, request_join, retry_request
 from ._participant import Participant
 from .types import CommandOutcome, SensorReading, TickarenaError, TickInfo
-
-_RETRY_DELAY_S = 0.5
 
 
 class Arena(Participant["Future[CommandOutcome]"]):
@@ -66,37 +63,47 @@ class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
 
 def join_arena(
     link: str,
+    *,
+    name: str | None = None,
     identity_token: str | None = None,
     claims_rover: bool | None = None,
     timeout_s: float = 15,
 ) -> Arena:
     """Joins the arena of a share link, and returns once the view holds its first tick.
 
-    By default a student also claims a rover. Raises TickarenaError.
+    `name` is shown in the teacher's roster. By default a student also claims a rover. Raises
+    TickarenaError.
     """
-    return Arena(_open_connection(link, identity_token, claims_rover, timeout_s))
+    return Arena(_open_connection(link, name, identity_token, claims_rover, timeout_s))
 
 
 async def join_arena_async(
     link: str,
+    *,
+    name: str | None = None,
     identity_token: str | None = None,
     claims_rover: bool | None = None,
     timeout_s: float = 15,
 ) -> AsyncArena:
     """As join_arena()."""
-    arguments = (link, identity_token, claims_rover, timeout_s)
+    arguments = (link, name, identity_token, claims_rover, timeout_s)
     return AsyncArena(await asyncio.to_thread(_open_connection, *arguments))
 
 
 def _open_connection(
-    link: str, identity_token: str | None, claims_rover: bool | None, timeout_s: float
+    link: str,
+    name: str | None,
+    identity_token: str | None,
+    claims_rover: bool | None,
+    timeout_s: float,
 ) -> Connection:
     deadline = time.monotonic() + timeout_s
-    base_url, link_token = parse_link(link)
-    join = _request_join_until(deadline, base_url, identity_token or link_token)
+    parsed_link = parse_link(link)
+    parsed_link = parsed_link._replace(token=identity_token or parsed_link.token)
+    join = retry_request(lambda: request_join(parsed_link, name), deadline)
     if claims_rover is None:
         claims_rover = join["role"] == "student"
-    connection = Connection(base_url, join)
+    connection = Connection(parsed_link.base_url, join)
     try:
         connection.wait_for_tick(1).result(deadline - time.monotonic())
         # Claiming is idempotent, so a refusal during a failover is simply retried.
@@ -112,13 +119,3 @@ def _open_connection(
         connection.close()
         raise TickarenaError("timeout", message) from None
     return connection
-
-
-def _request_join_until(deadline: float, base_url: str, token: str) -> dict[str, Any]:
-    while True:
-        try:
-            return request_join(base_url, token)
-        except TickarenaError as error:
-            if error.code not in RETRYABLE_CODES or time.monotonic() + _RETRY_DELAY_S > deadline:
-                raise
-            time.sleep(_RETRY_DELAY_S)

@@ -1,6 +1,9 @@
 """Values in SI units. The y axis points up and angles are counterclockwise radians."""
 
+import math
 from typing import Literal, NamedTuple
+
+TICKS_PER_SECOND = 60
 
 BodyKind = Literal["static", "kinematic", "dynamic", "rover"]
 Shape = Literal["circle", "box", "polygon"]
@@ -80,6 +83,29 @@ class SensorReading(NamedTuple):
     velocity_y: float
     angular_velocity: float
     ranges: tuple[RayHit, ...]
+
+
+class Measurement(NamedTuple):
+    """The exact state of a body after `tick`. `potential_energy` is relative to the origin."""
+
+    tick: int
+    body_id: int
+    x: float
+    y: float
+    angle: float
+    velocity_x: float
+    velocity_y: float
+    angular_velocity: float
+    kinetic_energy: float
+    potential_energy: float
+
+    @property
+    def time(self) -> float:
+        return self.tick / TICKS_PER_SECOND
+
+    @property
+    def speed(self) -> float:
+        return math.hypot(self.velocity_x, self.velocity_y)
 
 
 class CommandOutcome(NamedTuple):

@@ -7,8 +7,36 @@ export interface ArenaSummary {
   owner: string;
   /** Seconds since 1970. */
   createdAt: number;
-  state: string;
+  /** "imported" is a read-only arena that holds one imported experiment. */
+  state: "starting" | "live" | "overloaded" | "hibernated" | "suspended" | "imported";
   tick: number;
+}
+
+export interface ArenaDetails extends ArenaSummary {
+  verifiedTick: number;
+  experimentCount: number;
+}
+
+export interface RosterEntry {
+  /** The `ownerId` of the participant's bodies. */
+  id: number;
+  name: string;
+  role: Role;
+  linkId: number | null;
+  status: "live" | "stale" | "offline" | "removed";
+}
+
+export interface Roster {
+  participants: RosterEntry[];
+  spectatorCount: number;
+}
+
+export interface ForkOptions {
+  /** Default: the arena's whole history. */
+  experimentId?: number;
+  /** Default: the last verified tick of the source. */
+  tick?: number;
+  name?: string;
 }
 
 /** A named, inclusive range of an arena's verified ticks. */
@@ -23,7 +51,20 @@ export interface Experiment {
   createdAt: number;
 }
 
+/** A link that was created earlier. The servers do not store its token. */
+export interface LinkRecord {
+  id: number;
+  role: Role;
+  /** Seconds since 1970. */
+  createdAt: number;
+  expiresAt: number;
+  participantCount: number;
+  participantLimit: number;
+  isRevoked: boolean;
+}
+
 export interface ShareLink {
+  id: number;
   url: string;
   token: string;
   role: Role;
@@ -31,7 +72,7 @@ export interface ShareLink {
   expiresAt: number;
 }
 
-/** Arena administration over HTTP, for teachers and admins. Failures are TickarenaErrors. */
+/** The HTTP API; docs/http-api.md names the role that each call needs. Failures are TickarenaErrors. */
 export class Api {
   constructor(readonly endpoint: Endpoint) {}
 
@@ -56,7 +97,7 @@ export class Api {
     }
   }
 
-  getArena(arenaId: number): Promise<ArenaSummary> {
+  getArena(arenaId: number): Promise<ArenaDetails> {
     return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}`);
   }
 
@@ -86,12 +127,57 @@ export class Api {
     await sendRequest(this.endpoint, "DELETE", `/v1/arenas/${arenaId}/experiments/${experimentId}`);
   }
 
+  /** Returns the experiment file of an experiment, or of the arena's whole history. */
+  exportExperiment(arenaId: number, experimentId?: number): Promise<Uint8Array<ArrayBuffer>> {
+    return sendRequest(this.endpoint, "GET", `${getSourcePath(arenaId, experimentId)}/file`);
+  }
+
+  /** Stores an experiment file in a new read-only arena. */
+  importExperiment(file: Blob | Uint8Array<ArrayBuffer>): Promise<Experiment> {
+    return requestJson(this.endpoint, "POST", "/v1/experiments", new Blob([file]));
+  }
+
+  /** Creates an arena from the exact state after a tick. */
+  forkArena(
+    arenaId: number,
+    { experimentId, tick, name }: ForkOptions = {},
+  ): Promise<ArenaSummary> {
+    const path = `${getSourcePath(arenaId, experimentId)}/fork`;
+    return requestJson(this.endpoint, "POST", path, { tick, name });
+  }
+
   createLink(
     arenaId: number,
     role: Exclude<Role, "admin">,
-    ttlSeconds?: number,
+    options: { ttlSeconds?: number; participantLimit?: number } = {},
   ): Promise<ShareLink> {
-    const body = { role, ttl_s: ttlSeconds };
+    const body = { role, ttl_s: options.ttlSeconds, participant_limit: options.participantLimit };
     return requestJson(this.endpoint, "POST", `/v1/arenas/${arenaId}/links`, body);
   }
+
+  async listLinks(arenaId: number): Promise<LinkRecord[]> {
+    const path = `/v1/arenas/${arenaId}/links`;
+    return (await requestJson<{ links: LinkRecord[] }>(this.endpoint, "GET", path)).links;
+  }
+
+  /** Disconnects everyone who joined through the link. `removeObjects` removes their bodies. */
+  async revokeLink(arenaId: number, linkId: number, { removeObjects = false } = {}): Promise<void> {
+    const path = `/v1/arenas/${arenaId}/links/${linkId}?remove_objects=${removeObjects}`;
+    await sendRequest(this.endpoint, "DELETE", path);
+  }
+
+  getRoster(arenaId: number): Promise<Roster> {
+    return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}/roster`);
+  }
+
+  /** Disconnects a student, revokes their identity, and removes their rover and objects. */
+  async removeStudent(arenaId: number, participantId: number): Promise<void> {
+    const path = `/v1/arenas/${arenaId}/participants/${participantId}`;
+    await sendRequest(this.endpoint, "DELETE", path);
+  }
+}
+
+/** The URL path of an experiment, or of its arena if `experimentId` is undefined. */
+export function getSourcePath(arenaId: number, experimentId?: number): string {
+  return `/v1/arenas/${arenaId}${experimentId === undefined ? "" : `/experiments/${experimentId}`}`;
 }

@@ -1,3 +1,4 @@
+import { scheduleTask } from "#platform";
 import { formatCommand } from "./command_text.js";
 import { Connection, type CoreEvent, type JoinResponse } from "./connection.js";
 import { isRetryable, requestJson } from "./http.js";
@@ -23,6 +24,12 @@ export interface ArenaEvents {
 
 type Listeners = { [Name in keyof ArenaEvents]: Set<(value: ArenaEvents[Name]) => void> };
 
+interface TickWaiter {
+  targetTick: number;
+  resolve: (info: types.TickInfo) => void;
+  reject: (error: TickarenaError) => void;
+}
+
 interface UnresolvedCommand {
   resolve: (outcome: CommandOutcome) => void;
   savedTick?: number;
@@ -36,6 +43,8 @@ export class Arena extends WorldView {
   readonly id: number;
   readonly name: string;
   readonly role: types.Role;
+  /** The name that the teacher's roster shows; empty if none was given. */
+  readonly participantName: string;
   /** Join with this token instead of the link's to be the same participant again. */
   readonly identityToken: string;
 
@@ -49,6 +58,7 @@ export class Arena extends WorldView {
   private readonly commands = new Map<number, UnresolvedCommand>();
   private readonly rejoinTimer: ReturnType<typeof setInterval>;
   private newestTick: types.TickInfo = { tick: 0, stateHash: "", viewHash: "", isSnapshot: true };
+  private tickWaiters: TickWaiter[] = [];
   private participant = 0;
   private hasSensors = false;
   private closure?: { error?: TickarenaError };
@@ -63,6 +73,7 @@ export class Arena extends WorldView {
     this.id = join.arenaId;
     this.name = join.arenaName;
     this.role = join.role;
+    this.participantName = join.name;
     this.identityToken = join.token;
     this.connection = new Connection(wasm, join, (event) => this.handleEvent(event));
     this.rejoinTimer = setInterval(() => void this.refreshAddresses(), REJOIN_INTERVAL_MS);
@@ -97,20 +108,11 @@ export class Arena extends WorldView {
   waitForTick(tickCount = 1): Promise<types.TickInfo> {
     const targetTick = this.newestTick.viewHash ? this.newestTick.tick + tickCount : 0;
     return new Promise((resolve, reject) => {
-      const fail = (error?: TickarenaError) =>
-        reject(error ?? new TickarenaError("unavailable", "the client is closed"));
       if (this.closure) {
-        return fail(this.closure.error);
+        reject(this.getClosureError());
+      } else {
+        this.tickWaiters.push({ targetTick, resolve, reject });
       }
-      const removeCloseListener = this.on("close", fail);
-      const removeTickListener = this.on("tick", ({ tick }) => {
-        if (tick >= targetTick) {
-          removeCloseListener();
-          removeTickListener();
-          // Frames that have already arrived are applied before the caller runs.
-          setTimeout(() => resolve(this.newestTick));
-        }
-      });
     });
   }
 
@@ -136,10 +138,7 @@ export class Arena extends WorldView {
 
   /** Starts exact readings of this participant's rover at every tick, or changes their options. */
   enableSensors({ angles = [], rangeMax = 10 }: types.SensorOptions = {}): void {
-    const [code, message] = this.connection.enableSensors(angles, rangeMax).split("\n");
-    if (code) {
-      throw new TickarenaError(code as types.ErrorCode, message);
-    }
+    this.connection.enableSensors(angles, rangeMax);
     this.hasSensors = true;
   }
 
@@ -238,7 +237,7 @@ export class Arena extends WorldView {
 
   private sendCommand(name: string, options: object = {}): Promise<CommandOutcome> {
     if (this.closure) {
-      const { code = "unavailable", message = "the client is closed" } = this.closure.error ?? {};
+      const { code, message } = this.getClosureError();
       return Promise.resolve({ status: "refused", code, message });
     }
     const { tick = 0, ...fields } = options as types.CommandOptions;
@@ -251,6 +250,7 @@ export class Arena extends WorldView {
       case "tick": {
         const { tick, stateHash, viewHash, isSnapshot } = event;
         this.newestTick = { tick, stateHash, viewHash, isSnapshot };
+        this.resolveTickWaiters(tick);
         return this.emitEvent("tick", this.newestTick);
       }
       case "status":
@@ -272,6 +272,20 @@ export class Arena extends WorldView {
       case "failed":
         return this.shutDown(new TickarenaError(event.code, event.message));
     }
+  }
+
+  private resolveTickWaiters(tick: number): void {
+    this.tickWaiters = this.tickWaiters.filter(({ targetTick, resolve }) => {
+      if (targetTick <= tick) {
+        // Frames that have already arrived are applied before the caller runs.
+        scheduleTask(() => resolve(this.newestTick));
+      }
+      return targetTick > tick;
+    });
+  }
+
+  private getClosureError(): TickarenaError {
+    return this.closure?.error ?? new TickarenaError("unavailable", "the client is closed");
   }
 
   private resolveCommand(id: number, outcome: CommandOutcome): void {
@@ -316,6 +330,7 @@ export class Arena extends WorldView {
     for (const [id, { savedTick: tick }] of this.commands) {
       this.resolveCommand(id, tick ? { status: "saved", tick } : { status: "unresolved" });
     }
+    this.tickWaiters.splice(0).forEach(({ reject }) => reject(this.getClosureError()));
     this.emitEvent("status", "closed");
     this.emitEvent("close", error);
   }

@@ -1,4 +1,5 @@
-import { abortWebSocket, generateSeed, openWebSocket } from "#platform";
+import { generateSeed, openSocket } from "#platform";
+import type { Socket } from "./socket.js";
 import type { ErrorCode, FailureCode, Role, TickInfo } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
 
@@ -7,6 +8,7 @@ export interface JoinResponse {
   token: string;
   arenaId: number;
   arenaName: string;
+  name: string;
   role: Role;
   gatewayUrls: string[];
   routerUrls: string[];
@@ -40,7 +42,7 @@ function getCredentials(join: JoinResponse): string[] {
 /** Gives the C++ client core its WebSockets, timers and clock. */
 export class Connection {
   private readonly client: number;
-  private readonly sockets = new Map<number, WebSocket>();
+  private readonly sockets = new Map<number, Socket>();
   private timer?: ReturnType<typeof setTimeout>;
   private timerDeadline = Infinity;
   private wallClockLead = Date.now() - performance.now();
@@ -73,11 +75,10 @@ export class Connection {
     this.requestDispatch();
   }
 
-  /** Returns an empty string, or an error code, a line feed and a message. */
-  enableSensors(angles: readonly number[], rangeMax: number): string {
+  enableSensors(angles: readonly number[], rangeMax: number): void {
     this.requestDispatch();
     const bytes = new Uint8Array(Float64Array.from(angles).buffer);
-    return this.wasm.callForText("enable_sensors", this.client, rangeMax, bytes);
+    this.wasm.callOrThrow("enable_sensors", this.client, rangeMax, bytes);
   }
 
   disableSensors(): void {
@@ -113,21 +114,20 @@ export class Connection {
   private requestDispatch(): void {
     if (!this.isDispatchRequested) {
       this.isDispatchRequested = true;
-      queueMicrotask(() => this.dispatchEvents());
+      queueMicrotask(() => this.isDispatchRequested && this.dispatchEvents());
     }
   }
 
-  /** Polls the core and handles its events until it has none. */
-  private dispatchEvents(): void {
+  /** Polls the core and handles its events. A listener that calls it requests another dispatch. */
+  private dispatchEvents(now = this.getTime()): void {
     this.isDispatchRequested = false;
-    while (!this.isClosed) {
-      const deadline = this.wasm.call("poll", this.client, this.getTime());
-      const event = this.wasm.callForBytes("take_event", this.client);
-      if (event.length === 0) {
-        this.scheduleDispatch(deadline);
-        return;
-      }
-      this.handleEvent(event);
+    if (this.isClosed) {
+      return;
+    }
+    const { poll, take_event: takeEvent } = this.wasm.exports;
+    this.scheduleDispatch(poll(this.client, now));
+    for (let size; !this.isClosed && (size = takeEvent(this.client)) > 0;) {
+      this.handleEvent(this.wasm.getOutput(this.client, size));
     }
   }
 
@@ -165,40 +165,43 @@ export class Connection {
 
   private openSocket(index: number, url: string): void {
     this.closeSocket(index);
-    const report = (name: string, ...values: Uint8Array[]) =>
-      this.wasm.call(name, this.client, index, this.getTime(), ...values);
-    let socket: WebSocket;
-    try {
-      socket = openWebSocket(url);
-    } catch {
-      // An invalid URL, or one that the page's security policy blocks.
-      report("on_socket_closed");
-      return;
-    }
-    const forward = (name: string, ...values: Uint8Array[]) => {
+    const { exports } = this.wasm;
+    let socket: Socket;
+    const forward = (report: (now: number) => void) => {
       // `ws` emits the messages of one read without running microtasks in between, so a requested
       // dispatch, which may close this socket, has to run first.
       if (this.isDispatchRequested) {
         this.dispatchEvents();
       }
       if (this.sockets.get(index) === socket) {
-        report(name, ...values);
-        this.dispatchEvents();
+        const now = this.getTime();
+        report(now);
+        this.dispatchEvents(now);
       }
     };
-    socket.binaryType = "arraybuffer";
-    socket.onopen = () => forward("on_socket_opened");
-    socket.onmessage = ({ data }) =>
-      forward("on_socket_message", new Uint8Array(data as ArrayBuffer));
-    socket.onclose = () => forward("on_socket_closed");
-    this.sockets.set(index, socket);
+    try {
+      socket = openSocket(url, {
+        onOpen: () => forward((now) => exports.on_socket_opened(this.client, index, now)),
+        onMessage: (message) =>
+          forward((now) => {
+            const pointer = this.wasm.copyInput(message);
+            exports.on_socket_message(this.client, index, now, pointer, message.length);
+          }),
+        onClose: () => forward((now) => exports.on_socket_closed(this.client, index, now)),
+      });
+      this.sockets.set(index, socket);
+    } catch {
+      // An invalid URL, or one that the page's security policy blocks.
+      exports.on_socket_closed(this.client, index, this.getTime());
+      this.requestDispatch();
+    }
   }
 
   private closeSocket(index: number): void {
     const socket = this.sockets.get(index);
     if (socket) {
       this.sockets.delete(index);
-      abortWebSocket(socket);
+      socket.close();
     }
   }
 }

@@ -1,6 +1,8 @@
 import { type ErrorCode, type Role, TickarenaError } from "./types.js";
 
-const REQUEST_TIMEOUT_MS = 15_000;
+/** A save, fork or import may replay for 30 s before it answers. */
+const REQUEST_TIMEOUT_MS = 60_000;
+const RETRY_DELAY_MS = 500;
 
 export interface Endpoint {
   /** For example "http://127.0.0.1:8080". */
@@ -15,18 +17,39 @@ export interface TokenClaims {
   subject?: string;
 }
 
+export interface Link extends Endpoint {
+  /** From the token, or from `&arena=` if the token is a teacher account's or an admin's. */
+  arenaId?: number;
+  /** From `&experiment=`. */
+  experimentId?: number;
+}
+
 /** Splits a link of the form "http://gateway/#token=...". */
-export function parseLink(link: string): Endpoint {
-  try {
-    const url = new URL(link);
-    const token = new URLSearchParams(url.hash.slice(1)).get("token");
-    if (token) {
-      return { baseUrl: url.origin, token };
-    }
-  } catch {
-    // Reported below, without the link, which may hold a token.
+export function parseLink(link: string): Link {
+  const url = parseUrl(link);
+  const parameters = new URLSearchParams(url?.hash.slice(1));
+  const token = parameters.get("token");
+  if (!url || !token) {
+    // The message omits `link`, which may hold a token.
+    throw new TickarenaError("invalid_argument", "link must have the form http://host/#token=...");
   }
-  throw new TickarenaError("invalid_argument", "link must have the form http://host/#token=...");
+  const readId = (name: string) => {
+    const text = parameters.get(name);
+    if (text !== null && !/^\d+$/.test(text)) {
+      throw new TickarenaError("invalid_argument", `${name}=${text} in link must be an integer`);
+    }
+    return text === null ? undefined : Number(text);
+  };
+  const arenaId = readTokenClaims(token).arenaId ?? readId("arena");
+  return { baseUrl: url.origin, token, arenaId, experimentId: readId("experiment") };
+}
+
+export function requireArenaId({ arenaId }: Link): number {
+  if (arenaId === undefined) {
+    const message = "link names no arena; use a share link, or append &arena=ID to this one";
+    throw new TickarenaError("invalid_argument", message);
+  }
+  return arenaId;
 }
 
 export function readTokenClaims(token: string): TokenClaims {
@@ -39,21 +62,26 @@ export function readTokenClaims(token: string): TokenClaims {
   }
 }
 
-/** Returns the body of a 2xx response, and throws a TickarenaError otherwise. */
+/**
+ * Sends `body` as JSON, unless it is a Blob. Returns the body of a 2xx response, and throws a
+ * TickarenaError otherwise.
+ */
 export async function sendRequest(
   { baseUrl, token }: Endpoint,
   method: string,
   path: string,
   body?: object,
-): Promise<Uint8Array> {
+  timeoutMs = REQUEST_TIMEOUT_MS,
+): Promise<Uint8Array<ArrayBuffer>> {
+  const contentType = body instanceof Blob ? "application/octet-stream" : "application/json";
   let response: Response;
-  let bytes: Uint8Array;
+  let bytes: Uint8Array<ArrayBuffer>;
   try {
     response = await fetch(baseUrl + path, {
       method,
-      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
-      body: body && JSON.stringify(body),
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": contentType },
+      body: body instanceof Blob ? body : JSON.stringify(body),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     bytes = new Uint8Array(await response.arrayBuffer());
   } catch (error) {
@@ -84,6 +112,28 @@ export async function requestJson<Result>(
 export function isRetryable(error: unknown): boolean {
   const codes: ErrorCode[] = ["no_quorum", "overloaded", "rate_limited", "timeout", "unavailable"];
   return error instanceof TickarenaError && codes.includes(error.code);
+}
+
+/** Repeats `request` after each retryable error, until `deadline` on performance.now(). */
+export async function retryRequest<Result>(request: () => Promise<Result>, deadline: number) {
+  for (;;) {
+    try {
+      return await request();
+    } catch (error) {
+      if (!isRetryable(error) || performance.now() + RETRY_DELAY_MS > deadline) {
+        throw error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+    }
+  }
+}
+
+function parseUrl(text: string): URL | undefined {
+  try {
+    return new URL(text);
+  } catch {
+    return undefined;
+  }
 }
 
 function parseJson(bytes: Uint8Array): unknown {

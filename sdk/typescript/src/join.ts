@@ -1,12 +1,14 @@
 import { Arena } from "./arena.js";
 import type { JoinResponse } from "./connection.js";
-import { type Endpoint, isRetryable, parseLink, requestJson } from "./http.js";
+import { isRetryable, parseLink, requestJson, requireArenaId, retryRequest } from "./http.js";
 import { type CommandOutcome, TickarenaError } from "./types.js";
 import { WasmInstance } from "./wasm.js";
 
-const RETRY_DELAY_MS = 500;
+const JOIN_REQUEST_TIMEOUT_MS = 10_000;
 
 export interface JoinOptions {
+  /** Shown in the teacher's roster. Up to 128 bytes, in any script. */
+  name?: string;
   /** The `identityToken` of an earlier Arena, to be the same participant with the same rover. */
   identityToken?: string;
   /** Default: true for a student. */
@@ -21,14 +23,18 @@ export interface JoinOptions {
  * TickarenaError.
  */
 export async function joinArena(link: string, options: JoinOptions = {}): Promise<Arena> {
-  const { baseUrl, token } = parseLink(link);
-  const { timeoutMs = 15_000 } = options;
+  const parsedLink = parseLink(link);
+  const { name, identityToken = parsedLink.token, timeoutMs = 15_000 } = options;
+  const endpoint = { baseUrl: parsedLink.baseUrl, token: identityToken };
+  const path = `/v1/arenas/${requireArenaId(parsedLink)}/join`;
+  const requestJoin = () =>
+    requestJson<JoinResponse>(endpoint, "POST", path, { name }, JOIN_REQUEST_TIMEOUT_MS);
   const deadline = performance.now() + timeoutMs;
   const [wasm, join] = await Promise.all([
     WasmInstance.create(),
-    requestJoin({ baseUrl, token: options.identityToken ?? token }, deadline),
+    retryRequest(requestJoin, deadline),
   ]);
-  const arena = new Arena(wasm, baseUrl, join);
+  const arena = new Arena(wasm, endpoint.baseUrl, join);
   const waitUntilReady = async () => {
     await arena.waitForTick();
     if (options.claimsRover ?? arena.role === "student") {
@@ -59,17 +65,4 @@ export async function joinArena(link: string, options: JoinOptions = {}): Promis
 
 function isRetryableRefusal(outcome: CommandOutcome): boolean {
   return outcome.status === "refused" && isRetryable(new TickarenaError(outcome.code, ""));
-}
-
-async function requestJoin(endpoint: Endpoint, deadline: number): Promise<JoinResponse> {
-  for (;;) {
-    try {
-      return await requestJson(endpoint, "POST", "/v1/join");
-    } catch (error) {
-      if (!isRetryable(error) || performance.now() + RETRY_DELAY_MS > deadline) {
-        throw error;
-      }
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
-    }
-  }
 }

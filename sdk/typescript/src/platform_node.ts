@@ -1,21 +1,27 @@
 import { randomBytes } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import NodeWebSocket from "ws";
+import type { Socket, SocketListener } from "./socket.js";
 
 export async function readWasmFile(): Promise<BufferSource> {
   return new Uint8Array(await readFile(new URL("./tickarena.wasm", import.meta.url)));
 }
 
-export function openWebSocket(url: string): WebSocket {
+export function openSocket(url: string, listener: SocketListener): Socket {
   const socket = new NodeWebSocket(url, { perMessageDeflate: false });
+  socket
+    .on("open", listener.onOpen)
+    .on("message", listener.onMessage)
+    .on("close", listener.onClose);
   // A close event follows every error; without a listener the error would end the process.
   socket.on("error", () => undefined);
-  return socket as unknown as WebSocket;
+  // terminate() skips the closing handshake, which a frozen server would hold open for 30 s.
+  return { send: (message) => socket.send(message), close: () => socket.terminate() };
 }
 
-/** Skips the closing handshake, which a frozen server would hold open for 30 s. */
-export function abortWebSocket(socket: WebSocket): void {
-  (socket as unknown as NodeWebSocket).terminate();
+/** Runs `callback` after the event loop has handled the input that is ready. */
+export function scheduleTask(callback: () => void): void {
+  setImmediate(callback);
 }
 
 export function generateSeed(): bigint {

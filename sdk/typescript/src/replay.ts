@@ -1,7 +1,7 @@
-import { parseHistoryPage } from "./history.js";
-import { type Endpoint, parseLink, readTokenClaims, sendRequest } from "./http.js";
-import { TickarenaError, TICKS_PER_SECOND } from "./types.js";
-import { WasmInstance } from "./wasm.js";
+import { scheduleTask } from "#platform";
+import type { Experiment } from "./api.js";
+import { TickarenaError } from "./types.js";
+import type { WasmInstance } from "./wasm.js";
 import { WorldView } from "./world_view.js";
 
 /** The independent positions of src/replay_binding. */
@@ -26,17 +26,23 @@ export interface Measurement {
 }
 
 export interface MeasureOptions {
-  /** Default: the whole history. */
+  /** Default: the whole replay. */
   firstTick?: number;
   lastTick?: number;
   /** Default: every tick. */
   intervalTicks?: number;
   signal?: AbortSignal;
+  /** Called between time slices, with the rows so far. */
+  onProgress?: (tick: number, rows: readonly Measurement[]) => void;
 }
 
-/** An arena's history, re-run locally by the same stepper as on the servers; see loadReplay(). */
+/**
+ * A range of an arena's history, re-run locally by the same stepper as on the servers; see
+ * loadReplay(). Every step is compared with the hash that was verified live. After a difference,
+ * the methods that step throw a TickarenaError that names its tick.
+ */
 export class Replay extends WorldView {
-  private viewTick = 0;
+  private viewTick: number;
   private measurementQueue: Promise<unknown> = Promise.resolve();
   private sliceEnd = 0;
 
@@ -44,10 +50,14 @@ export class Replay extends WorldView {
   constructor(
     private readonly wasm: WasmInstance,
     private readonly handle: number,
-    /** The newest tick that the servers had verified when the history was loaded. */
+    /** The tick of the starting state, which precedes the first tick of an experiment. */
+    readonly firstTick: number,
     readonly lastTick: number,
+    /** Undefined in the replay of an arena. */
+    readonly experiment?: Experiment,
   ) {
     super();
+    this.viewTick = firstTick;
   }
 
   /** The tick that the queries show. */
@@ -66,16 +76,9 @@ export class Replay extends WorldView {
     return this.viewTick === tick;
   }
 
-  /** Re-runs every tick. Rejects, naming the tick, at the first hash that differs from the log. */
-  async verify(onProgress?: (tick: number) => void): Promise<void> {
-    await this.moveCursor(Cursor.verification, this.lastTick, (tick) => {
-      const differingTick = this.wasm.call("get_differing_tick", this.handle);
-      if (differingTick !== 0) {
-        const message = `the replay differs from the live arena at tick ${differingTick}`;
-        throw new TickarenaError("corrupt_data", message);
-      }
-      onProgress?.(tick);
-    });
+  /** Re-runs every tick. */
+  verify(onProgress?: (tick: number) => void): Promise<void> {
+    return this.moveCursor(Cursor.verification, this.lastTick, onProgress);
   }
 
   /** Returns one row for each of `bodyIds` and each selected tick at which that body exists. */
@@ -91,9 +94,9 @@ export class Replay extends WorldView {
   }
 
   private async runMeasurement(bodyIds: number[], options: MeasureOptions): Promise<Measurement[]> {
-    const { firstTick = 0, lastTick = this.lastTick, intervalTicks = 1, signal } = options;
+    const { firstTick = this.firstTick, lastTick = this.lastTick, intervalTicks = 1 } = options;
     this.checkTick("firstTick", firstTick);
-    this.checkTick("lastTick", lastTick);
+    this.checkTick("lastTick", lastTick, firstTick);
     if (!Number.isInteger(intervalTicks) || intervalTicks < 1) {
       throw new TickarenaError(
         "invalid_argument",
@@ -101,8 +104,13 @@ export class Replay extends WorldView {
       );
     }
     const rows: Measurement[] = [];
+    const reportProgress = (tick: number) => {
+      options.signal?.throwIfAborted();
+      options.onProgress?.(tick, rows);
+    };
     for (let tick = firstTick; tick <= lastTick; tick += intervalTicks) {
-      await this.moveCursor(Cursor.measurement, tick, () => signal?.throwIfAborted());
+      options.signal?.throwIfAborted();
+      await this.moveCursor(Cursor.measurement, tick, reportProgress);
       for (const bodyId of bodyIds) {
         const numbers = this.runQuery("measure_body", Cursor.measurement, bodyId);
         if (numbers.length > 0) {
@@ -125,83 +133,35 @@ export class Replay extends WorldView {
     return rows;
   }
 
-  private checkTick(name: string, tick: number): void {
-    if (!Number.isInteger(tick) || tick < 0 || tick > this.lastTick) {
-      const message = `${name}=${tick} must be an integer from 0 to ${this.lastTick}`;
+  private checkTick(name: string, tick: number, tickMin = this.firstTick): void {
+    if (!Number.isInteger(tick) || tick < tickMin || tick > this.lastTick) {
+      const message = `${name}=${tick} must be an integer from ${tickMin} to ${this.lastTick}`;
       throw new TickarenaError("invalid_argument", message);
     }
   }
 
   private advanceCursor(cursor: number, targetTick: number, deadline: number): number {
+    const { exports } = this.wasm;
     let tick: number;
     do {
-      tick = this.wasm.call("advance_cursor", this.handle, cursor, targetTick);
+      tick = exports.advance_cursor(this.handle, cursor, targetTick);
+      const differingTick = exports.get_differing_tick(this.handle);
+      if (differingTick !== 0 && differingTick <= tick) {
+        const message = `the replay differs from the live arena at tick ${differingTick}`;
+        throw new TickarenaError("corrupt_data", message);
+      }
     } while (tick !== targetTick && performance.now() < deadline);
     return tick;
   }
 
-  private async moveCursor(cursor: number, targetTick: number, onSlice: (tick: number) => void) {
-    for (let tick = -1; tick !== targetTick; onSlice(tick)) {
+  private async moveCursor(cursor: number, targetTick: number, onSlice?: (tick: number) => void) {
+    for (let tick = -1; tick !== targetTick;) {
+      tick = this.advanceCursor(cursor, targetTick, this.sliceEnd);
       if (performance.now() >= this.sliceEnd) {
-        await new Promise((resolve) => setTimeout(resolve));
+        onSlice?.(tick);
+        await new Promise<void>(scheduleTask);
         this.sliceEnd = performance.now() + TIME_SLICE_MS;
       }
-      tick = this.advanceCursor(cursor, targetTick, this.sliceEnd);
     }
   }
-}
-
-/** Downloads the history of the arena of a teacher's link, up to its newest verified tick. */
-export async function loadReplay(link: string, onProgress?: (fraction: number) => void) {
-  const endpoint = parseLink(link);
-  const wasm = await WasmInstance.create();
-  const handle = wasm.call("create_replay");
-  let page = await fetchPage(endpoint, 1);
-  const sceneError = wasm.callForText("load_scene", handle, page.scene);
-  if (sceneError) {
-    throw new TickarenaError("corrupt_data", sceneError);
-  }
-  const { committedTick } = page;
-  for (let lastTick = 0; ; page = await fetchPage(endpoint, lastTick + 1)) {
-    for (const { tick, commands } of page.ticks) {
-      for (const { participantId, isTeacher, data } of commands) {
-        wasm.call("add_command", handle, tick, participantId, Number(isTeacher), data);
-      }
-    }
-    page.stateHashes.forEach((hash) => wasm.call("add_hash", handle, hash));
-    lastTick += page.stateHashes.length;
-    if (lastTick >= committedTick || page.stateHashes.length < Math.max(1, page.tickCount)) {
-      return new Replay(wasm, handle, lastTick);
-    }
-    onProgress?.(lastTick / committedTick);
-  }
-}
-
-async function fetchPage(endpoint: Endpoint, firstTick: number) {
-  const { arenaId } = readTokenClaims(endpoint.token);
-  if (arenaId === undefined) {
-    throw new TickarenaError("invalid_argument", "link must be the teacher link of one arena");
-  }
-  const path = `/v1/arenas/${arenaId}/history?from_tick=${firstTick}`;
-  return parseHistoryPage(await sendRequest(endpoint, "GET", path));
-}
-
-const CSV_COLUMNS: Record<string, (row: Measurement) => number> = {
-  tick: (row) => row.tick,
-  time_s: (row) => row.tick / TICKS_PER_SECOND,
-  body_id: (row) => row.bodyId,
-  x_m: (row) => row.x,
-  y_m: (row) => row.y,
-  angle_rad: (row) => row.angle,
-  velocity_x_m_per_s: (row) => row.velocityX,
-  velocity_y_m_per_s: (row) => row.velocityY,
-  angular_velocity_rad_per_s: (row) => row.angularVelocity,
-  kinetic_energy_j: (row) => row.kineticEnergy,
-  potential_energy_j: (row) => row.potentialEnergy,
-};
-
-export function formatCsv(rows: Measurement[]): string {
-  const getters = Object.values(CSV_COLUMNS);
-  const lines = [Object.keys(CSV_COLUMNS), ...rows.map((row) => getters.map((get) => get(row)))];
-  return lines.map((cells) => `${cells.join()}\r\n`).join("");
 }

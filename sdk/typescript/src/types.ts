@@ -174,6 +174,7 @@ export type ErrorCode =
   | "invalid_argument"
   | "unauthenticated"
   | "token_expired"
+  | "token_revoked"
   | "permission_denied"
   | "not_found"
   | "rate_limited"

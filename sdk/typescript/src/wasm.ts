@@ -1,4 +1,5 @@
 import { readWasmFile } from "#platform";
+import { type ErrorCode, TickarenaError } from "./types.js";
 
 /** The functions of src/binding without their `tickarena_` prefix. */
 type Exports = Record<string, (...values: (number | bigint)[]) => number>;
@@ -14,8 +15,14 @@ let compiledModule: Promise<WebAssembly.Module> | undefined;
 
 /** One instance of the C++ core. Its memory is released with this object. */
 export class WasmInstance {
+  private heap = new Uint8Array();
+  /** One allocation that holds the strings and byte arrays of every call. */
+  private inputPointer = 0;
+  private inputCapacity = 0;
+
   private constructor(
-    private readonly exports: Exports,
+    /** For calls that pass only numbers. */
+    readonly exports: Exports,
     private readonly memory: WebAssembly.Memory,
   ) {}
 
@@ -49,39 +56,74 @@ export class WasmInstance {
 
   /** A string is passed as a NUL-terminated copy, and a byte array as a pointer and a size. */
   call(name: string, ...values: Value[]): number {
-    const parameters: (number | bigint)[] = [];
-    const pointers: number[] = [];
-    for (const value of values) {
-      if (typeof value === "number" || typeof value === "bigint") {
-        parameters.push(value);
-        continue;
-      }
-      const bytes = typeof value === "string" ? encoder.encode(`${value}\0`) : value;
-      const pointer = this.exports.malloc(bytes.length + 1);
-      this.getBytes(pointer, bytes.length).set(bytes);
-      pointers.push(pointer);
-      parameters.push(...(bytes === value ? [pointer, bytes.length] : [pointer]));
+    const inputs = values.map((value) =>
+      typeof value === "string" ? encoder.encode(`${value}\0`) : value,
+    );
+    let size = 0;
+    for (const input of inputs) {
+      size += typeof input === "object" ? input.length : 0;
     }
-    const result = this.exports[name](...parameters);
-    pointers.forEach((pointer) => this.exports.free(pointer));
-    return result;
+    let pointer = this.reserveInput(size);
+    const parameters: (number | bigint)[] = [];
+    inputs.forEach((input, index) => {
+      if (typeof input !== "object") {
+        parameters.push(input);
+        return;
+      }
+      this.getHeap().set(input, pointer);
+      parameters.push(pointer);
+      if (input === values[index]) {
+        parameters.push(input.length);
+      }
+      pointer += input.length;
+    });
+    return this.exports[name](...parameters);
   }
 
-  /** Calls a function that outputs bytes. The result is valid until the next call. */
-  callForBytes(name: string, handle: number, ...values: Value[]): Uint8Array {
-    const size = this.call(name, handle, ...values);
-    return this.getBytes(this.call("get_output", handle), size);
+  /** Returns a pointer to a copy of `bytes`, which is valid for one call. */
+  copyInput(bytes: Uint8Array): number {
+    const pointer = this.reserveInput(bytes.length);
+    this.getHeap().set(bytes, pointer);
+    return pointer;
+  }
+
+  /** `size` is the result of the last call on `handle`. The bytes are valid until the next call. */
+  getOutput(handle: number, size: number): Uint8Array {
+    const pointer = this.exports.get_output(handle) >>> 0;
+    return this.getHeap().subarray(pointer, pointer + size);
   }
 
   callForText(name: string, handle: number, ...values: Value[]): string {
-    return decoder.decode(this.callForBytes(name, handle, ...values));
+    return decoder.decode(this.getOutput(handle, this.call(name, handle, ...values)));
   }
 
-  callForNumbers(name: string, handle: number, ...values: Value[]): Float64Array {
-    return new Float64Array(this.callForBytes(name, handle, ...values).slice().buffer);
+  callForNumbers(name: string, handle: number, ...values: number[]): Float64Array {
+    const size = this.exports[name](handle, ...values);
+    return new Float64Array(this.getOutput(handle, size).slice().buffer);
   }
 
-  private getBytes(pointer: number, size: number): Uint8Array {
-    return new Uint8Array(this.memory.buffer, pointer >>> 0, size);
+  /** Calls a function that outputs nothing, or an error code, a line feed and a message. */
+  callOrThrow(name: string, handle: number, ...values: Value[]): void {
+    const [code, message] = this.callForText(name, handle, ...values).split("\n");
+    if (code) {
+      throw new TickarenaError(code as ErrorCode, message);
+    }
+  }
+
+  private reserveInput(size: number): number {
+    if (size > this.inputCapacity) {
+      this.exports.free(this.inputPointer);
+      this.inputCapacity = 2 * size;
+      this.inputPointer = this.exports.malloc(this.inputCapacity) >>> 0;
+    }
+    return this.inputPointer;
+  }
+
+  private getHeap(): Uint8Array {
+    // Growth of the memory detaches its previous buffer.
+    if (this.heap.length === 0) {
+      this.heap = new Uint8Array(this.memory.buffer);
+    }
+    return this.heap;
   }
 }

@@ -1,0 +1,68 @@
+"""The queries that a live client and a replay share."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from typing import get_args
+
+from .types import ArenaProperties, Body, BodyKind, Joint, JointKind, RayHit, Shape, Vector
+
+_Point = tuple[float, float]
+
+_BODY_KINDS = get_args(BodyKind)
+_SHAPES = get_args(Shape)
+_JOINT_KINDS = get_args(JointKind)
+# The layouts are those of src/binding/view_queries.hpp.
+_BODY_COLUMN_COUNT = 9
+_JOINT_COLUMN_COUNT = 9
+
+
+def split_rows(numbers: Sequence[float], column_count: int) -> Iterator[Sequence[float]]:
+    return zip(*[iter(numbers)] * column_count)
+
+
+def _read_vectors(numbers: Sequence[float]) -> tuple[Vector, ...]:
+    return tuple(Vector(*pair) for pair in split_rows(numbers, 2)) if numbers else ()
+
+
+def _read_body(row: Sequence[float]) -> Body:
+    body_id, kind, shape, owner_id, x, y, angle, half_width, half_height, *vertices = row
+    identity = (int(body_id), _BODY_KINDS[int(kind)], _SHAPES[int(shape)], int(owner_id))
+    return Body(*identity, x, y, angle, 2 * half_width, 2 * half_height, _read_vectors(vertices))
+
+
+def _read_joint(row: Sequence[float]) -> Joint:
+    joint_id, kind, owner_id, body_a, body_b = map(int, row[:5])
+    return Joint(joint_id, _JOINT_KINDS[kind], owner_id, body_a, body_b, *_read_vectors(row[5:]))
+
+
+class WorldView(ABC):
+    """Read access to the bodies and joints of one tick. Results are copies."""
+
+    def get_properties(self) -> ArenaProperties | None:
+        row = self._run_query("get_properties")
+        return ArenaProperties(bool(row[0]), bool(row[1]), *_read_vectors(row[2:])) if row else None
+
+    def get_body(self, body_id: int) -> Body | None:
+        row = self._run_query("get_body", body_id)
+        return _read_body(row) if row else None
+
+    def get_bodies(self) -> list[Body]:
+        rows = split_rows(self._run_query("get_bodies"), _BODY_COLUMN_COUNT)
+        return [
+            body.shape == "polygon" and self.get_body(body.id) or body
+            for body in map(_read_body, rows)
+        ]
+
+    def get_joints(self) -> list[Joint]:
+        rows = split_rows(self._run_query("get_joints"), _JOINT_COLUMN_COUNT)
+        return [_read_joint(row) for row in rows]
+
+    def cast_ray(
+        self, origin: _Point, angle: float, length: float, ignored_body_id: int = 0
+    ) -> RayHit | None:
+        hit = self._run_query("cast_ray", *origin, angle, length, ignored_body_id)
+        return RayHit(int(hit[0]), hit[1]) if hit else None
+
+    @abstractmethod
+    def _run_query(self, name: str, *values: float) -> Sequence[float]:
+        """Runs a query of src/binding/view_queries.hpp."""

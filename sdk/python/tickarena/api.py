@@ -1,0 +1,189 @@
+"""Arenas, links, rosters and experiments, over HTTP."""
+
+import dataclasses
+from dataclasses import dataclass
+from typing import Any, Literal, TypeVar
+
+from ._http import parse_json, parse_link, send_request
+
+_Record = TypeVar("_Record")
+
+Role = Literal["spectator", "student", "teacher"]
+
+
+@dataclass(frozen=True)
+class ArenaSummary:
+    """Times, here and below, are seconds since 1970."""
+
+    id: int
+    name: str
+    owner: str
+    created_at: int
+    state: str
+    tick: int
+
+
+@dataclass(frozen=True)
+class ArenaDetails(ArenaSummary):
+    verified_tick: int
+    experiment_count: int
+
+
+@dataclass(frozen=True)
+class Experiment:
+    """A named, inclusive range of an arena's verified ticks."""
+
+    id: int
+    arena_id: int
+    name: str
+    first_tick: int
+    last_tick: int
+    engine_version: int
+    created_at: int
+
+
+@dataclass(frozen=True)
+class ShareLink:
+    id: int
+    url: str
+    token: str
+    role: Role
+    expires_at: int
+
+
+@dataclass(frozen=True)
+class LinkRecord:
+    """A link that was created earlier. The servers do not store its token."""
+
+    id: int
+    role: Role
+    created_at: int
+    expires_at: int
+    participant_count: int
+    participant_limit: int
+    is_revoked: bool
+
+
+@dataclass(frozen=True)
+class RosterEntry:
+    """`id` is the `owner_id` of the participant's bodies."""
+
+    id: int
+    name: str
+    role: Role
+    link_id: int | None
+    status: Literal["live", "stale", "offline", "removed"]
+
+
+def get_source_path(arena_id: int, experiment_id: int | None) -> str:
+    """Returns the URL path of an experiment, or of its arena if `experiment_id` is None."""
+    path = f"/v1/arenas/{arena_id}"
+    return path if experiment_id is None else f"{path}/experiments/{experiment_id}"
+
+
+def _read_record(record_type: type[_Record], fields: dict[str, Any]) -> _Record:
+    """Ignores the fields that `record_type` lacks, because responses may gain some."""
+    assert dataclasses.is_dataclass(record_type)
+    names = [field.name for field in dataclasses.fields(record_type)]
+    return record_type(**{name: fields[name] for name in names})
+
+
+class Api:
+    """Blocking calls with the token of `link`. Each may raise TickarenaError.
+
+    docs/http-api.md names the role that each call needs.
+    """
+
+    def __init__(self, link: str) -> None:
+        self._link = parse_link(link)
+
+    def create_arena(self, name: str, scene: dict[str, Any] | str) -> ArenaDetails:
+        """`scene` is a scene document, or the text of a scene file."""
+        body = {"name": name, "scene": scene}
+        return _read_record(ArenaDetails, self._request_json("POST", "/v1/arenas", body))
+
+    def list_arenas(self) -> list[ArenaSummary]:
+        arenas: list[ArenaSummary] = []
+        query = ""
+        while True:
+            page = self._request_json("GET", f"/v1/arenas{query}")
+            arenas += [_read_record(ArenaSummary, arena) for arena in page["arenas"]]
+            if page["next_after"] is None:
+                return arenas
+            query = f"?after={page['next_after']}"
+
+    def get_arena(self, arena_id: int) -> ArenaDetails:
+        return _read_record(ArenaDetails, self._request_json("GET", f"/v1/arenas/{arena_id}"))
+
+    def delete_arena(self, arena_id: int, delete_experiments: bool = False) -> None:
+        """Raises "conflict" if the arena has experiments, unless `delete_experiments` is set."""
+        query = f"delete_experiments={str(delete_experiments).lower()}"
+        send_request(self._link, "DELETE", f"/v1/arenas/{arena_id}?{query}")
+
+    def create_link(
+        self,
+        arena_id: int,
+        role: Role,
+        ttl_s: int | None = None,
+        participant_limit: int | None = None,
+    ) -> ShareLink:
+        body = {"role": role, "ttl_s": ttl_s, "participant_limit": participant_limit}
+        path = f"/v1/arenas/{arena_id}/links"
+        return _read_record(ShareLink, self._request_json("POST", path, body))
+
+    def list_links(self, arena_id: int) -> list[LinkRecord]:
+        links = self._request_json("GET", f"/v1/arenas/{arena_id}/links")["links"]
+        return [_read_record(LinkRecord, link) for link in links]
+
+    def revoke_link(self, arena_id: int, link_id: int, remove_objects: bool = False) -> None:
+        """Disconnects everyone who joined through the link."""
+        query = f"remove_objects={str(remove_objects).lower()}"
+        send_request(self._link, "DELETE", f"/v1/arenas/{arena_id}/links/{link_id}?{query}")
+
+    def get_roster(self, arena_id: int) -> list[RosterEntry]:
+        entries = self._request_json("GET", f"/v1/arenas/{arena_id}/roster")["participants"]
+        return [_read_record(RosterEntry, entry) for entry in entries]
+
+    def remove_student(self, arena_id: int, participant_id: int) -> None:
+        """Disconnects a student, revokes their identity, and removes their rover and objects."""
+        send_request(self._link, "DELETE", f"/v1/arenas/{arena_id}/participants/{participant_id}")
+
+    def save_experiment(
+        self, arena_id: int, name: str, first_tick: int | None = None, last_tick: int | None = None
+    ) -> Experiment:
+        """The range defaults to all verified ticks."""
+        body = {"name": name, "first_tick": first_tick, "last_tick": last_tick}
+        path = f"/v1/arenas/{arena_id}/experiments"
+        return _read_record(Experiment, self._request_json("POST", path, body))
+
+    def list_experiments(self, arena_id: int) -> list[Experiment]:
+        response = self._request_json("GET", f"/v1/arenas/{arena_id}/experiments")
+        return [_read_record(Experiment, experiment) for experiment in response["experiments"]]
+
+    def delete_experiment(self, arena_id: int, experiment_id: int) -> None:
+        send_request(self._link, "DELETE", get_source_path(arena_id, experiment_id))
+
+    def export_experiment(self, arena_id: int, experiment_id: int | None = None) -> bytes:
+        """Returns the experiment file of an experiment, or of the arena's whole history."""
+        return send_request(self._link, "GET", f"{get_source_path(arena_id, experiment_id)}/file")
+
+    def import_experiment(self, file_content: bytes) -> Experiment:
+        """Stores an experiment file in a new read-only arena."""
+        return _read_record(Experiment, self._request_json("POST", "/v1/experiments", file_content))
+
+    def fork_arena(
+        self,
+        arena_id: int,
+        experiment_id: int | None = None,
+        tick: int | None = None,
+        name: str | None = None,
+    ) -> ArenaDetails:
+        """Creates an arena from the state after `tick`, by default the source's last one."""
+        path = f"{get_source_path(arena_id, experiment_id)}/fork"
+        body = {"tick": tick, "name": name}
+        return _read_record(ArenaDetails, self._request_json("POST", path, body))
+
+    def _request_json(
+        self, method: str, path: str, body: dict[str, Any] | bytes | None = None
+    ) -> dict[str, Any]:
+        return parse_json(send_request(self._link, method, path, body))

@@ -1,0 +1,155 @@
+"""Re-runs a history locally, with the same stepper as on the servers."""
+
+import csv
+import time
+from collections.abc import Callable, Iterable, Sequence
+from os import PathLike
+from typing import TypeVar
+
+from ._core import Core
+from ._http import parse_link, retry_request, send_request
+from ._world_view import WorldView
+from .api import Api, Experiment, get_source_path
+from .types import Measurement, TickarenaError
+
+_Result = TypeVar("_Result")
+
+# The independent positions of src/replay_binding.
+_VIEW_CURSOR, _VERIFICATION_CURSOR, _MEASUREMENT_CURSOR = range(3)
+# Each request is repeated for this long, so that a failover does not end a download.
+_RETRY_TIMEOUT_S = 15
+_CSV_COLUMNS = (
+    "tick",
+    "time_s",
+    "body_id",
+    "x_m",
+    "y_m",
+    "angle_rad",
+    "velocity_x_m_per_s",
+    "velocity_y_m_per_s",
+    "angular_velocity_rad_per_s",
+    "kinetic_energy_j",
+    "potential_energy_j",
+)
+
+
+class Replay(WorldView):
+    """A range of an arena's history; see load_replay(). Not thread-safe.
+
+    Every step is compared with the hash that was verified live. After a difference, the methods
+    that step raise a TickarenaError that names its tick.
+    """
+
+    def __init__(self, core: Core, experiment: Experiment | None) -> None:
+        self._core = core
+        #: None in the replay of an arena.
+        self.experiment = experiment
+        #: `first_tick` is that of the starting state, one before an experiment's first tick.
+        self.first_tick, self.last_tick = map(int, core.call_for_numbers("get_tick_range"))
+        #: The tick that the queries show.
+        self.tick = self.first_tick
+
+    @property
+    def state_hash(self) -> str:
+        return self._core.call_for_bytes("get_state_hash", _VIEW_CURSOR).decode()
+
+    def seek(self, tick: int) -> None:
+        self._check_tick("tick", tick, self.first_tick)
+        self._move_cursor(_VIEW_CURSOR, tick)
+        self.tick = tick
+
+    def verify(self) -> None:
+        """Re-runs every tick."""
+        self._move_cursor(_VERIFICATION_CURSOR, self.last_tick)
+
+    def measure(
+        self,
+        body_ids: Iterable[int],
+        first_tick: int | None = None,
+        last_tick: int | None = None,
+        interval_ticks: int = 1,
+    ) -> list[Measurement]:
+        """Returns one row for each of `body_ids` and each selected tick at which it exists."""
+        first_tick = self.first_tick if first_tick is None else first_tick
+        last_tick = self.last_tick if last_tick is None else last_tick
+        self._check_tick("first_tick", first_tick, self.first_tick)
+        self._check_tick("last_tick", last_tick, first_tick)
+        if interval_ticks < 1:
+            message = f"interval_ticks={interval_ticks} must be a positive integer"
+            raise TickarenaError("invalid_argument", message)
+        body_ids = list(body_ids)
+        rows = []
+        for tick in range(first_tick, last_tick + 1, interval_ticks):
+            self._move_cursor(_MEASUREMENT_CURSOR, tick)
+            for body_id in body_ids:
+                if values := self._run_query("measure_body", _MEASUREMENT_CURSOR, body_id):
+                    rows.append(Measurement(tick, body_id, *values))
+        return rows
+
+    def _run_query(self, name: str, *values: float) -> Sequence[float]:
+        return self._core.call_for_numbers(name, *values)
+
+    def _check_tick(self, name: str, tick: int, tick_min: int) -> None:
+        if tick != int(tick) or not tick_min <= tick <= self.last_tick:
+            message = f"{name}={tick} must be an integer from {tick_min} to {self.last_tick}"
+            raise TickarenaError("invalid_argument", message)
+
+    def _move_cursor(self, cursor: int, target_tick: int) -> None:
+        tick = -1
+        while tick != target_tick:
+            tick = self._core.call("advance_cursor", cursor, target_tick)
+            if 0 < (differing_tick := int(self._core.call("get_differing_tick"))) <= tick:
+                message = f"the replay differs from the live arena at tick {differing_tick}"
+                raise TickarenaError("corrupt_data", message)
+
+
+def load_replay(link: str, experiment: int | str | None = None, from_tick: int = 0) -> Replay:
+    """Downloads a saved experiment, or an arena's history up to its newest verified tick.
+
+    `experiment` is an id or a name, by default the `&experiment=` of `link`. Any role may replay
+    an experiment. An arena's history needs the teacher role, and starts at the nearest stored
+    checkpoint before `from_tick`.
+    """
+    parsed_link, api = parse_link(link), Api(link)
+    arena_id = parsed_link.require_arena_id()
+    selector = parsed_link.experiment_id if experiment is None else experiment
+    if selector is None:
+        saved, last_tick = None, _retry(lambda: api.get_arena(arena_id)).verified_tick
+    else:
+        saved = _find_experiment(_retry(lambda: api.list_experiments(arena_id)), selector)
+        last_tick = saved.last_tick
+    path = f"{get_source_path(arena_id, saved.id if saved else None)}/history"
+    core = Core("create_replay")
+
+    def add_page(query: str) -> int:
+        page = _retry(lambda: send_request(parsed_link, "GET", path + query))
+        core.call_or_raise("add_page", page, len(page))
+        return int(core.call_for_numbers("get_tick_range")[1])
+
+    checkpoint_query = f"?from_tick={min(from_tick, last_tick or 1)}&from_checkpoint=true"
+    loaded_tick = add_page(checkpoint_query if from_tick > 0 and not saved else "")
+    while loaded_tick < last_tick:
+        previous_tick, loaded_tick = loaded_tick, add_page(f"?from_tick={loaded_tick + 1}")
+        if loaded_tick == previous_tick:
+            message = f"the history ends at tick={loaded_tick}, expected last_tick={last_tick}"
+            raise TickarenaError("unavailable", message)
+    return Replay(core, saved)
+
+
+def write_csv(output_file: str | PathLike[str], rows: Iterable[Measurement]) -> None:
+    """Writes the columns of the web app's CSV. Each number parses back to the same double."""
+    with open(output_file, "w", encoding="utf-8", newline="") as stream:
+        writer = csv.writer(stream)
+        writer.writerow(_CSV_COLUMNS)
+        writer.writerows((row.tick, row.time, *row[1:]) for row in rows)
+
+
+def _retry(request: Callable[[], _Result]) -> _Result:
+    return retry_request(request, time.monotonic() + _RETRY_TIMEOUT_S)
+
+
+def _find_experiment(experiments: list[Experiment], selector: int | str) -> Experiment:
+    for experiment in experiments:
+        if selector in (experiment.id, experiment.name):
+            return experiment
+    raise TickarenaError("not_found", f"the arena has no experiment={selector}")

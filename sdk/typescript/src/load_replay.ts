@@ -1,0 +1,68 @@
+import { Api, type Experiment, getSourcePath } from "./api.js";
+import { parseLink, requireArenaId, retryRequest, sendRequest } from "./http.js";
+import { Replay } from "./replay.js";
+import { TickarenaError } from "./types.js";
+import { WasmInstance } from "./wasm.js";
+
+/** Each request is repeated for this long, so that a failover does not end a download. */
+const RETRY_TIMEOUT_MS = 15_000;
+
+export interface ReplayOptions {
+  /**
+   * The id or name of a saved experiment, which any role may replay. Default: the `&experiment=` of
+   * the link; without one, the arena's history, which needs the teacher role.
+   */
+  experiment?: number | string;
+  /** An arena's history starts at the nearest stored checkpoint before this tick. Default: 0. */
+  fromTick?: number;
+  onProgress?: (fraction: number) => void;
+}
+
+/** Downloads a saved experiment, or an arena's history up to its newest verified tick. */
+export async function loadReplay(link: string, options: ReplayOptions = {}): Promise<Replay> {
+  const endpoint = parseLink(link);
+  const arenaId = requireArenaId(endpoint);
+  const { experiment: selector = endpoint.experimentId, fromTick = 0, onProgress } = options;
+  const api = new Api(endpoint);
+  const retry = <Result>(request: () => Promise<Result>) =>
+    retryRequest(request, performance.now() + RETRY_TIMEOUT_MS);
+  const experiment =
+    selector === undefined
+      ? undefined
+      : findExperiment(await retry(() => api.listExperiments(arenaId)), selector);
+  const lastTick = experiment?.lastTick ?? (await retry(() => api.getArena(arenaId))).verifiedTick;
+
+  const wasm = await WasmInstance.create();
+  const handle = wasm.call("create_replay");
+  const addPage = async (query: string) => {
+    const path = `${getSourcePath(arenaId, experiment?.id)}/history${query}`;
+    wasm.callOrThrow("add_page", handle, await retry(() => sendRequest(endpoint, "GET", path)));
+    return wasm.callForNumbers("get_tick_range", handle);
+  };
+  const startsAtCheckpoint = !experiment && fromTick > 0;
+  const firstRange = await addPage(
+    startsAtCheckpoint
+      ? `?from_tick=${Math.min(fromTick, lastTick || 1)}&from_checkpoint=true`
+      : "",
+  );
+  const [firstTick] = firstRange;
+  let loadedTick = firstRange[1];
+  while (loadedTick < lastTick) {
+    onProgress?.((loadedTick - firstTick) / (lastTick - firstTick));
+    const previousTick = loadedTick;
+    [, loadedTick] = await addPage(`?from_tick=${loadedTick + 1}`);
+    if (loadedTick === previousTick) {
+      const message = `the history ends at tick=${loadedTick}, expected lastTick=${lastTick}`;
+      throw new TickarenaError("unavailable", message);
+    }
+  }
+  return new Replay(wasm, handle, firstTick, loadedTick, experiment);
+}
+
+function findExperiment(experiments: Experiment[], selector: number | string): Experiment {
+  const experiment = experiments.find(({ id, name }) => id === selector || name === selector);
+  if (!experiment) {
+    throw new TickarenaError("not_found", `the arena has no experiment=${selector}`);
+  }
+  return experiment;
+}
