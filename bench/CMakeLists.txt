@@ -2,7 +2,6 @@ tickarena_add_subdirectories(*)
 
 add_executable(tickarena-bench main.cpp)
 target_link_libraries(tickarena-bench PRIVATE tickarena::bench tickarena::physics_bench
-                                              tickarena::replica_bench tickarena::sequencer_bench
-                                              CLI11::CLI11)
+                                              tickarena::replica_bench tickarena::heap CLI11::CLI11)
 # `run` starts the nodes from the `tickarena` binary in its own directory.
 add_dependencies(tickarena-bench tickarena)

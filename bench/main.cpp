@@ -5,9 +5,9 @@
 #include <functional>
 
 #include "bench/commands.hpp"
+#include "heap/heap.hpp"
 #include "physics_bench/physics_benchmark.hpp"
 #include "replica_bench/replica_benchmark.hpp"
-#include "sequencer_bench/sequencer_benchmark.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -29,7 +29,6 @@ class CommandLine {
     add_report_command();
     add_physics_command();
     add_replica_command();
-    add_sequencer_command();
   }
 
   int run(int argument_count, char** arguments) {
@@ -129,8 +128,10 @@ class CommandLine {
     });
     generate.add_option("--host-index", index_, "From 0")->required();
     add_history_option(generate);
-    CLI::App& shard = add_command("shard", "Run one generator process",
-                                  [this] { return to_verdict(run_shard(generator_, index_)); });
+    CLI::App& shard = add_command("shard", "Run one generator process", [this] {
+      configure_heap();
+      return to_verdict(run_shard(generator_, index_));
+    });
     shard.group("")->add_option("--index", index_)->required();
     for (CLI::App* command : {&generate, &shard}) {
       add_plan_options(*command);
@@ -159,8 +160,10 @@ class CommandLine {
   }
 
   void add_physics_command() {
-    CLI::App& command = add_command("physics", "Time the stepper on one scene",
-                                    [this] { return to_verdict(run_physics_benchmark(physics_)); });
+    CLI::App& command = add_command("physics", "Time the stepper on one scene", [this] {
+      configure_heap();
+      return to_verdict(run_physics_benchmark(physics_));
+    });
     command
         .add_option("--scene", physics_.scene_name,
                     "field, scrum, pile, classroom, asleep or two_rovers")
@@ -171,8 +174,11 @@ class CommandLine {
   }
 
   void add_replica_command() {
-    CLI::App& command = add_command("replica", "Time a replica's ticks, checkpoints and replay",
-                                    [this] { return to_verdict(run_replica_benchmark(replica_)); });
+    CLI::App& command =
+        add_command("replica", "Time a replica's ticks, checkpoints and replay", [this] {
+          configure_heap();
+          return to_verdict(run_replica_benchmark(replica_));
+        });
     command.option_defaults()->always_capture_default();
     command.add_option("--kind", replica_.scene_kind, "Scene kind");
     command.add_option("--bodies", replica_.body_count, "Dynamic bodies, without rovers");
@@ -183,30 +189,12 @@ class CommandLine {
         ->check(CLI::Range(1, 1'000'000));
   }
 
-  void add_sequencer_command() {
-    CLI::App& command =
-        add_command("sequencer", "Time three sequencers against mock peers",
-                    [this] { return to_verdict(run_sequencer_benchmark(sequencer_)); });
-    command.option_defaults()->always_capture_default();
-    command.add_option("--arenas", sequencer_.arena_count, "Live arenas")
-        ->check(CLI::Range(1, 20'000));
-    command.add_option("--students", sequencer_.student_count, "Per arena")
-        ->check(CLI::Range(1, 1000));
-    command.add_option("--commands-per-s", sequencer_.commands_per_s, "Per student")
-        ->check(CLI::Range(1, 30));
-    command.add_option("--duration-s", sequencer_.duration_s, "Timed load")
-        ->check(CLI::Range(1, 36'000));
-    command.add_option("--work-directory", sequencer_.work_directory,
-                       "Where the nodes keep their data");
-  }
-
   CLI::App app_{"Benchmarks of tickarena.", "tickarena-bench"};
   Action action_;
   RunOptions run_;
   GeneratorOptions generator_;
   PhysicsOptions physics_;
   ReplicaOptions replica_;
-  SequencerBenchmarkOptions sequencer_;
   uint32_t host_count_ = 1;
   uint32_t cores_per_host_ = get_available_cpus().size();
   uint32_t index_ = 0;

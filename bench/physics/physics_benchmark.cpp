@@ -12,7 +12,6 @@
 #include "physics_bench/benchmark_scene.hpp"
 #include "physics_bench/penetration.hpp"
 #include "simulator/frame_producer.hpp"
-#include "simulator/heap_tuning.hpp"
 
 namespace tickarena::bench {
 namespace {
@@ -190,7 +189,6 @@ Result<void> run_physics_benchmark(const PhysicsOptions& options) {
   Json report = {{"scene", options.scene_name},
                  {"engine_version", physics::kEngineVersion},
                  {"instruction_set", physics::get_instruction_set()}};
-  configure_heap_retention();
   const BenchmarkScene scene(options.scene_name);
   TICKARENA_RETURN_IF_ERROR(measure_stepper(scene, report));
   TICKARENA_RETURN_IF_ERROR(measure_replica(scene, report));

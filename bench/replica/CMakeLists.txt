@@ -1,1 +1,2 @@
-tickarena_add_library(replica_bench tickarena::compression tickarena::scene tickarena::simulator)
+tickarena_add_library(replica_bench tickarena::compression tickarena::heap tickarena::scene
+                      tickarena::simulator)

@@ -1,7 +1,6 @@
 #include "replica_bench/replica_benchmark.hpp"
 
 #include <fmt/format.h>
-#include <malloc.h>
 
 #include <cmath>
 #include <vector>
@@ -9,6 +8,7 @@
 #include "base/hash.hpp"
 #include "base/random.hpp"
 #include "compression/compression.hpp"
+#include "heap/heap.hpp"
 #include "replay/logged_ticks.hpp"
 #include "replay/replayer.hpp"
 #include "scene/generators.hpp"
@@ -27,8 +27,7 @@ double measure_milliseconds(Work work) {
 }
 
 double get_heap_mib() {
-  const struct mallinfo2 usage = mallinfo2();
-  return static_cast<double>(usage.uordblks + usage.hblkhd) / (1 << 20);
+  return static_cast<double>(get_allocated_heap_bytes()) / (1 << 20);
 }
 
 /// Each rover gets ten drive commands per second, and turns sharply for one second in four.

@@ -1,5 +1,6 @@
 tickarena_add_library(cli tickarena::local_cluster tickarena::native_client tickarena::node
-                      tickarena::compression tickarena::replay nlohmann_json::nlohmann_json)
+                      tickarena::compression tickarena::heap tickarena::replay
+                      nlohmann_json::nlohmann_json)
 
 add_executable(tickarena main.cpp)
 target_link_libraries(tickarena PRIVATE tickarena::cli CLI11::CLI11)

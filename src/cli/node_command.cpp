@@ -11,10 +11,10 @@
 
 #include "config/address.hpp"
 #include "config/config_file.hpp"
+#include "heap/heap.hpp"
 #include "local_cluster/cluster_directory.hpp"
 #include "node/node.hpp"
 #include "runtime/runtime.hpp"
-#include "simulator/heap_tuning.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -149,7 +149,7 @@ Result<void> run_node(const std::string& config_file) {
   }
   const AsyncLogging logging(config->log_level);
   adjust_open_file_limit(*config);
-  configure_heap_retention();
+  configure_heap();
   auto resources = load_resources(*config);
   TICKARENA_RETURN_IF_ERROR(resources);
   const auto created_runtime = Runtime::create(make_runtime_options(*config));

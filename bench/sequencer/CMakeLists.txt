@@ -1,2 +1,0 @@
-tickarena_add_library(sequencer_bench tickarena::bench tickarena::controller tickarena::runtime
-                      tickarena::sequencer)

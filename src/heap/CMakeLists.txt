@@ -1,0 +1,1 @@
+tickarena_add_library(heap PkgConfig::jemalloc Threads::Threads)
