@@ -161,6 +161,9 @@ void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
     return;
   }
   map_ = std::move(map);
+  for (const auto role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_SIMULATOR, pb::NODE_ROLE_ROUTER}) {
+    neighborhoods_.at(role) = Neighborhoods(map_, role);
+  }
   for (const pb::NodeEntry& node : map_.nodes()) {
     const NodeId node_id{node.description().node_id()};
     if (!is_controller(node_id) && should_dial(node_id, node.description().role())) {

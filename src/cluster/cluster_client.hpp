@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/neighborhood.hpp"
 #include "net/peer_network.hpp"
 #include "proto/cluster.pb.h"
 
@@ -46,6 +47,10 @@ class ClusterClient final : private PeerHandler, private Poller {
   [[nodiscard]] const std::vector<ControllerAddress>& get_controllers() const {
     return controllers_;
   }
+  /// Of the gateways, simulators or routers in the map.
+  [[nodiscard]] const Neighborhoods& get_neighborhoods(pb::NodeRole role) const {
+    return neighborhoods_.at(role);
+  }
   [[nodiscard]] const pb::NodeEntry* find_node(NodeId node_id) const;
   [[nodiscard]] const pb::PartitionEntry* find_partition(PartitionId partition_id) const;
   /// Returns the connected node that announced leadership of `partition_id` in the highest known
@@ -84,6 +89,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   std::vector<ControllerAddress> controllers_;
   std::vector<ClusterObserver*> observers_;
   pb::ClusterMap map_;
+  std::array<Neighborhoods, pb::NodeRole_ARRAYSIZE> neighborhoods_;
   std::map<PartitionId, Leader> leaders_;
   /// The announcements of the partitions that this node leads.
   std::map<PartitionId, pb::ClusterMessage> own_announcements_;
