@@ -25,7 +25,7 @@ constexpr Duration kBypassDuration = 10s;
 ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
     : context_(context),
       arena_id_(arena_id),
-      created_at_(context.environment.get_time()),
+      closed_at_(context.environment.get_time()),
       subscriptions_(arena_id, context.network, context.outbox),
       relay_(arena_id, context.network, context.outbox) {}
 
@@ -42,7 +42,8 @@ void ArenaFeed::add_loop(size_t loop_index) {
 }
 
 void ArenaFeed::remove_loop(size_t loop_index) {
-  std::erase(loop_indices_, loop_index);
+  loop_indices_.erase(std::remove(loop_indices_.begin(), loop_indices_.end(), loop_index),
+                      loop_indices_.end());
 }
 
 void ArenaFeed::add_student() {
@@ -67,7 +68,7 @@ void ArenaFeed::select_sources() {
   }
   subscriptions_.set_replicas(sources);
   sensors_.set_replicas(sources);
-  verifier_.set_replicas(std::move(sources));
+  verifier_.set_replicas(sources);
 }
 
 void ArenaFeed::request_snapshot(Tick tick) {
@@ -150,6 +151,8 @@ void ArenaFeed::advance(Instant now) {
   while (SharedFrame frame = verifier_.take_frame(now)) {
     released_at_ = now;
     record_tick_age(context_.environment.get_metrics().tick_verified, frame->get_closed_at(), now);
+    closed_at_ = frame->get_closed_at().value_or(Instant::min());
+    report_backlog(*frame, now);
     publish(frame);
     relay_.publish_frame(*frame);
     ring_.add_frame(std::move(frame));
@@ -165,6 +168,16 @@ void ArenaFeed::advance(Instant now) {
     sensors_.request_participants(arena_id_, *leader_id_, context_.outbox, now);
   }
   advance_view(now);
+}
+
+void ArenaFeed::report_backlog(const VerifiedFrame& frame, Instant now) {
+  const std::optional<Tick> tick = backlog_reporter_.add_released_frame(frame, now);
+  if (tick && leader_id_) {
+    mark_branch("router.backlog_reported");
+    pb::RouterBacklog& backlog = *context_.outbox.get_watch_request(*leader_id_).add_backlogs();
+    backlog.set_arena_id(arena_id_.value);
+    backlog.set_released_tick(tick->value);
+  }
 }
 
 void ArenaFeed::corrupt_view() {
@@ -246,8 +259,7 @@ void ArenaFeed::check_relayed_stream(Instant now) {
 
 protocol::StreamState ArenaFeed::compute_state(Instant now) const {
   using protocol::StreamState;
-  const bool is_late = ring_.is_empty() ? created_at_ + kLiveAgeMax < now
-                                        : ring_.get_newest_frame().is_older_than(kLiveAgeMax, now);
+  const bool is_late = closed_at_ + kLiveAgeMax < now;
   if (is_late && !leader_id_) {
     return StreamState::kPaused;
   }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <vector>
 
 #include "cluster/cluster_client.hpp"
+#include "router/backlog_reporter.hpp"
 #include "router/frame_relay.hpp"
 #include "router/source_subscriptions.hpp"
 #include "router/view_keeper.hpp"
@@ -76,6 +78,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
  private:
   /// Releases matched frames and starts whatever else is due.
   void advance(Instant now);
+  void report_backlog(const VerifiedFrame& frame, Instant now);
   void publish(const FeedUpdate::Event& event);
   void publish_snapshot();
   void match_readings(const pb::ReplicaFrame& frame);
@@ -87,9 +90,11 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
 
   FeedContext& context_;
   ArenaId arena_id_;
-  Instant created_at_;
   Instant released_at_ = Instant::min();
-  std::vector<size_t> loop_indices_;
+  /// Of the newest frame, whose own memory has left the cache; Instant::min() if it has none.
+  /// Before the first frame, the time at which the feed was created.
+  Instant closed_at_;
+  boost::container::small_vector<size_t, 4> loop_indices_;
   std::optional<NodeId> leader_id_;
   pb::ArenaState arena_state_ = pb::ARENA_STATE_STARTING;
   uint64_t replica_set_version_ = 0;
@@ -102,6 +107,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   SourceSubscriptions subscriptions_;
   FrameRelay relay_;
   FrameVerifier verifier_;
+  BacklogReporter backlog_reporter_;
   SensorFeed sensors_;
   /// Longer than the rings of the viewer loops, so that the thread that allocated a frame frees it.
   FrameRing ring_{FrameRing::kDefaultCapacity + 8};

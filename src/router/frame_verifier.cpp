@@ -1,7 +1,6 @@
 #include "router/frame_verifier.hpp"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "base/coverage.hpp"
@@ -28,15 +27,12 @@ Bytes make_frame_message(ByteView frame, std::optional<Instant> closed_at) {
 
 template <typename Predicate>
 void FrameVerifier::remove_candidates(Predicate should_remove) {
-  const auto removed = std::ranges::partition(candidates_, std::not_fn(should_remove));
-  if (!removed.empty()) {
-    spare_buffer_.swap(removed.front().frame);
-    candidates_.erase(removed.begin(), removed.end());
-  }
+  candidates_.erase(std::remove_if(candidates_.begin(), candidates_.end(), should_remove),
+                    candidates_.end());
 }
 
-void FrameVerifier::set_replicas(std::vector<CountedReplica> replicas) {
-  replicas_ = std::move(replicas);
+void FrameVerifier::set_replicas(const std::vector<CountedReplica>& replicas) {
+  replicas_.assign(replicas.begin(), replicas.end());
   remove_candidates([this](const Candidate& candidate) {
     return !is_counted(candidate.replica_id, candidate.tick);
   });
@@ -78,8 +74,7 @@ void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
     remove_candidates([tick](const Candidate& candidate) { return candidate.tick == tick; });
     return;
   }
-  candidates_.push_back({tick, replica_id, std::exchange(spare_buffer_, {}), closed_at});
-  candidates_.back().frame.assign(frame);
+  candidates_.push_back({tick, replica_id, Bytes(frame), closed_at});
   if (candidates_.size() > kPendingFrameCountMax) {
     candidates_.erase(std::ranges::min_element(candidates_, {}, &Candidate::tick));
   }

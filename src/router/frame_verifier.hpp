@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -69,7 +70,7 @@ class FrameVerifier {
   static constexpr size_t kPendingFrameCountMax = 512;
 
   /// Discards the unmatched frames of replicas that no longer count.
-  void set_replicas(std::vector<CountedReplica> replicas);
+  void set_replicas(const std::vector<CountedReplica>& replicas);
 
   /// Ignores a malformed frame, one from a replica that does not count for its tick, and a second
   /// one from the same replica. `closed_at` is a lower bound on the local clock.
@@ -97,13 +98,11 @@ class FrameVerifier {
   void remove_candidates(Predicate should_remove);
 
   Tick next_tick_;
-  /// In the steady state each of these holds at most one element, and nothing is allocated.
-  std::vector<Candidate> candidates_;
+  /// The steady state fits in the inline storage, so a frame touches no other cache line.
+  boost::container::small_vector<CountedReplica, 3> replicas_;
+  boost::container::small_vector<Candidate, 1> candidates_;
   /// In ascending order of tick.
-  std::vector<SharedFrame> matched_frames_;
-  /// The memory of a removed candidate.
-  Bytes spare_buffer_;
-  std::vector<CountedReplica> replicas_;
+  boost::container::small_vector<SharedFrame, 1> matched_frames_;
 };
 
 }  // namespace tickarena

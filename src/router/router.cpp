@@ -1,11 +1,12 @@
 #include "router/router.hpp"
 
-#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/arena.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/prefetch.hpp"
 #include "router/arena_feed.hpp"
 #include "router/viewer_loop.hpp"
 
@@ -14,6 +15,10 @@ namespace {
 
 /// The number of arenas whose audience is reported to the controller.
 constexpr size_t kReportedAudienceCountMax = 16;
+/// Enough for about 500 frames. A larger message allocates the rest.
+constexpr size_t kParseBufferBytes = 64 << 10;
+/// The number of frames by which fetching a feed's memory precedes its use.
+constexpr int kPrefetchDistance = 3;
 
 /// Leaves descriptors for peer links and for connections that have not subscribed yet.
 uint32_t compute_viewer_capacity(const RouterOptions& options, const Environment& environment) {
@@ -171,27 +176,32 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
           feed->get_sensors().set_participant(answer.subject(), {answer.participant_id()});
         }
       }
-    } else if (channel == Channel::kFrame && parse_frame_message(message)) {
-      handle_router_requests(node_id, frame_message_.requests());
-      handle_deliveries(node_id, frame_message_.deliveries());
-    } else {
+    } else if (channel != Channel::kFrame || !handle_frame_message(node_id, message)) {
       spdlog::warn("node {} sent a malformed message on channel {}", node_id,
                    static_cast<int>(channel));
       context_.network.reset_link(node_id);
     }
   }
 
-  bool parse_frame_message(ByteView message) {
-    // Clearing the deliveries instead of the message keeps the memory of their frames.
-    frame_message_.mutable_deliveries()->Clear();
-    google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
-                                                 static_cast<int>(message.size()));
-    return frame_message_.MergeFromCodedStream(&input);
+  /// Returns false for a malformed message.
+  bool handle_frame_message(NodeId node_id, ByteView bytes) {
+    google::protobuf::Arena memory(parse_buffer_.data(), parse_buffer_.size());
+    auto& message = *google::protobuf::Arena::CreateMessage<pb::FrameMessage>(&memory);
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return false;
+    }
+    handle_router_requests(node_id, message.requests());
+    handle_deliveries(node_id, message.deliveries());
+    return true;
   }
 
   void handle_deliveries(NodeId node_id, const pb::FrameDeliveries& deliveries) {
     const Instant now = context_.environment.get_time();
-    for (const pb::ReplicaFrame& frame : deliveries.frames()) {
+    for (int index = 0; index < deliveries.frames_size(); ++index) {
+      if (index + kPrefetchDistance < deliveries.frames_size()) {
+        prefetch_object(find_feed({deliveries.frames(index + kPrefetchDistance).arena_id()}));
+      }
+      const pb::ReplicaFrame& frame = deliveries.frames(index);
       if (ArenaFeed* feed = find_feed({frame.arena_id()})) {
         feed->handle_frame(node_id, frame, now);
       }
@@ -277,7 +287,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     for (auto entry = feeds_.begin(); entry != feeds_.end();) {
       if (ArenaFeed& feed = *entry->second; feed.is_unused()) {
         feed.stop();
-        entry = feeds_.erase(entry);
+        feeds_.erase(entry++);
       } else {
         feed.advance_if_idle(now);
         ++entry;
@@ -310,9 +320,9 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   RouterOptions options_;
   ViewerQuota quota_;
   std::vector<Loop> loops_;
-  std::unordered_map<ArenaId, std::shared_ptr<ArenaFeed>> feeds_;
-  /// Reused, so that parsing allocates little.
-  pb::FrameMessage frame_message_;
+  boost::unordered_flat_map<ArenaId, std::shared_ptr<ArenaFeed>, std::hash<ArenaId>> feeds_;
+  /// Holds the parsed form of one message at a time, so that it stays in the cache.
+  std::vector<char> parse_buffer_ = std::vector<char>(kParseBufferBytes);
   Instant next_advance_at_ = Instant::min();
 };
 

@@ -7,7 +7,7 @@
 namespace tickarena {
 
 void SourceSubscriptions::set_replicas(const std::vector<CountedReplica>& replicas) {
-  std::vector<Subscription> kept;
+  Subscriptions kept;
   for (const CountedReplica& replica : replicas) {
     kept.push_back({.replica_id = replica.id, .node_id = replica.node_id});
     if (Subscription* old = find_subscription(replica.node_id, replica.id)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
 #include "router/frame_verifier.hpp"
@@ -44,13 +45,15 @@ class SourceSubscriptions {
     uint64_t sensor_version = 0;
   };
 
+  using Subscriptions = boost::container::small_vector<Subscription, 3>;
+
   Subscription* find_subscription(NodeId node_id, ReplicaId replica_id);
   void describe_source(const Subscription& subscription, pb::FrameSource& source) const;
 
   ArenaId arena_id_;
   PeerNetwork& network_;
   PeerOutbox& outbox_;
-  std::vector<Subscription> subscriptions_;
+  Subscriptions subscriptions_;
   /// Starts at the node id, so that routers ask different replicas first.
   size_t snapshot_turn_ = network_.get_node_id().value;
 };

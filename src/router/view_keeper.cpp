@@ -38,7 +38,7 @@ void ViewJob::run() {
 }
 
 bool ViewKeeper::needs_source_snapshot() const {
-  return !view_ && !is_job_running_ && source_snapshot_.empty();
+  return is_snapshot_requested_ && !view_ && !is_job_running_ && source_snapshot_.empty();
 }
 
 void ViewKeeper::add_source_snapshot(Bytes snapshot) {
@@ -50,6 +50,11 @@ void ViewKeeper::add_source_snapshot(Bytes snapshot) {
 std::shared_ptr<ViewJob> ViewKeeper::start_job(const FrameRing& ring) {
   if (is_job_running_ ||
       (view_ && !is_snapshot_requested_ && ring.get_end_tick() <= batch_end_tick_)) {
+    return nullptr;
+  }
+  if (!is_snapshot_requested_ && ring.get_end_tick() > retention_end_tick_) {
+    view_.reset();
+    source_snapshot_.clear();
     return nullptr;
   }
   const std::optional<Tick> base_tick = find_base_tick(ring);
@@ -67,6 +72,9 @@ std::shared_ptr<ViewJob> ViewKeeper::start_job(const FrameRing& ring) {
     job->frames.push_back(ring.get_frame(tick));
   }
   job->builds_snapshot = std::exchange(is_snapshot_requested_, false);
+  if (job->builds_snapshot) {
+    retention_end_tick_ = {ring.get_end_tick().value + kRetentionTickCount};
+  }
   is_job_running_ = true;
   return job;
 }

@@ -25,14 +25,18 @@ struct ViewJob {
   std::optional<Error> error;
 };
 
-/// Keeps the router's decoded view of an arena, from which it builds snapshots. Frames reach the
+/// Keeps the router's decoded view of an arena while viewers need snapshots. Frames reach the
 /// viewers without it, so it decodes in batches and off the event loop. Performs no I/O.
 class ViewKeeper {
  public:
   /// Frames are decoded once this many are pending, or when a snapshot is requested.
   static constexpr uint64_t kBatchTickCount = 30;
 
-  /// Returns true if there is neither a view nor a snapshot from which to build one.
+  /// The view is dropped this many ticks after its last snapshot. By then decoding has cost about
+  /// as much as starting again from a replica's snapshot.
+  static constexpr uint64_t kRetentionTickCount = uint64_t{5} * kTicksPerSecond;
+
+  /// Returns true if a snapshot is requested, and there is neither a view nor a source for one.
   [[nodiscard]] bool needs_source_snapshot() const;
   /// Takes a replica's snapshot, which is used only if its header equals a verified frame's.
   void add_source_snapshot(Bytes snapshot);
@@ -55,6 +59,8 @@ class ViewKeeper {
   Bytes source_snapshot_;
   /// The next job is due once the ring has this tick.
   Tick batch_end_tick_;
+  /// The view is kept until the ring has this tick.
+  Tick retention_end_tick_;
   bool is_job_running_ = false;
   bool is_snapshot_requested_ = false;
   std::optional<uint64_t> corruption_seed_;

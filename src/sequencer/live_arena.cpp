@@ -59,7 +59,7 @@ void LiveArena::add_update(pb::SequencerEntry& entry, Instant now) {
     return;
   }
 
-  const bool was_held = is_held();
+  const bool was_held = is_held(now);
   const bool closes_tick = !was_held && !is_ready_to_hibernate();
   if (closes_tick || verifier_.has_new_hashes()) {
     pb::ArenaUpdate& update = *entry.add_updates();
@@ -112,9 +112,11 @@ bool LiveArena::is_ready_to_hibernate() const {
           closed_tick_.value >= hibernation_tick_.value + kFinalCheckpointTickCountMax);
 }
 
-bool LiveArena::is_held() const {
-  return !arena_.is_awake() || get_committed_tick(arena_).value >=
-                                   verifier_.get_verified_tick().value + kUnverifiedTickCountMax;
+bool LiveArena::is_held(Instant now) const {
+  return !arena_.is_awake() ||
+         get_committed_tick(arena_).value >=
+             verifier_.get_verified_tick().value + kUnverifiedTickCountMax ||
+         router_backlogs_.should_hold_tick(watcher_ids_, closed_tick_, now);
 }
 
 void LiveArena::close_tick(pb::ArenaUpdate& update, ProposedCommands& commands) {
@@ -206,6 +208,15 @@ void LiveArena::add_watcher(NodeId router_id) {
 
 void LiveArena::remove_watcher(NodeId router_id) {
   std::erase(watcher_ids_, router_id);
+  router_backlogs_.remove_router(router_id);
+}
+
+void LiveArena::record_backlog(NodeId router_id, Tick released_tick) {
+  if (released_tick == Tick{}) {
+    router_backlogs_.remove_router(router_id);
+  } else {
+    router_backlogs_.add_report(router_id, released_tick, context_.node.environment.get_time());
+  }
 }
 
 void LiveArena::close() {

@@ -10,6 +10,7 @@
 #include "sequencer/hash_verifier.hpp"
 #include "sequencer/leader_context.hpp"
 #include "sequencer/replica_supervisor.hpp"
+#include "sequencer/router_backlogs.hpp"
 
 namespace tickarena {
 
@@ -35,6 +36,8 @@ class LiveArena {
 
   void add_watcher(NodeId router_id);
   void remove_watcher(NodeId router_id);
+  /// See pb::RouterBacklog.
+  void record_backlog(NodeId router_id, Tick released_tick);
   /// Ends all sessions and watches of the arena, which is being deleted.
   void close();
 
@@ -50,7 +53,7 @@ class LiveArena {
   void supervise(Instant now);
   [[nodiscard]] bool is_unused() const;
   [[nodiscard]] bool is_ready_to_hibernate() const;
-  [[nodiscard]] bool is_held() const;
+  [[nodiscard]] bool is_held(Instant now) const;
   void close_tick(pb::ArenaUpdate& update, ProposedCommands& commands);
   void update_overload(bool was_held);
   void publish_status();
@@ -63,6 +66,7 @@ class LiveArena {
   Checkpointer checkpointer_;
   ArenaSessions sessions_;
   std::vector<NodeId> watcher_ids_;
+  RouterBacklogs router_backlogs_;
 
   /// The newest proposed tick.
   Tick closed_tick_;

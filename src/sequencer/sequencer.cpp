@@ -246,6 +246,11 @@ class Sequencer::Implementation final : private StateMachineProvider,
         leader->watch_arena(router_id, {arena_id});
       }
     }
+    for (const pb::RouterBacklog& backlog : request.backlogs()) {
+      if (LiveArena* arena = find_live_arena({backlog.arena_id()})) {
+        arena->record_backlog(router_id, {backlog.released_tick()});
+      }
+    }
     for (const pb::ParticipantLookup& lookup : request.participant_lookups()) {
       if (PartitionLeader* leader = find_leader(get_partition_id({lookup.arena_id()}))) {
         leader->answer_participant_lookup(router_id, lookup);

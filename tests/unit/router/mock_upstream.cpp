@@ -48,6 +48,9 @@ void MockSequencer::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
       links.network.send(node_id, Channel::kWatch, update);
     }
   }
+  for (const pb::RouterBacklog& backlog : request.backlogs()) {
+    backlog_ticks.push_back(backlog.released_tick());
+  }
   if (!request.unwatched_arena_ids().empty()) {
     watcher_ids.erase(node_id);
   }
@@ -65,7 +68,7 @@ MockSimulator::MockSimulator(NodeLinks& links, const Simulation& simulation,
 
 void MockSimulator::publish_frames() {
   const Duration clock_offset = links_.environment.get_time() - simulation_.get_time();
-  const uint64_t end_tick = stream_.frames.size();
+  const uint64_t end_tick = stream_.frames.size() - delay_tick_count;
   for (auto& [node_id, next_tick] : subscriptions) {
     pb::FrameMessage message;
     next_tick.value = std::max(next_tick.value, end_tick - std::min(end_tick, kReplicaRingSize));

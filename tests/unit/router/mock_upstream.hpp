@@ -49,6 +49,8 @@ class MockSequencer final : private PeerHandler {
 
   NodeLinks& links;
   std::set<NodeId> watcher_ids;
+  /// RouterBacklog.released_tick of every report.
+  std::vector<uint64_t> backlog_ticks;
   /// By subject.
   std::map<std::string, uint32_t> participant_ids;
 
@@ -70,6 +72,8 @@ class MockSimulator final : private PeerHandler {
   ReplicaId replica_id;
   /// Not empty: appended to every frame.
   Bytes divergence;
+  /// The newest frames that are withheld.
+  uint64_t delay_tick_count = 0;
   bool has_corrupt_snapshots = false;
   int snapshot_count = 0;
   /// The next tick of each subscribed router.

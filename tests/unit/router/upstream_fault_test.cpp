@@ -161,6 +161,43 @@ TEST_F(UpstreamFault, CorruptRouterViewIsRebuiltBeforeItServesASnapshot) {
   expect_contiguous_stream(first_viewer);
 }
 
+TEST_F(UpstreamFault, ViewIsKeptOnlyWhileViewersNeedSnapshots) {
+  RecordingViewer& first_viewer = join_viewer();
+  for (int round = 0; round < 3; ++round) {
+    simulation_.run_for(4s);
+    expect_contiguous_stream(join_viewer());
+  }
+  EXPECT_EQ(count_source_snapshots(), 1);
+  simulation_.run_for(7s);
+  EXPECT_EQ(count_source_snapshots(), 1);
+  expect_contiguous_stream(join_viewer());
+  EXPECT_EQ(count_source_snapshots(), 2);
+  expect_contiguous_stream(first_viewer);
+}
+
+TEST_F(UpstreamFault, LastingBacklogIsReportedToTheLeaderUntilItEnds) {
+  const RecordingViewer& viewer = join_viewer();
+  const std::vector<uint64_t>& backlog_ticks = sequencers_[kLeaderId]->backlog_ticks;
+  const auto run_with_delay = [&](uint64_t tick_count, Duration duration) {
+    for (const auto& [node_id, simulator] : simulators_) {
+      simulator->delay_tick_count = tick_count;
+    }
+    simulation_.run_for(duration);
+  };
+  run_with_delay(0, 1s);
+  run_with_delay(20, 400ms);
+  run_with_delay(0, 1s);
+  EXPECT_THAT(backlog_ticks, IsEmpty());
+
+  run_with_delay(20, 2s);
+  ASSERT_FALSE(backlog_ticks.empty());
+  EXPECT_NEAR(backlog_ticks.back(), stream_.get_newest_tick().value - 22, 3);
+  run_with_delay(0, 1s);
+  EXPECT_EQ(backlog_ticks.back(), 0);
+  EXPECT_EQ(std::ranges::count(backlog_ticks, 0), 1);
+  expect_contiguous_stream(viewer);
+}
+
 TEST_F(UpstreamFault, OverloadAndSuspensionArePassedOn) {
   RecordingViewer& viewer = join_viewer();
   for (const pb::ArenaState state :

@@ -49,6 +49,14 @@ void FakeGateway::set_watched(NodeId leader_id, ArenaId arena_id, bool is_watche
   network_.send(leader_id, Channel::kWatch, request);
 }
 
+void FakeGateway::report_backlog(NodeId leader_id, ArenaId arena_id, uint64_t released_tick) {
+  pb::WatchRequest request;
+  pb::RouterBacklog& backlog = *request.add_backlogs();
+  backlog.set_arena_id(arena_id.value);
+  backlog.set_released_tick(released_tick);
+  network_.send(leader_id, Channel::kWatch, request);
+}
+
 void FakeGateway::on_peer_message(NodeId /*node_id*/, Channel channel, ByteView message) {
   if (channel == Channel::kArena) {
     pb::ArenaResponse response;

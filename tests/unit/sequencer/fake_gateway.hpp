@@ -37,6 +37,7 @@ class FakeGateway final : private PeerHandler {
   /// Returns the request id that it chose.
   uint64_t send_request(NodeId leader_id, pb::ArenaRequest request);
   void set_watched(NodeId leader_id, ArenaId arena_id, bool is_watched);
+  void report_backlog(NodeId leader_id, ArenaId arena_id, uint64_t released_tick);
 
   std::map<uint64_t, pb::ArenaResponse> responses;
   std::vector<pb::WatchedArena> statuses;
