@@ -1,7 +1,6 @@
 """Gives the C++ client core its WebSockets, timers and clock."""
 
 import asyncio
-import contextlib
 import json
 import secrets
 import threading
@@ -11,11 +10,9 @@ from collections.abc import Sequence
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from websockets.client import connect
-from websockets.exceptions import WebSocketException
-
 from ._core import Core
 from ._http import RETRYABLE_CODES, Link, request_join
+from ._socket import Socket
 from .types import CommandOutcome, TickarenaError, TickInfo
 
 _Value = TypeVar("_Value")
@@ -59,8 +56,7 @@ class Connection:
         self._saved_ticks: dict[int, int] = {}
         self._tick_waiters: list[tuple[int, Future[TickInfo]]] = []
         self._wall_clock_lead = time.time() - time.monotonic()
-        # The core's limit on unresolved commands bounds each queue.
-        self._sockets: dict[int, tuple[asyncio.Task[None], asyncio.Queue[bytes]]] = {}
+        self._sockets: dict[int, Socket] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._loop = asyncio.new_event_loop()
         self._close_event = asyncio.Event()
@@ -131,6 +127,8 @@ class Connection:
         self._dispatch_events()
         rejoin_task = asyncio.create_task(self._refresh_addresses())
         await self._close_event.wait()
+        for index in list(self._sockets):
+            self._close_socket(index)
         rejoin_task.cancel()
 
     async def _refresh_addresses(self) -> None:
@@ -181,13 +179,13 @@ class Connection:
     def _handle_event(self, event: dict[str, Any], payload: bytes) -> None:
         match event["type"]:
             case "connect":
-                queue: asyncio.Queue[bytes] = asyncio.Queue()
-                coroutine = self._run_socket(event["socket"], payload.decode(), queue)
-                self._sockets[event["socket"]] = (self._loop.create_task(coroutine), queue)
+                index, url = event["socket"], payload.decode()
+                self._close_socket(index)
+                self._sockets[index] = Socket(index, url, self._report_socket_event)
             case "send" if event["socket"] in self._sockets:
-                self._sockets[event["socket"]][1].put_nowait(payload)
-            case "close" if event["socket"] in self._sockets:
-                self._sockets.pop(event["socket"])[0].cancel()
+                self._sockets[event["socket"]].send_message(payload)
+            case "close":
+                self._close_socket(event["socket"])
             case "tick":
                 self._handle_tick(TickInfo(event["tick"], event["stateHash"], event["viewHash"]))
             case "participant":
@@ -214,33 +212,15 @@ class Connection:
         self._saved_ticks.pop(command_id, None)
         self._commands.pop(command_id).set_result(outcome)
 
-    def _report_socket_event(self, name: str, index: int, *values: object) -> None:
+    def _report_socket_event(self, socket: Socket, name: str, values: tuple[object, ...]) -> None:
         with self._lock:
-            # A socket that the core has closed may still hold buffered messages.
-            if index in self._sockets and self._sockets[index][0] is asyncio.current_task():
-                now_ms = self._get_time_ms()
-                self._core.call(name, index, now_ms, *values)
-                self._dispatch_events(now_ms)
+            now_ms = self._get_time_ms()
+            self._core.call(name, socket.index, now_ms, *values)
+            self._dispatch_events(now_ms)
 
-    async def _run_socket(self, index: int, url: str, queue: "asyncio.Queue[bytes]") -> None:
-        async def send_messages() -> None:
-            with contextlib.suppress(WebSocketException):
-                while True:
-                    await socket.send(await queue.get())
-
-        with contextlib.suppress(OSError, EOFError, WebSocketException):
-            # The core has its own probes and timeouts.
-            socket = await connect(url, compression=None, ping_interval=None, max_size=None)
-            sender = asyncio.create_task(send_messages())
-            try:
-                self._report_socket_event("on_socket_opened", index)
-                async for message in socket:
-                    data = message.encode() if isinstance(message, str) else message
-                    self._report_socket_event("on_socket_message", index, data, len(data))
-            finally:
-                sender.cancel()
-                socket.transport.abort()
-        self._report_socket_event("on_socket_closed", index)
+    def _close_socket(self, index: int) -> None:
+        if socket := self._sockets.pop(index, None):
+            socket.abort()
 
 
 def _get_applied_outcome(event: dict[str, Any]) -> CommandOutcome:
