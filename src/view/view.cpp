@@ -1,5 +1,7 @@
 #include "view/view.hpp"
 
+#include <algorithm>
+
 #include "base/random.hpp"
 #include "view/view_state.hpp"
 
@@ -84,8 +86,17 @@ std::optional<Pose> View::find_pose(BodyId id) const {
 }
 
 void View::visit_bodies(const std::function<void(const Body&, const Pose&)>& visitor) const {
+  // Most bodies are stored in ascending order of id, as all motions are, which saves the search.
+  auto motion = state_->motions.begin();
   for (const BodyRecord& record : state_->bodies) {
-    visitor(record.body, to_pose(state_->get_pose(*state_->index.find(record.body.id))));
+    if (motion == state_->motions.end() || motion->id != record.body.id) {
+      if (!state_->index.find(record.body.id)->is_moving) {
+        visitor(record.body, to_pose(record.resting_pose));
+        continue;
+      }
+      motion = std::ranges::lower_bound(state_->motions, record.body.id, {}, &Motion::id);
+    }
+    visitor(record.body, to_pose(predict(*motion++)));
   }
 }
 
