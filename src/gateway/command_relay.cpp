@@ -56,7 +56,8 @@ CommandRelay::CommandRelay(Environment& environment, PeerNetwork& network, Clust
       transport_(environment,
                  {.message_bytes_max = protocol::kClientMessageBytesMax,
                   .connection_count_max = connection_count_max},
-                 *this) {
+                 *this),
+      batcher_(environment, network) {
   network_.add_handler(Channel::kSession, *this);
   cluster_.add_observer(*this);
   environment_.add_poller(*this);
@@ -143,12 +144,11 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
                                            validation.error().message});
     return {};
   }
-  pb::SubmitCommand& forwarded = *request_batches_[client.leader_id].add_commands();
+  pb::SubmitCommand& forwarded = batcher_.add_command(client.leader_id, client.tick_deadline);
   forwarded.set_handle(client.open_request.handle());
   forwarded.set_sequence(command.sequence);
   forwarded.set_target_tick(command.target_tick.value);
   forwarded.mutable_payload()->assign(command.payload);
-  first_command_time_ = std::min(first_command_time_, client.allowance_time);
   return {};
 }
 
@@ -185,12 +185,12 @@ void CommandRelay::send_open_request(Client& client) {
   client.leader_id = *leader_id;
   client.open_request.set_handle(++last_handle_);
   clients_by_handle_[last_handle_] = &client;
-  *request_batches_[*leader_id].add_opens() = client.open_request;
+  batcher_.add_open(*leader_id, client.open_request);
 }
 
 void CommandRelay::release_handle(Client& client) {
   if (clients_by_handle_.erase(client.open_request.handle()) > 0) {
-    request_batches_[client.leader_id].add_closed_handles(client.open_request.handle());
+    batcher_.add_closed_handle(client.leader_id, client.open_request.handle());
   }
 }
 
@@ -236,6 +236,7 @@ void CommandRelay::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView
 void CommandRelay::handle_response(Client& client, const pb::SessionOpened& opened) {
   client.phase = Phase::kOpen;
   client.deadline = kNever;
+  client.tick_deadline = make_instant(opened.tick_deadline_ns());
   protocol::EpochOpened message{.epoch = client.open_request.epoch(),
                                 .arena_id = client.get_arena_id(),
                                 .participant_id = {opened.participant_id()},
@@ -292,23 +293,7 @@ Instant CommandRelay::poll() {
     next_check_time_ = now + kCheckInterval;
     check_clients(now);
   }
-  bool has_sent = false;
-  for (auto& [node_id, batch] : request_batches_) {
-    if (batch.opens_size() + batch.commands_size() + batch.closed_handles_size() > 0) {
-      network_.send(node_id, Channel::kSession, batch);
-      batch.Clear();
-      has_sent = true;
-    }
-  }
-  if (has_sent) {
-    // Commands race the tick's deadline, so they go ahead of this iteration's acknowledgements.
-    network_.flush();
-  }
-  if (first_command_time_ != kNever) {
-    environment_.get_metrics().command_forward.record(environment_.get_time() -
-                                                      std::exchange(first_command_time_, kNever));
-  }
-  return next_check_time_;
+  return std::min(next_check_time_, batcher_.flush());
 }
 
 void CommandRelay::check_clients(Instant now) {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <map>
 #include <unordered_map>
 
 #include "auth/token.hpp"
 #include "cluster/cluster_client.hpp"
+#include "gateway/session_batcher.hpp"
 #include "net/websocket_transport.hpp"
-#include "proto/session.pb.h"
 #include "protocol/command_messages.hpp"
 
 namespace tickarena {
@@ -43,6 +42,8 @@ class CommandRelay final : private WebSocketHandler,
     pb::OpenSession open_request;
     /// The node that knows the handle of `open_request`, in kOpening and kOpen.
     NodeId leader_id;
+    /// In kOpen, a tick deadline on the leader's clock.
+    Instant tick_deadline;
     uint64_t last_sequence = 0;
     double message_allowance = kMessageBurstMax;
     Instant allowance_time;
@@ -85,10 +86,7 @@ class CommandRelay final : private WebSocketHandler,
   std::unordered_map<StreamId, Client> clients_;
   std::unordered_map<uint64_t, Client*> clients_by_handle_;
   uint64_t last_handle_ = 0;
-  /// The requests of this iteration, by leader. The messages are reused.
-  std::map<NodeId, pb::SessionRequestBatch> request_batches_;
-  /// When the oldest command in `request_batches_` was read.
-  Instant first_command_time_ = kNever;
+  SessionBatcher batcher_;
   pb::SessionResponseBatch response_batch_;
   Bytes encoded_message_;
   Instant next_check_time_{};

@@ -94,7 +94,7 @@ class HttpApi {
                        std::function<void(const pb::Experiment&)> on_found);
   Result<void> submit_creation(const CallPointer& call, pb::CreateArenaRequest creation);
   Result<void> respond_with_token(const CallPointer& call, const TokenClaims& claims);
-  [[nodiscard]] std::vector<std::string> select_command_urls();
+  [[nodiscard]] std::vector<std::string> select_command_urls(ArenaId arena_id);
   [[nodiscard]] std::string generate_identifier();
 
   Environment& environment_;

@@ -41,7 +41,7 @@ Result<void> HttpApi::respond_with_token(const CallPointer& call, const TokenCla
 Result<void> HttpApi::join_arena(const CallPointer& call) {
   api::JoinResult result{.claims = call->claims,
                          .arena_name = call->arena.name(),
-                         .gateway_urls = select_command_urls(),
+                         .gateway_urls = select_command_urls(call->arena_id),
                          .router_urls = router_selector_.select_routers(
                              cluster_.get_map(), call->arena_id,
                              call->claims.role == Role::kSpectator, environment_.get_time())};
@@ -63,14 +63,20 @@ Result<void> HttpApi::join_arena(const CallPointer& call) {
   return {};
 }
 
-std::vector<std::string> HttpApi::select_command_urls() {
-  // This gateway is first, because the client has just reached it; live ones follow at random.
+std::vector<std::string> HttpApi::select_command_urls(ArenaId arena_id) {
+  // Live gateways in the arena's neighborhood are first. Among equals, this gateway precedes a
+  // random order, because the client has just reached it.
+  const auto get_rank = [&](const pb::NodeDescription& gateway) {
+    const Neighborhoods& neighborhoods = cluster_.get_neighborhoods(pb::NODE_ROLE_GATEWAY);
+    return neighborhoods.has_node(arena_id, {gateway.node_id()}) ? 0 : 1;
+  };
   const pb::NodeDescription& own = cluster_.get_description();
-  std::vector<std::tuple<int, uint64_t, std::string_view>> gateways = {{0, 0, own.client_url()}};
+  std::vector<std::tuple<int, uint64_t, std::string_view>> gateways = {
+      {get_rank(own), 0, own.client_url()}};
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
     const pb::NodeDescription& other = node.description();
     if (other.role() == pb::NODE_ROLE_GATEWAY && other.node_id() != own.node_id()) {
-      gateways.emplace_back(node.is_alive() ? 1 : 2, environment_.generate_random(),
+      gateways.emplace_back(node.is_alive() ? get_rank(other) : 2, environment_.generate_random(),
                             other.client_url());
     }
   }

@@ -7,6 +7,7 @@
 #include "sequencer/history_chunk.hpp"
 #include "sequencer/history_reader.hpp"
 #include "sequencer/session_records.hpp"
+#include "sequencer/tick_schedule.hpp"
 
 namespace tickarena {
 namespace {
@@ -105,6 +106,9 @@ void ArenaSessions::confirm_connection(Connection& connection,
   opened.set_handle(connection.handle);
   opened.set_participant_id(connection.participant_id.value);
   opened.set_tick(get_committed_tick(arena_).value);
+  const Instant now = context_.node.environment.get_time();
+  opened.set_tick_deadline_ns(
+      to_nanoseconds(get_next_tick_deadline(context_.partition_id, now, now)));
   opened.mutable_saved_commands()->Add(outcomes.begin(), outcomes.end());
 }
 
