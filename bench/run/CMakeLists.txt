@@ -1,2 +1,2 @@
-tickarena_add_library(bench tickarena::local_cluster tickarena::native_client tickarena::replay
+tickarena_add_library(bench tickarena::cluster tickarena::local_cluster tickarena::native_client tickarena::replay
                       nlohmann_json::nlohmann_json)

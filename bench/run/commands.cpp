@@ -51,8 +51,6 @@ Result<void> create_plan(const WorkloadFile& file, const ExistingCluster& cluste
   plan.set_trusted_certificate_file(cluster.trusted_certificate_file);
   plan.set_host_count(capacity.host_count);
   plan.set_is_cluster_local(is_cluster_local);
-  const std::vector<pb::PlannedShard> shards = assign_shards(file.workload, capacity);
-  plan.mutable_shards()->Add(shards.begin(), shards.end());
 
   spdlog::info("creating {} arenas", file.workload.arenas.size());
   std::vector<pb::PlannedArena> arenas(file.workload.arenas.size());
@@ -63,6 +61,12 @@ Result<void> create_plan(const WorkloadFile& file, const ExistingCluster& cluste
   TICKARENA_RETURN_IF_ERROR(
       run_cluster_tasks(plan, arenas.size(), kSetupThreadCount, create_arena));
   plan.mutable_arenas()->Add(arenas.begin(), arenas.end());
+
+  std::vector<ArenaId> arena_ids(arenas.size());
+  std::ranges::transform(arenas, arena_ids.begin(),
+                         [](const pb::PlannedArena& arena) { return ArenaId{arena.arena_id()}; });
+  const std::vector<pb::PlannedShard> shards = assign_shards(file.workload, arena_ids, capacity);
+  plan.mutable_shards()->Add(shards.begin(), shards.end());
   return save_plan(std::move(plan), plan_file);
 }
 

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+
+#include "cluster/neighborhood.hpp"
+#include "proto/cluster.pb.h"
 
 namespace tickarena::bench {
 namespace {
@@ -63,9 +67,30 @@ Blocks make_blocks(const Workload& workload, size_t arena_index, bool has_studen
   return blocks;
 }
 
-/// Returns the blocks of each host.
-std::vector<Blocks> assign_hosts(const Workload& workload, uint32_t host_count,
-                                 uint32_t socket_count_max) {
+/// Returns the hosts' neighborhoods, as if each host were a router.
+Neighborhoods make_host_neighborhoods(std::span<const ArenaId> arena_ids, uint32_t host_count) {
+  std::map<PartitionId, uint32_t> arena_counts;
+  for (const ArenaId arena_id : arena_ids) {
+    ++arena_counts[get_partition_id(arena_id)];
+  }
+  pb::ClusterMap map;
+  for (const auto& [partition_id, arena_count] : arena_counts) {
+    pb::PartitionEntry& partition = *map.add_partitions();
+    partition.set_partition_id(partition_id.value);
+    partition.mutable_load()->set_arena_count(arena_count);
+  }
+  for (uint32_t host_index = 0; host_index < host_count; ++host_index) {
+    pb::NodeDescription& host = *map.add_nodes()->mutable_description();
+    host.set_node_id(host_index);
+    host.set_role(pb::NODE_ROLE_ROUTER);
+  }
+  return {map, pb::NODE_ROLE_ROUTER};
+}
+
+/// Returns the blocks of each host. Students go to a host in their arena's neighborhood, so that
+/// generators beside routers load the links between nodes as the cluster's own choice does.
+std::vector<Blocks> assign_hosts(const Workload& workload, std::span<const ArenaId> arena_ids,
+                                 uint32_t host_count, uint32_t socket_count_max) {
   std::vector<Blocks> colocated_sets;
   for (size_t index = 0; index < workload.arenas.size(); ++index) {
     Blocks blocks = make_blocks(workload, index, /*has_students=*/true, socket_count_max);
@@ -75,11 +100,20 @@ std::vector<Blocks> assign_hosts(const Workload& workload, uint32_t host_count,
     }
     colocated_sets.push_back(std::move(blocks));
   }
+  std::erase_if(colocated_sets, [](const Blocks& blocks) { return blocks.empty(); });
   std::ranges::sort(colocated_sets, std::greater{}, sum_core_counts);
+
+  const Neighborhoods neighborhoods = make_host_neighborhoods(arena_ids, host_count);
   std::vector<Blocks> hosts(host_count);
   std::vector<double> core_counts(host_count);
   for (const Blocks& blocks : colocated_sets) {
-    const auto host_index = std::ranges::min_element(core_counts) - core_counts.begin();
+    const pb::PlannedBlock& first = blocks.front().block;
+    const uint32_t host_index =
+        std::ranges::min(std::views::iota(0U, host_count), {}, [&](uint32_t index) {
+          const bool is_remote = first.has_students() &&
+                                 !neighborhoods.has_node(arena_ids[first.arena_index()], {index});
+          return std::pair(is_remote, core_counts[index]);
+        });
     core_counts[host_index] += sum_core_counts(blocks);
     std::ranges::copy(blocks, std::back_inserter(hosts[host_index]));
   }
@@ -124,9 +158,11 @@ std::vector<pb::PlannedShard> assign_processes(Blocks blocks, double core_share,
 }  // namespace
 
 std::vector<pb::PlannedShard> assign_shards(const Workload& workload,
+                                            std::span<const ArenaId> arena_ids,
                                             const GeneratorCapacity& capacity) {
   const auto socket_count_max = static_cast<uint32_t>(capacity.open_file_limit * kOpenFileShare);
-  const std::vector<Blocks> hosts = assign_hosts(workload, capacity.host_count, socket_count_max);
+  const std::vector<Blocks> hosts =
+      assign_hosts(workload, arena_ids, capacity.host_count, socket_count_max);
   std::vector<pb::PlannedShard> shards;
   for (uint32_t host_index = 0; host_index < hosts.size(); ++host_index) {
     for (const bool has_students : {true, false}) {

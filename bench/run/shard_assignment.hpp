@@ -1,7 +1,9 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "bench/workload.hpp"
 #include "proto/benchmark.pb.h"
 
@@ -18,8 +20,10 @@ struct GeneratorCapacity {
 
 /// Divides the clients of `workload` among single-threaded processes. Students and spectators never
 /// share one, so that a large audience does not delay the measurement of students. An arena's
-/// clients run on one host, except for the spectators of a large audience.
+/// clients run on one host, except for the spectators of a large audience. `arena_ids` is parallel
+/// to Workload::arenas.
 [[nodiscard]] std::vector<pb::PlannedShard> assign_shards(const Workload& workload,
+                                                          std::span<const ArenaId> arena_ids,
                                                           const GeneratorCapacity& capacity);
 
 }  // namespace tickarena::bench

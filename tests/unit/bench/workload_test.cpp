@@ -66,7 +66,8 @@ TEST(Plan, EveryClientOfEveryWorkloadIsInOneShardUnderTheOpenFileLimit) {
     const Workload workload = load_workload(entry.path().filename());
     std::map<std::pair<size_t, bool>, uint32_t> client_counts;
     for (const auto& shard :
-         assign_shards(workload, {.core_count = 2, .open_file_limit = 20'000})) {
+         assign_shards(workload, std::vector<ArenaId>(workload.arenas.size()),
+                       {.host_count = 3, .core_count = 2, .open_file_limit = 20'000})) {
       uint32_t socket_count = 0;
       for (const pb::PlannedBlock& block : shard.blocks()) {
         client_counts[{block.arena_index(), block.has_students()}] += block.client_count();
