@@ -20,6 +20,8 @@ inline constexpr uint32_t kUnresolvedCommandCountMax = 512;
 inline constexpr uint32_t kScheduleAheadTicksMax = 2 * kTicksPerSecond;
 /// A viewer whose newest tick may be older than this is stale.
 inline constexpr Duration kStaleAge = 250ms;
+/// The replicas of an awake arena that count toward its majority.
+inline constexpr size_t kReplicaCount = 3;
 /// Size of a scene document.
 inline constexpr size_t kSceneBytesMax = size_t{2} << 20;
 

@@ -7,6 +7,15 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kReportInterval = 250ms;
+constexpr Duration kRequestTimeout = 3s;
+/// A further request to the controller fails with kOverloaded.
+constexpr size_t kPendingRequestCountMax = 64;
+
+pb::ClusterMessage make_stop_notice() {
+  pb::ClusterMessage message;
+  message.mutable_stop_notice();
+  return message;
+}
 
 bool needs_link(pb::NodeRole role, pb::NodeRole other_role) {
   const auto [lower_role, higher_role] = std::minmax(role, other_role);
@@ -31,8 +40,10 @@ ClusterClient::ClusterClient(Environment& environment, PeerNetwork& network,
       network_(network),
       description_(std::move(description)),
       controllers_(std::move(controllers)),
+      last_request_id_(environment.generate_random() / 2),
       last_usage_time_(environment.get_time()),
       last_cpu_time_(environment.get_process_usage().cpu_time) {
+  load_.set_problem("the node is starting");
   network_.add_handler(Channel::kCluster, *this);
   environment_.add_poller(*this);
   for (const ControllerAddress& controller : controllers_) {
@@ -59,6 +70,49 @@ const pb::PartitionEntry* ClusterClient::find_partition(PartitionId partition_id
 std::optional<NodeId> ClusterClient::find_leader(PartitionId partition_id) const {
   const auto leader = leaders_.find(partition_id);
   return leader == leaders_.end() ? std::nullopt : leader->second.node_id;
+}
+
+bool ClusterClient::is_draining(NodeId node_id) const {
+  const pb::NodeEntry* node = find_node(node_id);
+  return (node != nullptr && node->is_drain_requested()) ||
+         (node_id.value == description_.node_id() ? is_stopping_ : stopping_ids_.contains(node_id));
+}
+
+void ClusterClient::announce_stop() {
+  is_stopping_ = true;
+  broadcast(make_stop_notice());
+  send_report(environment_.get_time());
+}
+
+void ClusterClient::send_node_request(NodeId node_id, pb::NodeAction action,
+                                      NodeRequestCallback callback) {
+  const std::optional<NodeId> controller_id = find_leader(kControllerPartitionId);
+  if (!controller_id) {
+    callback(make_error(ErrorCode::kNoQuorum, "the controller has no leader"));
+    return;
+  }
+  if (pending_requests_.size() >= kPendingRequestCountMax) {
+    callback(make_error(ErrorCode::kOverloaded, "{} requests to the controller are pending",
+                        pending_requests_.size()));
+    return;
+  }
+  pb::ControllerMessage message;
+  pb::NodeRequest& request = *message.mutable_node_request();
+  request.set_request_id(++last_request_id_);
+  request.set_node_id(node_id.value);
+  request.set_action(action);
+  network_.send(*controller_id, Channel::kController, message);
+  pending_requests_[last_request_id_] = {environment_.get_time() + kRequestTimeout,
+                                         std::move(callback)};
+}
+
+void ClusterClient::finish_node_request(const pb::NodeResponse& response) {
+  if (const auto pending = pending_requests_.extract(response.request_id())) {
+    pending.mapped().callback(response.error_code() == 0
+                                  ? Result<void>()
+                                  : make_error(static_cast<ErrorCode>(response.error_code()), "{}",
+                                               response.error_message()));
+  }
 }
 
 void ClusterClient::announce_leadership(PartitionId partition_id, Term term, bool is_leader) {
@@ -96,12 +150,16 @@ void ClusterClient::on_peer_connected(NodeId node_id) {
     *message.mutable_map() = map_;
     network_.send(node_id, Channel::kCluster, message);
   }
+  if (is_stopping_) {
+    network_.send(node_id, Channel::kCluster, make_stop_notice());
+  }
   for (const auto& [partition_id, message] : own_announcements_) {
     network_.send(node_id, Channel::kCluster, message);
   }
 }
 
 void ClusterClient::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
+  stopping_ids_.erase(node_id);
   for (auto& [partition_id, leader] : leaders_) {
     if (leader.node_id == node_id) {
       leader.node_id.reset();
@@ -118,6 +176,10 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
     install_map(node_id, std::move(*parsed.mutable_map()));
   } else if (parsed.has_announcement()) {
     record_announcement(node_id, parsed.announcement());
+  } else if (parsed.has_stop_notice()) {
+    stopping_ids_.insert(node_id);
+  } else if (parsed.has_node_response()) {
+    finish_node_request(parsed.node_response());
   }
 }
 
@@ -126,6 +188,12 @@ Instant ClusterClient::poll() {
   if (now >= next_report_time_) {
     next_report_time_ = now + kReportInterval;
     send_report(now);
+  }
+  while (!pending_requests_.empty() && now >= pending_requests_.begin()->second.deadline) {
+    pending_requests_.extract(pending_requests_.begin())
+        .mapped()
+        .callback(make_error(ErrorCode::kTimeout, "the controller did not answer within {} ms",
+                             to_milliseconds(kRequestTimeout)));
   }
   return next_report_time_;
 }
@@ -138,18 +206,50 @@ void ClusterClient::send_report(Instant now) {
     last_usage_time_ = now;
     last_cpu_time_ = usage.cpu_time;
   }
-  const std::optional<NodeId> controller_id = find_leader(kControllerPartitionId);
-  if (!controller_id) {
-    return;
-  }
-  pb::NodeReport report;
+  pb::ControllerMessage message;
+  pb::NodeReport& report = *message.mutable_report();
   *report.mutable_description() = description_;
   report.mutable_load()->set_core_count(usage.core_count);
   report.mutable_load()->set_busy_core_count(busy_core_count_);
+  report.mutable_load()->set_is_stopping(is_stopping_);
+  report.mutable_load()->set_problem(find_problem());
   for (ClusterObserver* observer : observers_) {
     observer->add_load(report);
   }
-  network_.send(*controller_id, Channel::kController, report);
+  load_ = report.load();
+  if (const std::optional<NodeId> controller_id = find_leader(kControllerPartitionId)) {
+    network_.send(*controller_id, Channel::kController, message);
+  }
+}
+
+std::string ClusterClient::find_problem() const {
+  if (find_node(NodeId{description_.node_id()}) == nullptr || map_.partitions().empty()) {
+    return "the controller has not registered the node or created partitions yet";
+  }
+  for (const pb::PartitionEntry& partition : map_.partitions()) {
+    if (!find_leader(PartitionId{partition.partition_id()})) {
+      return fmt::format("partition_id={} has no leader that the node reaches",
+                         partition.partition_id());
+    }
+  }
+  if (description_.role() != pb::NODE_ROLE_ROUTER) {
+    return {};
+  }
+  return reaches_role(pb::NODE_ROLE_SIMULATOR, 2) ? "" : "too few simulators are linked";
+}
+
+bool ClusterClient::reaches_role(pb::NodeRole role, size_t count_min) const {
+  size_t registered_count = 0;
+  size_t alive_count = 0;
+  size_t linked_count = 0;
+  for (const pb::NodeEntry& node : map_.nodes()) {
+    if (node.description().role() == role) {
+      ++registered_count;
+      alive_count += node.is_alive() ? 1 : 0;
+      linked_count += network_.is_connected(NodeId{node.description().node_id()}) ? 1 : 0;
+    }
+  }
+  return linked_count >= std::min(count_min, registered_count) && 2 * linked_count >= alive_count;
 }
 
 void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {

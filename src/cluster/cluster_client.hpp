@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,7 +27,8 @@ class ClusterObserver {
   /// ClusterClient::find_leader() changed for `partition_id`, or its leader began a new term.
   /// State that the previous leader held for this node is gone.
   virtual void on_leader_changed(PartitionId /*partition_id*/) {}
-  /// Adds the role's load to the periodic report to the controller.
+  /// Adds the role's load to the periodic report to the controller, and sets its `problem` if the
+  /// role is not ready.
   virtual void add_load(pb::NodeReport& /*report*/) {}
 };
 
@@ -36,6 +39,8 @@ class ClusterObserver {
 /// Leaders announce themselves on those links, so failover does not involve the controller.
 class ClusterClient final : private PeerHandler, private Poller {
  public:
+  using NodeRequestCallback = std::function<void(Result<void>)>;
+
   ClusterClient(Environment& environment, PeerNetwork& network, pb::NodeDescription description,
                 std::vector<ControllerAddress> controllers);
 
@@ -57,6 +62,22 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// term and has not resigned.
   [[nodiscard]] std::optional<NodeId> find_leader(PartitionId partition_id) const;
 
+  /// Returns true if this node is stopping or an operator drains it.
+  [[nodiscard]] bool is_draining() const { return is_draining(NodeId{description_.node_id()}); }
+  /// The same for a linked node. It learns of a stop even while the controller is down.
+  [[nodiscard]] bool is_draining(NodeId node_id) const;
+  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
+  /// Returns true if this node is linked to half of the live nodes of `role`, and to `count_min` of
+  /// them unless the cluster has fewer.
+  [[nodiscard]] bool reaches_role(pb::NodeRole role, size_t count_min) const;
+  /// Returns this node's load as of its last report, which is at most 250 ms old.
+  [[nodiscard]] const pb::NodeLoad& get_load() const { return load_; }
+
+  /// Tells the linked nodes and the controller that this process is about to exit.
+  void announce_stop();
+  /// Asks the controller to apply `action`. On success, get_map() shows the effect. `callback` may
+  /// run during the call.
+  void send_node_request(NodeId node_id, pb::NodeAction action, NodeRequestCallback callback);
   /// Tells all nodes, this one included, that this sequencer gained or lost leadership.
   void announce_leadership(PartitionId partition_id, Term term, bool is_leader);
   /// Sends the controller's `map` to all nodes, this one included.
@@ -70,6 +91,11 @@ class ClusterClient final : private PeerHandler, private Poller {
     bool operator==(const Leader&) const = default;
   };
 
+  struct PendingRequest {
+    Instant deadline;
+    NodeRequestCallback callback;
+  };
+
   void on_peer_connected(NodeId node_id) override;
   void on_peer_disconnected(NodeId node_id, CloseReason reason) override;
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
@@ -77,6 +103,9 @@ class ClusterClient final : private PeerHandler, private Poller {
 
   void broadcast(const pb::ClusterMessage& message);
   void send_report(Instant now);
+  /// Returns what keeps a node of any role from being ready, or an empty string.
+  [[nodiscard]] std::string find_problem() const;
+  void finish_node_request(const pb::NodeResponse& response);
   void install_map(NodeId sender_id, pb::ClusterMap&& map);
   void record_announcement(NodeId node_id, const pb::LeaderAnnouncement& announcement);
   void notify_leader_changed(PartitionId partition_id);
@@ -93,6 +122,13 @@ class ClusterClient final : private PeerHandler, private Poller {
   std::map<PartitionId, Leader> leaders_;
   /// The announcements of the partitions that this node leads.
   std::map<PartitionId, pb::ClusterMessage> own_announcements_;
+  bool is_stopping_ = false;
+  /// The nodes whose current link has carried a stop notice.
+  std::set<NodeId> stopping_ids_;
+  /// By id, which is also the order of their deadlines.
+  std::map<uint64_t, PendingRequest> pending_requests_;
+  uint64_t last_request_id_;
+  pb::NodeLoad load_;
   Instant next_report_time_{};
   Instant last_usage_time_;
   Duration last_cpu_time_;

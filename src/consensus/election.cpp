@@ -1,5 +1,7 @@
 #include "consensus/election.hpp"
 
+#include <tuple>
+
 #include "base/coverage.hpp"
 #include "base/random.hpp"
 
@@ -22,7 +24,8 @@ bool Election::has_won() const {
 
 void Election::wait(Duration delay, Duration stagger) {
   const auto get_rank = [&](NodeId node_id) {
-    return std::pair(std::ranges::find(state_.desired_ids, node_id), node_id);
+    return std::tuple(state_.context.get_penalty(node_id),
+                      std::ranges::find(state_.desired_ids, node_id), node_id);
   };
   const auto preferred_count =
       std::ranges::count_if(state_.log.get_configuration().get_all_voters(), [&](NodeId node_id) {

@@ -82,6 +82,7 @@ bool Leadership::is_change_desired() const {
   const Configuration& configuration = state_.log.get_configuration();
   const std::vector<NodeId>& desired_ids = state_.desired_ids;
   return configuration.is_joint() || !configuration.learner_ids.empty() ||
+         state_.context.get_penalty(state_.node_id) != LeadershipPenalty::kNone ||
          (!desired_ids.empty() && desired_ids.front() != state_.node_id);
 }
 
@@ -114,22 +115,30 @@ void Leadership::review_membership() {
 std::optional<NodeId> Leadership::choose_successor(const MemberConditions& conditions) const {
   const NodeSet& voter_ids = state_.log.get_configuration().voter_ids;
   const std::vector<NodeId>& desired_ids = state_.desired_ids;
-  if (voter_ids.contains(state_.node_id)) {
-    if (desired_ids.empty()) {
-      return std::nullopt;
-    }
-    const NodeId preferred_id = desired_ids.front();
-    const bool is_eligible = voter_ids.contains(preferred_id) &&
-                             conditions.ready_ids.contains(preferred_id) &&
-                             replicator_.is_stable(preferred_id);
-    return is_eligible ? std::optional(preferred_id) : std::nullopt;
-  }
+  const auto get_penalty = [&](NodeId node_id) { return state_.context.get_penalty(node_id); };
+  const bool is_voter = voter_ids.contains(state_.node_id);
+  const NodeSet& eligible_ids = is_voter ? conditions.ready_ids : conditions.in_service_ids;
   std::vector<NodeId> candidate_ids = desired_ids;
   candidate_ids.insert(candidate_ids.end(), voter_ids.begin(), voter_ids.end());
-  const auto candidate = std::ranges::find_if(candidate_ids, [&](NodeId node_id) {
-    return voter_ids.contains(node_id) && conditions.in_service_ids.contains(node_id);
+  std::erase_if(candidate_ids, [&](NodeId node_id) {
+    return node_id == state_.node_id || !voter_ids.contains(node_id) ||
+           !eligible_ids.contains(node_id);
   });
-  return candidate == candidate_ids.end() ? std::nullopt : std::optional(*candidate);
+  if (candidate_ids.empty()) {
+    return std::nullopt;
+  }
+  const NodeId best_id = std::ranges::min(candidate_ids, {}, get_penalty);
+  if (!is_voter) {
+    return best_id;
+  }
+  if (get_penalty(best_id) < get_penalty(state_.node_id)) {
+    mark_branch("log.penalized_leader");
+    return best_id;
+  }
+  const bool is_preferred = !desired_ids.empty() && best_id == desired_ids.front() &&
+                            get_penalty(best_id) == get_penalty(state_.node_id) &&
+                            replicator_.is_stable(best_id);
+  return is_preferred ? std::optional(best_id) : std::nullopt;
 }
 
 }  // namespace tickarena::raft

@@ -58,6 +58,26 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     get_partition(partition_id).set_desired_voters(desired_node_ids);
   }
 
+  void set_leadership_penalty(LeadershipPenalty penalty) override {
+    if (penalty != transport_.get_penalty(context_.node_id)) {
+      transport_.set_penalty(penalty);
+      for (auto& [partition_id, partition] : partitions_) {
+        partition.mark_dirty();
+      }
+    }
+  }
+
+  [[nodiscard]] bool has_pending_handover() override {
+    const auto is_better = [&](NodeId node_id) {
+      return transport_.is_alive(node_id) &&
+             transport_.get_penalty(node_id) < transport_.get_penalty(context_.node_id);
+    };
+    return std::ranges::any_of(partitions_, [&](const auto& pair) {
+      return pair.second.is_leading() &&
+             std::ranges::any_of(pair.second.get_status()->voter_ids, is_better);
+    });
+  }
+
   Result<LogIndex> propose(PartitionId partition_id, Bytes payload) override {
     return get_partition(partition_id).propose(std::move(payload));
   }

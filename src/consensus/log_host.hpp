@@ -46,6 +46,12 @@ class LogHost {
   virtual void set_desired_voters(PartitionId partition_id,
                                   const std::vector<NodeId>& desired_node_ids) = 0;
 
+  /// Makes this node's leaders hand over to members with a lower penalty, and its members campaign
+  /// after those.
+  virtual void set_leadership_penalty(LeadershipPenalty penalty) = 0;
+  /// Returns true if this node leads a partition that has a live voter with a lower penalty.
+  [[nodiscard]] virtual bool has_pending_handover() = 0;
+
   /// Appends `payload` and returns its index. It is either applied at that index, or
   /// on_leadership_lost() comes first. Fails with kNoQuorum if this node is not the leader or is
   /// handing leadership over (on_leadership_lost() then follows), and with kOverloaded above
@@ -68,7 +74,8 @@ class LogHost {
   [[nodiscard]] virtual bool is_healthy() const = 0;
 
   /// The operator's last resort for a partition that has lost its majority for good: this member
-  /// becomes the only voter, then adds the desired ones. Acknowledged entries may be lost. With
+  /// becomes the only voter as soon as a second node answers it, then adds the desired ones.
+  /// Acknowledged entries may be lost. An answer with a leader or a better log cancels it. With
   /// `is_dry_run` it only returns the report. Fails if the partition has or just had a leader,
   /// or if a reachable member has a better log, which the error then names.
   virtual Result<ForcedRecoveryReport> force_recovery(PartitionId partition_id,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "consensus/log_options.hpp"
+#include "consensus/partition_status.hpp"
 #include "consensus/raft_log.hpp"
 #include "consensus/response_rounds.hpp"
 #include "net/peer_network.hpp"
@@ -23,6 +24,10 @@ class RaftContext {
   /// Returns true if the process of `node_id` has exited, or has reported that its disk fails, for
   /// LogOptions::demotion_delay. Silence is not enough.
   [[nodiscard]] virtual bool is_known_down(NodeId node_id) const = 0;
+  /// As last reported by `node_id`, which may be the local node.
+  [[nodiscard]] virtual LeadershipPenalty get_penalty(NodeId /*node_id*/) const {
+    return LeadershipPenalty::kNone;
+  }
   [[nodiscard]] virtual bool has_send_capacity(NodeId node_id, Lane lane) const = 0;
   /// Messages may be lost or reordered.
   virtual void send(NodeId node_id, pb::RaftMessage&& message, Lane lane) = 0;

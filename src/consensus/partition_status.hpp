@@ -20,6 +20,14 @@ enum class MemberRole {
   kFailed,
 };
 
+/// Why a node should not lead. A leader hands over to a member with a lower penalty.
+enum class LeadershipPenalty : uint8_t {
+  kNone,
+  kDraining,
+  /// The node does not reach the nodes that a leader has to serve.
+  kIsolated,
+};
+
 /// Returns the snake_case name of `role`.
 [[nodiscard]] std::string_view get_role_name(MemberRole role);
 

@@ -37,6 +37,14 @@ bool PeerTransport::is_known_down(NodeId node_id) const {
   return detector_.is_known_down(node_id, get_time());
 }
 
+LeadershipPenalty PeerTransport::get_penalty(NodeId node_id) const {
+  if (node_id == network_.get_node_id()) {
+    return penalty_;
+  }
+  const auto outbox = outboxes_.find(node_id);
+  return outbox == outboxes_.end() ? LeadershipPenalty::kNone : outbox->second.peer_penalty;
+}
+
 bool PeerTransport::has_send_capacity(NodeId node_id, Lane lane) const {
   const size_t batched_bytes = lane == Lane::kLive ? outboxes_.at(node_id).entry_bytes : 0;
   return network_.get_queued_bytes(node_id, lane) + batched_bytes < kQueuedBytesMax;
@@ -59,6 +67,7 @@ void PeerTransport::send(NodeId node_id, pb::RaftMessage&& message, Lane lane) {
 void PeerTransport::send_batch(NodeId node_id, pb::RaftBatch& batch, Lane lane) {
   batch.set_version(kBatchVersion);
   batch.set_is_unavailable(!is_available_);
+  batch.set_leadership_penalty(static_cast<uint32_t>(penalty_));
   network_.send(node_id, Channel::kConsensus, batch, lane);
 }
 
@@ -72,7 +81,7 @@ Result<void> PeerTransport::receive_batch(NodeId node_id, ByteView bytes, pb::Ra
                       "node_id={} sent log batch version={}, not the supported {}", node_id,
                       batch.version(), kBatchVersion);
   }
-  watch_peer(node_id);
+  watch_peer(node_id).peer_penalty = static_cast<LeadershipPenalty>(batch.leadership_penalty());
   detector_.record_message(node_id, !batch.is_unavailable(), get_time());
   return {};
 }

@@ -17,6 +17,8 @@ class PeerTransport final : public RaftContext {
   uint64_t generate_random() override { return environment_.generate_random(); }
   bool is_alive(NodeId node_id) override;
   [[nodiscard]] bool is_known_down(NodeId node_id) const override;
+  [[nodiscard]] LeadershipPenalty get_penalty(NodeId node_id) const override;
+  void set_penalty(LeadershipPenalty penalty) { penalty_ = penalty; }
   [[nodiscard]] bool has_send_capacity(NodeId node_id, Lane lane) const override;
   void send(NodeId node_id, pb::RaftMessage&& message, Lane lane) override;
 
@@ -33,6 +35,7 @@ class PeerTransport final : public RaftContext {
   struct Outbox {
     pb::RaftBatch batch;
     size_t entry_bytes = 0;
+    LeadershipPenalty peer_penalty = LeadershipPenalty::kNone;
     Instant send_time{};
   };
 
@@ -45,6 +48,7 @@ class PeerTransport final : public RaftContext {
   ObservedClock clock_;
   FailureDetector detector_;
   std::map<NodeId, Outbox> outboxes_;
+  LeadershipPenalty penalty_ = LeadershipPenalty::kNone;
   bool is_available_ = true;
 };
 

@@ -238,53 +238,9 @@ Instant RaftMember::poll_election() {
 void RaftMember::become_leader(const Configuration& configuration) {
   spdlog::info("Partition {}: leading term {}", state_.partition_id, state_.term);
   election_.on_leader_found();
+  has_had_leader_ = true;
+  forced_round_.reset();
   leadership_.emplace(state_, configuration);
-}
-
-Result<ForcedRecoveryReport> RaftMember::force_recovery(bool is_dry_run) {
-  const PartitionId partition_id = state_.partition_id;
-  if (leadership_ || leader_id_ ||
-      state_.context.get_time() < leader_time_ + state_.get_member_timeout()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "partition_id={} has a leader, or had one or started less than {} ms ago",
-                      partition_id, to_milliseconds(state_.get_member_timeout()));
-  }
-  if (!is_available_ || state_.applied_index > state_.log.get_commit_index()) {
-    return make_error(ErrorCode::kUnavailable, "node_id={} cannot write partition_id={}",
-                      state_.node_id, partition_id);
-  }
-  const Position last = state_.log.get_last();
-  ForcedRecoveryReport report{state_.node_id, last.index, last.term};
-  Term term = state_.term;
-  Position committed = state_.committed;
-  for (const auto& [node_id, answer] : recovery_.get_answers()) {
-    if (answer.has_log && answer.last > last && state_.context.is_alive(node_id)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "node_id={} has a better log of partition_id={} (term {}, index {}); "
-                        "recover there",
-                        node_id, partition_id, answer.last.term, answer.last.index);
-    }
-    term = std::max(term, answer.term);
-    committed = std::max(committed, answer.committed);
-  }
-  const NodeSet missing_ids = recovery_.find_missing_voters();
-  report.abandoned_ids.assign(missing_ids.begin(), missing_ids.end());
-  report.description = fmt::format(
-      "Node {} continues partition {} from index {} (term {}), and all other copies are discarded. "
-      "Entries up to index {} are known to be committed; later ones may have been committed with "
-      "the unreachable nodes [{}]. All after index {} are lost, with their acknowledged commands.",
-      state_.node_id, partition_id, last.index, last.term, committed.index,
-      fmt::join(missing_ids, ", "), last.index);
-  if (!is_dry_run) {
-    mark_branch("recovery.forced");
-    spdlog::warn("Forced recovery: {}", report.description);
-    recovery_.force_completion();
-    state_.term = Term{(get_generation(term) + 1) << kGenerationShift};
-    state_.committed = {};
-    voted_id_ = state_.node_id;
-    become_leader({.voter_ids = {state_.node_id}});
-  }
-  return report;
 }
 
 PartitionStatus RaftMember::get_status() const {
@@ -308,7 +264,9 @@ PartitionStatus RaftMember::get_status() const {
   } else if (election_.get_phase() != Election::Phase::kWaiting) {
     status.role = MemberRole::kCandidate;
   }
-  if (!recovery_.has_floor()) {
+  if (forced_round_) {
+    status.problem = "forced recovery waits for a second node";
+  } else if (!recovery_.has_floor()) {
     status.problem = fmt::format("recovery waits for answers from nodes [{}]",
                                  fmt::join(recovery_.find_missing_voters(), ", "));
   } else if (!recovery_.is_complete()) {

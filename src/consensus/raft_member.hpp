@@ -73,6 +73,8 @@ class RaftMember {
   [[nodiscard]] const std::optional<Removal>& get_removal() const { return removal_; }
   /// True if the leader's log contradicts an entry that this member knows to be committed.
   [[nodiscard]] bool has_diverged() const { return has_diverged_; }
+  /// True if a forced recovery took effect elsewhere while this member's generation was working.
+  [[nodiscard]] bool has_rival_generation() const { return has_rival_generation_; }
   [[nodiscard]] PartitionStatus get_status() const;
 
  private:
@@ -96,6 +98,12 @@ class RaftMember {
 
   void adopt_term(Term term);
   void abandon_log(Term term);
+  /// Returns true if this member has a leader, is one, or had one within the member timeout.
+  [[nodiscard]] bool has_recent_leader() const;
+  /// Starts or cancels the requested forced recovery, given a node's answer.
+  void decide_forced_recovery(NodeId sender_id, const pb::RaftMessage& message);
+  /// Fails if a reachable member has a better log.
+  [[nodiscard]] Result<void> check_best_log() const;
   void finish_recovery_round(std::optional<Term> term);
   void forget_leader(Duration election_delay);
   void resign(NodeId successor_id);
@@ -133,6 +141,10 @@ class RaftMember {
 
   bool is_available_ = true;
   bool has_diverged_ = false;
+  bool has_had_leader_ = false;
+  bool has_rival_generation_ = false;
+  /// While a forced recovery waits for a second node: the first round whose answers decide it.
+  std::optional<uint64_t> forced_round_;
   /// A removal from before this position is out of date.
   Position membership_position_;
   std::optional<Removal> removal_;

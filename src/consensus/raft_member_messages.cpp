@@ -11,6 +11,11 @@ void RaftMember::receive(NodeId sender_id, pb::RaftMessage& message) {
     return;
   }
   if (get_generation(term) > get_generation(state_.term)) {
+    // A majority that still works was abandoned by mistake, and may hold acknowledged entries.
+    has_rival_generation_ = has_rival_generation_ || has_recent_leader();
+    if (has_rival_generation_) {
+      return;
+    }
     if (state_.term != Term{0}) {
       abandon_log(term);
       return;
@@ -59,6 +64,7 @@ void RaftMember::handle_response(NodeId sender_id, const pb::RaftMessage& messag
   }
   if (message.has_recovery_response()) {
     finish_recovery_round(recovery_.add_answer(sender_id, message));
+    decide_forced_recovery(sender_id, message);
     return;
   }
   const Term term{message.term()};
@@ -89,6 +95,8 @@ void RaftMember::handle_leader_request(NodeId sender_id, pb::RaftMessage& messag
   }
   if (term != resigned_term_) {
     leader_id_ = sender_id;
+    has_had_leader_ = true;
+    forced_round_.reset();
     leader_time_ = state_.context.get_time();
     leader_round_ = message.round();
     election_.on_leader_found();
@@ -196,7 +204,10 @@ void RaftMember::handle_recovery_request(NodeId sender_id, const pb::RaftMessage
       leadership_->get_replicator().probe(sender_id);
     }
   }
-  recovery_.fill_response(*add_response(sender_id, message.round()).mutable_recovery_response());
+  pb::RecoveryResponse& response =
+      *add_response(sender_id, message.round()).mutable_recovery_response();
+  recovery_.fill_response(response);
+  response.set_has_leader(has_recent_leader());
   const RaftLog& log = state_.log;
   if (log.get_commit_index() > LogIndex{0} &&
       !log.is_member_since(log.get_commit_index(), sender_id)) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "cluster/cluster_client.hpp"
 #include "consensus/log_host.hpp"
@@ -41,6 +43,11 @@ class Controller final : private StateMachineProvider,
     pb::NodeLoad load;
   };
 
+  struct QueuedRequest {
+    NodeId gateway_id;
+    pb::NodeRequest request;
+  };
+
   /// What only the leader holds.
   struct Leadership {
     Term term;
@@ -51,6 +58,9 @@ class Controller final : private StateMachineProvider,
     std::map<NodeId, pb::NodeDescription> unsaved_nodes;
     /// Plans are made on applied state only, so one proposal is in flight at a time.
     bool has_unapplied_proposal = false;
+    std::deque<QueuedRequest> queued_requests;
+    /// Part of the last proposal. It is answered after the next map that shows its effect.
+    std::optional<QueuedRequest> proposed_request;
     Instant next_update_time{};
     Instant next_rebalance_time{};
   };
@@ -68,11 +78,15 @@ class Controller final : private StateMachineProvider,
 
   Result<void> apply_update(ByteView bytes);
   void record_report(NodeId node_id, const pb::NodeReport& report);
+  void queue_request(NodeId gateway_id, const pb::NodeRequest& request);
+  /// Adds the first valid queued request to `update`, and refuses the invalid ones before it.
+  void add_next_request(pb::ControllerUpdate& update);
+  void send_response(const QueuedRequest& queued, const Result<void>& result);
   void schedule_update();
   void propose_changes(Instant now);
   [[nodiscard]] PlannerInput make_planner_input(Instant now) const;
   [[nodiscard]] bool is_partition_member(NodeId node_id) const;
-  void publish_map();
+  [[nodiscard]] pb::ClusterMap make_map() const;
 
   Environment& environment_;
   PeerNetwork& network_;
@@ -80,6 +94,7 @@ class Controller final : private StateMachineProvider,
   LogHost& log_host_;
   ControllerOptions options_;
   std::map<NodeId, pb::NodeDescription> nodes_;
+  std::set<NodeId> drained_ids_;
   std::map<PartitionId, pb::PartitionEntry> partitions_;
   std::optional<Leadership> leadership_;
 };

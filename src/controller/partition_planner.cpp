@@ -1,12 +1,21 @@
 #include "controller/partition_planner.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <tuple>
 
 namespace tickarena {
 namespace {
+
+/// Returns what a move for balance must gain: the partition's cost, plus a share of its measured
+/// part, so that noise moves nothing.
+double get_move_threshold(const PlannedPartition& partition) {
+  constexpr double kNoiseShare = 0.5;
+  return partition.cost + kNoiseShare * (partition.cost - 1);
+}
 
 class Planner {
  public:
@@ -36,8 +45,8 @@ class Planner {
   struct Node {
     std::string zone;
     SequencerState state = SequencerState::kLost;
-    int member_count = 0;
-    int leader_count = 0;
+    double member_cost = 0;
+    double leader_cost = 0;
 
     [[nodiscard]] bool is_alive() const {
       return state == SequencerState::kHealthy || state == SequencerState::kDegraded;
@@ -46,15 +55,16 @@ class Planner {
 
   void count_partition(const PlannedPartition& partition, int increment) {
     for (const NodeId node_id : partition.node_ids) {
-      nodes_[node_id].member_count += increment;
+      nodes_[node_id].member_cost += increment * partition.cost;
     }
-    nodes_[partition.node_ids.front()].leader_count += increment;
+    nodes_[partition.node_ids.front()].leader_cost += increment * partition.cost;
   }
 
   void change_partition(const PlannedPartition& partition, std::vector<NodeId> node_ids) {
     count_partition(partition, -1);
-    count_partition(
-        changes_.emplace_back(PlannedPartition{partition.partition_id, std::move(node_ids)}), 1);
+    count_partition(changes_.emplace_back(PlannedPartition{partition.partition_id,
+                                                           std::move(node_ids), partition.cost}),
+                    1);
   }
 
   /// Returns how many of `node_ids` share the zone of `node_id`.
@@ -66,7 +76,7 @@ class Planner {
   /// Returns the best live node to join `node_ids`.
   std::optional<NodeId> select_member(const std::vector<NodeId>& node_ids) {
     const auto get_cost = [&](NodeId node_id) {
-      return std::tuple(count_zone_peers(node_id, node_ids), nodes_[node_id].member_count);
+      return std::tuple(count_zone_peers(node_id, node_ids), nodes_[node_id].member_cost);
     };
     std::optional<NodeId> best_id;
     for (const auto& [node_id, node] : nodes_) {
@@ -78,10 +88,10 @@ class Planner {
     return best_id;
   }
 
-  /// Moves the live member that leads the fewest partitions to the front.
+  /// Moves the live member with the lowest leader cost to the front.
   void select_leader(std::vector<NodeId>& node_ids) {
     std::iter_swap(node_ids.begin(), std::ranges::min_element(node_ids, {}, [&](NodeId node_id) {
-                     return std::pair(!nodes_[node_id].is_alive(), nodes_[node_id].leader_count);
+                     return std::pair(!nodes_[node_id].is_alive(), nodes_[node_id].leader_cost);
                    }));
   }
 
@@ -121,16 +131,30 @@ class Planner {
     }
   }
 
-  /// Makes one move that improves a partition's zone spread, or keeps it and evens member counts.
+  /// Makes one move that improves a partition's zone spread, or keeps it and evens member costs.
   bool move_member() {
+    double lowest_cost = std::numeric_limits<double>::max();
+    std::set<std::string_view> zones;
+    for (const auto& [node_id, node] : nodes_) {
+      if (node.is_alive()) {
+        lowest_cost = std::min(lowest_cost, node.member_cost);
+        zones.insert(node.zone);
+      }
+    }
     for (const PlannedPartition& partition : input_.partitions) {
       for (const NodeId old_id : partition.node_ids) {
         std::vector<NodeId> node_ids = partition.node_ids;
         std::erase(node_ids, old_id);
+        const std::pair old_rank(count_zone_peers(old_id, node_ids), nodes_[old_id].member_cost);
+        const double threshold = get_move_threshold(partition);
+        // Spares a balanced cluster the search over all nodes.
+        if ((old_rank.first == 0 || zones.size() == 1) &&
+            lowest_cost + threshold >= old_rank.second) {
+          continue;
+        }
         const std::optional<NodeId> new_id = select_member(node_ids);
-        if (new_id &&
-            std::pair(count_zone_peers(*new_id, node_ids), nodes_[*new_id].member_count + 1) <
-                std::pair(count_zone_peers(old_id, node_ids), nodes_[old_id].member_count)) {
+        if (new_id && std::pair(count_zone_peers(*new_id, node_ids),
+                                nodes_[*new_id].member_cost + threshold) < old_rank) {
           node_ids.push_back(*new_id);
           change_partition(partition, std::move(node_ids));
           return true;
@@ -144,8 +168,8 @@ class Planner {
     for (const PlannedPartition& partition : input_.partitions) {
       std::vector<NodeId> node_ids = partition.node_ids;
       select_leader(node_ids);
-      if (nodes_[node_ids.front()].leader_count + 1 <
-          nodes_[partition.node_ids.front()].leader_count) {
+      if (nodes_[node_ids.front()].leader_cost + get_move_threshold(partition) <
+          nodes_[partition.node_ids.front()].leader_cost) {
         change_partition(partition, std::move(node_ids));
         return;
       }
@@ -158,6 +182,13 @@ class Planner {
 };
 
 }  // namespace
+
+double get_partition_cost(uint32_t live_arena_count, uint32_t commands_per_s) {
+  // The entry of each tick costs as much as this many arenas or commands in it.
+  constexpr double kLiveArenasPerUnit = 25;
+  constexpr double kCommandsPerSecondPerUnit = 2'500;
+  return 1 + live_arena_count / kLiveArenasPerUnit + commands_per_s / kCommandsPerSecondPerUnit;
+}
 
 std::vector<PlannedPartition> plan_partitions(PlannerInput input) {
   return Planner(std::move(input)).plan();

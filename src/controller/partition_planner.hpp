@@ -13,7 +13,7 @@ enum class SequencerState {
   kDegraded,
   /// Not reporting, for less than the replacement delay. It keeps its partitions.
   kDown,
-  /// Down for longer than the replacement delay. Its partitions move to spares.
+  /// Drained, or down for longer than the replacement delay. Its partitions move to spares.
   kLost,
 };
 
@@ -27,6 +27,8 @@ struct PlannedPartition {
   PartitionId partition_id;
   /// The first one should lead.
   std::vector<NodeId> node_ids;
+  /// See get_partition_cost().
+  double cost = 1;
 
   bool operator==(const PlannedPartition&) const = default;
 };
@@ -41,8 +43,11 @@ struct PlannerInput {
   bool allows_rebalancing = true;
 };
 
+/// Returns a partition's work relative to that of an idle one.
+[[nodiscard]] double get_partition_cost(uint32_t live_arena_count, uint32_t commands_per_s);
+
 /// Returns the partitions to create or change next: replacements of lost members first, then new
-/// partitions, and otherwise at most one move toward balance. Members of a partition are in
+/// partitions, and otherwise at most one move toward even costs. Members of a partition are in
 /// distinct zones where possible. Applied repeatedly, the result becomes empty.
 [[nodiscard]] std::vector<PlannedPartition> plan_partitions(PlannerInput input);
 

@@ -14,7 +14,7 @@ namespace tickarena {
 /// Identifies the protocol, and so the Protobuf type, of a message between nodes.
 enum class Channel : uint8_t {
   kCluster = 1,     ///< ClusterMessage: maps and leader announcements, to every node.
-  kController = 2,  ///< NodeReport: every node to the controller.
+  kController = 2,  ///< ControllerMessage: every node to the controller.
   kConsensus = 3,   ///< Between members of a log.
   kBlob = 4,        ///< Backfill and repair of stored data, between members of a log.
   kSession = 5,     ///< Commands and outcomes, between gateway and sequencer.

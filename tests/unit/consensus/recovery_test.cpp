@@ -252,6 +252,8 @@ TEST(ForcedRecovery, AbandonedLogStaysAbandonedAcrossACrash) {
   cluster.run_for(3s);
   ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
   cluster.get_checker().forget_after(kept_index);
+  cluster.restart_node(kNodeB, DiskImage{});
+  ASSERT_TRUE(cluster.commit_entries(1));
 
   // A full disk keeps the tombstone from being written, but not the WAL.
   cluster.get_machine(kNodeA).get_disk().set_full(true);
@@ -260,8 +262,40 @@ TEST(ForcedRecovery, AbandonedLogStaysAbandonedAcrossACrash) {
   cluster.run_for(100ms);
   cluster.get_machine(kNodeA).cut_power();
   cluster.get_machine(kNodeA).get_disk().set_full(false);
+  ASSERT_TRUE(cluster.start_node(kNodeA));
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(ForcedRecovery, OnACutOffMemberLosesNoEntry) {
+  for (const int entry_count : {0, 200}) {
+    CheckedCluster cluster;
+    cluster.isolate_node(kNodeC);
+    cluster.run_for(5s);
+    ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+    EXPECT_THAT(cluster.get_status(kNodeC)->problem, HasSubstr("waits for a second node"));
+    ASSERT_TRUE(cluster.commit_entries(entry_count));
+    const Term term = cluster.get_status(kNodeA)->term;
+
+    cluster.reconnect_node(kNodeC);
+    EXPECT_TRUE(cluster.converge());
+    EXPECT_EQ(cluster.get_status(kNodeC)->term, term);
+    EXPECT_EQ(cluster.get_status(kNodeC)->problem, "");
+  }
+}
+
+TEST(ForcedRecovery, IsCancelledByAReturningMemberWithABetterLog) {
+  CheckedCluster cluster;
+  cluster.isolate_node(kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(200));
+  cluster.get_machine(kNodeA).cut_power();
+  cluster.get_machine(kNodeB).cut_power();
+  cluster.reconnect_node(kNodeC);
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+
   ASSERT_TRUE(cluster.start_node(kNodeA) && cluster.start_node(kNodeB));
   EXPECT_TRUE(cluster.converge());
+  EXPECT_GT(cluster.get_status(kNodeC)->commit_index, LogIndex{200});
 }
 
 }  // namespace

@@ -1,0 +1,61 @@
+#include "cluster/cluster_health.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tickarena {
+
+size_t count_nodes_in_service(const pb::ClusterMap& map, pb::NodeRole role, NodeId excluded_id) {
+  return std::ranges::count_if(map.nodes(), [&](const pb::NodeEntry& node) {
+    return node.description().role() == role && node.is_alive() && !node.is_draining() &&
+           node.description().node_id() != excluded_id.value;
+  });
+}
+
+size_t count_desired_memberships(const pb::ClusterMap& map, NodeId node_id) {
+  return std::ranges::count_if(map.partitions(), [&](const pb::PartitionEntry& partition) {
+    return std::ranges::count(partition.desired_node_ids(), node_id.value) > 0;
+  });
+}
+
+size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node) {
+  const size_t desired_count = count_desired_memberships(map, {node.description().node_id()});
+  if (!node.is_alive()) {
+    return desired_count;
+  }
+  const pb::NodeLoad& load = node.load();
+  return std::max<size_t>({desired_count, load.member_count(), load.leader_count()}) +
+         load.replica_count() + load.viewer_count() + load.session_count();
+}
+
+std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map) {
+  std::vector<std::string> problems;
+  if (map.partitions().empty()) {
+    problems.emplace_back("the cluster has no partitions yet");
+  }
+  for (const pb::NodeEntry& node : map.nodes()) {
+    const uint32_t node_id = node.description().node_id();
+    const bool hosts_controller = std::ranges::count(map.controller_node_ids(), node_id) > 0;
+    if (node.is_drain_requested() && count_remaining_work(map, node) > 0) {
+      problems.push_back(fmt::format("node_id={} is draining", node_id));
+    } else if (node.is_drain_requested() && !hosts_controller) {
+      continue;
+    } else if (!node.is_alive()) {
+      problems.push_back(fmt::format("node_id={} is down", node_id));
+    } else if (node.load().is_stopping()) {
+      problems.push_back(fmt::format("node_id={} is stopping", node_id));
+    } else if (!node.load().problem().empty()) {
+      problems.push_back(fmt::format("node_id={}: {}", node_id, node.load().problem()));
+    }
+  }
+  for (const pb::PartitionEntry& partition : map.partitions()) {
+    if (const uint32_t count = partition.load().degraded_arena_count(); count > 0) {
+      problems.push_back(fmt::format("partition_id={} has {} arenas that lack a replica",
+                                     partition.partition_id(), count));
+    }
+  }
+  return problems;
+}
+
+}  // namespace tickarena

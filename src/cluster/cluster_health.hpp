@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "proto/cluster.pb.h"
+
+namespace tickarena {
+
+/// Returns the number of live nodes of `role`, other than `excluded_id`, that are not draining.
+[[nodiscard]] size_t count_nodes_in_service(const pb::ClusterMap& map, pb::NodeRole role,
+                                            NodeId excluded_id = {});
+
+/// Returns the number of arena partitions that have `node_id` as a desired member.
+[[nodiscard]] size_t count_desired_memberships(const pb::ClusterMap& map, NodeId node_id);
+
+/// Returns the partitions, leaderships, replicas, viewers or sessions that a drain still has to
+/// move off `node`. A controller host keeps its member of the controller's partition.
+[[nodiscard]] size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node);
+
+/// Returns what keeps the cluster from full redundancy. While the list is empty, any one node can
+/// stop without pausing an arena. A node that is drained and empty is ignored.
+[[nodiscard]] std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map);
+
+}  // namespace tickarena

@@ -1,0 +1,44 @@
+#include "cluster/simulator_load.hpp"
+
+#include <algorithm>
+
+namespace tickarena {
+namespace {
+
+/// Receiving a tick, scheduling it, and sending its hash and frame.
+constexpr Duration kTickOverhead = 5us;
+/// The rest absorbs rebuilds, checkpoints, arenas that become busier, and a lost simulator.
+constexpr double kAdmissionUtilizationMax = 0.75;
+
+}  // namespace
+
+double get_replica_core_count(Duration tick_cost) {
+  return std::chrono::duration<double>(tick_cost + kTickOverhead) / kTickPeriod;
+}
+
+void add_replica_load(pb::NodeLoad& load, Duration tick_cost) {
+  load.set_replica_core_count(load.replica_core_count() +
+                              static_cast<float>(get_replica_core_count(tick_cost)));
+  load.set_hot_replica_count(load.hot_replica_count() + (tick_cost >= kHotTickCost ? 1 : 0));
+}
+
+Result<void> check_simulator_capacity(const pb::ClusterMap& map) {
+  double used_core_count = 0;
+  uint32_t core_count = 0;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    if (node.description().role() == pb::NODE_ROLE_SIMULATOR && node.is_alive()) {
+      // A replica's cost is elapsed time, which a busy host inflates; CPU time is not inflated.
+      used_core_count += std::min(node.load().replica_core_count(), node.load().busy_core_count());
+      core_count += node.is_drain_requested() ? 0 : node.load().core_count();
+    }
+  }
+  if (used_core_count > kAdmissionUtilizationMax * core_count) {
+    return make_error(ErrorCode::kOverloaded,
+                      "the cluster is at capacity: running arenas use {:.1f} of {} simulator "
+                      "cores, and further ones start only below {:.0f}%",
+                      used_core_count, core_count, 100 * kAdmissionUtilizationMax);
+  }
+  return {};
+}
+
+}  // namespace tickarena

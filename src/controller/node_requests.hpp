@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/error.hpp"
+#include "proto/cluster.pb.h"
+
+namespace tickarena {
+
+/// Fails unless `request` is safe for the cluster in `map`: a drain must leave enough nodes of the
+/// role, and only a drained, empty and stopped node can be removed.
+[[nodiscard]] Result<void> validate_node_request(const pb::ClusterMap& map,
+                                                 const pb::NodeRequest& request,
+                                                 size_t replication_factor);
+
+}  // namespace tickarena
