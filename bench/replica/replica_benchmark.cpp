@@ -6,16 +6,20 @@
 #include <vector>
 
 #include "base/hash.hpp"
-#include "base/random.hpp"
+#include "base/time.hpp"
 #include "compression/compression.hpp"
 #include "heap/heap.hpp"
 #include "replay/logged_ticks.hpp"
 #include "replay/replayer.hpp"
+#include "replica_bench/piloted_history.hpp"
 #include "scene/generators.hpp"
 #include "simulator/base_state.hpp"
 
 namespace tickarena::bench {
 namespace {
+
+/// Replicas of one arena would teach the branch predictor each other's ticks.
+constexpr uint32_t kDistinctArenaCountMax = 64;
 
 using Figures = std::vector<std::pair<std::string_view, double>>;
 
@@ -30,55 +34,30 @@ double get_heap_mib() {
   return static_cast<double>(get_allocated_heap_bytes()) / (1 << 20);
 }
 
-/// Each rover gets ten drive commands per second, and turns sharply for one second in four.
-pb::HistoryPage make_history(const Bytes& scene, const ReplicaOptions& options) {
-  constexpr uint8_t kCommandIntervalTicks = 6;
-  pb::HistoryPage page;
-  page.set_scene(scene);
-  page.set_first_tick(1);
-  page.set_tick_count(options.tick_count);
-  Random random(1);
-  for (uint32_t tick = 1; tick <= options.tick_count; ++tick) {
-    pb::LoggedTick& logged_tick = *page.add_ticks();
-    logged_tick.set_tick(tick);
-    for (uint32_t rover = 1; rover <= options.rover_count; ++rover) {
-      if (tick > 1 && (tick + rover) % kCommandIntervalTicks != 0) {
-        continue;
-      }
-      const double turn = (tick / 60 + rover) % 4 == 0 ? 0.7 : 0.4 * (random.draw_fraction() - 0.5);
-      const world::DriveCommand drive{world::kOwnRover, physics::to_fixed(3 - turn),
-                                      physics::to_fixed(3 + turn), 2 * kCommandIntervalTicks};
-      pb::LoggedCommand& command = *logged_tick.add_commands();
-      command.set_participant_id(rover);
-      command.set_data(tick == 1 ? world::encode_command(world::ClaimRoverCommand{})
-                                 : world::encode_command(drive));
-    }
-  }
-  return page;
-}
-
-/// Also records the hashes in `history`.
-void measure_ticks(std::vector<FrameProducer>& replicas, pb::HistoryPage& history,
-                   Figures& figures) {
-  std::vector<world::TickCommand> commands;
+/// Replica i follows `histories[i % histories.size()]`.
+void measure_ticks(std::vector<FrameProducer>& replicas,
+                   const std::vector<pb::HistoryPage>& histories, Figures& figures) {
+  std::vector<std::vector<world::TickCommand>> commands(histories.size());
   Bytes frame;
   double total_ms = 0;
   double awake_count_sum = 0;
-  for (const pb::LoggedTick& tick : history.ticks()) {
-    convert_commands(tick.commands(), commands);
+  for (int tick_index = 0; tick_index < histories.front().ticks_size(); ++tick_index) {
+    for (size_t index = 0; index < histories.size(); ++index) {
+      convert_commands(histories[index].ticks(tick_index).commands(), commands[index]);
+    }
     total_ms += measure_milliseconds([&] {
-      for (FrameProducer& replica : replicas) {
-        replica.run_tick(commands, frame);
+      for (size_t index = 0; index < replicas.size(); ++index) {
+        replicas[index].run_tick(commands[index % commands.size()], frame);
       }
     });
-    const world::World& world = replicas.front().get_world();
-    history.add_state_hashes(world.get_hash());
-    awake_count_sum += static_cast<double>(world.get_engine().get_moved_bodies().size());
+    for (const FrameProducer& replica : replicas) {
+      awake_count_sum +=
+          static_cast<double>(replica.get_world().get_engine().get_moved_bodies().size());
+    }
   }
-  const double tick_count = history.tick_count();
+  const double tick_count = histories.front().tick_count() * static_cast<double>(replicas.size());
   figures.emplace_back("awake_body_count", awake_count_sum / tick_count);
-  figures.emplace_back("tick_us",
-                       1000 * total_ms / tick_count / static_cast<double>(replicas.size()));
+  figures.emplace_back("tick_us", 1000 * total_ms / tick_count);
 }
 
 Result<void> measure_checkpoint(const FrameProducer& replica, Figures& figures) {
@@ -117,22 +96,27 @@ void measure_other_jobs(FrameProducer& replica, Figures& figures) {
 }  // namespace
 
 Result<void> run_replica_benchmark(const ReplicaOptions& options) {
-  const Result<world::Scene> scene =
-      scene::generate_scene({options.scene_kind, options.body_count, options.rover_count});
-  TICKARENA_RETURN_IF_ERROR(scene);
-  pb::HistoryPage history = make_history(world::encode_scene(*scene), options);
-  history.mutable_state_hashes()->Reserve(static_cast<int>(options.tick_count));
+  std::vector<pb::HistoryPage> histories;
+  for (uint64_t seed = 1; seed <= std::min(options.replica_count, kDistinctArenaCountMax); ++seed) {
+    const Result<world::Scene> scene =
+        scene::generate_scene({options.scene_kind, options.body_count, options.rover_count, seed});
+    TICKARENA_RETURN_IF_ERROR(scene);
+    histories.push_back(generate_piloted_history(world::encode_scene(*scene), options.rover_count,
+                                                 options.tick_count, seed));
+  }
+  const pb::HistoryPage& history = histories.front();
   Figures figures = {{"scene_bytes", history.scene().size()}};
 
   const double initial_heap_mib = get_heap_mib();
   std::vector<FrameProducer> replicas;
   const double create_ms = measure_milliseconds([&] {
     while (replicas.size() < options.replica_count) {
-      replicas.push_back(FrameProducer::create(history.scene()).value());
+      replicas.push_back(
+          FrameProducer::create(histories[replicas.size() % histories.size()].scene()).value());
     }
   });
   figures.emplace_back("create_ms", create_ms / options.replica_count);
-  measure_ticks(replicas, history, figures);
+  measure_ticks(replicas, histories, figures);
   figures.emplace_back("heap_mib", (get_heap_mib() - initial_heap_mib) / options.replica_count);
 
   Result<void> replay;
