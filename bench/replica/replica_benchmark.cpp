@@ -46,9 +46,12 @@ void measure_ticks(std::vector<FrameProducer>& replicas,
       convert_commands(histories[index].ticks(tick_index).commands(), commands[index]);
     }
     total_ms += measure_milliseconds([&] {
-      for (size_t index = 0; index < replicas.size(); ++index) {
-        replicas[index].run_tick(commands[index % commands.size()], frame);
-      }
+      visit_with_prefetch(
+          replicas.size(),
+          [&](size_t index, PrefetchStage stage) { replicas[index].prefetch(stage); },
+          [&](size_t index) {
+            replicas[index].run_tick(commands[index % commands.size()], frame);
+          });
     });
     for (const FrameProducer& replica : replicas) {
       awake_count_sum +=

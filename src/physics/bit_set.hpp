@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstdint>
 
+#include "base/prefetch.hpp"
+
 namespace tickarena::physics {
 
 /// A set of indices below `kCapacity` that iterates in ascending order and skips empty words.
@@ -31,21 +33,16 @@ class BitSet {
   /// `visit` may erase the index that it receives.
   template <typename Visitor>
   void for_each(const Visitor& visit) const {
-    for (uint32_t block = 0; block < occupied_words_.size(); ++block) {
-      for (uint64_t occupied = occupied_words_[block]; occupied != 0; occupied &= occupied - 1) {
-        const uint32_t word_index = block * 64 + std::countr_zero(occupied);
-        for (uint64_t word = words_[word_index]; word != 0; word &= word - 1) {
-          visit(word_index * 64 + std::countr_zero(word));
-        }
+    for_each_word([&](uint32_t word_index, uint64_t word) {
+      for (; word != 0; word &= word - 1) {
+        visit(word_index * 64 + std::countr_zero(word));
       }
-    }
+    });
   }
 
   [[nodiscard]] uint32_t count() const {
     uint32_t total = 0;
-    for (const uint64_t word : words_) {
-      total += std::popcount(word);
-    }
+    for_each_word([&](uint32_t /*word_index*/, uint64_t word) { total += std::popcount(word); });
     return total;
   }
 
@@ -59,11 +56,26 @@ class BitSet {
     return word_index * 64 + std::countr_zero(words_[word_index]);
   }
 
+  /// Prefetches the summary and the words of the indices below `index_limit`.
+  void prefetch_words(uint32_t index_limit) const {
+    prefetch_bytes(this, sizeof(occupied_words_) + (index_limit + 7) / 8);
+  }
+
  private:
+  template <typename Visitor>
+  [[gnu::always_inline]] void for_each_word(const Visitor& visit) const {
+    for (uint32_t block = 0; block < occupied_words_.size(); ++block) {
+      for (uint64_t occupied = occupied_words_[block]; occupied != 0; occupied &= occupied - 1) {
+        const uint32_t word_index = block * 64 + std::countr_zero(occupied);
+        visit(word_index, words_[word_index]);
+      }
+    }
+  }
+
   static constexpr uint64_t get_bit(uint32_t index) { return uint64_t{1} << (index % 64); }
 
-  std::array<uint64_t, (kCapacity + 63) / 64> words_{};
   std::array<uint64_t, (kCapacity + 4095) / 4096> occupied_words_{};
+  std::array<uint64_t, (kCapacity + 63) / 64> words_{};
 };
 
 }  // namespace tickarena::physics

@@ -100,10 +100,24 @@ Result<void> check_room(const State& state, Vector2 position) {
   return {};
 }
 
+/// Leaves little spare capacity, because a simulator holds thousands of engines.
+void reserve_body_arrays(State& state, uint32_t count) {
+  if (count <= state.bodies.capacity()) {
+    return;
+  }
+  const uint32_t capacity = count + count / 32 + 64;
+  state.bodies.reserve(capacity);
+  state.bounds.reserve(capacity);
+  state.properties.reserve(capacity);
+  state.body_ids.reserve(capacity);
+  state.tree.reserve(capacity);
+}
+
 }  // namespace
 
 void resize_body_arrays(State& state) {
   const uint32_t index_limit = state.body_ids.get_index_limit();
+  reserve_body_arrays(state, index_limit);
   state.bodies.resize(index_limit);
   state.bounds.resize(index_limit);
   state.properties.resize(index_limit);
@@ -219,6 +233,10 @@ Result<BodyId> Engine::create_body(const BodyDefinition& definition, bool is_asl
     state.unpaired_bodies.insert(index);
   }
   return id;
+}
+
+void Engine::reserve_bodies(uint32_t count) {
+  reserve_body_arrays(*state_, count);
 }
 
 void Engine::remove_body(BodyIndex index) {

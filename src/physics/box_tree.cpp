@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "physics/fixed_math.hpp"
 #include "physics/memory.hpp"
@@ -168,6 +169,32 @@ void BoxTree::rebuild_if_degraded(Usage usage) {
     insert(entries[element].body_index, entries[element].box, entries[element].is_static);
   }
   degradation_ = 0;
+}
+
+void BoxTree::reserve(uint32_t body_count) {
+  nodes_.leaves.reserve(body_count / kGroupSize + 1);
+  nodes_.body_by_slot.reserve(body_count);
+  slot_by_body_.reserve(body_count);
+}
+
+void BoxTree::prefetch_parents() const {
+  prefetch_elements(nodes_.parents);
+  prefetch_elements(nodes_.static_parent_bits);
+  prefetch_elements(nodes_.static_leaf_bits);
+}
+
+void BoxTree::prefetch_leaves(std::span<const uint32_t> body_indices) const {
+  uint32_t previous_leaf_index = UINT32_MAX;
+  for (const uint32_t body_index : body_indices) {
+    const uint32_t slot = slot_by_body_[body_index];
+    // A body that was removed since may have a slot beyond the end.
+    const uint32_t leaf_index = std::min<size_t>(slot / kGroupSize, nodes_.leaves.size());
+    if (leaf_index != std::exchange(previous_leaf_index, leaf_index)) {
+      prefetch_bytes(nodes_.leaves.data() + leaf_index, sizeof(BoxGroup));
+      prefetch_line(nodes_.body_by_slot.data() +
+                    std::min<size_t>(slot, nodes_.body_by_slot.size()));
+    }
+  }
 }
 
 size_t BoxTree::get_memory_bytes() const {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "physics/units.hpp"
 
 namespace tickarena::physics {
@@ -59,6 +60,13 @@ class BoxTree {
   [[nodiscard]] uint32_t query(const Box& box, Filter filter, std::span<uint16_t> output) const;
 
   [[nodiscard]] size_t get_memory_bytes() const;
+  void reserve(uint32_t body_count);
+
+  /// Prefetches what every query reads.
+  void prefetch_parents() const;
+  void prefetch_slot_index(uint32_t body_index) const { prefetch_line(&slot_by_body_[body_index]); }
+  /// Prefetches the leaves that hold these bodies, and so most of their neighbors.
+  void prefetch_leaves(std::span<const uint32_t> body_indices) const;
 
   /// The data that query() reads.
   struct Nodes {

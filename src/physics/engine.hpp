@@ -10,6 +10,7 @@
 #include "base/bytes.hpp"
 #include "base/error.hpp"
 #include "base/ids.hpp"
+#include "base/prefetch.hpp"
 #include "physics/definitions.hpp"
 
 namespace tickarena::physics {
@@ -76,6 +77,8 @@ class Engine {
   /// With `is_asleep`, a dynamic body without velocity sleeps until something wakes it.
   [[nodiscard]] Result<BodyId> create_body(const BodyDefinition& definition,
                                            bool is_asleep = false);
+  /// Allocates for `count` bodies and a few more, so that creating them copies no array.
+  void reserve_bodies(uint32_t count);
   /// Also removes the body's joints, and wakes the bodies that it touches.
   void remove_body(BodyIndex index);
 
@@ -98,6 +101,10 @@ class Engine {
 
   /// Advances the world by 1/60 s.
   void step();
+  /// Prefetches what the next step() and compute_hash() will probably read.
+  void prefetch(PrefetchStage stage) const;
+  /// Prefetches what find_body() reads. Follows PrefetchStage::kHeaders.
+  void prefetch_lookup(BodyId body_id) const;
 
   /// Returns the bodies that were awake during the last step, in ascending order, including those
   /// that it put to sleep. No other pose changed in that step. Valid from step() until the next

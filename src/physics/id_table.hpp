@@ -75,22 +75,36 @@ class IdTable {
   [[nodiscard]] uint32_t get_index_limit() const { return index_limit_; }
   [[nodiscard]] size_t get_memory_bytes() const { return sum_capacity_bytes(entries_); }
 
+  void reserve(size_t count) { entries_.reserve(count); }
+  void prefetch_header() const { prefetch_bytes(this, offsetof(IdTable, free_indices_)); }
+  /// Prefetches the middle of what find_index() searches.
+  void prefetch_entry(Id id) const {
+    const std::span<const Entry> candidates = get_candidates(id);
+    prefetch_line(candidates.data() + candidates.size() / 2);
+  }
+
  private:
-  [[nodiscard]] auto find_lower_bound(Id id) const {
-    // Ids are distinct and ascend from 1 to the last id, which confines the search to as many
-    // entries as ids have been released: usually few.
+  /// Ids are distinct and ascend from 1 to the last id, which confines a search to as many entries
+  /// as ids have been released: usually few.
+  [[nodiscard]] std::span<const Entry> get_candidates(Id id) const {
     const size_t released_count = last_id_.value - entries_.size();
     const size_t end_index = std::min<size_t>(id.value, entries_.size());
     const size_t begin_index =
         std::min<size_t>(end_index, id.value - std::min<size_t>(id.value, released_count + 1));
-    return std::partition_point(entries_.begin() + begin_index, entries_.begin() + end_index,
+    return get_entries().subspan(begin_index, end_index - begin_index);
+  }
+
+  [[nodiscard]] auto find_lower_bound(Id id) const {
+    const std::span<const Entry> candidates = get_candidates(id);
+    const auto begin = entries_.begin() + (candidates.data() - entries_.data());
+    return std::partition_point(begin, begin + candidates.size(),
                                 [id](const Entry& entry) { return entry.id.value < id.value; });
   }
 
   std::vector<Entry> entries_;
-  BitSet<kCapacity> free_indices_;
   Id last_id_;
   uint32_t index_limit_ = 0;
+  BitSet<kCapacity> free_indices_;
 };
 
 }  // namespace tickarena::physics

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.hpp"
+
 namespace tickarena::physics {
 
 /// A hash set of non-zero keys with linear probing. It offers no iteration, so its layout cannot
@@ -20,6 +22,7 @@ class KeySet {
   void erase(uint32_t key);
   /// Resizes the table to suit the present keys.
   void rehash();
+  void prefetch_slots() const { prefetch_elements(slots_); }
 
   [[nodiscard]] uint32_t get_size() const { return size_; }
   [[nodiscard]] size_t get_memory_bytes() const { return slots_.capacity() * sizeof(uint32_t); }

@@ -196,34 +196,24 @@ struct Joint {
 
 using BodySet = BitSet<kBodyCountMax>;
 
-struct State {
+/// The fields that every step reads come first, ahead of the bit sets, so that they share a few
+/// cache lines.
+struct alignas(64) State {
   Settings settings;
   uint64_t step_count = 0;
   uint32_t contact_count = 0;
+  /// True if the next step must delete pairs of removed or newly jointed bodies.
+  bool has_obsolete_pairs = false;
 
-  IdTable<BodyId, kBodyCountMax> body_ids;
   std::vector<Body> bodies;
   std::vector<BodyBounds> bounds;
   std::vector<BodyProperties> properties;
   std::vector<Polygon> polygons;
   std::vector<uint16_t> free_polygon_indices;
-  BodySet awake_bodies;
-  /// Derived: the existing bodies that are neither awake nor static.
-  BodySet sleeping_bodies;
-  /// Awake bodies that may lack pairs.
-  BodySet unpaired_bodies;
-  /// Indices whose pairs belong to a removed body. The next step deletes those pairs.
-  BodySet vacated_indices;
-  /// True if the next step must delete pairs of removed or newly jointed bodies.
-  bool has_obsolete_pairs = false;
-
   std::array<PairList, kPairKindCount> pair_lists;
-
-  IdTable<JointId, kJointCountMax> joint_ids;
   std::vector<Joint> joints;
 
-  // The fields below are derived.
-  BitSet<kJointCountMax> awake_joints;
+  /// Derived, like the four fields below.
   BoxTree tree;
   KeySet pair_keys;
   /// The wrapping sum of the hashes of the definitions of all bodies and joints, and of the
@@ -232,6 +222,18 @@ struct State {
   /// The awake bodies of the last step. The last one repeats to fill the widest vector.
   std::vector<BodyIndex> moved_bodies;
   uint32_t moved_body_count = 0;
+
+  IdTable<BodyId, kBodyCountMax> body_ids;
+  IdTable<JointId, kJointCountMax> joint_ids;
+  BodySet awake_bodies;
+  /// Derived: the existing bodies that are neither awake nor static.
+  BodySet sleeping_bodies;
+  /// Awake bodies that may lack pairs.
+  BodySet unpaired_bodies;
+  /// Indices whose pairs belong to a removed body. The next step deletes those pairs.
+  BodySet vacated_indices;
+  /// Derived.
+  BitSet<kJointCountMax> awake_joints;
 };
 
 }  // namespace tickarena::physics

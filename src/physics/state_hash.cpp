@@ -7,9 +7,6 @@
 namespace tickarena::physics {
 namespace {
 
-/// Each hash also rereads every 512th body and joint, starting at an index that advances per step.
-constexpr uint32_t kScrubPeriod = 512;
-
 enum class Domain : uint8_t {
   kEngine,
   kBodyConstants,

@@ -6,6 +6,9 @@
 
 namespace tickarena::physics {
 
+/// Each hash also rereads every 512th body and joint, starting at an index that advances per step.
+inline constexpr uint32_t kScrubPeriod = 512;
+
 // The terms of State::resting_hash.
 [[nodiscard]] uint64_t hash_body_constants(const State& state, BodyIndex index);
 [[nodiscard]] uint64_t hash_resting_body(const State& state, BodyIndex index);

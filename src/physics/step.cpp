@@ -18,7 +18,7 @@ constexpr uint32_t kSleepPeriod = 4;
 constexpr uint32_t kPrunePeriod = 8;
 
 void list_awake_bodies(State& state) {
-  state.moved_bodies.resize(state.bodies.size() + kLaneCountMax);
+  grow_to(state.moved_bodies, state.awake_bodies.count() + kLaneCountMax);
   BodyIndex* end = state.moved_bodies.data();
   state.awake_bodies.for_each([&](BodyIndex index) { *end++ = index; });
   state.moved_body_count = static_cast<uint32_t>(end - state.moved_bodies.data());

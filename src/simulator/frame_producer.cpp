@@ -169,6 +169,15 @@ void FrameProducer::run_tick(std::span<const world::TickCommand> commands, Bytes
   encode_tick(frame);
 }
 
+void FrameProducer::prefetch(PrefetchStage stage) const {
+  if (stage == PrefetchStage::kObject) {
+    prefetch_object(this);
+  } else {
+    world_.prefetch(stage);
+    view_.prefetch(stage);
+  }
+}
+
 void FrameProducer::encode_tick(Bytes& frame) {
   encode_changes(world_.get_events().is_reset, frame);
 }

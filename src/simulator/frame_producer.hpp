@@ -27,6 +27,8 @@ class FrameProducer {
   void run_tick(std::span<const world::TickCommand> commands, Bytes& frame);
   /// The second half of run_tick(), for a caller that ran the tick through get_world().
   void encode_tick(Bytes& frame);
+  /// Prefetches what the next run_tick() will probably read.
+  void prefetch(PrefetchStage stage) const;
 
   [[nodiscard]] world::World& get_world() { return world_; }
   [[nodiscard]] const world::World& get_world() const { return world_; }

@@ -4,15 +4,22 @@
 
 namespace tickarena::view {
 
-BodyIndex::Entry& BodyIndex::insert(BodyId id) {
-  if (2 * ++entry_count_ > entries_.size()) {
+void BodyIndex::reserve(size_t count) {
+  // The multiplicative hash spreads consecutive ids evenly, so the load factor can be 3/4.
+  while (4 * count > size_t{3} << bit_count_) {
     ++bit_count_;
-    for (const Entry& entry : std::exchange(entries_, std::vector<Entry>(2 * entries_.size()))) {
+  }
+  if (const size_t size = size_t{1} << bit_count_; size != entries_.size()) {
+    for (const Entry& entry : std::exchange(entries_, std::vector<Entry>(size))) {
       if (entry.id != BodyId{}) {
         entries_[find_position(entry.id)] = entry;
       }
     }
   }
+}
+
+BodyIndex::Entry& BodyIndex::insert(BodyId id) {
+  reserve(++entry_count_);
   return entries_[find_position(id)] = {.id = id};
 }
 

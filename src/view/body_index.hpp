@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "view/types.hpp"
 
 namespace tickarena::view {
@@ -27,6 +28,10 @@ class BodyIndex {
     return entry.id == BodyId{} ? nullptr : &entry;
   }
 
+  void prefetch_entry(BodyId id) const { prefetch_line(&entries_[get_home_position(id)]); }
+
+  /// Makes room for `count` entries in all.
+  void reserve(size_t count);
   /// `id` must be neither 0 nor present.
   Entry& insert(BodyId id);
   /// `id` must be present.

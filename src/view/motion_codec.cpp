@@ -10,15 +10,49 @@ namespace {
 
 /// The largest error, 2^31, needs a correction below 2^20.
 constexpr int kCorrectionExponentMax = 20;
+constexpr size_t kListedRestingBodyCountMax = 256;
 /// By the last correction plus kLastCorrectionMax.
 constexpr std::array<uint8_t, 2 * kLastCorrectionMax + 1> kCorrectionClasses = {2, 1, 0, 0,
                                                                                 0, 1, 2};
+
+/// Work lists of the motion codec, kept between frames only for their capacity. The views of one
+/// thread share them, so that they stay in the cache.
+struct MotionScratch {
+  /// A moving body that is corrected or comes to rest.
+  struct Event {
+    uint16_t motion_index;
+    /// Encoder only: the position of the body in TickChanges::poses.
+    uint16_t update_index;
+    /// Bit `axis` is set for each corrected axis. 0 means that the body comes to rest.
+    uint8_t axis_mask;
+  };
+
+  /// One corrected axis.
+  struct Correction {
+    uint16_t motion_index;
+    uint16_t update_index;
+    uint8_t axis;
+  };
+
+  std::vector<BodyId> woken_ids;
+  /// Encoder only: the indices in TickChanges::poses of the bodies that it lists in the order of
+  /// ViewState::motions, and then UINT16_MAX. BodyIndex holds the indices of the other bodies.
+  std::vector<uint16_t> ordered_update_indices;
+  std::vector<Event> events;
+  std::vector<Event> resting_events;
+  std::vector<Correction> corrections;
+};
 
 using Event = MotionScratch::Event;
 using Correction = MotionScratch::Correction;
 
 /// The exact poses that the encoder follows; empty in the decoder.
 using PoseUpdates = std::span<const PoseUpdate>;
+
+MotionScratch& get_thread_scratch() {
+  thread_local MotionScratch scratch;
+  return scratch;
+}
 
 CorrectionModel& get_correction_model(FrameModel& model, const Motion& motion, int axis) {
   return model.correction[motion.is_driven][axis][kAgeClasses[motion.age[axis]]];
@@ -77,10 +111,11 @@ int32_t code_correction(Coder& coder, CorrectionModel& model, const Motion& moti
 
 /// Ages every moving body and codes whether it has an event. Returns the events.
 template <typename Coder>
-std::span<Event> code_event_flags(ViewState& state, PoseUpdates poses, Coder& coder) {
+std::span<Event> code_event_flags(ViewState& state, MotionScratch& scratch, PoseUpdates poses,
+                                  Coder& coder) {
   const std::span<Motion> motions = state.motions;
-  Event* const events = reserve_elements(state.scratch.events, motions.size());
-  const uint16_t* next_update_index = state.scratch.ordered_update_indices.data();
+  Event* const events = reserve_elements(scratch.events, motions.size());
+  const uint16_t* next_update_index = scratch.ordered_update_indices.data();
   size_t event_count = 0;
   for (size_t index = 0; index < motions.size(); ++index) {
     Motion& motion = motions[index];
@@ -113,14 +148,13 @@ std::span<Event> code_event_flags(ViewState& state, PoseUpdates poses, Coder& co
 }
 
 /// Codes which axes each event corrects. Returns those axes and lists the other events in
-/// `state.scratch.resting_events`.
+/// `scratch.resting_events`.
 template <typename Coder>
-std::span<Correction> code_axis_masks(ViewState& state, std::span<const Event> events,
-                                      Coder& coder) {
-  Correction* const corrections =
-      reserve_elements(state.scratch.corrections, events.size() * kAxisCount);
+std::span<Correction> code_axis_masks(ViewState& state, MotionScratch& scratch,
+                                      std::span<const Event> events, Coder& coder) {
+  Correction* const corrections = reserve_elements(scratch.corrections, events.size() * kAxisCount);
   size_t correction_count = 0;
-  state.scratch.resting_events.clear();
+  scratch.resting_events.clear();
   for (const Event& event : events) {
     const Motion& motion = state.motions[event.motion_index];
     uint32_t axis_mask = 0;
@@ -137,7 +171,7 @@ std::span<Correction> code_axis_masks(ViewState& state, std::span<const Event> e
     code_axis(1);
     code_axis(2);
     if (axis_mask == 0) [[unlikely]] {
-      state.scratch.resting_events.push_back(event);
+      scratch.resting_events.push_back(event);
     }
   }
   return {corrections, correction_count};
@@ -165,11 +199,11 @@ void code_corrections(ViewState& state, PoseUpdates poses, std::span<const Corre
   }
 }
 
-/// Codes the pose of each body of `state.scratch.resting_events`, and removes its Motion. A body
+/// Codes the pose of each body of `scratch.resting_events`, and removes its Motion. A body
 /// that the encoder was not given rests where it was predicted.
 template <typename Coder>
-void code_resting_poses(ViewState& state, PoseUpdates poses, Coder& coder) {
-  const std::vector<Event>& events = state.scratch.resting_events;
+void code_resting_poses(ViewState& state, MotionScratch& scratch, PoseUpdates poses, Coder& coder) {
+  const std::vector<Event>& events = scratch.resting_events;
   std::vector<Motion>& motions = state.motions;
   for (size_t i = 0; i < events.size(); ++i) {
     const auto motion = motions.begin() + events[i].motion_index;
@@ -195,19 +229,20 @@ void code_resting_poses(ViewState& state, PoseUpdates poses, Coder& coder) {
 /// Each stage is a pass of its own that appends to a list unconditionally, because branches on
 /// coded bits are unpredictable by construction (journal/frame-codec.md).
 template <typename Coder>
-[[gnu::flatten]] void code_events(ViewState& state, PoseUpdates poses, Coder& shared_coder) {
+[[gnu::flatten]] void code_events(ViewState& state, MotionScratch& scratch, PoseUpdates poses,
+                                  Coder& shared_coder) {
   // A copy whose address does not escape stays in registers.
   Coder coder = shared_coder;
-  const std::span<const Event> events = code_event_flags(state, poses, coder);
-  code_corrections(state, poses, code_axis_masks(state, events, coder), coder);
+  const std::span<const Event> events = code_event_flags(state, scratch, poses, coder);
+  code_corrections(state, poses, code_axis_masks(state, scratch, events, coder), coder);
   shared_coder = coder;
-  code_resting_poses(state, poses, shared_coder);
+  code_resting_poses(state, scratch, poses, shared_coder);
 }
 
-/// Codes `state.scratch.woken_ids`, which ascend, and wakes those bodies.
+/// Codes `scratch.woken_ids`, which ascend, and wakes those bodies.
 template <typename Coder>
-bool code_woken_bodies(ViewState& state, Coder& coder) {
-  std::vector<BodyId>& ids = state.scratch.woken_ids;
+bool code_woken_bodies(ViewState& state, MotionScratch& scratch, Coder& coder) {
+  std::vector<BodyId>& ids = scratch.woken_ids;
   const uint32_t count =
       code_number(coder, state.model.wake_count, static_cast<uint32_t>(ids.size()));
   if (count > state.bodies.size()) {
@@ -227,13 +262,14 @@ bool code_woken_bodies(ViewState& state, Coder& coder) {
 }
 
 /// Records where each body is listed in `poses`, and which resting bodies left their tolerance.
-void index_poses(ViewState& state, std::span<const PoseUpdate> poses) {
+void index_poses(ViewState& state, MotionScratch& scratch, std::span<const PoseUpdate> poses) {
   TICKARENA_ASSERT(poses.size() <= UINT16_MAX);
-  std::vector<BodyId>& woken_ids = state.scratch.woken_ids;
+  std::vector<BodyId>& woken_ids = scratch.woken_ids;
   woken_ids.clear();
+  state.listed_resting_bodies.clear();
   const std::span<const Motion> motions = state.motions;
   uint16_t* const ordered_indices =
-      reserve_elements(state.scratch.ordered_update_indices, motions.size() + 1);
+      reserve_elements(scratch.ordered_update_indices, motions.size() + 1);
   size_t ordered_count = 0;
   for (size_t i = 0; i < poses.size(); ++i) {
     const PoseUpdate& update = poses[i];
@@ -247,10 +283,14 @@ void index_poses(ViewState& state, std::span<const PoseUpdate> poses) {
       continue;
     }
     entry->update_index = static_cast<uint16_t>(i);
-    if (!entry->is_moving &&
-        compute_error_mask(state.bodies[entry->slot].resting_pose, to_coordinates(update.pose),
+    if (entry->is_moving) {
+      continue;
+    }
+    if (compute_error_mask(state.bodies[entry->slot].resting_pose, to_coordinates(update.pose),
                            update.is_resting) != 0) {
       woken_ids.push_back(update.id);
+    } else if (state.listed_resting_bodies.size() < kListedRestingBodyCountMax) {
+      state.listed_resting_bodies.push_back({update.id, entry->slot});
     }
   }
   ordered_indices[ordered_count] = UINT16_MAX;
@@ -261,17 +301,19 @@ void index_poses(ViewState& state, std::span<const PoseUpdate> poses) {
 }  // namespace
 
 void encode_motion(ViewState& state, std::span<const PoseUpdate> poses, RangeEncoder& encoder) {
-  index_poses(state, poses);
-  const bool has_woken_bodies = code_woken_bodies(state, encoder);
+  MotionScratch& scratch = get_thread_scratch();
+  index_poses(state, scratch, poses);
+  const bool has_woken_bodies = code_woken_bodies(state, scratch, encoder);
   TICKARENA_ASSERT(has_woken_bodies);
-  code_events(state, poses, encoder);
+  code_events(state, scratch, poses, encoder);
 }
 
 bool decode_motion(ViewState& state, RangeDecoder& decoder) {
-  if (!code_woken_bodies(state, decoder)) {
+  MotionScratch& scratch = get_thread_scratch();
+  if (!code_woken_bodies(state, scratch, decoder)) {
     return false;
   }
-  code_events(state, {}, decoder);
+  code_events(state, scratch, {}, decoder);
   return true;
 }
 

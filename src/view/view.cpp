@@ -36,6 +36,26 @@ View& View::operator=(View other) noexcept {
 
 View::~View() = default;
 
+void View::prefetch(PrefetchStage stage) const {
+  const ViewState& state = *state_;
+  if (stage == PrefetchStage::kHeaders) {
+    prefetch_bytes(&state, offsetof(ViewState, model));
+  } else if (stage == PrefetchStage::kLists) {
+    prefetch_elements(state.motions);
+    prefetch_elements(state.listed_resting_bodies);
+  } else if (stage == PrefetchStage::kElements) {
+    for (const auto& [id, slot] : state.listed_resting_bodies) {
+      state.index.prefetch_entry(id);
+      if (slot < state.bodies.size()) {
+        prefetch_line(&state.bodies[slot].resting_pose);
+      }
+    }
+  } else if (stage == PrefetchStage::kNeighbors) {
+    // The largest part comes last, so that it occupies the cache for the shortest time.
+    prefetch_object(&state.model);
+  }
+}
+
 bool View::is_intact() const {
   return state_->compute_object_hash() == state_->object_hash &&
          state_->compute_view_hash() == state_->header.view_hash;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/prefetch.hpp"
 #include "view/frame_header.hpp"
 
 namespace tickarena::view {
@@ -70,6 +71,9 @@ class View {
   /// Applies the frame of the next tick and checks the view hash. Safe on any bytes. After an
   /// error the contents of the view are unspecified and it must be replaced from a snapshot.
   [[nodiscard]] Result<void> apply_frame(ByteView frame);
+
+  /// Prefetches what the next encode_frame() or apply_frame() will probably read.
+  void prefetch(PrefetchStage stage) const;
 
   /// Recomputes the view hash from all bodies and joints, and returns whether it still matches.
   /// The per-frame check does not read resting bodies.

@@ -78,8 +78,9 @@ bool ViewState::add_body(const Body& body, const Coordinates& pose) {
 
 void ViewState::reserve_bodies(size_t count) {
   if (count > bodies.capacity()) {
-    bodies.reserve(count + count / 16 + 16);
+    bodies.reserve(count + count / 32 + 64);
   }
+  index.reserve(count);
 }
 
 bool ViewState::add_joint(const Joint& joint) {

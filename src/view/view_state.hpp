@@ -16,33 +16,6 @@ struct BodyRecord {
   Coordinates resting_pose{};
 };
 
-/// Work lists of the motion codec, kept between frames only for their capacity.
-struct MotionScratch {
-  /// A moving body that is corrected or comes to rest.
-  struct Event {
-    uint16_t motion_index;
-    /// Encoder only: the position of the body in TickChanges::poses.
-    uint16_t update_index;
-    /// Bit `axis` is set for each corrected axis. 0 means that the body comes to rest.
-    uint8_t axis_mask;
-  };
-
-  /// One corrected axis.
-  struct Correction {
-    uint16_t motion_index;
-    uint16_t update_index;
-    uint8_t axis;
-  };
-
-  std::vector<BodyId> woken_ids;
-  /// Encoder only: the indices in TickChanges::poses of the bodies that it lists in the order of
-  /// ViewState::motions, and then UINT16_MAX. BodyIndex holds the indices of the other bodies.
-  std::vector<uint16_t> ordered_update_indices;
-  std::vector<Event> events;
-  std::vector<Event> resting_events;
-  std::vector<Correction> corrections;
-};
-
 /// The contents of a View. The member functions keep `index` and `object_hash` consistent.
 struct ViewState {
   /// Adds a resting body, or replaces the one with its id. Returns false if the id is 0 or the
@@ -79,11 +52,16 @@ struct ViewState {
   std::vector<Joint> joints;
   /// In ascending order of id.
   std::vector<Motion> motions;
-  FrameModel model;
   /// The sum of the hashes of all body records and joints.
   uint64_t object_hash = 0;
   uint64_t structure_revision = 0;
-  MotionScratch scratch;
+  /// Encoder only, for prefetching: resting bodies that the last frame's poses listed.
+  struct ListedBody {
+    BodyId id;
+    uint32_t slot;
+  };
+  std::vector<ListedBody> listed_resting_bodies;
+  FrameModel model;
 };
 
 }  // namespace tickarena::view

@@ -47,6 +47,7 @@ std::shared_ptr<const StoredScene> store_scene(ByteView bytes, const Scene& scen
 Result<void> populate_scene(const Scene& scene, WorldState& state) {
   std::vector<BodyId> body_ids;
   body_ids.reserve(scene.bodies.size());
+  state.engine.reserve_bodies(static_cast<uint32_t>(scene.bodies.size()));
   for (const physics::BodyDefinition& body : scene.bodies) {
     const Result<BodyId> body_id = state.engine.create_body(body, scene.starts_asleep);
     TICKARENA_RETURN_IF_ERROR(body_id);

@@ -59,6 +59,21 @@ void World::run_tick(std::span<const TickCommand> commands) {
   state_.hash = compute_hash();
 }
 
+void World::prefetch(PrefetchStage stage) const {
+  state_.engine.prefetch(stage);
+  if (stage == PrefetchStage::kHeaders) {
+    prefetch_object(&state_.scene->bounds);
+    prefetch_elements(state_.ownership.body_owners.get_entries());
+    prefetch_elements(state_.ownership.joint_owners.get_entries());
+    prefetch_elements(state_.ownership.rovers.get_entries());
+    prefetch_elements(state_.holds.get_entries());
+  } else if (stage == PrefetchStage::kLists) {
+    for (const auto& entry : state_.holds.get_entries()) {
+      state_.engine.prefetch_lookup(entry.key.body_id);
+    }
+  }
+}
+
 void World::step() {
   physics::Engine& engine = state_.engine;
   for (auto& [key, hold] : state_.holds.get_mutable_entries()) {

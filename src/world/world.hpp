@@ -38,6 +38,8 @@ class World {
 
   /// Applies `commands` in order, steps unless the world is paused, and computes the next hash.
   void run_tick(std::span<const TickCommand> commands);
+  /// Prefetches what the next run_tick() will probably read.
+  void prefetch(PrefetchStage stage) const;
 
   [[nodiscard]] Tick get_tick() const { return state_.tick; }
   /// Covers the state after get_tick() and the hash before it.
