@@ -72,8 +72,11 @@ enum class TaskQueue {
   kLog,
   /// One thread, in submission order: all other file access.
   kDisk,
-  /// One thread per core, earliest deadline first: computation that a live tick waits for.
+  /// One thread per core, earliest deadline first: short computation that a live tick waits for.
   kLive,
+  /// As kLive, for tasks of half a millisecond or more. It has threads of its own, which yield the
+  /// CPU to those of kLive, so that no short task waits for a long one.
+  kHeavy,
   /// A few low-priority threads, earliest deadline first: catch-up, replay and compression.
   kBackground,
 };
@@ -133,7 +136,7 @@ class Environment {
   /// Runs `task` on this loop's thread, in posting order.
   virtual void post(Task task) = 0;
   /// Runs `work` on `queue`, then `completion` (if not empty) on this loop's thread. `deadline`
-  /// orders the kLive and kBackground queues.
+  /// orders the kLive, kHeavy and kBackground queues.
   virtual void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) = 0;
 
   virtual FileSystem& get_file_system() = 0;

@@ -8,6 +8,7 @@
 namespace tickarena {
 namespace {
 
+constexpr int kHeavyNiceness = 2;
 constexpr int kBackgroundNiceness = 10;
 constexpr size_t kBackgroundThreadCountMax = 4;
 
@@ -78,6 +79,7 @@ TaskQueues::TaskQueues(size_t live_thread_count)
     : log_pool_("log", 1),
       disk_pool_("disk", 1),
       live_pool_("live", live_thread_count),
+      heavy_pool_("heavy", live_thread_count, kHeavyNiceness),
       background_pool_("background",
                        std::clamp<size_t>(live_thread_count, 2, kBackgroundThreadCountMax),
                        kBackgroundNiceness) {}
@@ -90,13 +92,15 @@ void TaskQueues::submit(TaskQueue queue, Instant deadline, Task task) {
       return disk_pool_.submit({}, std::move(task));
     case TaskQueue::kLive:
       return live_pool_.submit(deadline, std::move(task));
+    case TaskQueue::kHeavy:
+      return heavy_pool_.submit(deadline, std::move(task));
     case TaskQueue::kBackground:
       return background_pool_.submit(deadline, std::move(task));
   }
 }
 
 void TaskQueues::stop() {
-  for (TaskPool* pool : {&log_pool_, &disk_pool_, &live_pool_, &background_pool_}) {
+  for (TaskPool* pool : {&log_pool_, &disk_pool_, &live_pool_, &heavy_pool_, &background_pool_}) {
     pool->stop();
   }
 }

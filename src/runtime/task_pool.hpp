@@ -31,8 +31,9 @@ class TaskPool {
   const size_t thread_count_max_;
   const int niceness_;
   std::mutex mutex_;
-  /// One per task, and one per thread at the end. Not a condition variable: signalling one in glibc
-  /// 2.36 can block the event loop until an earlier-woken, low-priority worker gets a CPU.
+  /// One per task, and one per thread at the end. Posting it never waits. The event loop was
+  /// seen to stall in condition_variable::notify_one(), for a cause that is not known
+  /// (journal/simulator-loss-gap.md).
   sem_t wake_ups_{};
   std::multimap<Instant, Task> tasks_;
   std::vector<std::jthread> threads_;
@@ -52,6 +53,7 @@ class TaskQueues {
   TaskPool log_pool_;
   TaskPool disk_pool_;
   TaskPool live_pool_;
+  TaskPool heavy_pool_;
   TaskPool background_pool_;
 };
 

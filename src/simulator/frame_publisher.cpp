@@ -3,9 +3,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/assert.hpp"
-
 namespace tickarena {
+namespace {
+
+/// The longest time for which a frame waits for those of other tasks.
+constexpr Duration kFlushDelayMax = 400us;
+
+}  // namespace
 
 pb::FrameDeliveries& RouterOutbox::get_deliveries(NodeId router_id) {
   has_deliveries_ = true;
@@ -29,10 +33,16 @@ void RouterOutbox::send_snapshot(NodeId router_id, ArenaId arena_id, ReplicaId r
   network_.send(router_id, Channel::kFrame, message, Lane::kBulk);
 }
 
-void RouterOutbox::flush() {
-  if (!std::exchange(has_deliveries_, false)) {
-    return;
+Instant RouterOutbox::poll(Instant now, bool expects_frames) {
+  if (!has_deliveries_) {
+    return kNever;
   }
+  flush_deadline_ = std::min(flush_deadline_, now + kFlushDelayMax);
+  if (expects_frames && now < flush_deadline_) {
+    return flush_deadline_;
+  }
+  has_deliveries_ = false;
+  flush_deadline_ = kNever;
   for (auto& [router_id, message] : messages_) {
     const pb::FrameDeliveries& deliveries = message.deliveries();
     if (!deliveries.frames().empty() || !deliveries.ended_subscriptions().empty()) {
@@ -41,28 +51,30 @@ void RouterOutbox::flush() {
       message.mutable_deliveries()->Clear();
     }
   }
+  return kNever;
 }
 
 void FramePublisher::subscribe(NodeId router_id, Tick next_tick) {
   unsubscribe(router_id);
   subscriptions_.push_back({router_id, next_tick});
-  for (Tick tick = std::max(next_tick, get_oldest_tick()); tick < end_tick_; tick = tick.next()) {
-    send_frame(router_id, get_output(tick));
-  }
+  ring_.visit_outputs(next_tick, [&](const TickOutput& output) { send_frame(router_id, output); });
 }
 
 void FramePublisher::unsubscribe(NodeId router_id) {
   if (sensors_) {
     set_sensors(router_id, {});
   }
-  std::erase_if(subscriptions_,
-                [&](const Subscription& entry) { return entry.router_id == router_id; });
+  const auto entry = std::ranges::find(subscriptions_, router_id, &Subscription::router_id);
+  if (entry != subscriptions_.end()) {
+    subscriptions_.erase(entry);
+  }
 }
 
 void FramePublisher::end_subscriptions() {
-  for (const Subscription& subscription : std::exchange(subscriptions_, {})) {
+  for (const Subscription& subscription : subscriptions_) {
     outbox_.add_ended_subscription(subscription.router_id, arena_id_, replica_id_);
   }
+  subscriptions_.clear();
 }
 
 void FramePublisher::set_sensors(NodeId router_id, const pb::SensorSet& sensor_set) {
@@ -82,23 +94,13 @@ void FramePublisher::set_sensors(NodeId router_id, const pb::SensorSet& sensor_s
                              : std::make_shared<const std::vector<RoverSensor>>(std::move(sensors));
 }
 
-void FramePublisher::publish_frame(TickOutput& output) {
-  if (ring_.empty()) {
-    first_published_tick_ = end_tick_ = output.tick;
-  }
-  TICKARENA_ASSERT_EQ(output.tick, end_tick_);
-  end_tick_ = end_tick_.next();
+void FramePublisher::publish_frame(const TickOutput& output) {
+  ring_.append_output(output);
   for (const Subscription& subscription : subscriptions_) {
     if (output.tick >= subscription.first_tick) {
       send_frame(subscription.router_id, output);
     }
   }
-  // The ring does not retain readings.
-  output.readings = std::vector<SensorOutput>();
-  if (ring_.size() < kRingSize) {
-    ring_.emplace_back();
-  }
-  std::swap(ring_[get_index(output.tick)], output);
 }
 
 void FramePublisher::send_frame(NodeId router_id, const TickOutput& output) {

@@ -1,16 +1,17 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <memory>
 #include <vector>
 
 #include "net/peer_network.hpp"
 #include "proto/frame.pb.h"
-#include "simulator/replica_job.hpp"
+#include "simulator/output_ring.hpp"
 
 namespace tickarena {
 
-/// Collects what goes to each router, so that it leaves in one message per poll.
+/// Collects what goes to each router, so that it leaves in few messages.
 class RouterOutbox {
  public:
   explicit RouterOutbox(PeerNetwork& network) : network_(network) {}
@@ -20,19 +21,20 @@ class RouterOutbox {
   void add_ended_subscription(NodeId router_id, ArenaId arena_id, ReplicaId replica_id);
   void send_snapshot(NodeId router_id, ArenaId arena_id, ReplicaId replica_id, ByteView snapshot);
   void remove_router(NodeId router_id) { messages_.erase(router_id); }
-  void flush();
+  /// Sends what has been collected. If `expects_frames`, it waits a little for those instead,
+  /// because a write costs both ends as much as dozens of frames. Returns the next deadline.
+  Instant poll(Instant now, bool expects_frames);
 
  private:
   PeerNetwork& network_;
   std::map<NodeId, pb::FrameMessage> messages_;
   bool has_deliveries_ = false;
+  Instant flush_deadline_ = kNever;
 };
 
 /// The newest frames of one replica, and the routers that subscribe to them.
 class FramePublisher {
  public:
-  static constexpr uint64_t kRingSize = 128;
-
   FramePublisher(RouterOutbox& outbox, ArenaId arena_id, ReplicaId replica_id)
       : outbox_(outbox), arena_id_(arena_id), replica_id_(replica_id) {}
 
@@ -47,15 +49,9 @@ class FramePublisher {
     return sensors_;
   }
 
-  /// `output` follows the previously published tick. It receives a buffer to reuse in exchange.
-  void publish_frame(TickOutput& output);
-
-  /// The retained ticks are those from get_oldest_tick() up to, not including, get_end_tick().
-  [[nodiscard]] Tick get_oldest_tick() const { return {end_tick_.value - ring_.size()}; }
-  [[nodiscard]] Tick get_end_tick() const { return end_tick_; }
-  [[nodiscard]] bool has_frames() const { return !ring_.empty(); }
-  /// `tick` must be retained.
-  [[nodiscard]] const TickOutput& get_output(Tick tick) const { return ring_[get_index(tick)]; }
+  /// `output` follows the previously published tick.
+  void publish_frame(const TickOutput& output);
+  [[nodiscard]] const OutputRing& get_ring() const { return ring_; }
 
  private:
   struct Subscription {
@@ -63,19 +59,14 @@ class FramePublisher {
     Tick first_tick;
   };
 
-  [[nodiscard]] size_t get_index(Tick tick) const {
-    return (tick.value - first_published_tick_.value) % kRingSize;
-  }
   void send_frame(NodeId router_id, const TickOutput& output);
 
   RouterOutbox& outbox_;
   ArenaId arena_id_;
   ReplicaId replica_id_;
-  std::vector<Subscription> subscriptions_;
+  boost::container::small_vector<Subscription, 2> subscriptions_;
   std::shared_ptr<const std::vector<RoverSensor>> sensors_;
-  std::vector<TickOutput> ring_;
-  Tick first_published_tick_;
-  Tick end_tick_;
+  OutputRing ring_;
 };
 
 }  // namespace tickarena

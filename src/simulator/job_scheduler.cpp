@@ -8,10 +8,21 @@
 namespace tickarena {
 namespace {
 
-/// A task costs a thread wake-up, a completion and a write to each router, so it should be much
-/// longer than those; its first frame waits for its last, so it should be much shorter than a tick.
-constexpr Duration kBatchCostTarget = 300us;
+/// A task costs a thread wake-up and a completion, so it should be much longer than those; its
+/// first frame waits for its last, so it should be much shorter than a tick. A job of this cost is
+/// heavy.
+constexpr Duration kBatchCostTarget = 400us;
+/// Further completed batches are freed.
+constexpr size_t kSpareBatchCountMax = 64;
 constexpr size_t kBackgroundJobCountMax = 32;
+
+void finish_task(const TickTask& task, Instant now) {
+  task.prefetch_outputs();
+  const std::span<const TickJob> jobs = task.get_jobs();
+  visit_with_prefetch(
+      jobs.size(), [&](size_t index, PrefetchStage stage) { jobs[index].replica->prefetch(stage); },
+      [&](size_t index) { jobs[index].replica->finish_ticks(task, jobs[index], now); });
+}
 
 }  // namespace
 
@@ -20,71 +31,87 @@ bool JobScheduler::has_background_capacity() const {
 }
 
 void JobScheduler::dispatch_jobs() {
-  Batch batch;
-  Duration batch_cost{};
-  for (std::shared_ptr<Replica>& replica : runnable_replicas_) {
-    const std::optional<JobPlan> plan = replica->prepare_job();
-    if (!plan) {
-      continue;
-    }
-    if (plan->job_class == JobClass::kTrial) {
-      trial_queue_.push_back(std::move(replica));
-      if (trial_queue_.size() == 1) {
-        start_next_trial();
-      }
-    } else if (plan->job_class == JobClass::kBackground) {
-      submit_batch(TaskQueue::kBackground, plan->estimated_cost, {std::move(replica)});
-    } else if (plan->estimated_cost >= kBatchCostTarget) {
-      submit_batch(TaskQueue::kLive, plan->estimated_cost, {std::move(replica)});
-    } else {
-      batch.push_back(std::move(replica));
-      batch_cost += plan->estimated_cost;
-      if (batch_cost >= kBatchCostTarget) {
-        submit_batch(TaskQueue::kLive, Duration::zero(), std::exchange(batch, {}));
-        batch_cost = {};
-      }
-    }
+  for (const std::shared_ptr<Replica>& replica : runnable_replicas_) {
+    replica->start_job();
   }
   runnable_replicas_.clear();
-  if (!batch.empty()) {
-    submit_batch(TaskQueue::kLive, Duration::zero(), std::move(batch));
+  if (batch_) {
+    submit_batch();
   }
 }
 
-void JobScheduler::submit_batch(TaskQueue queue, Duration estimated_cost, Batch batch) {
-  const size_t background_count = queue == TaskQueue::kBackground ? 1 : 0;
-  background_job_count_ += background_count;
-  const auto replicas = std::make_shared<const Batch>(std::move(batch));
+void JobScheduler::submit_ticks(JobPlan plan, TickJob job, std::span<const TickInput> inputs) {
+  if (plan.job_class != JobClass::kLive || plan.estimated_cost >= kBatchCostTarget) {
+    const Replica& replica = *job.replica;
+    const auto task = std::make_shared<TickTask>();
+    task->add_job(std::move(job), inputs);
+    submit_job(
+        plan, replica, [this, task] { task->run(environment_); },
+        [this, task] { finish_task(*task, environment_.get_time()); });
+    return;
+  }
+  if (!batch_ && spare_batches_.empty()) {
+    batch_ = std::make_shared<TickTask>();
+  } else if (!batch_) {
+    batch_ = std::move(spare_batches_.back());
+    spare_batches_.pop_back();
+  }
+  batch_->add_job(std::move(job), inputs);
+  batch_cost_ += plan.estimated_cost;
+  if (batch_cost_ >= kBatchCostTarget) {
+    submit_batch();
+  }
+}
+
+void JobScheduler::submit_batch() {
+  const std::shared_ptr<TickTask> batch = std::exchange(batch_, nullptr);
+  batch_cost_ = {};
+  ++running_batch_count_;
   environment_.run_task(
-      queue, environment_.get_time() + estimated_cost,
-      [this, replicas] {
-        for (const std::shared_ptr<Replica>& replica : *replicas) {
-          replica->run_job(environment_);
-        }
-      },
-      [this, replicas, background_count] {
-        background_job_count_ -= background_count;
-        for (const std::shared_ptr<Replica>& replica : *replicas) {
-          replica->finish_job();
+      TaskQueue::kLive, environment_.get_time(), [this, batch] { batch->run(environment_); },
+      [this, batch] {
+        --running_batch_count_;
+        finish_task(*batch, environment_.get_time());
+        batch->clear();
+        if (spare_batches_.size() < kSpareBatchCountMax) {
+          spare_batches_.push_back(batch);
         }
       });
+}
+
+void JobScheduler::submit_job(JobPlan plan, const Replica& replica, Task work, Task completion) {
+  const Instant deadline = environment_.get_time() + plan.estimated_cost;
+  if (plan.job_class == JobClass::kLive) {
+    environment_.run_task(TaskQueue::kHeavy, deadline, std::move(work), std::move(completion));
+  } else if (plan.job_class == JobClass::kBackground) {
+    ++background_job_count_;
+    environment_.run_task(TaskQueue::kBackground, deadline, std::move(work),
+                          [this, completion = std::move(completion)] {
+                            --background_job_count_;
+                            completion();
+                          });
+  } else {
+    trial_queue_.push_back(
+        {replica.get_arena_id(), replica.get_replica_id(), std::move(work), std::move(completion)});
+    if (trial_queue_.size() == 1) {
+      start_next_trial();
+    }
+  }
 }
 
 void JobScheduler::start_next_trial() {
   mark_branch("simulator.trial");
-  const std::shared_ptr<Replica> replica = trial_queue_.front();
-  leaders_.send_trial_notice(replica->get_arena_id(), replica->get_replica_id(), false);
-  environment_.run_task(
-      TaskQueue::kLive, environment_.get_time(),
-      [this, replica] { replica->run_job(environment_); },
-      [this, replica] {
-        leaders_.send_trial_notice(replica->get_arena_id(), replica->get_replica_id(), true);
-        replica->finish_job();
-        trial_queue_.pop_front();
-        if (!trial_queue_.empty()) {
-          start_next_trial();
-        }
-      });
+  Trial& trial = trial_queue_.front();
+  leaders_.send_trial_notice(trial.arena_id, trial.replica_id, false);
+  environment_.run_task(TaskQueue::kHeavy, environment_.get_time(), std::move(trial.work), [this] {
+    const Trial& finished = trial_queue_.front();
+    leaders_.send_trial_notice(finished.arena_id, finished.replica_id, true);
+    finished.completion();
+    trial_queue_.pop_front();
+    if (!trial_queue_.empty()) {
+      start_next_trial();
+    }
+  });
 }
 
 }  // namespace tickarena

@@ -6,10 +6,9 @@
 
 #include "io/environment.hpp"
 #include "simulator/leader_links.hpp"
+#include "simulator/tick_task.hpp"
 
 namespace tickarena {
-
-class Replica;
 
 enum class JobClass : uint8_t {
   /// Viewers wait for it.
@@ -27,35 +26,55 @@ struct JobPlan {
 
 /// Runs the jobs of replicas on the task queues, at most one per replica at a time.
 ///
-/// A job's deadline is its submission time plus its estimated cost, so light work passes heavy work
-/// that became ready with it, and nothing starves. Light live jobs share a task.
+/// Light live jobs share tasks on TaskQueue::kLive, where nothing else runs. Any other job has a
+/// task of its own, whose deadline is its submission time plus its estimated cost, so that lighter
+/// work passes heavier work that became ready with it, and nothing starves.
 class JobScheduler {
  public:
   JobScheduler(Environment& environment, LeaderLinks& leaders)
       : environment_(environment), leaders_(leaders) {}
 
-  /// Makes the next dispatch_jobs() ask `replica` for a job. It must not have one running or be
-  /// waiting already.
+  /// Makes the next dispatch_jobs() call Replica::start_job(). The replica must not have a job
+  /// running or be waiting already.
   void add_runnable_replica(std::shared_ptr<Replica> replica) {
     runnable_replicas_.push_back(std::move(replica));
   }
   void dispatch_jobs();
 
+  // For Replica::start_job().
+  /// Ends with Replica::finish_ticks().
+  void submit_ticks(JobPlan plan, TickJob job, std::span<const TickInput> inputs);
+  /// Runs `work` on another thread, and then `completion`.
+  void submit_job(JobPlan plan, const Replica& replica, Task work, Task completion);
+
   /// Returns false while enough background jobs wait, so that no further input should be fetched.
   [[nodiscard]] bool has_background_capacity() const;
+  /// Returns true if a task of light jobs has yet to complete.
+  [[nodiscard]] bool has_running_batch() const { return running_batch_count_ > 0; }
 
  private:
-  using Batch = std::vector<std::shared_ptr<Replica>>;
+  struct Trial {
+    ArenaId arena_id;
+    ReplicaId replica_id;
+    Task work;
+    Task completion;
+  };
 
-  void submit_batch(TaskQueue queue, Duration estimated_cost, Batch batch);
+  void submit_batch();
   void start_next_trial();
 
   Environment& environment_;
   LeaderLinks& leaders_;
-  Batch runnable_replicas_;
+  std::vector<std::shared_ptr<Replica>> runnable_replicas_;
+  /// The light jobs that dispatch_jobs() has collected, or null.
+  std::shared_ptr<TickTask> batch_;
+  Duration batch_cost_{};
+  /// Completed batches, kept for their capacity.
+  std::vector<std::shared_ptr<TickTask>> spare_batches_;
+  size_t running_batch_count_ = 0;
   size_t background_job_count_ = 0;
   /// The first one is running.
-  std::deque<std::shared_ptr<Replica>> trial_queue_;
+  std::deque<Trial> trial_queue_;
 };
 
 }  // namespace tickarena

@@ -8,25 +8,49 @@
 #include "base/coverage.hpp"
 #include "base/random.hpp"
 #include "metrics/metrics.hpp"
+#include "simulator/base_state.hpp"
 
 namespace tickarena {
 namespace {
 
-/// A replica moves to TaskQueue::kLive at the first lag, and back to kBackground at the second.
+/// A replica becomes live at the first lag, and returns to the background at the second.
 constexpr uint64_t kLiveLagTicks = 30;
 constexpr uint64_t kBackgroundLagTicks = 300;
 
 /// A job takes at least one tick, and further ones up to these estimated costs.
 constexpr Duration kLiveJobCostMax = 1ms;
 constexpr Duration kBackgroundJobCostMax = 20ms;
-/// The hashes of a job are reported from the ring.
-constexpr size_t kJobTickCountMax = FramePublisher::kRingSize / 2;
+constexpr size_t kJobTickCountMax = 64;
 
 /// Covers the handling of a job by the event loop, and bounds the replicas in one task.
 constexpr Duration kTickCostMin = 2us;
-/// Of a state copy or a snapshot. It is high enough to give such a job a task of its own.
+/// Of a state copy or a snapshot.
 constexpr Duration kCopyCost = 500us;
+constexpr Duration kResetCost = 2ms;
 constexpr Duration kLoadCostPerByte = 20ns;
+/// A job's duration includes any preemption of its thread, so one sample counts as at most this
+/// multiple of the previous one. A lasting increase still shows in full from its second tick.
+constexpr int kCostGrowthMax = 3;
+
+/// What a job has saved of the state after a tick.
+struct StateCopies {
+  std::shared_ptr<const FrameProducer> state;
+  Bytes snapshot;
+};
+
+bool has_reset_command(const TickInput& input) {
+  return input.commands && std::ranges::any_of(*input.commands, [](const auto& command) {
+           return command.is_teacher() && command.data().starts_with(world::ResetCommand::kType);
+         });
+}
+
+void apply_fault(SeededFault fault, FrameProducer& producer) {
+  if (fault.kind == ReplicaFault::kEncoderState) {
+    producer.get_view().inject_corruption(fault.seed);
+  } else {
+    producer.get_world().corrupt_body(fault.kind == ReplicaFault::kAwakeBody, fault.seed);
+  }
+}
 
 }  // namespace
 
@@ -47,7 +71,6 @@ Replica::Replica(ReplicaServices& services, const pb::ReplicaAssignment& assignm
                                                : std::nullopt),
       publisher_(services.routers, arena_id_, replica_id_) {
   queue_.raise_committed_tick({assignment.committed_tick()});
-  job_.view_check_phase = mix_bits(mix_bits(arena_id_.value) + replica_id_.value);
 }
 
 bool Replica::renew_assignment(const pb::ReplicaAssignment& assignment) {
@@ -58,12 +81,12 @@ bool Replica::renew_assignment(const pb::ReplicaAssignment& assignment) {
   queue_.raise_committed_tick({assignment.committed_tick()});
   advance();
   const Tick first_tick{assignment.verified_tick() + 1};
-  const Tick oldest_tick =
-      publisher_.has_frames() ? publisher_.get_oldest_tick() : verified_tick_.next();
-  if (first_tick < oldest_tick) {
+  const OutputRing& ring = publisher_.get_ring();
+  if (first_tick < (ring.is_empty() ? verified_tick_.next() : ring.get_oldest_tick())) {
     return false;
   }
-  report_hashes(first_tick);
+  pb::HashReport* report = nullptr;
+  ring.visit_outputs(first_tick, [&](const TickOutput& output) { report_hashes(output, report); });
   return true;
 }
 
@@ -104,7 +127,7 @@ void Replica::fetch_base_state(Tick last_tick) {
 
 bool Replica::can_save_snapshot() const {
   // A router verifies a snapshot with the frame of the same tick.
-  return !snapshot_router_ids_.empty() && is_live_ && publisher_.has_frames();
+  return !snapshot_router_ids_.empty() && is_live_ && !publisher_.get_ring().is_empty();
 }
 
 void Replica::advance() {
@@ -132,104 +155,75 @@ void Replica::advance() {
       });
 }
 
-std::optional<JobPlan> Replica::prepare_job() {
+void Replica::prefetch(PrefetchStage stage) const {
+  if (stage == PrefetchStage::kObject) {
+    prefetch_bytes(
+        this, reinterpret_cast<const char*>(&fence_tick_) - reinterpret_cast<const char*>(this));
+  } else if (stage == PrefetchStage::kElements) {
+    publisher_.get_ring().prefetch_end();
+  }
+}
+
+void Replica::start_job() {
   job_state_ = JobState::kNone;
   if (is_stopped_) {
-    return std::nullopt;
+    return;
   }
-  JobPlan plan;
+  const bool copies_state =
+      std::exchange(is_checkpoint_due_, false) && services_.checkpoints.has_capacity();
   if (base_state_) {
-    // A scene that no replica has stepped may be what crashes them.
-    const bool is_trial = trial_last_tick_ && verified_tick_.value == 0;
-    plan = {is_trial ? JobClass::kTrial : JobClass::kBackground,
-            kLoadCostPerByte * static_cast<int64_t>(base_state_->data().size())};
-    loading_tick_ = Tick{base_state_->tick()};
-    job_.base_state = std::move(base_state_);
+    start_load();
+  } else if (copies_state || can_save_snapshot()) {
+    start_copies(copies_state, can_save_snapshot());
+  } else if (queue_.has_ready_tick()) {
+    start_ticks();
   } else {
-    // These jobs follow the publication of a tick, so they normally delay none.
-    job_.copies_state =
-        std::exchange(is_checkpoint_due_, false) && services_.checkpoints.has_capacity();
-    job_.saves_snapshot = can_save_snapshot();
-    if (job_.copies_state || job_.saves_snapshot) {
-      plan = {is_live_ ? JobClass::kLive : JobClass::kBackground, kCopyCost};
-    } else if (queue_.has_ready_tick()) {
-      plan = prepare_ticks();
-    } else {
-      return std::nullopt;
-    }
+    return;
   }
   job_state_ = JobState::kRunning;
   advance();
-  return plan;
 }
 
-void Replica::update_liveness() {
-  is_live_ = queue_.get_lag() <= (is_live_ ? kBackgroundLagTicks : kLiveLagTicks);
-}
-
-JobPlan Replica::prepare_ticks() {
-  update_liveness();
-  const Duration cost_max = is_live_ ? kLiveJobCostMax : kBackgroundJobCostMax;
-  const Tick first_tick = planned_tick_.next();
-  JobPlan plan{is_live_ ? JobClass::kLive : JobClass::kBackground};
-  do {
-    job_.ticks.push_back(queue_.pop_tick());
-    is_checkpoint_due_ = job_.ticks.back().requests_checkpoint;
-    plan.estimated_cost += std::max(tick_cost_, kTickCostMin);
-  } while (queue_.has_ready_tick() && !is_checkpoint_due_ && job_.ticks.size() < kJobTickCountMax &&
-           plan.estimated_cost + tick_cost_ <= cost_max);
-  planned_tick_ = job_.ticks.back().tick;
-  job_.fault = std::exchange(fault_, std::nullopt);
-  job_.sensors = is_live_ ? publisher_.get_sensors() : nullptr;
-  if (trial_last_tick_ && planned_tick_ > verified_tick_ && first_tick <= *trial_last_tick_) {
-    plan.job_class = JobClass::kTrial;
-  }
-  return plan;
-}
-
-void Replica::finish_job() {
+bool Replica::end_job() {
   job_state_ = JobState::kNone;
   if (is_stopped_) {
     start_diagnosis();
-    return;
   }
-  if (loading_tick_) {
-    finish_load();
-  }
-  if (!job_.outputs.empty()) {
-    finish_ticks();
-  }
-  if (job_.state_copy) {
-    services_.checkpoints.add_state(arena_id_, replica_id_, std::move(job_.state_copy));
-  }
-  if (const Bytes snapshot = std::exchange(job_.snapshot, {}); !snapshot.empty()) {
-    for (const NodeId router_id : std::exchange(snapshot_router_ids_, {})) {
-      services_.routers.send_snapshot(router_id, arena_id_, replica_id_, snapshot);
-    }
-  }
-  if (job_.divergence) {
-    mark_branch("simulator.self_detected_divergence");
-    divergence_ = job_.divergence;
-    spdlog::error("arena={} replica={} stopped at tick={}: {}", arena_id_, replica_id_,
-                  divergence_->tick, divergence_->description);
-    report_divergence();
-    stop();
-  }
-  advance();
+  return !is_stopped_;
 }
 
-void Replica::finish_load() {
-  const Tick tick = *std::exchange(loading_tick_, std::nullopt);
-  if (!job_.load_error) {
+void Replica::start_load() {
+  // A scene that no replica has stepped may be what crashes them.
+  const bool is_trial = trial_last_tick_ && verified_tick_.value == 0;
+  const JobPlan plan{is_trial ? JobClass::kTrial : JobClass::kBackground,
+                     kLoadCostPerByte * static_cast<int64_t>(base_state_->data().size())};
+  const Tick tick{base_state_->tick()};
+  const auto loaded = std::make_shared<std::optional<Result<FrameProducer>>>();
+  services_.scheduler.submit_job(
+      plan, *this,
+      [loaded, base_state = std::exchange(base_state_, nullptr)] {
+        loaded->emplace(load_base_state(*base_state));
+      },
+      [self = shared_from_this(), tick, loaded] { self->finish_load(tick, std::move(**loaded)); });
+}
+
+void Replica::finish_load(Tick tick, Result<FrameProducer> loaded) {
+  if (loaded) {
+    producer_ = std::make_unique<FrameProducer>(std::move(*loaded));
+  }
+  if (!end_job()) {
+    return;
+  }
+  if (loaded) {
     if (tick.value > 0) {
       mark_branch("simulator.checkpoint_loaded");
     }
-    planned_tick_ = tick;
     queue_.start_after(tick);
+    advance();
     return;
   }
   spdlog::error("arena={} replica={} cannot load its state at tick={}: {}", arena_id_, replica_id_,
-                tick, job_.load_error->message);
+                tick, loaded.error().message);
   if (tick.value == 0) {
     stop();
   } else {
@@ -238,40 +232,117 @@ void Replica::finish_load() {
   }
 }
 
-void Replica::finish_ticks() {
-  const Duration cost = job_.tick_duration / static_cast<int64_t>(job_.outputs.size());
-  tick_cost_ += (cost - tick_cost_) / 4;
+void Replica::start_copies(bool copies_state, bool saves_snapshot) {
+  // This job follows the publication of a tick, so it normally delays none.
+  const auto copies = std::make_shared<StateCopies>();
+  services_.scheduler.submit_job(
+      {is_live_ ? JobClass::kLive : JobClass::kBackground, kCopyCost}, *this,
+      [producer = producer_.get(), copies, copies_state, saves_snapshot] {
+        if (copies_state) {
+          copies->state = std::make_shared<const FrameProducer>(*producer);
+        }
+        if (saves_snapshot) {
+          copies->snapshot = producer->get_view().save_snapshot();
+        }
+      },
+      [this, self = shared_from_this(), copies] {
+        if (!end_job()) {
+          return;
+        }
+        if (copies->state) {
+          services_.checkpoints.add_state(arena_id_, replica_id_, std::move(copies->state));
+        }
+        if (!copies->snapshot.empty()) {
+          for (const NodeId router_id : std::exchange(snapshot_router_ids_, {})) {
+            services_.routers.send_snapshot(router_id, arena_id_, replica_id_, copies->snapshot);
+          }
+        }
+        advance();
+      });
+}
+
+void Replica::update_liveness() {
+  is_live_ = queue_.get_lag() <= (is_live_ ? kBackgroundLagTicks : kLiveLagTicks);
+}
+
+void Replica::start_ticks() {
   update_liveness();
-  is_idle_ = job_.producer->get_world().is_idle();
-  const Tick first_tick = job_.outputs.front().tick;
-  const Instant now = services_.environment.get_time();
-  for (TickOutput& output : job_.outputs) {
+  const Duration cost_max = is_live_ ? kLiveJobCostMax : kBackgroundJobCostMax;
+  JobPlan plan{is_live_ ? JobClass::kLive : JobClass::kBackground};
+  std::vector<TickInput>& inputs = services_.input_buffer;
+  do {
+    const TickInput& input = inputs.emplace_back(queue_.pop_tick());
+    is_checkpoint_due_ = input.requests_checkpoint;
+    plan.estimated_cost +=
+        std::max(tick_cost_, has_reset_command(input) ? kResetCost : kTickCostMin);
+  } while (queue_.has_ready_tick() && !is_checkpoint_due_ && inputs.size() < kJobTickCountMax &&
+           plan.estimated_cost + tick_cost_ <= cost_max);
+  if (trial_last_tick_ && inputs.back().tick > verified_tick_ &&
+      inputs.front().tick <= *trial_last_tick_) {
+    plan.job_class = JobClass::kTrial;
+  }
+  if (fault_) {
+    apply_fault(*std::exchange(fault_, std::nullopt), *producer_);
+  }
+  services_.scheduler.submit_ticks(
+      plan,
+      {.replica = shared_from_this(),
+       .producer = producer_.get(),
+       .view_check_phase = mix_bits(mix_bits(arena_id_.value) + replica_id_.value),
+       .sensors = is_live_ ? publisher_.get_sensors() : nullptr},
+      inputs);
+  inputs.clear();
+}
+
+void Replica::update_tick_cost(Duration sample) {
+  const Duration limit = kCostGrowthMax * std::exchange(last_cost_sample_, sample);
+  tick_cost_ += (std::min(sample, limit) - tick_cost_) / 4;
+}
+
+void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now) {
+  if (!end_job()) {
+    return;
+  }
+  update_tick_cost(job.duration / job.tick_count);
+  update_liveness();
+  is_idle_ = job.is_idle;
+  pb::HashReport* report = nullptr;
+  for (uint32_t index = 0; index < job.output_count; ++index) {
+    const TickOutput output = task.get_output(job, index);
     // Routers have no use for the old frames of a rebuild.
-    if (output.tick.value + FramePublisher::kRingSize > verified_tick_.value) {
+    if (output.tick.value + OutputRing::kSize > verified_tick_.value) {
       record_tick_age(services_.environment.get_metrics().tick_published, output.closed_at, now);
       publisher_.publish_frame(output);
     }
+    if (output.tick > verified_tick_) {
+      report_hashes(output, report);
+    }
   }
-  report_hashes(std::max(first_tick, verified_tick_.next()));
+  if (job.divergence) {
+    mark_branch("simulator.self_detected_divergence");
+    divergence_ = *job.divergence;
+    spdlog::error("arena={} replica={} stopped at tick={}: {}", arena_id_, replica_id_,
+                  divergence_->tick, divergence_->description);
+    report_divergence();
+    stop();
+  }
+  advance();
 }
 
-void Replica::report_hashes(Tick first_tick) {
-  if (first_tick >= publisher_.get_end_tick()) {
-    return;
-  }
-  pb::HashReport* report = services_.leaders.add_hash_report(arena_id_);
+void Replica::report_hashes(const TickOutput& output, pb::HashReport*& report) {
   if (report == nullptr) {
-    return;
+    report = services_.leaders.add_hash_report(arena_id_);
+    if (report == nullptr) {
+      return;
+    }
+    report->set_arena_id(arena_id_.value);
+    report->set_replica_id(replica_id_.value);
+    report->set_first_tick(output.tick.value);
+    report->set_is_idle(is_idle_);
+    report->set_tick_cost_us(static_cast<uint32_t>(tick_cost_ / 1us));
   }
-  report->set_arena_id(arena_id_.value);
-  report->set_replica_id(replica_id_.value);
-  report->set_first_tick(first_tick.value);
-  for (Tick tick = first_tick; tick < publisher_.get_end_tick(); tick = tick.next()) {
-    report->add_state_hashes(publisher_.get_output(tick).state_hash);
-    report->add_frame_hashes(publisher_.get_output(tick).frame_hash);
-  }
-  report->set_is_idle(is_idle_);
-  report->set_tick_cost_us(static_cast<uint32_t>(tick_cost_ / 1us));
+  report->add_state_hashes(output.state_hash);
+  report->add_frame_hashes(output.frame_hash);
 }
 
 void Replica::report_divergence() {
@@ -282,10 +353,10 @@ void Replica::report_divergence() {
 }
 
 void Replica::start_diagnosis() {
-  if (fence_tick_ && job_.producer) {
+  if (fence_tick_ && producer_) {
     services_.diagnoser.start_diagnosis(
-        {arena_id_, replica_id_, *fence_tick_, std::move(*job_.producer)});
-    job_.producer.reset();
+        {arena_id_, replica_id_, *fence_tick_, std::move(*producer_)});
+    producer_.reset();
   }
 }
 

@@ -9,9 +9,14 @@
 #include "simulator/frame_publisher.hpp"
 #include "simulator/history_fetcher.hpp"
 #include "simulator/job_scheduler.hpp"
-#include "simulator/replica_job.hpp"
+#include "simulator/simulator.hpp"
 
 namespace tickarena {
+
+struct SeededFault {
+  ReplicaFault kind;
+  uint64_t seed = 0;
+};
 
 /// What the replicas of one simulator share.
 struct ReplicaServices {
@@ -31,10 +36,12 @@ struct ReplicaServices {
   JobScheduler scheduler;
   CheckpointUploader checkpoints;
   DivergenceDiagnoser diagnoser;
+  /// Empty between uses.
+  std::vector<TickInput> input_buffer;
 };
 
 /// One replica of an arena, as the event loop sees it: fetches its base state and missing ticks,
-/// plans its jobs, and publishes their results. Only run_job() runs on another thread.
+/// plans its jobs, and publishes their results. Other threads use only its FrameProducer.
 class Replica : public std::enable_shared_from_this<Replica> {
  public:
   /// Starts the rebuild.
@@ -52,10 +59,11 @@ class Replica : public std::enable_shared_from_this<Replica> {
   /// Ends all output at once. With `fence_tick`, the state goes to a diagnosis.
   void stop(std::optional<Tick> fence_tick = {});
 
-  // For JobScheduler, in this order.
-  [[nodiscard]] std::optional<JobPlan> prepare_job();
-  void run_job(const Environment& environment) { job_.run(environment); }
-  void finish_job();
+  // For JobScheduler.
+  void start_job();
+  void finish_ticks(const TickTask& task, const TickJob& job, Instant now);
+  /// Prefetches what the event loop reads for a tick.
+  void prefetch(PrefetchStage stage) const;
 
   [[nodiscard]] ArenaId get_arena_id() const { return arena_id_; }
   [[nodiscard]] ReplicaId get_replica_id() const { return replica_id_; }
@@ -72,46 +80,47 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void advance();
   [[nodiscard]] bool can_save_snapshot() const;
   void update_liveness();
-  JobPlan prepare_ticks();
-  void finish_load();
-  void finish_ticks();
-  void report_hashes(Tick first_tick);
+  void start_load();
+  void start_copies(bool copies_state, bool saves_snapshot);
+  void start_ticks();
+  /// Returns false if the replica has stopped meanwhile, so that the job's results are void.
+  [[nodiscard]] bool end_job();
+  void finish_load(Tick tick, Result<FrameProducer> loaded);
+  void update_tick_cost(Duration sample);
+  /// Adds `output` to `report`, which it starts if that is null.
+  void report_hashes(const TickOutput& output, pb::HashReport*& report);
   void report_divergence();
   void start_diagnosis();
 
+  // Every tick reads the fields up to `fence_tick_`.
   ReplicaServices& services_;
   const ArenaId arena_id_;
   const ReplicaId replica_id_;
+  JobState job_state_ = JobState::kNone;
+  /// The newest planned tick asked for a checkpoint.
+  bool is_checkpoint_due_ = false;
+  bool is_live_ = false;
+  bool is_idle_ = false;
+  bool is_stopped_ = false;
   /// At the first assignment. The replica reproduces the ticks up to it and reports the later ones.
   const Tick verified_tick_;
   /// The newest tick that may have crashed earlier replicas, if the arena is suspect.
   const std::optional<Tick> trial_last_tick_;
-
+  /// Moving average.
+  Duration tick_cost_ = 50us;
+  Duration last_cost_sample_ = 1s;
   TickQueue queue_;
   FramePublisher publisher_;
-  /// Belongs to a task queue while `job_state_` is kRunning.
-  ReplicaJob job_;
-  JobState job_state_ = JobState::kNone;
+  /// Null until a base state is loaded. Belongs to a task queue while `job_state_` is kRunning.
+  std::unique_ptr<FrameProducer> producer_;
   std::optional<FetchId> fetch_id_;
   /// Fetched and not yet loaded.
   std::shared_ptr<const pb::BaseState> base_state_;
-  /// The tick of the base state that the running job loads.
-  std::optional<Tick> loading_tick_;
-  /// The tick of the state once the running job, if any, has finished.
-  Tick planned_tick_;
-
-  /// The newest planned tick asked for a checkpoint.
-  bool is_checkpoint_due_ = false;
   std::vector<NodeId> snapshot_router_ids_;
   std::optional<SeededFault> fault_;
 
-  bool is_live_ = false;
-  bool is_idle_ = false;
-  bool is_stopped_ = false;
   std::optional<Tick> fence_tick_;
   std::optional<Divergence> divergence_;
-  /// Moving average.
-  Duration tick_cost_ = 100us;
 };
 
 }  // namespace tickarena

@@ -3,9 +3,9 @@
 #include <google/protobuf/arena.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
-#include <unordered_map>
 
 #include "base/coverage.hpp"
 #include "metrics/metrics.hpp"
@@ -73,8 +73,8 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
   Instant poll() override {
     const Instant now = environment_.get_time();
     services_.scheduler.dispatch_jobs();
-    services_.routers.flush();
-    return std::min({services_.leaders.poll(now), services_.checkpoints.poll(now),
+    return std::min({services_.routers.poll(now, services_.scheduler.has_running_batch()),
+                     services_.leaders.poll(now), services_.checkpoints.poll(now),
                      services_.diagnoser.poll(now),
                      services_.fetcher.poll(now, services_.scheduler.has_background_capacity())});
   }
@@ -126,9 +126,19 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
             ? network_.convert_peer_time(node_id, make_instant(batch.closed_at_ns()))
             : std::nullopt;
     record_tick_age(environment_.get_metrics().tick_received, closed_at, environment_.get_time());
+    // A first pass overlaps the cache misses of all replicas.
+    batch_replicas_.clear();
     for (const pb::CommittedTick& tick : batch.ticks()) {
       const auto entry = replicas_.find({tick.arena_id()});
-      if (entry == replicas_.end()) {
+      batch_replicas_.push_back(entry == replicas_.end() ? nullptr : entry->second.get());
+      if (batch_replicas_.back() != nullptr) {
+        batch_replicas_.back()->prefetch(PrefetchStage::kObject);
+      }
+    }
+    for (int index = 0; index < batch.ticks_size(); ++index) {
+      const pb::CommittedTick& tick = batch.ticks(index);
+      Replica* const replica = batch_replicas_[index];
+      if (replica == nullptr) {
         continue;
       }
       TickInput input{.tick = {tick.tick()},
@@ -137,7 +147,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
       if (!tick.commands().empty()) {
         input.commands = {message, &tick.commands()};
       }
-      entry->second->add_tick(std::move(input));
+      replica->add_tick(std::move(input));
     }
   }
 
@@ -185,8 +195,9 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
   }
 
   void release_replica(ArenaId arena_id, std::optional<Tick> fence_tick = {}) {
-    if (const auto node = replicas_.extract(arena_id)) {
-      node.mapped()->stop(fence_tick);
+    if (const auto entry = replicas_.find(arena_id); entry != replicas_.end()) {
+      entry->second->stop(fence_tick);
+      replicas_.erase(entry);
       partition_arena_ids_[get_partition_id(arena_id)].erase(arena_id);
     }
   }
@@ -235,7 +246,9 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
   PeerNetwork& network_;
   SimulatorOptions options_;
   ReplicaServices services_;
-  std::unordered_map<ArenaId, std::shared_ptr<Replica>> replicas_;
+  boost::unordered_flat_map<ArenaId, std::shared_ptr<Replica>, std::hash<ArenaId>> replicas_;
+  /// Of the ticks of the batch that is being handled; null for an unknown arena.
+  std::vector<Replica*> batch_replicas_;
   std::map<PartitionId, std::set<ArenaId>> partition_arena_ids_;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
 
@@ -52,14 +52,20 @@ class TickQueue {
   [[nodiscard]] uint64_t get_lag() const;
 
  private:
+  [[nodiscard]] size_t get_pushed_count() const { return pushed_ticks_.size() - front_index_; }
+  [[nodiscard]] Tick get_front_tick() const { return pushed_ticks_[front_index_].tick; }
+  TickInput pop_pushed_tick();
+
   /// Absent before start_after().
   std::optional<Tick> next_tick_;
   Tick committed_tick_;
   /// Holds the ticks from `next_tick_` to `page_last_tick_`, if set.
   std::shared_ptr<const pb::HistoryPage> page_;
   Tick page_last_tick_;
-  /// Consecutive ticks, none before `next_tick_`.
-  std::deque<TickInput> pushed_ticks_;
+  /// From `front_index_` on: consecutive ticks, none before `next_tick_`. Empty if there are none.
+  /// The one tick of a replica that keeps up is stored inline.
+  boost::container::small_vector<TickInput, 1> pushed_ticks_;
+  size_t front_index_ = 0;
 };
 
 }  // namespace tickarena
