@@ -22,6 +22,8 @@ inline constexpr uint32_t kScheduleAheadTicksMax = 2 * kTicksPerSecond;
 inline constexpr Duration kStaleAge = 250ms;
 /// The replicas of an awake arena that count toward its majority.
 inline constexpr size_t kReplicaCount = 3;
+/// A restore refuses a greater id, so that ids stay exact as JSON numbers.
+inline constexpr uint64_t kArenaIdMax = uint64_t{1} << 52;
 /// Size of a scene document.
 inline constexpr size_t kSceneBytesMax = size_t{2} << 20;
 

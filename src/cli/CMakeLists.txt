@@ -1,5 +1,5 @@
 tickarena_add_library(cli tickarena::local_cluster tickarena::native_client tickarena::node
-                      tickarena::compression tickarena::heap tickarena::replay
+                      tickarena::experiment tickarena::heap
                       nlohmann_json::nlohmann_json)
 
 add_executable(tickarena main.cpp)

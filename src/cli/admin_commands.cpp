@@ -96,9 +96,9 @@ Result<void> create_arena(ApiClient& client, const CreateArenaOptions& options, 
   return submit_creation(client, {{"name", options.name}, {"scene", *scene}}, ttl_s, prints_json);
 }
 
-Result<void> submit_creation(ApiClient& client, const Json& body, uint32_t ttl_s,
-                             bool prints_json) {
-  auto arena = request_json(client, "POST", "/v1/arenas", body);
+Result<void> submit_creation(ApiClient& client, const Json& body, uint32_t ttl_s, bool prints_json,
+                             const std::string& path) {
+  auto arena = request_json(client, "POST", path, body);
   TICKARENA_RETURN_IF_ERROR(arena);
   const auto arena_id = arena->at("id").get<uint64_t>();
   const auto links = request_links(client, arena_id, ttl_s);

@@ -28,8 +28,9 @@ struct TokenOptions {
 Result<void> show_status(ApiClient& client, bool prints_json);
 Result<void> create_arena(ApiClient& client, const CreateArenaOptions& options, uint32_t ttl_s,
                           bool prints_json);
-/// Sends `body` to POST /v1/arenas, and prints the arena with new links.
-Result<void> submit_creation(ApiClient& client, const Json& body, uint32_t ttl_s, bool prints_json);
+/// Sends `body` to POST `path`, and prints the arena with new links.
+Result<void> submit_creation(ApiClient& client, const Json& body, uint32_t ttl_s, bool prints_json,
+                             const std::string& path = "/v1/arenas");
 Result<void> list_arenas(ApiClient& client, bool prints_json);
 Result<void> show_arena(ApiClient& client, uint64_t arena_id, bool prints_json);
 Result<void> delete_arena(ApiClient& client, uint64_t arena_id, bool deletes_experiments,

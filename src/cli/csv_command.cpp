@@ -84,9 +84,10 @@ Result<uint64_t> write_rows(const ExperimentSource& source, const CsvOptions& op
       ++row_count;
     }
   });
-  TICKARENA_RETURN_IF_ERROR(source.read_pages(last_tick, [&](const pb::HistoryPage& page) {
-    return replayer.replay_page(page).and_then([&] { return write_result; });
-  }));
+  TICKARENA_RETURN_IF_ERROR(
+      source.read_pages(first_tick, last_tick, [&](const pb::HistoryPage& page) {
+        return replayer.replay_page(page).and_then([&] { return write_result; });
+      }));
   if (!missing_body_ids.empty()) {
     return make_error(ErrorCode::kNotFound, "body_id={} exists at none of the selected ticks",
                       *missing_body_ids.begin());

@@ -19,13 +19,12 @@ Result<std::string> get_experiment_path(const std::string& id_text) {
   return id->get_path();
 }
 
-/// Adds the text by which other commands name the experiment.
+}  // namespace
+
 Json add_source(Json experiment) {
   experiment["source"] = experiment.at("arena_id").dump() + ":" + experiment.at("id").dump();
   return experiment;
 }
-
-}  // namespace
 
 Result<void> save_experiment(ApiClient& client, uint64_t arena_id,
                              const SaveExperimentOptions& options, bool prints_json) {

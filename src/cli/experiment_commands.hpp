@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "api_client/api_client.hpp"
+#include "cli/json_api.hpp"
 
 /// The commands that map onto /v1/arenas/{id}/experiments.
 namespace tickarena::cli {
@@ -15,6 +15,9 @@ struct SaveExperimentOptions {
   /// The newest verified tick if absent.
   std::optional<uint64_t> last_tick;
 };
+
+/// Adds the text by which other commands name the experiment.
+[[nodiscard]] Json add_source(Json experiment);
 
 Result<void> save_experiment(ApiClient& client, uint64_t arena_id,
                              const SaveExperimentOptions& options, bool prints_json);

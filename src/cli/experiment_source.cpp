@@ -1,30 +1,31 @@
 #include "cli/experiment_source.hpp"
 
-#include <unistd.h>
-
 #include <charconv>
+#include <fstream>
 
-#include "cli/experiment_file.hpp"
 #include "cli/json_api.hpp"
+#include "cli/output_file.hpp"
+#include "cli/progress_line.hpp"
+#include "config/text_file.hpp"
+#include "experiment/experiment_file.hpp"
 #include "replay/logged_ticks.hpp"
 
 namespace tickarena::cli {
 namespace {
 
-/// Shows the position within a long history on a terminal, and erases it afterwards.
-class ProgressLine {
- public:
-  ~ProgressLine() { print_line(""); }
-
-  void print_line(const std::string& text) const {
-    if (is_terminal_) {
-      fmt::print(stderr, "\r\x1b[K{}", text);
-    }
+Result<pb::ExperimentHeader> read_experiment_file(const std::string& path,
+                                                  const HistoryConsumer& consumer) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    return make_system_error("open", path);
   }
-
- private:
-  bool is_terminal_ = isatty(STDERR_FILENO) != 0;
-};
+  ExperimentFileReader reader(file, path);
+  Result<pb::ExperimentHeader> header = reader.read_header();
+  while (header && !reader.is_complete()) {
+    TICKARENA_RETURN_IF_ERROR(reader.read_page().and_then(consumer));
+  }
+  return header;
+}
 
 std::optional<uint64_t> parse_id(std::string_view text) {
   uint64_t id = 0;
@@ -37,12 +38,11 @@ pb::ExperimentHeader make_header(const HistoryId& id, const Json& description) {
   header.set_name(description.at("name").get<std::string>());
   header.set_arena_id(id.arena_id.value);
   header.set_engine_version(description.at("engine_version"));
+  header.set_first_tick(description.at("first_tick"));
   if (id.experiment_id) {
-    header.set_first_tick(description.at("first_tick"));
     header.set_last_tick(description.at("last_tick"));
     header.set_verified_tick(header.last_tick());
   } else {
-    header.set_first_tick(1);
     header.set_last_tick(description.at("tick"));
     header.set_verified_tick(description.at("verified_tick"));
   }
@@ -50,6 +50,16 @@ pb::ExperimentHeader make_header(const HistoryId& id, const Json& description) {
 }
 
 }  // namespace
+
+Result<void> write_experiment_file(const std::string& path, const pb::ExperimentHeader& header,
+                                   const HistorySource& source) {
+  return write_output_file(path, [&](const ByteConsumer& append_bytes) {
+    ExperimentFileEncoder encoder;
+    return append_bytes(encoder.encode_header(header)).and_then([&] {
+      return source([&](const auto& page) { return append_bytes(encoder.encode_page(page)); });
+    });
+  });
+}
 
 std::optional<HistoryId> HistoryId::parse(std::string_view text) {
   const size_t separator = text.find(':');
@@ -76,6 +86,7 @@ Result<ExperimentSource> ExperimentSource::open(const ConnectionOptions& connect
     source.client_ = std::move(*client);
     const Result<Json> description = request_json(*source.client_, "GET", id->get_path());
     TICKARENA_RETURN_IF_ERROR(description);
+    source.api_path_ = id->get_path();
     source.header_ = make_header(*id, *description);
   } else {
     const auto header =
@@ -87,7 +98,8 @@ Result<ExperimentSource> ExperimentSource::open(const ConnectionOptions& connect
   return source;
 }
 
-Result<void> ExperimentSource::read_pages(Tick last_tick, const HistoryConsumer& consumer) const {
+Result<void> ExperimentSource::read_pages(Tick first_tick, Tick last_tick,
+                                          const HistoryConsumer& consumer) const {
   const ProgressLine progress;
   bool is_first_page = true;
   const auto consume_page = [&](const pb::HistoryPage& page) -> Result<void> {
@@ -99,14 +111,14 @@ Result<void> ExperimentSource::read_pages(Tick last_tick, const HistoryConsumer&
     return consumer(slice_page(page, {page.first_tick()}, last_tick));
   };
   if (client_) {
-    return download_history(*client_, {header_.arena_id()}, consume_page, last_tick);
+    return download_range(*client_, api_path_, first_tick, last_tick, consume_page);
   }
   TICKARENA_RETURN_IF_ERROR(read_experiment_file(path_, consume_page));
   return {};
 }
 
 Result<void> ExperimentSource::replay_ticks(Tick last_tick, Replayer& replayer) const {
-  return read_pages(last_tick,
+  return read_pages({header_.first_tick()}, last_tick,
                     [&](const pb::HistoryPage& page) { return replayer.replay_page(page); });
 }
 

@@ -20,6 +20,14 @@ struct HistoryId {
   [[nodiscard]] std::string get_path() const;
 };
 
+/// Passes each page in order to the consumer, and stops at the first error.
+using HistorySource = std::function<Result<void>(const HistoryConsumer&)>;
+
+/// The pages of `source` must cover exactly the ticks of `header`. Replaces `path` only if all of
+/// them were written.
+Result<void> write_experiment_file(const std::string& path, const pb::ExperimentHeader& header,
+                                   const HistorySource& source);
+
 /// A range of ticks to replay: an arena's whole history, a saved experiment, or a file.
 class ExperimentSource {
  public:
@@ -30,16 +38,20 @@ class ExperimentSource {
 
   [[nodiscard]] const pb::ExperimentHeader& get_header() const { return header_; }
 
-  /// Passes on at least one page, from the scene or checkpoint, which may precede the range, to
+  /// Empty for a file.
+  [[nodiscard]] const std::string& get_api_path() const { return api_path_; }
+
+  /// Passes on at least one page, from a scene or checkpoint at or before `first_tick` to
   /// `last_tick`. Shows the progress on a terminal.
-  Result<void> read_pages(Tick last_tick, const HistoryConsumer& consumer) const;
-  /// Fails, naming the tick, at the first hash that differs.
+  Result<void> read_pages(Tick first_tick, Tick last_tick, const HistoryConsumer& consumer) const;
+  /// Replays from the source's first tick. Fails, naming the tick, at the first hash that differs.
   Result<void> replay_ticks(Tick last_tick, Replayer& replayer) const;
 
  private:
   pb::ExperimentHeader header_;
   /// Null for a file.
   std::unique_ptr<ApiClient> client_;
+  std::string api_path_;
   std::string path_;
 };
 

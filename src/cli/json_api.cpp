@@ -4,8 +4,9 @@ namespace tickarena::cli {
 
 Result<Json> request_json(ApiClient& client, std::string method, std::string target,
                           const Json& body) {
-  const auto response =
-      client.send_request(std::move(method), std::move(target), body.is_null() ? "" : body.dump());
+  const auto response = body.is_null() ? client.send_request(std::move(method), std::move(target))
+                                       : client.send_request(std::move(method), std::move(target),
+                                                             body.dump(), kRequestTimeout);
   TICKARENA_RETURN_IF_ERROR(response);
   if (response->empty()) {
     return Json();

@@ -11,6 +11,9 @@ namespace tickarena::cli {
 
 using Json = nlohmann::ordered_json;
 
+/// Saving, forking and importing replay ticks on the gateway before it answers.
+inline constexpr Duration kRequestTimeout = 180s;
+
 /// Sends `body` unless it is null, and parses the response. An empty response gives null.
 Result<Json> request_json(ApiClient& client, std::string method, std::string target,
                           const Json& body = nullptr);

@@ -273,16 +273,10 @@ class CommandLine {
       command->add_option("experiment", source_, "ARENA:EXPERIMENT, such as 10001:1")->required();
     }
     add_export_command(experiment);
-    CLI::App& import_command = add_source_command(
-        experiment, "import", "Verify an exported file and create an arena in its starting state",
-        [this](const ExperimentSource& source) {
-          return connect_to_cluster(connection_).and_then([&](const auto& client) {
-            return import_experiment(*client, source, fork_.name, ttl_s_, prints_json_);
-          });
-        });
-    import_command.add_option("name", fork_.name,
-                              "Name of the new arena; default: that of the source");
-    add_ttl_option(import_command);
+    add_api_command(experiment, "import", "Verify an exported file and store it as an experiment",
+                    [this](auto& client) { return import_experiment(client, path_, prints_json_); })
+        .add_option("file", path_, "An exported file")
+        ->required();
     add_csv_command(experiment);
   }
 

@@ -1,33 +1,19 @@
 #include "cli/replay_command.hpp"
 
 #include "cli/admin_commands.hpp"
-#include "cli/experiment_file.hpp"
+#include "cli/experiment_commands.hpp"
 #include "cli/json_api.hpp"
+#include "cli/table.hpp"
+#include "config/text_file.hpp"
+#include "experiment/experiment_importer.hpp"
 #include "net/base64.hpp"
-#include "replay/logged_ticks.hpp"
 
 namespace tickarena::cli {
 namespace {
 
-/// Passes on the pages of the range alone. The ticks before it become the first page's checkpoint.
 Result<void> read_range(const ExperimentSource& source, const HistoryConsumer& consumer) {
-  const Tick first_tick{source.get_header().first_tick()};
-  const Tick last_tick{source.get_header().last_tick()};
-  Replayer replayer;
-  return source.read_pages(last_tick, [&](const pb::HistoryPage& page) -> Result<void> {
-    pb::HistoryPage slice = slice_page(page, first_tick, last_tick);
-    if (page.first_tick() < first_tick.value) {
-      TICKARENA_RETURN_IF_ERROR(
-          replayer.replay_page(slice_page(page, {page.first_tick()}, {first_tick.value - 1})));
-      if (slice.tick_count() == 0) {
-        return {};
-      }
-    }
-    if (slice.first_tick() == first_tick.value && replayer.find_world() != nullptr) {
-      replayer.find_world()->save(*slice.mutable_checkpoint());
-    }
-    return consumer(slice);
-  });
+  return source.read_pages({source.get_header().first_tick()}, {source.get_header().last_tick()},
+                           consumer);
 }
 
 }  // namespace
@@ -87,27 +73,27 @@ Result<void> fork_arena(ApiClient& client, const ExperimentSource& source,
                         const ForkOptions& options, uint32_t ttl_s, bool prints_json) {
   const pb::ExperimentHeader& header = source.get_header();
   const uint64_t tick = options.tick.value_or(header.verified_tick());
-  if (tick < header.first_tick() - 1 || tick > header.verified_tick()) {
-    return make_error(ErrorCode::kInvalidArgument, "tick={} is outside the verified range [{}, {}]",
-                      tick, header.first_tick() - 1, header.verified_tick());
+  const std::string& name = options.name.empty() ? header.name() : options.name;
+  if (!source.get_api_path().empty()) {
+    return submit_creation(client, {{"name", name}, {"tick", tick}}, ttl_s, prints_json,
+                           source.get_api_path() + "/fork");
   }
+  TICKARENA_RETURN_IF_ERROR(check_fork_tick(header, {tick}));
   Replayer replayer;
   TICKARENA_RETURN_IF_ERROR(source.replay_ticks({tick}, replayer));
   Bytes checkpoint;
   replayer.find_world()->save(checkpoint);
-  return submit_creation(client,
-                         {{"name", options.name.empty() ? header.name() : options.name},
-                          {"checkpoint", encode_base64(checkpoint)}},
-                         ttl_s, prints_json);
+  return submit_creation(client, {{"name", name}, {"checkpoint", encode_base64(checkpoint)}}, ttl_s,
+                         prints_json);
 }
 
-Result<void> import_experiment(ApiClient& client, const ExperimentSource& source,
-                               const std::string& name, uint32_t ttl_s, bool prints_json) {
-  const pb::ExperimentHeader& header = source.get_header();
-  Replayer replayer;
-  TICKARENA_RETURN_IF_ERROR(source.replay_ticks({header.verified_tick()}, replayer));
-  return fork_arena(client, source, {.name = name, .tick = header.first_tick() - 1}, ttl_s,
-                    prints_json);
+Result<void> import_experiment(ApiClient& client, const std::string& path, bool prints_json) {
+  Result<Bytes> file = read_text_file(path, kExperimentFileBytesMax);
+  TICKARENA_RETURN_IF_ERROR(file);
+  const Result<Bytes> response =
+      client.send_request("POST", "/v1/experiments", std::move(*file), kRequestTimeout);
+  TICKARENA_RETURN_IF_ERROR(response);
+  return print_object(add_source(Json::parse(*response)), prints_json);
 }
 
 }  // namespace tickarena::cli

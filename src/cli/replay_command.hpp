@@ -5,7 +5,7 @@
 
 #include "cli/experiment_source.hpp"
 
-/// The commands that replay on this machine, so that the cluster does no work but read history.
+/// The commands that replay, export, fork and import.
 namespace tickarena::cli {
 
 struct ForkOptions {
@@ -27,8 +27,7 @@ Result<void> export_experiment(const ExperimentSource& source, const std::string
 Result<void> fork_arena(ApiClient& client, const ExperimentSource& source,
                         const ForkOptions& options, uint32_t ttl_s, bool prints_json);
 
-/// Verifies all of `source`, then forks it at its starting state. An empty `name` is the source's.
-Result<void> import_experiment(ApiClient& client, const ExperimentSource& source,
-                               const std::string& name, uint32_t ttl_s, bool prints_json);
+/// Uploads the file, which the gateway verifies, and prints the new experiment.
+Result<void> import_experiment(ApiClient& client, const std::string& path, bool prints_json);
 
 }  // namespace tickarena::cli

@@ -5,11 +5,6 @@
 #include "base/assert.hpp"
 
 namespace tickarena {
-namespace {
-
-constexpr uint64_t kContentBytesMax = uint64_t{256} << 20;
-
-}  // namespace
 
 Bytes compress_blob(ByteView content) {
   Bytes frame(ZSTD_compressBound(content.size()), '\0');
@@ -21,12 +16,19 @@ Bytes compress_blob(ByteView content) {
 }
 
 Result<Bytes> decompress_blob(ByteView frame) {
-  // zstd reports an unknown size or an invalid header as values near 2^64.
+  return decompress_bounded_blob(frame, size_t{256} << 20);
+}
+
+Result<Bytes> decompress_bounded_blob(ByteView frame, size_t content_bytes_max) {
   const uint64_t content_size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (content_size > kContentBytesMax) {
-    return make_error(ErrorCode::kCorruptData,
-                      "zstd frame of {} bytes states no content size of at most {} bytes",
-                      frame.size(), kContentBytesMax);
+  if (content_size == ZSTD_CONTENTSIZE_UNKNOWN || content_size == ZSTD_CONTENTSIZE_ERROR) {
+    return make_error(ErrorCode::kCorruptData, "zstd frame of {} bytes states no content size",
+                      frame.size());
+  }
+  if (content_size > content_bytes_max) {
+    return make_error(ErrorCode::kTooLarge,
+                      "zstd frame has content_size={}, more than the maximum of {} bytes",
+                      content_size, content_bytes_max);
   }
   Bytes content(content_size, '\0');
   const size_t size = ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size());

@@ -1,2 +1,2 @@
 tickarena_add_library(gateway tickarena::auth tickarena::cluster tickarena::protocol tickarena::scene
-                      nlohmann_json::nlohmann_json)
+                      tickarena::experiment nlohmann_json::nlohmann_json)

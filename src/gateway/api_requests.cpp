@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/limits.hpp"
+#include "experiment/experiment_file.hpp"
 #include "net/base64.hpp"
 #include "physics/engine.hpp"
 #include "scene/scene_document.hpp"
@@ -171,15 +172,44 @@ Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
   return request;
 }
 
-Result<pb::Experiment> parse_experiment_request(ByteView body, uint64_t verified_tick) {
+Error blame_request(const Error& error) {
+  return {error.code == ErrorCode::kCorruptData ? ErrorCode::kMalformed : error.code,
+          error.message};
+}
+
+Result<void> validate_name(std::string name) {
+  return read_name({{"name", std::move(name)}}).map([](const std::string& /*name*/) {});
+}
+
+Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source) {
+  const Result<json> object = parse_object(body.empty() ? "{}" : body, {"name", "tick"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<std::string> name = object->contains("name") ? read_name(*object) : source.name();
+  TICKARENA_RETURN_IF_ERROR(name);
+  const Result<uint64_t> tick = read_integer(*object, "tick", source.verified_tick(), INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(tick);
+  TICKARENA_RETURN_IF_ERROR(check_fork_tick(source, {*tick}));
+  return ForkRequest{*name, {*tick}};
+}
+
+Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDescription& arena) {
   const Result<json> object = parse_object(body, {"name", "first_tick", "last_tick"});
   TICKARENA_RETURN_IF_ERROR(object);
   const Result<std::string> name = read_name(*object);
   TICKARENA_RETURN_IF_ERROR(name);
-  const Result<uint64_t> first_tick = read_integer(*object, "first_tick", 1, INT64_MAX);
+  const Result<uint64_t> first_tick =
+      read_integer(*object, "first_tick", arena.first_tick(), INT64_MAX);
   TICKARENA_RETURN_IF_ERROR(first_tick);
-  const Result<uint64_t> last_tick = read_integer(*object, "last_tick", verified_tick, INT64_MAX);
+  const Result<uint64_t> last_tick =
+      read_integer(*object, "last_tick", arena.verified_tick(), INT64_MAX);
   TICKARENA_RETURN_IF_ERROR(last_tick);
+  if (*first_tick < arena.first_tick() || *first_tick > *last_tick ||
+      *last_tick > arena.verified_tick()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "first_tick={} and last_tick={} are not a range within {} to verified_tick={}", *first_tick,
+        *last_tick, arena.first_tick(), arena.verified_tick());
+  }
   pb::Experiment experiment;
   experiment.set_name(*name);
   experiment.set_first_tick(*first_tick);

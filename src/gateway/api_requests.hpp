@@ -3,6 +3,7 @@
 #include "auth/token.hpp"
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
+#include "proto/history.pb.h"
 
 /// Parsers for the untrusted parts of API requests; see docs/http-api.md.
 namespace tickarena::api {
@@ -20,9 +21,22 @@ namespace tickarena::api {
 /// milliseconds.
 [[nodiscard]] Result<pb::CreateArenaRequest> parse_create_request(ByteView body);
 
-/// The range defaults to all ticks up to `verified_tick`. The leader validates it.
-[[nodiscard]] Result<pb::Experiment> parse_experiment_request(ByteView body,
-                                                              uint64_t verified_tick);
+/// The range is the arena's verified history by default, and at most.
+Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDescription& arena);
+
+struct ForkRequest {
+  std::string name;
+  Tick tick;
+};
+
+/// The defaults are the name and the last verified tick of `source`.
+Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source);
+
+/// Checks the name of an arena or experiment.
+Result<void> validate_name(std::string name);
+
+/// Turns kCorruptData, which is a server error, into kMalformed, for data that the client sent.
+[[nodiscard]] Error blame_request(const Error& error);
 
 /// These return the claims that the body asks for.
 [[nodiscard]] Result<TokenClaims> parse_link_request(ByteView body,

@@ -37,7 +37,9 @@ Json format_arena_summary(const pb::ArenaDescription& arena) {
           {"name", arena.name()},
           {"owner", arena.owner()},
           {"created_at", arena.created_at_unix_s()},
-          {"state", format_enum_name(pb::ArenaState_Name(arena.state()), "ARENA_STATE_")},
+          {"state", arena.is_imported()
+                        ? "imported"
+                        : format_enum_name(pb::ArenaState_Name(arena.state()), "ARENA_STATE_")},
           {"tick", arena.committed_tick()}};
 }
 
@@ -98,7 +100,8 @@ Json format_partition(const ClusterClient& cluster, PartitionId partition_id,
 
 HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& arena) {
   Json body = format_arena_summary(arena);
-  body.update({{"verified_tick", arena.verified_tick()},
+  body.update({{"first_tick", arena.first_tick()},
+               {"verified_tick", arena.verified_tick()},
                {"checkpoint_tick", arena.checkpoint_tick()},
                {"engine_version", arena.engine_version()},
                {"participant_count", arena.participant_count()},
@@ -111,6 +114,11 @@ HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& ar
                {"replicas", format_array(arena.replicas(), format_replica)},
                {"fences", format_array(arena.fences(), format_fence)}});
   return make_json_response(status, body);
+}
+
+HttpResponse make_binary_response(std::string content_type, Bytes body) {
+  return {.headers = {{"Content-Type", std::move(content_type)}, {"Cache-Control", "no-store"}},
+          .body = std::move(body)};
 }
 
 HttpResponse make_list_response(std::span<const pb::ArenaDescription> arenas, bool has_more) {

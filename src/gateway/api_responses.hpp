@@ -19,6 +19,7 @@ struct JoinResult {
 };
 
 [[nodiscard]] HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& arena);
+[[nodiscard]] HttpResponse make_binary_response(std::string content_type, Bytes body);
 [[nodiscard]] HttpResponse make_list_response(std::span<const pb::ArenaDescription> arenas,
                                               bool has_more);
 [[nodiscard]] HttpResponse make_experiment_response(unsigned status,

@@ -72,12 +72,18 @@ Result<void> HttpApi::create_arena(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::submit_creation(const CallPointer& call, pb::CreateArenaRequest creation) {
+Result<PartitionId> HttpApi::select_partition() {
   const std::optional<PartitionId> partition_id = partition_selector_.select_partition(
       cluster_.get_map(), [this](PartitionId id) { return cluster_.find_leader(id).has_value(); });
   if (!partition_id) {
     return make_no_partition_error();
   }
+  return *partition_id;
+}
+
+Result<void> HttpApi::submit_creation(const CallPointer& call, pb::CreateArenaRequest creation) {
+  const Result<PartitionId> partition_id = select_partition();
+  TICKARENA_RETURN_IF_ERROR(partition_id);
   creation.set_idempotency_key(generate_identifier());
   creation.set_owner(call->claims.subject);
   creation.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
@@ -147,29 +153,6 @@ void HttpApi::submit_deletion(const CallPointer& call, pb::ArenaRequest request)
                             call->respond(is_deleted ? HttpResponse{.status = 204}
                                                      : make_error_response(response.error()));
                           });
-}
-
-Result<void> HttpApi::export_history(const CallPointer& call) {
-  const Result<uint64_t> first_tick =
-      api::parse_query_integer(call->request, "from_tick", 1, INT64_MAX);
-  TICKARENA_RETURN_IF_ERROR(first_tick);
-  const Result<uint64_t> tick_count =
-      api::parse_query_integer(call->request, "limit", 0, INT32_MAX);
-  TICKARENA_RETURN_IF_ERROR(tick_count);
-  pb::ArenaRequest request;
-  request.mutable_export_history()->set_arena_id(call->arena_id.value);
-  request.mutable_export_history()->set_first_tick(*first_tick);
-  request.mutable_export_history()->set_tick_count_max(*tick_count);
-  requester_.send_request(get_partition_id(call->arena_id), std::move(request),
-                          [call](Result<pb::ArenaResponse> response) {
-                            call->respond(response.map([](pb::ArenaResponse& page) {
-                              return HttpResponse{
-                                  .headers = {{"Content-Type", "application/x-protobuf"},
-                                              {"Cache-Control", "no-store"}},
-                                  .body = std::move(*page.mutable_history())};
-                            }));
-                          });
-  return {};
 }
 
 Result<void> HttpApi::inspect_cluster(const CallPointer& call) {

@@ -6,6 +6,8 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kRetryDelay = 50ms;
+/// A larger request takes the bulk lane, so that commands pass it.
+constexpr size_t kLiveRequestBytesMax = 4 << 10;
 
 }  // namespace
 
@@ -35,8 +37,9 @@ void ArenaRequester::send_to_leader(Pending& pending) {
   pending.node_id = cluster_.find_leader(PartitionId{pending.request.partition_id()});
   if (pending.node_id) {
     pending.was_sent = true;
-    network_.send(*pending.node_id, Channel::kArena, pending.request,
-                  pending.request.has_create() ? Lane::kBulk : Lane::kLive);
+    network_.send(
+        *pending.node_id, Channel::kArena, pending.request,
+        pending.request.ByteSizeLong() > kLiveRequestBytesMax ? Lane::kBulk : Lane::kLive);
   }
 }
 
@@ -79,6 +82,7 @@ Instant ArenaRequester::poll() {
     const Pending pending = std::move(pending_.extract(pending_.begin()).mapped());
     const pb::ArenaRequest& request = pending.request;
     if (pending.was_sent && (request.has_create() || request.has_deletion() ||
+                             request.has_restore() || request.has_upload_blob() ||
                              request.has_save_experiment() || request.has_delete_experiment())) {
       pending.callback(make_error(
           ErrorCode::kTimeout, "partition_id={} did not answer; the request may have taken effect",

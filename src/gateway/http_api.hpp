@@ -6,6 +6,7 @@
 
 #include "auth/token.hpp"
 #include "gateway/arena_requester.hpp"
+#include "gateway/experiment_jobs.hpp"
 #include "gateway/placement.hpp"
 #include "net/http_message.hpp"
 
@@ -77,7 +78,6 @@ class HttpApi {
   Result<void> delete_arena(const CallPointer& call);
   Result<void> create_link(const CallPointer& call);
   Result<void> join_arena(const CallPointer& call);
-  Result<void> export_history(const CallPointer& call);
   Result<void> create_token(const CallPointer& call);
   Result<void> inspect_cluster(const CallPointer& call);
   /// These are in experiment_endpoints.cpp.
@@ -85,6 +85,17 @@ class HttpApi {
   Result<void> list_experiments(const CallPointer& call);
   Result<void> inspect_experiment(const CallPointer& call);
   Result<void> delete_experiment(const CallPointer& call);
+  Result<void> import_experiment(const CallPointer& call);
+  /// These serve an arena or, if the path names one, an experiment.
+  Result<void> export_history(const CallPointer& call);
+  Result<void> export_file(const CallPointer& call);
+  Result<void> fork_arena(const CallPointer& call);
+  /// These are in backup_endpoints.cpp.
+  Result<void> list_stored_arenas(const CallPointer& call);
+  Result<void> read_stored_data(const CallPointer& call);
+  Result<void> reserve_ids(const CallPointer& call);
+  Result<void> restore_record(const CallPointer& call);
+  Result<void> restore_blob(const CallPointer& call);
 
   /// Responds with 204 once the leader has applied `request`, which deletes something that existed.
   void submit_deletion(const CallPointer& call, pb::ArenaRequest request);
@@ -92,6 +103,14 @@ class HttpApi {
   /// names.
   void find_experiment(const CallPointer& call,
                        std::function<void(const pb::Experiment&)> on_found);
+  /// As find_experiment(), with the range of the experiment that the path names, or of the arena.
+  void find_range(const CallPointer& call,
+                  std::function<void(const pb::ExperimentHeader&)> on_found);
+  /// Responds with the leader's data, arena list or arena description as Protobuf.
+  void submit_backup_request(const CallPointer& call, PartitionId partition_id,
+                             Result<pb::ArenaRequest> request);
+  /// Returns the partition for a new arena.
+  Result<PartitionId> select_partition();
   Result<void> submit_creation(const CallPointer& call, pb::CreateArenaRequest creation);
   Result<void> respond_with_token(const CallPointer& call, const TokenClaims& claims);
   [[nodiscard]] std::vector<std::string> select_command_urls(ArenaId arena_id);
@@ -101,6 +120,7 @@ class HttpApi {
   const ClusterClient& cluster_;
   const TokenAuthority& authority_;
   ArenaRequester requester_;
+  ExperimentJobs jobs_{environment_, requester_};
   RouterSelector router_selector_;
   PartitionSelector partition_selector_;
   size_t creation_count_ = 0;

@@ -2,6 +2,7 @@
 #include <array>
 
 #include "base/limits.hpp"
+#include "experiment/experiment_importer.hpp"
 #include "gateway/http_api.hpp"
 
 namespace tickarena {
@@ -9,6 +10,8 @@ namespace {
 
 /// Leaves room for the escapes of a scene document that is sent as a JSON string.
 constexpr size_t kSceneBodyBytesMax = 2 * limits::kSceneBytesMax;
+/// Below the log's limit for uncommitted entries.
+constexpr size_t kRestoreBodyBytesMax = size_t{15} << 20;
 
 }  // namespace
 
@@ -23,11 +26,27 @@ std::span<const HttpApi::Route> HttpApi::get_routes() {
       {"POST", "/v1/arenas/{id}/links", kTeacher, kArena, &HttpApi::create_link},
       {"GET", "/v1/arenas/{id}/history", kTeacher, kArena, &HttpApi::export_history},
       {"POST", "/v1/arenas/{id}/experiments", kTeacher, kArena, &HttpApi::save_experiment},
-      {"GET", "/v1/arenas/{id}/experiments", kTeacher, kArena, &HttpApi::list_experiments},
-      {"GET", "/v1/arenas/{id}/experiments/{experiment_id}", kTeacher, kArena,
+      {"GET", "/v1/arenas/{id}/experiments", kSpectator, kArena, &HttpApi::list_experiments},
+      {"GET", "/v1/arenas/{id}/experiments/{experiment_id}", kSpectator, kArena,
        &HttpApi::inspect_experiment},
       {"DELETE", "/v1/arenas/{id}/experiments/{experiment_id}", kTeacher, kOwnedArena,
        &HttpApi::delete_experiment},
+      {"GET", "/v1/arenas/{id}/experiments/{experiment_id}/history", kSpectator, kArena,
+       &HttpApi::export_history},
+      {"GET", "/v1/arenas/{id}/experiments/{experiment_id}/file", kSpectator, kArena,
+       &HttpApi::export_file},
+      {"POST", "/v1/arenas/{id}/experiments/{experiment_id}/fork", kTeacher, kOwnedArena,
+       &HttpApi::fork_arena},
+      {"GET", "/v1/arenas/{id}/file", kTeacher, kArena, &HttpApi::export_file},
+      {"POST", "/v1/arenas/{id}/fork", kTeacher, kOwnedArena, &HttpApi::fork_arena},
+      {"POST", "/v1/experiments", kTeacher, kAccount, &HttpApi::import_experiment,
+       kExperimentFileBytesMax},
+      {"GET", "/v1/backup/arenas", kAdmin, kAccount, &HttpApi::list_stored_arenas},
+      {"GET", "/v1/backup/data", kAdmin, kAccount, &HttpApi::read_stored_data},
+      {"POST", "/v1/restore/reservation", kAdmin, kAccount, &HttpApi::reserve_ids},
+      {"POST", "/v1/restore/record", kAdmin, kAccount, &HttpApi::restore_record,
+       kRestoreBodyBytesMax},
+      {"POST", "/v1/restore/blob", kAdmin, kAccount, &HttpApi::restore_blob, kRestoreBodyBytesMax},
       {"POST", "/v1/arenas/{id}/join", kSpectator, kArena, &HttpApi::join_arena},
       {"POST", "/v1/join", kSpectator, kArena, &HttpApi::join_arena},
       {"POST", "/v1/tokens", kAdmin, kAccount, &HttpApi::create_token},

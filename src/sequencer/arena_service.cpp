@@ -1,13 +1,10 @@
 #include "sequencer/arena_service.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <string_view>
 
 #include "base/assert.hpp"
 #include "base/limits.hpp"
-#include "sequencer/history_chunk.hpp"
-#include "sequencer/history_reader.hpp"
 
 namespace tickarena {
 namespace {
@@ -47,32 +44,60 @@ Result<void> fill_creation(pb::CreateArenaRequest& request, const SequencerOptio
   return {};
 }
 
-void export_history(PartitionBlobs& blobs, const pb::ArenaRecord& arena,
-                    const pb::ExportHistoryRequest& request, const ArenaResponder& responder) {
-  // Clamped, so that the sum below cannot overflow.
-  const uint64_t first_tick =
-      std::clamp<uint64_t>(request.first_tick(), 1, std::numeric_limits<int64_t>::max());
-  const uint32_t tick_count = request.tick_count_max() != 0 ? request.tick_count_max()
-                                                            : std::numeric_limits<uint32_t>::max();
-  read_history_page(blobs, arena,
-                    {.first_tick = {first_tick},
-                     .last_tick = {first_tick + tick_count - 1},
-                     .includes_scene = first_tick == 1},
-                    [responder](Result<Bytes> page) {
-                      responder.send(page.map([](Bytes& history) {
-                        pb::ArenaResponse response;
-                        response.set_history(std::move(history));
-                        return response;
-                      }));
-                    });
+/// Returns the arena whose record `request` needs in memory, or 0.
+ArenaId get_arena_id(const pb::ArenaRequest& request) {
+  switch (request.body_case()) {
+    case pb::ArenaRequest::kInspect:
+      return {request.inspect().arena_id()};
+    case pb::ArenaRequest::kDeletion:
+      return {request.deletion().arena_id()};
+    case pb::ArenaRequest::kExportHistory:
+      return {request.export_history().arena_id()};
+    case pb::ArenaRequest::kSaveExperiment:
+      return {request.save_experiment().arena_id()};
+    case pb::ArenaRequest::kListExperiments:
+      return {request.list_experiments().arena_id()};
+    case pb::ArenaRequest::kDeleteExperiment:
+      return {request.delete_experiment().arena_id()};
+    default:
+      return {};
+  }
 }
 
-ArenaId get_read_arena_id(const pb::ArenaRequest& request) {
-  if (request.has_list_experiments()) {
-    return {request.list_experiments().arena_id()};
+/// Translates a request that changes the replicated state.
+Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::ControlRecord& record) {
+  record.set_arena_id(get_arena_id(request).value);
+  if (request.has_create()) {
+    pb::ArenaCreation& creation = *record.mutable_creation();
+    creation.mutable_properties()->set_history_id(node.environment.generate_random());
+    return fill_creation(*request.mutable_create(), node.options, creation);
   }
-  return {request.has_inspect() ? request.inspect().arena_id()
-                                : request.export_history().arena_id()};
+  if (request.has_restore()) {
+    if (!record.mutable_restored_record()->ParseFromString(request.restore().record())) {
+      return make_error(ErrorCode::kMalformed, "record is not an ArenaRecord");
+    }
+    pb::ArenaProperties& properties = *record.mutable_restored_record()->mutable_properties();
+    properties.set_history_id(node.environment.generate_random());
+    properties.set_segment_tick_count(node.options.segment_tick_count);
+    properties.set_segment_bytes(node.options.segment_bytes);
+  } else if (request.has_upload_blob()) {
+    record.mutable_uploaded_blob()->Swap(request.mutable_upload_blob());
+  } else if (request.has_reserve_ids()) {
+    record.set_reserved_serial_number(request.reserve_ids().serial_number());
+  } else if (request.has_save_experiment()) {
+    pb::SaveExperimentRequest& save = *record.mutable_saved_experiment();
+    save.Swap(request.mutable_save_experiment());
+    if (save.experiment().first_tick() > 1 && save.start_frame().empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "first_tick={} needs a start_frame",
+                        save.experiment().first_tick());
+    }
+    return check_size("name", save.experiment().name(), 1, kNameBytesMax);
+  } else if (request.has_delete_experiment()) {
+    record.set_deleted_experiment_id(request.delete_experiment().experiment_id());
+  } else {
+    record.mutable_deletion()->set_deletes_experiments(request.deletion().deletes_experiments());
+  }
+  return {};
 }
 
 }  // namespace
@@ -100,17 +125,28 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
     message.set_error_message(response.error().message);
   }
   message.set_request_id(request_id_);
-  const bool is_large =
-      message.has_history() || message.has_list() || message.has_experiment_list();
+  const bool is_large = message.has_history() || message.has_data() || message.has_list() ||
+                        message.has_experiment_list();
   network_->send(gateway_id_, Channel::kArena, message, is_large ? Lane::kBulk : Lane::kLive);
 }
 
-ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas)
-    : context_(context), live_arenas_(live_arenas) {}
+ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas,
+                           ArenaArchiver& archiver)
+    : context_(context), live_arenas_(live_arenas), archiver_(archiver) {}
 
 void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
+  if (const ArenaId arena_id = get_arena_id(request); !archiver_.use_arena(arena_id)) {
+    if (!archiver_.defer_request(arena_id, [this, request, responder]() mutable {
+          handle_request(request, responder);
+        })) {
+      responder.send(make_error(ErrorCode::kOverloaded, "partition_id={} is loading other arenas",
+                                context_.partition_id));
+    }
+    return;
+  }
   if (request.has_create() || request.has_deletion() || request.has_save_experiment() ||
-      request.has_delete_experiment()) {
+      request.has_delete_experiment() || request.has_restore() || request.has_upload_blob() ||
+      request.has_reserve_ids()) {
     if (const Result<void> proposed = propose_change(request, responder); !proposed) {
       responder.send(tl::unexpected(proposed.error()));
     }
@@ -131,24 +167,9 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                                           const ArenaResponder& responder) {
   pb::SequencerEntry entry;
   entry.set_format_version(kPartitionFormatVersion);
-  pb::ControlRecord& record = *entry.add_records();
-  if (request.has_create()) {
-    TICKARENA_RETURN_IF_ERROR(fill_creation(*request.mutable_create(), context_.node.options,
-                                            *record.mutable_creation()));
-  } else if (request.has_save_experiment()) {
-    const pb::Experiment& experiment = request.save_experiment().experiment();
-    TICKARENA_RETURN_IF_ERROR(check_size("name", experiment.name(), 1, kNameBytesMax));
-    record.set_arena_id(request.save_experiment().arena_id());
-    *record.mutable_saved_experiment() = experiment;
-  } else if (request.has_delete_experiment()) {
-    record.set_arena_id(request.delete_experiment().arena_id());
-    record.set_deleted_experiment_id(request.delete_experiment().experiment_id());
-  } else {
-    record.set_arena_id(request.deletion().arena_id());
-    record.mutable_deletion()->set_deletes_experiments(request.deletion().deletes_experiments());
-  }
+  TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
   const size_t size_bytes = entry.ByteSizeLong();
-  if (proposed_bytes_ + size_bytes > kProposedBytesMax) {
+  if (!proposals_.empty() && proposed_bytes_ + size_bytes > kProposedBytesMax) {
     return make_error(ErrorCode::kOverloaded,
                       "partition_id={} has {} bytes of uncommitted requests", context_.partition_id,
                       proposed_bytes_);
@@ -165,8 +186,12 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
   return {};
 }
 
-void ArenaService::finish_creation(const pb::ArenaRecord& arena) {
-  finish_proposal(inspect_arena(arena));
+void ArenaService::finish_creation(const Result<pb::ArenaDescription>& arena) {
+  finish_proposal(arena.map([&](const pb::ArenaDescription& created) {
+    pb::ArenaResponse response;
+    add_members(get_voter_ids(), *response.mutable_arena() = created);
+    return response;
+  }));
 }
 
 void ArenaService::finish_deletion(ArenaId arena_id, bool has_existed) {
@@ -199,10 +224,14 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
     responder.send(list_arenas(request.list()));
     return;
   }
-  const ArenaId arena_id = get_read_arena_id(request);
+  if (request.has_read_stored_data()) {
+    read_stored_data(request.read_stored_data(), responder);
+    return;
+  }
+  const ArenaId arena_id = get_arena_id(request);
   const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
   if (arena == nullptr) {
-    responder.send(make_arena_not_found_error(arena_id));
+    responder.send(context_.state.make_lookup_error(arena_id));
   } else if (request.has_inspect()) {
     responder.send(inspect_arena(*arena));
   } else if (request.has_list_experiments()) {
@@ -210,7 +239,7 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
     *response.mutable_experiment_list()->mutable_experiments() = arena->experiments();
     responder.send(std::move(response));
   } else {
-    export_history(context_.blobs, *arena, request.export_history(), responder);
+    export_history(request.export_history(), responder);
   }
 }
 
@@ -222,17 +251,29 @@ pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request
   const auto& arenas = context_.state.get_arenas();
   pb::ArenaResponse response;
   pb::ArenaList& list = *response.mutable_list();
-  for (auto position = arenas.upper_bound({request.after_arena_id()}); position != arenas.end();
-       ++position) {
-    if (!request.owner().empty() && position->second.properties().owner() != request.owner()) {
-      continue;
+  auto position = arenas.upper_bound({request.after_arena_id()});
+  const auto has_room = [&] {
+    list.set_has_more(static_cast<uint32_t>(list.arenas_size()) == count_max);
+    return !list.has_more();
+  };
+  const auto add_resident_arenas = [&](ArenaId end_id) {
+    for (; position != arenas.end() && position->first < end_id && !list.has_more(); ++position) {
+      const pb::ArenaRecord& arena = position->second;
+      if ((request.owner().empty() || arena.properties().owner() == request.owner()) &&
+          arena.missing_blob_count() == 0 && has_room()) {
+        describe_arena(arena, voter_ids, *list.add_arenas());
+      }
     }
-    if (static_cast<uint32_t>(list.arenas_size()) == count_max) {
-      list.set_has_more(true);
-      break;
-    }
-    describe_arena(position->second, voter_ids, *list.add_arenas());
-  }
+  };
+  context_.state.get_catalog().visit_arenas(
+      {request.after_arena_id()}, request.owner(), [&](const pb::ArchivedArena& arena) {
+        add_resident_arenas({arena.description().arena_id()});
+        if (has_room()) {
+          add_members(voter_ids, *list.add_arenas() = arena.description());
+        }
+        return !list.has_more();
+      });
+  add_resident_arenas({UINT64_MAX});
   return response;
 }
 
@@ -251,29 +292,21 @@ std::vector<NodeId> ArenaService::get_voter_ids() const {
 void ArenaService::describe_arena(const pb::ArenaRecord& arena,
                                   const std::vector<NodeId>& voter_ids,
                                   pb::ArenaDescription& description) const {
-  description.set_arena_id(arena.arena_id());
-  description.set_name(arena.properties().name());
-  description.set_owner(arena.properties().owner());
-  description.set_engine_version(arena.properties().engine_version());
-  description.set_created_at_unix_s(arena.properties().created_at_unix_s());
-  description.set_committed_tick(get_committed_tick(arena).value);
-  description.set_verified_tick(get_verified_tick(arena).value);
-  description.set_checkpoint_tick(get_checkpoint_tick(arena).value);
-  description.set_leader_node_id(context_.node.network.get_node_id().value);
-  for (const NodeId voter_id : voter_ids) {
-    description.add_member_node_ids(voter_id.value);
-  }
+  description = summarize_arena(arena);
+  add_members(voter_ids, description);
   add_placements(arena, *description.mutable_replicas());
   *description.mutable_fences() = arena.fences();
-  description.set_participant_count(arena.participants_size());
-  description.set_experiment_count(arena.experiments_size());
-  description.set_command_count(arena.command_count());
   if (const auto live = live_arenas_.find({arena.arena_id()}); live != live_arenas_.end()) {
     description.set_state(live->second.get_state());
     description.set_open_session_count(live->second.get_sessions().get_connection_count());
-  } else {
-    description.set_state(arena.is_suspended() ? pb::ARENA_STATE_SUSPENDED
-                                               : pb::ARENA_STATE_HIBERNATED);
+  }
+}
+
+void ArenaService::add_members(const std::vector<NodeId>& voter_ids,
+                               pb::ArenaDescription& description) const {
+  description.set_leader_node_id(context_.node.network.get_node_id().value);
+  for (const NodeId voter_id : voter_ids) {
+    description.add_member_node_ids(voter_id.value);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "proto/arena.pb.h"
+#include "sequencer/arena_archiver.hpp"
 #include "sequencer/leader_context.hpp"
 #include "sequencer/live_arena.hpp"
 
@@ -28,13 +29,13 @@ class ArenaResponder {
 /// for exporting history. Reads are linearizable.
 class ArenaService {
  public:
-  ArenaService(LeaderContext& context, const LiveArenas& live_arenas);
+  ArenaService(LeaderContext& context, const LiveArenas& live_arenas, ArenaArchiver& archiver);
 
-  /// Takes the scene out of `request`.
+  /// Takes large fields out of `request`.
   void handle_request(pb::ArenaRequest& request, const ArenaResponder& responder);
 
   /// These answer the oldest proposed request, since entries are applied in order.
-  void finish_creation(const pb::ArenaRecord& arena);
+  void finish_creation(const Result<pb::ArenaDescription>& arena);
   void finish_deletion(ArenaId arena_id, bool has_existed);
   void finish_experiment_change(const Result<pb::Experiment>& experiment);
   /// Answers all proposed requests, whose outcome is unknown, with `error`.
@@ -54,9 +55,14 @@ class ArenaService {
   [[nodiscard]] std::vector<NodeId> get_voter_ids() const;
   void describe_arena(const pb::ArenaRecord& arena, const std::vector<NodeId>& voter_ids,
                       pb::ArenaDescription& description) const;
+  void add_members(const std::vector<NodeId>& voter_ids, pb::ArenaDescription& description) const;
+  /// These are in history_export.cpp.
+  void export_history(const pb::ExportHistoryRequest& request, const ArenaResponder& responder);
+  void read_stored_data(const pb::ReadStoredDataRequest& request, const ArenaResponder& responder);
 
   LeaderContext& context_;
   const LiveArenas& live_arenas_;
+  ArenaArchiver& archiver_;
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
   Lifetime lifetime_;

@@ -20,11 +20,14 @@ Result<pb::Experiment> save_experiment(pb::ArenaRecord& arena, const pb::Experim
                       "experiment_id={} has the same name, with first_tick={} and last_tick={}",
                       existing->experiment_id(), existing->first_tick(), existing->last_tick());
   }
-  if (experiment.first_tick() == 0 || experiment.first_tick() > experiment.last_tick() ||
+  if (experiment.first_tick() < arena.first_tick() ||
+      experiment.first_tick() > experiment.last_tick() ||
       Tick{experiment.last_tick()} > get_verified_tick(arena)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "first_tick={} and last_tick={} are not a range within 1 to verified_tick={}",
-                      experiment.first_tick(), experiment.last_tick(), get_verified_tick(arena));
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "first_tick={} and last_tick={} are not a range within {} to verified_tick={}",
+        experiment.first_tick(), experiment.last_tick(), arena.first_tick(),
+        get_verified_tick(arena));
   }
   if (arena.experiments_size() >= kExperimentCountMax) {
     return make_error(ErrorCode::kLimitExceeded, "arena_id={} has the maximum of {} experiments",
@@ -53,8 +56,37 @@ Result<pb::Experiment> delete_experiment(pb::ArenaRecord& arena, uint64_t experi
 }  // namespace
 
 Result<pb::Experiment> change_experiments(pb::ArenaRecord& arena, const pb::ControlRecord& record) {
-  return record.has_saved_experiment() ? save_experiment(arena, record.saved_experiment())
-                                       : delete_experiment(arena, record.deleted_experiment_id());
+  return record.has_saved_experiment()
+             ? save_experiment(arena, record.saved_experiment().experiment())
+             : delete_experiment(arena, record.deleted_experiment_id());
+}
+
+const pb::Experiment* find_experiment(const pb::ArenaRecord& arena, uint64_t experiment_id) {
+  for (const pb::Experiment& experiment : arena.experiments()) {
+    if (experiment.experiment_id() == experiment_id) {
+      return &experiment;
+    }
+  }
+  return nullptr;
+}
+
+void drop_unused_segments(pb::ArenaRecord& arena) {
+  auto& first_ticks = *arena.mutable_segment_first_ticks();
+  int kept_count = 0;
+  for (int index = 0; index < first_ticks.size(); ++index) {
+    const uint64_t first_tick = first_ticks[index];
+    // An upper bound if the next segment was dropped earlier.
+    const uint64_t end_tick =
+        index + 1 < first_ticks.size() ? first_ticks[index + 1] : arena.tail().first_tick();
+    const auto overlaps = [&](const pb::Experiment& experiment) {
+      return experiment.first_tick() < end_tick && experiment.last_tick() >= first_tick;
+    };
+    if (end_tick > arena.first_tick() ||
+        std::any_of(arena.experiments().begin(), arena.experiments().end(), overlaps)) {
+      first_ticks[kept_count++] = first_tick;
+    }
+  }
+  first_ticks.Truncate(kept_count);
 }
 
 }  // namespace tickarena

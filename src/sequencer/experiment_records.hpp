@@ -10,7 +10,14 @@ namespace tickarena {
 inline constexpr int kExperimentCountMax = 100;
 
 /// Applies `record`, which saves or deletes an experiment, and returns that experiment. Changes
-/// nothing on failure.
+/// nothing on failure. The caller updates the blobs.
 Result<pb::Experiment> change_experiments(pb::ArenaRecord& arena, const pb::ControlRecord& record);
+
+/// Returns null if `arena` has no such experiment.
+[[nodiscard]] const pb::Experiment* find_experiment(const pb::ArenaRecord& arena,
+                                                    uint64_t experiment_id);
+
+/// Drops the segments that end before the arena's first_tick and that no experiment overlaps.
+void drop_unused_segments(pb::ArenaRecord& arena);
 
 }  // namespace tickarena

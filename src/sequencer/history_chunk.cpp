@@ -69,6 +69,29 @@ Bytes cut_segment(pb::HistoryChunk& chunk) {
   return segment.SerializeAsString();
 }
 
+Result<void> validate_chunk(const pb::HistoryChunk& chunk) {
+  pb::HistoryPage page;
+  bool is_valid = chunk.first_tick() != 0 && chunk.first_tick() <= INT64_MAX &&
+                  chunk.tick_count() <= UINT32_MAX &&
+                  static_cast<uint64_t>(chunk.state_hashes_size()) <= chunk.tick_count() &&
+                  page.ParseFromString(chunk.encoded_ticks()) &&
+                  chunk.command_ticks_size() == page.ticks_size() &&
+                  chunk.command_offsets_size() == page.ticks_size();
+  uint64_t tick_min = chunk.first_tick();
+  for (int index = 0; is_valid && index < page.ticks_size(); ++index) {
+    const uint64_t tick = page.ticks(index).tick();
+    is_valid = tick == chunk.command_ticks(index) && tick >= tick_min &&
+               tick <= get_last_tick(chunk).value &&
+               get_command_offset(chunk, index) < get_command_offset(chunk, index + 1);
+    tick_min = tick + 1;
+  }
+  if (!is_valid) {
+    return make_error(ErrorCode::kMalformed, "the history from first_tick={} is inconsistent",
+                      chunk.first_tick());
+  }
+  return {};
+}
+
 Result<pb::HistoryChunk> parse_segment(ByteView segment) {
   pb::HistoryChunk chunk;
   if (!chunk.ParseFromArray(segment.data(), static_cast<int>(segment.size()))) {

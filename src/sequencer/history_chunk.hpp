@@ -39,6 +39,9 @@ void append_tick(pb::HistoryChunk& chunk, const pb::LoggedTick& tick);
 /// Removes the ticks that have a state hash from `chunk` and returns them as a serialized segment.
 [[nodiscard]] Bytes cut_segment(pb::HistoryChunk& chunk);
 
+/// Checks a chunk that this process did not build. Decodes all its commands.
+Result<void> validate_chunk(const pb::HistoryChunk& chunk);
+
 /// Parses what cut_segment() returned.
 Result<pb::HistoryChunk> parse_segment(ByteView segment);
 

@@ -23,13 +23,16 @@ int count_segments_through(const pb::ArenaRecord& arena, Tick tick) {
                           first_ticks.begin());
 }
 
-void load_base_state(const std::shared_ptr<PartitionBlobs>& blobs, ArenaId arena_id,
-                     std::vector<pb::CheckpointRecord> checkpoints,
+/// Tries `candidates`, pairs of a blob name and a state without data, from the last to the first.
+void load_base_state(const std::shared_ptr<PartitionBlobs>& blobs,
+                     std::vector<std::pair<std::string, pb::BaseState>> candidates,
                      std::function<void(Result<pb::BaseState>)> on_read) {
-  auto state = std::make_shared<pb::BaseState>();
-  if (checkpoints.empty()) {
+  const std::string name = candidates.back().first;
+  const auto state = std::make_shared<pb::BaseState>(candidates.back().second);
+  candidates.pop_back();
+  if (state->tick() == 0) {
     blobs->read(
-        get_scene_name(arena_id),
+        name,
         [state](ByteView scene) -> Result<void> {
           state->set_data(Bytes(scene));
           return {};
@@ -39,19 +42,22 @@ void load_base_state(const std::shared_ptr<PartitionBlobs>& blobs, ArenaId arena
         });
     return;
   }
-  state->set_tick(checkpoints.back().tick());
-  state->set_digest(checkpoints.back().digest());
-  checkpoints.pop_back();
-  blobs->load_checkpoint(get_checkpoint_name(arena_id, {state->tick()}),
-                         [=, on_read = std::move(on_read)](Result<Bytes> data) {
-                           if (!data) {
-                             mark_branch("sequencer.checkpoint_unavailable");
-                             load_base_state(blobs, arena_id, checkpoints, on_read);
-                             return;
-                           }
-                           state->set_data(std::move(*data));
-                           on_read(std::move(*state));
-                         });
+  blobs->read_frame(name, [=, on_read = std::move(on_read)](Result<Bytes> data) {
+    if (data) {
+      state->set_data(std::move(*data));
+      on_read(std::move(*state));
+    } else if (candidates.empty()) {
+      on_read(tl::unexpected(data.error()));
+    } else {
+      mark_branch("sequencer.checkpoint_unavailable");
+      load_base_state(blobs, candidates, on_read);
+    }
+  });
+}
+
+tl::unexpected<Error> make_trimmed_error(ArenaId arena_id, Tick tick) {
+  return make_error(ErrorCode::kNotFound, "the history of arena_id={} does not have tick={}",
+                    arena_id, tick);
 }
 
 /// One thread at a time works on a search: the event loop, or a background read.
@@ -121,7 +127,7 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
                        std::function<void(Result<Bytes>)> on_read) {
   const ArenaId arena_id{arena.arena_id()};
   const bool is_in_tail = request.first_tick.value >= arena.tail().first_tick();
-  if ((request.includes_scene || !is_in_tail) &&
+  if ((!request.state_name.empty() || !is_in_tail) &&
       blobs.get_active_read_count() >= kActiveReadCountMax) {
     on_read(make_error(ErrorCode::kOverloaded, "partition_id={} has {} history reads in progress",
                        get_partition_id(arena_id), kActiveReadCountMax));
@@ -140,17 +146,19 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
                                      on_read = std::move(on_read)](const Result<void>& result) {
     on_read(result.map([&] { return std::move(*page); }));
   };
-  if (request.includes_scene) {
-    finish = [page, arena_id, blobs = blobs.shared_from_this(),
-              finish](const Result<void>& result) {
+  if (!request.state_name.empty()) {
+    finish = [page, request, blobs = blobs.shared_from_this(), finish](const Result<void>& result) {
       if (!result) {
         finish(result);
         return;
       }
       blobs->read(
-          get_scene_name(arena_id),
-          [page](ByteView scene) -> Result<void> {
-            append_wire_field(*page, pb::HistoryPage::kSceneFieldNumber, scene);
+          request.state_name,
+          [page, is_scene = request.first_tick == Tick{1}](ByteView state) -> Result<void> {
+            append_wire_field(*page,
+                              is_scene ? pb::HistoryPage::kSceneFieldNumber
+                                       : pb::HistoryPage::kCheckpointFieldNumber,
+                              state);
             return {};
           },
           finish);
@@ -163,11 +171,20 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
     return;
   }
   const int segment_index = count_segments_through(arena, request.first_tick) - 1;
+  if (segment_index < 0) {
+    finish(make_trimmed_error(arena_id, request.first_tick));
+    return;
+  }
   blobs.read(
       get_segment_name(arena_id, {arena.segment_first_ticks(segment_index)}),
-      [page, request](ByteView segment) {
-        return parse_segment(segment).map([&](const pb::HistoryChunk& chunk) {
+      [page, request, arena_id](ByteView segment) {
+        return parse_segment(segment).and_then([&](const pb::HistoryChunk& chunk) -> Result<void> {
+          if (request.first_tick.value < chunk.first_tick() ||
+              request.first_tick > get_last_tick(chunk)) {
+            return make_trimmed_error(arena_id, request.first_tick);
+          }
           append_page_ticks(chunk, request.first_tick, request.last_tick, *page);
+          return {};
         });
       },
       finish);
@@ -175,14 +192,24 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
 
 void read_base_state(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Tick last_tick,
                      std::function<void(Result<pb::BaseState>)> on_read) {
-  std::vector<pb::CheckpointRecord> checkpoints;
-  for (const pb::CheckpointRecord& checkpoint : arena.checkpoints()) {
+  const ArenaId arena_id{arena.arena_id()};
+  std::vector<std::pair<std::string, pb::BaseState>> candidates(1);
+  candidates[0].first = get_start_name(arena_id, {arena.first_tick()});
+  candidates[0].second.set_tick(arena.first_tick() - 1);
+  candidates[0].second.set_digest(arena.start_digest());
+  const auto add_candidate = [&](const pb::CheckpointRecord& checkpoint) {
     if (checkpoint.tick() <= last_tick.value) {
-      checkpoints.push_back(checkpoint);
+      auto& [name, state] = candidates.emplace_back();
+      name = get_checkpoint_name(arena_id, {checkpoint.tick()});
+      state.set_tick(checkpoint.tick());
+      state.set_digest(checkpoint.digest());
     }
+  };
+  if (!arena.kept_checkpoints().empty()) {
+    add_candidate(*arena.kept_checkpoints().rbegin());
   }
-  load_base_state(blobs.shared_from_this(), {arena.arena_id()}, std::move(checkpoints),
-                  std::move(on_read));
+  std::for_each(arena.checkpoints().begin(), arena.checkpoints().end(), add_candidate);
+  load_base_state(blobs.shared_from_this(), std::move(candidates), std::move(on_read));
 }
 
 void search_outcomes(PartitionBlobs& blobs, const pb::ArenaRecord& arena, const OutcomeQuery& query,

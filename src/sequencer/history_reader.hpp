@@ -17,7 +17,8 @@ struct PageRequest {
   Tick first_tick;
   /// The page may end earlier.
   Tick last_tick;
-  bool includes_scene = false;
+  /// The blob with the state before first_tick, to be included in the page; empty for none.
+  std::string state_name;
 };
 
 /// Produces a serialized HistoryPage. A page within the tail is produced inline; all other work
@@ -25,7 +26,8 @@ struct PageRequest {
 void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, PageRequest request,
                        std::function<void(Result<Bytes>)> on_read);
 
-/// Produces the newest readable checkpoint at or before `last_tick`, or else the scene.
+/// Produces the newest readable checkpoint at or before `last_tick`, or else the state with
+/// which the history begins.
 void read_base_state(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Tick last_tick,
                      std::function<void(Result<pb::BaseState>)> on_read);
 

@@ -30,7 +30,8 @@ Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_
       blob_store_(blob_store),
       partition_id_(partition_id),
       blobs_(std::make_shared<PartitionBlobs>(node.environment, blob_store, partition_id)),
-      state_(partition_id, *blobs_) {}
+      state_(partition_id, *blobs_),
+      auditor_(std::in_place, state_, *blobs_, blob_store, partition_id) {}
 
 void Partition::apply_entry(const CommittedEntry& entry) {
   pb::SequencerEntry& parsed = node_.parsed_entry;
@@ -96,13 +97,13 @@ void Partition::finish_snapshot(std::vector<Bytes> pieces, SnapshotCallback call
 
 Result<void> Partition::load_snapshot(ByteView snapshot) {
   TICKARENA_ASSERT(leader_ == nullptr);
-  may_have_orphaned_blobs_ = true;
+  auditor_.emplace(state_, *blobs_, blob_store_, partition_id_);
   snapshot_lifetime_ = {};
   return state_.load_snapshot(snapshot);
 }
 
 bool Partition::is_backfilled() const {
-  return blob_store_.get_missing_count(partition_id_) == 0;
+  return auditor_->is_complete() && blob_store_.get_missing_count(partition_id_) == 0;
 }
 
 void Partition::maintain_blobs() {
@@ -115,12 +116,11 @@ void Partition::maintain_blobs() {
   peer_ids.insert(peer_ids.end(), status->learner_ids.begin(), status->learner_ids.end());
   blob_store_.set_peers(partition_id_, std::move(peer_ids));
 
-  const bool is_current = status->is_healthy && status->leader_id &&
-                          status->applied_index == status->commit_index &&
-                          status->applied_index > status->snapshot_index && blobs_->is_idle();
-  if (may_have_orphaned_blobs_ && is_current) {
-    may_have_orphaned_blobs_ = false;
-    blob_store_.remove_unrequired(partition_id_);
+  auditor_->continue_audit(status->is_healthy && status->leader_id &&
+                           status->applied_index == status->commit_index &&
+                           status->applied_index > status->snapshot_index);
+  if (leader_ != nullptr) {
+    leader_->get_archiver().sweep_arenas();
   }
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cluster/cluster_client.hpp"
 #include "consensus/state_machine.hpp"
+#include "sequencer/blob_auditor.hpp"
 #include "sequencer/leader_context.hpp"
 #include "sequencer/partition_leader.hpp"
 #include "storage/blob_store.hpp"
@@ -25,8 +27,7 @@ class Partition final : public StateMachine {
   Result<void> load_snapshot(ByteView snapshot) override;
   [[nodiscard]] bool is_backfilled() const override;
 
-  /// Repeats failed writes, tells the blob store its peers, and deletes blobs whose deletion this
-  /// member missed.
+  /// Repeats failed writes, tells the blob store its peers, and continues the audit and archival.
   void maintain_blobs();
   /// Deletes all stored data. Destruction must follow.
   void remove_data();
@@ -47,8 +48,8 @@ class Partition final : public StateMachine {
   std::shared_ptr<PartitionBlobs> blobs_;
   PartitionState state_;
   std::unique_ptr<PartitionLeader> leader_;
-  /// True after a start or a snapshot, either of which may skip the entry that deleted a blob.
-  bool may_have_orphaned_blobs_ = true;
+  /// Replaced when a snapshot is loaded.
+  std::optional<BlobAuditor> auditor_;
   /// Replaced to abandon the snapshot in progress.
   Lifetime snapshot_lifetime_;
 };

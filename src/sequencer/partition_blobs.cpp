@@ -15,40 +15,20 @@ constexpr Duration kCompressionDelay = 1s;
 /// Per call, which bounds the work while the disk stays full.
 constexpr int kRetryCountMax = 16;
 
-template <typename Visitor>
-void visit_blobs(const pb::ArenaRecord& arena, Visitor visit) {
-  const ArenaId arena_id{arena.arena_id()};
-  visit(get_scene_name(arena_id), BlobKind::kIrreplaceable);
-  for (const uint64_t first_tick : arena.segment_first_ticks()) {
-    visit(get_segment_name(arena_id, {first_tick}), BlobKind::kIrreplaceable);
-  }
-  for (const pb::CheckpointRecord& checkpoint : arena.checkpoints()) {
-    visit(get_checkpoint_name(arena_id, {checkpoint.tick()}), BlobKind::kRecomputable);
-  }
-}
-
 }  // namespace
-
-std::string get_scene_name(ArenaId arena_id) {
-  return fmt::format("{}.scene", arena_id);
-}
-
-std::string get_segment_name(ArenaId arena_id, Tick first_tick) {
-  return fmt::format("{}.history.{}", arena_id, first_tick);
-}
-
-std::string get_checkpoint_name(ArenaId arena_id, Tick tick) {
-  return fmt::format("{}.checkpoint.{}", arena_id, tick);
-}
 
 PartitionBlobs::PartitionBlobs(Environment& environment, BlobStore& store, PartitionId partition_id)
     : environment_(environment), store_(store), partition_id_(partition_id) {}
 
 void PartitionBlobs::write(const std::string& name, Bytes content) {
-  Write& write = writes_[name];
-  write.number = ++last_write_number_;
-  write.content = std::make_shared<const Bytes>(std::move(content));
-  start_write(name, write);
+  start_write(name, writes_[name] = {.number = ++last_write_number_,
+                                     .content = std::make_shared<const Bytes>(std::move(content))});
+}
+
+void PartitionBlobs::write_frame(const std::string& name, Bytes frame) {
+  start_write(name, writes_[name] = {.number = ++last_write_number_,
+                                     .content = std::make_shared<const Bytes>(std::move(frame)),
+                                     .is_frame = true});
 }
 
 void PartitionBlobs::start_write(const std::string& name, Write& write) {
@@ -56,7 +36,7 @@ void PartitionBlobs::start_write(const std::string& name, Write& write) {
   auto frame = std::make_shared<Bytes>();
   environment_.run_task(
       TaskQueue::kBackground, environment_.get_time() + kCompressionDelay,
-      [frame, content = write.content] { *frame = compress_blob(*content); },
+      [frame, write] { *frame = write.is_frame ? *write.content : compress_blob(*write.content); },
       [self = shared_from_this(), frame, name, number = write.number] {
         if (!self->is_writing(name, number)) {
           return;
@@ -65,7 +45,7 @@ void PartitionBlobs::start_write(const std::string& name, Write& write) {
                            [self, name, number](const Result<void>& result) {
                              self->finish_write(name, number, result);
                            });
-        self->store_.require(self->partition_id_, name, BlobKind::kIrreplaceable);
+        self->store_.require(self->partition_id_, name);
       });
 }
 
@@ -123,9 +103,12 @@ void PartitionBlobs::notify_if_durable() {
 
 void PartitionBlobs::read(const std::string& name, Consumer consume, Callback on_finished) {
   if (const auto write = writes_.find(name); write != writes_.end()) {
-    run_read_task([content = write->second.content,
-                   consume = std::move(consume)] { return consume(*content); },
-                  std::move(on_finished));
+    run_read_task(
+        [write = write->second, consume = std::move(consume)] {
+          return write.is_frame ? decompress_blob(*write.content).and_then(consume)
+                                : consume(*write.content);
+        },
+        std::move(on_finished));
     return;
   }
   ++active_read_count_;
@@ -141,6 +124,37 @@ void PartitionBlobs::read(const std::string& name, Consumer consume, Callback on
               });
 }
 
+void PartitionBlobs::read_frame(const std::string& name,
+                                std::function<void(Result<Bytes>)> on_read) {
+  const auto position = writes_.find(name);
+  if (position == writes_.end()) {
+    store_.load(partition_id_, name, std::move(on_read));
+    return;
+  }
+  const auto frame = std::make_shared<Bytes>();
+  run_read_task(
+      [frame, write = position->second] {
+        *frame = write.is_frame ? *write.content : compress_blob(*write.content);
+        return Result<void>();
+      },
+      [frame, on_read = std::move(on_read)](const auto& /*result*/) {
+        on_read(std::move(*frame));
+      });
+}
+
+void PartitionBlobs::read_record(ArenaId arena_id, uint64_t archival_count,
+                                 std::function<void(Result<pb::ArenaRecord>)> on_read) {
+  const auto arena = std::make_shared<pb::ArenaRecord>();
+  read(
+      get_record_name(arena_id, archival_count),
+      [arena](ByteView content) {
+        return parse_arena_record(content).map([&](auto parsed) { *arena = std::move(parsed); });
+      },
+      [arena, on_read = std::move(on_read)](const Result<void>& result) {
+        on_read(result.map([&] { return std::move(*arena); }));
+      });
+}
+
 void PartitionBlobs::run_read_task(std::function<Result<void>()> work, Callback on_finished) {
   ++active_read_count_;
   auto result = std::make_shared<Result<void>>();
@@ -154,19 +168,18 @@ void PartitionBlobs::run_read_task(std::function<Result<void>()> work, Callback 
 }
 
 void PartitionBlobs::store_checkpoint(const std::string& name, ByteView data, Callback on_stored) {
+  unlogged_checkpoints_.insert(name);
   store_.store(partition_id_, name, data, std::move(on_stored));
 }
 
-void PartitionBlobs::require_checkpoint(const std::string& name) {
-  store_.require(partition_id_, name, BlobKind::kRecomputable);
-}
-
-void PartitionBlobs::load_checkpoint(const std::string& name,
-                                     std::function<void(Result<Bytes>)> on_loaded) {
-  store_.load(partition_id_, name, std::move(on_loaded));
+void PartitionBlobs::require(const std::string& name) {
+  if (unlogged_checkpoints_.erase(name) == 0 && !writes_.contains(name)) {
+    store_.require(partition_id_, name);
+  }
 }
 
 void PartitionBlobs::remove(const std::string& name) {
+  unlogged_checkpoints_.erase(name);
   store_.remove(partition_id_, name);
   if (writes_.erase(name) != 0) {
     // Posted, because the caller may be applying an entry for the LogHost that waits.
@@ -174,20 +187,18 @@ void PartitionBlobs::remove(const std::string& name) {
   }
 }
 
-void PartitionBlobs::remove_arena(const pb::ArenaRecord& arena) {
-  visit_blobs(arena, [this](const std::string& name, BlobKind /*kind*/) { remove(name); });
+void PartitionBlobs::remove_orphan(const std::string& name) {
+  if (!unlogged_checkpoints_.contains(name)) {
+    mark_branch("sequencer.orphan_removed");
+    remove(name);
+  }
 }
 
 void PartitionBlobs::reset() {
   writes_.clear();
+  unlogged_checkpoints_.clear();
   on_durable_ = nullptr;
   store_.clear_requirements(partition_id_);
-}
-
-void PartitionBlobs::require_arena(const pb::ArenaRecord& arena) {
-  visit_blobs(arena, [this](const std::string& name, BlobKind kind) {
-    store_.require(partition_id_, name, kind);
-  });
 }
 
 }  // namespace tickarena

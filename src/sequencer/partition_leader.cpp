@@ -107,6 +107,14 @@ void PartitionLeader::finish_entry() {
 
 void PartitionLeader::open_session(NodeId gateway_id, const pb::OpenSession& request) {
   context_.node.connections.add(gateway_id, request);
+  if (const ArenaId arena_id{request.arena_id()};
+      archiver_.use_arena(arena_id) ||
+      !archiver_.defer_request(arena_id, [=, this] { propose_opening(gateway_id, request); })) {
+    propose_opening(gateway_id, request);
+  }
+}
+
+void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& request) {
   pb::SessionOpening& opening =
       *context_.add_record({request.arena_id()}).mutable_session_opening();
   opening.set_gateway_node_id(gateway_id.value);
@@ -117,7 +125,35 @@ void PartitionLeader::open_session(NodeId gateway_id, const pb::OpenSession& req
   opening.set_is_teacher(request.is_teacher());
 }
 
+bool PartitionLeader::defer_watch(NodeId router_id, ArenaId arena_id) {
+  if (archiver_.use_arena(arena_id)) {
+    return false;
+  }
+  deferred_watches_.emplace(router_id, arena_id);
+  const bool is_deferred = archiver_.defer_request(arena_id, [=, this] {
+    if (deferred_watches_.erase({router_id, arena_id}) != 0 &&
+        context_.node.network.is_connected(router_id)) {
+      watch_arena(router_id, arena_id);
+    }
+  });
+  if (!is_deferred) {
+    // A router repeats its watches on a new link.
+    context_.node.network.reset_link(router_id);
+  }
+  return true;
+}
+
+void PartitionLeader::unwatch_arena(NodeId router_id, ArenaId arena_id) {
+  deferred_watches_.erase({router_id, arena_id});
+  if (LiveArena* arena = find_live_arena(arena_id)) {
+    arena->remove_watcher(router_id);
+  }
+}
+
 void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
+  if (defer_watch(router_id, arena_id)) {
+    return;
+  }
   if (const pb::ArenaRecord* arena = context_.state.find_arena(arena_id)) {
     wake_arena(*arena).add_watcher(router_id);
     return;
@@ -126,7 +162,8 @@ void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
   context_.node.log_host.confirm_leadership(
       context_.partition_id,
       [this, token = lifetime_.get_token(), router_id, arena_id](const Result<void>& confirmed) {
-        if (!confirmed || token.expired() || !context_.node.network.is_connected(router_id)) {
+        if (!confirmed || token.expired() || !context_.node.network.is_connected(router_id) ||
+            defer_watch(router_id, arena_id)) {
           return;
         }
         if (const pb::ArenaRecord* arena = context_.state.find_arena(arena_id)) {
@@ -173,13 +210,14 @@ pb::PartitionLoad PartitionLeader::measure_load(Instant now) {
   const Duration interval = std::max(now - std::exchange(load_measured_at_, now), kTickPeriod);
   pb::PartitionLoad load;
   load.set_partition_id(context_.partition_id.value);
-  load.set_arena_count(context_.state.get_arenas().size());
+  load.set_arena_count(context_.state.get_arenas().size() +
+                       context_.state.get_catalog().get_size());
   load.set_live_arena_count(live_arenas_.size());
   load.set_commands_per_s(std::exchange(saved_command_count_, 0) * 1s / interval);
   return load;
 }
 
-void PartitionLeader::on_arena_created(const pb::ArenaRecord& arena) {
+void PartitionLeader::on_arena_created(const Result<pb::ArenaDescription>& arena) {
   arena_service_.finish_creation(arena);
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "proto/cluster.pb.h"
+#include "sequencer/arena_archiver.hpp"
 #include "sequencer/arena_service.hpp"
 #include "sequencer/leader_context.hpp"
 #include "sequencer/live_arena.hpp"
@@ -30,6 +32,7 @@ class PartitionLeader final : public StateObserver {
 
   void open_session(NodeId gateway_id, const pb::OpenSession& request);
   void watch_arena(NodeId router_id, ArenaId arena_id);
+  void unwatch_arena(NodeId router_id, ArenaId arena_id);
   void answer_participant_lookup(NodeId router_id, const pb::ParticipantLookup& lookup);
   /// Sends a complete assignment update to each connected simulator that lacks one.
   void synchronize_simulators();
@@ -37,12 +40,14 @@ class PartitionLeader final : public StateObserver {
 
   [[nodiscard]] LiveArena* find_live_arena(ArenaId arena_id);
   [[nodiscard]] ArenaService& get_arena_service() { return arena_service_; }
+  [[nodiscard]] ArenaArchiver& get_archiver() { return archiver_; }
   [[nodiscard]] Term get_term() const { return context_.term; }
   /// The command rate is the mean since the previous call.
   [[nodiscard]] pb::PartitionLoad measure_load(Instant now);
 
  private:
-  void on_arena_created(const pb::ArenaRecord& arena) override;
+  void on_arena_created(const Result<pb::ArenaDescription>& arena) override;
+  void on_arena_moved(ArenaId arena_id) override { archiver_.finish_change(arena_id); }
   void on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) override;
   void on_experiment_changed(const Result<pb::Experiment>& experiment) override;
   void on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
@@ -55,13 +60,19 @@ class PartitionLeader final : public StateObserver {
   void on_tick_committed(const pb::ArenaRecord& arena, const pb::LoggedTick& tick) override;
 
   LiveArena& wake_arena(const pb::ArenaRecord& arena);
+  void propose_opening(NodeId gateway_id, const pb::OpenSession& request);
+  /// Returns true if the watch has to wait until the arena is loaded.
+  bool defer_watch(NodeId router_id, ArenaId arena_id);
   void build_entry(Instant now);
   void propose_entry();
 
   LeaderContext context_;
   LiveArenas live_arenas_;
   ReplicaFeed feed_{context_};
-  ArenaService arena_service_{context_, live_arenas_};
+  ArenaArchiver archiver_{context_, live_arenas_};
+  ArenaService arena_service_{context_, live_arenas_, archiver_};
+  /// The watches that wait for their arena to be loaded.
+  std::set<std::pair<NodeId, ArenaId>> deferred_watches_;
 
   Instant deadline_;
   pb::SequencerEntry entry_;

@@ -14,12 +14,10 @@ namespace {
 
 /// The older one serves if the newer one is lost before it reaches the other members.
 constexpr int kCheckpointCountMax = 2;
+/// One in this many older checkpoints is kept, which bounds the replay to any tick.
+constexpr uint64_t kKeptCheckpointInterval = 8;
 /// A further fence replaces the oldest one.
 constexpr int kFenceCountMax = 8;
-
-std::pair<std::string, std::string> get_creation_key(const pb::ArenaProperties& properties) {
-  return {properties.owner(), properties.idempotency_key()};
-}
 
 void change_replicas(pb::ArenaRecord& arena, const pb::ReplicaChange& change) {
   auto& replicas = *arena.mutable_replicas();
@@ -81,7 +79,14 @@ PartitionState::PartitionState(PartitionId partition_id, PartitionBlobs& blobs)
 
 const pb::ArenaRecord* PartitionState::find_arena(ArenaId arena_id) const {
   const auto arena = arenas_.find(arena_id);
-  return arena == arenas_.end() ? nullptr : &arena->second;
+  return arena == arenas_.end() || arena->second.missing_blob_count() != 0 ? nullptr
+                                                                           : &arena->second;
+}
+
+tl::unexpected<Error> PartitionState::make_lookup_error(ArenaId arena_id) const {
+  return catalog_.contains(arena_id)
+             ? make_error(ErrorCode::kUnavailable, "arena_id={} is not loaded yet", arena_id)
+             : make_arena_not_found_error(arena_id);
 }
 
 pb::ArenaRecord* PartitionState::find_arena_to_change(ArenaId arena_id) {
@@ -112,27 +117,32 @@ void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* obser
 }
 
 void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* observer) {
+  if (apply_lifecycle_record(record, observer)) {
+    return;
+  }
   const ArenaId arena_id{record.arena_id()};
-  pb::ArenaRecord* arena = find_arena_to_change(arena_id);
+  pb::ArenaRecord* arena =
+      find_arena(arena_id) != nullptr ? find_arena_to_change(arena_id) : nullptr;
+  if (arena != nullptr) {
+    arena->set_change_count(arena->change_count() + 1);
+  }
 
-  if (record.has_creation()) {
-    const pb::ArenaRecord& created_arena = create_arena(*record.mutable_creation());
-    if (observer != nullptr) {
-      observer->on_arena_created(created_arena);
+  if (record.has_history_trim()) {
+    if (arena != nullptr) {
+      trim_history(*arena, *record.mutable_history_trim());
     }
   } else if (record.has_deletion()) {
     apply_deletion(arena, record, observer);
   } else if (record.has_saved_experiment() || record.has_deleted_experiment_id()) {
-    const Result<pb::Experiment> experiment = arena != nullptr
-                                                  ? change_experiments(*arena, record)
-                                                  : make_arena_not_found_error(arena_id);
+    const Result<pb::Experiment> experiment =
+        arena != nullptr ? apply_experiment_change(*arena, record) : make_lookup_error(arena_id);
     if (observer != nullptr) {
       observer->on_experiment_changed(experiment);
     }
   } else if (record.has_session_opening()) {
     const Result<ParticipantId> participant_id =
         arena != nullptr ? open_session(*arena, record.session_opening())
-                         : make_arena_not_found_error(arena_id);
+                         : make_lookup_error(arena_id);
     if (observer != nullptr) {
       observer->on_session_opened(arena_id, record.session_opening(), participant_id);
     }
@@ -159,6 +169,12 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
 
 void PartitionState::apply_deletion(pb::ArenaRecord* arena, const pb::ControlRecord& record,
                                     StateObserver* observer) {
+  if (const ArenaId arena_id{record.arena_id()}; catalog_.contains(arena_id)) {
+    if (observer != nullptr) {
+      observer->on_experiment_changed(make_lookup_error(arena_id));
+    }
+    return;
+  }
   // Decided here, not when proposed, because a save may precede the deletion in the log.
   if (arena != nullptr && !arena->experiments().empty() &&
       !record.deletion().deletes_experiments()) {
@@ -179,30 +195,22 @@ void PartitionState::apply_deletion(pb::ArenaRecord* arena, const pb::ControlRec
   }
 }
 
-const pb::ArenaRecord& PartitionState::create_arena(pb::ArenaCreation& creation) {
-  const auto [position, is_new] =
-      created_arenas_.try_emplace(get_creation_key(creation.properties()));
-  if (!is_new) {
-    mark_branch("sequencer.duplicate_creation");
-    return arenas_.at(position->second);
+Result<pb::Experiment> PartitionState::apply_experiment_change(pb::ArenaRecord& arena,
+                                                               pb::ControlRecord& record) {
+  if (record.has_deleted_experiment_id()) {
+    const std::vector<std::string> previous_names = list_arena_blobs(arena);
+    Result<pb::Experiment> experiment = change_experiments(arena, record);
+    drop_unused_segments(arena);
+    remove_unused_blobs(arena, previous_names);
+    return experiment;
   }
-  const ArenaId arena_id = make_arena_id(partition_id_, ++last_serial_number_);
-  position->second = arena_id;
-  pb::ArenaRecord& arena = arenas_[arena_id];
-  arena.set_arena_id(arena_id.value);
-  *arena.mutable_properties() = creation.properties();
-  arena.mutable_tail()->set_first_tick(1);
-  blobs_.write(get_scene_name(arena_id), std::move(*creation.mutable_scene()));
-  return arena;
-}
-
-void PartitionState::delete_arena(pb::ArenaRecord& arena) {
-  if (snapshot_writer_) {
-    snapshot_writer_->preserve_tail(arena);
+  const std::vector<Tick> start_ticks = get_start_ticks(arena);
+  Result<pb::Experiment> experiment = change_experiments(arena, record);
+  if (experiment && !std::ranges::binary_search(start_ticks, Tick{experiment->first_tick()})) {
+    blobs_.write_frame(get_start_name({arena.arena_id()}, {experiment->first_tick()}),
+                       std::move(*record.mutable_saved_experiment()->mutable_start_frame()));
   }
-  blobs_.remove_arena(arena);
-  created_arenas_.erase(get_creation_key(arena.properties()));
-  arenas_.erase(ArenaId{arena.arena_id()});
+  return experiment;
 }
 
 void PartitionState::add_checkpoint(pb::ArenaRecord& arena,
@@ -210,11 +218,16 @@ void PartitionState::add_checkpoint(pb::ArenaRecord& arena,
   const ArenaId arena_id{arena.arena_id()};
   TICKARENA_ASSERT(Tick{checkpoint.tick()} > get_checkpoint_tick(arena));
   if (arena.checkpoints_size() == kCheckpointCountMax) {
-    blobs_.remove(get_checkpoint_name(arena_id, {arena.checkpoints(0).tick()}));
+    if ((arena.checkpoint_count() + 1 - kCheckpointCountMax) % kKeptCheckpointInterval == 0) {
+      *arena.add_kept_checkpoints() = arena.checkpoints(0);
+    } else {
+      blobs_.remove(get_checkpoint_name(arena_id, {arena.checkpoints(0).tick()}));
+    }
     arena.mutable_checkpoints()->DeleteSubrange(0, 1);
   }
   *arena.add_checkpoints() = checkpoint;
-  blobs_.require_checkpoint(get_checkpoint_name(arena_id, {checkpoint.tick()}));
+  arena.set_checkpoint_count(arena.checkpoint_count() + 1);
+  blobs_.require(get_checkpoint_name(arena_id, {checkpoint.tick()}));
 }
 
 void PartitionState::stop_arena(pb::ArenaRecord& arena) {
@@ -304,7 +317,8 @@ void PartitionState::begin_snapshot() {
   pb::SequencerSnapshot header;
   header.set_format_version(kPartitionFormatVersion);
   header.set_last_serial_number(last_serial_number_);
-  snapshot_writer_.emplace(arenas_, header);
+  header.set_reserved_serial_number(reserved_serial_number_);
+  snapshot_writer_.emplace(arenas_, header, catalog_.share_pages());
 }
 
 std::optional<std::vector<Bytes>> PartitionState::continue_snapshot() {
@@ -327,16 +341,20 @@ Result<void> PartitionState::load_snapshot(ByteView snapshot) {
                       "snapshot of partition_id={} has format_version={}, expected {}",
                       partition_id_, parsed.format_version(), kPartitionFormatVersion);
   }
+  std::optional<ArenaCatalog> catalog = ArenaCatalog::load(parsed.archived_arenas());
+  if (!catalog) {
+    return make_error(ErrorCode::kCorruptData,
+                      "an archived arena of partition_id={} does not parse", partition_id_);
+  }
+  catalog_ = std::move(*catalog);
   last_serial_number_ = parsed.last_serial_number();
+  reserved_serial_number_ = parsed.reserved_serial_number();
   snapshot_writer_.reset();
   arenas_.clear();
   created_arenas_.clear();
   blobs_.reset();
   for (pb::ArenaRecord& arena : *parsed.mutable_arenas()) {
-    const ArenaId arena_id{arena.arena_id()};
-    created_arenas_.emplace(get_creation_key(arena.properties()), arena_id);
-    blobs_.require_arena(arena);
-    arenas_.emplace_hint(arenas_.end(), arena_id, std::move(arena));
+    insert_arena(std::move(arena));
   }
   return {};
 }

@@ -10,13 +10,11 @@
 #include "base/error.hpp"
 #include "base/ids.hpp"
 #include "proto/partition.pb.h"
+#include "sequencer/arena_catalog.hpp"
 #include "sequencer/partition_blobs.hpp"
 #include "sequencer/snapshot_writer.hpp"
 
 namespace tickarena {
-
-/// The format of SequencerEntry and SequencerSnapshot.
-inline constexpr uint32_t kPartitionFormatVersion = 1;
 
 using ProposedCommands = google::protobuf::RepeatedPtrField<pb::ProposedCommand>;
 using ReplicaRecords = google::protobuf::RepeatedPtrField<pb::ReplicaRecord>;
@@ -26,8 +24,11 @@ class StateObserver {
  public:
   virtual ~StateObserver() = default;
 
-  /// `arena` was created, or existed with the same idempotency key.
-  virtual void on_arena_created(const pb::ArenaRecord& arena) = 0;
+  /// The arena was created, restored or given a blob, or existed with the same idempotency key.
+  /// The description is empty for a reservation of ids.
+  virtual void on_arena_created(const Result<pb::ArenaDescription>& arena) = 0;
+  /// Follows an archival or a load, whether or not it had an effect.
+  virtual void on_arena_moved(ArenaId arena_id) = 0;
   /// Precedes the deletion. `arena` is null if it does not exist.
   virtual void on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) = 0;
   /// Follows the saving or deletion of an experiment. Also reports, as an error, an arena deletion
@@ -60,21 +61,28 @@ class PartitionState {
   /// Abandons a snapshot in progress. Changes nothing on failure.
   Result<void> load_snapshot(ByteView snapshot);
 
-  /// The address of a record is stable until the arena is deleted or a snapshot is loaded.
+  /// Returns null if the arena does not exist, is archived, or waits for the blobs of a restore.
+  /// The address is stable until the arena is deleted or archived, or a snapshot is loaded.
   [[nodiscard]] const pb::ArenaRecord* find_arena(ArenaId arena_id) const;
+  /// Returns the error for an arena that find_arena() does not find.
+  [[nodiscard]] tl::unexpected<Error> make_lookup_error(ArenaId arena_id) const;
+  /// Returns the arenas that are not archived.
   [[nodiscard]] const ArenaRecords& get_arenas() const { return arenas_; }
+  [[nodiscard]] const ArenaCatalog& get_catalog() const { return catalog_; }
 
  private:
   /// Owner and idempotency key.
   using CreationKey = std::pair<std::string, std::string>;
 
-  /// The only way to a mutable record. Returns null if the arena does not exist.
+  [[nodiscard]] static CreationKey get_creation_key(const pb::ArenaProperties& properties) {
+    return {properties.owner(), properties.idempotency_key()};
+  }
+  /// The only way to a mutable record. Returns null if the arena does not exist or is archived.
   pb::ArenaRecord* find_arena_to_change(ArenaId arena_id);
   void apply_record(pb::ControlRecord& record, StateObserver* observer);
   void apply_deletion(pb::ArenaRecord* arena, const pb::ControlRecord& record,
                       StateObserver* observer);
-  const pb::ArenaRecord& create_arena(pb::ArenaCreation& creation);
-  void delete_arena(pb::ArenaRecord& arena);
+  Result<pb::Experiment> apply_experiment_change(pb::ArenaRecord& arena, pb::ControlRecord& record);
   void add_checkpoint(pb::ArenaRecord& arena, const pb::CheckpointRecord& checkpoint);
   void stop_arena(pb::ArenaRecord& arena);
 
@@ -84,10 +92,31 @@ class PartitionState {
                     StateObserver* observer);
   void write_segment(pb::ArenaRecord& arena);
 
+  /// These are in arena_lifecycle.cpp. The first returns false for a record of another kind.
+  bool apply_lifecycle_record(pb::ControlRecord& record, StateObserver* observer);
+  pb::ArenaDescription create_arena(pb::ArenaCreation& creation);
+  pb::ArenaDescription restore_arena(pb::ArenaRecord& arena);
+  Result<pb::ArenaDescription> add_uploaded_blob(pb::UploadBlobRequest& upload);
+  [[nodiscard]] std::optional<pb::ArenaDescription> find_creation(
+      const pb::ArenaProperties& properties) const;
+  ArenaId allocate_arena_id(ArenaId preferred_id);
+  pb::ArenaRecord& insert_arena(pb::ArenaRecord arena);
+  void erase_arena(pb::ArenaRecord& arena);
+  void delete_arena(pb::ArenaRecord& arena);
+  void archive_arena(ArenaId arena_id, const pb::ArenaArchival& archival);
+  void load_arena(pb::ArenaRecord& arena);
+  void trim_history(pb::ArenaRecord& arena, pb::HistoryTrim& trim);
+  /// Removes those of `previous_names` that `arena` no longer refers to.
+  void remove_unused_blobs(const pb::ArenaRecord& arena,
+                           const std::vector<std::string>& previous_names);
+
   PartitionId partition_id_;
   PartitionBlobs& blobs_;
   uint64_t last_serial_number_ = 0;
+  uint64_t reserved_serial_number_ = 0;
   ArenaRecords arenas_;
+  ArenaCatalog catalog_;
+  /// Of the arenas that are not archived.
   std::map<CreationKey, ArenaId> created_arenas_;
   std::optional<SnapshotWriter> snapshot_writer_;
   /// The tick that apply_update() is building. A member, so that its memory is reused.

@@ -237,8 +237,8 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
   void handle_watch_request(NodeId router_id, const pb::WatchRequest& request) {
     for (const uint64_t arena_id : request.unwatched_arena_ids()) {
-      if (LiveArena* arena = find_live_arena({arena_id})) {
-        arena->remove_watcher(router_id);
+      if (PartitionLeader* leader = find_leader(get_partition_id({arena_id}))) {
+        leader->unwatch_arena(router_id, {arena_id});
       }
     }
     for (const uint64_t arena_id : request.watched_arena_ids()) {

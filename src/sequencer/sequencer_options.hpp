@@ -17,6 +17,12 @@ struct SequencerOptions {
   uint32_t checkpoint_interval_ticks = 120 * kTicksPerSecond;
   /// An unused, idle arena hibernates after between one and two times this many ticks.
   uint32_t hibernation_delay_ticks = 5 * kTicksPerSecond;
+  /// A stopped arena that gets no request for this long leaves memory.
+  Duration archival_delay = 60s;
+  /// The retention settings of docs/operations.md; 0 keeps everything. They bound disk use, and are
+  /// off because they delete users' data. See journal/stored-arenas.md.
+  std::chrono::seconds arena_retention{};
+  uint64_t history_retention_ticks = 0;
 };
 
 }  // namespace tickarena

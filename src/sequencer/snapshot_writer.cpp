@@ -12,10 +12,16 @@ constexpr int kSliceArenaCountMax = 32;
 
 }  // namespace
 
-SnapshotWriter::SnapshotWriter(ArenaRecords& arenas, const pb::SequencerSnapshot& header)
+SnapshotWriter::SnapshotWriter(ArenaRecords& arenas, const pb::SequencerSnapshot& header,
+                               std::vector<std::shared_ptr<const Bytes>> catalog_pages)
     : arenas_(arenas),
       last_arena_id_(arenas.empty() ? ArenaId{} : arenas.rbegin()->first),
+      catalog_pages_(std::move(catalog_pages)),
       pieces_{header.SerializeAsString()} {}
+
+void SnapshotWriter::exclude_arena(ArenaId arena_id) {
+  captures_[arena_id].is_written = true;
+}
 
 SnapshotWriter::Capture* SnapshotWriter::capture_arena(pb::ArenaRecord& arena) {
   const ArenaId arena_id{arena.arena_id()};
@@ -50,6 +56,9 @@ void SnapshotWriter::preserve_tail(pb::ArenaRecord& arena) {
 
 bool SnapshotWriter::write_slice() {
   pieces_.emplace_back();
+  while (written_page_count_ < catalog_pages_.size() && pieces_.back().size() < kSliceBytes) {
+    pieces_.back() += *catalog_pages_[written_page_count_++];
+  }
   auto position = arenas_.upper_bound(written_arena_id_);
   for (int count = 0; count < kSliceArenaCountMax && pieces_.back().size() < kSliceBytes;
        ++count, ++position) {

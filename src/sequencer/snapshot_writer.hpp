@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -18,9 +19,12 @@ using ArenaRecords = std::map<ArenaId, pb::ArenaRecord>;
 /// tail, which only grows, so that its original prefix can be read later.
 class SnapshotWriter {
  public:
-  /// `header` is a SequencerSnapshot without arenas.
-  SnapshotWriter(ArenaRecords& arenas, const pb::SequencerSnapshot& header);
+  /// `header` is a SequencerSnapshot without arenas, and `catalog_pages` are its archived ones.
+  SnapshotWriter(ArenaRecords& arenas, const pb::SequencerSnapshot& header,
+                 std::vector<std::shared_ptr<const Bytes>> catalog_pages);
 
+  /// Follows the insertion of an arena that was archived, or did not exist, at the construction.
+  void exclude_arena(ArenaId arena_id);
   /// Precedes any change to `arena`.
   void preserve_record(pb::ArenaRecord& arena);
   /// Precedes the deletion of `arena` or the removal of ticks from its tail.
@@ -47,6 +51,8 @@ class SnapshotWriter {
   ArenaId written_arena_id_;
   ArenaId last_arena_id_;
   std::map<ArenaId, Capture> captures_;
+  std::vector<std::shared_ptr<const Bytes>> catalog_pages_;
+  size_t written_page_count_ = 0;
   std::vector<Bytes> pieces_;
 };
 

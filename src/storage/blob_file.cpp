@@ -11,12 +11,16 @@ namespace {
 constexpr uint32_t kBlobFormatVersion = 1;
 constexpr std::string_view kRootDirectory = "blobs";
 
-std::string get_directory(PartitionId partition_id) {
-  return fmt::format("{}/{}", kRootDirectory, partition_id);
+/// Returns the number with which `text` begins.
+template <typename Integer>
+std::optional<Integer> parse_number(std::string_view text) {
+  Integer number = 0;
+  const bool is_valid = std::from_chars(text.begin(), text.end(), number).ec == std::errc();
+  return is_valid ? std::optional(number) : std::nullopt;
 }
 
 std::string get_path(const BlobKey& key) {
-  return fmt::format("{}/{}", get_directory(key.partition_id), key.name);
+  return fmt::format("{}/{}", get_blob_directory(key), key.name);
 }
 
 /// Seeding with the path detects a file that was stored under the wrong name.
@@ -25,6 +29,22 @@ uint64_t compute_checksum(const BlobKey& key, ByteView versioned_content) {
 }
 
 }  // namespace
+
+ArenaId get_blob_arena_id(std::string_view name) {
+  return {parse_number<uint64_t>(name).value_or(0)};
+}
+
+bool is_recomputable_blob(std::string_view name) {
+  return name.find(".checkpoint.") != std::string_view::npos;
+}
+
+std::string get_blob_directory(PartitionId partition_id, uint64_t shard) {
+  return fmt::format("{}/{}/{}", kRootDirectory, partition_id, shard);
+}
+
+std::string get_blob_directory(const BlobKey& key) {
+  return get_blob_directory(key.partition_id, get_shard(get_blob_arena_id(key.name)));
+}
 
 Bytes encode_blob_file(const BlobKey& key, ByteView content) {
   Bytes file;
@@ -61,37 +81,50 @@ Result<void> write_blob_file(FileSystem& file_system, const BlobKey& key, ByteVi
   return replace_file(file_system, get_path(key), file);
 }
 
-Result<void> sync_blob_directory(FileSystem& file_system, PartitionId partition_id) {
-  return file_system.sync_directory(get_directory(partition_id));
-}
-
 Result<void> remove_blob_file(FileSystem& file_system, const BlobKey& key) {
   return file_system.remove_file(get_path(key));
 }
 
-Result<std::vector<BlobKey>> list_blob_files(FileSystem& file_system) {
-  const auto directories = file_system.list_directory(std::string(kRootDirectory));
-  TICKARENA_RETURN_IF_ERROR(directories);
-  std::vector<BlobKey> keys;
-  for (const std::string& directory : *directories) {
-    PartitionId partition_id;
-    if (std::from_chars(directory.data(), directory.data() + directory.size(), partition_id.value)
-            .ec != std::errc()) {
+Result<std::vector<std::pair<PartitionId, uint64_t>>> list_blob_shards(
+    FileSystem& file_system, std::optional<PartitionId> partition_id) {
+  const auto partition_names = file_system.list_directory(std::string(kRootDirectory));
+  TICKARENA_RETURN_IF_ERROR(partition_names);
+  std::vector<std::pair<PartitionId, uint64_t>> shards;
+  for (const std::string& partition_name : *partition_names) {
+    const std::optional<uint32_t> number = parse_number<uint32_t>(partition_name);
+    if (!number || (partition_id && partition_id->value != *number)) {
       continue;
     }
-    // A killed process can leave entries that are listed but would not survive a power loss.
-    TICKARENA_RETURN_IF_ERROR(sync_blob_directory(file_system, partition_id));
-    const auto names = file_system.list_directory(get_directory(partition_id));
+    const auto names =
+        file_system.list_directory(fmt::format("{}/{}", kRootDirectory, partition_name));
     TICKARENA_RETURN_IF_ERROR(names);
     for (const std::string& name : *names) {
-      if (name.ends_with(kTemporarySuffix)) {
-        TICKARENA_RETURN_IF_ERROR(remove_blob_file(file_system, {partition_id, name}));
-      } else {
-        keys.push_back({partition_id, name});
+      if (const std::optional<uint64_t> shard = parse_number<uint64_t>(name)) {
+        shards.emplace_back(PartitionId{*number}, *shard);
       }
     }
   }
-  return keys;
+  return shards;
+}
+
+Result<std::vector<std::string>> list_blob_files(FileSystem& file_system, PartitionId partition_id,
+                                                 uint64_t shard) {
+  const std::string directory = get_blob_directory(partition_id, shard);
+  const auto names = file_system.list_directory(directory);
+  TICKARENA_RETURN_IF_ERROR(names);
+  std::vector<std::string> blob_names;
+  for (const std::string& name : *names) {
+    if (name.ends_with(kTemporarySuffix)) {
+      TICKARENA_RETURN_IF_ERROR(file_system.remove_file(fmt::format("{}/{}", directory, name)));
+    } else {
+      blob_names.push_back(name);
+    }
+  }
+  if (!blob_names.empty()) {
+    // A killed process can leave entries that are listed but would not survive a power loss.
+    TICKARENA_RETURN_IF_ERROR(file_system.sync_directory(directory));
+  }
+  return blob_names;
 }
 
 }  // namespace tickarena

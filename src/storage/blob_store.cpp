@@ -6,46 +6,32 @@
 
 #include "base/coverage.hpp"
 #include "storage/blob_exchange.hpp"
+#include "storage/blob_scrubber.hpp"
 
 namespace tickarena {
 namespace {
 
-/// Concurrent backfill fetches; further blobs wait their turn.
-constexpr size_t kFetchCountMax = 16;
-/// Writes per disk task, which share a directory sync. Reads can run between two tasks.
-constexpr size_t kWriteBatchSizeMax = 16;
+/// Concurrent repairs; further blobs wait their turn.
+constexpr size_t kRepairCountMax = 16;
+/// Operations per disk task, which share their directory syncs. Reads can run between two tasks.
+constexpr size_t kBatchSizeMax = 16;
 constexpr Duration kRetryDelay = 250ms;
-/// The scrub reads one blob at a time, at no more than these rates.
-constexpr Duration kScrubInterval = 50ms;
-constexpr size_t kScrubBytesPerSecond = size_t{4} << 20;
 
+/// A blob that is not known to be durable.
 struct Blob {
-  /// Set while the replicated state refers to the blob.
-  std::optional<BlobKind> required_kind;
-  bool is_durable = false;
-  /// The durable file could not be read. The error may be transient, so reads keep trying it.
-  bool has_read_error = false;
-  bool is_stored_by_this_process = false;
-  /// True while the blob is in the backfill queue or being fetched.
-  bool is_backfilling = false;
+  /// The replicated state refers to the blob.
+  bool is_required = false;
+  /// A read of its file failed. It is repaired for as long as the file exists.
+  bool is_damaged = false;
+  /// A write failed, so a readable file may not be durable.
+  bool has_failed_write = false;
+  /// True while the blob is in the repair queue or being repaired.
+  bool is_repairing = false;
   /// The file while it is being written. Reads are served from it.
   std::shared_ptr<const Bytes> unwritten_file;
 
-  [[nodiscard]] bool is_missing() const {
-    return required_kind == BlobKind::kIrreplaceable && !is_durable;
-  }
-  [[nodiscard]] bool needs_fetch() const { return required_kind && !is_durable && !unwritten_file; }
-
-  void record_read(const Result<Bytes>& file) {
-    // A file of a newer release is left untouched.
-    if (file || file.error().code == ErrorCode::kUnsupportedVersion) {
-      is_durable |= std::exchange(has_read_error, false);
-    } else if (std::exchange(is_durable, false)) {
-      mark_branch("blob.damage_detected");
-      spdlog::error("repairing a blob from peers: {}", file.error().message);
-      has_read_error = file.error().code == ErrorCode::kIoError && !unwritten_file;
-    }
-  }
+  [[nodiscard]] bool is_needed() const { return is_required || is_damaged; }
+  [[nodiscard]] bool needs_repair() const { return is_needed() && !unwritten_file; }
 };
 
 struct Partition {
@@ -53,29 +39,33 @@ struct Partition {
   size_t missing_count = 0;
 };
 
-/// Writes a file or, without one, removes it.
 struct DiskOperation {
-  BlobKey key;
-  std::shared_ptr<const Bytes> file;
-  std::function<void(Result<void>)> callback;
+  std::function<Result<void>(FileSystem&)> work;
+  /// Synced after successful work, unless empty.
+  std::string directory;
+  std::function<void(const Result<void>&)> callback;
   Result<void> result;
 };
 
 void run_operations(FileSystem& file_system, std::vector<DiskOperation>& operations) {
   for (DiskOperation& operation : operations) {
-    operation.result = operation.file ? write_blob_file(file_system, operation.key, *operation.file)
-                                      : remove_blob_file(file_system, operation.key);
+    operation.result = operation.work(file_system);
   }
-  std::map<PartitionId, Result<void>> sync_results;
+  std::map<std::string, Result<void>> sync_results;
   for (DiskOperation& operation : operations) {
-    if (operation.result) {
-      const auto [entry, is_new] = sync_results.try_emplace(operation.key.partition_id);
+    if (operation.result && !operation.directory.empty()) {
+      const auto [entry, is_new] = sync_results.try_emplace(operation.directory);
       if (is_new) {
-        entry->second = sync_blob_directory(file_system, operation.key.partition_id);
+        entry->second = file_system.sync_directory(operation.directory);
       }
       operation.result = entry->second;
     }
   }
+}
+
+/// A file of a newer release counts as intact, so that it is left untouched.
+bool is_damage(const Error& error) {
+  return error.code != ErrorCode::kNotFound && error.code != ErrorCode::kUnsupportedVersion;
 }
 
 }  // namespace
@@ -84,29 +74,27 @@ class BlobStore::Implementation final : private Poller {
  public:
   Implementation(Environment& environment, PeerNetwork& network)
       : environment_(environment),
-        exchange_(environment, network, [this](const BlobKey& key, auto callback) {
-          read_local_file(key, std::move(callback));
-        }) {
+        exchange_(environment, network,
+                  [this](const BlobKey& key, auto callback) {
+                    read_local_file(key, std::move(callback));
+                  }),
+        scrubber_(environment,
+                  [this](const BlobKey& key, const Error& error) { record_error(key, error); }) {
     environment_.add_poller(*this);
-    const auto keys = list_blob_files(environment_.get_file_system());
-    if (!keys) {
-      spdlog::error("cannot list the stored blobs; fetching them from peers: {}",
-                    keys.error().message);
-      return;
-    }
-    for (const BlobKey& key : *keys) {
-      blobs_[key].is_durable = true;
-    }
   }
 
-  void store_file(const BlobKey& key, Bytes file, std::function<void(Result<void>)> on_stored) {
-    auto shared_file = std::make_shared<const Bytes>(std::move(file));
-    update_blob(key, [&](Blob& blob) {
-      blob.is_stored_by_this_process = true;
-      blob.has_read_error = false;
-      blob.unwritten_file = shared_file;
-    });
-    operations_.push_back({key, std::move(shared_file), std::move(on_stored)});
+  void store_file(const BlobKey& key, Bytes content, std::function<void(Result<void>)> on_stored) {
+    const auto file = std::make_shared<const Bytes>(std::move(content));
+    update_blob(key, [&](Blob& blob) { blob.unwritten_file = file; });
+    operations_.push_back(
+        {[key, file](FileSystem& file_system) { return write_blob_file(file_system, key, *file); },
+         get_blob_directory(key),
+         [this, key, file, on_stored = std::move(on_stored)](const Result<void>& result) {
+           finish_write(key, file, result);
+           if (on_stored) {
+             on_stored(result);
+           }
+         }});
   }
 
   void load(const BlobKey& key, std::function<void(Result<Bytes>)> on_loaded) {
@@ -123,34 +111,72 @@ class BlobStore::Implementation final : private Poller {
     });
   }
 
-  /// Applies `change` and keeps the missing count and the backfill queue in step with it.
+  /// Applies `change` and keeps the missing count and the repair queue in step with it.
   template <typename Change>
   void update_blob(const BlobKey& key, Change change) {
     Blob& blob = blobs_[key];
     size_t& missing_count = partitions_[key.partition_id].missing_count;
-    missing_count -= blob.is_missing() ? 1 : 0;
+    const bool is_counted = !is_recomputable_blob(key.name);
+    missing_count -= is_counted && blob.is_needed() ? 1 : 0;
     change(blob);
-    missing_count += blob.is_missing() ? 1 : 0;
-    if (blob.needs_fetch() && !std::exchange(blob.is_backfilling, true)) {
-      backfill_queue_.push_back(key);
+    missing_count += is_counted && blob.is_needed() ? 1 : 0;
+    if (blob.needs_repair() && !std::exchange(blob.is_repairing, true)) {
+      repair_queue_.push_back(key);
+    } else if (!blob.is_needed() && !blob.unwritten_file && !blob.has_failed_write) {
+      blobs_.erase(key);
     }
   }
 
-  void remove(const BlobKey& key) {
+  void forget_blob(const BlobKey& key) {
     update_blob(key, [](Blob& blob) { blob = {}; });
-    blobs_.erase(key);
-    operations_.push_back({key});
   }
 
-  /// Returns the blobs of `partition_id` for which `predicate` holds.
-  template <typename Predicate>
-  std::vector<BlobKey> select_blobs(PartitionId partition_id, Predicate predicate) const {
+  void remove(const BlobKey& key) {
+    forget_blob(key);
+    operations_.push_back(
+        {[key](FileSystem& file_system) { return remove_blob_file(file_system, key); },
+         get_blob_directory(key)});
+  }
+
+  /// Runs `read` on the disk thread, in order with the writes and removals.
+  template <typename Value>
+  void queue_read(std::function<Result<Value>(FileSystem&)> read,
+                  std::function<void(Result<Value>)> callback) {
+    const auto value = std::make_shared<Result<Value>>();
+    operations_.push_back(
+        {.work =
+             [value, read = std::move(read)](FileSystem& file_system) {
+               *value = read(file_system);
+               return Result<void>();
+             },
+         .callback = [value, callback = std::move(callback)](
+                         const auto& /*result*/) { callback(std::move(*value)); }});
+  }
+
+  /// One operation, so that it cannot overtake the writes of a later membership.
+  void remove_partition(PartitionId partition_id) {
+    for (const BlobKey& key : get_known_keys(partition_id)) {
+      forget_blob(key);
+    }
+    operations_.push_back({[partition_id](FileSystem& file_system) -> Result<void> {
+      const auto shards = list_blob_shards(file_system, partition_id);
+      TICKARENA_RETURN_IF_ERROR(shards);
+      for (const auto& shard : *shards) {
+        const auto names = list_blob_files(file_system, partition_id, shard.second);
+        TICKARENA_RETURN_IF_ERROR(names);
+        for (const std::string& name : *names) {
+          TICKARENA_RETURN_IF_ERROR(remove_blob_file(file_system, {partition_id, name}));
+        }
+      }
+      return {};
+    }});
+  }
+
+  [[nodiscard]] std::vector<BlobKey> get_known_keys(PartitionId partition_id) const {
     std::vector<BlobKey> keys;
     for (auto entry = blobs_.lower_bound({partition_id});
          entry != blobs_.end() && entry->first.partition_id == partition_id; ++entry) {
-      if (predicate(entry->second)) {
-        keys.push_back(entry->first);
-      }
+      keys.push_back(entry->first);
     }
     return keys;
   }
@@ -160,138 +186,159 @@ class BlobStore::Implementation final : private Poller {
  private:
   Instant poll() override {
     const Instant now = environment_.get_time();
-    start_disk_operations();
     while (!retries_.empty() && retries_.front().first <= now) {
-      backfill_queue_.push_back(std::move(retries_.front().second));
+      repair_queue_.push_back(std::move(retries_.front().second));
       retries_.pop_front();
     }
-    start_fetches();
-    if (now >= next_scrub_time_ && !blobs_.empty()) {
-      scrub_next_blob();
-    }
-    return std::min(retries_.empty() ? kNever : retries_.front().first,
-                    blobs_.empty() ? kNever : next_scrub_time_);
+    start_repairs();
+    start_disk_operations();
+    return retries_.empty() ? kNever : retries_.front().first;
   }
 
   void start_disk_operations() {
-    if (is_writing_ || operations_.empty()) {
+    if (is_disk_busy_ || operations_.empty()) {
       return;
     }
-    is_writing_ = true;
+    is_disk_busy_ = true;
     const auto batch = std::make_shared<std::vector<DiskOperation>>();
-    for (; !operations_.empty() && batch->size() < kWriteBatchSizeMax; operations_.pop_front()) {
+    for (; !operations_.empty() && batch->size() < kBatchSizeMax; operations_.pop_front()) {
       batch->push_back(std::move(operations_.front()));
     }
     environment_.run_task(
         TaskQueue::kDisk, kNever,
         [this, batch] { run_operations(environment_.get_file_system(), *batch); },
         [this, batch] {
-          is_writing_ = false;
+          is_disk_busy_ = false;
           for (const DiskOperation& operation : *batch) {
-            finish_operation(operation);
+            if (operation.callback) {
+              operation.callback(operation.result);
+            }
           }
         });
   }
 
-  void finish_operation(const DiskOperation& operation) {
-    const auto entry = blobs_.find(operation.key);
-    if (operation.file && entry != blobs_.end() && entry->second.unwritten_file == operation.file) {
-      if (!operation.result) {
-        mark_branch("blob.write_failed");
-        spdlog::error("cannot store a blob: {}", operation.result.error().message);
-        entry->second.is_backfilling = true;
-        schedule_retry(operation.key);
-      }
-      update_blob(operation.key, [&](Blob& blob) {
-        blob.unwritten_file.reset();
-        blob.is_durable |= operation.result.has_value();
-      });
+  void finish_write(const BlobKey& key, const std::shared_ptr<const Bytes>& file,
+                    const Result<void>& result) {
+    const auto entry = blobs_.find(key);
+    if (entry == blobs_.end() || entry->second.unwritten_file != file) {
+      return;
     }
-    if (operation.callback) {
-      operation.callback(operation.result);
+    if (result) {
+      forget_blob(key);
+      return;
     }
+    mark_branch("blob.write_failed");
+    spdlog::error("cannot store a blob: {}", result.error().message);
+    schedule_retry(key);
+    update_blob(key, [](Blob& blob) {
+      blob.unwritten_file.reset();
+      blob.has_failed_write = true;
+      blob.is_repairing = true;
+    });
   }
 
   void read_local_file(const BlobKey& key, BlobExchange::FileCallback callback) {
-    const auto entry = blobs_.find(key);
-    const auto file = std::make_shared<Result<Bytes>>(
-        make_error(ErrorCode::kNotFound, "the blob {} is not stored", key.name));
-    const bool is_in_memory = entry != blobs_.end() && entry->second.unwritten_file;
-    if (is_in_memory) {
-      *file = *entry->second.unwritten_file;
-    }
-    if (is_in_memory || entry == blobs_.end() ||
-        (!entry->second.is_durable && !entry->second.has_read_error)) {
-      environment_.post([file, callback = std::move(callback)] { callback(std::move(*file)); });
+    if (const auto entry = blobs_.find(key);
+        entry != blobs_.end() && entry->second.unwritten_file) {
+      environment_.post([file = entry->second.unwritten_file, callback = std::move(callback)] {
+        callback(*file);
+      });
       return;
     }
+    const auto file = std::make_shared<Result<Bytes>>();
     environment_.run_task(
         TaskQueue::kDisk, kNever,
         [this, key, file] { *file = read_blob_file(environment_.get_file_system(), key); },
         [this, key, file, callback = std::move(callback)] {
-          if (blobs_.contains(key)) {
-            update_blob(key, [&](Blob& blob) { blob.record_read(*file); });
+          if (!*file) {
+            record_error(key, file->error());
           }
           callback(std::move(*file));
         });
   }
 
-  void start_fetches() {
-    for (; fetch_count_ < kFetchCountMax && !backfill_queue_.empty(); backfill_queue_.pop_front()) {
-      const BlobKey& key = backfill_queue_.front();
-      const auto entry = blobs_.find(key);
-      if (entry == blobs_.end()) {
+  void record_error(const BlobKey& key, const Error& error) {
+    if (!is_damage(error)) {
+      return;
+    }
+    update_blob(key, [&](Blob& blob) {
+      if (!std::exchange(blob.is_damaged, true)) {
+        mark_branch("blob.damage_detected");
+        spdlog::error("repairing a blob from peers: {}", error.message);
+      }
+    });
+  }
+
+  /// Ends the blob's repair unless it still needs one.
+  bool should_continue_repair(const BlobKey& key) {
+    const auto entry = blobs_.find(key);
+    if (entry == blobs_.end()) {
+      return false;
+    }
+    entry->second.is_repairing = entry->second.needs_repair();
+    return entry->second.is_repairing;
+  }
+
+  /// A repair reads the local file first, because it may be intact, or readable again.
+  void start_repairs() {
+    for (; repair_count_ < kRepairCountMax && !repair_queue_.empty(); repair_queue_.pop_front()) {
+      const BlobKey& key = repair_queue_.front();
+      if (!should_continue_repair(key)) {
         continue;
       }
-      entry->second.is_backfilling = entry->second.needs_fetch();
-      if (entry->second.is_backfilling) {
-        ++fetch_count_;
-        exchange_.fetch_file(
-            key, partitions_[key.partition_id].peer_ids,
-            [this, key](Result<Bytes> file) { finish_fetch(key, std::move(file)); });
-      }
+      ++repair_count_;
+      operations_.push_back(
+          {[key](FileSystem& file_system) {
+             return read_blob_file(file_system, key).map([](const Bytes& /*file*/) {});
+           },
+           is_recomputable_blob(key.name) ? "" : get_blob_directory(key),
+           [this, key](const Result<void>& result) { finish_local_check(key, result); }});
     }
   }
 
+  void finish_local_check(const BlobKey& key, const Result<void>& result) {
+    if (should_continue_repair(key)) {
+      const Blob& blob = blobs_.at(key);
+      const bool is_absent = !result && result.error().code == ErrorCode::kNotFound;
+      const bool is_intact =
+          result ? !blob.has_failed_write : result.error().code == ErrorCode::kUnsupportedVersion;
+      if (!is_intact && (!is_absent || blob.is_required)) {
+        exchange_.fetch_file(
+            key, partitions_[key.partition_id].peer_ids,
+            [this, key](Result<Bytes> file) { finish_fetch(key, std::move(file)); });
+        return;
+      }
+      forget_blob(key);
+    }
+    --repair_count_;
+  }
+
   void finish_fetch(const BlobKey& key, Result<Bytes> file) {
-    const auto entry = blobs_.find(key);
-    if (!file || entry == blobs_.end() || !entry->second.needs_fetch()) {
-      --fetch_count_;
+    if (!file || !should_continue_repair(key)) {
+      --repair_count_;
       schedule_retry(key);
       return;
     }
     mark_branch("blob.backfilled");
-    entry->second.is_backfilling = false;
-    // The fetch counts until its write ends, which bounds the memory of a backfill.
-    store_file(key, std::move(*file), [this](const Result<void>& /*result*/) { --fetch_count_; });
+    // The repair counts until its write ends, which bounds the memory of a backfill.
+    store_file(key, std::move(*file), [this](const Result<void>& /*result*/) { --repair_count_; });
   }
 
   void schedule_retry(const BlobKey& key) {
     retries_.emplace_back(environment_.get_time() + kRetryDelay, key);
   }
 
-  void scrub_next_blob() {
-    const auto next = blobs_.upper_bound(scrub_position_);
-    scrub_position_ = (next == blobs_.end() ? blobs_.begin() : next)->first;
-    next_scrub_time_ = kNever;
-    read_local_file(scrub_position_, [this](const Result<Bytes>& file) {
-      const Duration read_delay = Duration(1s) * (file ? file->size() : 0) / kScrubBytesPerSecond;
-      next_scrub_time_ = environment_.get_time() + kScrubInterval + read_delay;
-    });
-  }
-
   Environment& environment_;
   BlobExchange exchange_;
+  BlobScrubber scrubber_;
   std::map<BlobKey, Blob> blobs_;
   std::map<PartitionId, Partition> partitions_;
-  /// Removals are queued with the writes, so that neither overtakes the other.
+  /// One queue, so that writes, removals and checks do not overtake each other.
   std::deque<DiskOperation> operations_;
-  bool is_writing_ = false;
-  std::deque<BlobKey> backfill_queue_;
+  bool is_disk_busy_ = false;
+  std::deque<BlobKey> repair_queue_;
   std::deque<std::pair<Instant, BlobKey>> retries_;
-  size_t fetch_count_ = 0;
-  BlobKey scrub_position_;
-  Instant next_scrub_time_{};
+  size_t repair_count_ = 0;
 };
 
 BlobStore::BlobStore(Environment& environment, PeerNetwork& network)
@@ -310,9 +357,8 @@ void BlobStore::load(PartitionId partition_id, const std::string& name,
   implementation_->load({partition_id, name}, std::move(on_loaded));
 }
 
-void BlobStore::require(PartitionId partition_id, const std::string& name, BlobKind kind) {
-  implementation_->update_blob({partition_id, name},
-                               [&](Blob& blob) { blob.required_kind = kind; });
+void BlobStore::require(PartitionId partition_id, const std::string& name) {
+  implementation_->update_blob({partition_id, name}, [](Blob& blob) { blob.is_required = true; });
 }
 
 void BlobStore::remove(PartitionId partition_id, const std::string& name) {
@@ -320,26 +366,36 @@ void BlobStore::remove(PartitionId partition_id, const std::string& name) {
 }
 
 void BlobStore::clear_requirements(PartitionId partition_id) {
-  const auto is_required = [](const Blob& blob) { return blob.required_kind.has_value(); };
-  for (const BlobKey& key : implementation_->select_blobs(partition_id, is_required)) {
-    implementation_->update_blob(key, [](Blob& blob) { blob.required_kind.reset(); });
-  }
-}
-
-void BlobStore::remove_unrequired(PartitionId partition_id) {
-  const auto is_unrequired = [](const Blob& blob) {
-    return !blob.required_kind && !blob.is_stored_by_this_process;
-  };
-  for (const BlobKey& key : implementation_->select_blobs(partition_id, is_unrequired)) {
-    implementation_->remove(key);
+  for (const BlobKey& key : implementation_->get_known_keys(partition_id)) {
+    implementation_->update_blob(key, [](Blob& blob) { blob.is_required = false; });
   }
 }
 
 void BlobStore::remove_partition(PartitionId partition_id) {
-  for (const BlobKey& key :
-       implementation_->select_blobs(partition_id, [](const Blob& /*blob*/) { return true; })) {
-    implementation_->remove(key);
-  }
+  implementation_->remove_partition(partition_id);
+}
+
+void BlobStore::list_shards(PartitionId partition_id,
+                            std::function<void(Result<std::vector<uint64_t>>)> on_listed) {
+  implementation_->queue_read<std::vector<uint64_t>>(
+      [partition_id](FileSystem& file_system) {
+        return list_blob_shards(file_system, partition_id).map([](const auto& directories) {
+          std::vector<uint64_t> shards;
+          shards.reserve(directories.size());
+          for (const auto& directory : directories) {
+            shards.push_back(directory.second);
+          }
+          return shards;
+        });
+      },
+      std::move(on_listed));
+}
+
+void BlobStore::list_blobs(PartitionId partition_id, uint64_t shard,
+                           std::function<void(Result<std::vector<std::string>>)> on_listed) {
+  implementation_->queue_read<std::vector<std::string>>(
+      [=](FileSystem& file_system) { return list_blob_files(file_system, partition_id, shard); },
+      std::move(on_listed));
 }
 
 void BlobStore::set_peers(PartitionId partition_id, std::vector<NodeId> node_ids) {

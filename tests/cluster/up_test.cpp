@@ -159,10 +159,13 @@ TEST_F(Up, ExperimentSurvivesARestartAndIsExportedForkedAndImported) {
   expect_failure(run_command(add_directory({"experiment", "show", source})), "does not exist");
   const Json imported = run_json_command(add_directory({"experiment", "import", path}));
   EXPECT_EQ(imported.at("name"), saved.at("name"));
-  StudentGroup(get_student_endpoint(imported), 1).run_until_acknowledged(5);
+  const std::string imported_source = imported.at("source");
+  EXPECT_EQ(run_json_command(add_directory({"replay", imported_source})), replay);
+  const Json imported_fork = run_json_command(add_directory({"arena", "fork", imported_source}));
+  StudentGroup(get_student_endpoint(imported_fork), 1).run_until_acknowledged(5);
 }
 
-TEST_F(Up, ExperimentsAreReachableOnlyByTheTeachersOfTheirArena) {
+TEST_F(Up, ExperimentsAreReadByTheirArenaAndChangedByItsTeachers) {
   const Json description = start_up();
   const std::string id = description.at("arena_id").dump();
   StudentGroup(get_student_endpoint(description), 1).run_until_acknowledged(20);
@@ -186,12 +189,24 @@ TEST_F(Up, ExperimentsAreReachableOnlyByTheTeachersOfTheirArena) {
   using Arguments = std::vector<std::string>;
   for (const Arguments& token_options : {Arguments{"--role", "teacher", "--subject", "bob"},
                                          Arguments{"--role", "teacher", "--arena", "990001"},
-                                         Arguments{"--role", "student", "--arena", id}}) {
+                                         Arguments{"--role", "student", "--arena", "990001"}}) {
     for (const Arguments& command :
          {Arguments{"experiment", "save", id, "b"}, Arguments{"experiment", "list", id},
           Arguments{"experiment", "show", source}, Arguments{"experiment", "delete", source},
           Arguments{"arena", "fork", source}}) {
       expect_failure(run_with_token(token_options, command), "permission_denied");
+    }
+  }
+  for (const char* role : {"student", "spectator"}) {
+    const Arguments link = {"--role", role, "--arena", id};
+    for (const Arguments& command :
+         {Arguments{"experiment", "list", id}, Arguments{"replay", source}}) {
+      EXPECT_EQ(run_with_token(link, command).exit_cause, "exit code 0");
+    }
+    for (const Arguments& command :
+         {Arguments{"experiment", "save", id, "b"}, Arguments{"experiment", "delete", source},
+          Arguments{"replay", id}, Arguments{"arena", "fork", source}}) {
+      expect_failure(run_with_token(link, command), "permission_denied");
     }
   }
   run_json_command(add_directory({"experiment", "delete", source}));

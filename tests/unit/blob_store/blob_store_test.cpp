@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/hash.hpp"
+#include "storage/blob_file.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {
@@ -47,7 +49,7 @@ class BlobStoreTest : public testing::Test {
   }
 
   void require_blob(size_t index, const std::string& name) {
-    stores[index]->require(kPartitionId, name, BlobKind::kIrreplaceable);
+    stores[index]->require(kPartitionId, name);
   }
 
   DiskImage copy_disk(size_t index) { return machines[index]->get_disk().copy_image(); }
@@ -136,17 +138,32 @@ TEST_F(BlobStoreTest, FailedSyncLeavesTheBlobMissingUntilItIsFetched) {
   EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 0);
 }
 
-TEST_F(BlobStoreTest, OnlyUnrequiredBlobsOfEarlierProcessesAreRemoved) {
-  ASSERT_TRUE(store_blob(0, "required", ""));
-  ASSERT_TRUE(store_blob(0, "orphan", ""));
-  machines[0]->kill_process();
-  start_member(0);
-  require_blob(0, "required");
-  ASSERT_TRUE(store_blob(0, "new", ""));
-  stores[0]->remove_unrequired(kPartitionId);
+TEST_F(BlobStoreTest, ListingHasTheBlobsOfOneShardAfterEarlierRemovals) {
+  for (const char* name : {"10001.a", "10001.b", "20001.a", "2560001.a"}) {
+    ASSERT_TRUE(store_blob(0, name, ""));
+  }
+  stores[0]->remove(kPartitionId, "10001.b");
+  std::vector<std::string> names;
+  stores[0]->list_blobs(kPartitionId, 0, [&](const auto& listed) { names = listed.value(); });
   simulation.run_for(1s);
-  EXPECT_EQ(machines[0]->get_disk().list_directory("blobs/1").value(),
-            (std::vector<std::string>{"new", "required"}));
+  EXPECT_EQ(names, (std::vector<std::string>{"10001.a", "20001.a"}));
+  stores[0]->remove_partition(kPartitionId);
+  simulation.run_for(1s);
+  EXPECT_TRUE(copy_disk(0).empty());
+}
+
+TEST_F(BlobStoreTest, BlobOfAnUnknownVersionIsRefusedAndLeftUntouched) {
+  ASSERT_TRUE(store_blob(1, "a", "content"));
+  Bytes file;
+  ByteWriter writer(file);
+  writer.write(uint32_t{2});
+  writer.write(hash_bytes(file, hash_bytes("blobs/1/0/a")));
+  ASSERT_TRUE(write_blob_file(machines[0]->get_disk(), {kPartitionId, "a"}, file));
+  const DiskImage image = copy_disk(0);
+  require_blob(0, "a");
+  simulation.run_for(1s);
+  EXPECT_EQ(load_blob(0, "a").error().message, "blobs/1/0/a has format version 2, expected 1");
+  EXPECT_EQ(copy_disk(0), image);
 }
 
 }  // namespace

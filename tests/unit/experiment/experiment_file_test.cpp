@@ -1,5 +1,3 @@
-#include "cli/experiment_file.hpp"
-
 #include <gmock/gmock.h>
 #include <unistd.h>
 

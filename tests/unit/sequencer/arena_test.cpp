@@ -52,6 +52,7 @@ class Experiments : public Arenas {
                                     uint64_t last_tick) {
     pb::ArenaRequest request;
     request.mutable_save_experiment()->set_arena_id(arena_id.value);
+    request.mutable_save_experiment()->set_start_frame("frame");
     pb::Experiment& experiment = *request.mutable_save_experiment()->mutable_experiment();
     experiment.set_name(name);
     experiment.set_first_tick(first_tick);

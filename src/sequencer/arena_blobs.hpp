@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "base/ids.hpp"
+#include "proto/partition.pb.h"
+
+/// The names of an arena's blobs. Each blob is one zstd frame.
+namespace tickarena {
+
+/// The format of SequencerEntry, SequencerSnapshot and a stored ArenaRecord.
+inline constexpr uint32_t kPartitionFormatVersion = 1;
+
+/// The state before `first_tick`, with which the history or an experiment begins: the scene for
+/// tick 1, and otherwise a checkpoint.
+[[nodiscard]] std::string get_start_name(ArenaId arena_id, Tick first_tick);
+[[nodiscard]] std::string get_segment_name(ArenaId arena_id, Tick first_tick);
+[[nodiscard]] std::string get_checkpoint_name(ArenaId arena_id, Tick tick);
+/// The ArenaRecord of an archived arena.
+[[nodiscard]] std::string get_record_name(ArenaId arena_id, uint64_t archival_count);
+/// Returns the name that the blob `name` has in the arena `arena_id`.
+[[nodiscard]] std::string rename_blob(std::string_view name, ArenaId arena_id);
+
+/// Returns the ticks that have a start blob, in ascending order.
+[[nodiscard]] std::vector<Tick> get_start_ticks(const pb::ArenaRecord& arena);
+
+/// Returns the blobs that `arena` refers to, without those that a restore has yet to upload.
+[[nodiscard]] std::vector<std::string> list_arena_blobs(const pb::ArenaRecord& arena);
+/// Returns the blob that a restore must upload next, or an empty string.
+[[nodiscard]] std::string get_next_blob_name(const pb::ArenaRecord& arena);
+
+/// Returns what parse_arena_record() reads.
+[[nodiscard]] Bytes serialize_arena_record(const pb::ArenaRecord& arena);
+/// Fails with kCorruptData or kUnsupportedVersion.
+Result<pb::ArenaRecord> parse_arena_record(ByteView content);
+
+}  // namespace tickarena
