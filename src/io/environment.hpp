@@ -132,6 +132,9 @@ class Environment {
   /// Returns the common name of the verified certificate of the stream's other end, or an empty
   /// string if it has none.
   [[nodiscard]] virtual std::string get_peer_name(StreamId stream_id) = 0;
+  /// Returns true while connections wait to be accepted because TLS handshakes, which run at a low
+  /// priority, lack CPU time.
+  [[nodiscard]] virtual bool has_handshake_backlog() const { return false; }
 
   /// Runs `task` on this loop's thread, in posting order.
   virtual void post(Task task) = 0;

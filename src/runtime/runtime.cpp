@@ -10,14 +10,22 @@
 
 namespace tickarena {
 
+namespace {
+
+size_t get_worker_thread_count(const RuntimeOptions& options) {
+  return options.live_thread_count > 0 ? options.live_thread_count
+                                       : measure_process_usage().core_count;
+}
+
+}  // namespace
+
 class Runtime::Implementation {
  public:
   Implementation(const RuntimeOptions& options, std::unique_ptr<TlsContext> tls_context,
                  std::unique_ptr<FileSystem> file_system)
       : tls_context_(std::move(tls_context)),
         file_system_(std::move(file_system)),
-        task_queues_(options.live_thread_count > 0 ? options.live_thread_count
-                                                   : measure_process_usage().core_count) {
+        task_queues_(get_worker_thread_count(options)) {
     while (loops_.size() < options.event_loop_count) {
       loops_.push_back(
           std::make_unique<EventLoop>(options, *tls_context_, task_queues_, file_system_.get()));
@@ -46,6 +54,7 @@ class Runtime::Implementation {
     stop();
     threads_.clear();
     task_queues_.stop();
+    tls_context_->stop_handshakes();
   }
 
   [[nodiscard]] const std::vector<std::unique_ptr<EventLoop>>& get_loops() const { return loops_; }
@@ -64,7 +73,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
     return make_error(ErrorCode::kInvalidArgument, "event_loop_count=0 must be positive");
   }
   use_hard_open_file_limit();
-  Result<std::unique_ptr<TlsContext>> tls_context = TlsContext::create(options.tls);
+  Result<std::unique_ptr<TlsContext>> tls_context = TlsContext::create(options.tls, get_worker_thread_count(options));
   TICKARENA_RETURN_IF_ERROR(tls_context);
   Result<std::unique_ptr<FileSystem>> file_system;
   if (!options.data_directory.empty()) {

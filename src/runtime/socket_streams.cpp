@@ -15,10 +15,11 @@ using asio::ip::tcp;
 constexpr size_t kInputBufferSize = 256 << 10;
 /// Plaintext that is encrypted per system call. It bounds what a blocked TLS stream holds.
 constexpr size_t kTlsChunkSize = 32 << 10;
-/// Keeps a connection surge from delaying the streams that are open.
-constexpr Duration kHandshakeTimePerIteration = 300us;
 /// Per iteration: each accepted stream brings a request that costs several times its accept.
-constexpr int kAcceptCountMax = 8;
+constexpr int kAcceptCountMax = 2;
+/// With this many handshake steps in progress, new connections stay in the kernel, where they cost
+/// nothing.
+constexpr size_t kHandshakeStepCountMax = 16;
 constexpr Duration kAcceptRetryDelay = 500ms;
 /// For accepted streams. The caller of connect() has its own timeout.
 constexpr Duration kHandshakeTimeout = 10s;
@@ -38,6 +39,12 @@ constexpr int kListenBacklog = 65'535;
 
 Instant get_time() {
   return std::chrono::steady_clock::now();
+}
+
+/// Returns true if the peer has closed `socket` and all its input has been read.
+bool is_at_end_of_input(int socket) {
+  char byte = 0;
+  return ::recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0;
 }
 
 }  // namespace
@@ -62,13 +69,14 @@ auto SocketStreams::bind_stream(const Stream& stream, Callback callback) {
 }
 
 SocketStreams::Stream* SocketStreams::find_stream(StreamId stream_id) {
-  const auto entry = streams_.find(stream_id);
-  return entry == streams_.end() ? nullptr : &entry->second;
+  const auto entry = streams_.find(stream_id.value);
+  return entry == streams_.end() ? nullptr : entry->second.get();
 }
 
 SocketStreams::Stream& SocketStreams::add_stream(Socket socket, StreamHandler& handler) {
   const StreamId stream_id = last_stream_id_ = last_stream_id_.next();
-  return streams_.emplace(stream_id, Stream{stream_id, std::move(socket), &handler}).first->second;
+  return *(streams_[stream_id.value] =
+ std::make_unique<Stream>(Stream{stream_id, std::move(socket), &handler}));
 }
 
 void SocketStreams::end_stream(Stream& stream, const SystemError& error) {
@@ -76,7 +84,7 @@ void SocketStreams::end_stream(Stream& stream, const SystemError& error) {
   StreamHandler* handler = stream.handler;
   const bool is_known_to_handler = stream.is_open || !stream.is_accepted;
   server_handshake_count_ -= stream.tls && !is_known_to_handler ? 1 : 0;
-  streams_.erase(stream_id);
+  streams_.erase(stream_id.value);
   if (handler == nullptr) {
     --closing_stream_count_;
   } else if (is_known_to_handler) {
@@ -127,9 +135,12 @@ bool SocketStreams::can_accept(const Listener& listener) const {
   if (listener.options.uses_mutual_tls) {
     return server_handshake_count_ < kServerHandshakeCountMax + kMutualHandshakeReserveCount;
   }
-  // While handshakes are behind, new connections stay in the kernel, where they cost nothing.
-  return !listener.options.uses_tls || (handshake_queue_.size() < kAcceptCountMax &&
-                                        server_handshake_count_ < kServerHandshakeCountMax);
+  return !listener.options.uses_tls ||
+         (!has_handshake_backlog() && server_handshake_count_ < kServerHandshakeCountMax);
+}
+
+bool SocketStreams::has_handshake_backlog() const {
+  return handshake_step_count_ >= kHandshakeStepCountMax;
 }
 
 void SocketStreams::accept_connection(Listener& listener) {
@@ -228,8 +239,10 @@ void SocketStreams::connect_to_endpoint(Stream& stream, const tcp::endpoint& end
 void SocketStreams::start_stream(Stream& stream) {
   if (SystemError error; stream.socket.non_blocking(true, error)) {
     end_stream(stream, error);
+  } else if (stream.tls && stream.is_accepted) {
+    read_input(stream);
   } else if (stream.tls) {
-    handshake_queue_.push_back(stream.id);
+    start_handshake_step(stream, {});
   } else {
     stream.is_open = true;
     wait_for_input(stream);
@@ -237,22 +250,45 @@ void SocketStreams::start_stream(Stream& stream) {
   }
 }
 
-bool SocketStreams::advance_handshake() {
-  if (handshake_queue_.empty()) {
-    return false;
+void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
+  // Clients time out in a long backlog. Handshakes with them would make it longer still.
+  if (stream.is_accepted && !stream.has_sent_handshake &&
+      is_at_end_of_input(stream.socket.native_handle())) {
+    end_stream(stream, asio::error::eof);
+    return;
   }
-  Stream* stream = find_stream(handshake_queue_.front());
-  handshake_queue_.pop_front();
-  if (stream != nullptr) {
-    read_input(*stream);
-  }
-  return true;
+  struct Step {
+    std::shared_ptr<TlsSession> session;
+    Bytes input;
+    Bytes plaintext;
+    Bytes output;
+    Result<bool> has_more;
+  };
+  const auto step = std::make_shared<Step>(Step{stream.tls, Bytes(ciphertext)});
+  const size_t counted_step_count = stream.is_accepted ? 1 : 0;
+  handshake_step_count_ += counted_step_count;
+  const auto finish_step = [this, step, counted_step_count, stream_id = stream.id] {
+    handshake_step_count_ -= counted_step_count;
+    if (Stream* found = find_stream(stream_id)) {
+      found->has_sent_handshake |= !step->output.empty();
+      ciphertext_output_ = step->output;
+      wait_for_input(*found);
+      handle_tls_result(*found, step->has_more, step->plaintext);
+    }
+    on_input_();
+  };
+  // Links between nodes go first, and then handshakes that have begun.
+  const Instant order = stream.uses_mutual_tls      ? Instant::min()
+                        : stream.has_sent_handshake ? Instant{}
+                                                    : kNever;
+  tls_context_.run_handshake_step(order, [this, step, finish_step] {
+    step->has_more = step->session->receive(step->input, step->plaintext, step->output);
+    asio::post(context_, finish_step);
+  });
 }
 
 Instant SocketStreams::poll() {
   const Instant now = get_time();
-  while (advance_handshake() && get_time() < now + kHandshakeTimePerIteration) {
-  }
   const Duration timeout_reduction = server_handshake_count_ >= kServerHandshakeCountMax
                                          ? kHandshakeTimeout - kHandshakeTimeoutAtLimit
                                          : 0s;
@@ -270,7 +306,7 @@ Instant SocketStreams::poll() {
       deadline = std::min(deadline, listener.next_accept_time);
     }
   }
-  return handshake_queue_.empty() ? deadline : now;
+  return deadline;
 }
 
 Instant SocketStreams::expire_streams(std::deque<Timeout>& timeouts, Instant now, bool is_open) {
@@ -294,11 +330,7 @@ void SocketStreams::wait_for_input(Stream& stream) {
   stream.socket.async_wait(Socket::wait_read,
                            bind_stream(stream, [this](Stream& readable, const SystemError&) {
                              readable.is_waiting_for_input = false;
-                             if (readable.is_open) {
-                               read_input(readable);
-                             } else {
-                               handshake_queue_.push_back(readable.id);
-                             }
+read_input(readable);
                            }));
 }
 
@@ -313,22 +345,25 @@ void SocketStreams::read_input(Stream& stream) {
     end_stream(stream, error);
     return;
   }
+  if (!stream.is_open && !data.empty()) {
+    start_handshake_step(stream, data);
+    return;
+  }
   wait_for_input(stream);
-  if (stream.handler == nullptr) {
+  if (stream.handler == nullptr || data.empty()) {
     return;
   }
   if (stream.tls) {
-    receive_ciphertext(stream, data);
-  } else if (!data.empty()) {
+    decrypted_input_.clear();
+    const Result<bool> has_more = stream.tls->receive(data, decrypted_input_, ciphertext_output_);
+    handle_tls_result(stream, has_more, decrypted_input_);
+  } else {
     stream.handler->on_stream_data(stream.id, data);
   }
 }
 
-void SocketStreams::receive_ciphertext(Stream& stream, ByteView ciphertext) {
+void SocketStreams::handle_tls_result(Stream& stream, const Result<bool>& has_more, ByteView plaintext) {
   const StreamId stream_id = stream.id;
-  decrypted_input_.clear();
-  const Result<bool> has_more =
-      stream.tls->receive(ciphertext, decrypted_input_, ciphertext_output_);
   send_ciphertext(stream);
   if (!has_more && (!stream.is_accepted || stream.uses_mutual_tls)) {
     log_tls_failure(stream, has_more.error());
@@ -342,8 +377,8 @@ void SocketStreams::receive_ciphertext(Stream& stream, ByteView ciphertext) {
   }
   // Each call of the handler may close the stream.
   Stream* current = find_stream(stream_id);
-  if (current != nullptr && current->handler != nullptr && !decrypted_input_.empty()) {
-    current->handler->on_stream_data(stream_id, decrypted_input_);
+  if (current != nullptr && current->handler != nullptr && !plaintext.empty()) {
+    current->handler->on_stream_data(stream_id, plaintext);
     current = find_stream(stream_id);
   }
   if (current != nullptr && (has_failed || !*has_more)) {
@@ -458,7 +493,7 @@ void SocketStreams::close(StreamId stream_id) {
     send_ciphertext(*stream);
   }
   if (!stream->is_open || closing_stream_count_ >= kClosingStreamCountMax) {
-    streams_.erase(stream_id);
+    streams_.erase(stream_id.value);
     return;
   }
   stream->handler = nullptr;

@@ -2,10 +2,10 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <list>
 #include <optional>
-#include <unordered_map>
 
 #include "io/environment.hpp"
 #include "runtime/tls.hpp"
@@ -30,8 +30,9 @@ class SocketStreams final : public Poller {
   void set_handler(StreamId stream_id, StreamHandler& handler);
   void set_reading(StreamId stream_id, bool is_reading);
   [[nodiscard]] std::string get_peer_name(StreamId stream_id);
+  [[nodiscard]] bool has_handshake_backlog() const;
 
-  /// Spends a bounded time on accepts and TLS handshakes, and enforces timeouts.
+  /// Accepts a bounded number of connections, and enforces timeouts.
   Instant poll() override;
 
  private:
@@ -53,7 +54,9 @@ class SocketStreams final : public Poller {
     bool is_waiting_for_room = false;
     /// A write() fell short, so the handler expects on_stream_writable().
     bool is_writer_blocked = false;
-    std::unique_ptr<TlsSession> tls;
+    bool has_sent_handshake = false;
+    /// Shared with the handshake thread that advances it, during which the stream is not read.
+    std::shared_ptr<TlsSession> tls;
     Bytes unsent_ciphertext;
   };
 
@@ -80,14 +83,15 @@ class SocketStreams final : public Poller {
   void connect_to_endpoint(Stream& stream, const Tcp::endpoint& endpoint,
                            const StreamOptions& options);
   void start_stream(Stream& stream);
-  bool advance_handshake();
+  void start_handshake_step(Stream& stream, ByteView ciphertext);
   /// Ends the streams in `timeouts` that are due and still in the state `is_open`. Returns the next
   /// deadline.
   Instant expire_streams(std::deque<Timeout>& timeouts, Instant now, bool is_open);
 
   void wait_for_input(Stream& stream);
   void read_input(Stream& stream);
-  void receive_ciphertext(Stream& stream, ByteView ciphertext);
+  /// Acts on the result of TlsSession::receive(), whose output is in `ciphertext_output_`.
+  void handle_tls_result(Stream& stream, const Result<bool>& has_more, ByteView plaintext);
   void log_tls_failure(const Stream& stream, const Error& error);
 
   void wait_for_room(Stream& stream);
@@ -106,10 +110,10 @@ class SocketStreams final : public Poller {
   const Task on_input_;
   Tcp::resolver resolver_;
   std::list<Listener> listeners_;
-  std::unordered_map<StreamId, Stream> streams_;
+  boost::unordered_flat_map<uint64_t, std::unique_ptr<Stream>> streams_;
   StreamId last_stream_id_;
-  /// Streams whose TLS handshake has input to process.
-  std::deque<StreamId> handshake_queue_;
+  /// Steps of accepted streams that are queued or running on the handshake threads.
+  size_t handshake_step_count_ = 0;
   /// Of TLS handshakes and of closed streams, in order of deadline.
   std::deque<Timeout> handshake_timeouts_;
   std::deque<Timeout> close_timeouts_;

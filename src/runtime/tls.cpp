@@ -3,6 +3,7 @@
 #include <openssl/x509v3.h>
 
 #include <array>
+#include <thread>
 
 #include "base/assert.hpp"
 
@@ -10,6 +11,8 @@ namespace tickarena {
 namespace {
 
 using Context = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
+
+constexpr int kHandshakeNiceness = 10;
 
 Context make_context(const SSL_METHOD* method) {
   Context context(SSL_CTX_new(method));
@@ -207,10 +210,22 @@ void TlsSession::close(Bytes& output) {
   ERR_clear_error();
 }
 
-Result<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions& options) {
-  auto context = std::make_unique<TlsContext>(options);
+Result<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions& options, size_t handshake_thread_count) {
+  auto context = std::make_unique<TlsContext>(options, handshake_thread_count);
   TICKARENA_RETURN_IF_ERROR(context->load_files());
   return context;
+}
+
+TlsContext::TlsContext(TlsOptions options, size_t handshake_thread_count)
+    : options_(std::move(options)),
+      handshake_pool_("handshake", handshake_thread_count, kHandshakeNiceness) {}
+
+void TlsContext::run_handshake_step(Instant order, Task step) const {
+  handshake_pool_.submit(order, [step = std::move(step)] {
+    step();
+    // A thread that waits for this core would otherwise wait for the rest of a time slice.
+    std::this_thread::yield();
+  });
 }
 
 Result<void> TlsContext::load_files() {

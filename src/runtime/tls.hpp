@@ -9,6 +9,7 @@
 #include "base/bytes.hpp"
 #include "runtime/openssl_support.hpp"
 #include "runtime/runtime.hpp"
+#include "runtime/task_pool.hpp"
 
 namespace tickarena {
 
@@ -41,12 +42,13 @@ class TlsSession {
   Bytes* output_ = nullptr;
 };
 
-/// The certificates of a process. Thread-safe.
+/// The certificates of a process, and the threads that run its handshakes. Thread-safe.
 class TlsContext {
  public:
-  static Result<std::unique_ptr<TlsContext>> create(const TlsOptions& options);
+  static Result<std::unique_ptr<TlsContext>> create(const TlsOptions& options,
+ size_t handshake_thread_count);
 
-  explicit TlsContext(TlsOptions options) : options_(std::move(options)) {}
+  TlsContext(TlsOptions options, size_t handshake_thread_count);
 
   /// Replaces the certificates of later sessions, unless it fails.
   Result<void> load_files();
@@ -63,6 +65,12 @@ class TlsContext {
   /// certificate from the cluster's CA.
   [[nodiscard]] std::unique_ptr<TlsSession> make_mutual_session(bool is_server) const;
 
+  /// Runs `step` at a low priority, so that no event loop waits for a handshake's 0.4 ms or, with an
+  /// RSA key, several times that. Steps with an earlier `order` run first.
+  void run_handshake_step(Instant order, Task step) const;
+  /// Waits for running steps. Queued and later steps never run.
+  void stop_handshakes() { handshake_pool_.stop(); }
+
  private:
   using Context = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
@@ -74,6 +82,7 @@ class TlsContext {
   Context server_context_;
   Context client_context_;
   Context mutual_context_;
+  mutable TaskPool handshake_pool_;
 };
 
 }  // namespace tickarena
