@@ -92,6 +92,15 @@ Result<ClusterLayout> choose_cluster_layout(const Workload& workload,
       cluster.cpu_affinity[role] = layout.generator_cpus;
     }
     cluster.cpu_affinity[NodeRole::kRouter].assign(boundary, machine.cpus.end());
+  } else if (cluster.router_count > std::max(router_count, 2U)) {
+    // The routers' quarter of the CPUs must still be in use after the spares have failed.
+    const uint32_t thread_count =
+        std::max<uint32_t>(1, machine.cpus.size() / 4 / std::max(router_count, 2U));
+    cluster.customize_config = [thread_count](NodeConfig& config) {
+      if (config.role == NodeRole::kRouter) {
+        config.thread_count = thread_count;
+      }
+    };
   }
   return layout;
 }

@@ -24,10 +24,12 @@ constexpr uint32_t kPollingSpectatorCountMin = 200;
 constexpr Duration kSpectatorPollInterval = 300us;
 /// Real spectators have their own machines, so they must not take CPU time from nodes or students.
 constexpr int kSpectatorNiceValue = 10;
+constexpr size_t kHandshakeThreadCount = 2;
 constexpr size_t kReplayThreadCount = 8;
 
 RuntimeOptions make_runtime_options(const Plan& plan, size_t shard_index) {
   RuntimeOptions options{
+      .live_thread_count = kHandshakeThreadCount,
       .tls = {.trusted_certificate_file = plan.message.trusted_certificate_file()}};
   uint32_t spectator_count = 0;
   for (const pb::PlannedBlock& block :

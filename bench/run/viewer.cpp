@@ -105,6 +105,9 @@ void Viewer::on_view_status(client::ViewStatus status) {
     displacement.set_viewer_index(options_.index);
     displacement.set_time_us(to_record_time(now));
     handle_displaced(now);
+    if (!context_.group.resumes_view && !client_->get_view_session().is_connected()) {
+      client_->request_snapshot();
+    }
   }
 }
 
@@ -154,6 +157,7 @@ void Viewer::create_client(JoinResponse join) {
   }
   client_ = std::make_unique<NativeClient>(
       host, std::move(options), static_cast<client::ArenaObserver&>(*this), stream_options);
+  client_->enable_rejoin(context_.shard.api);
   handle_joined();
 }
 

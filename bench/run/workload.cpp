@@ -183,6 +183,9 @@ void parse_audience(const Field& field, const Workload& workload, ArenaGroup& gr
     group.slow_read_bytes_per_s = (*slow)["read_bytes_per_s"].get_number(1e12);
   }
   group.churn_per_s = field.get_number_or_zero("churn_per_s", 10);
+  if (const auto reconnect = field.find_field("reconnect")) {
+    group.resumes_view = reconnect->get_choice({"resume", "snapshot"}) == 0;
+  }
   if (const auto surge = field.find_field("spectator_surge")) {
     surge->check_keys({"at_s", "over_s", "add"});
     group.surge_at = (*surge)["at_s"].get_duration(group.stop);
@@ -195,7 +198,7 @@ void add_group(const Field& field, Workload& workload, Random& random) {
   field.check_keys({"name", "count", "scene", "students", "spectators", "commands_per_s",
                     "command_mix", "steering", "arrival", "start_s", "stop_s", "ramp_s",
                     "slow_viewers", "churn_per_s", "over_limit_students", "spectator_surge",
-                    "replays_per_s"});
+                    "replays_per_s", "reconnect"});
   ArenaGroup group{.name = field["name"].get_string()};
   if (std::ranges::count(workload.groups, group.name, &ArenaGroup::name) != 0) {
     field["name"].reject("unique");

@@ -33,6 +33,8 @@ struct ArenaGroup {
   double slow_fraction = 0;
   double slow_read_bytes_per_s = 0;
   double churn_per_s = 0;
+  /// If false, a client that lost its router discards its view and so needs a snapshot.
+  bool resumes_view = true;
   double over_limit_fraction = 0;
   double over_limit_commands_per_s = 0;
   Duration surge_at{};

@@ -52,6 +52,7 @@ TICKARENA_EXPORT double tickarena_submit_command(TickarenaHandle* client, double
 ///     close         socket
 ///     tick          tick, stateHash, viewHash, isSnapshot
 ///     status        (tickarena_get_status() changed)
+///     rejoin        (no server is reachable: join again and call tickarena_set_credentials())
 ///     participant   participantId
 ///     pending       id
 ///     acknowledged  id, tick

@@ -20,7 +20,11 @@ client::Session* BoundClient::find_session(int socket) {
 Instant BoundClient::poll(Instant now) {
   client::CommandSession* commands = core_.get_command_session();
   const Instant command_deadline = commands != nullptr ? commands->poll(now) : kNever;
-  return std::min(command_deadline, get_view_session().poll(now));
+  const Instant view_deadline = get_view_session().poll(now);
+  if (core_.take_rejoin_request()) {
+    add_event("rejoin", "");
+  }
+  return std::min(command_deadline, view_deadline);
 }
 
 uint64_t BoundClient::submit_command(Instant now, std::string_view text, double target_tick) {

@@ -6,7 +6,10 @@ namespace tickarena::client {
 namespace {
 
 /// Spectators outnumber students a hundred to one and return after them.
-constexpr Duration kSpectatorReconnectSpread = 1s;
+constexpr Duration kSpectatorReconnectDelay = 100ms;
+constexpr Duration kSpectatorReconnectSpread = 900ms;
+/// A spectator that leaves a router's backlog in a surge only queues again at the end of another.
+constexpr Duration kSpectatorConnectTimeout = 4s;
 /// A mass departure from a router that is merely overloaded would overload the next one too.
 constexpr Duration kSpectatorProbeTimeout = 750ms;
 
@@ -18,6 +21,8 @@ ArenaClientOptions make_client_options(const std::string& token,
   ArenaClientOptions options;
   options.view.session = {.urls = std::move(router_urls), .token = token, .seed = mix_bits(seed)};
   if (gateway_urls.empty()) {
+    options.view.session.connect_timeout = kSpectatorConnectTimeout;
+    options.view.session.reconnect_delay = kSpectatorReconnectDelay;
     options.view.session.reconnect_spread = kSpectatorReconnectSpread;
     options.view.session.probe_timeout = kSpectatorProbeTimeout;
   } else {
@@ -34,6 +39,11 @@ ArenaClient::ArenaClient(Socket& gateway_socket, Socket& router_socket, ArenaCli
                       static_cast<CommandObserver&>(*this));
     result_matcher_.emplace();
   }
+}
+
+bool ArenaClient::take_rejoin_request() {
+  const bool is_requested_by_commands = commands_ && commands_->take_rejoin_request();
+  return view_.take_rejoin_request() || is_requested_by_commands;
 }
 
 void ArenaClient::on_epoch_opened(const protocol::EpochOpened& opened) {

@@ -36,6 +36,9 @@ class ArenaClient final : private CommandObserver, private ViewObserver {
   ArenaClient(Socket& gateway_socket, Socket& router_socket, ArenaClientOptions options,
               ArenaObserver& observer);
 
+  /// See Session::take_rejoin_request(). One join serves both sessions.
+  [[nodiscard]] bool take_rejoin_request();
+
   /// Returns null for a spectator.
   [[nodiscard]] CommandSession* get_command_session() { return commands_ ? &*commands_ : nullptr; }
   [[nodiscard]] const CommandSession* get_command_session() const {

@@ -11,6 +11,12 @@ namespace {
 constexpr Duration kBackoffMin = 50ms;
 constexpr Duration kBackoffMax = 2s;
 constexpr uint32_t kBackoffDoublingsMax = 6;
+/// A server that refuses repeatedly is retried after up to 1 + 8 times its retry time.
+constexpr uint32_t kRetryDoublingsMax = 3;
+/// Before the next URL, while some have not been tried.
+constexpr Duration kFailoverSpread = 5ms;
+constexpr Duration kRejoinIntervalMin = 2s;
+constexpr Duration kRejoinIntervalMax = 6s;
 constexpr uint32_t kTimeoutDoublingsMax = 3;
 /// A connection that served this long resets the backoff, and the doubling of timeouts.
 constexpr Duration kBackoffResetAge = 1s;
@@ -37,6 +43,7 @@ void Session::on_socket_opened(Instant now) {
 void Session::on_socket_message(Instant now, ByteView message) {
   last_input_at_ = now;
   is_idle_ = false;
+  has_received_message_ = true;
   liveness_deadline_ = kNever;
   handle_message(now, message);
 }
@@ -55,9 +62,10 @@ Instant Session::poll(Instant now) {
 
 void Session::set_credentials(std::string token, std::vector<std::string> urls) {
   options_.token = std::move(token);
+  const bool was_unreachable = std::exchange(unreachable_count_, 0) >= options_.urls.size();
   options_.urls = std::move(urls);
   next_url_index_ = 0;
-  if (state_ == State::kFailed) {
+  if (state_ == State::kFailed || (state_ == State::kWaiting && was_unreachable)) {
     failure_.reset();
     state_ = State::kWaiting;
     attempt_deadline_ = Instant::min();
@@ -121,19 +129,36 @@ void Session::schedule_attempt(Instant now, Duration delay) {
   if (age >= kTimeoutResetAge) {
     timeout_count_ = 0;
   }
-  Duration spread = options_.reconnect_spread;
+  record_reachability(now);
+  Duration spread = delay;
   if (age >= kBackoffResetAge) {
     failure_count_ = 0;
+    // A server that moves its clients to another one paces them itself.
+    if (redirect_url_.empty()) {
+      spread = std::max(spread, options_.reconnect_spread);
+      delay += options_.reconnect_delay;
+    }
+  } else if (unreachable_count_ > 0 && unreachable_count_ < options_.urls.size()) {
+    spread = kFailoverSpread;
   } else {
-    spread = std::min(kBackoffMin * (1 << failure_count_), kBackoffMax);
+    spread = std::max(std::min(kBackoffMin * (1 << failure_count_), kBackoffMax),
+                      delay * (1 << std::min(failure_count_, kRetryDoublingsMax)));
     failure_count_ = std::min(failure_count_ + 1, kBackoffDoublingsMax);
   }
   state_ = failure_ ? State::kFailed : State::kWaiting;
-  attempt_deadline_ = now + delay + random_.draw_duration({}, std::max(spread, delay));
+  attempt_deadline_ = now + delay + random_.draw_duration({}, spread);
   established_at_.reset();
   probe_sent_at_.reset();
   liveness_deadline_ = kNever;
   handle_disconnected(now);
+}
+
+void Session::record_reachability(Instant now) {
+  unreachable_count_ = std::exchange(has_received_message_, false) ? 0 : unreachable_count_ + 1;
+  if (unreachable_count_ >= options_.urls.size() && now >= next_rejoin_at_ && !failure_) {
+    needs_rejoin_ = true;
+    next_rejoin_at_ = now + random_.draw_duration(kRejoinIntervalMin, kRejoinIntervalMax);
+  }
 }
 
 void Session::handle_timeout(Instant now) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -34,8 +35,9 @@ struct SessionOptions {
   std::string token;
   /// Must be random: it yields the jitter and the session id.
   uint64_t seed = 0;
-  /// The first attempt after a lost connection is delayed by up to this, so that the clients of a
-  /// crashed server do not return at once.
+  /// The first attempt after a lost connection waits for `reconnect_delay` and a random part of
+  /// `reconnect_spread`, so that the clients of a crashed server do not return at once.
+  Duration reconnect_delay{};
   Duration reconnect_spread = 20ms;
   /// For the WebSocket handshake, and for the first response after it.
   Duration connect_timeout = 2s;
@@ -69,11 +71,15 @@ class Session {
 
   /// Uses the result of a new join for later connections, and restarts a session that failed.
   void set_credentials(std::string token, std::vector<std::string> urls);
+  /// Returns true, once, after every URL has been unreachable, and again every few seconds while
+  /// that lasts. The driver should then join again and call set_credentials().
+  [[nodiscard]] bool take_rejoin_request() { return std::exchange(needs_rejoin_, false); }
 
   /// Returns the error that stopped the session, such as kTokenExpired.
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
   /// Returns the URL of the current or most recent connection.
   [[nodiscard]] const std::string& get_url() const { return url_; }
+  [[nodiscard]] const std::string& get_token() const { return options_.token; }
   [[nodiscard]] bool is_connected() const { return state_ == State::kOpen; }
 
  protected:
@@ -115,6 +121,7 @@ class Session {
 
   void open_socket(Instant now);
   void schedule_attempt(Instant now, Duration delay);
+  void record_reachability(Instant now);
   void handle_timeout(Instant now);
   Instant poll_connection(Instant now);
   Instant poll_liveness(Instant now);
@@ -133,6 +140,11 @@ class Session {
   std::optional<Instant> established_at_;
   uint32_t failure_count_ = 0;
   uint32_t timeout_count_ = 0;
+  bool has_received_message_ = false;
+  /// Consecutive attempts that ended without any message from the server.
+  size_t unreachable_count_ = 0;
+  bool needs_rejoin_ = false;
+  Instant next_rejoin_at_ = Instant::min();
   Instant last_input_at_;
   /// True if the last input was a probe answer: the server is alive, but has nothing to send.
   bool is_idle_ = false;

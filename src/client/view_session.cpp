@@ -23,6 +23,8 @@ std::string_view get_status_name(ViewStatus status) {
   switch (status) {
     case ViewStatus::kConnecting:
       return "connecting";
+    case ViewStatus::kFull:
+      return "full";
     case ViewStatus::kLive:
       return "live";
     case ViewStatus::kStale:
@@ -48,6 +50,7 @@ void ViewSession::on_clock_suspended(Instant now) {
   mark_branch("client.clock_suspended");
   clock_offset_ = {};
   closed_at_.reset();
+  redirected_live_until_ = Instant::min();
   if (is_connected()) {
     send_clock_probe(now);
   }
@@ -82,12 +85,12 @@ ViewStatus ViewSession::get_status(Instant now) const {
   if (get_failure()) {
     return ViewStatus::kFailed;
   }
-  if (!stream_state_) {
-    return ViewStatus::kConnecting;
+  if (!stream_state_ && now >= redirected_live_until_) {
+    return was_refused_ ? ViewStatus::kFull : ViewStatus::kConnecting;
   }
-  switch (*stream_state_) {
+  switch (stream_state_.value_or(protocol::StreamState::kLive)) {
     case protocol::StreamState::kLive:
-      return closed_at_ && now < *closed_at_ + kLiveAgeMax ? ViewStatus::kLive : ViewStatus::kStale;
+      return now < get_live_until() ? ViewStatus::kLive : ViewStatus::kStale;
     case protocol::StreamState::kPaused:
       return ViewStatus::kPaused;
     case protocol::StreamState::kOverloaded:
@@ -103,10 +106,11 @@ ViewStatus ViewSession::get_status(Instant now) const {
 void ViewSession::handle_connected(Instant now) {
   connected_at_ = now;
   protocol::Subscribe subscribe{.token = get_options().token};
-  if (can_resume_) {
+  if (header_) {
     mark_branch("client.view_resume");
     subscribe.resume_tick = header_->tick;
-    subscribe.resume_view_hash = header_->view_hash;
+    // A hash that cannot match asks for a snapshot that is not older than the tick.
+    subscribe.resume_view_hash = can_resume_ ? header_->view_hash : ~header_->view_hash;
   }
   send_message(subscribe);
   send_clock_probe(now);
@@ -148,22 +152,22 @@ void ViewSession::handle_disconnected(Instant now) {
   closed_at_.reset();
   progress_deadline_ = kNever;
   is_link_slow_ = false;
+  was_refused_ = std::exchange(is_being_refused_, false);
   report_status(now);
 }
 
 Instant ViewSession::handle_timers(Instant now) {
   report_status(now);
+  const Instant stale_at = reported_status_ == ViewStatus::kLive ? get_live_until() : kNever;
   if (!is_connected()) {
-    return kNever;
+    return stale_at;
   }
-  const bool is_live = reported_status_ == ViewStatus::kLive;
   const Duration interval =
       reported_status_ == ViewStatus::kStale ? kStaleProbeInterval : kLiveProbeInterval;
   if (!has_unanswered_probe() && now >= clock_probe_sent_at_ + interval) {
     send_clock_probe(now);
   }
   const Instant probe_at = has_unanswered_probe() ? kNever : clock_probe_sent_at_ + interval;
-  const Instant stale_at = is_live && closed_at_ ? *closed_at_ + kLiveAgeMax : kNever;
   return std::min({probe_at, stale_at, poll_progress(now)});
 }
 
@@ -196,13 +200,8 @@ Result<void> ViewSession::handle_snapshot(Instant now, const protocol::Snapshot&
   const auto header = view::parse_frame_header(snapshot.payload);
   TICKARENA_RETURN_IF_ERROR(header);
   if (header_ && header->tick < header_->tick) {
-    if (can_resume_) {
-      return make_error(ErrorCode::kProtocolViolation, "snapshot with tick={} follows tick={}",
-                        header->tick, header_->tick);
-    }
-    // The router was not told which tick this client had reached, so it is not at fault.
-    reconnect(now);
-    return {};
+    return make_error(ErrorCode::kProtocolViolation, "snapshot with tick={} follows tick={}",
+                      header->tick, header_->tick);
   }
   if (decodes_frames_) {
     auto view = view::View::load_snapshot(snapshot.payload);
@@ -245,11 +244,23 @@ void ViewSession::handle_control_message(Instant now, const protocol::RouterResp
       convert_closed_at(now);
     }
   } else if (const auto* redirect = std::get_if<protocol::Redirect>(&response)) {
-    mark_branch("client.view_redirect");
-    reconnect(now, std::chrono::milliseconds(redirect->retry_after_ms), redirect->url);
+    handle_redirect(now, *redirect);
   } else if (const auto* error = std::get_if<protocol::ConnectionError>(&response)) {
     handle_error(now, *error);
   }
+}
+
+void ViewSession::handle_redirect(Instant now, const protocol::Redirect& redirect) {
+  mark_branch("client.view_redirect");
+  if (get_status(now) == ViewStatus::kLive) {
+    redirected_live_until_ = get_live_until();
+  }
+  is_being_refused_ = redirect.url.empty() && redirect.retry_after_ms > 0;
+  reconnect(now, std::chrono::milliseconds(redirect.retry_after_ms), redirect.url);
+}
+
+Instant ViewSession::get_live_until() const {
+  return std::max(redirected_live_until_, closed_at_ ? *closed_at_ + kLiveAgeMax : Instant::min());
 }
 
 void ViewSession::deliver_update(Instant now, const ViewUpdate& update,
@@ -289,9 +300,9 @@ Instant ViewSession::poll_progress(Instant now) {
     is_link_slow_ = false;
   }
   // A router that is cut off from the cluster cannot be told from an arena without quorum.
-  const bool may_be_cut_off = reported_status_ == ViewStatus::kConnecting ||
-                              reported_status_ == ViewStatus::kStale ||
-                              reported_status_ == ViewStatus::kPaused;
+  const bool may_be_cut_off =
+      reported_status_ == ViewStatus::kConnecting || reported_status_ == ViewStatus::kFull ||
+      reported_status_ == ViewStatus::kStale || reported_status_ == ViewStatus::kPaused;
   if (!may_be_cut_off || is_link_slow_ || get_options().urls.size() < 2) {
     progress_deadline_ = kNever;
   } else if (progress_deadline_ == kNever) {

@@ -14,6 +14,8 @@ namespace tickarena::client {
 enum class ViewStatus : uint8_t {
   /// There is no connection, or it has delivered nothing yet.
   kConnecting,
+  /// As kConnecting, after a router refused the viewer because no router has room.
+  kFull,
   kLive,
   kStale,
   /// See protocol::StreamState for these three.
@@ -102,6 +104,8 @@ class ViewSession final : public Session {
                       std::optional<Instant> router_closed_at);
   void send_clock_probe(Instant now);
   void convert_closed_at(Instant now);
+  void handle_redirect(Instant now, const protocol::Redirect& redirect);
+  [[nodiscard]] Instant get_live_until() const;
   void report_status(Instant now);
   Instant poll_progress(Instant now);
 
@@ -114,6 +118,11 @@ class ViewSession final : public Session {
   ViewStatus reported_status_ = ViewStatus::kConnecting;
   /// Connections abandoned for lack of progress since the view was last live.
   uint32_t abandoned_count_ = 0;
+  /// The view stays as recent as its previous router left it while it moves to another.
+  Instant redirected_live_until_ = Instant::min();
+  /// Set while the current connection ends with a refusal, and if the previous one did.
+  bool is_being_refused_ = false;
+  bool was_refused_ = false;
   /// Its id is 0 without a sensor.
   protocol::SetSensor sensor_;
   uint32_t last_sensor_id_ = 0;

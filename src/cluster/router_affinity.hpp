@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstddef>
 
 #include "base/ids.hpp"
@@ -14,6 +15,12 @@ inline constexpr size_t kFirstTierRouterCount = 3;
 /// Rendezvous hashing: adding or losing a router moves only the arenas that rank it first.
 constexpr uint64_t get_affinity_key(ArenaId arena_id, NodeId router_id) {
   return mix_bits(mix_bits(arena_id.value) + router_id.value);
+}
+
+/// Returns the number of routers over which an audience spreads: 1 below 128 viewers, 13 for
+/// 20,000.
+inline size_t get_spread_router_count(uint64_t audience_size) {
+  return 1 + static_cast<size_t>(std::sqrt(static_cast<double>(audience_size) / 128));
 }
 
 }  // namespace tickarena

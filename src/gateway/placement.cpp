@@ -9,8 +9,6 @@
 namespace tickarena {
 namespace {
 
-/// An audience of n * n times this size uses n + 1 routers: 13 for 20,000 viewers.
-constexpr double kAudienceUnit = 128;
 /// The share of its cores or connections above which a router is avoided.
 constexpr double kUtilizationMax = 0.85;
 constexpr Duration kJoinCountHalfLife = 2s;
@@ -19,7 +17,7 @@ constexpr Duration kJoinCountHalfLife = 2s;
 constexpr double kLiveArenaCost = 10;
 constexpr double kCommandPerSecondCost = 0.1;
 
-enum class RouterHealth { kAvailable, kOverloaded, kDown };
+enum class RouterHealth { kAvailable, kOverloaded, kDraining, kDown };
 
 struct RankedRouter {
   RouterHealth health;
@@ -32,7 +30,11 @@ RouterHealth get_router_health(const pb::NodeEntry& node) {
   if (!node.is_alive()) {
     return RouterHealth::kDown;
   }
-  const bool is_overloaded = load.viewer_count() > kUtilizationMax * load.viewer_capacity() ||
+  if (node.is_draining()) {
+    return RouterHealth::kDraining;
+  }
+  const bool is_overloaded = load.is_overloaded() ||
+                             load.viewer_count() > kUtilizationMax * load.viewer_capacity() ||
                              load.busy_core_count() > kUtilizationMax * load.core_count();
   return is_overloaded ? RouterHealth::kOverloaded : RouterHealth::kAvailable;
 }
@@ -69,10 +71,10 @@ std::vector<std::string> RouterSelector::select_routers(const pb::ClusterMap& ma
   if (routers.empty()) {
     return {};
   }
-  const auto audience_size =
-      static_cast<double>(std::max(count_viewers(routers, arena_id), record_join(arena_id, now)));
+  const uint64_t audience_size =
+      std::max(count_viewers(routers, arena_id), record_join(arena_id, now));
   size_t spread_count =
-      std::min<size_t>(1 + static_cast<size_t>(std::sqrt(audience_size / kAudienceUnit)),
+      std::min<size_t>(get_spread_router_count(audience_size),
                        std::ranges::count(routers, routers.front().health, &RankedRouter::health));
   if (!is_spectator) {
     spread_count = std::min(spread_count, kFirstTierRouterCount);

@@ -16,7 +16,7 @@ namespace tickarena {
 /// spreads. All gateways rank the routers of an arena alike, without coordination.
 class RouterSelector {
  public:
-  static constexpr size_t kUrlCountMax = 4;
+  static constexpr size_t kUrlCountMax = 8;
 
   explicit RouterSelector(uint64_t seed) : random_(seed) {}
 

@@ -35,11 +35,12 @@ void ClientHost::on_websocket_message(StreamId stream_id, ByteView message) {
   detect_clock_suspension(now);
   driver.report_clock_suspension(now);
   driver.session_->on_socket_message(now, message);
-  driver.schedule_poll(driver.session_->poll(now));
+  driver.poll_session(now);
 }
 
 void ClientHost::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
-  SessionDriver& driver = *drivers_.extract(stream_id).mapped();
+  SessionDriver& driver = *drivers_.at(stream_id);
+  drivers_.erase(stream_id);
   driver.stream_id_.reset();
   driver.session_->on_socket_closed(environment_.get_time());
   driver.request_poll();
@@ -115,7 +116,14 @@ void SessionDriver::handle_timer(Instant now) {
   if (std::exchange(has_connect_failed_, false)) {
     session_->on_socket_closed(now);
   }
+  poll_session(now);
+}
+
+void SessionDriver::poll_session(Instant now) {
   schedule_poll(session_->poll(now));
+  if (session_->take_rejoin_request() && rejoin_task_) {
+    rejoin_task_();
+  }
 }
 
 void SessionDriver::report_clock_suspension(Instant now) {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
-#include <unordered_map>
 #include <utility>
 
 #include "client/arena_client.hpp"
@@ -39,7 +39,7 @@ class ClientHost final : private WebSocketHandler, private Poller {
 
   Environment& environment_;
   WebSocketTransport transport_;
-  std::unordered_map<StreamId, SessionDriver*> drivers_;
+  boost::unordered_flat_map<StreamId, SessionDriver*, std::hash<StreamId>> drivers_;
   Timers timers_;
   Duration wall_clock_lead_;
   uint32_t suspension_count_ = 0;
@@ -55,6 +55,8 @@ class SessionDriver final : public client::Socket {
 
   /// `view_session` is `session` if that is a view, and otherwise null.
   void start(client::Session& session, client::ViewSession* view_session);
+  /// `task` runs when the session requests a join; see client::Session::take_rejoin_request().
+  void set_rejoin_task(Task task) { rejoin_task_ = std::move(task); }
   /// Polls the session in this iteration of the event loop.
   void request_poll() { schedule_poll(Instant::min()); }
   /// See Environment::set_reading(). Applies to the current connection.
@@ -68,6 +70,7 @@ class SessionDriver final : public client::Socket {
   friend class ClientHost;
 
   void handle_timer(Instant now);
+  void poll_session(Instant now);
   void report_clock_suspension(Instant now);
   /// Keeps an earlier timer, so that a deadline that recedes with every frame costs nothing.
   void schedule_poll(Instant deadline);
@@ -77,6 +80,7 @@ class SessionDriver final : public client::Socket {
   StreamOptions stream_options_;
   client::Session* session_ = nullptr;
   client::ViewSession* view_session_ = nullptr;
+  Task rejoin_task_;
   std::optional<StreamId> stream_id_;
   /// True if connect() was given an invalid URL and the session has yet to be told.
   bool has_connect_failed_ = false;

@@ -38,6 +38,34 @@ void NativeClient::set_credentials(const JoinResponse& join) {
   }
 }
 
+void NativeClient::enable_rejoin(GatewayApi& api) {
+  for (SessionDriver* driver : {&command_driver_, &view_driver_}) {
+    driver->set_rejoin_task([this, &api] { rejoin(api); });
+  }
+}
+
+void NativeClient::rejoin(GatewayApi& api) {
+  if (pending_join_) {
+    return;
+  }
+  pending_join_ = std::make_shared<NativeClient*>(this);
+  api.join_arena(core_.get_view_session().get_token(),
+                 [weak_client = std::weak_ptr(pending_join_)](const Result<JoinResponse>& join) {
+                   if (const std::shared_ptr<NativeClient*> client = weak_client.lock()) {
+                     (*client)->pending_join_.reset();
+                     // After a failure, the session repeats its request.
+                     if (join) {
+                       (*client)->set_credentials(*join);
+                     }
+                   }
+                 });
+}
+
+void NativeClient::request_snapshot() {
+  core_.get_view_session().request_snapshot(environment_.get_time());
+  view_driver_.request_poll();
+}
+
 client::ViewStatus NativeClient::get_view_status() const {
   return core_.get_view_session().get_status(environment_.get_time());
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "client/arena_client.hpp"
 #include "native_client/client_host.hpp"
 #include "native_client/gateway_api.hpp"
@@ -26,6 +28,11 @@ class NativeClient {
   Result<client::CommandId> submit_command(ByteView payload, Tick target_tick = {});
   /// Applies a new join response, for example after the token expired.
   void set_credentials(const JoinResponse& join);
+  /// Joins again through `api`, which must outlive the client, whenever all routers or all gateways
+  /// of the last join are unreachable.
+  void enable_rejoin(GatewayApi& api);
+  /// See client::ViewSession::request_snapshot().
+  void request_snapshot();
   /// See client::ViewSession::set_decoding().
   void set_decoding(bool decodes_frames) { core_.get_view_session().set_decoding(decodes_frames); }
   /// Stops or resumes reading from the current router connection, as a slow network would.
@@ -41,10 +48,14 @@ class NativeClient {
   }
 
  private:
+  void rejoin(GatewayApi& api);
+
   Environment& environment_;
   SessionDriver command_driver_;
   SessionDriver view_driver_;
   client::ArenaClient core_;
+  /// Set during a join, whose callback holds it weakly because the client may be destroyed first.
+  std::shared_ptr<NativeClient*> pending_join_;
 };
 
 }  // namespace tickarena

@@ -1,7 +1,7 @@
 #include "net/websocket_transport.hpp"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <unordered_map>
 #include <utility>
 
 #include "base/coverage.hpp"
@@ -165,8 +165,8 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
   }
 
   Connection* find_connection(StreamId stream_id) {
-    const auto entry = connections_.find(stream_id);
-    return entry == connections_.end() ? nullptr : &entry->second;
+    const auto entry = connections_.find(stream_id.value);
+    return entry == connections_.end() ? nullptr : entry->second.get();
   }
 
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
@@ -177,10 +177,12 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
     StreamId stream_id;
   };
 
-  void on_stream_opened(StreamId stream_id) override { schedule_flush(connections_.at(stream_id)); }
+  void on_stream_opened(StreamId stream_id) override {
+    schedule_flush(*connections_.at(stream_id.value));
+  }
 
   void on_stream_data(StreamId stream_id, ByteView data) override {
-    Connection& connection = connections_.at(stream_id);
+    Connection& connection = *connections_.at(stream_id.value);
     if (connection.state == State::kOpening) {
       receive_handshake(connection, data);
     } else {
@@ -189,7 +191,7 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
   }
 
   void on_stream_writable(StreamId stream_id) override {
-    Connection& connection = connections_.at(stream_id);
+    Connection& connection = *connections_.at(stream_id.value);
     const bool was_open = connection.state == State::kOpen;
     if (flush(connection) && was_open) {
       handler_.on_websocket_writable(stream_id);
@@ -225,12 +227,14 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
 
   Connection& add_connection(StreamId stream_id) {
     checks_.push_back({environment_.get_time() + kCheckInterval, stream_id});
-    return connections_[stream_id] = {.id = stream_id};
+    return *(connections_[stream_id.value] = std::make_unique<Connection>(Connection{stream_id}));
   }
 
   void remove_connection(StreamId stream_id) {
-    const auto entry = connections_.extract(stream_id);
-    if (!entry.empty() && entry.mapped().state != State::kClosing) {
+    const Connection* connection = find_connection(stream_id);
+    const bool is_known_to_handler = connection != nullptr && connection->state != State::kClosing;
+    connections_.erase(stream_id.value);
+    if (is_known_to_handler) {
       handler_.on_websocket_closed(stream_id, close_code::kAbnormal);
     }
   }
@@ -372,7 +376,7 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
   Environment& environment_;
   const WebSocketOptions options_;
   WebSocketHandler& handler_;
-  std::unordered_map<StreamId, Connection> connections_;
+  boost::unordered_flat_map<uint64_t, std::unique_ptr<Connection>> connections_;
   /// One per connection, in order of time.
   std::deque<Check> checks_;
   std::vector<StreamId> streams_to_flush_;

@@ -32,6 +32,8 @@ struct Viewer
   std::optional<uint64_t> resume_view_hash;
   protocol::StreamState sent_state = protocol::StreamState::kLive;
   Priority priority = kSpectatorPriority;
+  /// The viewer can reach no other router, so it is not moved for balance.
+  bool is_pinned = false;
   /// Probes and sensor changes since the last sweep.
   uint16_t probe_count = 0;
   Instant connected_at{};

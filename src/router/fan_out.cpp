@@ -10,9 +10,12 @@ namespace {
 using protocol::SnapshotReason;
 using protocol::StreamState;
 
-/// Writes per slice: about 0.2 ms. Each kBytesPerWriteCost of a write count as one more.
-constexpr size_t kSliceCost = 20;
-constexpr size_t kBytesPerWriteCost = 16 << 10;
+/// A slice is 20 writes, or about 0.2 ms. Each kBytesPerCost of a write add to its cost.
+constexpr size_t kSliceCost = 400;
+constexpr size_t kWriteCost = 20;
+constexpr size_t kBytesPerCost = 1 << 10;
+/// No input is more urgent than a student's tick, so these writes are rarely interrupted.
+constexpr size_t kLiveStudentWriteCost = 1;
 /// Paced writes accumulate for this long, so that one wake-up makes many.
 constexpr Duration kPacedSliceInterval = 2ms;
 constexpr size_t kBuffersPerWriteMax = 64;
@@ -96,10 +99,10 @@ ByteView get_snapshot_message(Audience& audience, SnapshotReason reason) {
   return message;
 }
 
-bool is_overdue(const Viewer& viewer, Instant now) {
+bool has_waited(const Viewer& viewer, Duration delay, Instant now) {
   const FrameRing& ring = viewer.audience->ring;
   return !ring.contains(viewer.next_tick) ||
-         ring.get_frame(viewer.next_tick)->get_verified_at() + FanOut::kSpectatorDelayMax <= now;
+         ring.get_frame(viewer.next_tick)->get_verified_at() + delay <= now;
 }
 
 /// Records the age of each tick that `viewer` was sent from `first_tick` on.
@@ -153,6 +156,10 @@ void FanOut::schedule_catch_up(Viewer& viewer) {
 }
 
 Instant FanOut::write_slice(Instant now, uint32_t spectator_count) {
+  if (const ViewerList& spectators = live_queues_[kSpectatorPriority];
+      spectators.empty() || !has_waited(spectators.front(), kOverloadDelay, now)) {
+    kept_up_at_ = now;
+  }
   for (size_t cost = 0; cost < kSliceCost;) {
     ViewerList* queue = select_queue(now);
     if (queue == nullptr) {
@@ -166,12 +173,19 @@ Instant FanOut::write_slice(Instant now, uint32_t spectator_count) {
     Viewer& viewer = queue->front();
     queue->pop_front();
     const Tick first_tick = viewer.next_tick;
-    cost += 1 + serve_viewer(viewer, now) / kBytesPerWriteCost;
+    cost += queue == &live_queues_[kStudentPriority] ? kLiveStudentWriteCost : kWriteCost;
+    cost += serve_viewer(viewer, now) / kBytesPerCost;
     if (queue == &live_queues_[viewer.priority]) {
       record_written_ticks(metrics_, viewer, first_tick, now);
     }
   }
   return now;
+}
+
+bool FanOut::is_overloaded(Instant now) const {
+  const ViewerList& spectators = live_queues_[kSpectatorPriority];
+  return now >= kept_up_at_ + kOverloadDelay && !spectators.empty() &&
+         has_waited(spectators.front(), kOverloadDelay, now);
 }
 
 ViewerList* FanOut::select_queue(Instant now) {
@@ -186,7 +200,8 @@ ViewerList* FanOut::select_queue(Instant now) {
   if (catch_up_queue.empty()) {
     return is_live_write_due ? &live_queue : nullptr;
   }
-  const bool serves_live_queue = is_live_write_due && is_overdue(live_queue.front(), now) &&
+  const bool serves_live_queue = is_live_write_due &&
+                                 has_waited(live_queue.front(), kSpectatorDelayMax, now) &&
                                  ++overdue_write_count_ % kOverdueWritesPerCatchUp != 0;
   return serves_live_queue ? &live_queue : &catch_up_queue;
 }

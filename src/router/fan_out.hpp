@@ -19,6 +19,9 @@ class FanOut {
   /// A spectator whose next frame has waited this long goes before joining spectators, which
   /// therefore cannot push the others beyond four ticks per write.
   static constexpr Duration kSpectatorDelayMax = 3 * kTickPeriod;
+  /// A loop is overloaded once every spectator that it wrote for this time had waited this long.
+  /// Their views are still live then, with a margin for those who are being admitted.
+  static constexpr Duration kOverloadDelay = 7 * kTickPeriod;
   /// A viewer whose next frame leaves the ring twice within this time gets periodic snapshots for
   /// this time. Then the stream is tried again.
   static constexpr Duration kSlowViewerPeriod = 30s;
@@ -37,6 +40,9 @@ class FanOut {
   /// Makes the most urgent writes, few enough that a new tick is not kept waiting. Returns the time
   /// of the next slice. `spectator_count` is the number of spectators on this loop.
   Instant write_slice(Instant now, uint32_t spectator_count);
+
+  /// Returns true if a further spectator would make the others late.
+  [[nodiscard]] bool is_overloaded(Instant now) const;
 
   SpectatorPacer& get_pacer() { return pacer_; }
 
@@ -66,6 +72,8 @@ class FanOut {
   ViewerLists live_queues_;
   ViewerLists catch_up_queues_;
   uint32_t overdue_write_count_ = 0;
+  /// When a spectator was last written within kOverloadDelay, or none was waiting.
+  Instant kept_up_at_{};
   SpectatorPacer pacer_;
 
   /// The write being planned.

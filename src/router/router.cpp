@@ -27,24 +27,6 @@ uint32_t compute_viewer_capacity(const RouterOptions& options, const Environment
   return options.viewer_capacity == 0 ? capacity : std::min(options.viewer_capacity, capacity);
 }
 
-/// Returns the URL of the live router, other than `own_id`, with the most room; empty if all are
-/// nearly full.
-std::string find_redirect_url(const pb::ClusterMap& map, NodeId own_id) {
-  std::string url;
-  int64_t largest_room = 0;
-  for (const pb::NodeEntry& node : map.nodes()) {
-    const pb::NodeDescription& description = node.description();
-    const int64_t capacity = node.load().viewer_capacity();
-    const int64_t room = capacity - capacity / 10 - node.load().viewer_count();
-    if (description.role() == pb::NODE_ROLE_ROUTER && node.is_alive() &&
-        description.node_id() != own_id.value && room > largest_room) {
-      largest_room = room;
-      url = description.client_url() + "/v1/view";
-    }
-  }
-  return url;
-}
-
 }  // namespace
 
 /// The router's main loop: routes peer messages to the arena feeds, and their updates to the
@@ -59,10 +41,10 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         options_(std::move(options)),
         quota_(compute_viewer_capacity(options_, environment)) {
     for (Environment* event_loop : extra_event_loops) {
-      add_viewer_loop(*event_loop);
+      add_viewer_loop(*event_loop, extra_event_loops.size());
     }
     if (loops_.empty()) {
-      add_viewer_loop(environment);
+      add_viewer_loop(environment, 1);
     }
     context_.pending_updates.resize(loops_.size());
     network.add_handler(Channel::kWatch, *this);
@@ -78,6 +60,12 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     return {};
   }
 
+  void set_draining(bool is_draining) {
+    if (std::exchange(is_draining_, is_draining) != is_draining) {
+      publish_handover_plan();
+    }
+  }
+
   ArenaFeed* find_feed(ArenaId arena_id) {
     const auto found = feeds_.find(arena_id);
     return found == feeds_.end() ? nullptr : found->second.get();
@@ -91,7 +79,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     std::map<ArenaId, uint32_t> viewer_counts;
   };
 
-  void add_viewer_loop(Environment& event_loop) {
+  void add_viewer_loop(Environment& event_loop, uint32_t loop_count) {
     const size_t index = loops_.size();
     ViewerLoop::Callbacks callbacks{
         .send_request =
@@ -104,8 +92,9 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
                 loops_[index].viewer_counts = std::move(counts);
               });
             }};
-    loops_.push_back({&event_loop, std::make_unique<ViewerLoop>(event_loop, token_authority_,
-                                                                quota_, std::move(callbacks))});
+    loops_.push_back(
+        {&event_loop, std::make_unique<ViewerLoop>(event_loop, token_authority_, quota_, loop_count,
+                                                   std::move(callbacks))});
   }
 
   /// poll() closes the feed once it is unused.
@@ -232,7 +221,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     std::vector<NodeId> router_ids;
     for (const NodeId node_id : context_.network.get_connected_nodes()) {
       const pb::NodeEntry* node = context_.cluster.find_node(node_id);
-      if (node != nullptr && node->is_alive() &&
+      if (node != nullptr && node->is_alive() && !node->is_draining() &&
           node->description().role() == pb::NODE_ROLE_ROUTER) {
         router_ids.push_back(node_id);
       }
@@ -254,10 +243,14 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
 
   void on_map_changed() override {
     update_router_ids();
-    const std::string url =
-        find_redirect_url(context_.cluster.get_map(), context_.network.get_node_id());
+    publish_handover_plan();
+  }
+
+  void publish_handover_plan() {
+    const HandoverPlan plan = make_handover_plan(context_.cluster.get_map(),
+                                                 context_.network.get_node_id(), is_draining_);
     for (Loop& loop : loops_) {
-      loop.environment->post([&viewers = *loop.viewers, url] { viewers.mark_ready(url); });
+      loop.environment->post([&viewers = *loop.viewers, plan] { viewers.set_handover_plan(plan); });
     }
   }
 
@@ -265,6 +258,8 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     pb::NodeLoad& load = *report.mutable_load();
     load.set_viewer_count(quota_.get_count());
     load.set_viewer_capacity(quota_.get_capacity(kSpectatorPriority));
+    load.set_viewer_loop_count(loops_.size());
+    load.set_is_overloaded(quota_.is_overloaded(context_.environment.get_time()));
     std::map<ArenaId, uint32_t> total_counts;
     for (const Loop& loop : loops_) {
       for (const auto& [arena_id, count] : loop.viewer_counts) {
@@ -323,6 +318,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   boost::unordered_flat_map<ArenaId, std::shared_ptr<ArenaFeed>, std::hash<ArenaId>> feeds_;
   /// Holds the parsed form of one message at a time, so that it stays in the cache.
   std::vector<char> parse_buffer_ = std::vector<char>(kParseBufferBytes);
+  bool is_draining_ = false;
   Instant next_advance_at_ = Instant::min();
 };
 
@@ -337,6 +333,10 @@ Router::~Router() = default;
 
 Result<void> Router::listen() {
   return implementation_->listen();
+}
+
+void Router::set_draining(bool is_draining) {
+  implementation_->set_draining(is_draining);
 }
 
 void Router::corrupt_view(ArenaId arena_id) {

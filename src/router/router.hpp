@@ -23,6 +23,11 @@ class Router {
   /// Starts accepting viewers. Call it once, before the loops run.
   Result<void> listen();
 
+  /// While draining, the router redirects new viewers and moves its viewers to other routers within
+  /// 3 s, students first; each resumes at its next tick. It keeps serving while no other router has
+  /// room. Call it on the loop of `environment`.
+  void set_draining(bool is_draining);
+
   /// Fault injection: corrupts the router's decoded view of `arena_id`, if it has one.
   void corrupt_view(ArenaId arena_id);
 

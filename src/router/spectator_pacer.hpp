@@ -23,13 +23,17 @@ class SpectatorPacer {
   /// Records that updates took `delay` from the router's main loop to this one.
   void record_delay(Duration delay, uint32_t router_spectator_count) {
     cycle_ += delay > kLateDelay ? kCycleIncrease : -kCycleIncrease / 200;
-    cycle_ =
-        std::clamp(cycle_, {}, std::min(kCycleMax, router_spectator_count * kCyclePerSpectatorMax));
+    cycle_max_ = std::min(kCycleMax, router_spectator_count * kCyclePerSpectatorMax);
+    cycle_ = std::clamp(cycle_, {}, cycle_max_);
   }
+
+  /// Uses the longest cycle for a short time, which leaves the CPU to low-priority TLS handshakes.
+  void record_handshake_backlog(Instant now) { longest_cycle_until_ = now + kCycleMax; }
 
   /// Records a write to one of the loop's `spectator_count` spectators.
   void record_write(Instant now, uint32_t spectator_count) {
-    next_write_at_ = std::max(next_write_at_, now - kTickPeriod) + cycle_ / spectator_count;
+    const Duration cycle = now < longest_cycle_until_ ? cycle_max_ : cycle_;
+    next_write_at_ = std::max(next_write_at_, now - kTickPeriod) + cycle / spectator_count;
   }
 
   [[nodiscard]] Instant get_next_write_time() const { return next_write_at_; }
@@ -40,6 +44,8 @@ class SpectatorPacer {
   static constexpr Duration kCyclePerSpectatorMax = 20us;
 
   Duration cycle_{};
+  Duration cycle_max_{};
+  Instant longest_cycle_until_ = Instant::min();
   Instant next_write_at_ = Instant::min();
 };
 

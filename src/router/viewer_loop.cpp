@@ -33,7 +33,7 @@ uint32_t ViewerQuota::get_capacity(Priority priority) const {
 }
 
 ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_authority,
-                       ViewerQuota& quota, Callbacks callbacks)
+                       ViewerQuota& quota, uint32_t loop_count, Callbacks callbacks)
     : environment_(environment),
       token_authority_(token_authority),
       quota_(quota),
@@ -43,7 +43,8 @@ ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_aut
                   .queued_bytes_max = kQueuedBytesMax},
                  *this),
       http_server_(environment, {.transfer_timeout = kSubscribeTimeout}, *this),
-      fan_out_(transport_, environment.get_metrics(), callbacks_.send_request) {
+      fan_out_(transport_, environment.get_metrics(), callbacks_.send_request),
+      handover_(environment.generate_random(), loop_count) {
   environment.add_poller(*this);
 }
 
@@ -79,15 +80,22 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
   }
 }
 
-void ViewerLoop::mark_ready(std::string redirect_url) {
+void ViewerLoop::set_handover_plan(HandoverPlan plan) {
   is_ready_ = true;
-  redirect_url_ = std::move(redirect_url);
+  const bool was_draining = handover_.is_draining();
+  handover_.set_plan(std::move(plan), environment_.get_time());
+  if (handover_.is_draining() && !was_draining) {
+    next_sweep_at_ = Instant::min();
+  }
 }
 
 void ViewerLoop::on_http_request(StreamId stream_id, HttpRequest request) {
   const std::string_view path = request.get_path();
   if (path == "/v1/view") {
     http_server_.upgrade(stream_id, request, transport_);
+    if (const auto found = viewers_.find(stream_id); found != viewers_.end()) {
+      found->second.is_pinned = request.find_query_parameter("pinned") == "true";
+    }
   } else if (path == "/healthz" || (path == "/readyz" && is_ready_)) {
     http_server_.respond(stream_id, {.headers = {{"Content-Type", "text/plain"}}, .body = "ok\n"});
   } else {
@@ -124,12 +132,51 @@ void ViewerLoop::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
 
 Instant ViewerLoop::poll() {
   const Instant now = environment_.get_time();
+  if (environment_.has_handshake_backlog()) {
+    fan_out_.get_pacer().record_handshake_backlog(now);
+  }
+  Instant deadline = fan_out_.write_slice(now, spectator_count_);
+  if (fan_out_.is_overloaded(now)) {
+    quota_.record_overload(now);
+  }
   if (now >= next_sweep_at_) {
+    next_sweep_at_ = now + kSweepInterval;
     sweep_viewers(now);
     sweep_audiences(now);
-    next_sweep_at_ = now + kSweepInterval;
+    // The sweep may have queued writes.
+    deadline = now;
   }
-  return std::min(fan_out_.write_slice(now, spectator_count_), next_sweep_at_);
+  move_due_viewers(now);
+  return std::min({deadline, next_sweep_at_, handover_.get_next_move_time()});
+}
+
+void ViewerLoop::move_due_viewers(Instant now) {
+  while (const std::optional<StreamId> stream_id = handover_.take_due_viewer(now)) {
+    const auto found = viewers_.find(*stream_id);
+    if (found == viewers_.end()) {
+      continue;
+    }
+    if (const std::string_view url = handover_.select_move_url(found->second); !url.empty()) {
+      mark_branch("router.handover");
+      redirect_viewer(*stream_id, {.url = url});
+      // One per iteration, like the other work that may delay a student's tick.
+      return;
+    }
+  }
+}
+
+bool ViewerLoop::admit_viewer(const Viewer& viewer, ArenaId arena_id) {
+  const bool lacks_cpu =
+      viewer.priority == kSpectatorPriority && fan_out_.is_overloaded(environment_.get_time());
+  if (!lacks_cpu && !handover_.is_draining() && quota_.try_acquire(viewer.priority)) {
+    return true;
+  }
+  mark_branch("router.full");
+  const auto audience = audiences_.find(arena_id);
+  const std::string_view url = handover_.select_refusal_url(
+      arena_id, audience == audiences_.end() ? 0 : audience->second.viewer_count, viewer.priority);
+  redirect_viewer(viewer.stream_id, {url.empty() ? kRetryAfterMilliseconds : 0, url});
+  return false;
 }
 
 Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
@@ -166,9 +213,7 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
                       "the token names no arena; exchange it at POST /v1/arenas/{{id}}/join");
   }
   viewer.priority = claims->role == Role::kSpectator ? kSpectatorPriority : kStudentPriority;
-  if (!quota_.try_acquire(viewer.priority)) {
-    mark_branch("router.full");
-    redirect_viewer(viewer.stream_id, redirect_url_);
+  if (!admit_viewer(viewer, *claims->arena_id)) {
     return {};
   }
   const auto [entry, is_new] = audiences_.try_emplace(*claims->arena_id);
@@ -262,9 +307,11 @@ Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
 
 void ViewerLoop::sweep_viewers(Instant now) {
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
+  handover_.start_period(viewers_.size(), now, next_sweep_at_);
   for (auto entry = viewers_.begin(); entry != viewers_.end();) {
     Viewer& viewer = (entry++)->second;
     viewer.probe_count = 0;
+    handover_.consider_viewer(viewer, now);
     if (const Result<void> result = check_timeouts(viewer, now, wall_time); !result) {
       fail_viewer(viewer.stream_id, result.error());
     } else if (viewer.resume_view_hash && !viewer.audience->ring.is_empty() &&
@@ -293,8 +340,7 @@ void ViewerLoop::sweep_audiences(Instant now) {
   callbacks_.report_viewer_counts(std::move(viewer_counts));
 }
 
-void ViewerLoop::redirect_viewer(StreamId stream_id, std::string_view url) {
-  const protocol::Redirect redirect{url.empty() ? kRetryAfterMilliseconds : 0, url};
+void ViewerLoop::redirect_viewer(StreamId stream_id, const protocol::Redirect& redirect) {
   transport_.send(stream_id, protocol::encode(redirect));
   transport_.close(stream_id, close_code::kTryAgainLater);
   remove_viewer(stream_id);

@@ -8,11 +8,12 @@
 #include "auth/token.hpp"
 #include "net/http_server.hpp"
 #include "router/fan_out.hpp"
+#include "router/handover.hpp"
 #include "router/router_options.hpp"
 
 namespace tickarena {
 
-/// The number of viewers on all loops of a router. Thread-safe.
+/// The number of viewers on all loops of a router, and whether any loop is overloaded. Thread-safe.
 class ViewerQuota {
  public:
   explicit ViewerQuota(uint32_t capacity) : capacity_(capacity) {}
@@ -21,12 +22,16 @@ class ViewerQuota {
   bool try_acquire(Priority priority);
   void release() { --count_; }
 
+  void record_overload(Instant now) { overloaded_until_ = now + 1s; }
+
+  [[nodiscard]] bool is_overloaded(Instant now) const { return now < overloaded_until_.load(); }
   [[nodiscard]] uint32_t get_count() const { return count_; }
   [[nodiscard]] uint32_t get_capacity(Priority priority) const;
 
  private:
   uint32_t capacity_;
   std::atomic<uint32_t> count_ = 0;
+  std::atomic<Instant> overloaded_until_ = Instant::min();
 };
 
 /// One event loop's share of a router's viewers: admission, timeouts and delivery. Every member
@@ -49,13 +54,12 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   static constexpr Duration kAudienceLingerTime = 5s;
 
   ViewerLoop(Environment& environment, const TokenAuthority& token_authority, ViewerQuota& quota,
-             Callbacks callbacks);
+             uint32_t loop_count, Callbacks callbacks);
 
   Result<void> listen(const RouterOptions& options, bool shares_address);
   void apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at);
-  /// Records that the router has a cluster map. `redirect_url` names another router with room, or
-  /// is empty.
-  void mark_ready(std::string redirect_url);
+  /// Called with every cluster map. The first call makes the router ready.
+  void set_handover_plan(HandoverPlan plan);
 
  private:
   void on_http_request(StreamId stream_id, HttpRequest request) override;
@@ -67,6 +71,9 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
 
   Result<void> handle_request(Viewer& viewer, ByteView message);
   Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);
+  /// Redirects or refuses the viewer, and returns false, if the router cannot take it.
+  bool admit_viewer(const Viewer& viewer, ArenaId arena_id);
+  void move_due_viewers(Instant now);
   Result<void> set_sensor(Viewer& viewer, const protocol::SetSensor& message);
   void remove_sensor(Viewer& viewer);
   void send_reading(const VerifiedReading& reading);
@@ -75,7 +82,7 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now,
                                                    std::chrono::sys_seconds wall_time);
   /// These three destroy the viewer.
-  void redirect_viewer(StreamId stream_id, std::string_view url);
+  void redirect_viewer(StreamId stream_id, const protocol::Redirect& redirect);
   void fail_viewer(StreamId stream_id, const Error& error);
   void remove_viewer(StreamId stream_id);
 
@@ -86,6 +93,7 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   WebSocketTransport transport_;
   HttpServer http_server_;
   FanOut fan_out_;
+  Handover handover_;
   std::unordered_map<ArenaId, Audience> audiences_;
   std::unordered_map<StreamId, Viewer> viewers_;
   /// By sensor serial number.
@@ -93,7 +101,6 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   uint64_t last_sensor_serial_number_ = 0;
   uint32_t spectator_count_ = 0;
   bool is_ready_ = false;
-  std::string redirect_url_;
   Instant next_sweep_at_ = Instant::min();
 };
 

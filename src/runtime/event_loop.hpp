@@ -54,7 +54,9 @@ class EventLoop final : public Environment {
   std::string get_peer_name(StreamId stream_id) override {
     return streams_.get_peer_name(stream_id);
   }
-  [[nodiscard]] bool has_handshake_backlog() const override { return streams_.has_handshake_backlog(); }
+  [[nodiscard]] bool has_handshake_backlog() const override {
+    return streams_.has_handshake_backlog();
+  }
 
   void post(Task task) override;
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;

@@ -73,7 +73,8 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) 
     return make_error(ErrorCode::kInvalidArgument, "event_loop_count=0 must be positive");
   }
   use_hard_open_file_limit();
-  Result<std::unique_ptr<TlsContext>> tls_context = TlsContext::create(options.tls, get_worker_thread_count(options));
+  Result<std::unique_ptr<TlsContext>> tls_context =
+      TlsContext::create(options.tls, get_worker_thread_count(options));
   TICKARENA_RETURN_IF_ERROR(tls_context);
   Result<std::unique_ptr<FileSystem>> file_system;
   if (!options.data_directory.empty()) {

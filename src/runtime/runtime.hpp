@@ -33,7 +33,8 @@ struct RuntimeOptions {
   /// Created if missing, and locked against other processes. If empty, there is no file system.
   std::string data_directory;
   size_t event_loop_count = 1;
-  /// Threads of TaskQueue::kLive, and for TLS handshakes; 0 means one per core. Threads start when first needed.
+  /// Threads of TaskQueue::kLive, and for TLS handshakes; 0 means one per core. Threads start when
+  /// first needed.
   size_t live_thread_count = 0;
   /// If positive, an idle event loop sleeps this long at a time instead of waiting for input.
   /// Input is then seen up to this much later, but senders on the same machine no longer pay for

@@ -15,8 +15,9 @@ using asio::ip::tcp;
 constexpr size_t kInputBufferSize = 256 << 10;
 /// Plaintext that is encrypted per system call. It bounds what a blocked TLS stream holds.
 constexpr size_t kTlsChunkSize = 32 << 10;
-/// Per iteration: each accepted stream brings a request that costs several times its accept.
-constexpr int kAcceptCountMax = 2;
+/// A TLS client that has waited this long in the kernel's backlog is closed. Otherwise a backlog
+/// grows until each client times out during its handshake, and none succeeds.
+constexpr Duration kBacklogDelayMax = 2s;
 /// With this many handshake steps in progress, new connections stay in the kernel, where they cost
 /// nothing.
 constexpr size_t kHandshakeStepCountMax = 16;
@@ -39,12 +40,6 @@ constexpr int kListenBacklog = 65'535;
 
 Instant get_time() {
   return std::chrono::steady_clock::now();
-}
-
-/// Returns true if the peer has closed `socket` and all its input has been read.
-bool is_at_end_of_input(int socket) {
-  char byte = 0;
-  return ::recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0;
 }
 
 }  // namespace
@@ -76,7 +71,7 @@ SocketStreams::Stream* SocketStreams::find_stream(StreamId stream_id) {
 SocketStreams::Stream& SocketStreams::add_stream(Socket socket, StreamHandler& handler) {
   const StreamId stream_id = last_stream_id_ = last_stream_id_.next();
   return *(streams_[stream_id.value] =
- std::make_unique<Stream>(Stream{stream_id, std::move(socket), &handler}));
+               std::make_unique<Stream>(Stream{stream_id, std::move(socket), &handler}));
 }
 
 void SocketStreams::end_stream(Stream& stream, const SystemError& error) {
@@ -157,6 +152,13 @@ void SocketStreams::accept_connection(Listener& listener) {
   if (error) {
     spdlog::warn("cannot accept a connection: {}", error.message());
     listener.next_accept_time = get_time() + kAcceptRetryDelay;
+    return;
+  }
+  // A wait behind stalled handshakes is no sign of an overload.
+  const bool was_at_limit = get_time() < handshake_limit_reached_at_ + kBacklogDelayMax;
+  if (listener.options.uses_tls &&
+      is_handshake_futile(socket.native_handle(),
+                          was_at_limit ? kHandshakeTimeout : kBacklogDelayMax)) {
     return;
   }
   Stream& stream = add_stream(std::move(socket), listener.handler);
@@ -251,14 +253,9 @@ void SocketStreams::start_stream(Stream& stream) {
 }
 
 void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
-  // Clients time out in a long backlog. Handshakes with them would make it longer still.
-  if (stream.is_accepted && !stream.has_sent_handshake &&
-      is_at_end_of_input(stream.socket.native_handle())) {
-    end_stream(stream, asio::error::eof);
-    return;
-  }
   struct Step {
-    std::shared_ptr<TlsSession> session;
+    /// Expires if the stream ends while the step is queued.
+    std::weak_ptr<TlsSession> session;
     Bytes input;
     Bytes plaintext;
     Bytes output;
@@ -282,24 +279,27 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
                         : stream.has_sent_handshake ? Instant{}
                                                     : kNever;
   tls_context_.run_handshake_step(order, [this, step, finish_step] {
-    step->has_more = step->session->receive(step->input, step->plaintext, step->output);
+    if (const std::shared_ptr<TlsSession> session = step->session.lock()) {
+      step->has_more = session->receive(step->input, step->plaintext, step->output);
+    }
     asio::post(context_, finish_step);
   });
 }
 
 Instant SocketStreams::poll() {
   const Instant now = get_time();
-  const Duration timeout_reduction = server_handshake_count_ >= kServerHandshakeCountMax
-                                         ? kHandshakeTimeout - kHandshakeTimeoutAtLimit
-                                         : 0s;
+  Duration timeout_reduction{};
+  if (server_handshake_count_ >= kServerHandshakeCountMax) {
+    timeout_reduction = kHandshakeTimeout - kHandshakeTimeoutAtLimit;
+    handshake_limit_reached_at_ = now;
+  }
   const Instant handshake_deadline =
       expire_streams(handshake_timeouts_, now + timeout_reduction, false);
   Instant deadline =
       std::min(handshake_deadline - timeout_reduction, expire_streams(close_timeouts_, now, true));
   for (Listener& listener : listeners_) {
-    for (int count = 0;
-         count < kAcceptCountMax && listener.next_accept_time <= now && can_accept(listener);
-         ++count) {
+    // One per iteration: with its first requests, a connection costs as much as a dozen writes.
+    if (listener.next_accept_time <= now && can_accept(listener)) {
       accept_connection(listener);
     }
     if (can_accept(listener)) {
@@ -330,7 +330,7 @@ void SocketStreams::wait_for_input(Stream& stream) {
   stream.socket.async_wait(Socket::wait_read,
                            bind_stream(stream, [this](Stream& readable, const SystemError&) {
                              readable.is_waiting_for_input = false;
-read_input(readable);
+                             read_input(readable);
                            }));
 }
 
@@ -362,7 +362,8 @@ void SocketStreams::read_input(Stream& stream) {
   }
 }
 
-void SocketStreams::handle_tls_result(Stream& stream, const Result<bool>& has_more, ByteView plaintext) {
+void SocketStreams::handle_tls_result(Stream& stream, const Result<bool>& has_more,
+                                      ByteView plaintext) {
   const StreamId stream_id = stream.id;
   send_ciphertext(stream);
   if (!has_more && (!stream.is_accepted || stream.uses_mutual_tls)) {

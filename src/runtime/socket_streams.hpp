@@ -118,6 +118,8 @@ class SocketStreams final : public Poller {
   std::deque<Timeout> handshake_timeouts_;
   std::deque<Timeout> close_timeouts_;
   size_t server_handshake_count_ = 0;
+  /// When `server_handshake_count_` was last at its limit.
+  Instant handshake_limit_reached_at_{};
   size_t closing_stream_count_ = 0;
   Instant next_warning_time_{};
 

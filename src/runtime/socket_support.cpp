@@ -1,5 +1,7 @@
 #include "runtime/socket_support.hpp"
 
+#include <netinet/tcp.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -46,6 +48,14 @@ void apply_stream_options(int socket, const StreamOptions& options) {
   if (options.receive_buffer_bytes > 0) {
     set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, options.receive_buffer_bytes);
   }
+}
+
+bool is_handshake_futile(int socket, Duration delay_max) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_state == TCP_CLOSE_WAIT || info.tcpi_state == TCP_CLOSE ||
+         std::chrono::milliseconds(info.tcpi_last_data_recv) > delay_max;
 }
 
 CloseReason get_close_reason(const boost::system::error_code& error) {

@@ -210,7 +210,8 @@ void TlsSession::close(Bytes& output) {
   ERR_clear_error();
 }
 
-Result<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions& options, size_t handshake_thread_count) {
+Result<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions& options,
+                                                       size_t handshake_thread_count) {
   auto context = std::make_unique<TlsContext>(options, handshake_thread_count);
   TICKARENA_RETURN_IF_ERROR(context->load_files());
   return context;

@@ -46,7 +46,7 @@ class TlsSession {
 class TlsContext {
  public:
   static Result<std::unique_ptr<TlsContext>> create(const TlsOptions& options,
- size_t handshake_thread_count);
+                                                    size_t handshake_thread_count);
 
   TlsContext(TlsOptions options, size_t handshake_thread_count);
 
@@ -65,8 +65,8 @@ class TlsContext {
   /// certificate from the cluster's CA.
   [[nodiscard]] std::unique_ptr<TlsSession> make_mutual_session(bool is_server) const;
 
-  /// Runs `step` at a low priority, so that no event loop waits for a handshake's 0.4 ms or, with an
-  /// RSA key, several times that. Steps with an earlier `order` run first.
+  /// Runs `step` at a low priority, so that no event loop waits for a handshake's 0.4 ms or, with
+  /// an RSA key, several times that. Steps with an earlier `order` run first.
   void run_handshake_step(Instant order, Task step) const;
   /// Waits for running steps. Queued and later steps never run.
   void stop_handshakes() { handshake_pool_.stop(); }

@@ -22,6 +22,11 @@ const STATUS_TEXTS: Record<ArenaStatus, StatusText> = {
     level: "warning",
     banner: "The servers are busy, so time runs slowly.",
   },
+  full: {
+    label: "Waiting",
+    level: "warning",
+    banner: "The servers have no room for more viewers. This page keeps trying.",
+  },
   suspended: { label: "Suspended", level: "bad", banner: "This arena was stopped after a fault." },
   closed: { label: "Closed", level: "bad" },
 };

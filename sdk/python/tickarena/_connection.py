@@ -18,8 +18,6 @@ from .types import CommandOutcome, TickarenaError, TickInfo
 _Value = TypeVar("_Value")
 
 _POLL_INTERVAL_MAX_MS = 1000.0
-# While it has no connection, the client asks for current server addresses this often.
-_REJOIN_INTERVAL_S = 3
 # A larger gain of the wall clock on the monotonic clock means that the machine slept.
 _CLOCK_JUMP_MIN_S = 0.05
 
@@ -60,6 +58,7 @@ class Connection:
         self._timer: asyncio.TimerHandle | None = None
         self._loop = asyncio.new_event_loop()
         self._close_event = asyncio.Event()
+        self._rejoin_event = asyncio.Event()
         threading.Thread(target=self._run_thread, name="tickarena", daemon=True).start()
 
     def get_status(self) -> str:
@@ -132,17 +131,25 @@ class Connection:
         rejoin_task.cancel()
 
     async def _refresh_addresses(self) -> None:
-        while True:
-            await asyncio.sleep(_REJOIN_INTERVAL_S)
-            if self.get_status() != "connecting":
-                continue
-            try:
-                join = await asyncio.to_thread(request_join, self._identity_link)
+        """On each request of the core, joins through the link's gateway or else another one."""
+        gateway_urls = self.join["gateway_urls"]
+        while await self._rejoin_event.wait():
+            origins = ["http" + url[2:].removesuffix("/v1/commands") for url in gateway_urls]
+            for base_url in dict.fromkeys([self._identity_link.base_url, *origins]):
+                link = self._identity_link._replace(base_url=base_url)
+                try:
+                    join = await asyncio.to_thread(request_join, link)
+                except TickarenaError as error:
+                    if error.code in RETRYABLE_CODES:
+                        continue
+                    self.close(error)
+                    return
+                gateway_urls = join["gateway_urls"]
                 with self._lock:
                     self._core.call("set_credentials", *_get_credentials(join))
-            except TickarenaError as error:
-                if error.code not in RETRYABLE_CODES:
-                    self.close(error)
+                self._dispatch_events()
+                break
+            self._rejoin_event.clear()
 
     def _get_time_ms(self) -> float:
         now = time.monotonic()
@@ -188,6 +195,8 @@ class Connection:
                 self._close_socket(event["socket"])
             case "tick":
                 self._handle_tick(TickInfo(event["tick"], event["stateHash"], event["viewHash"]))
+            case "rejoin":
+                self._rejoin_event.set()
             case "participant":
                 self.participant_id = event["participantId"]
             case "acknowledged":

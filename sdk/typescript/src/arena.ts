@@ -9,8 +9,7 @@ import { WorldView } from "./world_view.js";
 
 /** Long enough to bridge commands that are sent 10 times per second. */
 const DEFAULT_DURATION_TICKS = 15;
-/** While it has no connection, the client asks for current server addresses this often. */
-const REJOIN_INTERVAL_MS = 3000;
+const REJOIN_TIMEOUT_MS = 3000;
 
 export interface ArenaEvents {
   /** Every tick, in order; only a snapshot may skip some. The view holds that tick meanwhile. */
@@ -56,7 +55,8 @@ export class Arena extends WorldView {
     close: new Set(),
   };
   private readonly commands = new Map<number, UnresolvedCommand>();
-  private readonly rejoinTimer: ReturnType<typeof setInterval>;
+  private gatewayUrls: string[];
+  private isRejoining = false;
   private newestTick: types.TickInfo = { tick: 0, stateHash: "", viewHash: "", isSnapshot: true };
   private tickWaiters: TickWaiter[] = [];
   private participant = 0;
@@ -76,7 +76,7 @@ export class Arena extends WorldView {
     this.participantName = join.name;
     this.identityToken = join.token;
     this.connection = new Connection(wasm, join, (event) => this.handleEvent(event));
-    this.rejoinTimer = setInterval(() => void this.refreshAddresses(), REJOIN_INTERVAL_MS);
+    this.gatewayUrls = join.gatewayUrls;
   }
 
   /** Exact at the time of reading, even if the event loop was blocked. */
@@ -255,6 +255,8 @@ export class Arena extends WorldView {
       }
       case "status":
         return this.status === "closed" ? undefined : this.emitEvent("status", this.status);
+      case "rejoin":
+        return void this.refreshAddresses();
       case "participant":
         this.participant = event.participantId;
         return;
@@ -306,18 +308,35 @@ export class Arena extends WorldView {
     }
   }
 
+  /** Asks the link's gateway, and then the others, for the current server addresses. */
   private async refreshAddresses(): Promise<void> {
-    if (this.status !== "connecting") {
+    if (this.isRejoining) {
       return;
     }
-    try {
-      const endpoint = { baseUrl: this.baseUrl, token: this.identityToken };
-      this.connection.setCredentials(await requestJson(endpoint, "POST", "/v1/join"));
-    } catch (error) {
-      if (!isRetryable(error)) {
-        this.shutDown(error as TickarenaError);
+    this.isRejoining = true;
+    const origins = this.gatewayUrls.map((url) => new URL(url.replace(/^ws/, "http")).origin);
+    for (const baseUrl of new Set([this.baseUrl, ...origins])) {
+      try {
+        const join = await requestJson<JoinResponse>(
+          { baseUrl, token: this.identityToken },
+          "POST",
+          "/v1/join",
+          undefined,
+          REJOIN_TIMEOUT_MS,
+        );
+        this.gatewayUrls = join.gatewayUrls;
+        this.connection.setCredentials(join);
+        break;
+      } catch (error) {
+        if (!isRetryable(error)) {
+          this.shutDown(error as TickarenaError);
+        }
+        if (this.closure) {
+          break;
+        }
       }
     }
+    this.isRejoining = false;
   }
 
   private shutDown(error?: TickarenaError): void {
@@ -325,7 +344,6 @@ export class Arena extends WorldView {
       return;
     }
     this.closure = { error };
-    clearInterval(this.rejoinTimer);
     this.connection.close();
     for (const [id, { savedTick: tick }] of this.commands) {
       this.resolveCommand(id, tick ? { status: "saved", tick } : { status: "unresolved" });

@@ -18,6 +18,7 @@ export interface JoinResponse {
 export type CoreEvent =
   | ({ type: "tick" } & TickInfo)
   | { type: "status" }
+  | { type: "rejoin" }
   | { type: "participant"; participantId: number }
   | { type: "pending"; id: number }
   | { type: "acknowledged"; id: number; tick: number }

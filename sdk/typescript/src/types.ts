@@ -9,7 +9,7 @@ export type Role = "spectator" | "student" | "teacher" | "admin";
  * that the arena has lost its quorum; for a teacher's pause see `ArenaProperties.isPaused`.
  */
 export type ArenaStatus =
-  "connecting" | "live" | "stale" | "paused" | "overloaded" | "suspended" | "closed";
+  "connecting" | "full" | "live" | "stale" | "paused" | "overloaded" | "suspended" | "closed";
 
 export interface Vector {
   x: number;

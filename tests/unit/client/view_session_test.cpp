@@ -135,12 +135,13 @@ TEST_F(ViewSessionTest, ReplacesItsViewAfterAHashMismatch) {
   EXPECT_EQ(view.get_view(), nullptr);
 
   accept_connection();
-  EXPECT_EQ(get_subscribe().resume_tick, std::nullopt);
-  deliver_snapshot(10, SnapshotReason::kJoin);
+  EXPECT_EQ(get_subscribe().resume_tick, Tick{11});
+  EXPECT_NE(get_subscribe().resume_view_hash, view.get_header()->view_hash);
+  deliver_snapshot(10, SnapshotReason::kResumeUnavailable);
   accept_connection();
-  deliver_snapshot(13, SnapshotReason::kJoin);
+  deliver_snapshot(13, SnapshotReason::kResumeUnavailable);
   EXPECT_THAT(ticks, ElementsAre(10, 11, 13));
-  EXPECT_EQ(errors.size(), 1);
+  EXPECT_THAT(errors, ElementsAre(ErrorCode::kCorruptData, ErrorCode::kProtocolViolation));
 }
 
 TEST_F(ViewSessionTest, FrozenRouterIsReportedStaleInTimeAndAbandoned) {
@@ -207,6 +208,69 @@ TEST_F(ViewSessionTest, FollowsARedirectAfterItsDelayAndStopsOnAFatalError) {
   advance_time(1min);
   EXPECT_THAT(connected_urls, ElementsAre("a", "c"));
   EXPECT_EQ(statuses.back(), "failed");
+}
+
+TEST_F(ViewSessionTest, StaysLiveWhileItMovesToAnotherRouterAtOnce) {
+  stream_frames(120, 5ms);
+  deliver_message(Redirect{0, "c"});
+  EXPECT_THAT(connected_urls, ElementsAre("a", "c"));
+  advance_time(100ms);
+  accept_connection();
+  router_clock_lead = -10min;
+  stream_frames(60, 5ms);
+  EXPECT_THAT(statuses, ElementsAre("live"));
+}
+
+TEST_F(ViewSessionTest, MoveThatTakesTooLongEndsTheLiveStatusInTime) {
+  stream_frames(120, 5ms);
+  deliver_frame(131, 100ms);
+  const Instant closed_at = now - 100ms;
+  deliver_message(Redirect{0, "c"});
+  advance_time(1s);
+  EXPECT_THAT(statuses, ElementsAre("live", "connecting"));
+  EXPECT_LT(status_changed_at - closed_at, limits::kStaleAge);
+}
+
+TEST_F(ViewSessionTest, RefusalsAreReportedAsFullAndRetriedLessOften) {
+  drop_connection();
+  const Instant start = now;
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    accept_connection();
+    deliver_message(Redirect{1'000, ""});
+  }
+  EXPECT_GT(now - start, 60s);
+  EXPECT_FALSE(view.take_rejoin_request());
+  accept_connection();
+  answer_probe();
+  deliver_frame(11);
+  EXPECT_THAT(statuses, ElementsAre("live", "connecting", "full", "live"));
+}
+
+TEST_F(ViewSessionTest, TriesEveryUrlQuicklyAndThenRequestsAJoinEveryFewSeconds) {
+  stream_frames(120, 5ms);
+  view.set_credentials("token", {"c", "d", "e", "f", "g"});
+  const Instant start = now;
+  const auto refuse_connection = [&] {
+    while (!is_connecting) {
+      advance_time(1ms);
+    }
+    drop_connection();
+  };
+  drop_connection();
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    EXPECT_FALSE(view.take_rejoin_request());
+    refuse_connection();
+  }
+  EXPECT_LT(now - start, 50ms);
+  int request_count = 0;
+  for (; now < start + 1min; refuse_connection()) {
+    request_count += view.take_rejoin_request() ? 1 : 0;
+  }
+  EXPECT_THAT(request_count, testing::AllOf(testing::Ge(8), testing::Le(30)));
+
+  view.set_credentials("token", {"h"});
+  advance_time({});
+  EXPECT_EQ(connected_urls.back(), "h");
 }
 
 class ResultMatcherTest : public ::testing::Test {

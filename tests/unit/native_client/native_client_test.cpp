@@ -110,6 +110,22 @@ TEST_F(NativeClientTest, SkipsInvalidAndDeadAddresses) {
   EXPECT_EQ(spectator.submit_command("x").error().code, ErrorCode::kPermissionDenied);
 }
 
+TEST_F(NativeClientTest, JoinsAgainWhenEveryRouterIsUnreachable) {
+  simulation.add_machine("dead");
+  server.join_response = make_error_response({ErrorCode::kUnavailable, "no router"});
+  auto& api = machine.emplace<GatewayApi>(environment, std::vector<std::string>{"http://server:1"});
+  NativeClient& spectator = start_spectator({"ws://dead:1/v1/view", "ws://dead:2/v1/view"});
+  spectator.enable_rejoin(api);
+  ASSERT_TRUE(simulation.run_until([&] { return server.request_count == 1; }, 20s));
+  server.join_response = {.body =
+                              R"({"token": "t", "arena_id": 10001, "role": "spectator", "name": "",
+                              "gateway_urls": [], "router_urls": ["ws://server:1/v1/view"]})"};
+  simulation.run_for(1min);
+  EXPECT_EQ(spectator.get_view_status(), ViewStatus::kLive);
+  // Two joins and one view connection.
+  EXPECT_EQ(server.request_count, 3);
+}
+
 TEST_F(NativeClientTest, ReportsStaleByTimerWhileNothingIsRead) {
   NativeClient& spectator = start_spectator({"ws://server:1/v1/view"});
   simulation.run_for(1s);

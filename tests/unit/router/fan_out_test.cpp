@@ -82,5 +82,25 @@ TEST_F(FanOutLoad, JoinersAreNotStarvedByAnOverloadedLoop) {
   EXPECT_GT(take_lag_ticks_max(spectators), 4);
 }
 
+TEST_F(FanOutLoad, BeyondCapacitySpectatorsAreRefusedAndTheOthersStayLive) {
+  const Viewers students = connect_viewers(20, Role::kStudent);
+  warm_up({&students});
+  Viewers spectators;
+  for (int batch_index = 0; batch_index < 100; ++batch_index) {
+    std::ranges::copy(connect_viewers(25), std::back_inserter(spectators));
+    simulation_.run_for(30ms);
+  }
+  simulation_.run_for(500ms);
+  const size_t refused_count = std::erase_if(spectators, [](const RecordingViewer* viewer) {
+    return viewer->redirect_url == "" && viewer->retry_after_ms > 0 && !viewer->header;
+  });
+  EXPECT_GT(refused_count, 800);
+  take_lag_ticks_max(spectators);
+  join_viewer({.role = Role::kStudent});
+  simulation_.run_for(500ms);
+  EXPECT_LE(take_lag_ticks_max(spectators), 10);
+  EXPECT_EQ(take_lag_ticks_max(students), 0);
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -97,7 +97,8 @@ RecordingViewer& RouterFixture::connect_viewer(const ViewerOptions& options) {
     subscribe.resume_view_hash = options.resume_from->view_hash;
   }
   return viewer_machine_.emplace<RecordingViewer>(
-      *viewer_environment_, stream_, fmt::format("ws://{}:80/v1/view", get_host(options.router_id)),
+      *viewer_environment_, stream_,
+      fmt::format("ws://{}:80/v1/view?pinned={}", get_host(options.router_id), options.is_pinned),
       protocol::encode(subscribe), options.resume_from);
 }
 

@@ -16,6 +16,7 @@ struct ViewerOptions {
   std::optional<view::FrameHeader> resume_from;
   Duration token_lifetime = 1h;
   std::string subject = "subject";
+  bool is_pinned = false;
 };
 
 /// Real routers between a mock upstream and recording viewers, on a simulated network. The arena

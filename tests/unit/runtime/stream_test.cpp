@@ -181,6 +181,22 @@ TEST(Tls, StalledHandshakesAreClosedToAdmitANewClient) {
   EXPECT_EQ(loopback.client.get_stream(oldest_id).close_reason, CloseReason::kClosedByPeer);
 }
 
+TEST(Tls, ClientThatWaitedTooLongInTheBacklogIsClosedWithoutAHandshake) {
+  const TemporaryDirectory directory;
+  const TlsOptions tls = write_certificate(directory.get_path() + "/own", "127.0.0.1");
+  Loopback server(tls, true);
+  Loopback client(tls, true);
+  client.client_id = client.client.connect(server.address, client.options);
+  // The server's loop does not run meanwhile.
+  client.runtime->run_until({}, 2500ms);
+  while (!client.get_client().close_reason && !client.get_client().is_open) {
+    server.runtime->run_until({}, 1ms);
+    client.runtime->run_until({}, 1ms);
+  }
+  EXPECT_EQ(client.get_client().close_reason, CloseReason::kClosedByPeer);
+  EXPECT_TRUE(server.connect());
+}
+
 TEST(Tls, NamesAKeyThatDoesNotMatch) {
   const TemporaryDirectory directory;
   TlsOptions tls = write_certificate(directory.get_path() + "/own", "127.0.0.1");
