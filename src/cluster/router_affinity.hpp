@@ -5,6 +5,7 @@
 
 #include "base/ids.hpp"
 #include "base/random.hpp"
+#include "cluster/neighborhood.hpp"
 
 namespace tickarena {
 
@@ -13,8 +14,11 @@ namespace tickarena {
 inline constexpr size_t kFirstTierRouterCount = 3;
 
 /// Rendezvous hashing: adding or losing a router moves only the arenas that rank it first.
-constexpr uint64_t get_affinity_key(ArenaId arena_id, NodeId router_id) {
-  return mix_bits(mix_bits(arena_id.value) + router_id.value);
+/// The routers of the arena's neighborhood have lower keys than all others.
+inline uint64_t get_affinity_key(const Neighborhoods& neighborhoods, ArenaId arena_id,
+                                 NodeId router_id) {
+  const uint64_t hash = mix_bits(mix_bits(arena_id.value) + router_id.value) >> 1;
+  return neighborhoods.has_node(arena_id, router_id) ? hash : hash | uint64_t{1} << 63;
 }
 
 /// Returns the number of routers over which an audience spreads: 1 below 128 viewers, 13 for

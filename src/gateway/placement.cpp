@@ -39,12 +39,14 @@ RouterHealth get_router_health(const pb::NodeEntry& node) {
   return is_overloaded ? RouterHealth::kOverloaded : RouterHealth::kAvailable;
 }
 
-std::vector<RankedRouter> rank_routers(const pb::ClusterMap& map, ArenaId arena_id) {
+std::vector<RankedRouter> rank_routers(const pb::ClusterMap& map,
+                                       const Neighborhoods& neighborhoods, ArenaId arena_id) {
   std::vector<RankedRouter> routers;
   for (const pb::NodeEntry& node : map.nodes()) {
     if (node.description().role() == pb::NODE_ROLE_ROUTER) {
-      routers.push_back({get_router_health(node),
-                         get_affinity_key(arena_id, NodeId{node.description().node_id()}), &node});
+      routers.push_back(
+          {get_router_health(node),
+           get_affinity_key(neighborhoods, arena_id, NodeId{node.description().node_id()}), &node});
     }
   }
   std::ranges::sort(routers, {}, [](const RankedRouter& router) {
@@ -65,9 +67,11 @@ uint64_t count_viewers(const std::vector<RankedRouter>& routers, ArenaId arena_i
 
 }  // namespace
 
-std::vector<std::string> RouterSelector::select_routers(const pb::ClusterMap& map, ArenaId arena_id,
-                                                        bool is_spectator, Instant now) {
-  std::vector<RankedRouter> routers = rank_routers(map, arena_id);
+std::vector<std::string> RouterSelector::select_routers(const pb::ClusterMap& map,
+                                                        const Neighborhoods& neighborhoods,
+                                                        ArenaId arena_id, bool is_spectator,
+                                                        Instant now) {
+  std::vector<RankedRouter> routers = rank_routers(map, neighborhoods, arena_id);
   if (routers.empty()) {
     return {};
   }

@@ -8,6 +8,7 @@
 
 #include "base/ids.hpp"
 #include "base/random.hpp"
+#include "cluster/neighborhood.hpp"
 #include "proto/cluster.pb.h"
 
 namespace tickarena {
@@ -22,8 +23,10 @@ class RouterSelector {
 
   /// Returns the base URLs for one viewer: its router, then fallbacks. Only spectators are spread
   /// beyond the first tier.
-  [[nodiscard]] std::vector<std::string> select_routers(const pb::ClusterMap& map, ArenaId arena_id,
-                                                        bool is_spectator, Instant now);
+  [[nodiscard]] std::vector<std::string> select_routers(const pb::ClusterMap& map,
+                                                        const Neighborhoods& neighborhoods,
+                                                        ArenaId arena_id, bool is_spectator,
+                                                        Instant now);
 
  private:
   /// Counts a join, and returns the recent joins. They stand in for load reports during a surge.

@@ -39,12 +39,13 @@ Result<void> HttpApi::respond_with_token(const CallPointer& call, const TokenCla
 }
 
 Result<void> HttpApi::join_arena(const CallPointer& call) {
-  api::JoinResult result{.claims = call->claims,
-                         .arena_name = call->arena.name(),
-                         .gateway_urls = select_command_urls(call->arena_id),
-                         .router_urls = router_selector_.select_routers(
-                             cluster_.get_map(), call->arena_id,
-                             call->claims.role == Role::kSpectator, environment_.get_time())};
+  api::JoinResult result{
+      .claims = call->claims,
+      .arena_name = call->arena.name(),
+      .gateway_urls = select_command_urls(call->arena_id),
+      .router_urls = router_selector_.select_routers(
+          cluster_.get_map(), cluster_.get_neighborhoods(pb::NODE_ROLE_ROUTER), call->arena_id,
+          call->claims.role == Role::kSpectator, environment_.get_time())};
   if (result.router_urls.empty()) {
     return make_error(ErrorCode::kUnavailable, "the cluster has no router");
   }

@@ -224,12 +224,15 @@ void ArenaFeed::finish_view_job(ViewJob& job) {
 }
 
 /// Returns nothing if this router takes frames from the replicas. A router only ever uses routers
-/// with lower keys, so differing cluster maps cannot form a cycle.
+/// with lower keys. Maps with differing neighborhoods can form a cycle, which the bypass ends.
 std::vector<CountedReplica> ArenaFeed::find_first_tier() const {
   if (has_had_student_ || direct_until_ != kNever || logged_replicas_.empty()) {
     return {};
   }
-  const auto get_key = [this](NodeId router_id) { return get_affinity_key(arena_id_, router_id); };
+  const auto get_key = [this](NodeId router_id) {
+    return get_affinity_key(context_.cluster.get_neighborhoods(pb::NODE_ROLE_ROUTER), arena_id_,
+                            router_id);
+  };
   std::vector<NodeId> router_ids = context_.router_ids;
   std::erase_if(router_ids, [&](NodeId router_id) {
     return get_key(router_id) >= get_key(context_.network.get_node_id());

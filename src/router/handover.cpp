@@ -42,7 +42,7 @@ HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id, bool i
       total_limit += get_viewer_limit(node.load());
     }
   }
-  HandoverPlan plan{.is_draining = is_draining};
+  HandoverPlan plan{.neighborhoods = {map, pb::NODE_ROLE_ROUTER}, .is_draining = is_draining};
   for (const pb::NodeEntry* node : routers) {
     const NodeId node_id{node->description().node_id()};
     const double viewer_count = node->load().viewer_count();
@@ -125,7 +125,7 @@ std::string_view Handover::select_url(ArenaId arena_id, uint32_t audience_size, 
     }
   }
   std::ranges::sort(targets, {}, [&](const HandoverTarget* target) {
-    return get_affinity_key(arena_id, target->node_id);
+    return get_affinity_key(plan_.neighborhoods, arena_id, target->node_id);
   });
   size_t spread_count = get_spread_router_count(uint64_t{audience_size} * loop_count_);
   if (priority == kStudentPriority) {

@@ -6,13 +6,10 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "cluster/neighborhood.hpp"
 #include "router/audience.hpp"
 
 namespace tickarena {
-
-namespace pb {
-class ClusterMap;
-}
 
 /// Another router that accepts viewers.
 struct HandoverTarget {
@@ -27,6 +24,7 @@ struct HandoverTarget {
 
 struct HandoverPlan {
   std::vector<HandoverTarget> targets;
+  Neighborhoods neighborhoods;
   bool is_draining = false;
   /// The fraction of this router's viewers beyond its even share; 0 if moving them would not pay.
   double surplus_fraction = 0;

@@ -288,6 +288,12 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
 
 Instant SocketStreams::poll() {
   const Instant now = get_time();
+  for (Listener& listener : listeners_) {
+    // One per iteration: with its first requests, a connection costs as much as a dozen writes.
+    if (listener.next_accept_time <= now && can_accept(listener)) {
+      accept_connection(listener);
+    }
+  }
   Duration timeout_reduction{};
   if (server_handshake_count_ >= kServerHandshakeCountMax) {
     timeout_reduction = kHandshakeTimeout - kHandshakeTimeoutAtLimit;
@@ -297,11 +303,7 @@ Instant SocketStreams::poll() {
       expire_streams(handshake_timeouts_, now + timeout_reduction, false);
   Instant deadline =
       std::min(handshake_deadline - timeout_reduction, expire_streams(close_timeouts_, now, true));
-  for (Listener& listener : listeners_) {
-    // One per iteration: with its first requests, a connection costs as much as a dozen writes.
-    if (listener.next_accept_time <= now && can_accept(listener)) {
-      accept_connection(listener);
-    }
+  for (const Listener& listener : listeners_) {
     if (can_accept(listener)) {
       deadline = std::min(deadline, listener.next_accept_time);
     }

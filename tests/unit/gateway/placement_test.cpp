@@ -37,7 +37,7 @@ std::map<std::string, int> join_viewers(RouterSelector& selector, const pb::Clus
                                         bool is_spectator = true) {
   std::map<std::string, int> counts;
   for (int index = 0; index < viewer_count; ++index) {
-    ++counts[selector.select_routers(map, kArena, is_spectator, now).front()];
+    ++counts[selector.select_routers(map, {}, kArena, is_spectator, now).front()];
   }
   return counts;
 }
@@ -56,7 +56,8 @@ TEST(RouterSelector, SpreadsArenasEvenly) {
   RouterSelector selector(1);
   std::map<std::string, int> counts;
   for (uint64_t serial_number = 1; serial_number <= 2'000; ++serial_number) {
-    ++counts[selector.select_routers(map, make_arena_id(PartitionId{1}, serial_number), true, {})
+    ++counts[selector
+                 .select_routers(map, {}, make_arena_id(PartitionId{1}, serial_number), true, {})
                  .front()];
   }
   EXPECT_THAT(counts, Each(Pair(testing::_, AllOf(Ge(150), Le(250)))));
@@ -95,7 +96,30 @@ TEST(RouterSelector, ListsOverloadedAndDeadRoutersLast) {
   map.mutable_nodes(2)->mutable_load()->set_busy_core_count(3.9F);
   RouterSelector selector(1);
   EXPECT_EQ(join_viewers(selector, map, 1'000).at("3"), 1'000);
-  EXPECT_EQ(selector.select_routers(map, kArena, true, {}).back(), "0");
+  EXPECT_EQ(selector.select_routers(map, {}, kArena, true, {}).back(), "0");
+}
+
+TEST(RouterSelector, ListsDrainingRoutersAfterOverloadedOnes) {
+  pb::ClusterMap map = make_router_map(3);
+  map.mutable_nodes(0)->set_is_draining(true);
+  map.mutable_nodes(1)->mutable_load()->set_is_overloaded(true);
+  EXPECT_THAT(RouterSelector(1).select_routers(map, {}, kArena, true, {}),
+              testing::ElementsAre("2", "1", "0"));
+}
+
+TEST(RouterSelector, KeepsTheArenasOfAPartitionInItsNeighborhood) {
+  pb::ClusterMap map = make_router_map(40);
+  for (uint32_t partition_id = 1; partition_id <= 40; ++partition_id) {
+    map.add_partitions()->set_partition_id(partition_id);
+  }
+  const Neighborhoods neighborhoods(map, pb::NODE_ROLE_ROUTER);
+  RouterSelector selector(1);
+  std::map<std::string, int> counts;
+  for (uint64_t serial_number = 1; serial_number <= 500; ++serial_number) {
+    const ArenaId arena_id = make_arena_id(PartitionId{7}, serial_number);
+    ++counts[selector.select_routers(map, neighborhoods, arena_id, true, {}).front()];
+  }
+  EXPECT_THAT(counts.size(), AllOf(Ge(4), Le(6)));
 }
 
 TEST(PartitionSelector, FillsLightPartitionsThatHaveALeader) {

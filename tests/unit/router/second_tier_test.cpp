@@ -20,7 +20,8 @@ class SecondTier : public RouterFixture {
       start_router(node_id, {}, 0);
       router_ids_.push_back(node_id);
     }
-    std::ranges::sort(router_ids_, {}, [](NodeId id) { return get_affinity_key(kArenaId, id); });
+    std::ranges::sort(router_ids_, {},
+                      [](NodeId id) { return get_affinity_key({}, kArenaId, id); });
   }
 
   /// Returns the routers to which a simulator sends frames, as indices into `router_ids_`.
