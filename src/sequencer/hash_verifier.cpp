@@ -20,8 +20,10 @@ void HashVerifier::add_replica(ReplicaId replica_id) {
 }
 
 void HashVerifier::remove_replica(ReplicaId replica_id) {
-  std::erase_if(replicas_,
-                [&](const Replica& replica) { return replica.replica_id == replica_id; });
+  const auto replica = std::ranges::find(replicas_, replica_id, &Replica::replica_id);
+  if (replica != replicas_.end()) {
+    replicas_.erase(replica);
+  }
 }
 
 const HashVerifier::Replica* HashVerifier::find_replica(ReplicaId replica_id) const {

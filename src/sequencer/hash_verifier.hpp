@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -61,10 +61,11 @@ class HashVerifier {
 
   Tick initial_tick_;
   Tick verified_tick_;
-  std::vector<Replica> replicas_;
+  /// The steady state fits in the inline storage.
+  boost::container::small_vector<Replica, 3> replicas_;
+  boost::container::small_vector<uint64_t, 2> new_state_hashes_;
   /// The verified ticks after initial_tick_, indexed by tick modulo the size.
-  std::array<TickHashes, kRecentTickCount> recent_hashes_{};
-  std::vector<uint64_t> new_state_hashes_;
+  std::vector<TickHashes> recent_hashes_ = std::vector<TickHashes>(kRecentTickCount);
 };
 
 }  // namespace tickarena

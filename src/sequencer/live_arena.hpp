@@ -41,6 +41,7 @@ class LiveArena {
   /// Ends all sessions and watches of the arena, which is being deleted.
   void close();
 
+  [[nodiscard]] const pb::ArenaRecord& get_record() const { return arena_; }
   [[nodiscard]] ArenaSessions& get_sessions() { return sessions_; }
   [[nodiscard]] const ArenaSessions& get_sessions() const { return sessions_; }
   [[nodiscard]] pb::ArenaState get_state() const;

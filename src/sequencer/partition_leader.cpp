@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/coverage.hpp"
+#include "base/prefetch.hpp"
 #include "metrics/metrics.hpp"
 #include "sequencer/tick_schedule.hpp"
 
@@ -40,12 +41,20 @@ void PartitionLeader::resign() {
 }
 
 LiveArena& PartitionLeader::wake_arena(const pb::ArenaRecord& arena) {
-  return live_arenas_.try_emplace({arena.arena_id()}, context_, arena).first->second;
+  LiveArena& live_arena =
+      live_arenas_.try_emplace({arena.arena_id()}, context_, arena).first->second;
+  live_arena_index_[arena.arena_id()] = &live_arena;
+  return live_arena;
+}
+
+LiveArenas::iterator PartitionLeader::remove_live_arena(LiveArenas::iterator position) {
+  live_arena_index_.erase(position->first.value);
+  return live_arenas_.erase(position);
 }
 
 LiveArena* PartitionLeader::find_live_arena(ArenaId arena_id) {
-  const auto position = live_arenas_.find(arena_id);
-  return position == live_arenas_.end() ? nullptr : &position->second;
+  const auto position = live_arena_index_.find(arena_id.value);
+  return position == live_arena_index_.end() ? nullptr : position->second;
 }
 
 Instant PartitionLeader::poll(Instant now) {
@@ -64,9 +73,18 @@ Instant PartitionLeader::poll(Instant now) {
 
 void PartitionLeader::build_entry(Instant now) {
   entry_.Clear();
+  for (const auto& [arena_id, arena] : live_arena_index_) {
+    prefetch_object(arena);
+  }
+  for (const auto& [arena_id, arena] : live_arena_index_) {
+    prefetch_object(&arena->get_record());
+  }
+  for (const auto& [arena_id, arena] : live_arena_index_) {
+    prefetch_object(&arena->get_record().tail());
+  }
   for (auto position = live_arenas_.begin(); position != live_arenas_.end();) {
     if (position->second.is_dormant()) {
-      position = live_arenas_.erase(position);
+      position = remove_live_arena(position);
     } else {
       (position++)->second.add_update(entry_, now);
     }
@@ -224,7 +242,7 @@ void PartitionLeader::on_arena_created(const Result<pb::ArenaDescription>& arena
 void PartitionLeader::on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) {
   if (LiveArena* live_arena = find_live_arena(arena_id)) {
     live_arena->close();
-    live_arenas_.erase(arena_id);
+    remove_live_arena(live_arenas_.find(arena_id));
   }
   if (arena != nullptr) {
     feed_.remove_arena(*arena);
@@ -259,22 +277,22 @@ void PartitionLeader::on_replicas_changed(const pb::ArenaRecord& arena,
                                           const pb::ControlRecord& record,
                                           const ReplicaRecords& previous_replicas) {
   feed_.update_replicas(arena, previous_replicas, record.replica_change());
-  live_arenas_.at({arena.arena_id()}).on_replicas_changed();
+  get_live_arena({arena.arena_id()}).on_replicas_changed();
 }
 
 void PartitionLeader::on_command_saved(ArenaId arena_id, const pb::ProposedCommand& command,
                                        Tick tick, uint32_t index) {
   ++saved_command_count_;
-  live_arenas_.at(arena_id).get_sessions().acknowledge_command(command, tick, index,
-                                                               commit_latency_);
+  get_live_arena(arena_id).get_sessions().acknowledge_command(command, tick, index,
+                                                              commit_latency_);
 }
 
 void PartitionLeader::on_command_fenced(ArenaId arena_id, const pb::ProposedCommand& command) {
-  live_arenas_.at(arena_id).get_sessions().fence_command(command);
+  get_live_arena(arena_id).get_sessions().fence_command(command);
 }
 
 void PartitionLeader::on_tick_committed(const pb::ArenaRecord& arena, const pb::LoggedTick& tick) {
-  feed_.add_tick(arena, tick, live_arenas_.at({arena.arena_id()}).should_checkpoint({tick.tick()}));
+  feed_.add_tick(arena, tick, get_live_arena({arena.arena_id()}).should_checkpoint({tick.tick()}));
 }
 
 }  // namespace tickarena

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <set>
 
@@ -63,11 +64,17 @@ class PartitionLeader final : public StateObserver {
   void propose_opening(NodeId gateway_id, const pb::OpenSession& request);
   /// Returns true if the watch has to wait until the arena is loaded.
   bool defer_watch(NodeId router_id, ArenaId arena_id);
+  LiveArenas::iterator remove_live_arena(LiveArenas::iterator position);
+  [[nodiscard]] LiveArena& get_live_arena(ArenaId arena_id) {
+    return *live_arena_index_.at(arena_id.value);
+  }
   void build_entry(Instant now);
   void propose_entry();
 
   LeaderContext context_;
   LiveArenas live_arenas_;
+  /// Finds an element of `live_arenas_` without a cache miss per tree level.
+  boost::unordered_flat_map<uint64_t, LiveArena*> live_arena_index_;
   ReplicaFeed feed_{context_};
   ArenaArchiver archiver_{context_, live_arenas_};
   ArenaService arena_service_{context_, live_arenas_, archiver_};

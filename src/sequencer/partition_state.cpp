@@ -105,6 +105,7 @@ void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* obser
   for (pb::ControlRecord& record : *entry.mutable_records()) {
     apply_record(record, observer);
   }
+  prefetcher_.prefetch_records(arenas_, entry);
   std::span<const pb::ProposedCommand* const> commands(entry.commands().data(),
                                                        entry.commands_size());
   for (const pb::ArenaUpdate& update : entry.updates()) {

@@ -11,6 +11,7 @@
 #include "base/ids.hpp"
 #include "proto/partition.pb.h"
 #include "sequencer/arena_catalog.hpp"
+#include "sequencer/entry_prefetcher.hpp"
 #include "sequencer/partition_blobs.hpp"
 #include "sequencer/snapshot_writer.hpp"
 
@@ -121,6 +122,7 @@ class PartitionState {
   std::optional<SnapshotWriter> snapshot_writer_;
   /// The tick that apply_update() is building. A member, so that its memory is reused.
   pb::LoggedTick closing_tick_;
+  EntryPrefetcher prefetcher_;
 };
 
 [[nodiscard]] tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/assert.hpp"
+#include "base/prefetch.hpp"
 #include "sequencer/fetch_service.hpp"
 #include "sequencer/partition.hpp"
 
@@ -199,6 +200,9 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
   void handle_simulator_message(NodeId node_id) {
     if (simulator_message_.has_hash_reports()) {
+      for (const pb::HashReport& report : simulator_message_.hash_reports().reports()) {
+        prefetch_object(find_live_arena({report.arena_id()}));
+      }
       for (const pb::HashReport& report : simulator_message_.hash_reports().reports()) {
         if (LiveArena* arena = find_live_arena({report.arena_id()})) {
           arena->handle_hash_report(node_id, report);

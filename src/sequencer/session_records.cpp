@@ -97,6 +97,10 @@ pb::SessionRecord* find_session(pb::ArenaRecord& arena, ParticipantId participan
       find_session(std::as_const(arena), participant_id, session_id));
 }
 
+const uint64_t* find_next_outcome(const pb::SessionRecord& session) {
+  return session.recent_outcomes().data() + get_outcome_offset(session.saved_count());
+}
+
 void record_outcome(pb::SessionRecord& session, uint64_t sequence, Tick tick, uint32_t index) {
   const int offset = get_outcome_offset(session.saved_count());
   auto& outcomes = *session.mutable_recent_outcomes();

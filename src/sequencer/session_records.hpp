@@ -31,6 +31,8 @@ Result<ParticipantId> open_session(pb::ArenaRecord& arena, const pb::SessionOpen
                                                     ParticipantId participant_id,
                                                     SessionId session_id);
 
+/// Returns the address that record_outcome() writes next, for prefetching only.
+[[nodiscard]] const uint64_t* find_next_outcome(const pb::SessionRecord& session);
 /// Records a saved command, whose `sequence` must exceed the session's last_sequence.
 void record_outcome(pb::SessionRecord& session, uint64_t sequence, Tick tick, uint32_t index);
 

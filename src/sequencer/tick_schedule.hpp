@@ -5,9 +5,9 @@
 
 namespace tickarena {
 
-/// Partitions are spread over this many phases of the tick period. Those of one phase share a WAL
-/// sync and a write per peer; more phases give a more even load and smaller batches.
-inline constexpr uint32_t kTickPhaseCount = 4;
+/// Partitions are spread over this many phases of the tick period: one for each partition of a
+/// sequencer. With fewer, a tick waits behind a larger batch at every hop (journal/school-day.md).
+inline constexpr uint32_t kTickPhaseCount = 12;
 
 /// Returns the tick deadline of `partition_id` that follows `deadline`, which was handled at `now`.
 ///
