@@ -1,5 +1,6 @@
 # Installed files besides the executable and the web app (src/cli), and the Debian package.
 install(FILES deploy/tickarena@.service DESTINATION lib/systemd/system)
+install(DIRECTORY deploy/grafana deploy/haproxy deploy/prometheus DESTINATION share/tickarena/deploy)
 install(DIRECTORY docs/ DESTINATION share/doc/tickarena)
 
 set(CPACK_GENERATOR DEB)

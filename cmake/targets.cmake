@@ -26,7 +26,7 @@ function(tickarena_add_library name)
   target_include_directories(tickarena_${name} PUBLIC ${include_directory})
   target_link_libraries(tickarena_${name} PUBLIC ${ARGN})
   # These instantiate large template libraries and are on no hot path: -O1 shortens the build.
-  if(name MATCHES "^(api_client|cli|config|controller|local_cluster)$")
+  if(name MATCHES "^(api_client|cli|config|controller|local_cluster|monitoring)$")
     target_compile_options(tickarena_${name} PRIVATE -O1)
   endif()
 endfunction()

@@ -12,4 +12,7 @@ void mark_branch(std::string_view name);
 /// Sets the observer of mark_branch() calls on the calling thread; an empty one removes it.
 void set_branch_observer(std::function<void(std::string_view name)> observer);
 
+/// Sets a further observer, of the calls on all threads. It must be thread-safe.
+void set_process_branch_observer(void (*observer)(std::string_view name));
+
 }  // namespace tickarena

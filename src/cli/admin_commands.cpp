@@ -68,27 +68,6 @@ Result<std::string> request_token(const ConnectionOptions& connection, const Tok
 
 }  // namespace
 
-Result<void> show_status(ApiClient& client, bool prints_json) {
-  auto cluster = request_json(client, "GET", "/v1/cluster");
-  TICKARENA_RETURN_IF_ERROR(cluster);
-  const auto readiness = client.send_request("GET", "/readyz");
-  if (prints_json) {
-    (*cluster)["is_ready"] = readiness.has_value();
-    fmt::print("{}\n", cluster->dump());
-  } else {
-    fmt::print("Nodes\n");
-    print_table(cluster->at("nodes"),
-                {"id", "role", "zone", "peer_address", "is_alive", "is_degraded", "busy_core_count",
-                 "replica_count", "viewer_count"});
-    fmt::print("\nPartitions (0 is the controller)\n");
-    print_table(cluster->at("partitions"), {"id", "leader_node_id", "member_node_ids",
-                                            "arena_count", "live_arena_count", "commands_per_s"});
-    fmt::print("\nThe cluster is {}.\n", readiness ? "ready" : "not ready");
-  }
-  TICKARENA_RETURN_IF_ERROR(readiness);
-  return {};
-}
-
 Result<void> create_arena(ApiClient& client, const CreateArenaOptions& options, uint32_t ttl_s,
                           bool prints_json) {
   const auto scene = load_scene(options);

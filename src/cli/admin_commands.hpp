@@ -24,8 +24,6 @@ struct TokenOptions {
   std::string subject;
 };
 
-/// Fails, after printing the nodes and partitions, if the cluster is not ready.
-Result<void> show_status(ApiClient& client, bool prints_json);
 Result<void> create_arena(ApiClient& client, const CreateArenaOptions& options, uint32_t ttl_s,
                           bool prints_json);
 /// Sends `body` to POST `path`, and prints the arena with new links.

@@ -9,6 +9,7 @@
 #include "auth/token.hpp"
 #include "base/node_identity.hpp"
 #include "cli/table.hpp"
+#include "config/address.hpp"
 #include "config/config_file.hpp"
 #include "config/text_file.hpp"
 #include "local_cluster/node_numbering.hpp"
@@ -57,6 +58,11 @@ NodeConfig make_node_config(const InitOptions& options, NodeRole role, uint32_t 
       .peer_address = format_address(host, options.peer_port + static_cast<int>(role) - 1),
       .tls_certificate_file = role_name + ".crt",
       .tls_private_key_file = role_name + ".key"};
+  const bool is_loopback = HostAndPort{.host = host}.is_loopback();
+  config.metrics = {.listen_address = format_address(
+                        is_loopback || options.is_metrics_network_trusted ? host : "127.0.0.1",
+                        options.metrics_port + static_cast<int>(role) - 1),
+                    .is_network_trusted = options.is_metrics_network_trusted};
   if (role == NodeRole::kSequencer) {
     config.data_directory = fs::path(options.state_directory) / fmt::format("sequencer-{}", number);
   }
@@ -66,6 +72,12 @@ NodeConfig make_node_config(const InitOptions& options, NodeRole role, uint32_t 
                      .token_key_file = "token.key",
                      .tls_certificate_file = "tls.crt",
                      .tls_private_key_file = "tls.key"};
+    if (!options.proxy_address.empty()) {
+      config.client.public_url =
+          role == NodeRole::kGateway
+              ? "https://" + options.proxy_address
+              : fmt::format("wss://{}/router-{}", options.proxy_address, config.node_id);
+    }
   }
   return config;
 }
@@ -74,7 +86,9 @@ Result<void> validate_nodes(const std::vector<PlannedNode>& nodes) {
   std::set<std::string> addresses;
   for (const auto& [host, config] : nodes) {
     TICKARENA_RETURN_IF_ERROR(validate_node_config(config));
-    for (const std::string& address : {config.peer_address, config.client.listen_address}) {
+    for (const std::string& address :
+         {config.peer_address, config.client.listen_address,
+          format_address(host, parse_host_and_port(config.metrics.listen_address)->port)}) {
       if (!address.empty() && !addresses.insert(address).second) {
         return make_error(ErrorCode::kInvalidArgument,
                           "address={} would be used twice; hosts and ports must be distinct",
@@ -87,6 +101,10 @@ Result<void> validate_nodes(const std::vector<PlannedNode>& nodes) {
 
 /// Returns sequencers, simulators, routers, then gateways.
 Result<std::vector<PlannedNode>> plan_nodes(const InitOptions& options) {
+  if (const std::string& proxy = options.proxy_address; !proxy.empty()) {
+    TICKARENA_RETURN_IF_ERROR(
+        validate_host(parse_host_and_port(proxy).value_or(HostAndPort{proxy}).host));
+  }
   std::vector<PlannedNode> nodes;
   for (const NodeRole role : kNodeRoles) {
     const auto entry = options.role_hosts.find(role);
@@ -119,11 +137,26 @@ fs::path get_config_path(const fs::path& root, const PlannedNode& node) {
   return root / "hosts" / node.host / fmt::format("{}.toml", get_role_name(node.config.role));
 }
 
+/// Returns a file for Prometheus's file-based service discovery.
+std::string format_prometheus_targets(const std::vector<PlannedNode>& nodes) {
+  Json groups = Json::array();
+  std::set<std::string> addresses;
+  for (const auto& [host, config] : nodes) {
+    // On loopback, the nodes of one role have the same address on every host.
+    if (addresses.insert(config.metrics.listen_address).second) {
+      groups.push_back({{"targets", Json::array({config.metrics.listen_address})},
+                        {"labels", {{"node_role", get_role_name(config.role)}}}});
+    }
+  }
+  return groups.dump(2) + '\n';
+}
+
 Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNode>& nodes) {
   const auto authority = generate_authority();
   TICKARENA_RETURN_IF_ERROR(authority);
   FileSet files;
   add_certificate(files, root / "ca", *authority);
+  files[root / "prometheus-targets.json"] = format_prometheus_targets(nodes);
   std::set<std::string> client_hosts;
   for (const PlannedNode& node : nodes) {
     const auto certificate = issue_node_certificate(*authority, node.config.node_id);

@@ -17,13 +17,18 @@ struct InitOptions {
   std::string state_directory = "/var/lib/tickarena";
   /// A sequencer's peer port. Simulators, routers and gateways use the next three.
   uint16_t peer_port = 7001;
+  /// A sequencer's metrics port, followed by those of the other roles.
+  uint16_t metrics_port = 7011;
+  bool is_metrics_network_trusted = false;
   uint16_t gateway_port = 8443;
   uint16_t router_port = 8444;
+  /// "host" or "host:port" of a proxy configured as deploy/haproxy. Empty: clients reach the nodes.
+  std::string proxy_address;
 };
 
 /// Creates `output_directory`, which must not exist, with files that only their owner can read:
 ///
-///     ca.crt, ca.key
+///     ca.crt, ca.key, prometheus-targets.json
 ///     hosts/<host>/ca.crt, <role>.toml, <role>.crt, <role>.key
 ///     hosts/<host>/token.key, tls.crt, tls.key    (hosts of a gateway or router)
 Result<void> initialize_cluster(const InitOptions& options, bool prints_json);

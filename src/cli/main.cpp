@@ -10,6 +10,7 @@
 #include "cli/log_commands.hpp"
 #include "cli/node_command.hpp"
 #include "cli/replay_command.hpp"
+#include "cli/status_command.hpp"
 #include "cli/teacher_commands.hpp"
 #include "cli/up_command.hpp"
 
@@ -28,8 +29,7 @@ class CommandLine {
     app_.footer("Start with `tickarena up`. Each command has its own --help.");
     add_up_command();
     add_node_command();
-    add_api_command(app_, "status", "Show the nodes and partitions; fail unless ready",
-                    [this](ApiClient& client) { return show_status(client, prints_json_); });
+    add_status_command();
     add_arena_commands();
     add_experiment_commands();
     add_token_command();
@@ -343,9 +343,26 @@ class CommandLine {
     command
         .add_option("--peer-port", init_.peer_port, "First of four ports for links between nodes")
         ->check(CLI::Range(1, 65'532));
+    command.add_option("--metrics-port", init_.metrics_port, "First of four ports for metrics")
+        ->check(CLI::Range(1, 65'532));
+    command.add_flag(
+        "--metrics-trusted-network", init_.is_metrics_network_trusted,
+        "Serve metrics on each host's address instead of loopback, without authentication");
     command.add_option("--gateway-port", init_.gateway_port, "Port of the web app and API");
+    command.add_option("--proxy-address", init_.proxy_address,
+                       "HOST[:PORT] of a proxy through which all clients connect");
     command.add_option("--router-port", init_.router_port, "Port of the view WebSocket");
     add_json_flag(command);
+  }
+
+  void add_status_command() {
+    CLI::App& command = add_api_command(
+        app_, "status", "Show the nodes, partitions and redundancy, or one arena",
+        [this](ApiClient& client) {
+          return status_arena_id_ ? show_arena_status(client, *status_arena_id_, prints_json_)
+                                  : show_cluster_status(client, prints_json_);
+        });
+    command.add_option("arena", status_arena_id_, "Show where this arena runs, and its problems");
   }
 
   void add_certificate_command() {
@@ -374,6 +391,7 @@ class CommandLine {
   TokenOptions token_;
   RecoveryOptions recovery_;
   InitOptions init_;
+  std::optional<uint64_t> status_arena_id_;
   CertificateOptions certificate_;
   world::RemoveParticipantCommand removal_;
   uint64_t arena_id_ = 0;

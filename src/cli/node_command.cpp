@@ -1,8 +1,6 @@
 #include "cli/node_command.hpp"
 
 #include <arpa/inet.h>
-#include <spdlog/async.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -13,27 +11,14 @@
 #include "config/config_file.hpp"
 #include "heap/heap.hpp"
 #include "local_cluster/cluster_directory.hpp"
+#include "monitoring/event_counters.hpp"
+#include "monitoring/node_log.hpp"
+#include "monitoring/process_monitor.hpp"
 #include "node/node.hpp"
 #include "runtime/runtime.hpp"
 
 namespace tickarena::cli {
 namespace {
-
-/// Below this, a router or gateway cannot hold the connections of a large class.
-constexpr rlim_t kOpenFileCountRecommended = 16'384;
-
-/// Logs from a background thread and drops the oldest lines on overflow, so that a blocked
-/// standard error never delays a tick.
-class AsyncLogging {
- public:
-  explicit AsyncLogging(const std::string& level) {
-    const auto logger = spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("node");
-    logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
-    logger->set_level(spdlog::level::from_str(level));
-    spdlog::set_default_logger(logger);
-  }
-  ~AsyncLogging() { spdlog::shutdown(); }
-};
 
 sigset_t make_signal_set(int signal_number) {
   sigset_t signals;
@@ -69,8 +54,9 @@ class SignalListener {
   std::jthread thread_;
 };
 
-void reload_certificates(Runtime& runtime) {
+void reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
   if (const Result<void> result = runtime.reload_certificates()) {
+    monitor.read_certificates();
     spdlog::info("reloaded the certificates");
   } else {
     spdlog::error("keeping the previous certificates: {}", result.error().message);
@@ -78,15 +64,11 @@ void reload_certificates(Runtime& runtime) {
 }
 
 /// Raises the soft limit to the hard limit.
-void adjust_open_file_limit(const NodeConfig& config) {
+void raise_open_file_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  if (serves_clients(config.role) && limit.rlim_max < kOpenFileCountRecommended) {
-    spdlog::warn("open_file_limit={} bounds the number of clients; {} or more is recommended",
-                 limit.rlim_max, kOpenFileCountRecommended);
-  }
 }
 
 Result<StaticFiles> load_web_app(const NodeConfig& config) {
@@ -147,8 +129,9 @@ Result<void> run_node(const std::string& config_file) {
   if (config->enable_fault_injection) {
     block_signal(SIGUSR1);
   }
-  const AsyncLogging logging(config->log_level);
-  adjust_open_file_limit(*config);
+  const NodeLog log(*config, STDERR_FILENO);
+  start_event_counting();
+  raise_open_file_limit();
   configure_heap();
   auto resources = load_resources(*config);
   TICKARENA_RETURN_IF_ERROR(resources);
@@ -160,9 +143,17 @@ Result<void> run_node(const std::string& config_file) {
   }
   runtime.stop_on_signals();
 
+  ProcessMonitor monitor(*config);
+  monitor.report_limits();
+  resources->write_process_metrics = [&](MetricWriter& writer) {
+    monitor.write_metrics(writer);
+    write_event_counts(writer);
+    writer.add_counter({"log_lines_dropped_total", "Log lines that were never written."},
+                       log.get_dropped_line_count());
+  };
   const auto node = Node::start(runtime.get_environment(), *config, std::move(*resources));
   TICKARENA_RETURN_IF_ERROR(node);
-  const SignalListener reload_listener(SIGHUP, [&runtime] { reload_certificates(runtime); });
+  const SignalListener reload_listener(SIGHUP, [&] { reload_certificates(runtime, monitor); });
   std::optional<SignalListener> fault_listener;
   if (Simulator* simulator = (*node)->find_simulator();
       simulator != nullptr && config->enable_fault_injection) {

@@ -61,6 +61,10 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Returns the connected node that announced leadership of `partition_id` in the highest known
   /// term and has not resigned.
   [[nodiscard]] std::optional<NodeId> find_leader(PartitionId partition_id) const;
+  /// Returns true if `node_id` is this node or has an open link to it.
+  [[nodiscard]] bool is_linked(NodeId node_id) const {
+    return node_id.value == description_.node_id() || network_.is_connected(node_id);
+  }
 
   /// Returns true if this node is stopping or an operator drains it.
   [[nodiscard]] bool is_draining() const { return is_draining(NodeId{description_.node_id()}); }

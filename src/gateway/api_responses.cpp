@@ -64,7 +64,9 @@ Json format_fence(const pb::FencedReplica& fence) {
 }
 
 Json format_audience(const pb::ArenaAudience& audience) {
-  return {{"arena_id", audience.arena_id()}, {"viewer_count", audience.viewer_count()}};
+  return {{"arena_id", audience.arena_id()},
+          {"viewer_count", audience.viewer_count()},
+          {"is_stale", audience.is_stale()}};
 }
 
 Json format_node(const pb::NodeEntry& node) {
@@ -88,11 +90,17 @@ Json format_node(const pb::NodeEntry& node) {
 Json format_partition(const ClusterClient& cluster, PartitionId partition_id,
                       const Json& member_node_ids, const pb::PartitionLoad& load) {
   const std::optional<NodeId> leader_id = cluster.find_leader(partition_id);
+  Json reachable_node_ids = Json::array();
+  std::ranges::copy_if(
+      member_node_ids, std::back_inserter(reachable_node_ids),
+      [&](const Json& node_id) { return cluster.is_linked({node_id.get<uint32_t>()}); });
   return {{"id", partition_id.value},
           {"leader_node_id", leader_id ? Json(leader_id->value) : Json()},
           {"member_node_ids", member_node_ids},
+          {"reachable_node_ids", reachable_node_ids},
           {"arena_count", load.arena_count()},
           {"live_arena_count", load.live_arena_count()},
+          {"under_replicated_arena_count", load.under_replicated_arena_count()},
           {"commands_per_s", load.commands_per_s()}};
 }
 

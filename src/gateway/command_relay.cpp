@@ -65,6 +65,13 @@ CommandRelay::CommandRelay(Environment& environment, PeerNetwork& network, Clust
 
 template <typename Message>
 void CommandRelay::send_message(const Client& client, const Message& message) {
+  if constexpr (std::is_same_v<Message, protocol::Acknowledgement>) {
+    environment_.get_metrics().acknowledged_commands.add();
+  } else if constexpr (std::is_same_v<Message, protocol::Refusal>) {
+    environment_.get_metrics().refused_commands.add(message.code);
+  } else if constexpr (std::is_same_v<Message, protocol::EpochEnded>) {
+    environment_.get_metrics().ended_epochs.add(message.code);
+  }
   encoded_message_.clear();
   protocol::encode(message, encoded_message_);
   transport_.send(client.stream_id, encoded_message_);

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstdint>
 
+#include "base/error.hpp"
 #include "base/time.hpp"
 
 namespace tickarena {
@@ -18,6 +19,18 @@ class Counter {
 
  private:
   std::atomic<uint64_t> value_ = 0;
+};
+
+/// One Counter for each value of ErrorCode.
+class ErrorCounters {
+ public:
+  void add(ErrorCode code) { counters_[static_cast<uint8_t>(code)].add(); }
+  [[nodiscard]] uint64_t get_value(ErrorCode code) const {
+    return counters_[static_cast<uint8_t>(code)].get_value();
+  }
+
+ private:
+  std::array<Counter, 256> counters_;
 };
 
 /// The distribution of a duration. Any thread may use it, without a lock.

@@ -23,6 +23,10 @@ struct Metrics {
   DurationHistogram command_forward;
   DurationHistogram wal_sync;
   DurationHistogram event_loop_lag;
+
+  Counter acknowledged_commands;
+  ErrorCounters refused_commands;
+  ErrorCounters ended_epochs;
 };
 
 /// Records nothing for a tick whose deadline is unknown, as after a leader change or in a rebuild.

@@ -1,2 +1,2 @@
 tickarena_add_library(monitoring tickarena::cluster tickarena::config)
-target_link_libraries(tickarena_monitoring PRIVATE prometheus-cpp::core)
+target_link_libraries(tickarena_monitoring PRIVATE tickarena::runtime prometheus-cpp::core)

@@ -39,19 +39,62 @@ constexpr auto kHistograms = std::to_array<CatalogEntry<DurationHistogram>>({
      {"event_loop_lag_seconds", "Time by which an event loop's timers fire late."}},
 });
 
+constexpr auto kCounters = std::to_array<CatalogEntry<Counter>>({
+    {kGateway,
+     &Metrics::acknowledged_commands,
+     {"commands_acknowledged_total", "Acknowledgements sent to clients."}},
+});
+
+constexpr auto kErrorCounters = std::to_array<CatalogEntry<ErrorCounters>>({
+    {kGateway, &Metrics::refused_commands, {"commands_refused_total", "Refusals sent to clients."}},
+    {kGateway,
+     &Metrics::ended_epochs,
+     {"epochs_ended_total", "Sessions that had to reopen, or could not open."}},
+});
+
+using Loops = std::span<const Metrics* const>;
+
+void write_entry(const CatalogEntry<DurationHistogram>& entry, Loops loops, MetricWriter& writer) {
+  std::vector<const DurationHistogram*> parts;
+  for (const Metrics* metrics : loops) {
+    parts.push_back(&(metrics->*entry.member));
+  }
+  writer.add_histogram(entry.series, parts);
+}
+
+void write_entry(const CatalogEntry<Counter>& entry, Loops loops, MetricWriter& writer) {
+  uint64_t sum = 0;
+  for (const Metrics* metrics : loops) {
+    sum += (metrics->*entry.member).get_value();
+  }
+  writer.add_counter(entry.series, sum);
+}
+
+void write_entry(const CatalogEntry<ErrorCounters>& entry, Loops loops, MetricWriter& writer) {
+  for (uint8_t value = 1; get_error_name(ErrorCode{value}) != "unknown"; ++value) {
+    uint64_t sum = 0;
+    for (const Metrics* metrics : loops) {
+      sum += (metrics->*entry.member).get_value(ErrorCode{value});
+    }
+    writer.add_counter(
+        {entry.series.name, entry.series.help, {"reason", get_error_name(ErrorCode{value})}}, sum);
+  }
+}
+
 }  // namespace
 
 void write_recorded_metrics(NodeRole role, std::span<const Metrics* const> loops,
                             MetricWriter& writer) {
-  for (const auto& entry : kHistograms) {
-    if (entry.role.value_or(role) == role) {
-      std::vector<const DurationHistogram*> parts;
-      for (const Metrics* metrics : loops) {
-        parts.push_back(&(metrics->*entry.member));
+  const auto write_entries = [&](const auto& entries) {
+    for (const auto& entry : entries) {
+      if (entry.role.value_or(role) == role) {
+        write_entry(entry, loops, writer);
       }
-      writer.add_histogram(entry.series, parts);
     }
-  }
+  };
+  write_entries(kHistograms);
+  write_entries(kCounters);
+  write_entries(kErrorCounters);
 }
 
 }  // namespace tickarena

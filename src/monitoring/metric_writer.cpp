@@ -34,12 +34,12 @@ double convert_to_seconds(Duration duration) {
 MetricWriter::MetricWriter() = default;
 MetricWriter::~MetricWriter() = default;
 
-void MetricWriter::add_counter(const Series& series, double value) {
-  add_series(families_, series, MetricType::Counter).counter.value = value;
-}
-
-void MetricWriter::add_gauge(const Series& series, double value) {
-  add_series(families_, series, MetricType::Gauge).gauge.value = value;
+void MetricWriter::add_value(const Series& series, bool is_counter, double value) {
+  if (is_counter) {
+    add_series(families_, series, MetricType::Counter).counter.value = value;
+  } else {
+    add_series(families_, series, MetricType::Gauge).gauge.value = value;
+  }
 }
 
 void MetricWriter::add_histogram(const Series& series,

@@ -33,8 +33,12 @@ class MetricWriter {
   MetricWriter();
   ~MetricWriter();
 
-  void add_counter(const Series& series, double value);
-  void add_gauge(const Series& series, double value);
+  void add_counter(const Series& series, auto value) {
+    add_value(series, /*is_counter=*/true, static_cast<double>(value));
+  }
+  void add_gauge(const Series& series, auto value) {
+    add_value(series, /*is_counter=*/false, static_cast<double>(value));
+  }
   /// Adds the sum of `parts`, in seconds.
   void add_histogram(const Series& series, std::span<const DurationHistogram* const> parts);
 
@@ -42,6 +46,8 @@ class MetricWriter {
   [[nodiscard]] std::string format_text() const;
 
  private:
+  void add_value(const Series& series, bool is_counter, double value);
+
   std::vector<prometheus::MetricFamily> families_;
 };
 

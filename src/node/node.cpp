@@ -35,12 +35,14 @@ Result<std::unique_ptr<Node>> Node::start(Environment& environment, const NodeCo
   std::unique_ptr<Node> node(new Node(environment, config));
   std::vector<Environment*> event_loops = resources.extra_event_loops;
   event_loops.insert(event_loops.begin(), &environment);
+  auto write_process_metrics = std::move(resources.write_process_metrics);
   TICKARENA_RETURN_IF_ERROR(node->start_role(config, std::move(resources)));
   TICKARENA_RETURN_IF_ERROR(node->network_.listen(
       config.peer_listen_address.empty() ? config.peer_address : config.peer_listen_address));
   if (!config.metrics.listen_address.empty()) {
-    node->monitor_ = std::make_unique<NodeMonitor>(config.role, event_loops, node->cluster_,
-                                                   node->log_host_.get());
+    node->monitor_ =
+        std::make_unique<NodeMonitor>(config.role, event_loops, node->cluster_,
+                                      node->log_host_.get(), std::move(write_process_metrics));
     TICKARENA_RETURN_IF_ERROR(node->monitor_->listen(config.metrics.listen_address));
   }
   return node;

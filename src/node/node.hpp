@@ -24,6 +24,8 @@ struct NodeResources {
   StaticFiles static_files;
   /// Router: the event loops that serve viewers. Empty: the node's own loop does.
   std::vector<Environment*> extra_event_loops;
+  /// Adds what no core records, such as disk space, to a scrape.
+  std::function<void(MetricWriter&)> write_process_metrics = [](MetricWriter& /*writer*/) {};
   // Tests lower these to reach rare paths sooner. The configuration overrides the fields it has.
   LogOptions log_options;
   ControllerOptions controller_options;

@@ -12,15 +12,17 @@ namespace tickarena {
 struct Metrics;
 
 /// Answers a node's scrapes and readiness checks from the state of its parts.
-class NodeMonitor {
+class NodeMonitor final : private ClusterObserver {
  public:
+  /// Construct it after the role, whose load reports it reads.
   /// The first of `event_loops` is the node's own. `log_host` is null unless `role` is sequencer.
-  NodeMonitor(NodeRole role, const std::vector<Environment*>& event_loops,
-              const ClusterClient& cluster, const LogHost* log_host);
+  NodeMonitor(NodeRole role, const std::vector<Environment*>& event_loops, ClusterClient& cluster,
+              const LogHost* log_host, std::function<void(MetricWriter&)> write_process_metrics);
 
   Result<void> listen(const std::string& address) { return server_.listen(address); }
 
  private:
+  void add_load(pb::NodeReport& report) override { report_ = report; }
   void write_metrics(MetricWriter& writer) const;
   [[nodiscard]] Result<void> check_readiness() const;
 
@@ -28,6 +30,8 @@ class NodeMonitor {
   std::vector<const Metrics*> loop_metrics_;
   const ClusterClient& cluster_;
   const LogHost* log_host_;
+  std::function<void(MetricWriter&)> write_process_metrics_;
+  pb::NodeReport report_;
   MetricsServer server_;
 };
 

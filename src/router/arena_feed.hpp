@@ -41,6 +41,9 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void remove_loop(size_t loop_index);
   /// Students get frames straight from the replicas, which saves them a hop.
   void add_student();
+  [[nodiscard]] bool is_in_state(protocol::StreamState state) const {
+    return published_state_ == state;
+  }
   [[nodiscard]] bool is_unused() const {
     return loop_indices_.empty() && !relay_.has_subscribers();
   }

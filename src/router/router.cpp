@@ -275,7 +275,15 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       pb::ArenaAudience& audience = *load.add_audiences();
       audience.set_arena_id(arena_id.value);
       audience.set_viewer_count(count);
+      const ArenaFeed* feed = find_feed(arena_id);
+      audience.set_is_stale(feed != nullptr && feed->is_in_state(protocol::StreamState::kStale));
     }
+    const auto count_feeds = [&](protocol::StreamState state) {
+      return std::ranges::count_if(
+          feeds_, [&](const auto& feed) { return feed.second->is_in_state(state); });
+    };
+    load.set_paused_arena_count(count_feeds(protocol::StreamState::kPaused));
+    load.set_stale_arena_count(count_feeds(protocol::StreamState::kStale));
   }
 
   void advance_feeds(Instant now) {

@@ -236,6 +236,22 @@ pb::ArenaState LiveArena::get_state() const {
   return is_overloaded_ ? pb::ARENA_STATE_OVERLOADED : pb::ARENA_STATE_LIVE;
 }
 
+void LiveArena::add_load(pb::PartitionLoad& load) const {
+  if (const pb::ArenaState state = get_state(); state == pb::ARENA_STATE_STARTING) {
+    load.set_starting_arena_count(load.starting_arena_count() + 1);
+  } else if (state == pb::ARENA_STATE_OVERLOADED) {
+    load.set_overloaded_arena_count(load.overloaded_arena_count() + 1);
+  } else if (state == pb::ARENA_STATE_SUSPENDED) {
+    load.set_suspended_arena_count(load.suspended_arena_count() + 1);
+  }
+  const auto is_linked = [&](const pb::ReplicaRecord& replica) {
+    return context_.node.network.is_connected({replica.node_id()});
+  };
+  if (arena_.is_awake() && std::ranges::count_if(arena_.replicas(), is_linked) < 3) {
+    load.set_under_replicated_arena_count(load.under_replicated_arena_count() + 1);
+  }
+}
+
 bool LiveArena::is_dormant() const {
   return !arena_.is_awake() && pending_change_ == PendingChange::kNone && sessions_.is_unused() &&
          watcher_ids_.empty();

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "proto/cluster.pb.h"
 #include "proto/replica.pb.h"
 #include "proto/watch.pb.h"
 #include "sequencer/arena_sessions.hpp"
@@ -45,6 +46,8 @@ class LiveArena {
   [[nodiscard]] ArenaSessions& get_sessions() { return sessions_; }
   [[nodiscard]] const ArenaSessions& get_sessions() const { return sessions_; }
   [[nodiscard]] pb::ArenaState get_state() const;
+  /// Counts the arena in `load` if it is impaired.
+  void add_load(pb::PartitionLoad& load) const;
   /// Returns true if the object can be destroyed without losing anything.
   [[nodiscard]] bool is_dormant() const;
 

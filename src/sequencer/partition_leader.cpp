@@ -232,6 +232,9 @@ pb::PartitionLoad PartitionLeader::measure_load(Instant now) {
                        context_.state.get_catalog().get_size());
   load.set_live_arena_count(live_arenas_.size());
   load.set_commands_per_s(std::exchange(saved_command_count_, 0) * 1s / interval);
+  for (const auto& [arena_id, arena] : live_arenas_) {
+    arena.add_load(load);
+  }
   return load;
 }
 

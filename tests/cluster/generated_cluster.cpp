@@ -19,7 +19,9 @@ GeneratedCluster::GeneratedCluster() {
                      "--gateway-port",
                      std::to_string(ports[0] + 4),
                      "--router-port",
-                     std::to_string(ports[0] + 5)};
+                     std::to_string(ports[0] + 5),
+                     "--metrics-port",
+                     std::to_string(ports[0] + 6)};
   // The addresses depend on the process id, so that concurrent test runs do not share them.
   for (int number = 1; number <= 3; ++number) {
     init_arguments_.push_back(
