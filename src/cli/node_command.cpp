@@ -71,9 +71,17 @@ void raise_open_file_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+/// Returns a function for map_error() that names the configuration `key` in the message.
+auto make_key_annotator(std::string_view key) {
+  return [key](const Error& error) {
+    return Error{error.code, fmt::format("{}: {}", key, error.message)};
+  };
+}
+
 Result<StaticFiles> load_web_app(const NodeConfig& config) {
   if (!config.client.web_directory.empty()) {
-    return load_static_files(config.client.web_directory);
+    return load_static_files(config.client.web_directory)
+        .map_error(make_key_annotator("client.web_directory"));
   }
   auto files = load_static_files(get_executable_directory() / "../share/tickarena/web/");
   if (!files) {
@@ -86,7 +94,7 @@ Result<StaticFiles> load_web_app(const NodeConfig& config) {
 Result<NodeResources> load_resources(const NodeConfig& config) {
   NodeResources resources;
   if (serves_clients(config.role)) {
-    auto key = load_token_key(config);
+    auto key = load_token_key(config).map_error(make_key_annotator("client.token_key_file"));
     TICKARENA_RETURN_IF_ERROR(key);
     TICKARENA_RETURN_IF_ERROR(TokenAuthority::create(*key, config.cluster.id));
     resources.token_key = std::move(*key);

@@ -73,6 +73,9 @@ Problems find_cluster_problems(const Json& cluster) {
     if (!has_flag(node, "is_alive")) {
       problems.push_back(
           fmt::format("{} {} is down", format_value(node.at("role")), node.at("id").dump()));
+    } else if (has_flag(node, "is_draining")) {
+      problems.push_back(
+          fmt::format("{} {} is drained", format_value(node.at("role")), node.at("id").dump()));
     }
   }
   std::map<std::string, std::vector<uint32_t>> partition_ids;

@@ -94,6 +94,7 @@ Result<void> validate_cluster_table(const NodeConfig& config) {
                       cluster.controllers.size());
   }
   std::set<NodeId> node_ids;
+  std::set<std::string> addresses;
   for (const ControllerConfig& controller : cluster.controllers) {
     const std::string key = fmt::format("cluster.controllers[{}]", node_ids.size());
     if (controller.node_id == NodeId{} || !node_ids.insert(controller.node_id).second) {
@@ -101,6 +102,9 @@ Result<void> validate_cluster_table(const NodeConfig& config) {
     }
     TICKARENA_RETURN_IF_ERROR(
         validate_peer_address(key + ".peer_address", controller.peer_address, cluster));
+    if (!addresses.insert(controller.peer_address).second) {
+      return reject_value(key + ".peer_address", controller.peer_address, "must be unique");
+    }
   }
   if (node_ids.contains(config.node_id) && config.role != NodeRole::kSequencer) {
     return reject_value("node.id", config.node_id,
@@ -151,6 +155,25 @@ Result<void> validate_client_table(const NodeConfig& config) {
     return reject_value("client.public_url", client.public_url,
                         fmt::format("must start with \"{}\" and not end with \"/\"", prefix));
   }
+  if (std::ranges::any_of(client.public_url, [](unsigned char byte) {
+        return byte <= ' ' || byte > '~' || byte == '?' || byte == '#';
+      })) {
+    return reject_value("client.public_url", client.public_url,
+                        "must be printable ASCII without a space, query or fragment");
+  }
+  return {};
+}
+
+Result<void> validate_distinct_listeners(const NodeConfig& config) {
+  std::set<std::string> addresses = {
+      config.peer_listen_address.empty() ? config.peer_address : config.peer_listen_address};
+  for (const auto& [key, address] :
+       {std::pair{"client.listen_address", config.client.listen_address},
+        {"metrics.listen_address", config.metrics.listen_address}}) {
+    if (!address.empty() && !addresses.insert(address).second) {
+      return reject_value(key, address, "is also the address of another listener of this node");
+    }
+  }
   return {};
 }
 
@@ -188,7 +211,8 @@ Result<void> validate_node_config(const NodeConfig& config) {
   TICKARENA_RETURN_IF_ERROR(validate_node_table(config));
   TICKARENA_RETURN_IF_ERROR(validate_cluster_table(config));
   TICKARENA_RETURN_IF_ERROR(validate_metrics_table(config.metrics));
-  return validate_client_table(config);
+  TICKARENA_RETURN_IF_ERROR(validate_client_table(config));
+  return validate_distinct_listeners(config);
 }
 
 std::string get_client_url(const NodeConfig& config) {

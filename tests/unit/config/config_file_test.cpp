@@ -117,6 +117,26 @@ TEST(ConfigFile, NonLoopbackClientAddressNeedsProtection) {
   EXPECT_EQ(get_error_message(proxied + "public_url = \"https://arena.example\""), "accepted");
 }
 
+TEST(ConfigFile, MetricsListenerNeedsLoopbackOrDeclaration) {
+  const std::string document =
+      std::string(kGatewayDocument) + "[metrics]\nlisten_address = \"0.0.0.0:9000\"\n";
+  EXPECT_THAT(get_error_message(document),
+              HasSubstr("metrics.listen_address = \"0.0.0.0:9000\" is not a loopback address"));
+  EXPECT_EQ(get_error_message(document + "trusted_network = true"), "accepted");
+}
+
+TEST(ConfigFile, RejectsRepeatedAddressAndMalformedUrl) {
+  const std::string document(kGatewayDocument);
+  EXPECT_THAT(get_error_message(document + "[metrics]\nlisten_address = \"127.0.0.1:8080\""),
+              HasSubstr("is also the address of another listener"));
+  EXPECT_THAT(get_error_message(document + "public_url = \"http://arena.example \""),
+              HasSubstr("must be printable ASCII"));
+  NodeConfig config = parse_node_config(document).value();
+  config.cluster.controllers[2].peer_address = config.cluster.controllers[0].peer_address;
+  EXPECT_THAT(get_error_message(format_node_config(config)),
+              HasSubstr("cluster.controllers[2].peer_address"));
+}
+
 TEST(Address, RecognizesLoopback) {
   for (const char* address : {"127.0.0.1:1", "127.9.9.9:1", "localhost:1", "[::1]:1"}) {
     EXPECT_TRUE(parse_host_and_port(address).value().is_loopback()) << address;
