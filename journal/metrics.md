@@ -10,19 +10,19 @@ disturb the deterministic simulation, where a dozen nodes share one process.
 ## Recording
 
 One `record()` into a histogram of 70 buckets, 10 million random values per thread, three runs, on a
-machine that was also building (load average about 45):
+machine that was also building (load average 45 to 95):
 
 | Design | One thread | Two threads |
 |---|---|---|
 | `prometheus::Histogram::Observe` (binary search, mutex) | 60-64 ns | 281-389 ns |
 | Log-linear buckets, two atomic additions, shared by the threads | 18-24 ns | 118-196 ns |
-| The same, one histogram per event loop (chosen) | 19-21 ns | 19-24 ns |
-SINGLE
+| The same, one histogram per event loop | 19-21 ns | 19-24 ns |
+| One writer per histogram: a plain load and store (chosen) | 3.5-6.0 ns | 5.8-6.7 ns |
 
 So prometheus-cpp only formats the text. `Metrics` is a plain struct that each `Environment` owns: there
 is no registry, no lookup and no global state, and simulated nodes each have their own. I had guessed
-5 ns for the two atomic additions. They remain because task threads may record too; the most frequent
-call, one per frame written, is 0.2% of that write.
+5 ns for the two atomic additions and landed them first (41d939e), so that task threads could record too.
+They cost four times that, and every caller turned out to run on its event loop.
 
 ## Ages instead of durations
 

@@ -143,7 +143,7 @@ class Environment {
   virtual void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) = 0;
 
   virtual FileSystem& get_file_system() = 0;
-  /// See metrics/metrics.hpp. Any thread may record into the result.
+  /// See metrics/metrics.hpp. Only this loop's thread may record into the result.
   virtual Metrics& get_metrics() = 0;
 };
 

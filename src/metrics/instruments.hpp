@@ -11,10 +11,10 @@
 
 namespace tickarena {
 
-/// A monotonic count. Any thread may use it, without a lock.
+/// A monotonic count. One thread writes it, without a locked instruction; any thread may read it.
 class Counter {
  public:
-  void add(uint64_t count = 1) { value_.fetch_add(count, std::memory_order_relaxed); }
+  void add(uint64_t count = 1) { value_.store(get_value() + count, std::memory_order_relaxed); }
   [[nodiscard]] uint64_t get_value() const { return value_.load(std::memory_order_relaxed); }
 
  private:
@@ -33,7 +33,7 @@ class ErrorCounters {
   std::array<Counter, 256> counters_;
 };
 
-/// The distribution of a duration. Any thread may use it, without a lock.
+/// The distribution of a duration. One thread writes it; any thread may read it.
 ///
 /// Buckets are log-linear: 16, 20, 24, 28, 32, 40 us and so on up to about 2 s, and one for the
 /// rest. The index is computed from the bits of the value, with no search.

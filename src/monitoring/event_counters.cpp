@@ -22,12 +22,12 @@ constexpr auto kEventNames = std::to_array<std::string_view>({
 });
 static_assert(std::ranges::is_sorted(kEventNames));
 
-std::array<Counter, kEventNames.size()> event_counts;
+std::array<std::atomic<uint64_t>, kEventNames.size()> event_counts;
 
 void count_event(std::string_view name) {
   const auto* const position = std::ranges::lower_bound(kEventNames, name);
   if (position != kEventNames.end() && *position == name) {
-    event_counts[position - kEventNames.begin()].add();
+    ++event_counts[position - kEventNames.begin()];
   }
 }
 
@@ -40,7 +40,7 @@ void start_event_counting() {
 void write_event_counts(MetricWriter& writer) {
   for (size_t index = 0; index < kEventNames.size(); ++index) {
     writer.add_counter({"events_total", "Faults and recoveries.", {"event", kEventNames[index]}},
-                       event_counts[index].get_value());
+                       event_counts[index].load());
   }
 }
 
