@@ -52,7 +52,9 @@ not the controller's map. The price is that the alert counts partitions; routers
 
 ## Where a scrape runs
 
-On the node's main loop, so that `/healthz` proves that the loop runs. SCRAPE The task queues were the
+On the node's main loop, so that `/healthz` proves that the loop runs. A scrape of 23 to 25 KB takes
+0.6 to 0.8 ms at the median against 0.13 ms for `/healthz` (200 requests each, loaded machine), so it can
+delay one tick by about 0.5 ms every 5 s. The task queues were the
 alternative, but the background queue starves when the CPU is saturated and the disk queue has a
 backlog, which are the times at which metrics matter. Listing `/proc/self/fd` and `statvfs` can take
 long, so a thread of their own samples them.

@@ -13,6 +13,7 @@ constexpr auto kEventNames = std::to_array<std::string_view>({
     "log.snapshot_failed",       "peer.queue_overflow",
     "peer.silence_timeout",      "router.blocked_viewer_closed",
     "router.frame_mismatch",     "router.full",
+    "router.handover",
     "router.periodic_snapshots", "router.resume",
     "router.resume_unavailable", "router.resync",
     "router.slow_viewer_resync", "sequencer.fence",

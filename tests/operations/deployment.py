@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY_DIRECTORY = REPOSITORY / "build/release/bin"
 EXECUTABLE = os.environ.get("TICKARENA", BINARY_DIRECTORY / "tickarena")
+BENCHMARK = BINARY_DIRECTORY / "tickarena-bench"
 # Generous, because the tests also run on two loaded cores.
 TIMEOUT_S = 90
 SEQUENCERS, SIMULATORS = [1, 2, 3], [101, 102, 103]
@@ -65,6 +66,10 @@ class DeploymentTest(unittest.TestCase):
         self.config_files = {node["id"]: Path(node["config_file"]) for node in json.loads(output)}
         self.connection_options += ["--config", self.config_files[GATEWAYS[0]]]
         self.node_certificate = self.config_files[GATEWAYS[0]].with_name("tls.crt")
+        self.client_url, self.client_ca_file = (
+            f"https://{self.hosts[0]}:8443",
+            self.node_certificate,
+        )
         for node_id in SIMULATORS + ROUTERS:
             self.edit_config(node_id, "thread_count = 0", "thread_count = 1")
 
@@ -119,14 +124,13 @@ class DeploymentTest(unittest.TestCase):
         """Returns the output, also of a command that fails after printing it."""
         return json.loads(self.run_command(*arguments, "--json").stdout or "{}")
 
-    def start_class(self, duration_s: int, url: str = "", ca_file: Path | None = None):
-        """Starts 6 students and 60 spectators, whose process fails on a broken promise."""
+    def write_workload(self, duration_s: int, spectator_count: int = 60) -> Path:
         group = {
             "name": "class",
             "count": 1,
             "scene": {"kind": "field", "bodies": 30},
             "students": 6,
-            "spectators": 60,
+            "spectators": spectator_count,
             "commands_per_s": 10,
             "command_mix": {"force": 1},
             "steering": "wander",
@@ -135,19 +139,22 @@ class DeploymentTest(unittest.TestCase):
         workload = {"name": "class", "seed": 1, "duration_s": duration_s, "warmup_s": 1}
         workload_file = self.directory / "class.json"
         workload_file.write_text(json.dumps({**workload, "arena_groups": [group]}))
-        token = self.run_json_command("token", "--role", "admin", "--subject", "test")["token"]
-        return self.start_process(
-            "class",
-            [BINARY_DIRECTORY / "tickarena-bench", "run", workload_file, "--token", token]
-            + ["--url", url or f"https://{self.hosts[0]}:8443", "--work-directory", self.directory]
-            + ["--ca-file", ca_file or self.node_certificate]
-            + ["--report", self.directory / "report.json"],
-        )
+        return workload_file
 
-    def wait_for_viewers(self, router_ids: Sequence[int] = ROUTERS) -> None:
+    def get_client_options(self) -> list[Any]:
+        token = self.run_json_command("token", "--role", "admin", "--subject", "test")["token"]
+        return ["--url", self.client_url, "--ca-file", self.client_ca_file, "--token", token]
+
+    def start_class(self, duration_s: int) -> subprocess.Popen:
+        """Starts 6 students and 60 spectators, whose process fails on a broken promise."""
+        command = [BENCHMARK, "run", self.write_workload(duration_s), *self.get_client_options()]
+        command += ["--work-directory", self.directory, "--report", self.directory / "report.json"]
+        return self.start_process("class", command)
+
+    def wait_for_viewers(self, viewer_count: int = 66) -> None:
         wait_until(
-            f"66 viewers on routers {router_ids}",
-            lambda: sum(self.get_metric(node_id, "viewers") for node_id in router_ids) == 66,
+            f"{viewer_count} viewers",
+            lambda: sum(self.get_metric(node_id, "viewers") for node_id in ROUTERS) == viewer_count,
         )
 
     def assert_class_passes(self, process: subprocess.Popen) -> None:

@@ -1,0 +1,90 @@
+"""deploy/haproxy, with Debian's HAProxy."""
+
+import csv
+import re
+import signal
+import socket
+import subprocess
+import time
+
+from deployment import BENCHMARK, GATEWAYS, REPOSITORY, ROUTERS, DeploymentTest, wait_until
+
+
+class HaproxyTest(DeploymentTest):
+    def start_proxy(self, host: str) -> None:
+        self.proxy_certificate = self.directory / "proxy.pem"
+        subprocess.run(
+            ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj", "/CN=proxy"]
+            + ["-addext", f"subjectAltName=IP:{host}", "-out", self.proxy_certificate]
+            + ["-keyout", f"{self.proxy_certificate}.key"],
+            check=True,
+            capture_output=True,
+        )
+        config = (REPOSITORY / "deploy/haproxy/haproxy.cfg").read_text()
+        replacements = {
+            "bind :443": f"bind {host}:9443",
+            "/etc/haproxy/tickarena.pem": self.proxy_certificate,
+            "/etc/haproxy/tickarena-nodes.crt": self.node_certificate,
+            "user haproxy\n    group haproxy": f"stats socket {self.directory}/stats",
+            **{f"{name}.example.org": node_host for name, node_host in zip("abc", self.hosts)},
+        }
+        for old_text, new_text in replacements.items():
+            self.assertIn(old_text, config)
+            config = config.replace(old_text, str(new_text))
+        (self.directory / "haproxy.cfg").write_text(re.sub(r"maxconn \d+", "maxconn 500", config))
+        self.start_process("haproxy", ["/usr/sbin/haproxy", "-f", self.directory / "haproxy.cfg"])
+
+    def count_proxied_connections(self) -> dict[str, int]:
+        """Returns the open connections by server name."""
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(str(self.directory / "stats"))
+            connection.sendall(b"show stat\n")
+            with connection.makefile() as lines:
+                return {row["svname"]: int(row["scur"]) for row in csv.DictReader(lines)}
+
+    def wait_for_proxied_viewers(self, viewer_count: int) -> None:
+        def count_viewers() -> int:
+            counts = self.count_proxied_connections()
+            return sum(counts[f"router-{router_id}"] for router_id in ROUTERS)
+
+        self.wait_for_viewers(viewer_count)
+        wait_until(f"{viewer_count} proxied viewers", lambda: count_viewers() == viewer_count)
+
+    def setUp(self) -> None:
+        super().setUp()
+        host = f"{self.subnet}.9"
+        self.generate_cluster("--proxy-address", f"{host}:9443")
+        self.start_proxy(host)
+        self.client_url, self.client_ca_file = f"https://{host}:9443", self.proxy_certificate
+        self.connection_options += ["--ca-file", self.proxy_certificate]
+
+    def test_class_uses_one_port_through_router_and_gateway_failures(self) -> None:
+        self.start_cluster()
+        clients = self.start_class(duration_s=8)
+        self.wait_for_proxied_viewers(66)
+        counts = self.count_proxied_connections()
+        router_id = max(ROUTERS, key=lambda node_id: counts[f"router-{node_id}"])
+        gateway_id = max(GATEWAYS, key=lambda node_id: counts[f"gateway-{node_id}"])
+        self.signal_nodes([router_id, gateway_id], signal.SIGKILL)
+        self.assert_class_passes(clients)
+
+    def test_full_router_redirects_through_proxy(self) -> None:
+        self.start_node(201, prefix=["prlimit", "--nofile=200"])
+        self.start_cluster()
+        plan_file = self.directory / "plan"
+        workload_file = self.write_workload(duration_s=600, spectator_count=170)
+        subprocess.run(
+            [BENCHMARK, "prepare", workload_file, *self.get_client_options()]
+            + ["--hosts", "1", "--cores-per-host", "1", "--plan", plan_file],
+            check=True,
+            capture_output=True,
+        )
+        # The clients know only router 201, so only a redirect brings one to another router.
+        router_url = self.client_url.replace("https", "wss") + "/router-201/v1/view"
+        self.start_process(
+            "class",
+            [BENCHMARK, "generate", plan_file, "--host-index", "0", "--router-url", router_url]
+            + ["--start-at", str(int(time.time()) + 5), "--records", self.directory / "records"],
+        )
+        self.wait_for_proxied_viewers(176)
+        self.assertLess(self.get_metric(201, "viewers"), 176)
