@@ -28,11 +28,13 @@ void ContactGraph::build_groups() {
   // Each size becomes the offset at which the group's next contact is written.
   uint32_t offset = 0;
   const auto add_groups = [&](uint32_t first_color, uint32_t color_limit) {
-    for (uint32_t index = 2 * first_color; index < 2 * color_limit; ++index) {
-      if (const uint32_t size = group_sizes_[index]; size != 0) {
-        groups_.push_back({static_cast<int>(index % 2 + 1),
-                           std::span(sorted_contact_indices_).subspan(offset, size)});
+    for (uint32_t index = 2 * first_color; index < 2 * color_limit; index += 2) {
+      const uint32_t two_point_count = group_sizes_[index];
+      if (const uint32_t size = two_point_count + group_sizes_[index + 1]; size != 0) {
+        groups_.push_back(
+            {two_point_count, std::span(sorted_contact_indices_).subspan(offset, size)});
         group_sizes_[index] = offset;
+        group_sizes_[index + 1] = offset + two_point_count;
         offset += size;
       }
     }

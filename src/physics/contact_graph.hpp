@@ -49,9 +49,10 @@ class ContactGraph {
     uint16_t pair_kind : 3;
   };
 
-  /// The contacts that have one color and one point count.
+  /// The contacts of one color.
   struct Group {
-    int point_count;
+    /// The first contacts have two points, and the others one.
+    uint32_t two_point_count;
     /// Indices into get_contacts().
     std::span<const uint32_t> contact_indices;
   };
@@ -77,7 +78,7 @@ class ContactGraph {
     } else {
       color = assign_overflow_color(pair, share_a);
     }
-    const uint32_t group_index = 2 * color + get_point_count(kind) - 1;
+    const uint32_t group_index = 2 * color + 2 - get_point_count(kind);
     ++group_sizes_[group_index];
     contacts_[contact_count_] = {pair.index_a, pair.index_b, static_cast<uint16_t>(pair_index),
                                  static_cast<uint16_t>(group_index), static_cast<uint16_t>(kind)};

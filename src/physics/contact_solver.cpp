@@ -64,7 +64,8 @@ struct TwistPair {
 };
 
 /// Visits the batches in the order of solving. `visit` receives a batch, the indices of the
-/// group's remaining contacts, and `arguments`.
+/// group's remaining contacts, and `arguments`. Contacts with one point fill the spare lanes of a
+/// group's last batch of two points.
 template <typename Visitor, typename... Arguments>
 HWY_INLINE void for_each_batch(Workspace& workspace, const Visitor& visit,
                                Arguments&... arguments) {
@@ -72,7 +73,7 @@ HWY_INLINE void for_each_batch(Workspace& workspace, const Visitor& visit,
   for (const ContactGraph::Group& group : workspace.graph.get_groups()) {
     for (size_t first = 0; first < group.contact_indices.size(); first += kLaneCount) {
       const std::span<const uint32_t> contact_indices = group.contact_indices.subspan(first);
-      if (group.point_count == 1) {
+      if (first >= group.two_point_count) {
         visit(*reinterpret_cast<ContactBatch<1>*>(cursor), contact_indices, arguments...);
         cursor += sizeof(ContactBatch<1>);
       } else {
@@ -152,6 +153,7 @@ struct BatchSources {
       auto& list = state.pair_lists[contact.pair_kind];
       pairs.rows[lane] = &list.pairs[contact.pair_index];
       materials.rows[lane] = &list.materials[contact.pair_index];
+      point_counts[lane] = get_point_count(static_cast<PairKind>(contact.pair_kind));
     }
   }
 
@@ -162,6 +164,7 @@ struct BatchSources {
   };
 
   uint32_t contact_indices[kLaneCount];
+  int32_t point_counts[kLaneCount];
   Pointers<PairType> pairs;
   Pointers<const PairMaterial> materials;
 };
@@ -203,18 +206,24 @@ struct BatchPreparer {
     batch.tangent_mass = compute_reciprocal(
         kCouplingOne + compute_coupling(weighted_tangent_arms, batch.tangent_arms));
     for (int index = 0; index < kPointCount; ++index) {
-      const RowVectors row = load_rows(
-          locate_rows(manifolds, index == 0 ? &Manifold::first_point : &Manifold::second_point,
-                      sources.contact_indices));
+      // An absent second point repeats the first without mass, so that it exerts no impulse.
+      const Mask is_present = load_lanes(sources.point_counts) > index;
+      const RowVectors row = load_rows([&, index](uint32_t lane) {
+        const Manifold& manifold = manifolds[sources.contact_indices[lane]];
+        return index == 1 && sources.point_counts[lane] == 2 ? &manifold.second_point
+                                                             : &manifold.first_point;
+      });
       PointConstraint& point = batch.points[index];
       point.arms = {row.y, row.z};
       const Arms weighted_arms = weight_arms(point.arms, batch.share_a);
-      point.mass = compute_reciprocal(kCouplingOne + compute_coupling(weighted_arms, point.arms));
+      point.mass =
+          select(is_present,
+                 compute_reciprocal(kCouplingOne + compute_coupling(weighted_arms, point.arms)), 0);
       point.tangent_coupling = compute_coupling(weighted_tangent_arms, point.arms);
       point.separation = point.initial_separation =
           round_shift<kFixedFractionBits - kImpulseFractionBits>(row.x * kSubstepsPerSecond);
-      point.impulse = index == 0 ? pair.z : pair.w;
-      if (index == 1) {
+      point.impulse = index == 0 ? pair.z : select(is_present, pair.w, 0);
+      if (kPointCount == 2 && index == 1) {
         const IntVector coupling =
             kCouplingOne + compute_coupling(weighted_arms, batch.points[0].arms);
         batch.point_couplings[0] = scale(coupling, batch.points[0].mass);

@@ -228,27 +228,34 @@ HWY_EXPORT(warm_start_joint_batches);
 HWY_EXPORT(solve_joint_batches);
 HWY_EXPORT(finish_joint_batches);
 
+// The baseline target is scalar on x86, which is fastest while most lanes would be unused.
+#define TICKARENA_DISPATCH_JOINTS(function) \
+  (workspace.has_few_joints ? HWY_STATIC_DISPATCH(function) : HWY_DYNAMIC_DISPATCH(function))
+
 void prepare_joints(State& state, Workspace& workspace) {
   workspace.joint_batch_count = 0;
-  if (!state.awake_joints.is_empty()) {
-    HWY_DYNAMIC_DISPATCH(prepare_joint_batches)(state, workspace);
+  constexpr uint32_t kFewJointCountMax = 3;
+  const uint32_t joint_count = state.awake_joints.count();
+  workspace.has_few_joints = joint_count <= kFewJointCountMax;
+  if (joint_count != 0) {
+    TICKARENA_DISPATCH_JOINTS(prepare_joint_batches)(state, workspace);
   }
 }
 
 void update_joint_rows(const State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(update_joint_batches)(state, workspace);
+  TICKARENA_DISPATCH_JOINTS(update_joint_batches)(state, workspace);
 }
 
 void warm_start_joints(Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(warm_start_joint_batches)(workspace);
+  TICKARENA_DISPATCH_JOINTS(warm_start_joint_batches)(workspace);
 }
 
 void solve_joints(Workspace& workspace, SolverPass pass) {
-  HWY_DYNAMIC_DISPATCH(solve_joint_batches)(workspace, pass);
+  TICKARENA_DISPATCH_JOINTS(solve_joint_batches)(workspace, pass);
 }
 
 void finish_joints(Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(finish_joint_batches)(workspace);
+  TICKARENA_DISPATCH_JOINTS(finish_joint_batches)(workspace);
 }
 
 }  // namespace tickarena::physics

@@ -37,6 +37,8 @@ struct Workspace {
   AlignedBuffer joint_batches;
   uint32_t joint_batch_count = 0;
   bool has_restitution = false;
+  /// Selects the vector width, and so the layout, of `joint_batches`.
+  bool has_few_joints = false;
 
   struct Sweep {
     BodyIndex index;
