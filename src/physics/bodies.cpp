@@ -223,12 +223,14 @@ Result<BodyId> Engine::create_body(const BodyDefinition& definition, bool is_asl
     wake_region(state, state.bounds[index].box);
   } else if (is_asleep && definition.velocity == Vector2{} && definition.angular_velocity == 0) {
     // Awake neighbors whose boxes do not change would never find a body that does not query.
-    for (const BodyIndex neighbor : query_bodies(state, state.bounds[index].box)) {
-      if (state.awake_bodies.contains(neighbor)) {
-        state.unpaired_bodies.insert(neighbor);
+    put_body_to_sleep(state, index, index);
+    if (!state.awake_bodies.is_empty()) {
+      for (const BodyIndex neighbor : query_bodies(state, state.bounds[index].box)) {
+        if (state.awake_bodies.contains(neighbor)) {
+          state.unpaired_bodies.insert(neighbor);
+        }
       }
     }
-    put_body_to_sleep(state, index, index);
   } else {
     state.unpaired_bodies.insert(index);
   }

@@ -7,13 +7,20 @@
 namespace tickarena::physics {
 namespace {
 
+[[gnu::cold, gnu::noinline]] Result<void> reject_value(std::string_view name, int64_t value,
+                                                       int64_t minimum, int64_t maximum,
+                                                       double unit) {
+  return make_error(ErrorCode::kInvalidArgument, "{}={:g} is outside the range [{:g}, {:g}]", name,
+                    static_cast<double>(value) / unit, static_cast<double>(minimum) / unit,
+                    static_cast<double>(maximum) / unit);
+}
+
 /// `unit` is the raw value that represents 1.
-Result<void> check_range(std::string_view name, int64_t value, int64_t minimum, int64_t maximum,
-                         double unit = kFixedOne) {
+[[gnu::always_inline]] inline Result<void> check_range(std::string_view name, int64_t value,
+                                                       int64_t minimum, int64_t maximum,
+                                                       double unit = kFixedOne) {
   if (value < minimum || value > maximum) {
-    return make_error(ErrorCode::kInvalidArgument, "{}={:g} is outside the range [{:g}, {:g}]",
-                      name, static_cast<double>(value) / unit, static_cast<double>(minimum) / unit,
-                      static_cast<double>(maximum) / unit);
+    return reject_value(name, value, minimum, maximum, unit);
   }
   return {};
 }

@@ -133,8 +133,7 @@ Result<FrameProducer> FrameProducer::create(ByteView scene) {
 
 FrameProducer FrameProducer::create_from_world(world::World world) {
   FrameProducer producer(std::move(world), view::View());
-  Bytes unused_frame;
-  producer.encode_changes(/*is_reset=*/true, unused_frame);
+  producer.view_.apply_changes(producer.collect_changes(/*is_reset=*/true));
   return producer;
 }
 
@@ -179,10 +178,10 @@ void FrameProducer::prefetch(PrefetchStage stage) const {
 }
 
 void FrameProducer::encode_tick(Bytes& frame) {
-  encode_changes(world_.get_events().is_reset, frame);
+  view_.encode_frame(collect_changes(world_.get_events().is_reset), frame);
 }
 
-void FrameProducer::encode_changes(bool is_reset, Bytes& frame) {
+const view::TickChanges& FrameProducer::collect_changes(bool is_reset) const {
   // Scratch memory that thousands of replicas share, so that it stays in the cache.
   thread_local view::TickChanges changes;
   changes.clear();
@@ -204,7 +203,7 @@ void FrameProducer::encode_changes(bool is_reset, Bytes& frame) {
   if (events.has_stepped) {
     add_poses(world_.get_engine(), changes);
   }
-  view_.encode_frame(changes, frame);
+  return changes;
 }
 
 std::optional<std::string> FrameProducer::find_difference(const FrameProducer& other) const {

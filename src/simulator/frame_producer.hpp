@@ -42,7 +42,8 @@ class FrameProducer {
   FrameProducer(world::World world, view::View view)
       : world_(std::move(world)), view_(std::move(view)) {}
 
-  void encode_changes(bool is_reset, Bytes& frame);
+  /// The result is valid until the thread's next call.
+  [[nodiscard]] const view::TickChanges& collect_changes(bool is_reset) const;
 
   world::World world_;
   view::View view_;

@@ -48,9 +48,11 @@ bool code_objects(ViewState& state, Coder& range_coder, const TickChanges& chang
   return is_valid && !coder.has_failed();
 }
 
-/// Codes everything in a frame between the commands and the motion.
-template <typename Coder>
-bool code_structure(ViewState& state, Coder& coder, const TickChanges& changes) {
+/// Codes everything in a frame between the commands and the motion. The objects go to
+/// `object_coder`, which is `coder` unless the frame is discarded.
+template <typename Coder, typename ObjectRangeCoder>
+bool code_structure(ViewState& state, Coder& coder, ObjectRangeCoder& object_coder,
+                    const TickChanges& changes) {
   if (coder.code_bit(state.model.has_properties, changes.properties != state.properties)) {
     state.properties = changes.properties;
     ObjectCoder(coder).code_properties(state.properties);
@@ -59,7 +61,7 @@ bool code_structure(ViewState& state, Coder& coder, const TickChanges& changes) 
                            !changes.added_joints.empty() || !changes.removed_joints.empty() ||
                            !changes.removed_bodies.empty();
   return !coder.code_bit(state.model.has_objects, has_objects) ||
-         code_objects(state, coder, changes);
+         code_objects(state, object_coder, changes);
 }
 
 void advance_header(ViewState& state, Tick tick, uint64_t state_hash) {
@@ -69,7 +71,28 @@ void advance_header(ViewState& state, Tick tick, uint64_t state_hash) {
   state.header.view_hash = state.compute_view_hash();
 }
 
+template <typename ObjectEncoder>
+void encode_changes(ViewState& state, const TickChanges& changes, RangeEncoder& encoder,
+                    ObjectEncoder& object_encoder) {
+  const bool is_within_limits = code_structure(state, encoder, object_encoder, changes);
+  TICKARENA_ASSERT(is_within_limits);
+  const bool has_motion =
+      !changes.poses.empty() || !(state.motions.empty() || changes.properties.is_paused);
+  if (encoder.code_bit(state.model.has_motion, has_motion)) {
+    encode_motion(state, changes.poses, encoder);
+  }
+  encoder.finish();
+  advance_header(state, changes.tick, changes.state_hash);
+}
+
 }  // namespace
+
+void View::apply_changes(const TickChanges& changes) {
+  Bytes unused_frame;
+  RangeEncoder encoder(unused_frame);
+  NullEncoder object_encoder;
+  encode_changes(*state_, changes, encoder, object_encoder);
+}
 
 void View::encode_frame(const TickChanges& changes, Bytes& frame) {
   ViewState& state = *state_;
@@ -80,16 +103,7 @@ void View::encode_frame(const TickChanges& changes, Bytes& frame) {
   write_frame_commands(changes.commands, writer);
 
   RangeEncoder encoder(frame);
-  const bool is_within_limits = code_structure(state, encoder, changes);
-  TICKARENA_ASSERT(is_within_limits);
-  const bool has_motion =
-      !changes.poses.empty() || !(state.motions.empty() || changes.properties.is_paused);
-  if (encoder.code_bit(state.model.has_motion, has_motion)) {
-    encode_motion(state, changes.poses, encoder);
-  }
-  encoder.finish();
-
-  advance_header(state, changes.tick, changes.state_hash);
+  encode_changes(state, changes, encoder, encoder);
   std::memcpy(&frame[view_hash_offset], &state.header.view_hash, sizeof(state.header.view_hash));
 }
 
@@ -106,7 +120,7 @@ Result<void> View::apply_frame(ByteView frame) {
   TICKARENA_RETURN_IF_ERROR(read_frame_commands(reader));
 
   RangeDecoder decoder(reader.get_remaining());
-  if (!code_structure(state, decoder, {}) ||
+  if (!code_structure(state, decoder, decoder, {}) ||
       (decoder.code_bit(state.model.has_motion, false) && !decode_motion(state, decoder))) {
     return make_error(ErrorCode::kCorruptData, "frame tick={} holds an invalid value",
                       header->tick);

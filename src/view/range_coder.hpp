@@ -100,6 +100,16 @@ class RangeEncoder {
   bool has_carry_ = false;
 };
 
+/// An encoder without output, for applying objects whose models do not persist.
+struct NullEncoder {
+  static constexpr bool kIsEncoder = true;
+
+  static bool code_bit(BitModel& /*model*/, bool bit) { return bit; }
+  static uint32_t code_raw_bits(int bit_count, uint32_t value) {
+    return value & ((1U << bit_count) - 1);
+  }
+};
+
 /// Reads zeros past the end of its input, so any bytes decode to some values.
 class RangeDecoder {
  public:
@@ -188,6 +198,10 @@ uint32_t code_number(Coder& coder, NumberModel& model, uint32_t value) {
   }
   const uint32_t exponent = code_tree(coder, model.exponent, std::bit_width(value | 1) - 1);
   return code_mantissa(coder, static_cast<int>(exponent), value);
+}
+
+inline uint32_t code_number(NullEncoder& /*coder*/, NumberModel& /*model*/, uint32_t value) {
+  return value;
 }
 
 /// Codes the zigzag form of `value`.

@@ -68,6 +68,8 @@ class View {
 
   /// Applies `changes` and replaces the contents of `frame` with their encoding.
   void encode_frame(const TickChanges& changes, Bytes& frame);
+  /// As encode_frame(), but faster for added objects because it produces no frame.
+  void apply_changes(const TickChanges& changes);
   /// Applies the frame of the next tick and checks the view hash. Safe on any bytes. After an
   /// error the contents of the view are unspecified and it must be replaced from a snapshot.
   [[nodiscard]] Result<void> apply_frame(ByteView frame);
