@@ -4,6 +4,7 @@
 
 #include "cli/admin_commands.hpp"
 #include "cli/csv_command.hpp"
+#include "cli/drain_commands.hpp"
 #include "cli/experiment_commands.hpp"
 #include "cli/init_command.hpp"
 #include "cli/json_api.hpp"
@@ -30,6 +31,7 @@ class CommandLine {
     add_up_command();
     add_node_command();
     add_status_command();
+    add_drain_commands();
     add_arena_commands();
     add_experiment_commands();
     add_token_command();
@@ -324,6 +326,29 @@ class CommandLine {
                      "Without this flag, only report what may be lost");
   }
 
+  void add_drain_commands() {
+    CLI::App& drain = add_api_command(
+        app_, "drain", "Move all work off a node, and wait until it is empty",
+        [this](ApiClient& client) { return drain_node(client, drain_, prints_json_); });
+    drain.add_flag("--undo", drain_.cancels, "Return the node to service");
+    drain.add_flag("--no-wait", drain_.returns_at_once, "Only start the drain");
+    CLI::App& remove = add_api_command(
+        app_, "remove", "Remove a drained and stopped node from the cluster",
+        [this](ApiClient& client) { return remove_node(client, drain_.node_id, prints_json_); });
+    CLI::App& wait = add_api_command(
+        app_, "wait", "Wait for full redundancy, as between the steps of a rolling restart",
+        [this](ApiClient& client) {
+          return wait_for_redundancy(client, drain_.timeout_s, prints_json_);
+        });
+    for (CLI::App* command : {&drain, &remove}) {
+      command->add_option("node", drain_.node_id, "Node id, as in `tickarena status`")->required();
+    }
+    for (CLI::App* command : {&drain, &wait}) {
+      command->add_option("--timeout-s", drain_.timeout_s, "Fail after this many seconds")
+          ->capture_default_str();
+    }
+  }
+
   void add_init_command() {
     CLI::App& command = add_command(
         app_, "init", "Generate keys, certificates and configurations for a list of hosts",
@@ -389,6 +414,7 @@ class CommandLine {
   bool is_check_only_ = false;
   CreateArenaOptions create_;
   TokenOptions token_;
+  DrainOptions drain_;
   RecoveryOptions recovery_;
   InitOptions init_;
   std::optional<uint64_t> status_arena_id_;

@@ -134,6 +134,7 @@ Result<void> run_node(const std::string& config_file) {
   const auto config = load_node_config(config_file);
   TICKARENA_RETURN_IF_ERROR(config);
   block_signal(SIGHUP);
+  block_signal(SIGTERM);
   if (config->enable_fault_injection) {
     block_signal(SIGUSR1);
   }
@@ -162,6 +163,15 @@ Result<void> run_node(const std::string& config_file) {
   const auto node = Node::start(runtime.get_environment(), *config, std::move(*resources));
   TICKARENA_RETURN_IF_ERROR(node);
   const SignalListener reload_listener(SIGHUP, [&] { reload_certificates(runtime, monitor); });
+  const SignalListener stop_listener(SIGTERM, [&runtime, &node] {
+    runtime.get_environment().post([&runtime, &node] {
+      if ((*node)->get_cluster().is_stopping()) {
+        runtime.stop();
+      } else {
+        (*node)->begin_stop([&runtime] { runtime.stop(); });
+      }
+    });
+  });
   std::optional<SignalListener> fault_listener;
   if (Simulator* simulator = (*node)->find_simulator();
       simulator != nullptr && config->enable_fault_injection) {

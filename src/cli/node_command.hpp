@@ -6,7 +6,8 @@
 
 namespace tickarena::cli {
 
-/// Runs one node until SIGINT or SIGTERM.
+/// Runs one node until SIGINT, or until it has handed over its work after SIGTERM. A second
+/// SIGTERM ends it at once.
 Result<void> run_node(const std::string& config_file);
 
 /// Validates `config_file` and the files that it names, without starting the node.

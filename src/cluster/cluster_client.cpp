@@ -78,6 +78,16 @@ bool ClusterClient::is_draining(NodeId node_id) const {
          (node_id.value == description_.node_id() ? is_stopping_ : stopping_ids_.contains(node_id));
 }
 
+Result<void> ClusterClient::check_readiness() const {
+  if (is_draining()) {
+    return make_error(ErrorCode::kUnavailable, "the node is draining");
+  }
+  if (!load_.problem().empty()) {
+    return make_error(ErrorCode::kUnavailable, "{}", load_.problem());
+  }
+  return {};
+}
+
 void ClusterClient::announce_stop() {
   is_stopping_ = true;
   broadcast(make_stop_notice());

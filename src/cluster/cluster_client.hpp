@@ -74,6 +74,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Returns true if this node is linked to half of the live nodes of `role`, and to `count_min` of
   /// them unless the cluster has fewer.
   [[nodiscard]] bool reaches_role(pb::NodeRole role, size_t count_min) const;
+  /// Fails, with the reason, unless this node is in service and can do all the work of its role.
+  [[nodiscard]] Result<void> check_readiness() const;
   /// Returns this node's load as of its last report, which is at most 250 ms old.
   [[nodiscard]] const pb::NodeLoad& get_load() const { return load_; }
 

@@ -110,6 +110,7 @@ HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& ar
   Json body = format_arena_summary(arena);
   body.update({{"first_tick", arena.first_tick()},
                {"verified_tick", arena.verified_tick()},
+               {"suspension_reason", arena.suspension_reason()},
                {"checkpoint_tick", arena.checkpoint_tick()},
                {"engine_version", arena.engine_version()},
                {"participant_count", arena.participant_count()},
@@ -181,6 +182,18 @@ HttpResponse make_cluster_response(const ClusterClient& cluster) {
   }
   return make_json_response(200, {{"nodes", format_array(cluster.get_map().nodes(), format_node)},
                                   {"partitions", partitions}});
+}
+
+HttpResponse make_drain_response(const pb::NodeEntry& node, size_t remaining_count) {
+  const char* drain_state = remaining_count == 0 ? "drained" : "draining";
+  return make_json_response(200, {{"node_id", node.description().node_id()},
+                                  {"state", node.is_drain_requested() ? drain_state : "in_service"},
+                                  {"is_alive", node.is_alive()},
+                                  {"remaining_count", remaining_count}});
+}
+
+HttpResponse make_redundancy_response(const std::vector<std::string>& problems) {
+  return make_json_response(200, {{"is_redundant", problems.empty()}, {"problems", problems}});
 }
 
 }  // namespace tickarena::api

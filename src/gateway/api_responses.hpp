@@ -32,5 +32,7 @@ struct JoinResult {
                                                std::string_view gateway_url);
 [[nodiscard]] HttpResponse make_join_response(const JoinResult& result);
 [[nodiscard]] HttpResponse make_cluster_response(const ClusterClient& cluster);
+[[nodiscard]] HttpResponse make_drain_response(const pb::NodeEntry& node, size_t remaining_count);
+[[nodiscard]] HttpResponse make_redundancy_response(const std::vector<std::string>& problems);
 
 }  // namespace tickarena::api

@@ -1,6 +1,7 @@
 // The members of HttpApi that create, list, inspect and delete arenas.
 #include <algorithm>
 
+#include "cluster/simulator_load.hpp"
 #include "gateway/api_requests.hpp"
 #include "gateway/api_responses.hpp"
 #include "gateway/http_api.hpp"
@@ -46,6 +47,7 @@ class ArenaListMerger {
 }  // namespace
 
 Result<void> HttpApi::create_arena(const CallPointer& call) {
+  TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
   if (creation_count_ >= kCreationCountMax) {
     return make_error(ErrorCode::kOverloaded, "the gateway is creating its maximum of {} arenas",
                       kCreationCountMax);

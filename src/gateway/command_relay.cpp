@@ -2,6 +2,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "cluster/cluster_health.hpp"
 #include "metrics/metrics.hpp"
 #include "world/command.hpp"
 
@@ -15,6 +16,8 @@ constexpr Duration kLeaderTimeout = 1s;
 constexpr Duration kOpenTimeout = 3s;
 /// An open verifies a token and appends to the log, so it counts as several messages.
 constexpr double kOpenMessageCount = 4;
+/// Spreads the handshakes that a drain causes on the other gateways.
+constexpr Duration kHandoverDuration = 3s;
 constexpr uint32_t kOverloadRetryDelayMs = 500;
 
 Result<TokenClaims> authorize_session(const TokenAuthority& authority, std::string_view token,
@@ -104,6 +107,9 @@ void CommandRelay::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
 }
 
 Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEpoch& request) {
+  if (handover_batch_size_ > 0) {
+    return make_error(ErrorCode::kUnavailable, "the gateway is draining");
+  }
   release_handle(client);
   client.open_request.set_epoch(request.epoch);
   if (!charge_messages(client, kOpenMessageCount)) {
@@ -299,8 +305,28 @@ Instant CommandRelay::poll() {
   if (const Instant now = environment_.get_time(); now >= next_check_time_) {
     next_check_time_ = now + kCheckInterval;
     check_clients(now);
+    hand_over_clients();
   }
   return std::min(next_check_time_, batcher_.flush());
+}
+
+void CommandRelay::add_load(pb::NodeReport& report) {
+  report.mutable_load()->set_session_count(static_cast<uint32_t>(clients_.size()));
+}
+
+void CommandRelay::hand_over_clients() {
+  if (!cluster_.is_draining() || count_nodes_in_service(cluster_.get_map(), pb::NODE_ROLE_GATEWAY,
+                                                        network_.get_node_id()) == 0) {
+    handover_batch_size_ = 0;
+    return;
+  }
+  handover_batch_size_ =
+      std::max(handover_batch_size_, 1 + clients_.size() / (kHandoverDuration / kCheckInterval));
+  for (size_t count = 0; count < handover_batch_size_ && !clients_.empty(); ++count) {
+    mark_branch("gateway.client_handed_over");
+    disconnect_client(clients_.begin()->second,
+                      {ErrorCode::kUnavailable, "the gateway is draining"});
+  }
 }
 
 void CommandRelay::check_clients(Instant now) {

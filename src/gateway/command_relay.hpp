@@ -57,6 +57,7 @@ class CommandRelay final : private WebSocketHandler,
   void on_websocket_closed(StreamId stream_id, uint16_t code) override;
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
   void on_leader_changed(PartitionId partition_id) override;
+  void add_load(pb::NodeReport& report) override;
   Instant poll() override;
 
   /// An error ends the connection.
@@ -74,6 +75,8 @@ class CommandRelay final : private WebSocketHandler,
   void end_epoch(Client& client, ErrorCode code, uint32_t retry_after_ms = 0);
   void disconnect_client(Client& client, const Error& error);
   void check_clients(Instant now);
+  /// Sends a share of the clients to other gateways if this one drains.
+  void hand_over_clients();
 
   template <typename Message>
   void send_message(const Client& client, const Message& message);
@@ -90,6 +93,8 @@ class CommandRelay final : private WebSocketHandler,
   pb::SessionResponseBatch response_batch_;
   Bytes encoded_message_;
   Instant next_check_time_{};
+  /// The clients per check that empty a draining gateway in time; 0 unless it hands over.
+  size_t handover_batch_size_ = 0;
 };
 
 }  // namespace tickarena

@@ -41,6 +41,9 @@ HttpResponse make_health_response() {
 
 Result<void> check_readiness(const ClusterClient& cluster) {
   const pb::ClusterMap& map = cluster.get_map();
+  if (cluster.is_draining()) {
+    return cluster.check_readiness();
+  }
   if (map.partitions().empty()) {
     return make_error(ErrorCode::kUnavailable, "the gateway knows no partition yet");
   }

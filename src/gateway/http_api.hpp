@@ -80,6 +80,13 @@ class HttpApi {
   Result<void> join_arena(const CallPointer& call);
   Result<void> create_token(const CallPointer& call);
   Result<void> inspect_cluster(const CallPointer& call);
+  /// These are in node_endpoints.cpp.
+  Result<void> inspect_redundancy(const CallPointer& call);
+  Result<void> inspect_drain(const CallPointer& call);
+  Result<void> start_drain(const CallPointer& call);
+  Result<void> cancel_drain(const CallPointer& call);
+  Result<void> remove_node(const CallPointer& call);
+  Result<void> submit_node_request(const CallPointer& call, pb::NodeAction action);
   /// These are in experiment_endpoints.cpp.
   Result<void> save_experiment(const CallPointer& call);
   Result<void> list_experiments(const CallPointer& call);
@@ -117,7 +124,7 @@ class HttpApi {
   [[nodiscard]] std::string generate_identifier();
 
   Environment& environment_;
-  const ClusterClient& cluster_;
+  ClusterClient& cluster_;
   const TokenAuthority& authority_;
   ArenaRequester requester_;
   ExperimentJobs jobs_{environment_, requester_};

@@ -51,6 +51,11 @@ std::span<const HttpApi::Route> HttpApi::get_routes() {
       {"POST", "/v1/join", kSpectator, kArena, &HttpApi::join_arena},
       {"POST", "/v1/tokens", kAdmin, kAccount, &HttpApi::create_token},
       {"GET", "/v1/cluster", kAdmin, kAccount, &HttpApi::inspect_cluster},
+      {"GET", "/v1/cluster/redundancy", kAdmin, kAccount, &HttpApi::inspect_redundancy},
+      {"GET", "/v1/nodes/{node_id}/drain", kAdmin, kAccount, &HttpApi::inspect_drain},
+      {"POST", "/v1/nodes/{node_id}/drain", kAdmin, kAccount, &HttpApi::start_drain},
+      {"DELETE", "/v1/nodes/{node_id}/drain", kAdmin, kAccount, &HttpApi::cancel_drain},
+      {"DELETE", "/v1/nodes/{node_id}", kAdmin, kAccount, &HttpApi::remove_node},
   });
   return kRoutes;
 }

@@ -1,6 +1,7 @@
 // The members of HttpApi that issue tokens.
 #include <algorithm>
 
+#include "cluster/simulator_load.hpp"
 #include "gateway/api_requests.hpp"
 #include "gateway/api_responses.hpp"
 #include "gateway/http_api.hpp"
@@ -39,6 +40,9 @@ Result<void> HttpApi::respond_with_token(const CallPointer& call, const TokenCla
 }
 
 Result<void> HttpApi::join_arena(const CallPointer& call) {
+  if (call->arena.replicas().empty() && call->arena.state() != pb::ARENA_STATE_SUSPENDED) {
+    TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
+  }
   api::JoinResult result{
       .claims = call->claims,
       .arena_name = call->arena.name(),

@@ -176,7 +176,7 @@ std::vector<NodeExit> LocalCluster::collect_exits() {
 void LocalCluster::stop() {
   const std::lock_guard lock(mutex_);
   for (const auto& [node_id, process] : processes_) {
-    process->send_signal(SIGTERM);
+    process->send_signal(SIGINT);
     process->send_signal(SIGCONT);
   }
   const auto deadline = Clock::now() + kStopTimeout;

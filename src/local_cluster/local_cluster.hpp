@@ -101,7 +101,7 @@ class LocalCluster {
   Result<void> restart_node(NodeId node_id);
   /// Returns the nodes that exited since the last call, other than through this class.
   std::vector<NodeExit> collect_exits();
-  /// Sends SIGTERM to every node, and SIGKILL to those that still run after five seconds.
+  /// Sends SIGINT to every node, and SIGKILL to those that still run after five seconds.
   void stop();
 
  private:

@@ -37,6 +37,8 @@ Result<std::unique_ptr<Node>> Node::start(Environment& environment, const NodeCo
   event_loops.insert(event_loops.begin(), &environment);
   auto write_process_metrics = std::move(resources.write_process_metrics);
   TICKARENA_RETURN_IF_ERROR(node->start_role(config, std::move(resources)));
+  node->lifecycle_ = std::make_unique<NodeLifecycle>(environment, node->cluster_,
+                                                     node->log_host_.get(), node->router_.get());
   TICKARENA_RETURN_IF_ERROR(node->network_.listen(
       config.peer_listen_address.empty() ? config.peer_address : config.peer_listen_address));
   if (!config.metrics.listen_address.empty()) {

@@ -7,6 +7,7 @@
 #include "config/node_config.hpp"
 #include "controller/controller.hpp"
 #include "gateway/gateway.hpp"
+#include "node/node_lifecycle.hpp"
 #include "node/node_monitor.hpp"
 #include "node/operator_service.hpp"
 #include "router/router.hpp"
@@ -43,6 +44,9 @@ class Node {
   static Result<std::unique_ptr<Node>> start(Environment& environment, const NodeConfig& config,
                                              NodeResources resources);
 
+  /// Hands the node's work to other nodes, then calls `on_stopped`. Call it at most once.
+  void begin_stop(Task on_stopped) { lifecycle_->begin_stop(std::move(on_stopped)); }
+
   [[nodiscard]] ClusterClient& get_cluster() { return cluster_; }
   // Each returns null on a node of another role.
   [[nodiscard]] LogHost* find_log_host() { return log_host_.get(); }
@@ -66,6 +70,7 @@ class Node {
   std::unique_ptr<Simulator> simulator_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<Gateway> gateway_;
+  std::unique_ptr<NodeLifecycle> lifecycle_;
   std::unique_ptr<NodeMonitor> monitor_;
 };
 

@@ -29,15 +29,7 @@ void NodeMonitor::write_metrics(MetricWriter& writer) const {
 }
 
 Result<void> NodeMonitor::check_readiness() const {
-  const pb::NodeEntry* entry = cluster_.find_node({cluster_.get_description().node_id()});
-  if (entry == nullptr || !entry->is_alive()) {
-    return make_error(ErrorCode::kUnavailable, "the controller does not list this node as alive");
-  }
-  if (log_host_ != nullptr && !log_host_->is_healthy()) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the log is recovering or cannot be written; see `tickarena log status`");
-  }
-  return {};
+  return cluster_.check_readiness();
 }
 
 }  // namespace tickarena

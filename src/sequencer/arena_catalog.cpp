@@ -190,6 +190,7 @@ pb::ArenaDescription summarize_arena(const pb::ArenaRecord& arena) {
   description.set_checkpoint_tick(get_checkpoint_tick(arena).value);
   description.set_participant_count(arena.participants_size());
   description.set_experiment_count(arena.experiments_size());
+  description.set_suspension_reason(arena.suspension_reason());
   description.set_command_count(arena.command_count());
   description.set_revision(get_revision(arena));
   description.set_next_blob_name(get_next_blob_name(arena));

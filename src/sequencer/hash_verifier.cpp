@@ -10,6 +10,10 @@ void set_diverged(HashVerifier::Replica& replica, Tick tick) {
   replica.unverified_hashes.clear();
 }
 
+bool has_vote(const HashVerifier::Replica& replica) {
+  return !replica.is_learner && !replica.unverified_hashes.empty();
+}
+
 }  // namespace
 
 HashVerifier::HashVerifier(Tick verified_tick)
@@ -17,6 +21,11 @@ HashVerifier::HashVerifier(Tick verified_tick)
 
 void HashVerifier::add_replica(ReplicaId replica_id) {
   replicas_.push_back({.replica_id = replica_id});
+}
+
+void HashVerifier::set_learner(ReplicaId replica_id, bool is_learner) {
+  std::ranges::find(replicas_, replica_id, &Replica::replica_id)->is_learner = is_learner;
+  verify_next_ticks();
 }
 
 void HashVerifier::remove_replica(ReplicaId replica_id) {
@@ -68,7 +77,7 @@ void HashVerifier::mark_diverged(ReplicaId replica_id, Tick tick) {
 std::optional<HashVerifier::TickHashes> HashVerifier::find_matching_pair() const {
   for (auto first = replicas_.begin(); first != replicas_.end(); ++first) {
     for (auto second = first + 1; second != replicas_.end(); ++second) {
-      if (!first->unverified_hashes.empty() && !second->unverified_hashes.empty() &&
+      if (has_vote(*first) && has_vote(*second) &&
           first->unverified_hashes.front() == second->unverified_hashes.front()) {
         return first->unverified_hashes.front();
       }
@@ -101,9 +110,7 @@ bool HashVerifier::has_diverged_replica() const {
 }
 
 bool HashVerifier::is_tied() const {
-  return std::ranges::count_if(replicas_, [](const Replica& replica) {
-           return !replica.unverified_hashes.empty();
-         }) >= 2;
+  return std::ranges::count_if(replicas_, has_vote) >= 2;
 }
 
 void HashVerifier::take_new_hashes(google::protobuf::RepeatedField<uint64_t>& output) {

@@ -25,6 +25,8 @@ class HashVerifier {
 
   struct Replica {
     ReplicaId replica_id;
+    /// A learner is compared with the verified hashes, but verifies nothing.
+    bool is_learner = false;
     /// The newest reported tick; 0 before the first report.
     Tick reported_tick;
     std::optional<Tick> diverged_tick;
@@ -35,6 +37,8 @@ class HashVerifier {
   explicit HashVerifier(Tick verified_tick);
 
   void add_replica(ReplicaId replica_id);
+  /// A promoted learner's earlier reports count at once.
+  void set_learner(ReplicaId replica_id, bool is_learner);
   void remove_replica(ReplicaId replica_id);
   [[nodiscard]] const Replica* find_replica(ReplicaId replica_id) const;
 

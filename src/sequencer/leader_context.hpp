@@ -22,7 +22,7 @@ struct NodeContext {
   PeerNetwork& network;
   LogHost& log_host;
   SequencerOptions options;
-  SimulatorDirectory simulators{network};
+  SimulatorDirectory simulators;
   ConnectionTable connections{network};
   Outbox<pb::WatchUpdate> watch_updates{network, Channel::kWatch};
   /// No partition that this node leads closes a tick earlier.

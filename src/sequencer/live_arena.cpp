@@ -28,6 +28,9 @@ constexpr int kOverloadScore = 40;
 void add_placements(const pb::ArenaRecord& arena,
                     google::protobuf::RepeatedPtrField<pb::ReplicaPlacement>& placements) {
   for (const pb::ReplicaRecord& replica : arena.replicas()) {
+    if (replica.predecessor_id() != 0) {
+      continue;
+    }
     pb::ReplicaPlacement& placement = *placements.Add();
     placement.set_replica_id(replica.replica_id());
     placement.set_node_id(replica.node_id());
@@ -86,20 +89,25 @@ void LiveArena::supervise(Instant now) {
   if (pending_change_ != PendingChange::kNone || !is_due) {
     return;
   }
-  if (supervisor_.should_suspend()) {
+  if (is_waiting_for_capacity()) {
+    mark_branch("sequencer.wake_refused");
+  } else if (const std::optional<std::string> reason = supervisor_.find_suspension_reason()) {
     mark_branch("sequencer.suspension");
-    spdlog::error("arena {} is suspended: its ticks after {} repeatedly crashed simulators",
-                  arena_id, verifier_.get_verified_tick());
-    context_.add_record(arena_id).mutable_suspension();
+    spdlog::error("arena {} is suspended: {}", arena_id, *reason);
+    context_.add_record(arena_id).mutable_suspension()->set_reason(*reason);
     pending_change_ = PendingChange::kStop;
   } else if (is_ready_to_hibernate() && get_verified_tick(arena_) == closed_tick_) {
     mark_branch("sequencer.hibernation");
     context_.add_record(arena_id).mutable_hibernation();
     pending_change_ = PendingChange::kStop;
-  } else if (std::optional<pb::ReplicaChange> change = supervisor_.plan_change(now)) {
+  } else if (std::optional<pb::ReplicaChange> change = supervisor_.plan_change(tick_cost_, now)) {
     *context_.add_record(arena_id).mutable_replica_change() = std::move(*change);
     pending_change_ = PendingChange::kReplicas;
   }
+}
+
+bool LiveArena::is_waiting_for_capacity() const {
+  return !arena_.is_awake() && !context_.node.simulators.has_capacity();
 }
 
 bool LiveArena::is_unused() const {
@@ -175,7 +183,9 @@ void LiveArena::handle_hash_report(NodeId node_id, const pb::HashReport& report)
 
 void LiveArena::handle_message(NodeId node_id, pb::SimulatorMessage& message) {
   if (message.has_checkpoint_digest()) {
-    if (supervisor_.has_replica(node_id, {message.checkpoint_digest().replica_id()})) {
+    if (const ReplicaId replica_id{message.checkpoint_digest().replica_id()};
+        supervisor_.has_replica(node_id, replica_id) &&
+        !verifier_.find_replica(replica_id)->is_learner) {
       checkpointer_.add_digest(node_id, message.checkpoint_digest());
     }
   } else if (message.has_checkpoint_upload()) {
@@ -231,7 +241,7 @@ pb::ArenaState LiveArena::get_state() const {
     return pb::ARENA_STATE_SUSPENDED;
   }
   if (!has_started_) {
-    return pb::ARENA_STATE_STARTING;
+    return is_waiting_for_capacity() ? pb::ARENA_STATE_OVERLOADED : pb::ARENA_STATE_STARTING;
   }
   return is_overloaded_ ? pb::ARENA_STATE_OVERLOADED : pb::ARENA_STATE_LIVE;
 }

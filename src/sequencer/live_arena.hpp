@@ -48,6 +48,7 @@ class LiveArena {
   [[nodiscard]] pb::ArenaState get_state() const;
   /// Counts the arena in `load` if it is impaired.
   void add_load(pb::PartitionLoad& load) const;
+  [[nodiscard]] bool is_degraded() const { return supervisor_.is_degraded(); }
   /// Returns true if the object can be destroyed without losing anything.
   [[nodiscard]] bool is_dormant() const;
 
@@ -55,6 +56,7 @@ class LiveArena {
   enum class PendingChange { kNone, kReplicas, kStop };
 
   void supervise(Instant now);
+  [[nodiscard]] bool is_waiting_for_capacity() const;
   [[nodiscard]] bool is_unused() const;
   [[nodiscard]] bool is_ready_to_hibernate() const;
   [[nodiscard]] bool is_held(Instant now) const;

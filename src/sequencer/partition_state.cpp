@@ -27,6 +27,11 @@ void change_replicas(pb::ArenaRecord& arena, const pb::ReplicaChange& change) {
                                   return std::ranges::count(removed_ids, replica.replica_id()) != 0;
                                 }),
                  replicas.end());
+  for (pb::ReplicaRecord& replica : replicas) {
+    if (replica.replica_id() == change.promoted_replica_id()) {
+      replica.clear_predecessor_id();
+    }
+  }
   for (const pb::ReplicaRecord& added_replica : change.added_replicas()) {
     arena.set_last_replica_id(arena.last_replica_id() + 1);
     pb::ReplicaRecord& replica = *replicas.Add() = added_replica;
@@ -161,6 +166,7 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
       TICKARENA_ASSERT(record.has_hibernation() || record.has_suspension());
       stop_arena(*arena);
       arena->set_is_suspended(record.has_suspension());
+      arena->set_suspension_reason(record.suspension().reason());
     }
     if (observer != nullptr) {
       observer->on_replicas_changed(*arena, record, previous_replicas);

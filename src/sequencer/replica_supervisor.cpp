@@ -6,12 +6,14 @@
 #include <utility>
 
 #include "base/coverage.hpp"
+#include "base/limits.hpp"
 #include "sequencer/history_chunk.hpp"
 
 namespace tickarena {
 namespace {
 
-constexpr size_t kReplicaCount = 3;
+using limits::kReplicaCount;
+
 constexpr int kQuorumSize = 2;
 
 /// Lets a link reopen, or a new leader connect, before a replica's state is given up.
@@ -61,9 +63,16 @@ void ReplicaSupervisor::update_replicas(Instant now) {
       replicas_.push_back({.replica_id = {record.replica_id()},
                            .node_id = {record.node_id()},
                            .incarnation = {record.incarnation()},
+                           .start_tick = get_verified_tick(arena_),
+                           .added_at = now,
                            .progressed_at = now,
                            .connected_at = now});
     }
+    const bool is_learner = record.predecessor_id() != 0;
+    std::ranges::find(replicas_, ReplicaId{record.replica_id()}, &Replica::replica_id)
+        ->predecessor_id =
+        is_learner ? std::optional(ReplicaId{record.predecessor_id()}) : std::nullopt;
+    verifier_.set_learner({record.replica_id()}, is_learner);
   }
 }
 
@@ -71,6 +80,14 @@ bool ReplicaSupervisor::has_replica(NodeId node_id, ReplicaId replica_id) const 
   return std::ranges::any_of(replicas_, [&](const Replica& replica) {
     return replica.replica_id == replica_id && replica.node_id == node_id;
   });
+}
+
+bool ReplicaSupervisor::is_degraded() const {
+  const size_t count = std::ranges::count_if(replicas_, [&](const Replica& replica) {
+    return !replica.predecessor_id && replica.has_caught_up &&
+           node_.network.get_incarnation(replica.node_id) == replica.incarnation;
+  });
+  return arena_.is_awake() && count < node_.simulators.get_possible_replica_count();
 }
 
 ReplicaSupervisor::Health ReplicaSupervisor::assess_replica(Replica& replica, Instant now) {
@@ -97,6 +114,9 @@ ReplicaSupervisor::Health ReplicaSupervisor::assess_replica(Replica& replica, In
   const uint64_t lag = verified_tick.value - std::min(replica.reported_tick, verified_tick).value;
   if (replica.reported_tick.value != 0 && lag <= kCaughtUpTickCount) {
     replica.has_caught_up = true;
+    if (rebuild_failure_ && replica.replica_id > rebuild_failure_->replica_id) {
+      node_.simulators.add_divergence(std::exchange(rebuild_failure_, std::nullopt)->node_id, now);
+    }
   }
   if (now - replica.progressed_at >= (replica.has_caught_up ? kSilenceTimeout : rebuild_timeout_)) {
     return Health::kSilent;
@@ -104,22 +124,31 @@ ReplicaSupervisor::Health ReplicaSupervisor::assess_replica(Replica& replica, In
   return replica.has_caught_up && lag >= kLaggingTickCount ? Health::kLagging : Health::kHealthy;
 }
 
-std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_change(Instant now) {
-  Plan plan;
-  for (const Replica& replica : replicas_) {
-    plan.node_ids.push_back(replica.node_id);
+std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_change(Duration tick_cost, Instant now) {
+  Plan plan{.tick_cost = tick_cost};
+  for (Replica& replica : replicas_) {
+    if (replica.predecessor_id) {
+      handle_learner(replica, assess_replica(replica, now), plan, now);
+    } else {
+      plan.node_ids.push_back(replica.node_id);
+    }
+  }
+  if (plan.learner == nullptr) {
+    move_slot_.reset();
   }
   const int lost_count = count_lost_replicas();
-  const bool is_repair = lost_count == 1 && replicas_.size() == kReplicaCount;
+  const bool is_repair = lost_count == 1 && plan.node_ids.size() == kReplicaCount;
   plan.may_replace_lost = !is_repair || verifier_.is_tied() || now >= node_.next_repair_time;
   for (Replica& replica : replicas_) {
-    handle_replica(replica, assess_replica(replica, now), plan, now);
+    if (!replica.predecessor_id) {
+      handle_replica(replica, assess_replica(replica, now), plan, now);
+    }
   }
   if (now >= fenced_at_ + fence_backoff_) {
     if (verifier_.is_tied() && plan.change.removed_replica_ids().empty()) {
       break_tie(plan, now);
     }
-    // A quarantined simulator is better than an arena that stops.
+    // A quarantined or draining simulator is better than an arena that stops.
     while (plan.node_ids.size() < kReplicaCount &&
            add_replica(plan, plan.usable_count < kQuorumSize || verifier_.is_tied(), now)) {
     }
@@ -127,7 +156,14 @@ std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_change(Instant now) {
   if (verifier_.get_verified_tick().value >= arena_.suspect_tick()) {
     crash_count_ = 0;
   }
-  if (plan.change.removed_replica_ids().empty() && plan.change.added_replicas().empty()) {
+  const auto is_unchanged = [&] {
+    return plan.change.removed_replica_ids().empty() && plan.change.added_replicas().empty() &&
+           plan.change.promoted_replica_id() == 0;
+  };
+  if (is_unchanged() && plan.node_ids.size() == kReplicaCount) {
+    plan.learner != nullptr ? finish_move(plan) : start_move(plan, now);
+  }
+  if (is_unchanged()) {
     return std::nullopt;
   }
   if (is_repair) {
@@ -175,21 +211,37 @@ void ReplicaSupervisor::handle_replica(const Replica& replica, Health health, Pl
       break;
     case Health::kDiverged:
       mark_branch("sequencer.fence");
-      node_.simulators.add_divergence(replica.node_id, now);
+      blame_simulator(replica, now);
       fence_replica(replica, /*is_tie=*/false, plan, now);
       break;
   }
 }
 
+void ReplicaSupervisor::blame_simulator(const Replica& replica, Instant now) {
+  const Tick tick = *verifier_.find_replica(replica.replica_id)->diverged_tick;
+  if (tick > replica.start_tick) {
+    node_.simulators.add_divergence(replica.node_id, now);
+    return;
+  }
+  // The log may be what is wrong, if two replicas were corrupted alike.
+  if (rebuild_failure_ && rebuild_failure_->tick != tick) {
+    node_.simulators.add_divergence(rebuild_failure_->node_id, now);
+  } else if (rebuild_failure_ && rebuild_failure_->node_id != replica.node_id) {
+    unreproducible_tick_ = tick;
+  }
+  rebuild_failure_ = {replica.replica_id, replica.node_id, tick};
+}
+
 int ReplicaSupervisor::count_lost_replicas() const {
   return static_cast<int>(std::ranges::count_if(replicas_, [&](const Replica& replica) {
-    return node_.network.get_incarnation(replica.node_id) != replica.incarnation;
+    return !replica.predecessor_id &&
+           node_.network.get_incarnation(replica.node_id) != replica.incarnation;
   }));
 }
 
 bool ReplicaSupervisor::is_quorum_disconnected() const {
   return std::ranges::count_if(replicas_, [&](const Replica& replica) {
-           return node_.network.is_connected(replica.node_id);
+           return !replica.predecessor_id && node_.network.is_connected(replica.node_id);
          }) < kQuorumSize;
 }
 
@@ -219,34 +271,51 @@ void ReplicaSupervisor::fence_replica(const Replica& replica, bool is_tie, Plan&
   fenced_at_ = now;
 }
 
-bool ReplicaSupervisor::add_replica(Plan& plan, bool allows_quarantined, Instant now) {
-  const std::optional<NodeId> node_id =
-      node_.simulators.find_simulator({.occupied_node_ids = plan.node_ids,
-                                       .avoided_node_id = plan.vacated_node_id,
-                                       .allows_quarantined = allows_quarantined},
-                                      now);
-  if (!node_id) {
-    return false;
+bool ReplicaSupervisor::add_replica(Plan& plan, bool allows_excluded, Instant now) {
+  std::optional<NodeId> node_id;
+  if (const Replica* learner = std::exchange(plan.learner, nullptr)) {
+    mark_branch("sequencer.learner_replaces_lost_replica");
+    plan.change.set_promoted_replica_id(learner->replica_id.value);
+    node_id = learner->node_id;
+  } else {
+    node_id = node_.simulators.find_simulator(
+        {.arena_id = {arena_.arena_id()},
+         .tick_cost = plan.tick_cost,
+         .occupied_node_ids = plan.node_ids,
+         .avoided_node_id = rebuild_failure_ ? rebuild_failure_->node_id : plan.vacated_node_id,
+         .allows_excluded = allows_excluded},
+        now);
+    if (!node_id) {
+      return false;
+    }
+    add_record(plan, *node_id);
   }
-  node_.simulators.add_placement(*node_id);
-  pb::ReplicaRecord& record = *plan.change.add_added_replicas();
-  record.set_node_id(node_id->value);
-  record.set_incarnation(node_.network.get_incarnation(*node_id)->value);
   plan.node_ids.push_back(*node_id);
   ++plan.usable_count;
   return true;
 }
 
+pb::ReplicaRecord& ReplicaSupervisor::add_record(Plan& plan, NodeId node_id) {
+  node_.simulators.add_placement(node_id, plan.tick_cost);
+  pb::ReplicaRecord& record = *plan.change.add_added_replicas();
+  record.set_node_id(node_id.value);
+  record.set_incarnation(node_.network.get_incarnation(node_id)->value);
+  return record;
+}
+
 void ReplicaSupervisor::break_tie(Plan& plan, Instant now) {
   const Replica* oldest_reporter = nullptr;
   for (const Replica& replica : replicas_) {
+    if (replica.predecessor_id) {
+      continue;
+    }
     if (!verifier_.find_replica(replica.replica_id)->unverified_hashes.empty()) {
       oldest_reporter = oldest_reporter != nullptr ? oldest_reporter : &replica;
     } else if (now - replica.connected_at < kDisconnectionTimeout) {
       return;  // This replica will decide.
     }
   }
-  if (plan.node_ids.size() < kReplicaCount && add_replica(plan, /*allows_quarantined=*/true, now)) {
+  if (plan.node_ids.size() < kReplicaCount && add_replica(plan, /*allows_excluded=*/true, now)) {
     return;
   }
   // The fresh replay is the newest replica, so a further tie replaces the other side.
@@ -271,8 +340,19 @@ void ReplicaSupervisor::record_disconnection(NodeId node_id, CloseReason reason)
   }
 }
 
-bool ReplicaSupervisor::should_suspend() const {
-  return crash_count_ >= kSuspensionCrashCount;
+std::optional<std::string> ReplicaSupervisor::find_suspension_reason() const {
+  if (unreproducible_tick_) {
+    mark_branch("sequencer.unreproducible_hash");
+    return fmt::format(
+        "rebuilds on two simulators did not reproduce the logged hash of tick {}; "
+        "fork the arena at an earlier tick",
+        *unreproducible_tick_);
+  }
+  if (crash_count_ >= kSuspensionCrashCount) {
+    return fmt::format("its ticks after {} repeatedly crashed simulators",
+                       verifier_.get_verified_tick());
+  }
+  return std::nullopt;
 }
 
 }  // namespace tickarena

@@ -10,6 +10,7 @@
 #include "base/assert.hpp"
 #include "base/prefetch.hpp"
 #include "sequencer/fetch_service.hpp"
+#include "sequencer/log_supervisor.hpp"
 #include "sequencer/partition.hpp"
 
 namespace tickarena {
@@ -53,7 +54,13 @@ class Sequencer::Implementation final : private StateMachineProvider,
  public:
   Implementation(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
                  LogHost& log_host, BlobStore& blob_store, SequencerOptions options)
-      : node_{environment, network, log_host, options}, cluster_(cluster), blob_store_(blob_store) {
+      : node_{environment,
+              network,
+              log_host,
+              options,
+              {network, cluster, environment.generate_random()}},
+        cluster_(cluster),
+        blob_store_(blob_store) {
     TICKARENA_ASSERT(options.segment_tick_count > 0 && options.hibernation_delay_ticks > 0);
     log_host.add_provider(kControllerPartitionId.next(), {kPartitionIdLimit - 1}, *this);
     for (const Channel channel :
@@ -100,12 +107,11 @@ class Sequencer::Implementation final : private StateMachineProvider,
         node_.log_host.set_desired_voters(partition_id, convert_node_ids(entry.desired_node_ids()));
       }
     }
-    node_.simulators.update(cluster_.get_map());
+    node_.simulators.update();
     visit_leaders([](PartitionLeader& leader) { leader.synchronize_simulators(); });
   }
 
   void add_load(pb::NodeReport& report) override {
-    report.mutable_load()->set_is_degraded(!node_.log_host.is_healthy());
     visit_leaders([&](PartitionLeader& leader) {
       *report.add_partition_loads() = leader.measure_load(node_.environment.get_time());
     });
@@ -284,6 +290,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
   NodeContext node_;
   ClusterClient& cluster_;
   BlobStore& blob_store_;
+  LogSupervisor log_supervisor_{node_.environment, cluster_, node_.log_host};
   std::map<PartitionId, Partition> partitions_;
   Instant next_maintenance_time_{};
   /// Members, so that their memory is reused.

@@ -1,55 +1,94 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "net/peer_network.hpp"
-#include "proto/cluster.pb.h"
+#include "base/random.hpp"
+#include "cluster/cluster_client.hpp"
 
 namespace tickarena {
 
-/// The simulators on which this node's partition leaders place replicas.
+/// The simulators on which this node's partition leaders place replicas, and their loads. Many
+/// sequencers decide at once from the same stale loads (journal/replica-placement.md).
 class SimulatorDirectory {
  public:
-  struct Constraints {
+  struct Request {
+    ArenaId arena_id;
+    /// The arena's computation per tick; 0 if unknown.
+    Duration tick_cost{};
     /// The nodes that host the arena's other replicas. They are excluded, and their zones avoided.
     std::span<const NodeId> occupied_node_ids;
     /// Chosen only if no other node is available.
     std::optional<NodeId> avoided_node_id;
-    bool allows_quarantined = false;
+    /// Admits quarantined and draining simulators, as a last resort.
+    bool allows_excluded = false;
   };
 
-  explicit SimulatorDirectory(const PeerNetwork& network) : network_(network) {}
+  /// Counts as a move in progress while it exists.
+  using MoveSlot = std::shared_ptr<void>;
 
-  void update(const pb::ClusterMap& map);
+  SimulatorDirectory(const PeerNetwork& network, const ClusterClient& cluster, uint64_t seed)
+      : network_(network), cluster_(cluster), random_(seed) {}
+
+  /// Reads the cluster's current map.
+  void update();
   [[nodiscard]] std::vector<NodeId> get_node_ids() const;
+  /// Returns false while further arenas must not wake.
+  [[nodiscard]] bool has_capacity() const { return has_capacity_; }
+  [[nodiscard]] bool is_draining(NodeId node_id) const { return cluster_.is_draining(node_id); }
+  /// Returns the number of replicas that an arena can have now.
+  [[nodiscard]] size_t get_possible_replica_count() const { return possible_replica_count_; }
 
-  /// Returns the least loaded connected simulator that satisfies `constraints`.
-  [[nodiscard]] std::optional<NodeId> find_simulator(const Constraints& constraints,
-                                                     Instant now) const;
+  /// Returns the least loaded connected simulator that satisfies `request`.
+  [[nodiscard]] std::optional<NodeId> find_simulator(const Request& request, Instant now);
+  /// Draws a simulator to which the replica on `source_id` should move for balance. The chance of a
+  /// result is proportional to the imbalance, so that independent calls do not overshoot together.
+  [[nodiscard]] std::optional<NodeId> draw_move_target(const Request& request, NodeId source_id,
+                                                       Instant now);
+  /// Returns null if this node has too many moves in progress.
+  [[nodiscard]] MoveSlot acquire_move_slot() const;
+
   /// Counts a new replica on `node_id` until the node's own reports include it.
-  void add_placement(NodeId node_id);
+  void add_placement(NodeId node_id, Duration tick_cost);
   /// Records a fence. Repeated ones quarantine the node.
   void add_divergence(NodeId node_id, Instant now);
 
  private:
   struct Simulator {
+    NodeId node_id;
     std::string zone;
-    pb::NodeLoad load;
-    double unreported_replica_count = 0;
+    double core_count = 1;
+    /// The replicas' cores as last reported, and their moving average.
+    double used_core_count = 0;
+    double mean_used_core_count = 0;
+    double hot_count = 0;
+    double unreported_core_count = 0;
+    double unreported_hot_count = 0;
     int divergence_count = 0;
     /// When divergence_count returns to 0.
     Instant divergence_expires_at{};
   };
 
+  [[nodiscard]] bool is_available(const Simulator& simulator, const Request& request) const;
+  [[nodiscard]] bool is_excluded(const Simulator& simulator, Instant now) const;
   [[nodiscard]] bool shares_zone(const Simulator& simulator,
                                  std::span<const NodeId> node_ids) const;
+  /// Returns the utilization that counts against `simulator` for being far from the arena.
+  [[nodiscard]] double get_distance_penalty(const Simulator& simulator, ArenaId arena_id) const;
+  [[nodiscard]] double get_move_probability(const Request& request, const Simulator& source,
+                                            const Simulator& target) const;
 
   const PeerNetwork& network_;
+  const ClusterClient& cluster_;
+  Random random_;
   std::map<NodeId, Simulator> simulators_;
+  bool has_capacity_ = true;
+  size_t possible_replica_count_ = 0;
+  MoveSlot move_slots_ = std::make_shared<bool>();
 };
 
 }  // namespace tickarena

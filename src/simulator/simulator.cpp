@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/coverage.hpp"
+#include "cluster/simulator_load.hpp"
 #include "metrics/metrics.hpp"
 #include "simulator/replica.hpp"
 
@@ -81,6 +82,9 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
 
   void add_load(pb::NodeReport& report) override {
     report.mutable_load()->set_replica_count(static_cast<uint32_t>(replicas_.size()));
+    for (const auto& [arena_id, replica] : replicas_) {
+      add_replica_load(*report.mutable_load(), replica->get_tick_cost());
+    }
   }
 
   void on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) override {
