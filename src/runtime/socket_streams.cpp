@@ -42,6 +42,14 @@ Instant get_time() {
   return std::chrono::steady_clock::now();
 }
 
+size_t count_bytes(std::span<const ByteView> buffers) {
+  size_t size = 0;
+  for (const ByteView buffer : buffers) {
+    size += buffer.size();
+  }
+  return size;
+}
+
 }  // namespace
 
 SocketStreams::SocketStreams(asio::io_context& context, const TlsContext& tls_context,
@@ -51,6 +59,7 @@ SocketStreams::SocketStreams(asio::io_context& context, const TlsContext& tls_co
       source_ip_address_(std::move(source_ip_address)),
       on_input_(std::move(on_input)),
       resolver_(context),
+      sockets_(context, std::bind_front(&SocketStreams::handle_events, this)),
       input_buffer_(kInputBufferSize) {}
 
 template <typename Callback>
@@ -71,7 +80,7 @@ SocketStreams::Stream* SocketStreams::find_stream(StreamId stream_id) {
 SocketStreams::Stream& SocketStreams::add_stream(Socket socket, StreamHandler& handler) {
   const StreamId stream_id = last_stream_id_ = last_stream_id_.next();
   return *(streams_[stream_id.value] =
-               std::make_unique<Stream>(Stream{stream_id, std::move(socket), &handler}));
+               std::make_unique<Stream>(stream_id, std::move(socket), &handler));
 }
 
 void SocketStreams::end_stream(Stream& stream, const SystemError& error) {
@@ -210,11 +219,12 @@ StreamId SocketStreams::connect(const std::string& address, const StreamOptions&
 void SocketStreams::connect_to_endpoint(Stream& stream, const tcp::endpoint& endpoint,
                                         const StreamOptions& options) {
   try {
-    stream.socket.open(endpoint.protocol());
-    apply_stream_options(stream.socket.native_handle(), options);
+    stream.pending_socket.open(endpoint.protocol());
+    apply_stream_options(stream.pending_socket.native_handle(), options);
     if (!source_ip_address_.empty()) {
-      set_socket_option(stream.socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-      stream.socket.bind({asio::ip::make_address(source_ip_address_), 0});
+      set_socket_option(stream.pending_socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT,
+                        1);
+      stream.pending_socket.bind({asio::ip::make_address(source_ip_address_), 0});
     }
   } catch (const boost::system::system_error& error) {
     asio::post(context_, bind_stream(stream, [this, code = error.code()](Stream& failed) {
@@ -222,26 +232,19 @@ void SocketStreams::connect_to_endpoint(Stream& stream, const tcp::endpoint& end
                }));
     return;
   }
-  const auto on_connected = [this, protocol = endpoint.protocol()](Stream& connected,
-                                                                   SystemError error) {
-    if (!error) {
-      // Asio keeps a socket registered for writability after a connect, which would double the
-      // events of each later read. Registering it anew clears that.
-      error = connected.socket.assign(protocol, connected.socket.release(), error);
-    }
+  const auto on_connected = [this](Stream& connected, const SystemError& error) {
     if (error) {
       end_stream(connected, error);
     } else {
       start_stream(connected);
     }
   };
-  stream.socket.async_connect(endpoint, bind_stream(stream, on_connected));
+  stream.pending_socket.async_connect(endpoint, bind_stream(stream, on_connected));
 }
 
 void SocketStreams::start_stream(Stream& stream) {
-  if (SystemError error; stream.socket.non_blocking(true, error)) {
-    end_stream(stream, error);
-  } else if (stream.tls && stream.is_accepted) {
+  stream.socket.emplace(sockets_, stream.pending_socket.release(), stream.id);
+  if (stream.tls && stream.is_accepted) {
     read_input(stream);
   } else if (stream.tls) {
     start_handshake_step(stream, {});
@@ -325,15 +328,31 @@ Instant SocketStreams::expire_streams(std::deque<Timeout>& timeouts, Instant now
   return kNever;
 }
 
-void SocketStreams::wait_for_input(Stream& stream) {
-  if (!stream.is_reading || std::exchange(stream.is_waiting_for_input, true)) {
-    return;
+void SocketStreams::select_events(Stream& stream) {
+  stream.socket->select_events(
+      {.input = stream.is_waiting_for_input, .room = stream.is_waiting_for_room});
+}
+
+void SocketStreams::handle_events(StreamId stream_id, SocketSet::Events events) {
+  // Each step may end the stream.
+  Stream* stream = find_stream(stream_id);
+  if (stream != nullptr && events.room && std::exchange(stream->is_waiting_for_room, false)) {
+    resume_output(*stream);
+    stream = find_stream(stream_id);
   }
-  stream.socket.async_wait(Socket::wait_read,
-                           bind_stream(stream, [this](Stream& readable, const SystemError&) {
-                             readable.is_waiting_for_input = false;
-                             read_input(readable);
-                           }));
+  if (stream != nullptr && events.input && std::exchange(stream->is_waiting_for_input, false)) {
+    read_input(*stream);
+    stream = find_stream(stream_id);
+  }
+  if (stream != nullptr) {
+    select_events(*stream);
+  }
+  on_input_();
+}
+
+void SocketStreams::wait_for_input(Stream& stream) {
+  stream.is_waiting_for_input = stream.is_reading;
+  select_events(stream);
 }
 
 void SocketStreams::read_input(Stream& stream) {
@@ -341,8 +360,7 @@ void SocketStreams::read_input(Stream& stream) {
     return;
   }
   SystemError error;
-  const ByteView data(input_buffer_.data(),
-                      stream.socket.receive(asio::buffer(input_buffer_), 0, error));
+  const ByteView data(input_buffer_.data(), stream.socket->receive(input_buffer_, error));
   if (error && error != asio::error::would_block) {
     end_stream(stream, error);
     return;
@@ -392,8 +410,9 @@ void SocketStreams::handle_tls_result(Stream& stream, const Result<bool>& has_mo
 void SocketStreams::log_tls_failure(const Stream& stream, const Error& error) {
   if (const Instant now = get_time(); now >= next_warning_time_) {
     next_warning_time_ = now + kWarningInterval;
-    SystemError ignored_error;
-    const tcp::endpoint endpoint = stream.socket.remote_endpoint(ignored_error);
+    tcp::endpoint endpoint;
+    auto size = static_cast<socklen_t>(endpoint.capacity());
+    getpeername(stream.socket->get_descriptor(), endpoint.data(), &size);
     spdlog::warn("peer_address={}:{}: {}", endpoint.address().to_string(), endpoint.port(),
                  error.message);
   }
@@ -411,25 +430,17 @@ size_t SocketStreams::write(StreamId stream_id, std::span<const ByteView> buffer
   }
   const size_t size =
       stream->tls ? send_encrypted(*stream, buffers) : send_buffers(*stream, buffers);
-  size_t offered_size = 0;
-  for (const ByteView buffer : buffers) {
-    offered_size += buffer.size();
-  }
-  stream->is_writer_blocked |= size < offered_size;
+  stream->is_writer_blocked |= size < count_bytes(buffers);
   return size;
 }
 
 size_t SocketStreams::send_buffers(Stream& stream, std::span<const ByteView> buffers) {
-  gathered_buffers_.assign(buffers.size(), {});
-  std::ranges::transform(buffers, gathered_buffers_.begin(),
-                         [](ByteView buffer) { return asio::buffer(buffer); });
   SystemError error;
-  const size_t size = buffers.size() == 1 ? stream.socket.send(gathered_buffers_[0], 0, error)
-                                          : stream.socket.send(gathered_buffers_, 0, error);
+  const size_t size = stream.socket->send(buffers, error);
   // After any other error, the next read ends the stream.
-  if (size < asio::buffer_size(gathered_buffers_) &&
-      (!error || error == asio::error::would_block)) {
-    wait_for_room(stream);
+  if (size < count_bytes(buffers) && (!error || error == asio::error::would_block)) {
+    stream.is_waiting_for_room = true;
+    select_events(stream);
   }
   return size;
 }
@@ -467,23 +478,15 @@ void SocketStreams::send_ciphertext(Stream& stream) {
   ciphertext_output_.clear();
 }
 
-void SocketStreams::wait_for_room(Stream& stream) {
-  if (std::exchange(stream.is_waiting_for_room, true)) {
-    return;
+void SocketStreams::resume_output(Stream& stream) {
+  ciphertext_output_ = stream.unsent_ciphertext;
+  Bytes().swap(stream.unsent_ciphertext);
+  send_ciphertext(stream);
+  if (stream.handler == nullptr) {
+    finish_output(stream);
+  } else if (stream.unsent_ciphertext.empty() && std::exchange(stream.is_writer_blocked, false)) {
+    stream.handler->on_stream_writable(stream.id);
   }
-  stream.socket.async_wait(Socket::wait_write,
-                           bind_stream(stream, [this](Stream& writable, const SystemError&) {
-                             writable.is_waiting_for_room = false;
-                             ciphertext_output_ = writable.unsent_ciphertext;
-                             Bytes().swap(writable.unsent_ciphertext);
-                             send_ciphertext(writable);
-                             if (writable.handler == nullptr) {
-                               finish_output(writable);
-                             } else if (writable.unsent_ciphertext.empty() &&
-                                        std::exchange(writable.is_writer_blocked, false)) {
-                               writable.handler->on_stream_writable(writable.id);
-                             }
-                           }));
 }
 
 void SocketStreams::close(StreamId stream_id) {
@@ -509,7 +512,7 @@ void SocketStreams::close(StreamId stream_id) {
 
 void SocketStreams::finish_output(Stream& stream) {
   if (stream.unsent_ciphertext.empty()) {
-    ::shutdown(stream.socket.native_handle(), SHUT_WR);
+    ::shutdown(stream.socket->get_descriptor(), SHUT_WR);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "io/environment.hpp"
+#include "runtime/socket_set.hpp"
 #include "runtime/tls.hpp"
 
 namespace tickarena {
@@ -42,8 +43,12 @@ class SocketStreams final : public Poller {
   using SystemError = boost::system::error_code;
 
   struct Stream {
+    Stream(StreamId stream_id, Socket new_socket, StreamHandler* stream_handler)
+        : id(stream_id), pending_socket(std::move(new_socket)), handler(stream_handler) {}
+
     StreamId id;
-    Socket socket;
+    /// Holds the descriptor until start_stream() moves it to `socket`.
+    Socket pending_socket;
     /// Null after close(), while the remaining output drains.
     StreamHandler* handler;
     bool is_accepted = false;
@@ -55,6 +60,7 @@ class SocketStreams final : public Poller {
     /// A write() fell short, so the handler expects on_stream_writable().
     bool is_writer_blocked = false;
     bool has_sent_handshake = false;
+    std::optional<SocketSet::Socket> socket;
     /// Shared with the handshake thread that advances it, during which the stream is not read.
     std::shared_ptr<TlsSession> tls;
     Bytes unsent_ciphertext;
@@ -88,17 +94,20 @@ class SocketStreams final : public Poller {
   /// deadline.
   Instant expire_streams(std::deque<Timeout>& timeouts, Instant now, bool is_open);
 
-  void wait_for_input(Stream& stream);
+  static void select_events(Stream& stream);
+  void handle_events(StreamId stream_id, SocketSet::Events events);
+
+  static void wait_for_input(Stream& stream);
   void read_input(Stream& stream);
   /// Acts on the result of TlsSession::receive(), whose output is in `ciphertext_output_`.
   void handle_tls_result(Stream& stream, const Result<bool>& has_more, ByteView plaintext);
   void log_tls_failure(const Stream& stream, const Error& error);
 
-  void wait_for_room(Stream& stream);
-  size_t send_buffers(Stream& stream, std::span<const ByteView> buffers);
+  void resume_output(Stream& stream);
+  static size_t send_buffers(Stream& stream, std::span<const ByteView> buffers);
   size_t send_encrypted(Stream& stream, std::span<const ByteView> buffers);
   void send_ciphertext(Stream& stream);
-  void finish_output(Stream& stream);
+  static void finish_output(Stream& stream);
 
   /// Returns a completion handler that calls `callback(stream, results...)` if the stream exists.
   template <typename Callback>
@@ -109,6 +118,7 @@ class SocketStreams final : public Poller {
   const std::string source_ip_address_;
   const Task on_input_;
   Tcp::resolver resolver_;
+  SocketSet sockets_;
   std::list<Listener> listeners_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Stream>> streams_;
   StreamId last_stream_id_;
@@ -124,7 +134,6 @@ class SocketStreams final : public Poller {
   Instant next_warning_time_{};
 
   std::vector<char> input_buffer_;
-  std::vector<boost::asio::const_buffer> gathered_buffers_;
   Bytes decrypted_input_;
   Bytes plaintext_output_;
   Bytes ciphertext_output_;
