@@ -21,6 +21,10 @@ constexpr Duration kBacklogDelayMax = 2s;
 /// With this many handshake steps in progress, new connections stay in the kernel, where they cost
 /// nothing.
 constexpr size_t kHandshakeStepCountMax = 16;
+/// With its first requests, a connection costs as much as a dozen writes. So a short iteration
+/// accepts one, and a long one accepts in proportion, or a busy loop would starve its backlog.
+constexpr Duration kTimePerAccept = 300us;
+constexpr int64_t kAcceptCountMax = 8;
 constexpr Duration kAcceptRetryDelay = 500ms;
 /// For accepted streams. The caller of connect() has its own timeout.
 constexpr Duration kHandshakeTimeout = 10s;
@@ -291,9 +295,12 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
 
 Instant SocketStreams::poll() {
   const Instant now = get_time();
+  const int64_t accept_count_max =
+      std::clamp<int64_t>((now - std::exchange(polled_at_, now)) / kTimePerAccept, 1, kAcceptCountMax);
   for (Listener& listener : listeners_) {
-    // One per iteration: with its first requests, a connection costs as much as a dozen writes.
-    if (listener.next_accept_time <= now && can_accept(listener)) {
+    for (int64_t count = 0;
+         count < accept_count_max && listener.next_accept_time <= now && can_accept(listener);
+         ++count) {
       accept_connection(listener);
     }
   }

@@ -132,6 +132,7 @@ class SocketStreams final : public Poller {
   Instant handshake_limit_reached_at_{};
   size_t closing_stream_count_ = 0;
   Instant next_warning_time_{};
+  Instant polled_at_{};
 
   std::vector<char> input_buffer_;
   Bytes decrypted_input_;
