@@ -100,12 +100,13 @@ Result<void> check_room(const State& state, Vector2 position) {
   return {};
 }
 
-/// Leaves little spare capacity, because a simulator holds thousands of engines.
+/// The first allocation leaves little spare capacity, because a simulator holds thousands of
+/// engines.
 void reserve_body_arrays(State& state, uint32_t count) {
   if (count <= state.bodies.capacity()) {
     return;
   }
-  const uint32_t capacity = count + count / 32 + 64;
+  const uint32_t capacity = count + state.bodies.capacity() / 8 + 64;
   state.bodies.reserve(capacity);
   state.bounds.reserve(capacity);
   state.properties.reserve(capacity);

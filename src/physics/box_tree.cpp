@@ -184,6 +184,11 @@ void BoxTree::prefetch_parents() const {
 }
 
 void BoxTree::prefetch_leaves(std::span<const uint32_t> body_indices) const {
+  if (body_indices.size() > 2 * nodes_.leaves.size()) {
+    prefetch_elements(nodes_.leaves);
+    prefetch_elements(nodes_.body_by_slot);
+    return;
+  }
   uint32_t previous_leaf_index = UINT32_MAX;
   for (const uint32_t body_index : body_indices) {
     const uint32_t slot = slot_by_body_[body_index];

@@ -10,7 +10,7 @@ namespace {
 
 constexpr int kHeavyNiceness = 2;
 constexpr int kBackgroundNiceness = 10;
-constexpr size_t kBackgroundThreadCountMax = 4;
+constexpr size_t kBackgroundThreadCountMax = 16;
 
 }  // namespace
 

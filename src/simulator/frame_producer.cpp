@@ -111,7 +111,10 @@ void add_poses(const physics::Engine& engine, view::TickChanges& changes) {
   changes.poses.resize(engine.get_moved_bodies().size());
   engine.visit_moved_poses(
       [update = changes.poses.data()](BodyId id, const physics::Pose& pose, bool is_awake) mutable {
-        *update++ = {id, convert_pose(pose), !is_awake};
+        update->id = id;
+        update->pose = convert_pose(pose);
+        update->is_resting = !is_awake;
+        ++update;
       });
 }
 
@@ -184,7 +187,10 @@ void FrameProducer::encode_tick(Bytes& frame) {
 const view::TickChanges& FrameProducer::collect_changes(bool is_reset) const {
   // Scratch memory that thousands of replicas share, so that it stays in the cache.
   thread_local view::TickChanges changes;
+  // add_poses() overwrites the poses, so they keep their size and are not initialized again.
+  std::vector<view::PoseUpdate> poses = std::move(changes.poses);
   changes.clear();
+  changes.poses = std::move(poses);
   const world::TickEvents& events = world_.get_events();
   changes.tick = world_.get_tick();
   changes.state_hash = world_.get_hash();
@@ -202,6 +208,8 @@ const view::TickChanges& FrameProducer::collect_changes(bool is_reset) const {
   }
   if (events.has_stepped) {
     add_poses(world_.get_engine(), changes);
+  } else {
+    changes.poses.clear();
   }
   return changes;
 }

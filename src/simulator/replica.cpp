@@ -24,6 +24,8 @@ constexpr size_t kJobTickCountMax = 64;
 
 /// Covers the handling of a job by the event loop, and bounds the replicas in one task.
 constexpr Duration kTickCostMin = 2us;
+/// A lower bound, which shows a heavy arena before its ticks have been timed.
+constexpr Duration kCostPerAwakeBody = 120ns;
 /// Of a state copy or a snapshot.
 constexpr Duration kCopyCost = 500us;
 constexpr Duration kResetCost = 2ms;
@@ -218,6 +220,7 @@ void Replica::finish_load(Tick tick, Result<FrameProducer> loaded) {
     if (tick.value > 0) {
       mark_branch("simulator.checkpoint_loaded");
     }
+    awake_body_count_ = producer_->get_world().get_engine().get_statistics().awake_body_count;
     queue_.start_after(tick);
     advance();
     return;
@@ -269,14 +272,15 @@ void Replica::start_ticks() {
   update_liveness();
   const Duration cost_max = is_live_ ? kLiveJobCostMax : kBackgroundJobCostMax;
   JobPlan plan{is_live_ ? JobClass::kLive : JobClass::kBackground};
+  const Duration tick_cost =
+      std::max({tick_cost_, kTickCostMin, awake_body_count_ * kCostPerAwakeBody});
   std::vector<TickInput>& inputs = services_.input_buffer;
   do {
     const TickInput& input = inputs.emplace_back(queue_.pop_tick());
     is_checkpoint_due_ = input.requests_checkpoint;
-    plan.estimated_cost +=
-        std::max(tick_cost_, has_reset_command(input) ? kResetCost : kTickCostMin);
+    plan.estimated_cost += tick_cost + (has_reset_command(input) ? kResetCost : 0ms);
   } while (queue_.has_ready_tick() && !is_checkpoint_due_ && inputs.size() < kJobTickCountMax &&
-           plan.estimated_cost + tick_cost_ <= cost_max);
+           plan.estimated_cost + tick_cost <= cost_max);
   if (trial_last_tick_ && inputs.back().tick > verified_tick_ &&
       inputs.front().tick <= *trial_last_tick_) {
     plan.job_class = JobClass::kTrial;
@@ -306,6 +310,7 @@ void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now
   update_tick_cost(job.duration / job.tick_count);
   update_liveness();
   is_idle_ = job.is_idle;
+  awake_body_count_ = job.awake_body_count;
   pb::HashReport* report = nullptr;
   for (uint32_t index = 0; index < job.output_count; ++index) {
     const TickOutput output = task.get_output(job, index);

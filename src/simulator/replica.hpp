@@ -102,6 +102,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool is_live_ = false;
   bool is_idle_ = false;
   bool is_stopped_ = false;
+  /// After the last job; 0 while the world is paused.
+  uint32_t awake_body_count_ = 0;
   /// At the first assignment. The replica reproduces the ticks up to it and reports the later ones.
   const Tick verified_tick_;
   /// The newest tick that may have crashed earlier replicas, if the arena is suspect.

@@ -83,6 +83,8 @@ void TickTask::run_job(TickJob& job) {
     ++job.output_count;
   }
   job.is_idle = job.producer->get_world().is_idle();
+  job.awake_body_count =
+      job.is_idle ? 0 : job.producer->get_world().get_engine().get_statistics().awake_body_count;
 }
 
 void TickTask::run_tick(FrameProducer& producer, TickRecord& record) {

@@ -36,6 +36,7 @@ struct TickJob {
   uint32_t tick_count = 0;
   /// The ticks before that of `divergence`, or all.
   uint32_t output_count = 0;
+  uint32_t awake_body_count = 0;
   bool is_idle = false;
   Duration duration{};
   std::unique_ptr<Divergence> divergence;

@@ -78,7 +78,7 @@ bool ViewState::add_body(const Body& body, const Coordinates& pose) {
 
 void ViewState::reserve_bodies(size_t count) {
   if (count > bodies.capacity()) {
-    bodies.reserve(count + count / 32 + 64);
+    bodies.reserve(count + bodies.capacity() / 8 + 64);
   }
   index.reserve(count);
 }

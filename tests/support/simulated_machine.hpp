@@ -47,8 +47,10 @@ class SimulatedMachine {
   void set_paused(bool is_paused);
   /// While hung, no task of TaskQueue::kLog or kDisk finishes.
   void set_disk_hung(bool is_hung);
-  /// Adds `delay` to every task of TaskQueue::kLive and kBackground.
+  /// Adds `delay` to every task of TaskQueue::kLive, kHeavy and kBackground.
   void set_compute_delay(Duration delay) { compute_delay_ = delay; }
+  /// Adds a further `delay` to every task of TaskQueue::kHeavy.
+  void set_heavy_task_delay(Duration delay) { heavy_task_delay_ = delay; }
   void set_wall_clock_offset(std::chrono::seconds offset) { wall_clock_offset_ = offset; }
   /// Polls the process soon. Needed after calling into a core from outside the process.
   void request_poll();
@@ -84,6 +86,7 @@ class SimulatedMachine {
   Duration clock_offset_;
   std::chrono::seconds wall_clock_offset_{};
   Duration compute_delay_{};
+  Duration heavy_task_delay_{};
   bool is_paused_ = false;
   bool is_disk_hung_ = false;
   /// Increases when a process ends.

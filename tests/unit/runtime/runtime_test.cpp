@@ -53,6 +53,21 @@ TEST(Runtime, RunsAgainAfterATimeout) {
   EXPECT_TRUE(runtime->run_until([&] { return has_run; }, kTimeout));
 }
 
+TEST(Runtime, LiveTaskRunsWhileEveryHeavyAndBackgroundThreadIsBusy) {
+  std::latch release(1);
+  const auto runtime = Runtime::create({.live_thread_count = 1}).value();
+  Environment& environment = runtime->get_environment();
+  for (int index = 0; index < 4; ++index) {
+    environment.run_task(TaskQueue::kHeavy, Instant{}, [&] { release.wait(); }, {});
+    environment.run_task(TaskQueue::kBackground, Instant{}, [&] { release.wait(); }, {});
+  }
+  bool has_completed = false;
+  environment.run_task(TaskQueue::kLive, kNever, [] {}, [&] { has_completed = true; });
+  EXPECT_TRUE(runtime->run_until([&] { return has_completed; }, kTimeout));
+  release.count_down();
+  runtime->shut_down();
+}
+
 TEST(Runtime, OrdersLiveTasksByDeadlineAndLogTasksBySubmission) {
   for (const auto& [queue, expected_order] :
        {std::pair(TaskQueue::kLive, "123"), {TaskQueue::kLog, "312"}}) {

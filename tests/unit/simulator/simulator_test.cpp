@@ -197,6 +197,23 @@ TEST_F(SimulatorRole, HostsManyArenas) {
   expect_all_verified();
 }
 
+TEST_F(SimulatorRole, LightArenaPublishesEveryTickWhileAHeavyOneIsStuck) {
+  constexpr ArenaId kHeavyArenaId = make_arena_id(kTestPartitionId, 2);
+  command_count_max_ = 0;
+  add_arena(kHeavyArenaId, R"({"kind": "pile", "bodies": 4000})");
+  simulator_machine_.set_heavy_task_delay(200ms);
+  assign_replicas();
+  router_->subscribe(kArenaId, ReplicaId{1}, Tick{1});
+  simulation_.run_for(100ms);
+  for (uint64_t tick = 1; tick <= 3; ++tick) {
+    run_ticks(1);
+    EXPECT_EQ(take_frame_ticks(), make_ticks(tick, tick));
+  }
+  EXPECT_THAT(leader_->reported_ticks[kHeavyArenaId], IsEmpty());
+  simulation_.run_for(1s);
+  expect_all_verified();
+}
+
 TEST_F(SimulatorRole, ReportsIdleWorld) {
   command_count_max_ = 0;
   assign_replicas();
