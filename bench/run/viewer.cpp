@@ -157,7 +157,9 @@ void Viewer::create_client(JoinResponse join) {
   }
   client_ = std::make_unique<NativeClient>(
       host, std::move(options), static_cast<client::ArenaObserver&>(*this), stream_options);
-  client_->enable_rejoin(context_.shard.api);
+  if (pinned.gateway_urls.empty() && pinned.router_urls.empty()) {
+    client_->enable_rejoin(context_.shard.api);
+  }
   handle_joined();
 }
 

@@ -269,7 +269,8 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
     Result<bool> has_more;
   };
   const auto step = std::make_shared<Step>(Step{stream.tls, Bytes(ciphertext)});
-  const size_t counted_step_count = stream.is_accepted ? 1 : 0;
+  const bool is_public = stream.is_accepted && !stream.uses_mutual_tls;
+  const size_t counted_step_count = is_public ? 1 : 0;
   handshake_step_count_ += counted_step_count;
   const auto finish_step = [this, step, counted_step_count, stream_id = stream.id] {
     handshake_step_count_ -= counted_step_count;
@@ -281,11 +282,9 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
     }
     on_input_();
   };
-  // Links between nodes go first, and then handshakes that have begun.
-  const Instant order = stream.uses_mutual_tls      ? Instant::min()
-                        : stream.has_sent_handshake ? Instant{}
-                                                    : kNever;
-  tls_context_.run_handshake_step(order, [this, step, finish_step] {
+  // Handshakes that have begun go first.
+  const Instant order = stream.has_sent_handshake ? Instant{} : kNever;
+  tls_context_.run_handshake_step(is_public, order, [this, step, finish_step] {
     if (const std::shared_ptr<TlsSession> session = step->session.lock()) {
       step->has_more = session->receive(step->input, step->plaintext, step->output);
     }
@@ -295,8 +294,8 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
 
 Instant SocketStreams::poll() {
   const Instant now = get_time();
-  const int64_t accept_count_max =
-      std::clamp<int64_t>((now - std::exchange(polled_at_, now)) / kTimePerAccept, 1, kAcceptCountMax);
+  const int64_t accept_count_max = std::clamp<int64_t>(
+      (now - std::exchange(polled_at_, now)) / kTimePerAccept, 1, kAcceptCountMax);
   for (Listener& listener : listeners_) {
     for (int64_t count = 0;
          count < accept_count_max && listener.next_accept_time <= now && can_accept(listener);

@@ -122,7 +122,7 @@ class SocketStreams final : public Poller {
   std::list<Listener> listeners_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Stream>> streams_;
   StreamId last_stream_id_;
-  /// Steps of accepted streams that are queued or running on the handshake threads.
+  /// Steps of accepted client streams that are queued or running on the handshake threads.
   size_t handshake_step_count_ = 0;
   /// Of TLS handshakes and of closed streams, in order of deadline.
   std::deque<Timeout> handshake_timeouts_;

@@ -12,7 +12,7 @@ namespace {
 
 using Context = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
-constexpr int kHandshakeNiceness = 10;
+constexpr int kPublicHandshakeNiceness = 10;
 
 Context make_context(const SSL_METHOD* method) {
   Context context(SSL_CTX_new(method));
@@ -219,14 +219,24 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions& options
 
 TlsContext::TlsContext(TlsOptions options, size_t handshake_thread_count)
     : options_(std::move(options)),
-      handshake_pool_("handshake", handshake_thread_count, kHandshakeNiceness) {}
+      handshake_pool_("handshake", handshake_thread_count),
+      public_handshake_pool_("accept", handshake_thread_count, kPublicHandshakeNiceness) {}
 
-void TlsContext::run_handshake_step(Instant order, Task step) const {
-  handshake_pool_.submit(order, [step = std::move(step)] {
+void TlsContext::run_handshake_step(bool is_public, Instant order, Task step) const {
+  if (!is_public) {
+    handshake_pool_.submit(order, std::move(step));
+    return;
+  }
+  public_handshake_pool_.submit(order, [step = std::move(step)] {
     step();
     // A thread that waits for this core would otherwise wait for the rest of a time slice.
     std::this_thread::yield();
   });
+}
+
+void TlsContext::stop_handshakes() {
+  handshake_pool_.stop();
+  public_handshake_pool_.stop();
 }
 
 Result<void> TlsContext::load_files() {

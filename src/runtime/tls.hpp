@@ -65,11 +65,12 @@ class TlsContext {
   /// certificate from the cluster's CA.
   [[nodiscard]] std::unique_ptr<TlsSession> make_mutual_session(bool is_server) const;
 
-  /// Runs `step` at a low priority, so that no event loop waits for a handshake's 0.4 ms or, with
-  /// an RSA key, several times that. Steps with an earlier `order` run first.
-  void run_handshake_step(Instant order, Task step) const;
+  /// Runs `step` on a handshake thread. Steps with an earlier `order` run first. With `is_public`,
+  /// for a stream that anyone may open, the thread has a low priority: no event loop should wait
+  /// for a surge of handshakes, each of which takes 0.4 ms or, with an RSA key, several times that.
+  void run_handshake_step(bool is_public, Instant order, Task step) const;
   /// Waits for running steps. Queued and later steps never run.
-  void stop_handshakes() { handshake_pool_.stop(); }
+  void stop_handshakes();
 
  private:
   using Context = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
@@ -83,6 +84,7 @@ class TlsContext {
   Context client_context_;
   Context mutual_context_;
   mutable TaskPool handshake_pool_;
+  mutable TaskPool public_handshake_pool_;
 };
 
 }  // namespace tickarena
