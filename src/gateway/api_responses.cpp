@@ -78,6 +78,7 @@ Json format_node(const pb::NodeEntry& node) {
           {"peer_address", description.peer_address()},
           {"client_url", description.client_url()},
           {"is_alive", node.is_alive()},
+          {"is_draining", node.is_draining()},
           {"is_degraded", load.is_degraded()},
           {"core_count", load.core_count()},
           {"busy_core_count", std::round(load.busy_core_count() * 1000.0) / 1000},

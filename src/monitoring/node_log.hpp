@@ -1,15 +1,10 @@
 #pragma once
 
+#include <spdlog/async_logger.h>
+
 #include <memory>
 
 #include "config/node_config.hpp"
-
-namespace spdlog {
-class logger;
-namespace details {
-class thread_pool;
-}
-}  // namespace spdlog
 
 namespace tickarena {
 

@@ -110,7 +110,7 @@ TEST_F(NodeAuthentication, DialerRefusesCertificateFromAnotherCa) {
 TEST_F(NodeAuthentication, CertificateForAnotherNodeIdIsRefused) {
   const CommandProcess& node = cluster.start_node(kSequencerId);
   TestPeer(sequencer, NodeId{2}, get_mutual_tls_options(simulator))
-      .expect_refusal(node, "claims node_id=2, but its certificate names \"node-101\"");
+      .expect_refusal(node, R"(claims node_id=2, but its certificate names \"node-101\")");
 }
 
 TEST_F(NodeAuthentication, PeerWithoutTlsIsRefused) {
@@ -130,7 +130,7 @@ TEST_F(NodeAuthentication, ClientWithoutCertificateIsRefused) {
 TEST_F(NodeAuthentication, OperatorChannelNeedsTheSequencersOwnKey) {
   const CommandProcess& node = cluster.start_node(kSequencerId);
   TestPeer(sequencer, kOperatorId, get_mutual_tls_options(simulator))
-      .expect_refusal(node, "its certificate names \"node-101\"");
+      .expect_refusal(node, R"(its certificate names \"node-101\")");
   EXPECT_FALSE(
       TestPeer(sequencer, kSimulatorId, get_mutual_tls_options(simulator)).send_operator_request());
   EXPECT_TRUE(
@@ -158,7 +158,7 @@ TEST_F(NodeAuthentication, SighupReloadsValidCertificatesOnly) {
   const MutualTlsOptions previous_tls =
       get_mutual_tls_options(cluster.load_config(kSimulatorId.next()));
   TestPeer(sequencer, NodeId{2}, previous_tls)
-      .expect_refusal(node, "its certificate names \"node-102\"");
+      .expect_refusal(node, R"(its certificate names \"node-102\")");
 
   overwrite_file(other_cluster.get_output_directory() / "ca.crt", sequencer.cluster.ca_file);
   node.send_signal(SIGHUP);
