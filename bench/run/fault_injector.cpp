@@ -12,6 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kLoadPollInterval = 100ms;
+constexpr Duration kExitPollInterval = 20ms;
 
 fs::path get_copy_directory(const LocalNode& node, size_t fault_index) {
   return fmt::format("{}.stale-{}", node.config.data_directory, fault_index);
@@ -137,6 +138,13 @@ void FaultInjector::start_fault(size_t fault_index) {
 
 void FaultInjector::end_fault(size_t fault_index, const std::vector<NodeId>& targets) {
   InjectedFault& injected = faults_.at(fault_index);
+  if (injected.fault.action == FaultAction::kRestart &&
+      clock_.get_elapsed() < plan_.workload.duration &&
+      !std::ranges::all_of(targets, [&](NodeId target) { return cluster_.has_exited(target); })) {
+    clock_.schedule_task(clock_.get_elapsed() + kExitPollInterval,
+                         [this, fault_index, targets] { end_fault(fault_index, targets); });
+    return;
+  }
   record_result(fault_index, end_action(injected.fault.action, targets));
   injected.ended_at = clock_.get_elapsed();
   for (const NodeId target : targets) {
@@ -146,6 +154,12 @@ void FaultInjector::end_fault(size_t fault_index, const std::vector<NodeId>& tar
 
 Result<void> FaultInjector::start_action(size_t fault_index, const std::vector<NodeId>& targets) {
   const FaultAction action = plan_.workload.faults[fault_index].action;
+  if (action == FaultAction::kRestart) {
+    for (const NodeId target : targets) {
+      cluster_.terminate_node(target);
+    }
+    return {};
+  }
   for (const NodeId target : targets) {
     const LocalNode& node = cluster_.get_node(target);
     if (action == FaultAction::kPartition) {

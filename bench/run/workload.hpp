@@ -52,12 +52,20 @@ struct ArenaLoad {
   uint64_t seed = 0;
 };
 
-enum class FaultAction : uint8_t { kKill, kPause, kPartition, kWipeDisk, kStaleDisk, kDiverge };
+enum class FaultAction : uint8_t {
+  kKill,
+  kPause,
+  kPartition,
+  kWipeDisk,
+  kStaleDisk,
+  kDiverge,
+  kRestart
+};
 enum class FaultScope : uint8_t { kProcess, kMachine, kQuorum, kViewers };
 
 /// Indexed by FaultAction.
-inline constexpr std::array<std::string_view, 6> kFaultActionNames = {
-    "kill", "pause", "partition", "wipe_disk", "stale_disk", "diverge"};
+inline constexpr std::array<std::string_view, 7> kFaultActionNames = {
+    "kill", "pause", "partition", "wipe_disk", "stale_disk", "diverge", "restart"};
 
 struct Fault {
   Duration at{};

@@ -50,7 +50,7 @@ std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map) {
     }
   }
   for (const pb::PartitionEntry& partition : map.partitions()) {
-    if (const uint32_t count = partition.load().degraded_arena_count(); count > 0) {
+    if (const uint32_t count = partition.load().under_replicated_arena_count(); count > 0) {
       problems.push_back(fmt::format("partition_id={} has {} arenas that lack a replica",
                                      partition.partition_id(), count));
     }

@@ -77,12 +77,12 @@ std::vector<std::string> HttpApi::select_command_urls(ArenaId arena_id) {
   };
   const pb::NodeDescription& own = cluster_.get_description();
   std::vector<std::tuple<int, uint64_t, std::string_view>> gateways = {
-      {get_rank(own), 0, own.client_url()}};
+      {cluster_.is_draining() ? 2 : get_rank(own), 0, own.client_url()}};
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
     const pb::NodeDescription& other = node.description();
     if (other.role() == pb::NODE_ROLE_GATEWAY && other.node_id() != own.node_id()) {
-      gateways.emplace_back(node.is_alive() ? get_rank(other) : 2, environment_.generate_random(),
-                            other.client_url());
+      gateways.emplace_back(node.is_alive() && !node.is_draining() ? get_rank(other) : 2,
+                            environment_.generate_random(), other.client_url());
     }
   }
   std::ranges::sort(gateways);

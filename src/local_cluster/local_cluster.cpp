@@ -131,6 +131,20 @@ void LocalCluster::kill_node(NodeId node_id) {
   processes_.erase(node_id);
 }
 
+void LocalCluster::terminate_node(NodeId node_id) {
+  {
+    const std::lock_guard lock(mutex_);
+    terminated_ids_.insert(node_id);
+  }
+  send_signal(node_id, SIGTERM);
+}
+
+bool LocalCluster::has_exited(NodeId node_id) {
+  const std::lock_guard lock(mutex_);
+  const auto process = processes_.find(node_id);
+  return process == processes_.end() || process->second->poll_exit();
+}
+
 void LocalCluster::pause_node(NodeId node_id) {
   send_signal(node_id, SIGSTOP);
 }
@@ -150,6 +164,7 @@ Result<void> LocalCluster::restart_node(NodeId node_id) {
   const LocalNode& node = get_node(node_id);
   const std::lock_guard lock(mutex_);
   processes_.erase(node_id);
+  terminated_ids_.erase(node_id);
   auto process =
       ChildProcess::spawn({.arguments = {options_.executable, "node", "--config", node.config_file},
                            .output_file = node.log_file,
@@ -163,7 +178,8 @@ std::vector<NodeExit> LocalCluster::collect_exits() {
   const std::lock_guard lock(mutex_);
   std::vector<NodeExit> exits;
   for (const auto& [node_id, process] : processes_) {
-    if (auto cause = process->poll_exit()) {
+    if (auto cause = process->poll_exit();
+        cause && !(terminated_ids_.contains(node_id) && *cause == "exit code 0")) {
       exits.push_back({node_id, std::move(*cause)});
     }
   }

@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -93,6 +94,10 @@ class LocalCluster {
 
   /// Sends SIGKILL and waits for the exit. Does nothing if the node is not running.
   void kill_node(NodeId node_id);
+  /// Sends SIGTERM. The node hands over its work and exits, which collect_exits() does not report.
+  void terminate_node(NodeId node_id);
+  /// Returns true if the node is not running, or has exited since it was started.
+  [[nodiscard]] bool has_exited(NodeId node_id);
   /// Sends SIGSTOP.
   void pause_node(NodeId node_id);
   /// Sends SIGCONT.
@@ -114,6 +119,7 @@ class LocalCluster {
   mutable std::mutex mutex_;
   /// The running nodes.
   std::map<NodeId, std::unique_ptr<ChildProcess>> processes_;
+  std::set<NodeId> terminated_ids_;
 };
 
 }  // namespace tickarena

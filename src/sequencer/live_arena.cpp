@@ -254,10 +254,7 @@ void LiveArena::add_load(pb::PartitionLoad& load) const {
   } else if (state == pb::ARENA_STATE_SUSPENDED) {
     load.set_suspended_arena_count(load.suspended_arena_count() + 1);
   }
-  const auto is_linked = [&](const pb::ReplicaRecord& replica) {
-    return context_.node.network.is_connected({replica.node_id()});
-  };
-  if (arena_.is_awake() && std::ranges::count_if(arena_.replicas(), is_linked) < 3) {
+  if (supervisor_.is_under_replicated()) {
     load.set_under_replicated_arena_count(load.under_replicated_arena_count() + 1);
   }
 }

@@ -48,7 +48,6 @@ class LiveArena {
   [[nodiscard]] pb::ArenaState get_state() const;
   /// Counts the arena in `load` if it is impaired.
   void add_load(pb::PartitionLoad& load) const;
-  [[nodiscard]] bool is_degraded() const { return supervisor_.is_degraded(); }
   /// Returns true if the object can be destroyed without losing anything.
   [[nodiscard]] bool is_dormant() const;
 

@@ -231,8 +231,6 @@ pb::PartitionLoad PartitionLeader::measure_load(Instant now) {
   load.set_arena_count(context_.state.get_arenas().size() +
                        context_.state.get_catalog().get_size());
   load.set_live_arena_count(live_arenas_.size());
-  load.set_degraded_arena_count(std::ranges::count_if(
-      live_arenas_, [](const auto& entry) { return entry.second.is_degraded(); }));
   load.set_commands_per_s(std::exchange(saved_command_count_, 0) * 1s / interval);
   for (const auto& [arena_id, arena] : live_arenas_) {
     arena.add_load(load);

@@ -82,12 +82,12 @@ bool ReplicaSupervisor::has_replica(NodeId node_id, ReplicaId replica_id) const 
   });
 }
 
-bool ReplicaSupervisor::is_degraded() const {
+bool ReplicaSupervisor::is_under_replicated() const {
   const size_t count = std::ranges::count_if(replicas_, [&](const Replica& replica) {
     return !replica.predecessor_id && replica.has_caught_up &&
            node_.network.get_incarnation(replica.node_id) == replica.incarnation;
   });
-  return arena_.is_awake() && count < node_.simulators.get_possible_replica_count();
+  return arena_.is_awake() && count < kReplicaCount;
 }
 
 ReplicaSupervisor::Health ReplicaSupervisor::assess_replica(Replica& replica, Instant now) {

@@ -24,8 +24,8 @@ class ReplicaSupervisor {
   /// Returns true if the committed set has `replica_id` on `node_id`.
   [[nodiscard]] bool has_replica(NodeId node_id, ReplicaId replica_id) const;
 
-  /// Returns true if fewer replicas have caught up than the cluster's simulators allow.
-  [[nodiscard]] bool is_degraded() const;
+  /// Returns true if the arena is awake and fewer than three linked replicas have caught up.
+  [[nodiscard]] bool is_under_replicated() const;
 
   /// Returns the change to propose, if any. It must be applied before the next call. `tick_cost` is
   /// the replicas' computation per tick, or 0 if unknown.

@@ -39,7 +39,6 @@ constexpr double kTargetUtilizationMax = 0.7;
 
 void SimulatorDirectory::update() {
   std::map<NodeId, Simulator> simulators;
-  size_t usable_count = 0;
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
     if (node.description().role() == pb::NODE_ROLE_SIMULATOR) {
       const NodeId node_id{node.description().node_id()};
@@ -54,12 +53,10 @@ void SimulatorDirectory::update() {
       // A report may predate a placement, so the estimates decay instead of being reset.
       simulator.unreported_core_count /= 2;
       simulator.unreported_hot_count /= 2;
-      usable_count += node.is_drain_requested() ? 0 : 1;
     }
   }
   simulators_ = std::move(simulators);
   has_capacity_ = check_simulator_capacity(cluster_.get_map()).has_value();
-  possible_replica_count_ = std::min(usable_count, limits::kReplicaCount);
 }
 
 std::vector<NodeId> SimulatorDirectory::get_node_ids() const {

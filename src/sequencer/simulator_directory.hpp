@@ -40,8 +40,6 @@ class SimulatorDirectory {
   /// Returns false while further arenas must not wake.
   [[nodiscard]] bool has_capacity() const { return has_capacity_; }
   [[nodiscard]] bool is_draining(NodeId node_id) const { return cluster_.is_draining(node_id); }
-  /// Returns the number of replicas that an arena can have now.
-  [[nodiscard]] size_t get_possible_replica_count() const { return possible_replica_count_; }
 
   /// Returns the least loaded connected simulator that satisfies `request`.
   [[nodiscard]] std::optional<NodeId> find_simulator(const Request& request, Instant now);
@@ -87,7 +85,6 @@ class SimulatorDirectory {
   Random random_;
   std::map<NodeId, Simulator> simulators_;
   bool has_capacity_ = true;
-  size_t possible_replica_count_ = 0;
   MoveSlot move_slots_ = std::make_shared<bool>();
 };
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <future>
 
 #include "local_cluster/local_cluster.hpp"
 #include "student_group.hpp"
@@ -56,14 +57,33 @@ class LoadedCluster {
     EXPECT_THAT(cluster->collect_exits(), ::testing::IsEmpty());
   }
 
- private:
-  ApiEndpoint get_admin_endpoint() {
-    return cluster->get_admin_endpoint(cluster->get_node_ids(NodeRole::kGateway).front());
-  }
-
   Json run_client_command(std::vector<std::string> arguments) {
     arguments.insert(arguments.end(), {"--data-directory", directory_.get_path()});
     return run_json_command(std::move(arguments));
+  }
+
+  /// Runs a command that prints progress, while the students keep sending.
+  void run_under_load(std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--data-directory", directory_.get_path()});
+    auto result = std::async(std::launch::async, [&] { return run_command(arguments); });
+    while (result.wait_for(0s) != std::future_status::ready) {
+      students->run_until_acknowledged(2);
+    }
+    const CommandResult finished = result.get();
+    EXPECT_EQ(finished.exit_cause, "exit code 0") << finished.output;
+  }
+
+  void terminate_node(NodeId node_id) {
+    cluster->terminate_node(node_id);
+    wait_until("the node's exit", [&] {
+      students->run_until_acknowledged(2);
+      return cluster->has_exited(node_id);
+    });
+  }
+
+ private:
+  ApiEndpoint get_admin_endpoint() {
+    return cluster->get_admin_endpoint(cluster->get_node_ids(NodeRole::kGateway).front());
   }
 
   TemporaryDirectory directory_;
@@ -116,6 +136,41 @@ TEST(ProcessFailure, DivergedReplicaIsReplacedAndNeverSeen) {
     test.students->run_until_acknowledged(2);
     return std::ranges::count(test.show_arena().at("replicas"), replica) == 0;
   });
+  test.check_promises();
+}
+
+TEST(Maintenance, RollingRestartOfEachRoleKeepsThePromises) {
+  LoadedCluster test({.simulator_count = 4});
+  const NodeId replica_node_id{
+      test.show_arena().at("replicas").at(0).at("node_id").get<uint32_t>()};
+  for (const NodeId node_id :
+       {test.find_leader(), replica_node_id, test.cluster->get_node_ids(NodeRole::kRouter).front(),
+        test.cluster->get_node_ids(NodeRole::kGateway).front()}) {
+    test.terminate_node(node_id);
+    EXPECT_THAT(test.cluster->collect_exits(), ::testing::IsEmpty());
+    get_value(test.cluster->restart_node(node_id));
+    test.run_under_load({"wait"});
+  }
+  test.check_promises();
+}
+
+TEST(Maintenance, DrainedNodesAreEmptyAndCanBeRemoved) {
+  LoadedCluster test({.sequencer_count = 4, .simulator_count = 4});
+  const NodeId replica_node_id{
+      test.show_arena().at("replicas").at(0).at("node_id").get<uint32_t>()};
+  const NodeId gateway_id = test.cluster->get_node_ids(NodeRole::kGateway).front();
+  test.run_under_load({"drain", std::to_string(gateway_id.value)});
+  EXPECT_EQ(
+      test.run_client_command({"drain", std::to_string(gateway_id.value), "--undo"}).at("state"),
+      "in_service");
+  for (const NodeId node_id :
+       {test.cluster->get_node_ids(NodeRole::kSequencer).back(), replica_node_id}) {
+    test.run_under_load({"drain", std::to_string(node_id.value)});
+    test.terminate_node(node_id);
+    test.run_under_load({"remove", std::to_string(node_id.value)});
+  }
+  test.run_under_load({"wait"});
+  EXPECT_EQ(test.show_arena().at("replicas").size(), 3);
   test.check_promises();
 }
 

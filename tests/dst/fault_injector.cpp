@@ -18,18 +18,33 @@ FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
       fault_duration_max_(time_scale_ * random_.draw_duration(300ms, 6s)),
       next_fault_time_(simulation.get_time() + random_.draw_duration(0s, 1s)) {
   constexpr std::array kFaults = {
-      &FaultInjector::kill_node,           &FaultInjector::kill_node,
-      &FaultInjector::kill_role,           &FaultInjector::cut_cluster_power,
-      &FaultInjector::pause_machine,       &FaultInjector::isolate_machine,
-      &FaultInjector::isolate_quorum,      &FaultInjector::block_direction,
-      &FaultInjector::split_network,       &FaultInjector::delay_machine,
-      &FaultInjector::reset_streams,       &FaultInjector::wipe_disk,
-      &FaultInjector::restore_old_disk,    &FaultInjector::flip_disk_bit,
-      &FaultInjector::fail_sync,           &FaultInjector::fill_disk,
-      &FaultInjector::hang_disk,           &FaultInjector::diverge_replica,
-      &FaultInjector::corrupt_router_view, &FaultInjector::slow_down_simulators,
-      &FaultInjector::skew_wall_clock,     &FaultInjector::restart_client,
-      &FaultInjector::vacate_arena,        &FaultInjector::stall_viewer,
+      &FaultInjector::kill_node,
+      &FaultInjector::kill_node,
+      &FaultInjector::kill_role,
+      &FaultInjector::cut_cluster_power,
+      &FaultInjector::pause_machine,
+      &FaultInjector::isolate_machine,
+      &FaultInjector::isolate_quorum,
+      &FaultInjector::block_direction,
+      &FaultInjector::split_network,
+      &FaultInjector::delay_machine,
+      &FaultInjector::reset_streams,
+      &FaultInjector::wipe_disk,
+      &FaultInjector::restore_old_disk,
+      &FaultInjector::flip_disk_bit,
+      &FaultInjector::fail_sync,
+      &FaultInjector::fill_disk,
+      &FaultInjector::hang_disk,
+      &FaultInjector::diverge_replica,
+      &FaultInjector::corrupt_router_view,
+      &FaultInjector::slow_down_simulators,
+      &FaultInjector::skew_wall_clock,
+      &FaultInjector::restart_client,
+      &FaultInjector::vacate_arena,
+      &FaultInjector::stall_viewer,
+      &FaultInjector::stop_node,
+      &FaultInjector::drain_node,
+      &FaultInjector::add_node,
   };
   enabled_faults_.resize(2 + random_.draw_below(10));
   for (Fault& fault : enabled_faults_) {
@@ -45,6 +60,11 @@ void FaultInjector::advance() {
   const Instant now = simulation_.get_time();
   while (!undos_.empty() && undos_.begin()->first <= now) {
     undos_.extract(undos_.begin()).mapped()();
+  }
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.is_running() && node.has_finished_stop) {
+      crash_node(node);
+    }
   }
   if (now < next_fault_time_) {
     return;
@@ -66,6 +86,9 @@ void FaultInjector::heal() {
     undos_.extract(undos_.begin()).mapped()();
   }
   for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (node.is_running() && node.node->get_cluster().is_stopping()) {
+      node.machine->kill_process();
+    }
     cluster_.start_node(node);
   }
 }
@@ -106,6 +129,45 @@ void FaultInjector::cut_cluster_power() {
   for (SimulatedNode& node : cluster_.get_nodes()) {
     node.machine->cut_power();
     schedule_undo([this, &node] { cluster_.start_node(node); });
+  }
+}
+
+void FaultInjector::stop_node() {
+  SimulatedNode& node = draw_any_node();
+  if (node.is_running() && !node.machine->is_paused() && !node.node->get_cluster().is_stopping()) {
+    spdlog::info("FAULT stop {} gracefully", node.machine->get_host());
+    node.node->begin_stop([&node] { node.has_finished_stop = true; });
+    node.machine->request_poll();
+  }
+}
+
+void FaultInjector::drain_node() {
+  const SimulatedNode& node =
+      random_.draw_below(3) == 0 ? draw_node(NodeRole::kSimulator) : draw_any_node();
+  send_node_request(node, pb::NODE_ACTION_DRAIN);
+  // A cancellation can fail, so some runs end with drained nodes.
+  schedule_undo([this, &node] {
+    send_node_request(
+        node, random_.draw_below(4) == 0 ? pb::NODE_ACTION_REMOVE : pb::NODE_ACTION_CANCEL_DRAIN);
+  });
+}
+
+void FaultInjector::send_node_request(const SimulatedNode& node, pb::NodeAction action) {
+  const SimulatedNode& gateway = draw_node(NodeRole::kGateway);
+  if (gateway.is_running() && !gateway.machine->is_paused()) {
+    spdlog::info("FAULT {} for {}", pb::NodeAction_Name(action), node.machine->get_host());
+    gateway.node->get_cluster().send_node_request(node.config.node_id, action,
+                                                  [](const Result<void>& /*result*/) {});
+    gateway.machine->request_poll();
+  }
+}
+
+void FaultInjector::add_node() {
+  constexpr int kAddedNodeCountMax = 3;
+  if (added_node_count_++ < kAddedNodeCountMax) {
+    // The participants know only the initial gateways and routers.
+    const NodeRole role = random_.draw_below(2) == 0 ? NodeRole::kSequencer : NodeRole::kSimulator;
+    spdlog::info("FAULT add {}", cluster_.add_node(role).machine->get_host());
   }
 }
 

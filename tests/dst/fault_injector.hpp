@@ -37,6 +37,9 @@ class FaultInjector {
   void kill_node();
   void kill_role();
   void cut_cluster_power();
+  void stop_node();
+  void drain_node();
+  void add_node();
   void pause_machine();
   void isolate_machine();
   void isolate_quorum();
@@ -60,6 +63,8 @@ class FaultInjector {
 
   /// Kills `node` or cuts its power, applies `damage_disk` if given, and restarts it later.
   void crash_node(SimulatedNode& node, const Task& damage_disk = {});
+  /// Asks the controller through a gateway, and ignores a refusal.
+  void send_node_request(const SimulatedNode& node, pb::NodeAction action);
   /// Returns the node whose replica of `arena_id` may still count with a corrupt sleeping body.
   [[nodiscard]] SimulatedNode* find_sleeping_fault_node(ArenaId arena_id) const;
   /// Runs `undo` after a random time, or in heal().
@@ -83,6 +88,7 @@ class FaultInjector {
   Duration mean_fault_interval_;
   Duration fault_duration_max_;
   Instant next_fault_time_;
+  int added_node_count_ = 0;
   std::multimap<Instant, Task> undos_;
   std::map<NodeId, DiskImage> old_images_;
   std::map<ArenaId, CorruptReplica> sleeping_faults_;

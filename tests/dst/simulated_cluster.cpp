@@ -80,10 +80,19 @@ void SimulatedCluster::add_nodes(NodeRole role, uint32_t count) {
   }
 }
 
+SimulatedNode& SimulatedCluster::add_node(NodeRole role) {
+  add_nodes(role, 1);
+  SimulatedNode& node = nodes_.back();
+  node.config.cluster = nodes_.front().config.cluster;
+  start_node(node);
+  return node;
+}
+
 void SimulatedCluster::start_node(SimulatedNode& node) {
   if (node.is_running()) {
     return;
   }
+  node.has_finished_stop = false;
   Environment& environment = node.machine->start_process();
   NodeResources resources = shape_.resources;
   if (node.config.role == NodeRole::kRouter) {

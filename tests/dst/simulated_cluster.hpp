@@ -30,6 +30,8 @@ struct SimulatedNode {
   SimulatedMachine* machine = nullptr;
   /// Valid while the machine's process runs.
   Node* node = nullptr;
+  /// True once the running process has handed over its work and would exit.
+  bool has_finished_stop = false;
 
   [[nodiscard]] bool is_running() const { return machine->is_running(); }
 };
@@ -40,6 +42,8 @@ class SimulatedCluster {
   /// Starts all nodes.
   SimulatedCluster(Simulation& simulation, ClusterShape shape);
 
+  /// Adds a node to the running cluster and starts it.
+  SimulatedNode& add_node(NodeRole role);
   /// Does nothing if `node` is running. A node whose start fails stays down.
   void start_node(SimulatedNode& node);
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/hash.hpp"
+#include "cluster/simulator_load.hpp"
 #include "compression/compression.hpp"
 
 namespace tickarena {
@@ -64,6 +65,15 @@ void FakeSimulator::handle_assignments(NodeId node_id, const pb::AssignmentUpdat
   }
 }
 
+void FakeSimulator::add_load(pb::NodeReport& report) {
+  pb::NodeLoad& load = *report.mutable_load();
+  for (const auto& [arena_id, replica] : replicas) {
+    add_replica_load(load, get_tick_cost(arena_id));
+  }
+  load.set_core_count(1);
+  load.set_busy_core_count(load.replica_core_count());
+}
+
 void FakeSimulator::handle_tick(const pb::CommittedTick& tick) {
   const auto position = replicas.find({tick.arena_id()});
   if (position == replicas.end()) {
@@ -106,6 +116,15 @@ void FakeSimulator::handle_response(const pb::FetchResponse& response) {
         const auto logged = std::ranges::find(page.ticks(), tick, &pb::LoggedTick::tick);
         apply_tick(arena_id, replica,
                    (logged == page.ticks().end() ? pb::LoggedTick() : *logged).commands());
+        if (const auto index = static_cast<int>(tick - page.first_tick());
+            index < page.state_hashes_size() && page.state_hashes(index) != replica.states.back()) {
+          pb::SimulatorMessage message;
+          message.mutable_divergence_report()->set_arena_id(arena_id.value);
+          message.mutable_divergence_report()->set_replica_id(replica.replica_id);
+          message.mutable_divergence_report()->set_tick(tick);
+          network_.send(replica.leader_id, Channel::kReplica, message);
+          return;
+        }
       }
     }
     advance_replica(arena_id, replica);
@@ -158,6 +177,7 @@ void FakeSimulator::advance_replica(ArenaId arena_id, Replica& replica) {
     report.set_replica_id(replica.replica_id);
     report.set_first_tick(replica.reported_tick + 1);
     report.set_is_idle(is_idle);
+    report.set_tick_cost_us(static_cast<uint32_t>(get_tick_cost(arena_id) / 1us));
     while (replica.reported_tick < replica.get_tick()) {
       const uint64_t state = replica.states.at(++replica.reported_tick - *replica.base_tick);
       report.add_state_hashes(state);

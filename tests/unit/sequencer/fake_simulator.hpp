@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/cluster_client.hpp"
 #include "net/peer_network.hpp"
 #include "proto/replica.pb.h"
 
@@ -14,7 +15,7 @@ uint64_t step_fake_world(uint64_t state,
                          const google::protobuf::RepeatedPtrField<pb::LoggedCommand>& commands);
 
 /// Follows the replica protocol with a world that is one hash of the scene and all commands.
-class FakeSimulator final : private PeerHandler {
+class FakeSimulator final : public ClusterObserver, private PeerHandler {
  public:
   struct Replica {
     uint32_t replica_id = 0;
@@ -43,6 +44,13 @@ class FakeSimulator final : private PeerHandler {
   bool is_idle = false;
   /// Corrupts the first live tick of every replica.
   bool is_faulty = false;
+  /// Reported by every replica, and as the node's load.
+  Duration tick_cost{};
+  /// Replaces `tick_cost` for these arenas.
+  std::map<ArenaId, Duration> tick_costs;
+  [[nodiscard]] Duration get_tick_cost(ArenaId arena_id) const {
+    return tick_costs.contains(arena_id) ? tick_costs.at(arena_id) : tick_cost;
+  }
   bool has_wrong_digests = false;
   bool has_wrong_uploads = false;
   /// A command with this payload sets has_crashed, after which the test kills the process.
@@ -50,6 +58,7 @@ class FakeSimulator final : private PeerHandler {
   bool has_crashed = false;
 
  private:
+  void add_load(pb::NodeReport& report) override;
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
   void handle_assignments(NodeId node_id, const pb::AssignmentUpdate& update);
   void handle_tick(const pb::CommittedTick& tick);

@@ -59,6 +59,7 @@ void SequencerFixture::start_node(NodeId node_id) {
   }
   auto& network = machine.emplace<PeerNetwork>(environment, node_id, "test");
   auto& cluster = machine.emplace<ClusterClient>(environment, network, description, controllers);
+  clusters[node_id] = &cluster;
   if (description.role() == pb::NODE_ROLE_SEQUENCER) {
     LogHost& log_host = machine.adopt(LogHost::open(environment, network, log_options).value());
     auto& blob_store = machine.emplace<BlobStore>(environment, network);
@@ -67,6 +68,7 @@ void SequencerFixture::start_node(NodeId node_id) {
     machine.emplace<Sequencer>(environment, network, cluster, log_host, blob_store, options);
   } else if (description.role() == pb::NODE_ROLE_SIMULATOR) {
     simulators[node_id] = &machine.emplace<FakeSimulator>(network);
+    cluster.add_observer(*simulators[node_id]);
   } else {
     gateways_[node_id] = &machine.emplace<FakeGateway>(network, cluster);
   }

@@ -83,6 +83,7 @@ class SequencerFixture : public testing::Test {
   ArenaId arena_id;
   /// An entry is valid while its process runs.
   std::map<NodeId, FakeSimulator*> simulators;
+  std::map<NodeId, ClusterClient*> clusters;
   /// The names passed to mark_branch().
   std::set<std::string, std::less<>> branches;
 

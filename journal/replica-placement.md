@@ -1,0 +1,52 @@
+# Placing and moving replicas
+
+## Problem
+
+Ten hot arenas among 2,000 wake within seconds. Their cost is unknown until they have ticked, the loads in
+the map are up to a second old, and every sequencer places at once. So the first placement cannot keep hot
+arenas apart, and replicas have to move. The old load figure, process CPU time over 250 ms, also included
+rebuilds: a move would have made its own target look busy.
+
+## Who decides
+
+Compared by argument; only the last was built.
+
+- **The controller** sees everything, but needs every arena's cost and nodes in every report, and balance
+  would stop with it.
+- **Sequencers take turns.** No two act on the same stale map, but with 30 sequencers and 2 s of feedback
+  delay a hot arena waits a minute for its turn.
+- **Each arena decides alone, at random.** It draws one target and moves with a probability proportional to
+  the relative difference in load. The expected flow into an empty simulator is then a fixed share of the mean
+  load, whatever the number of sequencers, and no code scans all arenas.
+
+Against oscillation the source counts with the lower of its last and its mean load, and the target with the
+higher. A plain moving average would have added 2 s to the feedback delay.
+
+## The learner
+
+Counting four replicas during a move is the smallest change, since routers and the verifier take any matching
+pair. But two of four is no majority: two pairs could release different frames. The successor is therefore a
+learner until one record swaps it in. Routers subscribe to it only then, so the swap waits until both other
+replicas are current.
+
+## An unreproducible hash
+
+When two replicas agree on a wrong hash, every rebuild fails at that tick, and each failure counted toward
+quarantine of a healthy simulator. Failures on one simulator prove nothing, since it may be the faulty one, and
+suspension is permanent. So it takes the same tick on two simulators.
+
+My first rule treated every divergence at or below the verifier's tick as such a failure. That tick is ahead of
+the log, so a faulty simulator that corrupts its first live tick was never blamed: 7 fences in 10 s instead of 3
+in `FaultySimulatorIsQuarantinedUnlessTheArenaWouldStop`. The boundary is the logged tick, and a failure is
+blamed once the next one has another tick.
+
+## Leadership
+
+Draining and "reaches too few simulators" are one mechanism, a penalty in each log heartbeat. Reordering the
+desired voters through the controller would fail when the cut-off node leads the controller too. Resigning alone
+is not enough either, because the preferred member gets the leadership back after 3 s.
+
+## Partition costs
+
+A margin of 15% of the target's cost against noise left idle clusters at 11 to 13 members per node. The margin is
+now half of the moved partition's measured cost, which is zero when idle.
