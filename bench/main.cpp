@@ -108,7 +108,8 @@ class CommandLine {
   void add_prepare_command() {
     CLI::App& command = add_command(
         "prepare", "Create a workload's arenas on an existing cluster, for several hosts", [this] {
-          const GeneratorCapacity capacity{host_count_, cores_per_host_, get_open_file_limit()};
+          const GeneratorCapacity capacity{host_count_, audience_host_count_, cores_per_host_,
+                                           get_open_file_limit()};
           return to_verdict(prepare_plan(run_.workload_file, run_.existing_cluster, capacity,
                                          generator_.plan_file));
         });
@@ -117,6 +118,9 @@ class CommandLine {
     command.add_option("--hosts", host_count_, "Hosts that will run `generate`")
         ->check(CLI::Range(1, 1000))
         ->required();
+    command.add_option(
+        "--audience-hosts", audience_host_count_,
+        "How many of them, from the last, run only the spectators of large audiences");
     command.add_option("--cores-per-host", cores_per_host_, "Their cores")
         ->check(CLI::Range(1, 1024))
         ->capture_default_str();
@@ -196,6 +200,7 @@ class CommandLine {
   PhysicsOptions physics_;
   ReplicaOptions replica_;
   uint32_t host_count_ = 1;
+  uint32_t audience_host_count_ = 0;
   uint32_t cores_per_host_ = get_available_cpus().size();
   uint32_t index_ = 0;
 };

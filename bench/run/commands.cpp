@@ -210,6 +210,10 @@ Result<bool> run_workload(const RunOptions& options) {
 
 Result<void> prepare_plan(const fs::path& workload_file, const ExistingCluster& cluster,
                           const GeneratorCapacity& capacity, const fs::path& plan_file) {
+  if (capacity.audience_host_count >= capacity.host_count) {
+    return make_error(ErrorCode::kInvalidArgument, "--audience-hosts={} must be below --hosts={}",
+                      capacity.audience_host_count, capacity.host_count);
+  }
   const Result<WorkloadFile> file = load_workload(workload_file, /*is_cluster_local=*/false);
   TICKARENA_RETURN_IF_ERROR(file);
   return create_plan(*file, cluster, capacity, /*is_cluster_local=*/false, plan_file);

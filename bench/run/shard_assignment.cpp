@@ -90,7 +90,7 @@ Neighborhoods make_host_neighborhoods(std::span<const ArenaId> arena_ids, uint32
 /// Returns the blocks of each host. Students go to a host in their arena's neighborhood, so that
 /// generators beside routers load the links between nodes as the cluster's own choice does.
 std::vector<Blocks> assign_hosts(const Workload& workload, std::span<const ArenaId> arena_ids,
-                                 uint32_t host_count, uint32_t socket_count_max) {
+                                 const GeneratorCapacity& capacity, uint32_t socket_count_max) {
   std::vector<Blocks> colocated_sets;
   for (size_t index = 0; index < workload.arenas.size(); ++index) {
     Blocks blocks = make_blocks(workload, index, /*has_students=*/true, socket_count_max);
@@ -103,16 +103,20 @@ std::vector<Blocks> assign_hosts(const Workload& workload, std::span<const Arena
   std::erase_if(colocated_sets, [](const Blocks& blocks) { return blocks.empty(); });
   std::ranges::sort(colocated_sets, std::greater{}, sum_core_counts);
 
-  const Neighborhoods neighborhoods = make_host_neighborhoods(arena_ids, host_count);
-  std::vector<Blocks> hosts(host_count);
-  std::vector<double> core_counts(host_count);
+  const uint32_t class_host_count = capacity.host_count - capacity.audience_host_count;
+  const auto class_hosts = std::views::iota(0U, class_host_count);
+  const auto audience_hosts = std::views::iota(
+      capacity.audience_host_count > 0 ? class_host_count : 0U, capacity.host_count);
+  const Neighborhoods neighborhoods = make_host_neighborhoods(arena_ids, class_host_count);
+  std::vector<Blocks> hosts(capacity.host_count);
+  std::vector<double> core_counts(capacity.host_count);
   for (const Blocks& blocks : colocated_sets) {
-    const pb::PlannedBlock& first = blocks.front().block;
+    const bool is_class = blocks.front().block.has_students();
+    const ArenaId arena_id = arena_ids[blocks.front().block.arena_index()];
     const uint32_t host_index =
-        std::ranges::min(std::views::iota(0U, host_count), {}, [&](uint32_t index) {
-          const bool is_remote = first.has_students() &&
-                                 !neighborhoods.has_node(arena_ids[first.arena_index()], {index});
-          return std::pair(is_remote, core_counts[index]);
+        std::ranges::min(is_class ? class_hosts : audience_hosts, {}, [&](uint32_t index) {
+          return std::pair(is_class && !neighborhoods.has_node(arena_id, {index}),
+                           core_counts[index]);
         });
     core_counts[host_index] += sum_core_counts(blocks);
     std::ranges::copy(blocks, std::back_inserter(hosts[host_index]));
@@ -161,8 +165,7 @@ std::vector<pb::PlannedShard> assign_shards(const Workload& workload,
                                             std::span<const ArenaId> arena_ids,
                                             const GeneratorCapacity& capacity) {
   const auto socket_count_max = static_cast<uint32_t>(capacity.open_file_limit * kOpenFileShare);
-  const std::vector<Blocks> hosts =
-      assign_hosts(workload, arena_ids, capacity.host_count, socket_count_max);
+  const std::vector<Blocks> hosts = assign_hosts(workload, arena_ids, capacity, socket_count_max);
   std::vector<pb::PlannedShard> shards;
   for (uint32_t host_index = 0; host_index < hosts.size(); ++host_index) {
     for (const bool has_students : {true, false}) {

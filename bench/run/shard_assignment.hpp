@@ -12,6 +12,9 @@ namespace tickarena::bench {
 /// The resources of the load generator.
 struct GeneratorCapacity {
   uint32_t host_count = 1;
+  /// The last hosts, which run the spectators of large audiences and nothing else. With 0, all
+  /// hosts share them.
+  uint32_t audience_host_count = 0;
   /// Per host.
   uint32_t core_count = 1;
   /// Per process.
