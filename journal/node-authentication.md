@@ -76,4 +76,4 @@ during a rolling restart is not shown.
 
 ## Not done
 
-Revocation, a warning before expiry, roles in certificates, and rotation of the token key.
+Revocation of certificates, a warning before expiry, and roles in certificates.

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "cli/access_commands.hpp"
 #include "cli/admin_commands.hpp"
 #include "cli/csv_command.hpp"
 #include "cli/drain_commands.hpp"
@@ -230,14 +231,58 @@ class CommandLine {
         return send_teacher_command(client, arena_id_, command, prints_json_);
       });
     }
-    CLI::App& remove = add_arena_command(
-        arena, "remove-student", "Remove a participant's rover and objects, and block them",
+    add_permissions_command(arena);
+    add_access_commands(arena);
+  }
+
+  void add_permissions_command(CLI::App& arena) {
+    CLI::App& command = add_arena_command(
+        arena, "permissions", "Set what students may do; an omitted option takes its default",
         [this](ApiClient& client) {
-          return send_teacher_command(client, arena_id_, removal_, prints_json_);
+          return send_teacher_command(client, arena_id_, world::SetPermissionsCommand{permissions_},
+                                      prints_json_);
         });
-    remove.add_option("participant_id", removal_.participant_id.value, "The number on the rover")
+    command.add_flag("!--no-move-unowned", permissions_.can_move_unowned,
+                     "Forbid pushing and linking the bodies of the scene");
+    command.add_flag("--move-others", permissions_.can_move_others,
+                     "Allow pushing, driving and linking other participants' bodies");
+    command.add_flag("--remove-others", permissions_.can_remove_others,
+                     "Allow removing any body or joint except a rover");
+    command.add_option("--body-quota", permissions_.body_quota, "Bodies per student")
+        ->capture_default_str();
+    command.add_option("--joint-quota", permissions_.joint_quota, "Joints per student")
+        ->capture_default_str();
+  }
+
+  void add_access_commands(CLI::App& arena) {
+    add_arena_command(arena, "roster", "List who is live, stale or offline", [this](auto& client) {
+      return show_roster(client, arena_id_, prints_json_);
+    });
+    add_arena_command(arena, "list-links", "List share links and how many have joined with each",
+                      [this](auto& client) { return list_links(client, arena_id_, prints_json_); });
+    CLI::App& revoke = add_arena_command(
+        arena, "revoke-link", "Revoke a link and disconnect all who joined with it",
+        [this](auto& client) {
+          return revoke_link(client, arena_id_, link_id_, removes_objects_, prints_json_);
+        });
+    revoke.add_option("link_id", link_id_, "From list-links")->required();
+    revoke.add_flag("--remove-objects", removes_objects_, "Also remove their rovers and objects");
+    add_arena_command(arena, "remove-student",
+                      "Disconnect a student for good, and remove their rover and objects",
+                      [this](auto& client) {
+                        return remove_student(client, arena_id_, participant_id_, prints_json_);
+                      })
+        .add_option("participant_id", participant_id_, "From roster; the number on the rover")
         ->required();
-    remove.add_flag("!--no-block", removal_.is_blocked, "Let them return; also lifts a block");
+    CLI::App& revoke_account = add_api_command(
+        app_, "revoke", "Revoke a subject's present tokens, and the links made with them",
+        [this](ApiClient& client) {
+          return revoke_subject(client, revokes_token_ ? "token" : "subject", revoked_value_,
+                                prints_json_);
+        });
+    revoke_account.add_option("subject", revoked_value_, "A teacher account, for example")
+        ->required();
+    revoke_account.add_flag("--by-token", revokes_token_, "The argument is a token, not a subject");
   }
 
   void add_token_command() {
@@ -419,7 +464,12 @@ class CommandLine {
   InitOptions init_;
   std::optional<uint64_t> status_arena_id_;
   CertificateOptions certificate_;
-  world::RemoveParticipantCommand removal_;
+  world::Permissions permissions_;
+  uint32_t participant_id_ = 0;
+  uint64_t link_id_ = 0;
+  bool removes_objects_ = false;
+  std::string revoked_value_;
+  bool revokes_token_ = false;
   uint64_t arena_id_ = 0;
   uint32_t ttl_s_ = 7 * 86'400;
   std::string path_;

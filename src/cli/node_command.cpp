@@ -9,6 +9,7 @@
 
 #include "config/address.hpp"
 #include "config/config_file.hpp"
+#include "config/text_file.hpp"
 #include "heap/heap.hpp"
 #include "local_cluster/cluster_directory.hpp"
 #include "monitoring/event_counters.hpp"
@@ -91,13 +92,37 @@ Result<StaticFiles> load_web_app(const NodeConfig& config) {
   return files;
 }
 
+Result<void> load_token_keys(const NodeConfig& config, NodeResources& resources) {
+  constexpr size_t kPublicKeyBytesMax = 64 << 10;
+  auto secret_keys = load_token_key(config).map_error(make_key_annotator("client.token_key_file"));
+  TICKARENA_RETURN_IF_ERROR(secret_keys);
+  resources.token_key = std::move(*secret_keys);
+  if (!config.client.token_public_key_file.empty()) {
+    auto public_keys = read_text_file(config.client.token_public_key_file, kPublicKeyBytesMax)
+                           .map_error(make_key_annotator("client.token_public_key_file"));
+    TICKARENA_RETURN_IF_ERROR(public_keys);
+    resources.token_public_keys = std::move(*public_keys);
+  }
+  return {};
+}
+
+void reload_token_keys(const NodeConfig& config, TokenAuthority& authority) {
+  NodeResources resources;
+  if (const Result<void> result = load_token_keys(config, resources).and_then([&] {
+        return authority.set_keys(resources.token_key, resources.token_public_keys);
+      })) {
+    spdlog::info("reloaded the token keys");
+  } else {
+    spdlog::error("keeping the previous token keys: {}", result.error().message);
+  }
+}
+
 Result<NodeResources> load_resources(const NodeConfig& config) {
   NodeResources resources;
   if (serves_clients(config.role)) {
-    auto key = load_token_key(config).map_error(make_key_annotator("client.token_key_file"));
-    TICKARENA_RETURN_IF_ERROR(key);
-    TICKARENA_RETURN_IF_ERROR(TokenAuthority::create(*key, config.cluster.id));
-    resources.token_key = std::move(*key);
+    TICKARENA_RETURN_IF_ERROR(load_token_keys(config, resources));
+    TICKARENA_RETURN_IF_ERROR(TokenAuthority::create(resources.token_key, config.cluster.id,
+                                                     resources.token_public_keys));
   }
   if (config.role == NodeRole::kGateway) {
     auto files = load_web_app(config);
@@ -162,7 +187,12 @@ Result<void> run_node(const std::string& config_file) {
   };
   const auto node = Node::start(runtime.get_environment(), *config, std::move(*resources));
   TICKARENA_RETURN_IF_ERROR(node);
-  const SignalListener reload_listener(SIGHUP, [&] { reload_certificates(runtime, monitor); });
+  const SignalListener reload_listener(SIGHUP, [&] {
+    reload_certificates(runtime, monitor);
+    if (TokenAuthority* authority = (*node)->find_token_authority()) {
+      reload_token_keys(*config, *authority);
+    }
+  });
   const SignalListener stop_listener(SIGTERM, [&runtime, &node] {
     runtime.get_environment().post([&runtime, &node] {
       if ((*node)->get_cluster().is_stopping()) {

@@ -31,7 +31,6 @@ void visit_keys(Visitor& visitor, ClusterConfig& cluster) {
   visitor.visit_key("controllers", cluster.controllers, Presence::kRequired);
   visitor.visit_key("replication_factor", cluster.replication_factor);
   visitor.visit_key("ca_file", cluster.ca_file);
-  visitor.visit_key("trusted_network", cluster.is_network_trusted);
 }
 
 template <typename Visitor>
@@ -39,10 +38,10 @@ void visit_keys(Visitor& visitor, ClientEndpointConfig& client) {
   visitor.visit_key("listen_address", client.listen_address, Presence::kRequired);
   visitor.visit_key("public_url", client.public_url);
   visitor.visit_key("token_key_file", client.token_key_file, Presence::kRequired);
+  visitor.visit_key("token_public_key_file", client.token_public_key_file);
   visitor.visit_key("tls_certificate_file", client.tls_certificate_file);
   visitor.visit_key("tls_private_key_file", client.tls_private_key_file);
   visitor.visit_key("behind_tls_proxy", client.is_behind_tls_proxy);
-  visitor.visit_key("trusted_network", client.is_network_trusted);
   visitor.visit_key("web_directory", client.web_directory);
 }
 
@@ -250,8 +249,8 @@ Result<NodeConfig> load_node_config(const std::filesystem::path& path) {
   ClientEndpointConfig& client = config->client;
   for (std::string* value :
        {&config->data_directory, &config->tls_certificate_file, &config->tls_private_key_file,
-        &config->cluster.ca_file, &client.token_key_file, &client.tls_certificate_file,
-        &client.tls_private_key_file, &client.web_directory}) {
+        &config->cluster.ca_file, &client.token_key_file, &client.token_public_key_file,
+        &client.tls_certificate_file, &client.tls_private_key_file, &client.web_directory}) {
     if (!value->empty()) {
       *value = path.parent_path() / *value;
     }

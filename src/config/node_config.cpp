@@ -34,10 +34,9 @@ Result<void> validate_peer_address(std::string_view key, const std::string& addr
                                    const ClusterConfig& cluster) {
   const auto parsed = parse_address_value(key, address);
   TICKARENA_RETURN_IF_ERROR(parsed);
-  if (!parsed->is_loopback() && cluster.ca_file.empty() && !cluster.is_network_trusted) {
+  if (!parsed->is_loopback() && cluster.ca_file.empty()) {
     return reject_value(key, address,
-                        "is not a loopback address; set cluster.ca_file for mutual TLS, or "
-                        "cluster.trusted_network = true if only cluster nodes can reach it");
+                        "is not a loopback address; set cluster.ca_file for mutual TLS");
   }
   return {};
 }
@@ -140,10 +139,10 @@ Result<void> validate_client_table(const NodeConfig& config) {
                       "client.tls_certificate_file and client.tls_private_key_file must be set "
                       "together");
   }
-  if (!address->is_loopback() && !is_protected(client) && !client.is_network_trusted) {
+  if (!address->is_loopback() && !is_protected(client)) {
     return reject_value("client.listen_address", client.listen_address,
-                        "is not a loopback address; set client.tls_certificate_file, "
-                        "client.behind_tls_proxy or client.trusted_network");
+                        "is not a loopback address; set client.tls_certificate_file or "
+                        "client.behind_tls_proxy");
   }
   if (client.public_url.empty()) {
     if (address->is_wildcard() || client.is_behind_tls_proxy) {

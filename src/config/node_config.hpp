@@ -42,9 +42,6 @@ struct ClusterConfig {
   uint32_t replication_factor = 3;
   /// The PEM certificates of the cluster's CA. If set, links between nodes use mutual TLS.
   std::string ca_file;
-  /// Declares that only cluster nodes can reach a peer address that is not loopback, so that
-  /// `ca_file` may be empty.
-  bool is_network_trusted = false;
 
   bool operator==(const ClusterConfig&) const = default;
 };
@@ -56,13 +53,13 @@ struct ClientEndpointConfig {
   std::string public_url;
   /// Key with which tokens are signed and verified.
   std::string token_key_file;
+  /// PEM public keys of sign-in services whose tokens are accepted. May be empty.
+  std::string token_public_key_file;
   /// PEM files. Both empty: no TLS.
   std::string tls_certificate_file;
   std::string tls_private_key_file;
   /// Declares that a proxy terminates TLS in front of `listen_address`.
   bool is_behind_tls_proxy = false;
-  /// Declares that tokens may cross the clients' network unencrypted.
-  bool is_network_trusted = false;
   /// Gateway: the built web app. Empty: searched relative to the executable.
   std::string web_directory;
 

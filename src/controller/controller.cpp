@@ -32,6 +32,23 @@ Duration scale_with_cluster(Duration duration, size_t node_count) {
          kFullRateNodeCount;
 }
 
+using Revocations = google::protobuf::RepeatedPtrField<pb::SubjectRevocation>;
+
+void merge_revocations(const Revocations& revocations, std::map<std::string, int64_t>& times) {
+  for (const pb::SubjectRevocation& revocation : revocations) {
+    int64_t& time = times[revocation.subject()];
+    time = std::max(time, revocation.revoked_at_unix_s());
+  }
+}
+
+void write_revocations(const std::map<std::string, int64_t>& times, Revocations& revocations) {
+  for (const auto& [subject, time] : times) {
+    pb::SubjectRevocation& revocation = *revocations.Add();
+    revocation.set_subject(subject);
+    revocation.set_revoked_at_unix_s(time);
+  }
+}
+
 }  // namespace
 
 Controller::Controller(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
@@ -60,6 +77,7 @@ StateMachine& Controller::create_state_machine(PartitionId /*partition_id*/) {
 void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   nodes_.clear();
   drained_ids_.clear();
+  revocations_.clear();
   partitions_.clear();
 }
 
@@ -108,12 +126,14 @@ void Controller::save_snapshot(SnapshotCallback callback) {
   for (const NodeId node_id : drained_ids_) {
     snapshot.add_drained_node_ids(node_id.value);
   }
+  write_revocations(revocations_, *snapshot.mutable_revocations());
   callback(snapshot.SerializeAsString());
 }
 
 Result<void> Controller::load_snapshot(ByteView snapshot) {
   nodes_.clear();
   drained_ids_.clear();
+  revocations_.clear();
   partitions_.clear();
   return apply_update(snapshot);
 }
@@ -140,6 +160,7 @@ Result<void> Controller::apply_update(ByteView bytes) {
   for (const uint32_t node_id : update.undrained_node_ids()) {
     drained_ids_.erase(NodeId{node_id});
   }
+  merge_revocations(update.revocations(), revocations_);
   for (const uint32_t node_id : update.removed_node_ids()) {
     nodes_.erase(NodeId{node_id});
     drained_ids_.erase(NodeId{node_id});
@@ -229,6 +250,10 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
   for (const pb::PartitionLoad& load : report.partition_loads()) {
     leadership_->partition_loads[PartitionId{load.partition_id()}] = load;
   }
+  if (!report.revocations().empty()) {
+    merge_revocations(report.revocations(), leadership_->unsaved_revocations);
+    schedule_update();
+  }
   const auto saved = nodes_.find(node_id);
   if (saved == nodes_.end() ||
       saved->second.SerializeAsString() != report.description().SerializeAsString()) {
@@ -276,6 +301,8 @@ void Controller::propose_changes(Instant now) {
       update.add_removed_node_ids(node_id.value);
     }
   }
+  write_revocations(std::exchange(leadership_->unsaved_revocations, {}),
+                    *update.mutable_revocations());
   add_next_request(update);
   PlannerInput input = make_planner_input(now);
   if (input.allows_rebalancing) {
@@ -374,6 +401,7 @@ pb::ClusterMap Controller::make_map() const {
       *entry.mutable_load() = load->second;
     }
   }
+  write_revocations(revocations_, *map.mutable_revocations());
   return map;
 }
 

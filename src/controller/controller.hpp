@@ -56,6 +56,7 @@ class Controller final : private StateMachineProvider,
     std::map<PartitionId, pb::PartitionLoad> partition_loads;
     /// Reported descriptions that differ from the replicated ones.
     std::map<NodeId, pb::NodeDescription> unsaved_nodes;
+    std::map<std::string, int64_t> unsaved_revocations;
     /// Plans are made on applied state only, so one proposal is in flight at a time.
     bool has_unapplied_proposal = false;
     std::deque<QueuedRequest> queued_requests;
@@ -95,6 +96,8 @@ class Controller final : private StateMachineProvider,
   ControllerOptions options_;
   std::map<NodeId, pb::NodeDescription> nodes_;
   std::set<NodeId> drained_ids_;
+  /// The time of each revocation, by subject.
+  std::map<std::string, int64_t> revocations_;
   std::map<PartitionId, pb::PartitionEntry> partitions_;
   std::optional<Leadership> leadership_;
 };

@@ -10,6 +10,7 @@
 #include "net/base64.hpp"
 #include "physics/engine.hpp"
 #include "scene/scene_document.hpp"
+#include "world/command.hpp"
 #include "world/world.hpp"
 
 namespace tickarena::api {
@@ -21,6 +22,8 @@ constexpr int kNestingDepthMax = 32;
 constexpr size_t kNameBytesMax = 256;
 constexpr std::chrono::seconds kDefaultTimeToLive = std::chrono::days(7);
 constexpr std::chrono::seconds kTimeToLiveMax = std::chrono::days(400);
+constexpr uint64_t kDefaultParticipantLimit = 100;
+constexpr uint64_t kParticipantLimitMax = 1'000;
 
 /// Runs before parsing, because the JSON library serializes and copies recursively.
 Result<void> check_nesting_depth(ByteView text) {
@@ -136,6 +139,28 @@ Result<TokenClaims> read_claims(const json& object, std::chrono::sys_seconds wal
       .expires_at = wall_time + std::chrono::seconds(*time_to_live)};
 }
 
+/// Every field is required, so that a request never resets a permission by omission.
+Result<world::Permissions> read_permissions(const json& object) {
+  world::Permissions permissions;
+  for (const auto& [name, flag] :
+       {std::pair("can_move_unowned", &permissions.can_move_unowned),
+        std::pair("can_move_others", &permissions.can_move_others),
+        std::pair("can_remove_others", &permissions.can_remove_others)}) {
+    if (!object.value(name, json()).is_boolean()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} must be true or false", name);
+    }
+    *flag = object.at(name).get<bool>();
+  }
+  for (const auto& [name, quota] : {std::pair("body_quota", &permissions.body_quota),
+                                    std::pair("joint_quota", &permissions.joint_quota)}) {
+    const Result<uint64_t> value =
+        parse_integer(name, object.value(name, json()).dump(), UINT16_MAX);
+    TICKARENA_RETURN_IF_ERROR(value);
+    *quota = static_cast<uint16_t>(*value);
+  }
+  return permissions;
+}
+
 }  // namespace
 
 Result<uint64_t> parse_integer(std::string_view name, std::string_view text, uint64_t maximum) {
@@ -217,10 +242,107 @@ Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDe
   return experiment;
 }
 
-Result<TokenClaims> parse_link_request(ByteView body, std::chrono::sys_seconds wall_time) {
-  const Result<json> object = parse_object(body, {"role", "ttl_s"});
+Result<bool> parse_query_flag(const HttpRequest& request, std::string_view name) {
+  const std::string_view text = request.find_query_parameter(name).value_or("false");
+  if (text != "true" && text != "false") {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} is not true or false", name,
+                      text.substr(0, 40));
+  }
+  return text == "true";
+}
+
+Result<std::string> parse_join_request(ByteView body) {
+  if (body.empty()) {
+    return std::string();
+  }
+  return parse_object(body, {"name"}).and_then([](const json& object) {
+    return read_string(object, "name");
+  });
+}
+
+Result<Bytes> parse_action_request(ByteView body) {
+  const Result<json> object =
+      parse_object(body, {"action", "can_move_unowned", "can_move_others", "can_remove_others",
+                          "body_quota", "joint_quota"});
   TICKARENA_RETURN_IF_ERROR(object);
-  return read_claims(*object, wall_time);
+  const Result<std::string> action = read_string(*object, "action");
+  TICKARENA_RETURN_IF_ERROR(action);
+  if (*action == "set_permissions") {
+    return read_permissions(*object).map([](const world::Permissions& permissions) {
+      return world::encode_command(world::SetPermissionsCommand{permissions});
+    });
+  }
+  TICKARENA_RETURN_IF_ERROR(parse_object(body, {"action"}));
+  using Entry = std::pair<std::string_view, world::Command>;
+  for (const auto& [name, command] :
+       std::initializer_list<Entry>{{"pause", world::SetPausedCommand{true}},
+                                    {"resume", world::SetPausedCommand{false}},
+                                    {"step", world::SingleStepCommand{}},
+                                    {"reset", world::ResetCommand{}},
+                                    {"lock_spawning", world::SetSpawnLockedCommand{true}},
+                                    {"unlock_spawning", world::SetSpawnLockedCommand{false}}}) {
+    if (name == *action) {
+      return world::encode_command(command);
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "action={:.40} is not one of pause, resume, step, reset, lock_spawning, "
+                    "unlock_spawning, set_permissions",
+                    *action);
+}
+
+Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
+                                                       const TokenAuthority& authority,
+                                                       std::chrono::sys_seconds wall_time) {
+  const Result<json> object = parse_object(body, {"subject", "token"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  if (object->size() != 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the body must have either the field subject or the field token");
+  }
+  Result<std::string> subject = read_string(*object, "subject");
+  TICKARENA_RETURN_IF_ERROR(subject);
+  std::chrono::sys_seconds revoked_at = wall_time;
+  if (object->contains("token")) {
+    const json& token = object->at("token");
+    const Result<TokenClaims> claims =
+        authority.verify_token(token.is_string() ? token.get<std::string>() : "", wall_time);
+    if (!claims) {
+      return make_error(ErrorCode::kInvalidArgument, "token needs no revocation: {}",
+                        claims.error().message);
+    }
+    if (claims->subject.empty() && claims->link_id != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "token is a share link; use DELETE /v1/arenas/{}/links/{}",
+                        claims->arena_id.value_or(ArenaId{}), claims->link_id);
+    }
+    subject = claims->subject.empty() ? claims->grantor : claims->subject;
+    revoked_at = std::max(revoked_at, claims->issued_at);
+  }
+  if (subject->empty() || subject->size() > kSubjectBytesMax) {
+    return make_error(ErrorCode::kInvalidArgument, "subject must have 1 to {} bytes",
+                      kSubjectBytesMax);
+  }
+  // Covers a token that was issued just after an earlier revocation of the subject.
+  revoked_at = authority.get_revocations()->get_issue_time(*subject, revoked_at);
+  pb::SubjectRevocation revocation;
+  revocation.set_subject(*subject);
+  revocation.set_revoked_at_unix_s(revoked_at.time_since_epoch().count());
+  return revocation;
+}
+
+Result<LinkRequest> parse_link_request(ByteView body, std::chrono::sys_seconds wall_time) {
+  const Result<json> object = parse_object(body, {"role", "ttl_s", "participant_limit"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<uint64_t> limit =
+      read_integer(*object, "participant_limit", kDefaultParticipantLimit, kParticipantLimitMax);
+  TICKARENA_RETURN_IF_ERROR(limit);
+  if (*limit == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "participant_limit=0 must be positive");
+  }
+  return read_claims(*object, wall_time).map([&](const TokenClaims& claims) {
+    return LinkRequest{claims, static_cast<uint32_t>(*limit)};
+  });
 }
 
 Result<TokenClaims> parse_token_request(ByteView body, std::chrono::sys_seconds wall_time) {

@@ -38,8 +38,24 @@ Result<void> validate_name(std::string name);
 /// Turns kCorruptData, which is a server error, into kMalformed, for data that the client sent.
 [[nodiscard]] Error blame_request(const Error& error);
 
+/// Returns false if `request` lacks the parameter.
+[[nodiscard]] Result<bool> parse_query_flag(const HttpRequest& request, std::string_view name);
+
+/// Returns the display name, which is empty if the body is.
+[[nodiscard]] Result<std::string> parse_join_request(ByteView body);
+/// Returns an encoded teacher command.
+[[nodiscard]] Result<Bytes> parse_action_request(ByteView body);
+/// The body names a subject, or has a token that `authority` accepts.
+[[nodiscard]] Result<pb::SubjectRevocation> parse_revocation_request(
+    ByteView body, const TokenAuthority& authority, std::chrono::sys_seconds wall_time);
+
+struct LinkRequest {
+  TokenClaims claims;
+  uint32_t participant_limit = 0;
+};
+
 /// These return the claims that the body asks for.
-[[nodiscard]] Result<TokenClaims> parse_link_request(ByteView body,
+[[nodiscard]] Result<LinkRequest> parse_link_request(ByteView body,
                                                      std::chrono::sys_seconds wall_time);
 [[nodiscard]] Result<TokenClaims> parse_token_request(ByteView body,
                                                       std::chrono::sys_seconds wall_time);

@@ -105,6 +105,20 @@ Json format_partition(const ClusterClient& cluster, PartitionId partition_id,
           {"commands_per_s", load.commands_per_s()}};
 }
 
+Json format_roster_entry(const pb::RosterEntry& entry) {
+  return {{"id", entry.participant_id()},
+          {"name", entry.name()},
+          {"subject", entry.subject()},
+          {"role", get_role_name(entry.is_teacher() ? Role::kTeacher : Role::kStudent)},
+          {"link_id", entry.link_id() != 0 ? Json(entry.link_id()) : Json()},
+          {"status",
+           format_enum_name(pb::ParticipantStatus_Name(entry.status()), "PARTICIPANT_STATUS_")}};
+}
+
+Json format_revocation(const pb::SubjectRevocation& revocation) {
+  return {{"subject", revocation.subject()}, {"revoked_at", revocation.revoked_at_unix_s()}};
+}
+
 }  // namespace
 
 HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& arena) {
@@ -153,6 +167,9 @@ HttpResponse make_token_response(const std::string& token, const TokenClaims& cl
   Json body = {{"token", token},
                {"role", get_role_name(claims.role)},
                {"expires_at", claims.expires_at.time_since_epoch().count()}};
+  if (claims.link_id != 0) {
+    body["id"] = claims.link_id;
+  }
   if (claims.arena_id) {
     body["url"] = fmt::format("{}/#token={}", gateway_url, token);
   }
@@ -166,9 +183,46 @@ HttpResponse make_join_response(const JoinResult& result) {
                              {"arena_name", result.arena_name},
                              {"role", get_role_name(result.claims.role)},
                              {"subject", result.claims.subject},
+                             {"name", result.claims.name},
                              {"expires_at", result.claims.expires_at.time_since_epoch().count()},
                              {"gateway_urls", result.gateway_urls},
                              {"router_urls", result.router_urls}});
+}
+
+HttpResponse make_link_list_response(const pb::ShareLinkList& list,
+                                     std::chrono::sys_seconds wall_time) {
+  Json links = Json::array();
+  for (const pb::ShareLink& link : list.links()) {
+    if (link.expires_at_unix_s() > wall_time.time_since_epoch().count()) {
+      links.push_back({{"id", link.link_id()},
+                       {"role", link.role()},
+                       {"created_at", link.created_at_unix_s()},
+                       {"expires_at", link.expires_at_unix_s()},
+                       {"participant_limit", link.participant_limit()},
+                       {"participant_count", link.participant_count()},
+                       {"is_revoked", link.is_revoked()}});
+    }
+  }
+  return make_json_response(200, {{"links", links}});
+}
+
+HttpResponse make_roster_response(const pb::Roster& roster) {
+  return make_json_response(
+      200, {{"participants", format_array(roster.participants(), format_roster_entry)},
+            {"spectator_count", roster.spectator_count()}});
+}
+
+HttpResponse make_action_response(const pb::SavedAction& action) {
+  return make_json_response(202, {{"tick", action.tick()}, {"index", action.index()}});
+}
+
+HttpResponse make_revocation_response(const pb::SubjectRevocation& revocation) {
+  return make_json_response(201, format_revocation(revocation));
+}
+
+HttpResponse make_revocation_list_response(const pb::ClusterMap& map) {
+  return make_json_response(200,
+                            {{"revocations", format_array(map.revocations(), format_revocation)}});
 }
 
 HttpResponse make_cluster_response(const ClusterClient& cluster) {

@@ -31,6 +31,13 @@ struct JoinResult {
 [[nodiscard]] HttpResponse make_token_response(const std::string& token, const TokenClaims& claims,
                                                std::string_view gateway_url);
 [[nodiscard]] HttpResponse make_join_response(const JoinResult& result);
+/// Omits the links that have expired at `wall_time`.
+[[nodiscard]] HttpResponse make_link_list_response(const pb::ShareLinkList& list,
+                                                   std::chrono::sys_seconds wall_time);
+[[nodiscard]] HttpResponse make_roster_response(const pb::Roster& roster);
+[[nodiscard]] HttpResponse make_action_response(const pb::SavedAction& action);
+[[nodiscard]] HttpResponse make_revocation_response(const pb::SubjectRevocation& revocation);
+[[nodiscard]] HttpResponse make_revocation_list_response(const pb::ClusterMap& map);
 [[nodiscard]] HttpResponse make_cluster_response(const ClusterClient& cluster);
 [[nodiscard]] HttpResponse make_drain_response(const pb::NodeEntry& node, size_t remaining_count);
 [[nodiscard]] HttpResponse make_redundancy_response(const std::vector<std::string>& problems);

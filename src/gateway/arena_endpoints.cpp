@@ -132,15 +132,12 @@ Result<void> HttpApi::inspect_arena(const CallPointer& call) {
 }
 
 Result<void> HttpApi::delete_arena(const CallPointer& call) {
-  const std::string_view flag =
-      call->request.find_query_parameter("delete_experiments").value_or("false");
-  if (flag != "true" && flag != "false") {
-    return make_error(ErrorCode::kInvalidArgument, "delete_experiments={} is not true or false",
-                      flag.substr(0, 40));
-  }
+  const Result<bool> deletes_experiments =
+      api::parse_query_flag(call->request, "delete_experiments");
+  TICKARENA_RETURN_IF_ERROR(deletes_experiments);
   pb::ArenaRequest request;
   request.mutable_deletion()->set_arena_id(call->arena_id.value);
-  request.mutable_deletion()->set_deletes_experiments(flag == "true");
+  request.mutable_deletion()->set_deletes_experiments(*deletes_experiments);
   submit_deletion(call, std::move(request));
   return {};
 }

@@ -81,9 +81,10 @@ Instant ArenaRequester::poll() {
   while (!pending_.empty() && pending_.begin()->second.deadline <= now) {
     const Pending pending = std::move(pending_.extract(pending_.begin()).mapped());
     const pb::ArenaRequest& request = pending.request;
-    if (pending.was_sent && (request.has_create() || request.has_deletion() ||
-                             request.has_restore() || request.has_upload_blob() ||
-                             request.has_save_experiment() || request.has_delete_experiment())) {
+    if (pending.was_sent &&
+        (request.has_create() || request.has_deletion() || request.has_change_access() ||
+         request.has_restore() || request.has_upload_blob() || request.has_save_experiment() ||
+         request.has_delete_experiment())) {
       pending.callback(make_error(
           ErrorCode::kTimeout, "partition_id={} did not answer; the request may have taken effect",
           request.partition_id()));

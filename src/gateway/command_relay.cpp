@@ -120,6 +120,9 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEp
       authorize_session(authority_, request.token, environment_.get_wall_time());
   TICKARENA_RETURN_IF_ERROR(claims);
   client.expires_at = claims->expires_at;
+  client.credential = make_credential(*claims);
+  client.open_request.set_link_id(claims->link_id);
+  client.open_request.set_name(claims->name);
   client.open_request.set_arena_id(claims->arena_id->value);
   client.open_request.set_subject(claims->subject);
   client.open_request.set_is_teacher(claims->role >= Role::kTeacher);
@@ -330,6 +333,7 @@ void CommandRelay::hand_over_clients() {
 }
 
 void CommandRelay::check_clients(Instant now) {
+  const std::shared_ptr<const RevocationSet> revocations = authority_.get_revocations();
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
   for (auto entry = clients_.begin(); entry != clients_.end();) {
     Client& client = (entry++)->second;
@@ -338,6 +342,8 @@ void CommandRelay::check_clients(Instant now) {
     }
     if (wall_time >= client.expires_at) {
       disconnect_client(client, {ErrorCode::kTokenExpired, "the token expired"});
+    } else if (const auto checked = revocations->check_credential(client.credential); !checked) {
+      disconnect_client(client, checked.error());
     } else if (now >= client.deadline && client.phase == Phase::kUnauthenticated) {
       disconnect_client(client, {ErrorCode::kTimeout, "no OpenEpoch arrived"});
     } else if (now >= client.deadline) {

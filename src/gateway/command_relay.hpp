@@ -38,6 +38,7 @@ class CommandRelay final : private WebSocketHandler,
     /// When the phase times out.
     Instant deadline;
     std::chrono::sys_seconds expires_at = std::chrono::sys_seconds::max();
+    Credential credential;
     /// Describes the current or last epoch.
     pb::OpenSession open_request;
     /// The node that knows the handle of `open_request`, in kOpening and kOpen.

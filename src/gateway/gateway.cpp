@@ -5,6 +5,7 @@
 #include "gateway/command_relay.hpp"
 #include "gateway/http_api.hpp"
 #include "net/http_server.hpp"
+#include "openapi_text.hpp"
 
 namespace tickarena {
 namespace {
@@ -103,6 +104,9 @@ class Gateway::Implementation final : private HttpHandler {
       respond(make_preflight_response());
     } else if (path == kCommandPath) {
       server_.upgrade(stream_id, request, relay_.get_transport());
+    } else if (path == "/v1/openapi.json" && request.method == "GET") {
+      respond(
+          HttpResponse{.headers = {{"Content-Type", "application/json"}}, .body = kOpenApiText});
     } else if (path.starts_with("/v1/") || (request.method != "GET" && request.method != "HEAD")) {
       api_.handle_request(std::move(request), respond);
     } else if (path == "/healthz") {

@@ -56,6 +56,7 @@ HttpApi::HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& 
       cluster_(cluster),
       authority_(authority),
       requester_(environment, network, cluster),
+      revoker_(environment, cluster),
       router_selector_(environment.generate_random()),
       partition_selector_(environment.generate_random()) {}
 
@@ -73,6 +74,10 @@ Result<HttpApi::Call> HttpApi::authorize_request(const HttpRequest& request) con
   const Result<TokenClaims> claims =
       authenticate_request(request, authority_, environment_.get_wall_time());
   TICKARENA_RETURN_IF_ERROR(claims);
+  if (cluster_.get_map().term() == 0) {
+    // The token may be revoked; the first cluster map tells.
+    return make_no_partition_error();
+  }
   if (claims->role < route->role) {
     return make_error(ErrorCode::kPermissionDenied, "role={} cannot call {} {}",
                       get_role_name(claims->role), route->method, route->path);
@@ -130,6 +135,13 @@ void HttpApi::load_arena(const CallPointer& call) {
   }
   pb::ArenaRequest request;
   request.mutable_inspect()->set_arena_id(call->arena_id.value);
+  if (call->claims.arena_id) {
+    pb::InspectArenaRequest& inspect = *request.mutable_inspect();
+    inspect.mutable_caller()->set_subject(call->claims.subject);
+    inspect.mutable_caller()->set_link_id(call->claims.link_id);
+    inspect.set_is_new_participant(call->claims.subject.empty() &&
+                                   call->route->endpoint == &HttpApi::join_arena);
+  }
   requester_.send_request(
       partition_id, std::move(request), [this, call](Result<pb::ArenaResponse> response) {
         const TokenClaims& claims = call->claims;
@@ -147,8 +159,19 @@ void HttpApi::load_arena(const CallPointer& call) {
 }
 
 void HttpApi::run_endpoint(const CallPointer& call) {
-  if (const Result<void> result = (this->*call->route->endpoint)(call); !result) {
-    call->respond(tl::unexpected(result.error()));
+  const auto endpoint = call->route->endpoint;
+  const auto run = [this, call, endpoint] {
+    if (const Result<void> result = (this->*endpoint)(call); !result) {
+      call->respond(tl::unexpected(result.error()));
+    }
+  };
+  const bool creates_arena = endpoint == &HttpApi::create_arena ||
+                             endpoint == &HttpApi::fork_arena ||
+                             endpoint == &HttpApi::import_experiment;
+  if (creates_arena && call->claims.role != Role::kAdmin) {
+    check_arena_quota(call, run);
+  } else {
+    run();
   }
 }
 

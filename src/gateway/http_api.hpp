@@ -2,12 +2,14 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <span>
 
 #include "auth/token.hpp"
 #include "gateway/arena_requester.hpp"
 #include "gateway/experiment_jobs.hpp"
 #include "gateway/placement.hpp"
+#include "gateway/subject_revoker.hpp"
 #include "net/http_message.hpp"
 
 namespace tickarena {
@@ -76,7 +78,6 @@ class HttpApi {
   Result<void> list_arenas(const CallPointer& call);
   Result<void> inspect_arena(const CallPointer& call);
   Result<void> delete_arena(const CallPointer& call);
-  Result<void> create_link(const CallPointer& call);
   Result<void> join_arena(const CallPointer& call);
   Result<void> create_token(const CallPointer& call);
   Result<void> inspect_cluster(const CallPointer& call);
@@ -87,6 +88,15 @@ class HttpApi {
   Result<void> cancel_drain(const CallPointer& call);
   Result<void> remove_node(const CallPointer& call);
   Result<void> submit_node_request(const CallPointer& call, pb::NodeAction action);
+  Result<void> revoke_subject(const CallPointer& call);
+  Result<void> list_revocations(const CallPointer& call);
+  /// These are in access_endpoints.cpp.
+  Result<void> create_link(const CallPointer& call);
+  Result<void> list_links(const CallPointer& call);
+  Result<void> revoke_link(const CallPointer& call);
+  Result<void> inspect_roster(const CallPointer& call);
+  Result<void> remove_student(const CallPointer& call);
+  Result<void> submit_action(const CallPointer& call);
   /// These are in experiment_endpoints.cpp.
   Result<void> save_experiment(const CallPointer& call);
   Result<void> list_experiments(const CallPointer& call);
@@ -119,7 +129,13 @@ class HttpApi {
   /// Returns the partition for a new arena.
   Result<PartitionId> select_partition();
   Result<void> submit_creation(const CallPointer& call, pb::CreateArenaRequest creation);
-  Result<void> respond_with_token(const CallPointer& call, const TokenClaims& claims);
+  /// Responds with the error, or calls `on_passed` if the caller may own one more arena.
+  void check_arena_quota(const CallPointer& call, const std::function<void()>& on_passed);
+  using AccessFormatter = std::function<Result<HttpResponse>(const pb::AccessChangeResult&)>;
+  /// Responds with the error, or with the formatted result once `change` is committed.
+  void submit_access_change(const CallPointer& call, pb::AccessChange change,
+                            AccessFormatter format_result);
+  [[nodiscard]] Result<HttpResponse> make_token_response(const TokenClaims& claims) const;
   [[nodiscard]] std::vector<std::string> select_command_urls(ArenaId arena_id);
   [[nodiscard]] std::string generate_identifier();
 
@@ -127,6 +143,9 @@ class HttpApi {
   ClusterClient& cluster_;
   const TokenAuthority& authority_;
   ArenaRequester requester_;
+  SubjectRevoker revoker_;
+  /// One element for each request of a teacher account that is creating an arena.
+  std::multiset<std::string> creating_owners_;
   ExperimentJobs jobs_{environment_, requester_};
   RouterSelector router_selector_;
   PartitionSelector partition_selector_;

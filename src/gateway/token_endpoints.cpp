@@ -1,4 +1,4 @@
-// The members of HttpApi that issue tokens.
+// The members of HttpApi that issue and revoke tokens.
 #include <algorithm>
 
 #include "cluster/simulator_load.hpp"
@@ -14,34 +14,45 @@ constexpr size_t kCommandUrlCountMax = 4;
 
 }  // namespace
 
-Result<void> HttpApi::create_link(const CallPointer& call) {
-  Result<TokenClaims> claims =
-      api::parse_link_request(call->request.body, environment_.get_wall_time());
-  TICKARENA_RETURN_IF_ERROR(claims);
-  claims->arena_id = call->arena_id;
-  if (call->claims.role != Role::kAdmin) {
-    claims->expires_at = std::min(claims->expires_at, call->claims.expires_at);
-  }
-  return respond_with_token(call, *claims);
-}
-
 Result<void> HttpApi::create_token(const CallPointer& call) {
-  const Result<TokenClaims> claims =
-      api::parse_token_request(call->request.body, environment_.get_wall_time());
+  const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
+  Result<TokenClaims> claims = api::parse_token_request(call->request.body, wall_time);
   TICKARENA_RETURN_IF_ERROR(claims);
-  return respond_with_token(call, *claims);
+  claims->issued_at = authority_.get_revocations()->get_issue_time(claims->subject, wall_time);
+  call->respond(make_token_response(*claims));
+  return {};
 }
 
-Result<void> HttpApi::respond_with_token(const CallPointer& call, const TokenClaims& claims) {
-  const Result<std::string> token = authority_.sign_token(claims);
-  TICKARENA_RETURN_IF_ERROR(token);
-  call->respond(api::make_token_response(*token, claims, cluster_.get_description().client_url()));
+Result<HttpResponse> HttpApi::make_token_response(const TokenClaims& claims) const {
+  return authority_.sign_token(claims).map([&](const std::string& token) {
+    return api::make_token_response(token, claims, cluster_.get_description().client_url());
+  });
+}
+
+Result<void> HttpApi::revoke_subject(const CallPointer& call) {
+  const Result<pb::SubjectRevocation> revocation =
+      api::parse_revocation_request(call->request.body, authority_, environment_.get_wall_time());
+  TICKARENA_RETURN_IF_ERROR(revocation);
+  revoker_.revoke_subject(*revocation, [call, revocation](const Result<void>& result) {
+    call->respond(result.map([&] { return api::make_revocation_response(*revocation); }));
+  });
+  return {};
+}
+
+Result<void> HttpApi::list_revocations(const CallPointer& call) {
+  call->respond(api::make_revocation_list_response(cluster_.get_map()));
   return {};
 }
 
 Result<void> HttpApi::join_arena(const CallPointer& call) {
   if (call->arena.replicas().empty() && call->arena.state() != pb::ARENA_STATE_SUSPENDED) {
     TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
+  }
+  const Result<std::string> name = api::parse_join_request(call->request.body);
+  TICKARENA_RETURN_IF_ERROR(name);
+  // A name that a sign-in service vouches for cannot be replaced.
+  if (!name->empty() && (call->claims.name.empty() || call->claims.link_id != 0)) {
+    call->claims.name = *name;
   }
   api::JoinResult result{
       .claims = call->claims,

@@ -266,8 +266,8 @@ Result<std::string> issue_token(const NodeConfig& config, TokenClaims claims,
   TICKARENA_RETURN_IF_ERROR(key);
   const auto authority = TokenAuthority::create(*key, config.cluster.id);
   TICKARENA_RETURN_IF_ERROR(authority);
-  claims.expires_at =
-      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) + lifetime;
+  claims.issued_at = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  claims.expires_at = claims.issued_at + lifetime;
   return authority->sign_token(claims);
 }
 

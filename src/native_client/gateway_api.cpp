@@ -100,8 +100,9 @@ void GatewayApi::create_arena(std::string_view token, std::string_view name, std
 
 void GatewayApi::create_link(std::string_view token, ArenaId arena_id, Role role,
                              Callback<std::string> callback) {
-  send_request(make_api_request("POST", fmt::format("/v1/arenas/{}/links", arena_id), token,
-                                serialize_body({{"role", get_role_name(role)}})),
+  send_request(make_api_request(
+                   "POST", fmt::format("/v1/arenas/{}/links", arena_id), token,
+                   serialize_body({{"role", get_role_name(role)}, {"participant_limit", 1'000}})),
                make_json_callback(std::move(callback), [](const json& body) {
                  return body.at("token").get<std::string>();
                }));

@@ -65,6 +65,7 @@ class GatewayApi {
   void create_arena(std::string_view token, std::string_view name, std::string_view scene,
                     Callback<ArenaId> callback);
   /// Yields the token of a share link.
+  /// The link admits the maximum of 1,000 participants.
   void create_link(std::string_view token, ArenaId arena_id, Role role,
                    Callback<std::string> callback);
   /// `token` must name an arena.

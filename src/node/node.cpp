@@ -66,8 +66,10 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
         SimulatorOptions{.enable_fault_injection = config.enable_fault_injection});
     return {};
   }
-  auto authority = TokenAuthority::create(std::move(resources.token_key), config.cluster.id);
+  auto authority =
+      TokenAuthority::create(resources.token_key, config.cluster.id, resources.token_public_keys);
   TICKARENA_RETURN_IF_ERROR(authority);
+  revocation_observer_ = std::make_unique<RevocationObserver>(cluster_, *authority);
   const bool uses_tls = !config.client.tls_certificate_file.empty();
   if (config.role == NodeRole::kRouter) {
     resources.router_options.listen_address = config.client.listen_address;

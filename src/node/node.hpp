@@ -10,6 +10,7 @@
 #include "node/node_lifecycle.hpp"
 #include "node/node_monitor.hpp"
 #include "node/operator_service.hpp"
+#include "node/revocation_observer.hpp"
 #include "router/router.hpp"
 #include "sequencer/sequencer.hpp"
 #include "simulator/simulator.hpp"
@@ -21,6 +22,8 @@ namespace tickarena {
 struct NodeResources {
   /// The content of `client.token_key_file`.
   std::string token_key;
+  /// The content of `client.token_public_key_file`.
+  std::string token_public_keys;
   /// Gateway: the web app.
   StaticFiles static_files;
   /// Router: the event loops that serve viewers. Empty: the node's own loop does.
@@ -52,6 +55,9 @@ class Node {
   [[nodiscard]] LogHost* find_log_host() { return log_host_.get(); }
   [[nodiscard]] Simulator* find_simulator() { return simulator_.get(); }
   [[nodiscard]] Router* find_router() { return router_.get(); }
+  [[nodiscard]] TokenAuthority* find_token_authority() {
+    return revocation_observer_ ? &revocation_observer_->get_authority() : nullptr;
+  }
 
  private:
   Node(Environment& environment, const NodeConfig& config);
@@ -68,6 +74,7 @@ class Node {
   std::unique_ptr<Controller> controller_;
   std::unique_ptr<Sequencer> sequencer_;
   std::unique_ptr<Simulator> simulator_;
+  std::unique_ptr<RevocationObserver> revocation_observer_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<Gateway> gateway_;
   std::unique_ptr<NodeLifecycle> lifecycle_;

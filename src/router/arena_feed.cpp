@@ -32,6 +32,9 @@ ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
 void ArenaFeed::add_loop(size_t loop_index) {
   loop_indices_.push_back(loop_index);
   std::vector<FeedUpdate>& updates = context_.pending_updates[loop_index];
+  if (revocations_) {
+    updates.push_back({arena_id_, revocations_});
+  }
   for (Tick tick = ring_.get_first_tick(); tick < ring_.get_end_tick(); tick = tick.next()) {
     updates.push_back({arena_id_, ring_.get_frame(tick)});
   }
@@ -111,6 +114,17 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
   }
   select_sources();
   advance(context_.environment.get_time());
+}
+
+void ArenaFeed::handle_revocations(const pb::ArenaRevocations& message) {
+  const auto revocations = std::make_shared<RevocationSet>();
+  revocations->restrict_links(message.last_link_id(),
+                              {message.valid_link_ids().begin(), message.valid_link_ids().end()});
+  for (const std::string& subject : message.removed_subjects()) {
+    revocations->revoke_subject(subject);
+  }
+  revocations_ = revocations;
+  publish(revocations_);
 }
 
 void ArenaFeed::handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now) {

@@ -64,6 +64,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void stop();
 
   void handle_status(const pb::WatchedArena& status);
+  void handle_revocations(const pb::ArenaRevocations& message);
   void handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now);
   void handle_snapshot(const pb::ReplicaSnapshot& snapshot);
   SourceSubscriptions& get_subscriptions() { return subscriptions_; }
@@ -117,6 +118,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   ViewKeeper view_keeper_;
   Instant next_source_request_at_ = Instant::min();
   SharedSnapshot snapshot_;
+  SharedRevocations revocations_;
   protocol::StreamState published_state_ = protocol::StreamState::kLive;
 };
 

@@ -9,6 +9,7 @@
 #include "io/environment.hpp"
 #include "router/feed_messages.hpp"
 #include "router/frame_ring.hpp"
+#include "router/presence.hpp"
 
 namespace tickarena {
 
@@ -45,6 +46,9 @@ struct Viewer
   /// Set between two periodic snapshots.
   Instant next_snapshot_at = kNever;
   std::chrono::sys_seconds token_expires_at{};
+  Credential credential;
+  /// When the last message arrived.
+  Instant heard_at{};
   /// The token's subject; empty for a spectator.
   std::string subject;
   /// 0 without a sensor.
@@ -60,6 +64,9 @@ struct Audience {
   FrameRing ring;
   protocol::StreamState state = protocol::StreamState::kLive;
   bool is_arena_missing = false;
+  /// Null if the arena has revoked nothing.
+  SharedRevocations revocations;
+  ViewerPresence presence;
   bool has_had_student = false;
 
   SharedSnapshot snapshot;

@@ -4,6 +4,7 @@
 #include <string>
 #include <variant>
 
+#include "auth/revocation.hpp"
 #include "protocol/view_messages.hpp"
 #include "router/frame_verifier.hpp"
 
@@ -20,6 +21,8 @@ struct VerifiedSnapshot {
 using SharedSnapshot = std::shared_ptr<const VerifiedSnapshot>;
 
 struct ArenaNotFound {};
+
+using SharedRevocations = std::shared_ptr<const RevocationSet>;
 
 /// A sensor reading that two counted replicas produced identically.
 struct VerifiedReading {
@@ -40,7 +43,7 @@ struct SensorRequest {
 /// Main loop to viewer loop. A snapshot follows the frame of its tick.
 struct FeedUpdate {
   using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
-                             ArenaNotFound>;
+                             SharedRevocations, ArenaNotFound>;
 
   ArenaId arena_id;
   Event event;

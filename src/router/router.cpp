@@ -148,10 +148,41 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     }
   }
 
+  void handle_access_update(NodeId node_id, const pb::WatchUpdate& update) {
+    for (const pb::ArenaRevocations& revocations : update.revocations()) {
+      ArenaFeed* feed = find_feed({revocations.arena_id()});
+      if (feed != nullptr &&
+          context_.cluster.find_leader(get_partition_id({revocations.arena_id()})) == node_id) {
+        feed->handle_revocations(revocations);
+      }
+    }
+    for (const pb::Presence& query : update.presence_queries()) {
+      collect_presence(node_id, query, 0);
+    }
+  }
+
+  /// Adds the viewers of each loop from `loop_index` on to `answer`, and then sends it.
+  void collect_presence(NodeId leader_id, const pb::Presence& answer, size_t loop_index) {
+    if (loop_index == loops_.size()) {
+      *context_.outbox.get_watch_request(leader_id).add_presence_answers() = answer;
+      return;
+    }
+    loops_[loop_index].environment->post([this, leader_id, answer = answer, loop_index]() mutable {
+      const ViewerPresence presence = loops_[loop_index].viewers->get_presence({answer.arena_id()});
+      answer.mutable_live_subject_hashes()->Add(presence.live_subject_hashes.begin(),
+                                                presence.live_subject_hashes.end());
+      answer.mutable_stale_subject_hashes()->Add(presence.stale_subject_hashes.begin(),
+                                                 presence.stale_subject_hashes.end());
+      answer.set_spectator_count(answer.spectator_count() + presence.spectator_count);
+      context_.environment.post([=, this] { collect_presence(leader_id, answer, loop_index + 1); });
+    });
+  }
+
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override {
     const auto size = static_cast<int>(message.size());
     if (pb::WatchUpdate update;
         channel == Channel::kWatch && update.ParseFromArray(message.data(), size)) {
+      handle_access_update(node_id, update);
       for (const pb::WatchedArena& status : update.arenas()) {
         // A deposed leader's status may arrive after its successor's.
         ArenaFeed* feed = find_feed({status.arena_id()});

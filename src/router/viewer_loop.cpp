@@ -18,6 +18,37 @@ tl::unexpected<Error> make_missing_arena_error(ArenaId arena_id) {
   return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
 }
 
+/// A client probes every 5 s, so a longer silence means a sleeping device or a broken path.
+constexpr Duration kLiveSilenceMax = 6500ms;
+
+/// `cluster_revocations` and those of the viewer's arena apply to a subscribed viewer.
+Result<void> check_revocations(const Viewer& viewer, const RevocationSet& cluster_revocations) {
+  if (viewer.audience == nullptr) {
+    return {};
+  }
+  if (const SharedRevocations& revocations = viewer.audience->revocations) {
+    TICKARENA_RETURN_IF_ERROR(revocations->check_credential(viewer.credential));
+  }
+  return cluster_revocations.check_credential(viewer.credential);
+}
+
+void record_presence(const Viewer& viewer, Instant now) {
+  if (viewer.audience == nullptr) {
+    return;
+  }
+  ViewerPresence& presence = viewer.audience->presence;
+  if (viewer.priority == kSpectatorPriority) {
+    ++presence.spectator_count;
+    return;
+  }
+  const bool is_live = viewer.audience->state == protocol::StreamState::kLive &&
+                       !viewer.snapshot_reason && viewer.blocked_since == kNever &&
+                       now >= viewer.snapshots_only_until &&
+                       now - viewer.heard_at <= kLiveSilenceMax;
+  (is_live ? presence.live_subject_hashes : presence.stale_subject_hashes)
+      .push_back(viewer.credential.subject_hash);
+}
+
 }  // namespace
 
 bool ViewerQuota::try_acquire(Priority priority) {
@@ -73,6 +104,9 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
       fan_out_.set_state(audience, *state);
     } else if (const auto* reading = std::get_if<SharedReading>(&event)) {
       send_reading(**reading);
+    } else if (const auto* revocations = std::get_if<SharedRevocations>(&event)) {
+      audience.revocations = *revocations;
+      next_sweep_at_ = Instant::min();
     } else {
       audience.is_arena_missing = true;
       next_sweep_at_ = Instant::min();
@@ -182,6 +216,7 @@ bool ViewerLoop::admit_viewer(const Viewer& viewer, ArenaId arena_id) {
 Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
   const Result<protocol::RouterRequest> request = protocol::decode_router_request(message);
   TICKARENA_RETURN_IF_ERROR(request);
+  viewer.heard_at = environment_.get_time();
   const auto* subscribe = std::get_if<protocol::Subscribe>(&*request);
   if ((subscribe != nullptr) != (viewer.audience == nullptr)) {
     return make_error(ErrorCode::kProtocolViolation,
@@ -232,6 +267,10 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
     return make_missing_arena_error(audience.arena_id);
   }
   viewer.token_expires_at = claims->expires_at;
+  viewer.credential = make_credential(*claims);
+  if (audience.revocations) {
+    TICKARENA_RETURN_IF_ERROR(audience.revocations->check_credential(viewer.credential));
+  }
   if (viewer.priority == kStudentPriority) {
     viewer.subject = claims->subject;
   }
@@ -305,14 +344,27 @@ Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
   return {};
 }
 
+ViewerPresence ViewerLoop::get_presence(ArenaId arena_id) const {
+  const auto found = audiences_.find(arena_id);
+  return found == audiences_.end() ? ViewerPresence{} : found->second.presence;
+}
+
 void ViewerLoop::sweep_viewers(Instant now) {
+  const SharedRevocations revocations = token_authority_.get_revocations();
+  for (auto& [arena_id, audience] : audiences_) {
+    audience.presence.clear();
+  }
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
   handover_.start_period(viewers_.size(), now, next_sweep_at_);
   for (auto entry = viewers_.begin(); entry != viewers_.end();) {
     Viewer& viewer = (entry++)->second;
     viewer.probe_count = 0;
+    record_presence(viewer, now);
     handover_.consider_viewer(viewer, now);
-    if (const Result<void> result = check_timeouts(viewer, now, wall_time); !result) {
+    if (const Result<void> result = check_timeouts(viewer, now, wall_time).and_then([&] {
+          return check_revocations(viewer, *revocations);
+        });
+        !result) {
       fail_viewer(viewer.stream_id, result.error());
     } else if (viewer.resume_view_hash && !viewer.audience->ring.is_empty() &&
                now >= viewer.connected_at + kResumeTimeout) {

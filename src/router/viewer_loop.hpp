@@ -60,6 +60,8 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   void apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at);
   /// Called with every cluster map. The first call makes the router ready.
   void set_handover_plan(HandoverPlan plan);
+  /// Returns who watched `arena_id` on this loop at the last sweep.
+  [[nodiscard]] ViewerPresence get_presence(ArenaId arena_id) const;
 
  private:
   void on_http_request(StreamId stream_id, HttpRequest request) override;

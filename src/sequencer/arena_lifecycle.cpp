@@ -125,7 +125,9 @@ void PartitionState::delete_arena(pb::ArenaRecord& arena) {
 
 void PartitionState::archive_arena(ArenaId arena_id, const pb::ArenaArchival& archival) {
   pb::ArenaRecord* arena = find_arena_to_change(arena_id);
-  if (arena == nullptr || arena->is_awake() || get_revision(*arena) != archival.revision()) {
+  if (arena == nullptr || arena->is_awake() ||
+      (!arena->is_suspended() && !arena->scheduled_ticks().empty()) ||
+      get_revision(*arena) != archival.revision()) {
     return;
   }
   if (archival.is_expired()) {

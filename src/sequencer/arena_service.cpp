@@ -5,6 +5,7 @@
 
 #include "base/assert.hpp"
 #include "base/limits.hpp"
+#include "sequencer/access_records.hpp"
 
 namespace tickarena {
 namespace {
@@ -59,6 +60,12 @@ ArenaId get_arena_id(const pb::ArenaRequest& request) {
       return {request.list_experiments().arena_id()};
     case pb::ArenaRequest::kDeleteExperiment:
       return {request.delete_experiment().arena_id()};
+    case pb::ArenaRequest::kChangeAccess:
+      return {request.change_access().arena_id()};
+    case pb::ArenaRequest::kLinksArenaId:
+      return {request.links_arena_id()};
+    case pb::ArenaRequest::kRosterArenaId:
+      return {request.roster_arena_id()};
     default:
       return {};
   }
@@ -92,6 +99,8 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
                         save.experiment().first_tick());
     }
     return check_size("name", save.experiment().name(), 1, kNameBytesMax);
+  } else if (request.has_change_access()) {
+    *record.mutable_access_change() = request.change_access().change();
   } else if (request.has_delete_experiment()) {
     record.set_deleted_experiment_id(request.delete_experiment().experiment_id());
   } else {
@@ -126,7 +135,8 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
   }
   message.set_request_id(request_id_);
   const bool is_large = message.has_history() || message.has_data() || message.has_list() ||
-                        message.has_experiment_list();
+                        message.has_experiment_list() || message.has_roster() ||
+                        message.has_link_list();
   network_->send(gateway_id_, Channel::kArena, message, is_large ? Lane::kBulk : Lane::kLive);
 }
 
@@ -146,7 +156,7 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
   }
   if (request.has_create() || request.has_deletion() || request.has_save_experiment() ||
       request.has_delete_experiment() || request.has_restore() || request.has_upload_blob() ||
-      request.has_reserve_ids()) {
+      request.has_change_access() || request.has_reserve_ids()) {
     if (const Result<void> proposed = propose_change(request, responder); !proposed) {
       responder.send(tl::unexpected(proposed.error()));
     }
@@ -157,6 +167,7 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
                               partition_id = context_.partition_id](const Result<void>& confirmed) {
         if (confirmed && !token.expired()) {
           serve_read(request, responder);
+          context_.node.flush();
         } else {
           responder.send(make_not_leader_error(partition_id));
         }
@@ -206,6 +217,14 @@ void ArenaService::finish_experiment_change(const Result<pb::Experiment>& experi
   }));
 }
 
+void ArenaService::finish_access_change(const Result<pb::AccessChangeResult>& result) {
+  finish_proposal(result.map([](const pb::AccessChangeResult& changed) {
+    pb::ArenaResponse response;
+    *response.mutable_access() = changed;
+    return response;
+  }));
+}
+
 void ArenaService::fail_proposals(const Error& error) {
   while (!proposals_.empty()) {
     finish_proposal(tl::unexpected(error));
@@ -233,7 +252,17 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
   if (arena == nullptr) {
     responder.send(context_.state.make_lookup_error(arena_id));
   } else if (request.has_inspect()) {
-    responder.send(inspect_arena(*arena));
+    const pb::InspectArenaRequest& inspect = request.inspect();
+    const uint64_t joined_link_id = inspect.is_new_participant() ? inspect.caller().link_id() : 0;
+    responder.send(check_caller(*arena, inspect.caller())
+                       .and_then([&] { return check_link_capacity(*arena, joined_link_id); })
+                       .map([&] { return inspect_arena(*arena); }));
+  } else if (request.has_roster_arena_id()) {
+    roster_service_.request_roster(arena_id, responder);
+  } else if (request.has_links_arena_id()) {
+    pb::ArenaResponse response;
+    *response.mutable_link_list()->mutable_links() = arena->access().links();
+    responder.send(std::move(response));
   } else if (request.has_list_experiments()) {
     pb::ArenaResponse response;
     *response.mutable_experiment_list()->mutable_experiments() = arena->experiments();

@@ -7,23 +7,9 @@
 #include "sequencer/arena_archiver.hpp"
 #include "sequencer/leader_context.hpp"
 #include "sequencer/live_arena.hpp"
+#include "sequencer/roster_service.hpp"
 
 namespace tickarena {
-
-/// The obligation to answer one ArenaRequest.
-class ArenaResponder {
- public:
-  ArenaResponder(PeerNetwork& network, NodeId gateway_id, uint64_t request_id);
-
-  /// Sends nothing if the gateway has restarted, because it then reuses request ids.
-  void send(Result<pb::ArenaResponse> response) const;
-
- private:
-  PeerNetwork* network_;
-  NodeId gateway_id_;
-  std::optional<Incarnation> incarnation_;
-  uint64_t request_id_;
-};
 
 /// The leader's service for creating, listing, inspecting and deleting arenas and experiments, and
 /// for exporting history. Reads are linearizable.
@@ -38,8 +24,11 @@ class ArenaService {
   void finish_creation(const Result<pb::ArenaDescription>& arena);
   void finish_deletion(ArenaId arena_id, bool has_existed);
   void finish_experiment_change(const Result<pb::Experiment>& experiment);
+  void finish_access_change(const Result<pb::AccessChangeResult>& result);
   /// Answers all proposed requests, whose outcome is unknown, with `error`.
   void fail_proposals(const Error& error);
+
+  [[nodiscard]] RosterService& get_roster_service() { return roster_service_; }
 
  private:
   struct Proposal {
@@ -63,6 +52,7 @@ class ArenaService {
   LeaderContext& context_;
   const LiveArenas& live_arenas_;
   ArenaArchiver& archiver_;
+  RosterService roster_service_{context_, live_arenas_};
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
   Lifetime lifetime_;

@@ -4,6 +4,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "sequencer/access_records.hpp"
 #include "sequencer/history_chunk.hpp"
 #include "sequencer/history_reader.hpp"
 #include "sequencer/session_records.hpp"
@@ -73,26 +74,32 @@ void ArenaSessions::resolve_from_history(Connection& connection, const pb::Sessi
                            .session_id = connection.session_id,
                            .first_sequence = connection.first_unresolved_sequence,
                            .last_tick = get_saved_tick_max(session)};
-  search_outcomes(context_.blobs, arena_, query,
-                  [this, token = lifetime_.get_token(), query, epoch = connection.epoch](
-                      const Result<std::vector<pb::SavedCommand>>& outcomes) {
-                    if (token.expired()) {
-                      return;
-                    }
-                    searching_participants_.extract(query.participant_id);
-                    Connection* waiting =
-                        find_connection({query.participant_id, query.session_id}, epoch);
-                    if (waiting == nullptr || waiting->is_open) {
-                      return;
-                    }
-                    if (outcomes) {
-                      confirm_connection(*waiting, *outcomes);
-                    } else {
-                      context_.node.connections.close(
-                          *waiting, {ErrorCode::kUnavailable, outcomes.error().message});
-                    }
-                    context_.node.flush();
-                  });
+  search_outcomes(
+      context_.blobs, arena_, query,
+      [this, token = lifetime_.get_token(), query,
+       epoch = connection.epoch](const Result<std::vector<pb::SavedCommand>>& outcomes) {
+        if (token.expired()) {
+          return;
+        }
+        searching_participants_.extract(query.participant_id);
+        Connection* waiting = find_connection({query.participant_id, query.session_id}, epoch);
+        if (waiting == nullptr || waiting->is_open) {
+          return;
+        }
+        if (outcomes && outcomes->size() > kSearchedOutcomeCountMax) {
+          context_.node.connections.close(
+              *waiting,
+              {ErrorCode::kLimitExceeded,
+               fmt::format("more than {} saved commands follow first_unresolved_sequence={}",
+                           kSearchedOutcomeCountMax, query.first_sequence)});
+        } else if (outcomes) {
+          confirm_connection(*waiting, *outcomes);
+        } else {
+          context_.node.connections.close(*waiting,
+                                          {ErrorCode::kUnavailable, outcomes.error().message});
+        }
+        context_.node.flush();
+      });
 }
 
 void ArenaSessions::confirm_connection(Connection& connection,
@@ -121,6 +128,24 @@ void ArenaSessions::close_all(const Error& error) {
     context_.node.connections.close(*connections_.begin()->second, error);
   }
   queue_.clear();
+}
+
+void ArenaSessions::close_revoked() {
+  for (auto position = connections_.begin(); position != connections_.end();) {
+    Connection& connection = *(position++)->second;
+    pb::CallerIdentity caller;
+    caller.set_subject(
+        arena_.participants(static_cast<int>(connection.participant_id.value - 1)).subject());
+    caller.set_link_id(connection.link_id);
+    if (const Result<void> checked = check_caller(arena_, caller); !checked) {
+      context_.node.connections.close(connection, checked.error());
+    }
+  }
+}
+
+bool ArenaSessions::is_connected(ParticipantId participant_id) const {
+  const auto position = connections_.lower_bound({participant_id, SessionId{}});
+  return position != connections_.end() && position->first.first == participant_id;
 }
 
 Connection* ArenaSessions::find_connection(SessionKey key, uint32_t epoch) const {

@@ -26,6 +26,8 @@ class ArenaSessions {
   /// Only for ConnectionTable. The connection's queued commands stay queued.
   void detach(const Connection& connection);
   void close_all(const Error& error);
+  /// Closes the connections of removed students and revoked links.
+  void close_revoked();
 
   /// Queues or refuses `command`, or closes `connection`, which must be open.
   void submit_command(Connection& connection, const pb::SubmitCommand& command, Instant now);
@@ -40,6 +42,7 @@ class ArenaSessions {
   void fence_command(const pb::ProposedCommand& command);
 
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
+  [[nodiscard]] bool is_connected(ParticipantId participant_id) const;
   [[nodiscard]] bool is_unused() const { return connections_.empty() && queue_.empty(); }
 
  private:

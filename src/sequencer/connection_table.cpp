@@ -12,6 +12,7 @@ Connection& ConnectionTable::add(NodeId gateway_id, const pb::OpenSession& reque
              .session_id = {request.session_id()},
              .epoch = request.epoch(),
              .is_teacher = request.is_teacher(),
+             .link_id = request.link_id(),
              .first_unresolved_sequence = request.first_unresolved_sequence(),
          };
 }

@@ -21,6 +21,7 @@ struct Connection {
   SessionId session_id;
   uint32_t epoch = 0;
   bool is_teacher = false;
+  uint64_t link_id = 0;
   uint64_t first_unresolved_sequence = 0;
 
   /// Both are set once the epoch is committed.

@@ -98,7 +98,8 @@ void search_ticks(OutcomeSearch& search,
 }
 
 void continue_search(const std::shared_ptr<OutcomeSearch>& search) {
-  if (search->segment_first_ticks.empty() || search->searched_tick <= search->first_tick) {
+  if (search->outcomes.size() > kSearchedOutcomeCountMax || search->segment_first_ticks.empty() ||
+      search->searched_tick <= search->first_tick) {
     std::ranges::sort(search->outcomes, {}, &pb::SavedCommand::sequence);
     search->on_finished(std::move(search->outcomes));
     return;

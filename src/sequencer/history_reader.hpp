@@ -12,6 +12,10 @@
 /// may change or be deleted meanwhile. A callback may run inline.
 namespace tickarena {
 
+/// An outcome search stops once it has found more. A client has at most
+/// limits::kUnresolvedCommandCountMax commands without an outcome.
+inline constexpr size_t kSearchedOutcomeCountMax = 4'096;
+
 struct PageRequest {
   /// At least 1.
   Tick first_tick;

@@ -6,6 +6,7 @@
 
 #include "base/coverage.hpp"
 #include "base/random.hpp"
+#include "sequencer/access_records.hpp"
 #include "sequencer/history_chunk.hpp"
 
 namespace tickarena {
@@ -213,7 +214,22 @@ void LiveArena::add_watcher(NodeId router_id) {
   if (std::ranges::count(watcher_ids_, router_id) == 0) {
     watcher_ids_.push_back(router_id);
   }
+  send_revocations(router_id);
   send_status(router_id, published_state_);
+}
+
+void LiveArena::enforce_revocations() {
+  sessions_.close_revoked();
+  for (const NodeId router_id : watcher_ids_) {
+    send_revocations(router_id);
+  }
+}
+
+void LiveArena::send_revocations(NodeId router_id) {
+  if (arena_.access().has_revocations()) {
+    *context_.node.watch_updates.get_message(router_id).add_revocations() =
+        describe_revocations(arena_);
+  }
 }
 
 void LiveArena::remove_watcher(NodeId router_id) {
@@ -260,8 +276,7 @@ void LiveArena::add_load(pb::PartitionLoad& load) const {
 }
 
 bool LiveArena::is_dormant() const {
-  return !arena_.is_awake() && pending_change_ == PendingChange::kNone && sessions_.is_unused() &&
-         watcher_ids_.empty();
+  return !arena_.is_awake() && pending_change_ == PendingChange::kNone && is_unused();
 }
 
 void LiveArena::publish_status() {

@@ -37,6 +37,9 @@ class LiveArena {
 
   void add_watcher(NodeId router_id);
   void remove_watcher(NodeId router_id);
+  [[nodiscard]] const std::vector<NodeId>& get_watcher_ids() const { return watcher_ids_; }
+  /// Closes the revoked sessions, and has the routers close the revoked views.
+  void enforce_revocations();
   /// See pb::RouterBacklog.
   void record_backlog(NodeId router_id, Tick released_tick);
   /// Ends all sessions and watches of the arena, which is being deleted.
@@ -61,6 +64,7 @@ class LiveArena {
   [[nodiscard]] bool is_held(Instant now) const;
   void close_tick(pb::ArenaUpdate& update, ProposedCommands& commands);
   void update_overload(bool was_held);
+  void send_revocations(NodeId router_id);
   void publish_status();
   void send_status(NodeId router_id, pb::ArenaState state);
 

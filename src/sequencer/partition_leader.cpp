@@ -23,7 +23,7 @@ PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Te
       deadline_(node.environment.get_time()),
       load_measured_at_(deadline_) {
   for (const auto& [arena_id, arena] : state.get_arenas()) {
-    if (arena.is_awake()) {
+    if (arena.is_awake() || !arena.scheduled_ticks().empty()) {
       wake_arena(arena);
       feed_.update_replicas(arena, {}, {});
     }
@@ -61,6 +61,7 @@ Instant PartitionLeader::poll(Instant now) {
   if (now < deadline_) {
     return deadline_;
   }
+  get_roster_service().expire_queries(now);
   if (!is_entry_unproposed_ && uncommitted_indexes_.size() < kUncommittedEntryCountMax) {
     build_entry(now);
   }
@@ -141,6 +142,8 @@ void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& 
   opening.set_session_id(request.session_id());
   opening.set_epoch(request.epoch());
   opening.set_is_teacher(request.is_teacher());
+  opening.set_link_id(request.link_id());
+  opening.set_name(request.name());
 }
 
 bool PartitionLeader::defer_watch(NodeId router_id, ArenaId arena_id) {
@@ -255,6 +258,18 @@ void PartitionLeader::on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord*
 
 void PartitionLeader::on_experiment_changed(const Result<pb::Experiment>& experiment) {
   arena_service_.finish_experiment_change(experiment);
+}
+
+void PartitionLeader::on_access_changed(ArenaId arena_id, const pb::AccessChange& change,
+                                        const Result<pb::AccessChangeResult>& result) {
+  if (result && !change.has_created_link()) {
+    // An arena without scheduled commands, sessions or watchers is dormant, and is dropped again.
+    LiveArena& live_arena = wake_arena(*context_.state.find_arena(arena_id));
+    if (!change.has_command()) {
+      live_arena.enforce_revocations();
+    }
+  }
+  arena_service_.finish_access_change(result);
 }
 
 void PartitionLeader::on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,

@@ -42,6 +42,7 @@ class PartitionLeader final : public StateObserver {
   [[nodiscard]] LiveArena* find_live_arena(ArenaId arena_id);
   [[nodiscard]] ArenaService& get_arena_service() { return arena_service_; }
   [[nodiscard]] ArenaArchiver& get_archiver() { return archiver_; }
+  [[nodiscard]] RosterService& get_roster_service() { return arena_service_.get_roster_service(); }
   [[nodiscard]] Term get_term() const { return context_.term; }
   /// The command rate is the mean since the previous call.
   [[nodiscard]] pb::PartitionLoad measure_load(Instant now);
@@ -51,6 +52,8 @@ class PartitionLeader final : public StateObserver {
   void on_arena_moved(ArenaId arena_id) override { archiver_.finish_change(arena_id); }
   void on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) override;
   void on_experiment_changed(const Result<pb::Experiment>& experiment) override;
+  void on_access_changed(ArenaId arena_id, const pb::AccessChange& change,
+                         const Result<pb::AccessChangeResult>& result) override;
   void on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                          const Result<ParticipantId>& participant_id) override;
   void on_replicas_changed(const pb::ArenaRecord& arena, const pb::ControlRecord& record,

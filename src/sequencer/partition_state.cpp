@@ -5,6 +5,7 @@
 #include "base/assert.hpp"
 #include "base/coverage.hpp"
 #include "base/random.hpp"
+#include "sequencer/access_records.hpp"
 #include "sequencer/experiment_records.hpp"
 #include "sequencer/history_chunk.hpp"
 #include "sequencer/session_records.hpp"
@@ -51,18 +52,6 @@ void change_replicas(pb::ArenaRecord& arena, const pb::ReplicaChange& change) {
   arena.set_is_awake(true);
 }
 
-pb::LoggedTick& get_scheduled_tick(pb::ArenaRecord& arena, uint64_t tick) {
-  auto& ticks = *arena.mutable_scheduled_ticks();
-  const auto position = std::partition_point(
-      ticks.begin(), ticks.end(), [&](const pb::LoggedTick& other) { return other.tick() < tick; });
-  const auto index = static_cast<int>(position - ticks.begin());
-  if (position == ticks.end() || position->tick() != tick) {
-    ticks.Add()->set_tick(tick);
-    std::rotate(ticks.pointer_begin() + index, ticks.pointer_end() - 1, ticks.pointer_end());
-  }
-  return ticks[index];
-}
-
 bool is_segment_due(const pb::ArenaRecord& arena) {
   const pb::ArenaProperties& properties = arena.properties();
   const auto hash_count = static_cast<uint64_t>(arena.tail().state_hashes_size());
@@ -74,6 +63,18 @@ bool is_segment_due(const pb::ArenaRecord& arena) {
 }
 
 }  // namespace
+
+pb::LoggedTick& get_scheduled_tick(pb::ArenaRecord& arena, uint64_t tick) {
+  auto& ticks = *arena.mutable_scheduled_ticks();
+  const auto position = std::partition_point(
+      ticks.begin(), ticks.end(), [&](const pb::LoggedTick& other) { return other.tick() < tick; });
+  const auto index = static_cast<int>(position - ticks.begin());
+  if (position == ticks.end() || position->tick() != tick) {
+    ticks.Add()->set_tick(tick);
+    std::rotate(ticks.pointer_begin() + index, ticks.pointer_end() - 1, ticks.pointer_end());
+  }
+  return ticks[index];
+}
 
 tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id) {
   return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
@@ -144,6 +145,13 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
         arena != nullptr ? apply_experiment_change(*arena, record) : make_lookup_error(arena_id);
     if (observer != nullptr) {
       observer->on_experiment_changed(experiment);
+    }
+  } else if (record.has_access_change()) {
+    const Result<pb::AccessChangeResult> result =
+        arena != nullptr ? change_access(*arena, record.access_change())
+                         : make_lookup_error(arena_id);
+    if (observer != nullptr) {
+      observer->on_access_changed(arena_id, record.access_change(), result);
     }
   } else if (record.has_session_opening()) {
     const Result<ParticipantId> participant_id =

@@ -35,6 +35,8 @@ class StateObserver {
   /// Follows the saving or deletion of an experiment. Also reports, as an error, an arena deletion
   /// that experiments prevented.
   virtual void on_experiment_changed(const Result<pb::Experiment>& experiment) = 0;
+  virtual void on_access_changed(ArenaId arena_id, const pb::AccessChange& change,
+                                 const Result<pb::AccessChangeResult>& result) = 0;
   virtual void on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                                  const Result<ParticipantId>& participant_id) = 0;
   /// Follows a `record` with a replica change, a hibernation or a suspension.
@@ -124,6 +126,9 @@ class PartitionState {
   pb::LoggedTick closing_tick_;
   EntryPrefetcher prefetcher_;
 };
+
+/// Returns the saved commands of the future `tick`, adding an empty list if there are none.
+pb::LoggedTick& get_scheduled_tick(pb::ArenaRecord& arena, uint64_t tick);
 
 [[nodiscard]] tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id);
 

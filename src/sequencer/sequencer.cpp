@@ -261,6 +261,11 @@ class Sequencer::Implementation final : private StateMachineProvider,
         arena->record_backlog(router_id, {backlog.released_tick()});
       }
     }
+    for (const pb::Presence& presence : request.presence_answers()) {
+      if (PartitionLeader* leader = find_leader(get_partition_id({presence.arena_id()}))) {
+        leader->get_roster_service().add_presence(router_id, presence);
+      }
+    }
     for (const pb::ParticipantLookup& lookup : request.participant_lookups()) {
       if (PartitionLeader* leader = find_leader(get_partition_id({lookup.arena_id()}))) {
         leader->answer_participant_lookup(router_id, lookup);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/coverage.hpp"
+#include "sequencer/access_records.hpp"
 #include "sequencer/history_chunk.hpp"
 
 namespace tickarena {
@@ -45,6 +46,10 @@ void add_session(pb::ParticipantRecord& participant, const pb::SessionOpening& o
 }  // namespace
 
 Result<ParticipantId> open_session(pb::ArenaRecord& arena, const pb::SessionOpening& opening) {
+  pb::CallerIdentity caller;
+  caller.set_subject(opening.subject());
+  caller.set_link_id(opening.link_id());
+  TICKARENA_RETURN_IF_ERROR(check_caller(arena, caller));
   int index = 0;
   while (index < arena.participants_size() &&
          arena.participants(index).subject() != opening.subject()) {
@@ -57,12 +62,17 @@ Result<ParticipantId> open_session(pb::ArenaRecord& arena, const pb::SessionOpen
       return make_error(ErrorCode::kLimitExceeded, "arena_id={} has the maximum of {} participants",
                         arena.arena_id(), count_max);
     }
+    TICKARENA_RETURN_IF_ERROR(check_link_capacity(arena, opening.link_id()));
+    count_link_participant(arena, opening.link_id());
     pb::ParticipantRecord& participant = *arena.add_participants();
+    participant.set_link_id(opening.link_id());
     participant.set_subject(opening.subject());
     participant.set_first_tick(get_committed_tick(arena).next().value);
   }
 
   pb::ParticipantRecord& participant = *arena.mutable_participants(index);
+  participant.set_name(opening.name());
+  participant.set_is_teacher(opening.is_teacher());
   auto& sessions = *participant.mutable_sessions();
   const auto session = std::find_if(sessions.begin(), sessions.end(), [&](const auto& candidate) {
     return candidate.session_id() == opening.session_id();

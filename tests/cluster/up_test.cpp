@@ -222,8 +222,21 @@ TEST_F(Up, TeacherCommandsReportTheirTickOrFailure) {
   EXPECT_GT(run_json_command(step_command).at("tick"), pause.at("tick"));
   run_json_command(add_directory({"arena", "resume", id}));
   expect_failure(run_command(step_command), "status=not_paused");
-  EXPECT_EQ(run_json_command(add_directory({"arena", "remove-student", id, "7"})).at("status"),
+  expect_failure(run_command(add_directory({"arena", "remove-student", id, "7"})),
+                 "participant_id=7");
+  EXPECT_EQ(run_json_command(add_directory({"arena", "permissions", id, "--body-quota", "5"}))
+                .at("status"),
             "applied");
+  EXPECT_EQ(
+      run_json_command(add_directory({"arena", "roster", id})).at("participants").at(0).at("role"),
+      "teacher");
+  run_json_command(add_directory({"arena", "revoke-link", id, "2"}));
+  EXPECT_EQ(run_json_command(add_directory({"arena", "list-links", id}))
+                .at("links")
+                .at(1)
+                .at("is_revoked"),
+            true);
+  EXPECT_EQ(run_json_command(add_directory({"revoke", "ada"})).at("subject"), "ada");
 }
 
 TEST_F(Up, TeacherTokenManagesOnlyItsOwnArenas) {

@@ -16,7 +16,8 @@ STATE_LIVE, STATE_STALE, STATE_PAUSED = 1, 2, 3
 ERROR_NAMES = (
     "none malformed too_large invalid_argument unauthenticated token_expired permission_denied "
     "not_found rate_limited tick_closed no_quorum overloaded unavailable limit_exceeded suspended "
-    "protocol_violation unsupported_version corrupt_data io_error timeout"
+    "protocol_violation unsupported_version corrupt_data io_error timeout conflict "
+    "token_revoked"
 ).split()
 RETRYABLE_ERRORS = {"rate_limited", "no_quorum", "overloaded", "unavailable", "io_error", "timeout"}
 TRANSPORT_ERRORS = (OSError, EOFError, asyncio.TimeoutError, websockets.WebSocketException)

@@ -90,11 +90,9 @@ TEST(ConfigFile, ErrorNamesKeyAndValue) {
   }
 }
 
-TEST(ConfigFile, NonLoopbackPeerAddressNeedsTrustedNetwork) {
-  std::string document = edit_document("127.0.0.1:7007", "192.0.2.7:7007");
-  EXPECT_THAT(get_error_message(document), HasSubstr("cluster.trusted_network"));
-  document.insert(document.find("controllers"), "trusted_network = true\n");
-  EXPECT_EQ(get_error_message(document), "accepted");
+TEST(ConfigFile, NonLoopbackPeerAddressNeedsMutualTls) {
+  EXPECT_THAT(get_error_message(edit_document("127.0.0.1:7007", "192.0.2.7:7007")),
+              HasSubstr("cluster.ca_file"));
 }
 
 TEST(ConfigFile, NonLoopbackPeerAddressIsAcceptedWithMutualTls) {

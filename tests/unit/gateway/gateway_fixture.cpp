@@ -117,6 +117,8 @@ pb::ArenaResponse ScriptedSequencer::serve_arena_request(const pb::ArenaRequest&
         *response.mutable_list()->add_arenas() = arena;
       }
     }
+  } else if (request.has_change_access()) {
+    response.mutable_access()->mutable_link()->set_link_id(1);
   } else if (request.has_deletion()) {
     arenas.erase(ArenaId{request.deletion().arena_id()});
   } else if (request.has_export_history()) {

@@ -220,7 +220,7 @@ TEST_F(HttpApiTest, CreationIsRepeatedAtANewLeaderWithTheSameKey) {
     sequencer.is_answering = true;
     sequencer.set_leadership(true);
   });
-  EXPECT_EQ(call_api(owner_token, "POST", "/v1/arenas", kCreateBody).status, 201);
+  EXPECT_EQ(call_api(admin_token, "POST", "/v1/arenas", kCreateBody).status, 201);
   ASSERT_EQ(sequencer.arena_requests.size(), 2);
   EXPECT_EQ(sequencer.arena_requests[0].SerializeAsString(),
             sequencer.arena_requests[1].SerializeAsString());
@@ -228,10 +228,10 @@ TEST_F(HttpApiTest, CreationIsRepeatedAtANewLeaderWithTheSameKey) {
 
 TEST_F(HttpApiTest, DistinguishesAnUnknownOutcomeFromNoQuorum) {
   sequencer.is_answering = false;
-  EXPECT_EQ(call_api(owner_token, "POST", "/v1/arenas", kCreateBody).get_error_code(), "timeout");
+  EXPECT_EQ(call_api(admin_token, "POST", "/v1/arenas", kCreateBody).get_error_code(), "timeout");
   sequencer.set_leadership(false);
   simulation.run_for(10ms);
-  EXPECT_EQ(call_api(owner_token, "POST", "/v1/arenas", kCreateBody).get_error_code(), "no_quorum");
+  EXPECT_EQ(call_api(admin_token, "POST", "/v1/arenas", kCreateBody).get_error_code(), "no_quorum");
   EXPECT_EQ(call_api(owner_token, "GET", "/v1/arenas").get_error_code(), "no_quorum");
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.hpp"
+#include "sequencer/history_reader.hpp"
 #include "sequencer/session_records.hpp"
 #include "sequencer_fixture.hpp"
 
@@ -167,6 +168,21 @@ TEST_F(Sessions, FloodOfOutcomeSearchesLeavesHistoryReadableForOthers) {
   simulation.run_for(10s);
   EXPECT_EQ(get_resolved_commands(open_session({.epoch = 400, .first_unresolved_sequence = 1})),
             get_acknowledged_commands(handle));
+}
+
+TEST_F(Sessions, OpenThatWouldListTooManyOutcomesIsRefused) {
+  start_cluster();
+  const auto& handle = open_session({});
+  uint64_t sequence = 1;
+  for (; sequence <= kSearchedOutcomeCountMax + 1; sequence += 60) {
+    submit_commands(handle, sequence, sequence + 59);
+  }
+  const auto& refused = open_session({.epoch = 2, .first_unresolved_sequence = 1});
+  ASSERT_TRUE(refused.closed);
+  EXPECT_EQ(static_cast<ErrorCode>(refused.closed->error_code()), ErrorCode::kLimitExceeded);
+  EXPECT_THAT(get_resolved_commands(
+                  open_session({.epoch = 3, .first_unresolved_sequence = sequence - 100})),
+              SizeIs(100));
 }
 
 TEST_F(Sessions, EvictedSessionIsClosedAndResolvedFromHistoryInEachLaterEpoch) {

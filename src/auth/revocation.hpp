@@ -1,0 +1,48 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string_view>
+
+#include "base/error.hpp"
+
+namespace tickarena {
+
+struct TokenClaims;
+
+/// What an open connection keeps of its token, to notice a later revocation. Subjects are hashed,
+/// so it needs no allocation; a collision could only revoke too much.
+struct Credential {
+  uint64_t subject_hash = 0;
+  uint64_t grantor_hash = 0;
+  uint64_t link_id = 0;
+  std::chrono::sys_seconds issued_at{};
+};
+
+[[nodiscard]] Credential make_credential(const TokenClaims& claims);
+
+/// The revocations of one arena or of the whole cluster.
+class RevocationSet {
+ public:
+  /// Revokes the tokens with `subject` as subject or grantor that were issued until `revoked_at`.
+  void revoke_subject(std::string_view subject,
+                      std::chrono::sys_seconds revoked_at = std::chrono::sys_seconds::max());
+  /// Revokes every link up to `last_link_id` other than `valid_link_ids`.
+  void restrict_links(uint64_t last_link_id, std::set<uint64_t> valid_link_ids);
+
+  /// Fails with kTokenRevoked.
+  [[nodiscard]] Result<void> check_credential(const Credential& credential) const;
+  /// Returns the earliest time from `wall_time` on at which a valid token of `subject` is issued.
+  [[nodiscard]] std::chrono::sys_seconds get_issue_time(std::string_view subject,
+                                                        std::chrono::sys_seconds wall_time) const;
+
+ private:
+  /// By subject hash.
+  std::map<uint64_t, std::chrono::sys_seconds> revocation_times_;
+  uint64_t last_link_id_ = 0;
+  std::set<uint64_t> valid_link_ids_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "cluster/cluster_client.hpp"
+
+namespace tickarena {
+
+/// Has the controller store cluster-wide revocations. A revocation goes with each of the node's
+/// reports until the cluster map, which holds committed state only, contains it.
+class SubjectRevoker final : private ClusterObserver, private Poller {
+ public:
+  using Callback = std::function<void(Result<void> result)>;
+
+  static constexpr Duration kTimeout = 5s;
+  /// Stored and pending revocations; a further one fails with kLimitExceeded.
+  static constexpr size_t kRevocationCountMax = 4'096;
+
+  SubjectRevoker(Environment& environment, ClusterClient& cluster);
+
+  /// Calls `callback` once. After kTimeout the outcome is unknown.
+  void revoke_subject(pb::SubjectRevocation revocation, Callback callback);
+
+ private:
+  struct Pending {
+    pb::SubjectRevocation revocation;
+    Callback callback;
+    Instant deadline;
+  };
+
+  void add_load(pb::NodeReport& report) override;
+  void on_map_changed() override;
+  Instant poll() override;
+
+  Environment& environment_;
+  const ClusterClient& cluster_;
+  std::deque<Pending> pending_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "base/error.hpp"
+#include "proto/partition.pb.h"
+
+/// The replicated share links, removals and teacher actions of an arena.
+namespace tickarena {
+
+/// A further link replaces an expired or revoked one, or is refused with kLimitExceeded.
+inline constexpr int kLinkCountMax = 1'000;
+/// As many as the world can block. A further removal is refused with kLimitExceeded.
+inline constexpr int kRemovedSubjectCountMax = 4'096;
+
+/// Applies a committed change. Its world commands are scheduled for the arena's next tick, so they
+/// are as durable as the change itself.
+Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
+                                             const pb::AccessChange& change);
+
+/// Fails with kTokenRevoked if the caller was removed or its link was revoked.
+[[nodiscard]] Result<void> check_caller(const pb::ArenaRecord& arena,
+                                        const pb::CallerIdentity& caller);
+/// Fails with kLimitExceeded if the link admits no further participant. Accepts `link_id` 0.
+[[nodiscard]] Result<void> check_link_capacity(const pb::ArenaRecord& arena, uint64_t link_id);
+/// Counts a new participant toward the limit of its link. Accepts `link_id` 0.
+void count_link_participant(pb::ArenaRecord& arena, uint64_t link_id);
+
+[[nodiscard]] pb::ArenaRevocations describe_revocations(const pb::ArenaRecord& arena);
+
+}  // namespace tickarena
