@@ -85,7 +85,6 @@ NodeConfig make_node_config(const InitOptions& options, NodeRole role, uint32_t 
 Result<void> validate_nodes(const std::vector<PlannedNode>& nodes) {
   std::set<std::string> addresses;
   for (const auto& [host, config] : nodes) {
-    TICKARENA_RETURN_IF_ERROR(validate_node_config(config));
     for (const std::string& address :
          {config.peer_address, config.client.listen_address,
           format_address(host, parse_host_and_port(config.metrics.listen_address)->port)}) {
@@ -95,6 +94,9 @@ Result<void> validate_nodes(const std::vector<PlannedNode>& nodes) {
                           address);
       }
     }
+  }
+  for (const PlannedNode& node : nodes) {
+    TICKARENA_RETURN_IF_ERROR(validate_node_config(node.config));
   }
   return {};
 }

@@ -152,9 +152,10 @@ class DeploymentTest(unittest.TestCase):
         return self.start_process("class", command)
 
     def wait_for_viewers(self, viewer_count: int = 66) -> None:
+        running_ids = [node_id for node_id in ROUTERS if self.processes[node_id].poll() is None]
         wait_until(
             f"{viewer_count} viewers",
-            lambda: sum(self.get_metric(node_id, "viewers") for node_id in ROUTERS) == viewer_count,
+            lambda: sum(self.get_metric(node, "viewers") for node in running_ids) == viewer_count,
         )
 
     def assert_class_passes(self, process: subprocess.Popen) -> None:

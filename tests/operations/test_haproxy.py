@@ -60,13 +60,23 @@ class HaproxyTest(DeploymentTest):
 
     def test_class_uses_one_port_through_router_and_gateway_failures(self) -> None:
         self.start_cluster()
-        clients = self.start_class(duration_s=8)
+        clients = self.start_class(duration_s=600)
         self.wait_for_proxied_viewers(66)
         counts = self.count_proxied_connections()
         router_id = max(ROUTERS, key=lambda node_id: counts[f"router-{node_id}"])
         gateway_id = max(GATEWAYS, key=lambda node_id: counts[f"gateway-{node_id}"])
         self.signal_nodes([router_id, gateway_id], signal.SIGKILL)
-        self.assert_class_passes(clients)
+        self.processes[router_id].wait()
+        self.wait_for_proxied_viewers(66)
+
+        def count_acknowledgements() -> float:
+            survivors = set(GATEWAYS) - {gateway_id}
+            return sum(self.get_metric(node, "commands_acknowledged_total") for node in survivors)
+
+        expected_count = count_acknowledgements() + 100
+        wait_until("acknowledgements", lambda: count_acknowledgements() > expected_count)
+        clients.kill()
+        self.assert_class_passes(self.start_class(duration_s=3))
 
     def test_full_router_redirects_through_proxy(self) -> None:
         self.start_node(201, prefix=["prlimit", "--nofile=200"])
