@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.hpp"
+#include "client/arena_client.hpp"
 #include "client/result_matcher.hpp"
 #include "session_harness.hpp"
 
@@ -271,6 +272,33 @@ TEST_F(ViewSessionTest, TriesEveryUrlQuicklyAndThenRequestsAJoinEveryFewSeconds)
   view.set_credentials("token", {"h"});
   advance_time({});
   EXPECT_EQ(connected_urls.back(), "h");
+}
+
+/// Returns the time from the loss of an established connection to the next attempt.
+Duration measure_reconnect_delay(const TestArena& arena, bool is_student, uint64_t seed) {
+  SessionHarness harness;
+  ViewObserver observer;
+  const std::vector<std::string> gateway_urls(is_student ? 1 : 0, "gateway");
+  ViewSession view(harness, make_client_options("token", gateway_urls, {"a", "b"}, seed).view,
+                   observer);
+  harness.session = &view;
+  harness.accept_connection();
+  harness.deliver_message(Snapshot{SnapshotReason::kJoin, std::nullopt, arena.snapshots[0]});
+  harness.now += 1min;
+  view.on_socket_closed(harness.now);
+  return view.poll(harness.now) - harness.now;
+}
+
+// coder/coder#24096: synchronized reconnects amplified an outage.
+TEST(Reconnect, StudentsReturnFirstAndSpectatorsAreSpreadOverASecond) {
+  const TestArena arena;
+  std::array<int, 10> spectator_counts{};
+  for (uint64_t seed = 0; seed < 900; ++seed) {
+    EXPECT_LE(measure_reconnect_delay(arena, true, seed), 20ms);
+    ++spectator_counts.at(measure_reconnect_delay(arena, false, seed) / 100ms);
+  }
+  EXPECT_EQ(spectator_counts[0], 0);
+  EXPECT_LT(std::ranges::max(spectator_counts), 140);
 }
 
 class ResultMatcherTest : public ::testing::Test {

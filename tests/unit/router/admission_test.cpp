@@ -99,7 +99,7 @@ TEST_F(Admission, ArenaWithoutViewersIsReleasedAndCanBeOpenedAgain) {
   EXPECT_TRUE(join_viewer().is_live());
 }
 
-// coder/coder#24096 and mattermost/mattermost-webapp#10960: mass reconnects loaded the backend.
+// mattermost/mattermost-webapp#10960: mass reconnects loaded the backend.
 TEST_F(Admission, SurgeOfJoinersCostsTheSimulatorsOneSnapshot) {
   start_router(kRouterA);
   std::vector<RecordingViewer*> viewers;
@@ -150,6 +150,7 @@ TEST_F(Resume, WorksFromTickZero) {
   EXPECT_THAT(join_viewer({.resume_from = get_header(Tick{0})}).snapshot_reasons, IsEmpty());
 }
 
+// centrifugal/centrifugo#165: a client could not detect an incomplete recovery.
 TEST_F(Resume, FromBeforeTheRingOrFromAnotherViewGetsAnExplicitSnapshot) {
   simulation_.run_for(7s);
   view::FrameHeader wrong_header = get_header(stream_.get_newest_tick());

@@ -13,7 +13,10 @@ using Viewers = std::vector<RecordingViewer*>;
 /// router can make about 165 writes per tick.
 class FanOutLoad : public RouterFixture {
  protected:
-  FanOutLoad() : RouterFixture(10, {.poll_latency = {2ms, 2ms}}) { start_router(kRouterA, {}, 1); }
+  explicit FanOutLoad(size_t body_count = 10)
+      : RouterFixture(body_count, {.poll_latency = {2ms, 2ms}}) {
+    start_router(kRouterA, {}, 1);
+  }
 
   Viewers connect_viewers(size_t count, Role role = Role::kSpectator) {
     Viewers viewers(count);
@@ -100,6 +103,28 @@ TEST_F(FanOutLoad, BeyondCapacitySpectatorsAreRefusedAndTheOthersStayLive) {
   simulation_.run_for(500ms);
   EXPECT_LE(take_lag_ticks_max(spectators), 10);
   EXPECT_EQ(take_lag_ticks_max(students), 0);
+}
+
+/// Frames are large enough to fill a socket within a few seconds.
+class FanOutLoadWithLargeFrames : public FanOutLoad {
+ protected:
+  FanOutLoadWithLargeFrames() : FanOutLoad(1'000) {}
+};
+
+// nats-io/nats-server#5394: a slow consumer took throughput from the others.
+TEST_F(FanOutLoadWithLargeFrames, StalledViewersTakeNoneOfTheCapacity) {
+  const Viewers readers = connect_viewers(60);
+  const Viewers stalled = connect_viewers(200);
+  warm_up({&readers, &stalled});
+  simulation_.run_for(500ms);
+  EXPECT_GT(take_lag_ticks_max(readers), 0);
+  for (RecordingViewer* viewer : stalled) {
+    viewer->set_reading(false);
+  }
+  simulation_.run_for(5s);
+  warm_up({&readers});
+  simulation_.run_for(1s);
+  EXPECT_EQ(take_lag_ticks_max(readers), 0);
 }
 
 }  // namespace

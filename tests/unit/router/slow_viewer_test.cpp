@@ -57,7 +57,7 @@ TEST_F(SlowViewer, RepeatedStallsSwitchToPeriodicSnapshotsAndLaterBack) {
   EXPECT_TRUE(wait_until_live(viewer, FanOut::kSlowViewerPeriod));
 }
 
-// nats-io/nats-server#2679 and #5394: a suspended subscriber delayed the others.
+// nats-io/nats-server#2679: a suspended subscriber delayed the others.
 TEST_F(SlowViewer, ViewerThatNeverReadsDelaysNobodyAndIsClosed) {
   RecordingViewer& stalled = join_viewer({.role = Role::kStudent});
   RecordingViewer& healthy = join_viewer();
