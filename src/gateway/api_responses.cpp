@@ -79,12 +79,15 @@ Json format_node(const pb::NodeEntry& node) {
           {"client_url", description.client_url()},
           {"is_alive", node.is_alive()},
           {"is_draining", node.is_draining()},
+          {"is_draining", node.is_draining()},
+          {"problem", load.problem()},
           {"is_degraded", load.is_degraded()},
           {"core_count", load.core_count()},
           {"busy_core_count", std::round(load.busy_core_count() * 1000.0) / 1000},
           {"viewer_count", load.viewer_count()},
           {"viewer_capacity", load.viewer_capacity()},
           {"replica_count", load.replica_count()},
+          {"hot_replica_count", load.hot_replica_count()},
           {"audiences", format_array(load.audiences(), format_audience)}};
 }
 

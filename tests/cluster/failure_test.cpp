@@ -174,6 +174,25 @@ TEST(Maintenance, DrainedNodesAreEmptyAndCanBeRemoved) {
   test.check_promises();
 }
 
+TEST(ProcessFailure, ArenaRunsAndClientsReconnectWithoutTheController) {
+  LoadedCluster test({.sequencer_count = 5});
+  const std::vector<NodeId> sequencer_ids = test.cluster->get_node_ids(NodeRole::kSequencer);
+  test.run_under_load({"drain", std::to_string(sequencer_ids[0].value)});
+  test.run_under_load({"drain", std::to_string(sequencer_ids[1].value)});
+  test.kill_nodes({sequencer_ids[0], sequencer_ids[1]});
+  test.students->run_until_acknowledged(kCommandCount);
+
+  std::vector<NodeId> node_ids = test.cluster->get_node_ids(NodeRole::kRouter);
+  std::ranges::copy(test.cluster->get_node_ids(NodeRole::kGateway), std::back_inserter(node_ids));
+  test.kill_nodes(node_ids);
+  test.students->run_until("stale views", [&] { return !test.students->is_any_view_live(); });
+  for (const NodeId node_id : node_ids) {
+    get_value(test.cluster->restart_node(node_id));
+  }
+  test.students->run_until("a live view", [&] { return test.students->is_any_view_live(); });
+  test.check_promises();
+}
+
 TEST(ProcessFailure, ForcedRecoveryContinuesFromTheOnlySurvivingDisk) {
   LoadedCluster test({.uses_peer_tls = true});
   const LocalNode& survivor = test.cluster->get_node(test.find_leader());
