@@ -54,10 +54,13 @@ def run_arena(
 
 
 def measure_memory(options: argparse.Namespace) -> None:
+    """The heap grows in steps of several MiB, so the second run has many viewers."""
+    added_count = 10_000 if options.tls else 28_000
     small, large = (
-        run_arena(options, 4, 12, spectators=count)["rss_mib"]["router"] for count in (1000, 11_000)
+        run_arena(options, 8, 12, spectators=count)["rss_mib"]["router"]
+        for count in (1000, 1000 + added_count)
     )
-    print(f"{(large - small) * 1024 / 10_000:.2f} KiB per viewer ({small} and {large} MiB)")
+    print(f"{(large - small) * 1024 / added_count:.2f} KiB per viewer ({small} and {large} MiB)")
 
 
 def measure_write(options: argparse.Namespace) -> None:
