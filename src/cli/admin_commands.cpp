@@ -4,6 +4,7 @@
 #include "cli/table.hpp"
 #include "config/text_file.hpp"
 #include "local_cluster/cluster_directory.hpp"
+#include "scene/json_node.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -28,6 +29,8 @@ Result<Json> load_scene(const CreateArenaOptions& options) {
     // Sent as a string, so that the gateway's errors name the lines of the file.
     const auto text = read_text_file(options.scene_file, limits::kSceneBytesMax);
     TICKARENA_RETURN_IF_ERROR(text);
+    // Text that is not UTF-8 could not be sent.
+    TICKARENA_RETURN_IF_ERROR(scene::parse_json(*text));
     return Json(*text);
   }
   Json scene = {{"kind", options.template_name}};

@@ -14,7 +14,8 @@ using Type = JsonNode::Type;
 constexpr double kFixedMagnitudeMax = 2000;
 constexpr double kForceMagnitudeMax = 32'000;
 
-/// Shortens a string of the document for a message, at a character boundary.
+}  // namespace
+
 std::string_view truncate_text(std::string_view text) {
   size_t size = std::min<size_t>(text.size(), 40);
   while (size < text.size() && (text[size] & 0xC0) == 0x80) {
@@ -22,8 +23,6 @@ std::string_view truncate_text(std::string_view text) {
   }
   return text.substr(0, size);
 }
-
-}  // namespace
 
 void FieldReader::fail(std::string_view message) const {
   if (!error_) {

@@ -12,6 +12,9 @@
 
 namespace tickarena::scene {
 
+/// Shortens a string of the document for a message, at a character boundary.
+[[nodiscard]] std::string_view truncate_text(std::string_view text);
+
 /// Reads typed values from one field of a scene document. The first failure is stored, with the
 /// field's line and path, and later reads return defaults; so a caller checks once, at the end.
 ///

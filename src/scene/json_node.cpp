@@ -91,6 +91,11 @@ class TreeBuilder final : public nlohmann::json_sax<Json> {
     error_ =
         fmt::format("invalid JSON: {}",
                     text.substr(cause != std::string_view::npos ? cause + 3 : text.find(' ') + 1));
+    if (error_.ends_with("invalid literal")) {
+      error_ += "; JSON has no comments, NaN, single quotes or unquoted text";
+    } else if (error_.ends_with("ill-formed UTF-8 byte")) {
+      error_ += "; save the document as UTF-8";
+    }
     return false;
   }
 
@@ -141,7 +146,8 @@ class TreeBuilder final : public nlohmann::json_sax<Json> {
 }  // namespace
 
 Result<JsonNode> parse_json(std::string_view document) {
-  if (document.starts_with("\xFF\xFE") || document.starts_with("\xFE\xFF")) {
+  if (document.starts_with("\xFF\xFE") || document.starts_with("\xFE\xFF") ||
+      document.substr(0, 2).find('\0') != std::string_view::npos) {
     return make_error(ErrorCode::kMalformed, "line 1: the document is UTF-16; save it as UTF-8");
   }
   return TreeBuilder().parse_document(document);

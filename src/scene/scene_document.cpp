@@ -178,7 +178,7 @@ physics::JointDefinition read_joint(const FieldReader& field, const BodyNames& n
     if (const auto entry = names.find(member.read_string()); entry != names.end()) {
       *body_id = entry->second;
     } else {
-      member.fail("no body has this name");
+      member.fail(fmt::format("no body has the name \"{}\"", truncate_text(member.read_string())));
     }
   }
   joint.anchor_a = field.get_member("anchor_a").read_vector();

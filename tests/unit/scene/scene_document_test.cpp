@@ -71,6 +71,9 @@ TEST(SceneDocument, FilesSavedOnWindowsWork) {
               compile_scene(R"({"kind": "maze"})").value());
   EXPECT_THAT(get_error("\xEF\xBB\xBF{\r\n\"rovers\": -1\r\n}"), StartsWith("line 2: rovers: -1"));
   EXPECT_THAT(get_error("\xFF\xFE{"), HasSubstr("UTF-16"));
+  EXPECT_THAT(get_error(std::string("{\0}\0", 4)), HasSubstr("UTF-16"));
+  EXPECT_THAT(get_error("{\"kind\": \"Tr\xE4nke\"}"), HasSubstr("save the document as UTF-8"));
+  EXPECT_THAT(get_error("// Lesson 1\n{}"), HasSubstr("JSON has no comments"));
 }
 
 TEST(SceneDocument, ErrorsNameLineAndField) {
@@ -99,7 +102,7 @@ TEST(SceneDocument, ErrorsNameLineAndField) {
       {R"({"bodies": [{"name": "a", "radius": 1}, {"name": "a", "radius": 1}]})",
        "line 1: bodies[1].name: an earlier body"},
       {R"({"joints": [{"type": "weld", "body_a": "x", "body_b": "y"}]})",
-       "line 1: joints[0].body_a: no body has this name"},
+       "line 1: joints[0].body_a: no body has the name \"x\""},
       {R"({"bodies": [{"name": "a", "type": "static", "radius": 1},
                       {"name": "b", "type": "static", "radius": 1}],
            "joints": [{"type": "weld", "body_a": "a", "body_b": "b"}]})",
