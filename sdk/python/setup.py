@@ -25,4 +25,6 @@ class BuildNativeLibrary(build_ext):
 setup(
     ext_modules=[Extension("tickarena._library", sources=[], py_limited_api=True)],
     cmdclass={"build_ext": BuildNativeLibrary},
+    # The library uses no Python API, so one wheel serves every later version.
+    options={"bdist_wheel": {"py_limited_api": "cp311"}},
 )
