@@ -36,16 +36,59 @@ export async function createProfile(test, browser, options = {}) {
       return route.abort();
     },
   );
+  context.on("dialog", (dialog) => dialog.accept(dialog.defaultValue()));
   test.after(async () => {
     await context.close();
     assert.deepEqual(problems, []);
   });
   return async (link) => {
     const page = await context.newPage();
-    page.on("dialog", (dialog) => dialog.accept());
     await page.goto(link);
     return page;
   };
+}
+
+/** Opens each link in one new profile, and returns the pages once they are live. */
+export async function joinInBrowser(test, browser, links, options) {
+  const openPage = await createProfile(test, browser, options);
+  const pages = [];
+  for (const link of links) {
+    pages.push(await openPage(`${link}&name=Window${pages.length + 1}`));
+    await waitForStatus(pages.at(-1), "Live");
+  }
+  return pages;
+}
+
+export async function enterName(page, name) {
+  await page.getByLabel("Your name").fill(name);
+  await clickButton(page, "Join");
+  await waitForStatus(page, "Live");
+  return page;
+}
+
+export function clickButton(scope, name) {
+  return scope.getByRole("button", { name, exact: true }).click();
+}
+
+/** Returns the path of the file that a button of `scope` downloads. */
+export async function downloadWithButton(page, name, scope = page) {
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(scope, name)]);
+  return download.path();
+}
+
+/** Returns the link that a button copies. */
+export async function copyWithButton(page, name) {
+  await page.evaluate(() => {
+    window.copiedText = new Promise((resolve) => (navigator.clipboard.writeText = resolve));
+  });
+  await clickButton(page, name);
+  return page.evaluate(() => window.copiedText);
+}
+
+/** Returns the page that a button of `scope` opens in a new tab. */
+export async function openWithButton(page, name, scope = page) {
+  const [tab] = await Promise.all([page.context().waitForEvent("page"), clickButton(scope, name)]);
+  return tab;
 }
 
 export function waitForStatus(page, pattern) {

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { joinArena } from "tickarena";
+import { formatCsv, joinArena, loadReplay } from "tickarena";
 import { getRepositoryPath, startCluster, TIMEOUT_MS, waitUntil } from "./cluster.js";
 import { installPythonSdk, runPython } from "./python.js";
 
@@ -11,11 +13,14 @@ before(async () => {
 });
 after(() => cluster.stop());
 
-const runExample = (name, link) =>
-  runPython([getRepositoryPath(`sdk/python/examples/${name}.py`), link]);
+const runExample = (name, ...parameters) =>
+  runPython([getRepositoryPath(`sdk/python/examples/${name}.py`), ...parameters]);
 
 test("the Python SDK passes its own tests", async () => {
-  const TICKARENA_LINKS = JSON.stringify(await cluster.createArena({ kind: "empty" }));
+  const TICKARENA_LINKS = JSON.stringify({
+    ...(await cluster.createArena({ kind: "empty" })),
+    dashboard: cluster.links.dashboard,
+  });
   const parameters = ["-m", "unittest", "discover", "-s", getRepositoryPath("sdk/python/tests")];
   const { stderr } = await runPython(parameters, { TICKARENA_LINKS });
   assert.match(stderr, /Ran [1-9]\d* tests.*\n\nOK/);
@@ -25,6 +30,27 @@ test("Python example avoid_walls", async () => {
   const links = await cluster.createArena({ kind: "maze" });
   const { stdout, stderr } = await runExample("avoid_walls", links.student);
   assert.deepEqual([stdout.slice(0, 8), stderr], ["Drove 10", ""]);
+});
+
+test("Python examples build_bridge and plot_experiment, with the values of TypeScript", async () => {
+  const links = await cluster.createArena({ kind: "pendulums" });
+  assert.match((await runExample("build_bridge", links.teacher)).stdout, /^Built a bridge/);
+  await waitUntil(async () => (await cluster.api.getArena(links.id)).verifiedTick >= 30);
+  await cluster.api.saveExperiment(links.id, "Мост", { firstTick: 11, lastTick: 30 });
+  const outputFile = join(cluster.directory, "plot.png");
+  const { stdout } = await runExample("plot_experiment", links.student, "Мост", outputFile);
+  const [, bodyId] = /^Plotted 21 ticks of body (\d+)/.exec(stdout);
+  assert.equal((await readFile(outputFile, "latin1")).slice(1, 4), "PNG");
+
+  const replay = await loadReplay(links.spectator, { experiment: "Мост" });
+  const parseCsv = (text) =>
+    text
+      .split("\r\n")
+      .map((line, index) => (index ? line.split(",").map((cell) => +cell + 0) : line));
+  assert.deepEqual(
+    parseCsv(await readFile(join(cluster.directory, "plot.csv"), "utf8")),
+    parseCsv(formatCsv(await replay.measure([Number(bodyId)]))),
+  );
 });
 
 test("Python example drive_to_point arrives although every server is killed", async (t) => {

@@ -176,7 +176,39 @@ test("a replay names the first tick whose logged hash differs", async (t) => {
     return new Response(page);
   });
   const replay = await loadCurrentReplay(links.teacher, arena);
-  await assert.rejects(replay.verify(), { message: new RegExp(`at tick ${tick}$`) });
+  const expected = { code: "corrupt_data", message: new RegExp(`at tick ${tick}$`) };
+  await assert.rejects(replay.verify(), expected);
+  await assert.rejects(replay.measure([1]), expected);
+  assert.throws(() => replay.seek(tick), expected);
+});
+
+test("an experiment replays from its checkpoint, exports, imports and forks", async (t) => {
+  const { api } = cluster;
+  const links = await cluster.createArena({ kind: "pile", bodies: 40 });
+  const arena = await join(t, links.student);
+  const { tick, stateHash } = await arena.waitForTick(20);
+  await waitUntil(async () => (await api.getArena(links.id)).verifiedTick >= tick + 10);
+  const range = { firstTick: tick - 5, lastTick: tick + 10 };
+  const { id } = await api.saveExperiment(links.id, "Trial", range);
+  const imported = await api.importExperiment(await api.exportExperiment(links.id, id));
+
+  let expectedBodies;
+  for (const link of [
+    `${links.spectator}&experiment=${id}`,
+    `${cluster.links.dashboard}&arena=${imported.arenaId}&experiment=${imported.id}`,
+  ]) {
+    const replay = await loadReplay(link);
+    assert.deepEqual([replay.firstTick, replay.lastTick], [tick - 6, tick + 10]);
+    await replay.verify();
+    replay.seek(tick);
+    assert.equal(replay.stateHash, stateHash);
+    expectedBodies = replay.getBodies();
+  }
+  const fork = await api.forkArena(links.id, { experimentId: id, tick, name: "Fork" });
+  const forkReplay = await loadReplay(`${cluster.links.dashboard}&arena=${fork.id}`);
+  const getPoses = (bodies) => bodies.map(({ id, x, y, angle }) => [id, x, y, angle]);
+  assert.deepEqual(getPoses(forkReplay.getBodies()), getPoses(expectedBodies));
+  await assert.rejects(loadReplay(links.student, { experiment: "Other" }), { code: "not_found" });
 });
 
 for (const [name, kind, pattern] of [

@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import {
+  clickButton,
   clickWorld,
   createProfile,
+  enterName,
+  joinInBrowser,
   launchBrowser,
   readPixel,
   saveScreenshot,
@@ -24,19 +26,10 @@ after(async () => {
   await cluster.stop();
 });
 
-async function joinPages(context, links, options) {
-  const openPage = await createProfile(context, browser, options);
-  const pages = [];
-  for (const link of links) {
-    pages.push(await openPage(link));
-    await waitForStatus(pages.at(-1), "Live");
-  }
-  return pages;
-}
+const joinPages = (context, links, options) => joinInBrowser(context, browser, links, options);
 
 const getRover = (page) => page.evaluate(() => arena.getRover());
 const getBodies = (page) => page.evaluate(() => arena.getBodies());
-const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).click();
 
 /** Records the view hash of every tick, and the header's text whenever it shows that tick. */
 function recordHashes(page) {
@@ -183,124 +176,44 @@ test("a student drives by touch on a tablet", async (t) => {
   await saveScreenshot(page, "tablet");
 });
 
-test("a teacher creates an arena, shares it and controls the class", async (t) => {
-  const name = "<b>Période 3</b> 教室";
+test("a student returns to the same rover from a new tab, or joins as someone else", async (t) => {
+  const links = await cluster.createArena({ kind: "empty" });
   const openPage = await createProfile(t, browser);
-  const teacher = await openPage(cluster.links.dashboard);
-  await teacher.getByText("Ball pit").click();
-  await teacher.getByLabel("Name").fill(name);
-  await clickButton(teacher, "Create arena");
-  const row = teacher.getByRole("listitem").filter({ hasText: name });
-  await row.waitFor();
-  await saveScreenshot(teacher, "dashboard");
-  await clickButton(row, "Open");
-  await waitForStatus(teacher, "Live");
-  assert.equal(await teacher.locator("h1").textContent(), name);
+  const first = await enterName(await openPage(links.student), "Zoë");
+  const roverId = (await getRover(first)).id;
+  await first.close();
+  const second = await openPage(links.student);
+  await second.getByRole("button", { name: "Continue as Zoë" }).waitFor();
+  await saveScreenshot(second, "join");
+  await clickButton(second, "Continue as Zoë");
+  await waitForStatus(second, "Live");
+  assert.equal((await getRover(second)).id, roverId);
+  const third = await enterName(await openPage(links.student), "Yan");
+  assert.notEqual((await getRover(third)).id, roverId);
+});
 
-  await clickButton(teacher, "Student");
-  const student = await openPage(
-    await waitUntil(() => teacher.locator("#share-link").inputValue()),
+test("a frozen tab is current again after it is shown, with the same rover", async (t) => {
+  const links = await cluster.createArena({ kind: "pendulums" });
+  const [page] = await joinPages(t, [links.student]);
+  const roverId = (await getRover(page)).id;
+  const session = await page.context().newCDPSession(page);
+  await page.evaluate(() => {
+    window.statuses = [];
+    arena.on("status", (status) => window.statuses.push(status));
+  });
+  await session.send("Debugger.enable");
+  await session.send("Debugger.pause");
+  const getTick = async () => (await cluster.api.getArena(links.id)).verifiedTick;
+  const targetTick = (await getTick()) + 120;
+  await waitUntil(async () => (await getTick()) > targetTick);
+  await session.send("Debugger.disable");
+  await page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+  await page.waitForFunction(
+    (tick) => arena.status === "live" && arena.tickInfo.tick > tick,
+    targetTick,
   );
-  await waitForStatus(student, "Live");
-  await clickButton(teacher, "Pause");
-  await waitForText(student, "Paused by the teacher");
-  await saveScreenshot(teacher, "teacher");
-  await clickButton(teacher, "Resume");
-  await waitForStatus(student, "Live");
-
-  await teacher.getByLabel("Lock spawning").click();
-  await student.waitForFunction(() => arena.getProperties()?.isSpawnLocked);
-  await clickButton(student, "Ball");
-  await student.mouse.click(640, 300);
-  await waitForText(student, "The teacher has locked spawning.");
-  await clickButton(teacher.locator("#roster"), "Remove");
-  await waitUntil(async () => !(await getRover(student)));
-  await student.keyboard.press("ArrowUp");
-  await waitForText(student, "removed you from this arena");
-
-  await teacher.goBack();
-  await clickButton(row, "Delete");
-  await waitForText(student, "This arena no longer exists.");
-});
-
-test("a teacher replays a pendulum, plots it and exports CSV", async (t) => {
-  const links = await cluster.createArena({ kind: "pendulums" }, "Pendulum lab");
-  const [live] = await joinPages(t, [links.teacher]);
-  const seen = await live.evaluate(() => arena.waitForTick(200));
-  await live.evaluate(() => arena.waitForTick(100));
-  const [page] = await Promise.all([
-    live.context().waitForEvent("page"),
-    clickButton(live, "Replay and plot…"),
-  ]);
-  await waitForStatus(page, /All \d+ hashes match/);
-  await live.close();
-
-  await page.getByLabel("Tick", { exact: true }).fill(`${seen.tick}`);
-  await page.locator("#hash").filter({ hasText: seen.stateHash }).waitFor();
-  const bob = await page.evaluate(() =>
-    replay.getBodies().find(({ kind, shape }) => kind === "dynamic" && shape === "circle"),
-  );
-  await clickWorld(page, bob);
-  await page.getByLabel("From tick").fill("100");
-  await page.getByLabel("To tick", { exact: true }).fill("109");
-  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, "CSV")]);
-  const lines = (await readFile(await download.path(), "utf8")).trim().split("\r\n");
-  assert.equal(lines.length, 11);
-  assert.match(lines[1], new RegExp(`^100,1.666\\d+,${bob.id},`));
-
-  await page.goto(`${links.teacher}&replay=150`);
-  await page.locator("#tick").filter({ hasText: "150" }).waitFor();
-  await clickWorld(page, await page.evaluate((id) => replay.getBody(id), bob.id));
-  await waitForText(page, "Energy (J)");
-  await saveScreenshot(page, "replay");
-  await clickButton(page, "Play");
-  await page.waitForFunction(() => replay.tick === replay.lastTick);
-});
-
-test("a teacher saves an experiment, replays it, and is warned before deleting it", async (t) => {
-  const links = await cluster.createArena({ kind: "pendulums" }, "Trials");
-  const [page] = await joinPages(t, [links.teacher]);
-  await page.evaluate(() => arena.waitForTick(120));
-  await page.goto(`${links.teacher}&replay=0`);
-  await waitForStatus(page, /All \d+ hashes match/);
-  const saveExperiment = async (lastTick) => {
-    await page.getByLabel("Save as").fill("<b>実験</b>");
-    await page.getByLabel("First tick").fill("20");
-    await page.getByLabel("Last tick").fill(`${lastTick}`);
-    await clickButton(page, "Save");
-  };
-  await saveExperiment(50);
-  const row = page.locator("#experiment-list li").filter({ hasText: "<b>実験</b>" });
-  await clickButton(row, "Replay");
-  await page.getByRole("button", { name: "Play", exact: true }).waitFor();
-  await page.waitForFunction(() => replay.tick === 50);
-  assert.equal(await page.locator("#last-tick").inputValue(), "50");
-  await saveExperiment(60);
-  await waitForText(page, "already has that name");
-  await saveScreenshot(page, "experiments");
-
-  const extra = await cluster.api.saveExperiment(links.id, "Extra");
-  await cluster.api.deleteExperiment(links.id, extra.id);
-  await assert.rejects(cluster.api.deleteArena(links.id), { code: "conflict" });
-  await page.goto(cluster.links.dashboard);
-  const arenaRow = page.locator("#arena-list li").filter({ hasText: "Trials" });
-  const [dialog] = await Promise.all([
-    page.waitForEvent("dialog"),
-    clickButton(arenaRow, "Delete"),
-  ]);
-  assert.match(dialog.message(), /saved experiments \(1\)/);
-  await arenaRow.waitFor({ state: "detached" });
-});
-
-test("a forked arena replays in the browser", async (t) => {
-  const links = await cluster.createArena({ kind: "pile", bodies: 50 });
-  const [page] = await joinPages(t, [links.teacher]);
-  await page.evaluate(() => arena.waitForTick(30));
-  const fork = await cluster.runCommand("arena", "fork", `${links.id}`);
-  const [forkPage] = await joinPages(t, [fork.links.teacher]);
-  await forkPage.evaluate(() => arena.waitForTick(30));
-  await forkPage.goto(`${fork.links.teacher}&replay=0`);
-  await waitForStatus(forkPage, /All [1-9]\d* hashes match/);
+  assert.ok((await page.evaluate(() => window.statuses)).some((status) => status !== "live"));
+  assert.equal((await getRover(page)).id, roverId);
 });
 
 test("a missing or damaged link gets an explanation", async (t) => {

@@ -1,32 +1,51 @@
-import { type Arena, type Endpoint, joinArena } from "tickarena";
+import { Api, type Arena } from "tickarena";
 import { CameraControls } from "./camera_controls";
 import { getElement, showHeading, showPage } from "./dom";
+import { ExperimentPanel } from "./experiment_panel";
+import { joinWithStoredIdentity } from "./join_page";
+import { makeRecentReplayLink, type PageLink } from "./links";
 import { PointerTools } from "./pointer_tools";
 import { Playback } from "./render/playback";
 import { Renderer } from "./render/renderer";
+import { RosterPanel } from "./roster_panel";
+import { startSharePanel } from "./share_panel";
+import { showSidePanel } from "./side_panel";
 import { startStatusBar } from "./status_bar";
 import { startSteering } from "./steering";
-import { startTeacherPanel } from "./teacher_panel";
+import { startWorldPanel } from "./world_panel";
 
-const JOIN_TIMEOUT_MS = 60_000;
-
-/** The identity is kept per tab: a reload has the same rover, and another window gets its own. */
-async function joinWithStoredIdentity({ token }: Endpoint): Promise<Arena> {
-  const key = `identity:${token}`;
-  const identityToken = sessionStorage.getItem(key) ?? undefined;
-  const arena = await joinArena(location.href, { identityToken, timeoutMs: JOIN_TIMEOUT_MS });
-  sessionStorage.setItem(key, arena.identityToken);
-  return arena;
+function openInNewTab(url: string): void {
+  open(url, "_blank", "noopener");
 }
 
-export async function openArenaPage(endpoint: Endpoint): Promise<void> {
-  const stage = getElement("stage");
-  const renderer = await Renderer.create(stage);
-  const arena = await joinWithStoredIdentity(endpoint);
+/** Returns the roster if the participant is a teacher. */
+function startPanels(link: PageLink, arena: Arena, camera: CameraControls) {
+  const experiments = new ExperimentPanel(link, arena.id, openInNewTab);
+  if (arena.role !== "teacher") {
+    showSidePanel("Experiments", ["experiment-section"], false);
+    return undefined;
+  }
+  const sectionIds = ["world-section", "share-section", "roster-section", "experiment-section"];
+  showSidePanel("Controls", sectionIds, true);
+  const api = new Api(link);
+  startWorldPanel(arena);
+  startSharePanel(api, arena.id);
+  experiments.addRecorder(arena);
+  getElement("open-replay").hidden = false;
+  getElement("open-replay").onclick = () =>
+    openInNewTab(makeRecentReplayLink(link.token, arena.id, arena.tickInfo.tick));
+  return new RosterPanel(api, arena, camera);
+}
+
+export async function openArenaPage(link: PageLink, arenaId: number): Promise<void> {
+  const [arena, renderer] = await Promise.all([
+    joinWithStoredIdentity(link, arenaId),
+    Renderer.create(getElement("stage")),
+  ]);
   // For the browser's console and for tests.
   Object.assign(window, { arena, camera: renderer.camera });
 
-  showHeading(arena.name, arena.role);
+  showHeading(arena.name, arena.participantName || arena.role);
   showPage("arena-page");
   startStatusBar(arena);
   const cameraControls = new CameraControls(renderer, arena);
@@ -37,9 +56,7 @@ export async function openArenaPage(endpoint: Endpoint): Promise<void> {
     cameraControls.setGestureHandler(tools);
     startSteering(arena);
   }
-  if (arena.role === "teacher") {
-    startTeacherPanel(arena, cameraControls);
-  }
+  const roster = startPanels(link, arena, cameraControls);
 
   const playback = new Playback();
   const addTick = () => playback.addTick(arena.tickInfo.tick, arena.getBodyTable());
@@ -56,6 +73,7 @@ export async function openArenaPage(endpoint: Endpoint): Promise<void> {
     cameraControls.update(table);
     renderer.draw(arena, table, {
       participantId: arena.participantId,
+      names: roster?.names,
       ...tools?.getHighlight(),
     });
   };

@@ -1,7 +1,15 @@
-import type { Api, ArenaSummary } from "tickarena";
-import { createElement, getElement, showHeading, showPage } from "./dom";
-import { makeReplayLink, shareLink } from "./links";
-import { reportError } from "./messages";
+import { Api, type ArenaSummary } from "tickarena";
+import {
+  createButton,
+  createRow,
+  formatCount,
+  formatDate,
+  setSubmitAction,
+  showRows,
+} from "./controls";
+import { createElement, getElement, setText, showHeading, showPage, showToast } from "./dom";
+import { copyLink, getShareToken, makeLink, makeRecentReplayLink, type PageLink } from "./links";
+import { describeError } from "./messages";
 
 const TEMPLATES = [
   { kind: "demo", name: "Playground", summary: "Crates, balls and chains to push around" },
@@ -14,82 +22,112 @@ const TEMPLATES = [
   { kind: "empty", name: "Empty", summary: "A bare floor to build on" },
 ];
 
-/** The page of a teacher account or an admin: creates, opens, shares and deletes arenas. */
-export async function openDashboardPage(api: Api): Promise<void> {
+const STATE_LABELS: Record<ArenaSummary["state"], string> = {
+  starting: "Starting",
+  live: "Running",
+  overloaded: "Overloaded",
+  hibernated: "Idle",
+  suspended: "Stopped after a fault",
+  imported: "Imported experiment",
+};
+
+/** The page of a teacher account or an admin: creates, imports, opens and deletes arenas. */
+export async function openDashboardPage(link: PageLink): Promise<void> {
+  const api = new Api(link);
   await refreshArenaList(api);
+  const sceneInput = getElement<HTMLInputElement>("scene-file");
   getElement("templates").append(
     ...TEMPLATES.map(({ kind, name, summary }, index) =>
       createElement(
         "label",
-        {},
+        { onclick: () => (sceneInput.value = "") },
         createElement("input", { type: "radio", name: "kind", value: kind, checked: index === 0 }),
+        createElement("img", { src: `/templates.svg#${kind}`, alt: "" }),
         createElement("b", {}, name),
         createElement("small", {}, summary),
       ),
     ),
   );
-  const form = getElement<HTMLFormElement>("create-form");
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    form.inert = true;
-    createArena(api, form)
-      .catch(reportError)
-      .finally(() => (form.inert = false));
-  };
+  setSubmitAction("create-form", () => showErrorIn("create-error", () => createArena(api)));
+  const importInput = getElement<HTMLInputElement>("import-file");
+  importInput.onchange = () =>
+    showErrorIn("import-error", () => importExperiment(api, importInput));
   showHeading("Arenas", "dashboard");
   showPage("dashboard-page");
 }
 
-async function createArena(api: Api, form: HTMLFormElement): Promise<void> {
-  const nameInput = getElement<HTMLInputElement>("arena-name");
-  const file = getElement<HTMLInputElement>("scene-file").files?.[0];
-  const scene = file ? await file.text() : { kind: new FormData(form).get("kind") };
-  await api.createArena(nameInput.value, scene);
-  nameInput.value = "";
+/** An error about a file stays on the page, because the user needs it while editing that file. */
+async function showErrorIn(elementId: string, action: () => Promise<void>): Promise<void> {
+  setText(elementId, "");
+  await action().catch((error: unknown) => setText(elementId, describeError(error)));
+}
+
+async function readSceneFile(file: File): Promise<string> {
+  const bytes = await file.arrayBuffer();
+  try {
+    return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+  } catch {
+    throw new Error(`${file.name} is not UTF-8 text. Save it with the encoding UTF-8.`);
+  }
+}
+
+async function createArena(api: Api): Promise<void> {
+  const form = getElement<HTMLFormElement>("create-form");
+  const sceneInput = getElement<HTMLInputElement>("scene-file");
+  const file = sceneInput.files?.[0];
+  const scene = file ? await readSceneFile(file) : { kind: new FormData(form).get("kind") };
+  await api.createArena(getElement<HTMLInputElement>("arena-name").value, scene);
+  form.reset();
+  await refreshArenaList(api);
+}
+
+async function importExperiment(api: Api, input: HTMLInputElement): Promise<void> {
+  const file = input.files?.[0];
+  if (!file) {
+    return;
+  }
+  showToast(`Importing ${file.name}…`);
+  input.disabled = true;
+  await api
+    .importExperiment(file)
+    .finally(() => Object.assign(input, { disabled: false, value: "" }));
   await refreshArenaList(api);
 }
 
 async function refreshArenaList(api: Api): Promise<void> {
   const arenas = await api.listArenas();
-  arenas.sort((first, second) => second.createdAt - first.createdAt);
-  getElement("arena-list").replaceChildren(...arenas.map((arena) => createArenaRow(api, arena)));
+  arenas.sort((first, second) => second.createdAt - first.createdAt || second.id - first.id);
+  showRows("arena-list", arenas, (arena) => createArenaRow(api, arena));
 }
 
-function createArenaRow(api: Api, arena: ArenaSummary): HTMLElement {
-  const createButton = (text: string, className: string, action: () => Promise<void>) =>
-    createElement("button", { className, onclick: () => action().catch(reportError) }, text);
-  const created = new Date(arena.createdAt * 1000).toLocaleDateString();
-  return createElement(
-    "li",
-    {},
-    createElement(
-      "span",
-      { className: "name" },
-      createElement("b", {}, arena.name),
-      createElement("small", {}, `Created ${created} · ${arena.state} · tick ${arena.tick}`),
-    ),
-    createButton("Open", "primary", async () => {
-      location.hash = `token=${(await api.createLink(arena.id, "teacher")).token}`;
-    }),
-    createButton("Replay", "", async () => {
-      const { token } = await api.createLink(arena.id, "teacher");
-      location.assign(makeReplayLink({ ...api.endpoint, token }, 0));
-    }),
-    createButton("Student link", "", async () => {
-      await shareLink((await api.createLink(arena.id, "student")).url, "student link");
-    }),
-    createButton("Delete", "danger", async () => {
-      const experimentCount = (await api.listExperiments(arena.id)).length;
-      const deleteExperiments = experimentCount > 0;
-      const warning = deleteExperiments
-        ? ` Its saved experiments (${experimentCount}) are deleted too.`
-        : "";
-      if (
-        confirm(`Delete “${arena.name}” and its whole history?${warning} This cannot be undone.`)
-      ) {
-        await api.deleteArena(arena.id, { deleteExperiments });
-        await refreshArenaList(api);
-      }
-    }),
-  );
+function createArenaRow(api: Api, { id, name, state, createdAt }: ArenaSummary): HTMLElement {
+  const { token } = api.endpoint;
+  const openImport = async () => {
+    const experiment = (await api.listExperiments(id)).at(0)?.id;
+    location.assign(makeLink(token, { arena: id, experiment, replay: 0 }));
+  };
+  const openReplay = async () =>
+    location.assign(makeRecentReplayLink(token, id, (await api.getArena(id)).tick));
+  const copyStudentLink = async () =>
+    copyLink(makeLink(await getShareToken(api, id, "student")), "student link");
+  const deleteArena = async () => {
+    const { experimentCount } = await api.getArena(id);
+    const deleteExperiments = experimentCount > 0;
+    const experiments = ` and ${formatCount(experimentCount, "saved experiment")}`;
+    const data = `its whole history${deleteExperiments ? experiments : ""}`;
+    if (confirm(`Delete “${name}” with ${data}? This cannot be undone.`)) {
+      await api.deleteArena(id, { deleteExperiments });
+      await refreshArenaList(api);
+    }
+  };
+  const buttons =
+    state === "imported"
+      ? [createButton("Replay", openImport, "primary")]
+      : [
+          createButton("Open", () => location.assign(makeLink(token, { arena: id })), "primary"),
+          createButton("Student link", copyStudentLink),
+          createButton("Replay", openReplay),
+        ];
+  const detail = `${STATE_LABELS[state]} · ${formatDate(createdAt)}`;
+  return createRow(name, detail, ...buttons, createButton("Delete", deleteArena, "danger"));
 }

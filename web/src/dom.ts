@@ -37,10 +37,10 @@ export function showNotice(title: string, text = ""): void {
   showPage("notice-page");
 }
 
-export function showHeading(title: string, role: string): void {
+export function showHeading(title: string, badge: string): void {
   document.title = `${title} · tickarena`;
   setText("title", title);
-  setText("role", role);
+  setText("role", badge);
   getElement("role").hidden = false;
 }
 

@@ -1,11 +1,12 @@
-import { Api, parseLink, readTokenClaims } from "tickarena";
 import { openArenaPage } from "./arena_page";
 import { openDashboardPage } from "./dashboard_page";
-import { showNotice } from "./dom";
+import { getElement, showNotice } from "./dom";
+import { makeLink, readPageLink } from "./links";
 import { describeError } from "./messages";
 
 async function openPage(): Promise<void> {
-  if (!location.hash.includes("token=")) {
+  const link = readPageLink();
+  if (!link) {
     showNotice(
       "Open a link to join an arena",
       "Students and spectators get their link from the teacher. If you run this server, " +
@@ -13,18 +14,20 @@ async function openPage(): Promise<void> {
     );
     return;
   }
-  const endpoint = parseLink(location.href);
-  const replayTick = new URLSearchParams(location.hash.slice(1)).get("replay");
-  if (readTokenClaims(endpoint.token).arenaId === undefined) {
-    await openDashboardPage(new Api(endpoint));
-  } else if (replayTick !== null) {
-    // Loaded on demand, because students never need it.
-    const { openReplayPage } = await import("./replay_page");
-    await openReplayPage(endpoint, Number(replayTick) || 0);
-  } else {
-    showNotice("Joining the arena…");
-    await openArenaPage(endpoint);
+  const { arenaId } = link;
+  if (arenaId === undefined) {
+    return openDashboardPage(link);
   }
+  if (link.isAccount) {
+    getElement("home").hidden = false;
+    getElement("home").onclick = () => location.assign(makeLink(link.token));
+  }
+  if (link.replayTick === undefined && link.experimentId === undefined) {
+    return openArenaPage(link, arenaId);
+  }
+  // Loaded on demand, so that joining a lesson does not download the plots.
+  const { openReplayPage } = await import("./replay_page");
+  return openReplayPage(link, arenaId);
 }
 
 addEventListener("hashchange", () => location.reload());

@@ -2,6 +2,7 @@ import { formatCsv, type Measurement, type Replay, TICKS_PER_SECOND, type Vector
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
 import type { GestureHandler } from "./camera_controls";
+import { createButton, downloadFile, setAction } from "./controls";
 import { createElement, getElement, setText } from "./dom";
 import { reportError } from "./messages";
 
@@ -23,13 +24,15 @@ const PLOTS: Record<string, Series> = {
 const SERIES_COLORS = ["#4fd6c0", "#f0bf7a", "#b794ff"];
 /** Longer ranges are sampled for the plots. The CSV has every tick. */
 const PLOT_POINT_COUNT_MAX = 20_000;
+/** A long measurement draws what it has this often. */
+const REDRAW_INTERVAL_MS = 500;
 
 function createPlot(title: string, series: Series): uPlot {
   const container = getElement("plots");
   const axis = { stroke: "#93a2bd", grid: { stroke: "#1f2c45", width: 1 }, ticks: { show: false } };
-  container.append(createElement("h2", {}, title));
+  container.append(createElement("h3", {}, title));
   const options: uPlot.Options = {
-    width: getElement("measurement-title").clientWidth,
+    width: getElement("measurement-section").clientWidth,
     height: 112,
     padding: [6, 8, 0, 0],
     scales: { x: { time: false } },
@@ -50,9 +53,9 @@ function createPlot(title: string, series: Series): uPlot {
   return new uPlot(options, undefined, container);
 }
 
-/** Plots and exports the exact state of the body that the user clicks. */
+/** Plots the exact state of the body that was clicked last, and exports all that were clicked. */
 export class MeasurementPanel implements GestureHandler {
-  bodyId?: number;
+  private bodyIds: number[] = [];
   private readonly plots = Object.entries(PLOTS).map(([title, series]) => ({
     plot: createPlot(title, series),
     getters: Object.values(series),
@@ -66,18 +69,29 @@ export class MeasurementPanel implements GestureHandler {
     private readonly fileName: string,
   ) {
     this.rangeInputs.forEach((input, index) => {
-      input.max = String(replay.lastTick);
-      input.valueAsNumber = index * replay.lastTick;
+      Object.assign(input, { min: replay.firstTick, max: replay.lastTick });
+      input.value = index === 0 ? input.min : input.max;
       input.onchange = () => void this.updatePlots();
     });
-    getElement("download-csv").onclick = () => this.downloadCsv().catch(reportError);
+    setAction("download-csv", () => this.downloadCsv());
+    const section = getElement("measurement-section");
+    new ResizeObserver(() => {
+      this.plots.forEach(({ plot }) =>
+        plot.setSize({ width: section.clientWidth, height: plot.height }),
+      );
+      this.shownTick = undefined;
+    }).observe(section);
+  }
+
+  /** The plotted body. */
+  get bodyId(): number | undefined {
+    return this.bodyIds.at(-1);
   }
 
   beginGesture(point: Vector): boolean {
     const hit = this.replay.castRay(point, 0, 0);
-    if (hit) {
-      this.bodyId = hit.bodyId;
-      void this.updatePlots();
+    if (hit && this.replay.getBody(hit.bodyId)?.kind !== "static") {
+      this.selectBodies([...this.bodyIds.filter((id) => id !== hit.bodyId), hit.bodyId]);
     }
     return false;
   }
@@ -92,10 +106,19 @@ export class MeasurementPanel implements GestureHandler {
     }
   }
 
-  setRange(firstTick: number, lastTick: number): void {
-    this.rangeInputs[0].valueAsNumber = firstTick;
-    this.rangeInputs[1].valueAsNumber = lastTick;
-    void this.updatePlots();
+  private selectBodies(bodyIds: number[]): void {
+    const previousId = this.bodyId;
+    this.bodyIds = bodyIds;
+    const createChip = (id: number) => {
+      const deselect = () => this.selectBodies(bodyIds.filter((otherId) => otherId !== id));
+      const chip = createButton(`Body ${id} ×`, deselect);
+      return Object.assign(chip, { title: "Deselect", ariaCurrent: String(id === this.bodyId) });
+    };
+    getElement("selected-bodies").replaceChildren(...bodyIds.map(createChip));
+    getElement("measurements").hidden = bodyIds.length === 0;
+    if (this.bodyId !== previousId) {
+      void this.updatePlots();
+    }
   }
 
   private getRange() {
@@ -104,41 +127,59 @@ export class MeasurementPanel implements GestureHandler {
   }
 
   private async updatePlots(): Promise<void> {
-    if (this.bodyId === undefined) {
-      return;
-    }
     this.plotRequest.abort();
     const { signal } = (this.plotRequest = new AbortController());
-    const range = this.getRange();
-    const intervalTicks = Math.max(
-      1,
-      Math.ceil((range.lastTick - range.firstTick) / PLOT_POINT_COUNT_MAX),
-    );
-    setText("measurement-title", `Body ${this.bodyId}: measuring…`);
-    try {
-      const rows = await this.replay.measure([this.bodyId], { ...range, intervalTicks, signal });
-      const times = rows.map(({ tick }) => tick / TICKS_PER_SECOND);
-      const potentialEnergy = Math.min(...rows.map((row) => row.potentialEnergy));
-      const origin = { ...rows[0], potentialEnergy };
-      for (const { plot, getters } of this.plots) {
-        plot.batch(() =>
-          plot.setData([times, ...getters.map((get) => rows.map((row) => get(row, origin)))]),
-        );
-      }
-      this.shownTick = undefined;
-      setText("measurement-title", `Body ${this.bodyId}`);
-      getElement("measurements").hidden = false;
-    } catch (error) {
-      if (!signal.aborted) {
-        reportError(error);
-      }
+    const { bodyId } = this;
+    if (bodyId === undefined) {
+      return setText("measurement-title", "Click a body to plot it");
     }
+    const range = this.getRange();
+    const tickCount = range.lastTick - range.firstTick;
+    const intervalTicks = Math.max(1, Math.ceil(tickCount / PLOT_POINT_COUNT_MAX));
+    let drawTime = -Infinity;
+    const onProgress = (tick: number, rows: readonly Measurement[]) => {
+      if (performance.now() - drawTime > REDRAW_INTERVAL_MS) {
+        drawTime = performance.now();
+        setText("measurement-title", `Body ${bodyId}: measuring ${formatProgress(tick, range)}`);
+        this.drawRows(rows);
+      }
+    };
+    try {
+      const options = { ...range, intervalTicks, signal, onProgress };
+      this.drawRows(await this.replay.measure([bodyId], options));
+    } catch (error) {
+      if (signal.aborted) {
+        return;
+      }
+      reportError(error);
+    }
+    setText("measurement-title", `Body ${bodyId}`);
+  }
+
+  private drawRows(rows: readonly Measurement[]): void {
+    const times = rows.map(({ tick }) => tick / TICKS_PER_SECOND);
+    const potentialEnergy = Math.min(...rows.map((row) => row.potentialEnergy));
+    const origin = { ...rows[0], potentialEnergy };
+    for (const { plot, getters } of this.plots) {
+      plot.batch(() =>
+        plot.setData([times, ...getters.map((get) => rows.map((row) => get(row, origin)))]),
+      );
+    }
+    this.shownTick = undefined;
   }
 
   private async downloadCsv(): Promise<void> {
-    const rows = await this.replay.measure([this.bodyId ?? 0], this.getRange());
-    const href = URL.createObjectURL(new Blob([formatCsv(rows)], { type: "text/csv" }));
-    createElement("a", { href, download: this.fileName }).click();
-    URL.revokeObjectURL(href);
+    const range = this.getRange();
+    const onProgress = (tick: number) => setText("download-csv", formatProgress(tick, range));
+    const bodyIds = [...this.bodyIds].sort((first, second) => first - second);
+    const rows = await this.replay
+      .measure(bodyIds, { ...range, onProgress })
+      .finally(() => setText("download-csv", "CSV"));
+    downloadFile(this.fileName, formatCsv(rows));
   }
+}
+
+function formatProgress(tick: number, range: { firstTick: number; lastTick: number }): string {
+  const fraction = (tick - range.firstTick) / (range.lastTick - range.firstTick || 1);
+  return `${Math.max(0, Math.floor(100 * fraction))} %`;
 }

@@ -4,8 +4,9 @@ import { showToast } from "./dom";
 const ERROR_TEXTS: Partial<Record<ErrorCode, string>> = {
   unauthenticated: "This link is not valid. Check that you copied all of it.",
   token_expired: "This link has expired. Ask your teacher for a new one.",
+  token_revoked: "The teacher has removed you or revoked this link.",
   permission_denied: "Your link does not allow that.",
-  not_found: "This arena no longer exists.",
+  not_found: "This arena or experiment no longer exists.",
   rate_limited: "Too many actions at once. Slow down a little.",
   tick_closed: "That was too late: its tick had already passed.",
   no_quorum: "The arena is waiting for its servers, so that did not happen.",

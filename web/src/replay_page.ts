@@ -1,120 +1,116 @@
-import {
-  Api,
-  type Endpoint,
-  loadReplay,
-  readTokenClaims,
-  type Replay,
-  TICKS_PER_SECOND,
-} from "tickarena";
+import { Api, loadReplay, type Replay, TICKS_PER_SECOND } from "tickarena";
 import { CameraControls } from "./camera_controls";
-import { addShortcutListener, getElement, setText, showHeading, showNotice, showPage } from "./dom";
-import { startExperimentPanel } from "./experiment_panel";
-import { makeReplayLink, shareLink } from "./links";
+import { setAction } from "./controls";
+import { getElement, setText, showHeading, showNotice, showPage, showToast } from "./dom";
+import { ExperimentPanel } from "./experiment_panel";
+import { canTeach, copyLink, getShareToken, makeLink, type PageLink } from "./links";
 import { MeasurementPanel } from "./measurement_panel";
 import { Renderer } from "./render/renderer";
+import { showSidePanel } from "./side_panel";
+import { Timeline } from "./timeline";
 
 /** Leaves time to draw while a long jump is being computed. */
-const SEEK_TIMEOUT_MS = 10;
+const SEEK_TIMEOUT_MS = 12;
+const EARLIER_TICK_COUNT = 5 * 60 * TICKS_PER_SECOND;
 
-/** Replays an arena's history in the browser, with a timeline, plots and CSV export. */
-export async function openReplayPage(endpoint: Endpoint, initialTick: number): Promise<void> {
-  const showProgress = (fraction: number) =>
+/** Replays an experiment or an arena's history, with a timeline, plots and CSV export. */
+export async function openReplayPage(link: PageLink, arenaId: number): Promise<void> {
+  const onProgress = (fraction: number) =>
     showNotice("Loading the history…", `${Math.floor(100 * fraction)} %`);
-  showProgress(0);
-  const api = new Api(endpoint);
-  const { name, id } = await api.getArena(readTokenClaims(endpoint.token).arenaId ?? 0);
-  const replay = await loadReplay(location.href, { onProgress: showProgress });
+  onProgress(0);
+  const replay = await loadReplay(link.url, { fromTick: link.replayTick, onProgress });
+  const name = replay.experiment?.name ?? (await new Api(link).getArena(arenaId)).name;
   const renderer = await Renderer.create(getElement("stage"));
   // For the browser's console and for tests.
   Object.assign(window, { replay, camera: renderer.camera });
 
-  showHeading(name, "replay");
+  showHeading(name, replay.experiment ? "experiment" : "history");
   showPage("arena-page");
-  for (const elementId of ["status-bar", "timeline", "measurement-panel"]) {
-    getElement(elementId).hidden = false;
+  getElement("arena-page").classList.add("replay");
+  getElement("status-bar").hidden = false;
+  showSidePanel("Plots", ["measurement-section", "tick-section", "experiment-section"], true);
+  const timeline = new Timeline(replay, link.replayTick ?? 0);
+  const measurements = new MeasurementPanel(replay, `${name}.csv`);
+  const experiments = new ExperimentPanel(link, arenaId, (url) => location.assign(url));
+  if (!replay.experiment) {
+    experiments.addRangeForm(replay);
   }
-  const timeline = new Timeline(replay.lastTick, initialTick);
-  getElement("copy-tick-link").onclick = () =>
-    shareLink(makeReplayLink(endpoint, replay.tick), "teacher link to this tick");
-  const panel = new MeasurementPanel(replay, `arena-${id}.csv`);
-  startExperimentPanel(api, id, replay, (firstTick, lastTick) => {
-    timeline.playRange(firstTick, lastTick);
-    panel.setRange(firstTick, lastTick);
-  });
+  addTickActions(link, arenaId, replay);
   const cameraControls = new CameraControls(renderer, replay);
-  cameraControls.setGestureHandler(panel);
-  void showVerification(replay);
+  cameraControls.setGestureHandler(measurements);
+  replay
+    .verify((tick) => {
+      const fraction = (tick - replay.firstTick) / (replay.lastTick - replay.firstTick || 1);
+      showStatus(`Verifying ${Math.floor(100 * fraction)} %`, "warning");
+    })
+    .then(() => showStatus(`All ${replay.lastTick - replay.firstTick} hashes match`, "good"))
+    .catch((error: Error) => showStatus(error.message, "bad"));
 
+  let table = replay.getBodyTable();
   const drawFrame = () => {
     requestAnimationFrame(drawFrame);
-    replay.seek(timeline.advance(), SEEK_TIMEOUT_MS);
+    const targetTick = timeline.advance();
+    if (targetTick !== replay.tick) {
+      try {
+        replay.seek(targetTick, SEEK_TIMEOUT_MS);
+        table = replay.getBodyTable();
+      } catch (error) {
+        showStatus((error as Error).message, "bad");
+        return;
+      }
+    }
+    const isSeeking = targetTick - replay.tick > TICKS_PER_SECOND;
+    getElement("banner").hidden = !isSeeking;
+    setText("banner", isSeeking ? `Computing the ticks up to ${targetTick}…` : "");
     setText("tick", String(replay.tick));
     setText("hash", replay.stateHash);
-    const table = replay.getBodyTable();
     cameraControls.update(table);
-    renderer.draw(replay, table, { selectedBodyId: panel.bodyId });
-    panel.showTick(replay.tick);
+    renderer.draw(replay, table, { selectedBodyId: measurements.bodyId });
+    measurements.showTick(replay.tick);
   };
   drawFrame();
 }
 
-async function showVerification(replay: Replay): Promise<void> {
-  try {
-    await replay.verify((tick) =>
-      setText("status", `Verifying ${Math.floor((100 * tick) / (replay.lastTick || 1))} %`),
-    );
-    setText("status", `All ${replay.lastTick} hashes match`);
-    getElement("status").dataset.level = "good";
-  } catch (error) {
-    setText("status", (error as Error).message);
-    getElement("status").dataset.level = "bad";
-  }
+function showStatus(text: string, level: "good" | "warning" | "bad"): void {
+  setText("status", text);
+  getElement("status").dataset.level = level;
 }
 
-/** The play button, the slider and the speed. */
-class Timeline {
-  private readonly slider = getElement<HTMLInputElement>("timeline-slider");
-  private isPlaying = false;
-  /** Playing stops here. */
-  private endTick: number;
-  private frameTime = performance.now();
+function addTickActions(link: PageLink, arenaId: number, replay: Replay): void {
+  const api = new Api(link);
+  setAction("copy-tick-link", async () => {
+    const { tick } = replay;
+    const experiment =
+      replay.experiment ??
+      (await api.listExperiments(arenaId)).find(
+        ({ firstTick, lastTick }) => firstTick - 1 <= tick && tick <= lastTick,
+      );
+    if (!experiment) {
+      return showToast("Others can replay only experiments. Save one that includes this tick.");
+    }
+    const token = canTeach(link.role) ? await getShareToken(api, arenaId, "spectator") : link.token;
+    await copyLink(
+      makeLink(token, { experiment: experiment.id, replay: tick }),
+      "link to this tick",
+    );
+  });
 
-  constructor(
-    lastTick: number,
-    /** Fractional while playing. */
-    private tick: number,
-  ) {
-    this.slider.max = String(lastTick);
-    this.endTick = lastTick;
-    this.slider.oninput = () => {
-      this.endTick = lastTick;
-      this.tick = this.slider.valueAsNumber;
-    };
-    const togglePlaying = () => {
-      this.endTick = this.tick >= this.endTick ? lastTick : this.endTick;
-      this.isPlaying = !this.isPlaying;
-      this.tick = this.tick >= lastTick ? 0 : this.tick;
-    };
-    getElement("play").onclick = togglePlaying;
-    addShortcutListener(({ key }) => key === "k" && togglePlaying());
-  }
+  getElement("fork").hidden = !link.isAccount;
+  setAction("fork", async () => {
+    const { tick, experiment } = replay;
+    const name = prompt(
+      `Name of the new arena that starts at tick ${tick}:`,
+      `Fork at tick ${tick}`,
+    );
+    if (name) {
+      const fork = await api.forkArena(arenaId, { experimentId: experiment?.id, tick, name });
+      location.assign(makeLink(link.token, { arena: fork.id }));
+    }
+  });
 
-  playRange(firstTick: number, lastTick: number): void {
-    this.tick = firstTick;
-    this.endTick = lastTick;
-    this.isPlaying = true;
-  }
-
-  /** Returns the tick to show now. */
-  advance(now = performance.now()): number {
-    const speed = this.isPlaying ? Number(getElement<HTMLSelectElement>("speed").value) : 0;
-    const elapsedTicks = ((now - this.frameTime) / 1000) * TICKS_PER_SECOND;
-    this.tick = Math.max(0, Math.min(this.endTick, this.tick + speed * elapsedTicks));
-    this.frameTime = now;
-    this.isPlaying &&= this.tick < this.endTick;
-    this.slider.valueAsNumber = Math.floor(this.tick);
-    setText("play", this.isPlaying ? "Pause" : "Play");
-    setText("timeline-time", `${(this.tick / TICKS_PER_SECOND).toFixed(2)} s`);
-    return Math.floor(this.tick);
-  }
+  getElement("load-earlier").hidden = replay.experiment !== undefined || replay.firstTick === 0;
+  setAction("load-earlier", () => {
+    const tick = Math.max(0, replay.firstTick - EARLIER_TICK_COUNT);
+    location.assign(makeLink(link.token, { arena: arenaId, replay: tick }));
+  });
 }

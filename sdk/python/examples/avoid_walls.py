@@ -11,7 +11,7 @@ from tickarena import join_arena_async
 
 
 async def main() -> None:
-    async with await join_arena_async(sys.argv[1], claims_rover=True) as arena:
+    async with await join_arena_async(sys.argv[1], name="Wall avoider", claims_rover=True) as arena:
         arena.enable_sensors(angles=(-0.6, 0, 0.6), range_max=2)
         reading = await arena.wait_for_reading()
         distance = 0.0

@@ -159,6 +159,10 @@ export class Replay extends WorldView {
       tick = this.advanceCursor(cursor, targetTick, this.sliceEnd);
       if (performance.now() >= this.sliceEnd) {
         onSlice?.(tick);
+        // A measurement verifies its ticks too, and leaves keyframes from which this one continues.
+        if (cursor === Cursor.verification) {
+          await this.measurementQueue;
+        }
         await new Promise<void>(scheduleTask);
         this.sliceEnd = performance.now() + TIME_SLICE_MS;
       }

@@ -33,6 +33,8 @@ import { SpriteBatch } from "./sprite_batch";
 export interface Highlight {
   /** Whose rover is marked as "You". */
   participantId?: number;
+  /** The labels of rovers, by participant id. A change must come as another map. */
+  names?: ReadonlyMap<number, string>;
   selectedBodyId?: number;
   /** The end of a line from the selected body. */
   pointer?: Vector;
@@ -80,6 +82,7 @@ export class Renderer {
   });
   private drawnTable: Float64Array = new Float64Array();
   private drawnState = "";
+  private drawnNames: Highlight["names"];
 
   private constructor(
     private readonly pixi: PixiRenderer,
@@ -111,10 +114,11 @@ export class Renderer {
     const joints = view.getJoints();
     const jointKey = [joints.length, joints.at(-1)?.id];
     const state = JSON.stringify([width, height, center, scale, highlight, jointKey]);
-    if (state === this.drawnState && areTablesEqual(table, this.drawnTable)) {
+    const isSameState = state === this.drawnState && highlight.names === this.drawnNames;
+    if (isSameState && areTablesEqual(table, this.drawnTable)) {
       return;
     }
-    [this.drawnState, this.drawnTable] = [state, table];
+    [this.drawnState, this.drawnTable, this.drawnNames] = [state, table, highlight.names];
     if (width !== this.pixi.screen.width || height !== this.pixi.screen.height) {
       this.pixi.resize(width, height);
     }
@@ -133,7 +137,7 @@ export class Renderer {
     this.drawBodies(view, table);
     joints.forEach((joint) => this.drawJoint(joint, findPose(joint.bodyA), findPose(joint.bodyB)));
     this.markers.clear();
-    this.drawRoverMarkers(readRovers(table), highlight.participantId);
+    this.drawRoverMarkers(readRovers(table), highlight);
     this.drawSelection(findPose(highlight.selectedBodyId), highlight.pointer);
     [this.scenery, this.polygons, this.labels].forEach((cache) => cache.endFrame());
     this.pixi.render(this.stage);
@@ -199,7 +203,7 @@ export class Renderer {
     }
   }
 
-  private drawRoverMarkers(rovers: Map<number, Pose>, participantId?: number): void {
+  private drawRoverMarkers(rovers: Map<number, Pose>, { participantId, names }: Highlight): void {
     const radius = Math.max(10, ROVER_RING_RADIUS_M * this.camera.scale);
     for (const [ownerId, pose] of rovers) {
       const isOwn = ownerId === participantId;
@@ -208,7 +212,7 @@ export class Renderer {
       }
       const color = getParticipantColor(ownerId);
       const { x, y } = this.camera.toScreen(pose);
-      const text = isOwn ? "You" : String(ownerId);
+      const text = isOwn ? "You" : names?.get(ownerId) || String(ownerId);
       const style = {
         fill: color,
         stroke: { color: COLORS.background, width: 4, join: "round" as const },
@@ -216,7 +220,10 @@ export class Renderer {
         fontFamily: "system-ui",
         fontWeight: "600" as const,
       };
-      const label = this.labels.getItem(text, () => new Text({ text, style, anchor: 0.5 }));
+      const label = this.labels.getItem(
+        `${ownerId}:${text}`,
+        () => new Text({ text, style, anchor: 0.5 }),
+      );
       label.position.set(x, y - radius - (isOwn ? 10 : 2));
       if (isOwn) {
         this.markers.circle(x, y, radius).fill({ color, alpha: 0.1 }).stroke({ color, width: 2 });

@@ -1,0 +1,71 @@
+import { createElement, getElement } from "./dom";
+import { reportError } from "./messages";
+
+type Action = () => void | Promise<void>;
+
+/** Disables `button` while `action` runs, and reports its error. */
+export function runAction(button: HTMLButtonElement, action: Action): void {
+  button.disabled = true;
+  void (async () => action())()
+    .catch(reportError)
+    .finally(() => (button.disabled = false));
+}
+
+export function setAction(buttonId: string, action: Action): void {
+  const button = getElement<HTMLButtonElement>(buttonId);
+  button.onclick = () => runAction(button, action);
+}
+
+export function setSubmitAction(formId: string, action: Action): void {
+  const form = getElement<HTMLFormElement>(formId);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    runAction(form.querySelector("button:not([type])") as HTMLButtonElement, action);
+  };
+}
+
+export function createButton(text: string, action: Action, className = ""): HTMLButtonElement {
+  const button = createElement("button", { className, type: "button" }, text);
+  button.onclick = () => runAction(button, action);
+  return button;
+}
+
+/** `title` is isolated, so that a right-to-left name does not reorder the text around it. */
+export function createRow(title: string, detail: string, ...buttons: HTMLElement[]): HTMLElement {
+  const lines = [createElement("bdi", {}, title), createElement("small", {}, detail)];
+  return createElement(
+    "li",
+    {},
+    createElement("span", { className: "name" }, ...lines),
+    createElement("span", { className: "actions" }, ...buttons),
+  );
+}
+
+/** Keeps the rows whose items are unchanged, so that a poll does not swallow a click. */
+export function showRows<Item>(listId: string, items: Item[], create: (item: Item) => HTMLElement) {
+  const list = getElement(listId);
+  const rows = new Map([...list.querySelectorAll("li")].map((row) => [row.dataset.key, row]));
+  const keys = items.map((item) => JSON.stringify(item));
+  rows.forEach((row, key) => keys.includes(key ?? "") || row.remove());
+  items.forEach((item, index) => {
+    const row = rows.get(keys[index]) ?? create(item);
+    row.dataset.key = keys[index];
+    if (list.children[index] !== row) {
+      list.insertBefore(row, list.children[index] ?? null);
+    }
+  });
+}
+
+export function downloadFile(fileName: string, content: BlobPart): void {
+  const href = URL.createObjectURL(new Blob([content]));
+  createElement("a", { href, download: fileName }).click();
+  URL.revokeObjectURL(href);
+}
+
+export function formatDate(secondsSince1970: number): string {
+  return new Date(secondsSince1970 * 1000).toLocaleDateString(undefined, { dateStyle: "medium" });
+}
+
+export function formatCount(count: number, noun: string): string {
+  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}

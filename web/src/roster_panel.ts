@@ -1,0 +1,65 @@
+import type { Api, Arena, RosterEntry } from "tickarena";
+import type { CameraControls } from "./camera_controls";
+import { createButton, createRow, formatCount, showRows } from "./controls";
+import { createElement, setText } from "./dom";
+import { getParticipantColor } from "./render/palette";
+import { pollWhileVisible } from "./side_panel";
+
+const POLL_INTERVAL_MS = 1000;
+const STATUS_LABELS = { live: "Live", stale: "Stale", offline: "Offline", removed: "Removed" };
+
+/** Shows a teacher who has joined and whose view is current. */
+export class RosterPanel {
+  /** By participant id. Replaced, not modified, when a name changes. */
+  names: ReadonlyMap<number, string> = new Map();
+
+  constructor(
+    private readonly api: Api,
+    private readonly arena: Arena,
+    private readonly camera: CameraControls,
+  ) {
+    pollWhileVisible(() => this.refreshRoster(), POLL_INTERVAL_MS);
+  }
+
+  private async refreshRoster(): Promise<void> {
+    const { participants, spectatorCount } = await this.api.getRoster(this.arena.id);
+    if (participants.some(({ id, name }) => this.names.get(id) !== name)) {
+      this.names = new Map(participants.map(({ id, name }) => [id, name]));
+    }
+    const students = participants
+      .filter(({ role, status }) => role === "student" && status !== "removed")
+      .sort((first, second) => getName(first).localeCompare(getName(second)));
+    showRows("roster", students, (student) => this.createStudentRow(student));
+    const counts = (["live", "stale", "offline"] as const)
+      .map((status) => [students.filter((student) => student.status === status).length, status])
+      .filter(([count]) => count !== 0)
+      .map((pair) => pair.join(" "));
+    const spectators = spectatorCount > 0 ? [formatCount(spectatorCount, "spectator")] : [];
+    setText("roster-summary", [...counts, ...spectators].join(" · "));
+  }
+
+  private createStudentRow(student: RosterEntry): HTMLElement {
+    const name = getName(student);
+    const removeStudent = async () => {
+      if (confirm(`Remove ${name}, with their rover and everything that they added?`)) {
+        await this.api.removeStudent(this.arena.id, student.id);
+        await this.refreshRoster();
+      }
+    };
+    const row = createRow(
+      name,
+      STATUS_LABELS[student.status],
+      createButton("Follow", () => this.camera.followRover(student.id)),
+      createButton("Remove", removeStudent, "danger"),
+    );
+    const swatch = createElement("span", { className: "swatch" });
+    swatch.style.background = `#${getParticipantColor(student.id).toString(16).padStart(6, "0")}`;
+    row.prepend(swatch);
+    row.dataset.status = student.status;
+    return row;
+  }
+}
+
+function getName({ id, name }: RosterEntry): string {
+  return name || `Rover ${id}`;
+}
