@@ -14,6 +14,13 @@ import { startStatusBar } from "./status_bar";
 import { startSteering } from "./steering";
 import { startWorldPanel } from "./world_panel";
 
+const ROLE_LABELS = {
+  admin: "Admin",
+  teacher: "Teacher",
+  student: "Student",
+  spectator: "Spectator",
+};
+
 function openInNewTab(url: string): void {
   open(url, "_blank", "noopener");
 }
@@ -45,7 +52,7 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
   // For the browser's console and for tests.
   Object.assign(window, { arena, camera: renderer.camera });
 
-  showHeading(arena.name, arena.participantName || arena.role);
+  showHeading(arena.name, arena.participantName || ROLE_LABELS[arena.role]);
   showPage("arena-page");
   startStatusBar(arena);
   const cameraControls = new CameraControls(renderer, arena);

@@ -52,7 +52,7 @@ export async function openDashboardPage(link: PageLink): Promise<void> {
   const importInput = getElement<HTMLInputElement>("import-file");
   importInput.onchange = () =>
     showErrorIn("import-error", () => importExperiment(api, importInput));
-  showHeading("Arenas", "dashboard");
+  showHeading("Arenas", "Dashboard");
   showPage("dashboard-page");
 }
 

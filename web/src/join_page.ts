@@ -1,4 +1,4 @@
-import { type Arena, joinArena } from "tickarena";
+import { Api, type Arena, isRetryable, joinArena } from "tickarena";
 import { getElement, setText, showNotice, showPage } from "./dom";
 import type { PageLink } from "./links";
 
@@ -14,7 +14,17 @@ function readIdentity(storage: Storage, key: string): Identity | undefined {
 }
 
 /** Classroom computers are shared, so `previous` is offered and never assumed. */
-function askForIdentity(previous?: Identity): Promise<Identity> {
+async function askForIdentity(
+  link: PageLink,
+  arenaId: number,
+  previous?: Identity,
+): Promise<Identity> {
+  // Any request reports a damaged, expired or revoked link, before the student types a name.
+  await new Api(link).listExperiments(arenaId).catch((error: unknown) => {
+    if (!isRetryable(error)) {
+      throw error;
+    }
+  });
   const input = getElement<HTMLInputElement>("student-name");
   getElement("rejoin").hidden = !previous;
   setText("rejoin", `Continue as ${previous?.name}`);
@@ -36,7 +46,7 @@ export async function joinWithStoredIdentity(link: PageLink, arenaId: number): P
   const identity =
     readIdentity(sessionStorage, key) ??
     (isStudent && !link.name
-      ? await askForIdentity(readIdentity(localStorage, key))
+      ? await askForIdentity(link, arenaId, readIdentity(localStorage, key))
       : { name: link.name });
   showNotice("Joining the arena…");
   const arena = await joinArena(link.url, { ...identity, timeoutMs: JOIN_TIMEOUT_MS });

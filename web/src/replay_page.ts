@@ -24,7 +24,7 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
   // For the browser's console and for tests.
   Object.assign(window, { replay, camera: renderer.camera });
 
-  showHeading(name, replay.experiment ? "experiment" : "history");
+  showHeading(name, replay.experiment ? "Experiment" : "History");
   showPage("arena-page");
   getElement("arena-page").classList.add("replay");
   getElement("status-bar").hidden = false;

@@ -11,7 +11,14 @@ export type {
 } from "./api.js";
 export type { Arena, ArenaEvents } from "./arena.js";
 export { formatCsv } from "./csv.js";
-export { type Endpoint, type Link, parseLink, readTokenClaims, type TokenClaims } from "./http.js";
+export {
+  type Endpoint,
+  isRetryable,
+  type Link,
+  parseLink,
+  readTokenClaims,
+  type TokenClaims,
+} from "./http.js";
 export { joinArena, type JoinOptions } from "./join.js";
 export { loadReplay, type ReplayOptions } from "./load_replay.js";
 export type { Measurement, MeasureOptions, Replay } from "./replay.js";
