@@ -4,6 +4,7 @@ import "uplot/dist/uPlot.min.css";
 import type { GestureHandler } from "./camera_controls";
 import { createButton, downloadFile, setAction } from "./controls";
 import { createElement, getElement, setText } from "./dom";
+import { MeasurementCache, type TickRange } from "./measurement_cache";
 import { reportError } from "./messages";
 
 /** `origin` has the first position and the least potential energy, so that small motions show. */
@@ -22,8 +23,6 @@ const PLOTS: Record<string, Series> = {
   },
 };
 const SERIES_COLORS = ["#4fd6c0", "#f0bf7a", "#b794ff"];
-/** Longer ranges are sampled for the plots. The CSV has every tick. */
-const PLOT_POINT_COUNT_MAX = 20_000;
 /** A long measurement draws what it has this often. */
 const REDRAW_INTERVAL_MS = 500;
 
@@ -61,6 +60,7 @@ export class MeasurementPanel implements GestureHandler {
     getters: Object.values(series),
   }));
   private readonly rangeInputs = ["first-tick", "last-tick"].map(getElement<HTMLInputElement>);
+  private readonly cache: MeasurementCache;
   private plotRequest = new AbortController();
   private shownTick?: number;
 
@@ -68,6 +68,7 @@ export class MeasurementPanel implements GestureHandler {
     private readonly replay: Replay,
     private readonly fileName: string,
   ) {
+    this.cache = new MeasurementCache(replay);
     this.rangeInputs.forEach((input, index) => {
       Object.assign(input, { min: replay.firstTick, max: replay.lastTick });
       input.value = index === 0 ? input.min : input.max;
@@ -121,7 +122,7 @@ export class MeasurementPanel implements GestureHandler {
     }
   }
 
-  private getRange() {
+  private getRange(): TickRange {
     const [firstTick, lastTick] = this.rangeInputs.map((input) => input.valueAsNumber);
     return { firstTick, lastTick };
   }
@@ -134,8 +135,6 @@ export class MeasurementPanel implements GestureHandler {
       return setText("measurement-title", "Click a body to plot it");
     }
     const range = this.getRange();
-    const tickCount = range.lastTick - range.firstTick;
-    const intervalTicks = Math.max(1, Math.ceil(tickCount / PLOT_POINT_COUNT_MAX));
     let drawTime = -Infinity;
     const onProgress = (tick: number, rows: readonly Measurement[]) => {
       if (performance.now() - drawTime > REDRAW_INTERVAL_MS) {
@@ -145,8 +144,9 @@ export class MeasurementPanel implements GestureHandler {
       }
     };
     try {
-      const options = { ...range, intervalTicks, signal, onProgress };
-      this.drawRows(await this.replay.measure([bodyId], options));
+      const rows = await this.cache.measure([bodyId], { ...range, signal, onProgress });
+      signal.throwIfAborted();
+      this.drawRows(rows);
     } catch (error) {
       if (signal.aborted) {
         return;
@@ -158,7 +158,7 @@ export class MeasurementPanel implements GestureHandler {
 
   private drawRows(rows: readonly Measurement[]): void {
     const times = rows.map(({ tick }) => tick / TICKS_PER_SECOND);
-    const potentialEnergy = Math.min(...rows.map((row) => row.potentialEnergy));
+    const potentialEnergy = rows.reduce((min, row) => Math.min(min, row.potentialEnergy), Infinity);
     const origin = { ...rows[0], potentialEnergy };
     for (const { plot, getters } of this.plots) {
       plot.batch(() =>
@@ -171,15 +171,14 @@ export class MeasurementPanel implements GestureHandler {
   private async downloadCsv(): Promise<void> {
     const range = this.getRange();
     const onProgress = (tick: number) => setText("download-csv", formatProgress(tick, range));
-    const bodyIds = [...this.bodyIds].sort((first, second) => first - second);
-    const rows = await this.replay
-      .measure(bodyIds, { ...range, onProgress })
+    const rows = await this.cache
+      .measure(this.bodyIds, { ...range, onProgress })
       .finally(() => setText("download-csv", "CSV"));
     downloadFile(this.fileName, formatCsv(rows));
   }
 }
 
-function formatProgress(tick: number, range: { firstTick: number; lastTick: number }): string {
+function formatProgress(tick: number, range: TickRange): string {
   const fraction = (tick - range.firstTick) / (range.lastTick - range.firstTick || 1);
   return `${Math.max(0, Math.floor(100 * fraction))} %`;
 }

@@ -1,0 +1,106 @@
+// Times each experiment feature in both SDKs and the browser, on two 10-minute experiments. The
+// first run records them in real time into test-results/, and later runs reuse those files.
+import { existsSync } from "node:fs";
+import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { formatCsv, joinArena, loadReplay, TICKS_PER_SECOND } from "tickarena";
+import {
+  clickWorld,
+  downloadWithButton,
+  launchBrowser,
+  waitForStatus,
+} from "../../tests/e2e/browser.js";
+import { getRepositoryPath, startCluster } from "../../tests/e2e/cluster.js";
+import { installPythonSdk, runPython } from "../../tests/e2e/python.js";
+import { PILE_SCENE, stirPile } from "./pile.js";
+
+const TICK_COUNT = 10 * 60 * TICKS_PER_SECOND;
+const STUDENT_COUNT = 10;
+const SCENES = { playground: { kind: "demo" }, pile: PILE_SCENE };
+
+const getFile = (name) => getRepositoryPath(`test-results/${name}.experiment`);
+
+/** Returns a function that runs an action, and stores its duration in seconds in `durations`. */
+const createTimer = (durations) => async (name, action) => {
+  const startTime = performance.now();
+  const result = await action();
+  durations[name] = Math.round(performance.now() - startTime) / 1000;
+  return result;
+};
+
+async function recordExperiment(cluster, name) {
+  const links = await cluster.createArena(SCENES[name], name);
+  const teacher = await joinArena(links.teacher);
+  await (name === "pile" ? stirPile(teacher) : teacher.waitForTick(200));
+  const firstTick = teacher.tickInfo.tick;
+  teacher.close();
+  const driveRover = async (index) => {
+    const arena = await joinArena(links.student);
+    while (arena.tickInfo.tick < firstTick + TICK_COUNT + TICKS_PER_SECOND) {
+      arena.drive({ left: 2 + Math.sin(index + arena.tickInfo.tick / 90), right: 2 });
+      await arena.waitForTick(6);
+    }
+    arena.close();
+  };
+  await Promise.all(Array.from({ length: STUDENT_COUNT }, (_, index) => driveRover(index)));
+  const durations = {};
+  const range = { firstTick, lastTick: firstTick + TICK_COUNT - 1 };
+  const time = createTimer(durations);
+  const { id } = await time("save", () => cluster.api.saveExperiment(links.id, name, range));
+  await time("load_last_2_minutes", () =>
+    loadReplay(links.teacher, { fromTick: range.lastTick - 7200 }),
+  );
+  await writeFile(getFile(name), await cluster.api.exportExperiment(links.id, id));
+  console.log(name, "recording", durations);
+}
+
+async function timeTypescript(api, name) {
+  const durations = {};
+  const time = createTimer(durations);
+  const file = await readFile(getFile(name));
+  const { arenaId, id, firstTick } = await time("import", () => api.importExperiment(file));
+  const link = `${(await api.createLink(arenaId, "spectator")).url}&experiment=${id}`;
+  await time("export", () => api.exportExperiment(arenaId, id));
+  await time("fork", () => api.forkArena(arenaId, { experimentId: id, tick: firstTick + 600 }));
+  const replay = await time("load", () => loadReplay(link));
+  const body = replay.getBodies().find(({ kind }) => kind === "dynamic");
+  await time("measure", async () => formatCsv(await replay.measure([body.id])));
+  await time("seek", () => replay.seek(firstTick + (2 * TICK_COUNT) / 3));
+  console.log(name, `typescript, file of ${file.length} bytes`, durations);
+  return { link, body };
+}
+
+async function timeBrowser(name, link, body) {
+  const durations = {};
+  const time = createTimer(durations);
+  const browser = await launchBrowser();
+  const page = await browser.newPage({ viewport: { width: 1280, height: 720 } });
+  page.setDefaultTimeout(0);
+  await time("load", () => page.goto(link).then(() => waitForStatus(page, /./)));
+  await time("plot", async () => {
+    await clickWorld(page, body);
+    await page.locator("#measurement-title", { hasText: /^Body \d+$/ }).waitFor();
+  });
+  await time("verify_after_plot", () => waitForStatus(page, /hashes match/));
+  await time("csv_after_plot", () => downloadWithButton(page, "CSV"));
+  await time("seek", async () => {
+    const tick = await page.evaluate(() => Math.floor((2 * replay.lastTick) / 3));
+    await page.getByLabel("Tick", { exact: true }).fill(`${tick}`);
+    await page.waitForFunction((target) => replay.tick === target, tick);
+  });
+  await browser.close();
+  console.log(name, "browser", durations);
+}
+
+const names = process.argv.length > 2 ? process.argv.slice(2) : Object.keys(SCENES);
+await mkdir(getRepositoryPath("test-results"), { recursive: true });
+await installPythonSdk();
+const cluster = await startCluster();
+const missingNames = names.filter((name) => !existsSync(getFile(name)));
+await Promise.all(missingNames.map((name) => recordExperiment(cluster, name)));
+for (const name of names) {
+  const { link, body } = await timeTypescript(cluster.api, name);
+  const parameters = [getRepositoryPath("bench/clients/replay.py"), link, `${body.id}`];
+  console.log(name, "python", JSON.parse((await runPython(parameters)).stdout));
+  await timeBrowser(name, link, body);
+}
+await cluster.stop();
