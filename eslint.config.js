@@ -3,7 +3,7 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 export default typescript.config(
-  { ignores: ["build/", "**/dist/"] },
+  { ignores: ["build/", "**/dist/", "test-results/"] },
   js.configs.recommended,
   { files: ["**/*.{js,mjs}"], languageOptions: { globals: globals.node } },
   // These tests also pass functions to a page, where they run with its globals.

@@ -5,7 +5,7 @@ const TICK_PERIOD_MS = 1000 / TICKS_PER_SECOND;
 const DELAY_TICKS_MAX = 5;
 /** Older ticks are dropped. */
 const TICK_COUNT_MAX = 2 * DELAY_TICKS_MAX;
-/** The share of its excess that the delay loses per tick. */
+/** The share of its excess that the delay loses per tick period. */
 const DELAY_DECAY = 0.02;
 /** The share of its error that the cursor loses per drawn frame. */
 const CURSOR_GAIN = 0.1;
@@ -29,7 +29,9 @@ export class Playback {
       this.tables = [];
     } else {
       const gapTicks = Math.min(DELAY_TICKS_MAX, (now - this.arrivalTime) / TICK_PERIOD_MS);
-      this.delayTicks = Math.max(gapTicks, this.delayTicks - (this.delayTicks - 1) * DELAY_DECAY);
+      // The ticks within a batch have no gap, so they leave the delay at the batch's length.
+      const excessTicks = Math.max(0, this.delayTicks - gapTicks);
+      this.delayTicks = Math.max(1, gapTicks + excessTicks * (1 - DELAY_DECAY * gapTicks));
     }
     this.tables = [...this.tables.slice(1 - TICK_COUNT_MAX), table];
     this.newestTick = tick;
