@@ -56,3 +56,46 @@ I expected decoding to dominate. In `perf`, the native library was 24 % of Pytho
 interpreter 52 %. In Node.js, WebAssembly took about 0.6 s of a 16 s profile, and the rest was spread
 thinly over streams, timers and event handling. That suggests code that runs 60 times a second with
 cold caches, with no single place to fix.
+
+## A second pass at the controller's cost
+
+The machine was building throughout (load average 30 to 100 on 32 cores), and the same program took
+between 8 and 16 % from one minute to the next. So each row compares versions that ran at the same
+time, on the same arena.
+
+| Change | TypeScript | Python |
+|---|---|---|
+| One clock reading and one poll per message; direct calls of the exports; one input buffer; no `MessageEvent`; a ray rejects bodies without complex multiplication | 16.4 to 15.1, 12.0 to 11.5 % | 14.2 to 13.8, 10.5 to 9.8 % |
+| An `asyncio.Protocol` with wsproto instead of the coroutines of `websockets` | | 13.4 to 12.6, 13.6 to 12.6 % |
+| All of that, and `View::visit_bodies()` without a binary search per moving body | 10.3 to 7.5, 15.2 to 11.8 % | 8.1 to 5.7, 14.0 to 10.5 % |
+
+I expected the glue to be the problem and rewrote it first, for 5 %. The larger part was in C++:
+`measureRange()` visits every body 20 times a second, and each visit searched the sorted motions. Bodies
+are nearly always stored in that same order, so a cursor replaces the search. Drawing gains too.
+
+What remains is the range decoder (a fifth) and the cost of waking with cold caches 100 times a second.
+Reading the socket only when the controller waits would halve the wakes. I did not build it, because
+stale detection measures a frame's age when it is read.
+
+## Replay in both languages
+
+TypeScript parsed history pages with `@bufbuild/protobuf`, and Python would have needed its own copy.
+Pages are now parsed once, in `src/replay_binding`. Debian has no WebAssembly build of Protobuf, and
+protozero throws exceptions, which that build disables; so 100 lines read the five fields.
+
+Only `verify()` reported a differing hash, so `measure()` could return rows from a replay that had
+diverged. Every method that steps now fails at that tick.
+
+A step of the 4,970-body pile takes 2.5 times as long in WebAssembly as natively (5.2 against 2.1 ms,
+at the same time). Two attempts gained nothing:
+
+| Attempt | ms per tick |
+|---|---|
+| `-O3` | 6.0 against 5.2 |
+| `i32x4.bitmask` and a vector 64-bit clamp instead of Highway's emulations, interleaved in one process | 3.41 against 3.41 |
+
+## Installing from a git URL
+
+npm installs only the root of a repository. An alias (`tickarena@git+...`) would have kept the
+workspaces, but the plain command would then install a package of another name. So the root
+`package.json` is the SDK, and the web app imports it by self-reference.

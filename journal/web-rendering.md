@@ -37,6 +37,29 @@ crate and a ball with both renderers.
 
 ## Identity
 
-The identity token is in `sessionStorage`, keyed by the link. `localStorage` would give two windows one
-rover, and no storage would give a new rover on every reload. The cost is that a closed tab loses its
-rover.
+The identity token is in `sessionStorage`, keyed by the link. `localStorage` alone would give two
+windows one rover, and the next student at a classroom computer the previous one's. No storage would
+give a new rover on every reload. With `sessionStorage` alone a closed tab lost its rover, so a new tab
+now offers the last identity from `localStorage` as "Continue as NAME".
+
+## Tokens in links
+
+A link to a tick carried the token of the page that made it, usually a teacher's. A link without a
+token would work only in a browser that had joined before. It now carries a spectator link, which can
+read experiments but not the rest of the history; so the tick must lie in a saved experiment.
+
+A teacher's address bar leaked the same token, on the projector and through copy and paste. The page
+moves it into `history.state`. Unlike `sessionStorage`, that belongs to one history entry, so Back
+between two arenas restores the right token. The dashboard keeps its token, to remain a bookmark.
+
+## Batches of four stuttered
+
+Since smoothness cannot be judged at 20 frames per second, `tests/e2e/playback.test.js` feeds the
+interpolation a virtual clock. With batches of four ticks, speed fell to 82 % at 60 Hz and to 59 % at
+144 Hz: the delay decayed at every tick, those within a batch included, and so ran out just before the
+next batch. It now decays with elapsed time, and speed stays within 10 %.
+
+## Plots of a large replay
+
+A plot re-runs the whole arena, and the CSV of the same body then ran it again. Rows are now cached,
+a long measurement draws as it goes, and verification waits for it and continues from its keyframes.

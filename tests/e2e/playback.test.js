@@ -10,7 +10,11 @@ const outDir = getRepositoryPath("build/playback");
 const lib = { entry: getRepositoryPath("web/src/render/playback.ts"), formats: ["es"] };
 await build({
   logLevel: "warn",
-  build: { outDir, lib: { ...lib, fileName: "playback" }, rollupOptions: { external: "tickarena" } },
+  build: {
+    outDir,
+    lib: { ...lib, fileName: "playback" },
+    rollupOptions: { external: "tickarena" },
+  },
 });
 const { Playback } = await import(`${outDir}/playback.js`);
 

@@ -1,4 +1,4 @@
-import { Api, type Arena, isRetryable, joinArena } from "tickarena";
+import { Api, type Arena, isRetryable, joinArena, type TickarenaError } from "tickarena";
 import { getElement, setText, showNotice, showPage } from "./dom";
 import type { PageLink } from "./links";
 
@@ -49,7 +49,13 @@ export async function joinWithStoredIdentity(link: PageLink, arenaId: number): P
       ? await askForIdentity(link, arenaId, readIdentity(localStorage, key))
       : { name: link.name });
   showNotice("Joining the arena…");
-  const arena = await joinArena(link.url, { ...identity, timeoutMs: JOIN_TIMEOUT_MS });
+  const arena = await joinArena(link.url, { ...identity, timeoutMs: JOIN_TIMEOUT_MS }).catch(
+    (error: TickarenaError) => {
+      throw error.code === "limit_exceeded"
+        ? new Error("This link or its arena is full. Ask your teacher for a new link.")
+        : error;
+    },
+  );
   const text = JSON.stringify({ name: identity.name, identityToken: arena.identityToken });
   sessionStorage.setItem(key, text);
   if (isStudent) {
