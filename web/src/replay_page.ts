@@ -30,6 +30,7 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
   getElement("status-bar").hidden = false;
   showSidePanel("Plots", ["measurement-section", "tick-section", "experiment-section"], true);
   const timeline = new Timeline(replay, link.replayTick ?? 0);
+  renderer.camera.bottomInsetPx = getElement("timeline").offsetHeight;
   const measurements = new MeasurementPanel(replay, `${name}.csv`);
   const experiments = new ExperimentPanel(link, arenaId, (url) => location.assign(url));
   if (!replay.experiment) {

@@ -11,6 +11,8 @@ export class Camera {
   center: Vector = { x: 0, y: 0 };
   /** Pixels per meter. */
   scale = 20;
+  /** The height of controls that cover the bottom of the viewport. */
+  bottomInsetPx = 0;
 
   constructor(private readonly viewport: HTMLElement) {}
 
@@ -54,9 +56,10 @@ export class Camera {
     this.setScale(
       Math.min(
         (this.width - 2 * FIT_MARGIN_PX) / (max.x - min.x + 2 * FIT_MARGIN_M),
-        (this.height - 2 * FIT_MARGIN_PX) / (max.y - min.y + 2 * FIT_MARGIN_M),
+        (this.height - this.bottomInsetPx - 2 * FIT_MARGIN_PX) / (max.y - min.y + 2 * FIT_MARGIN_M),
       ),
     );
+    this.pan(0, -this.bottomInsetPx / 2);
   }
 
   private setScale(scale: number): void {
