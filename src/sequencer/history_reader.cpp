@@ -8,6 +8,7 @@
 #include "base/limits.hpp"
 #include "sequencer/history_chunk.hpp"
 #include "sequencer/wire_field.hpp"
+#include "world/replica_checkpoint.hpp"
 
 namespace tickarena {
 namespace {
@@ -155,7 +156,13 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
       }
       blobs->read(
           request.state_name,
-          [page, is_scene = request.first_tick == Tick{1}](ByteView state) -> Result<void> {
+          [page, request](ByteView state) -> Result<void> {
+            if (request.is_replica_checkpoint) {
+              const auto parts = world::split_replica_checkpoint(state);
+              TICKARENA_RETURN_IF_ERROR(parts);
+              state = parts->world;
+            }
+            const bool is_scene = request.first_tick == Tick{1};
             append_wire_field(*page,
                               is_scene ? pb::HistoryPage::kSceneFieldNumber
                                        : pb::HistoryPage::kCheckpointFieldNumber,

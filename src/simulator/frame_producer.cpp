@@ -1,11 +1,10 @@
 #include "simulator/frame_producer.hpp"
 
 #include "physics/moved_poses.hpp"
+#include "world/replica_checkpoint.hpp"
 
 namespace tickarena {
 namespace {
-
-constexpr uint8_t kCheckpointVersion = 1;
 
 static_assert(view::kUnitsPerMeter == physics::kFixedOne);
 
@@ -143,21 +142,18 @@ FrameProducer FrameProducer::create_from_world(world::World world) {
 Bytes FrameProducer::save() const {
   Bytes checkpoint;
   ByteWriter writer(checkpoint);
-  writer.write(kCheckpointVersion);
+  writer.write(world::kReplicaCheckpointVersion);
   writer.write_sized_bytes(view_.save_snapshot());
   world_.save(checkpoint);
   return checkpoint;
 }
 
 Result<FrameProducer> FrameProducer::load(ByteView checkpoint) {
-  ByteReader reader(checkpoint);
-  if (const auto version = reader.read<uint8_t>(); version != kCheckpointVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "checkpoint version={} is not the supported {}", version, kCheckpointVersion);
-  }
-  Result<view::View> view = view::View::load_snapshot(reader.read_sized_bytes());
+  const auto parts = world::split_replica_checkpoint(checkpoint);
+  TICKARENA_RETURN_IF_ERROR(parts);
+  Result<view::View> view = view::View::load_snapshot(parts->view);
   TICKARENA_RETURN_IF_ERROR(view);
-  Result<world::World> world = world::World::load(reader.get_remaining());
+  Result<world::World> world = world::World::load(parts->world);
   TICKARENA_RETURN_IF_ERROR(world);
   if (view->get_header().tick != world->get_tick()) {
     return make_error(ErrorCode::kCorruptData, "the view has tick={}, but the world has tick={}",

@@ -211,6 +211,24 @@ test("an experiment replays from its checkpoint, exports, imports and forks", as
   await assert.rejects(loadReplay(links.student, { experiment: "Other" }), { code: "not_found" });
 });
 
+test("an experiment, a fork and a replay start after a stored checkpoint", async (t) => {
+  const { api } = cluster;
+  const links = await cluster.createArena({ kind: "field" });
+  (await join(t, links.student)).close();
+  // An arena stores a checkpoint when it hibernates.
+  const checkpointTick = await waitUntil(async () => (await api.getArena(links.id)).checkpointTick);
+  const { tick, stateHash } = await (await join(t, links.student)).waitForTick(10);
+  await waitUntil(async () => (await api.getArena(links.id)).verifiedTick >= tick);
+  await api.saveExperiment(links.id, "Late", { firstTick: tick - 2, lastTick: tick });
+  await api.forkArena(links.id, { tick });
+  for (const options of [{ experiment: "Late" }, { fromTick: tick }]) {
+    const replay = await loadReplay(links.teacher, options);
+    assert.ok(replay.firstTick >= checkpointTick, `firstTick=${replay.firstTick}`);
+    replay.seek(tick);
+    assert.equal(replay.stateHash, stateHash);
+  }
+});
+
 for (const [name, kind, pattern] of [
   ["drive_to_point", "empty", /^Arrived/],
   ["avoid_walls", "maze", /^Drove/],
