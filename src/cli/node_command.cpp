@@ -144,6 +144,9 @@ RuntimeOptions make_runtime_options(const NodeConfig& config) {
       config.peer_listen_address.empty() && inet_pton(AF_INET, host.c_str(), &ignored) == 1) {
     options.source_ip_address = host;
   }
+  if (config.role == NodeRole::kSimulator) {
+    options.initialize_background_thread = use_private_heap_arena;
+  }
   if (config.role == NodeRole::kRouter) {
     // With several viewer loops, one more loop verifies frames.
     const size_t viewer_loop_count =

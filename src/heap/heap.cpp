@@ -85,6 +85,7 @@ class HugePageReserve {
 HugePageReserve reserve;
 extent_hooks_t* default_hooks = nullptr;
 extent_hooks_t huge_page_hooks;
+extent_hooks_t private_arena_hooks;
 
 /// An extent_alloc_t. An allocation that exceeds one huge page, or outruns the reserve, gets
 /// ordinary pages.
@@ -97,6 +98,19 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, size_t size, siz
   }
   return default_hooks->alloc(default_hooks, address, size, alignment, is_zeroed, is_committed,
                               arena_index);
+}
+
+/// An extent_alloc_t for use_private_heap_arena().
+void* allocate_private_extent(extent_hooks_t* /*hooks*/, void* address, size_t size,
+                              size_t alignment, bool* is_zeroed, bool* is_committed,
+                              unsigned arena_index) {
+  void* extent =
+      default_hooks->alloc(default_hooks, address, size, std::max(alignment, kHugePageBytes),
+                           is_zeroed, is_committed, arena_index);
+  if (extent != nullptr) {
+    madvise(extent, size, MADV_HUGEPAGE);
+  }
+  return extent;
 }
 
 template <typename Value>
@@ -116,7 +130,8 @@ void set_allocator_value(const std::string& name, Value value) {
 
 void configure_heap() {
   default_hooks = get_allocator_value<extent_hooks_t*>("arena.0.extent_hooks");
-  huge_page_hooks = *default_hooks;
+  huge_page_hooks = private_arena_hooks = *default_hooks;
+  private_arena_hooks.alloc = allocate_private_extent;
   huge_page_hooks.alloc = allocate_extent;
   for (unsigned index = 0; index < get_allocator_value<unsigned>("opt.narenas"); ++index) {
     const std::string prefix = "arena." + std::to_string(index);
@@ -129,6 +144,12 @@ void configure_heap() {
     pthread_setname_np(pthread_self(), "heap");
     reserve.refill_forever();
   }).detach();
+}
+
+void use_private_heap_arena() {
+  const auto index = get_allocator_value<unsigned>("arenas.create");
+  set_allocator_value("arena." + std::to_string(index) + ".extent_hooks", &private_arena_hooks);
+  set_allocator_value("thread.arena", index);
 }
 
 size_t get_allocated_heap_bytes() {

@@ -11,6 +11,11 @@ namespace tickarena {
 /// starting threads. The background thread inherits the caller's signal mask.
 void configure_heap();
 
+/// Gives the calling thread an allocator arena of its own, whose huge pages it faults in itself.
+/// For threads that allocate gigabytes and that no tick waits for: they then fault in parallel, and
+/// leave the prefaulted pages to the others. Follows configure_heap().
+void use_private_heap_arena();
+
 /// Returns the size of all live allocations.
 [[nodiscard]] size_t get_allocated_heap_bytes();
 

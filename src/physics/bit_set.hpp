@@ -56,10 +56,8 @@ class BitSet {
     return word_index * 64 + std::countr_zero(words_[word_index]);
   }
 
-  /// Prefetches the summary and the words of the indices below `index_limit`.
-  void prefetch_words(uint32_t index_limit) const {
-    prefetch_bytes(this, sizeof(occupied_words_) + (index_limit + 7) / 8);
-  }
+  void prefetch_summary() const { prefetch_object(&occupied_words_); }
+  void prefetch_word(uint32_t index) const { prefetch_line(&words_[index / 64]); }
 
  private:
   template <typename Visitor>

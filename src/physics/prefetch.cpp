@@ -1,6 +1,8 @@
 // Predicts the memory that the next step and hash read from the bodies of the last step.
 #include "base/prefetch.hpp"
 
+#include <utility>
+
 #include "physics/engine.hpp"
 #include "physics/state.hpp"
 #include "physics/state_hash.hpp"
@@ -24,9 +26,9 @@ void prefetch_headers(const State& state) {
   state.joint_ids.prefetch_header();
   for (const BodySet* set : {&state.awake_bodies, &state.sleeping_bodies, &state.unpaired_bodies,
                              &state.vacated_indices}) {
-    set->prefetch_words(0);
+    set->prefetch_summary();
   }
-  state.awake_joints.prefetch_words(0);
+  state.awake_joints.prefetch_summary();
 }
 
 void prefetch_lists(const State& state) {
@@ -39,9 +41,6 @@ void prefetch_lists(const State& state) {
     return;
   }
   prefetch_bytes(state.moved_bodies.data(), (state.moved_body_count + 16) * sizeof(BodyIndex));
-  for (const BodySet* set : {&state.awake_bodies, &state.sleeping_bodies, &state.unpaired_bodies}) {
-    set->prefetch_words(index_limit);
-  }
   for (const PairList& list : state.pair_lists) {
     prefetch_elements(list.pairs);
     prefetch_elements(list.materials);
@@ -51,9 +50,17 @@ void prefetch_lists(const State& state) {
 }
 
 void prefetch_awake_objects(const State& state, std::span<const BodyIndex> moved_bodies) {
+  BodyIndex previous_index = kBodyCountMax;
   for (const BodyIndex index : moved_bodies) {
     prefetch_body(state, index);
-    state.tree.prefetch_slot_index(index);
+    // Neighbors often have consecutive indices, which share these lines.
+    if (index / 16 != std::exchange(previous_index, index) / 16) {
+      state.tree.prefetch_slot_index(index);
+      for (const BodySet* set :
+           {&state.awake_bodies, &state.sleeping_bodies, &state.unpaired_bodies}) {
+        set->prefetch_word(index);
+      }
+    }
   }
   state.awake_joints.for_each([&](uint32_t index) { prefetch_object(&state.joints[index]); });
   for (const PairList& list : state.pair_lists) {

@@ -25,7 +25,7 @@ class Runtime::Implementation {
                  std::unique_ptr<FileSystem> file_system)
       : tls_context_(std::move(tls_context)),
         file_system_(std::move(file_system)),
-        task_queues_(get_worker_thread_count(options)) {
+        task_queues_(get_worker_thread_count(options), options.initialize_background_thread) {
     while (loops_.size() < options.event_loop_count) {
       loops_.push_back(
           std::make_unique<EventLoop>(options, *tls_context_, task_queues_, file_system_.get()));

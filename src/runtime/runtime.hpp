@@ -36,6 +36,8 @@ struct RuntimeOptions {
   /// Threads of TaskQueue::kLive, and for TLS handshakes; 0 means one per core. Threads start when
   /// first needed.
   size_t live_thread_count = 0;
+  /// If not empty, each thread of TaskQueue::kBackground calls it before its first task.
+  Task initialize_background_thread;
   /// If positive, an idle event loop sleeps this long at a time instead of waiting for input.
   /// Input is then seen up to this much later, but senders on the same machine no longer pay for
   /// waking the loop. For load generators.

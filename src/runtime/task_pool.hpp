@@ -1,8 +1,7 @@
 #pragma once
 
-#include <semaphore.h>
-
 #include <map>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -12,12 +11,14 @@
 
 namespace tickarena {
 
-/// Threads that run tasks in order of deadline, and of submission among equal deadlines. A thread
-/// starts when a task finds none idle. Thread-safe.
+/// Threads that run tasks in order of deadline, and of submission among equal deadlines. A task
+/// wakes the thread that ran last, whose caches are warmest, or starts one if none is idle.
+/// Thread-safe.
 class TaskPool {
  public:
   /// `niceness` is added to the scheduling niceness of the threads.
-  TaskPool(std::string thread_name, size_t thread_count_max, int niceness = 0);
+  TaskPool(std::string thread_name, size_t thread_count_max, int niceness = 0,
+           Task initialize_thread = {});
   ~TaskPool();
 
   void submit(Instant deadline, Task task);
@@ -25,26 +26,26 @@ class TaskPool {
   void stop();
 
  private:
-  void run_worker();
+  struct Worker;
+
+  void run_worker(Worker& worker);
 
   const std::string thread_name_;
   const size_t thread_count_max_;
   const int niceness_;
+  const Task initialize_thread_;
   std::mutex mutex_;
-  /// One per task, and one per thread at the end. Posting it never waits. The event loop was
-  /// seen to stall in condition_variable::notify_one(), for a cause that is not known
-  /// (journal/simulator-loss-gap.md).
-  sem_t wake_ups_{};
   std::multimap<Instant, Task> tasks_;
-  std::vector<std::jthread> threads_;
-  size_t idle_thread_count_ = 0;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  /// The last one became idle last.
+  std::vector<Worker*> idle_workers_;
   bool is_stopped_ = false;
 };
 
 /// The pools behind the TaskQueue values, shared by the event loops of a process.
 class TaskQueues {
  public:
-  explicit TaskQueues(size_t live_thread_count);
+  TaskQueues(size_t live_thread_count, Task initialize_background_thread);
 
   void submit(TaskQueue queue, Instant deadline, Task task);
   void stop();
