@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <ctime>
 #include <vector>
 
 #include "base/hash.hpp"
@@ -23,11 +24,18 @@ constexpr uint32_t kDistinctArenaCountMax = 64;
 
 using Figures = std::vector<std::pair<std::string_view, double>>;
 
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+/// CPU time, so that two builds can be compared while they share one core.
 template <typename Work>
 double measure_milliseconds(Work work) {
-  const auto start_time = std::chrono::steady_clock::now();
+  const Duration start_time = get_thread_cpu_time();
   work();
-  return to_milliseconds(std::chrono::steady_clock::now() - start_time);
+  return to_milliseconds(get_thread_cpu_time() - start_time);
 }
 
 double get_heap_mib() {
