@@ -230,6 +230,7 @@ TEST_F(Up, TeacherCommandsReportTheirTickOrFailure) {
   EXPECT_EQ(
       run_json_command(add_directory({"arena", "roster", id})).at("participants").at(0).at("role"),
       "teacher");
+  run_json_command(add_directory({"arena", "links", id}));
   run_json_command(add_directory({"arena", "revoke-link", id, "2"}));
   EXPECT_EQ(run_json_command(add_directory({"arena", "list-links", id}))
                 .at("links")
