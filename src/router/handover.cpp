@@ -30,13 +30,14 @@ double get_viewer_limit(const pb::NodeLoad& load) {
 
 }  // namespace
 
-HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id, bool is_draining) {
+HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id,
+                                const std::vector<NodeId>& peer_ids, bool is_draining) {
   std::vector<const pb::NodeEntry*> routers;
   double total_viewer_count = 0;
   double total_limit = 0;
   for (const pb::NodeEntry& node : map.nodes()) {
-    if (node.description().role() == pb::NODE_ROLE_ROUTER && node.is_alive() &&
-        !node.is_draining()) {
+    if (const NodeId node_id{node.description().node_id()};
+        node_id == own_id || std::ranges::count(peer_ids, node_id) > 0) {
       routers.push_back(&node);
       total_viewer_count += node.load().viewer_count();
       total_limit += get_viewer_limit(node.load());

@@ -30,7 +30,10 @@ struct HandoverPlan {
   double surplus_fraction = 0;
 };
 
+/// `peer_ids` are the routers that are in service and linked to this one. The map alone would list
+/// a crashed router, with its viewers, for a while.
 [[nodiscard]] HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id,
+                                              const std::vector<NodeId>& peer_ids,
                                               bool is_draining);
 
 /// Decides which viewers of one loop move to another router, when, and where to: all of them in a

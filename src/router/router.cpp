@@ -261,6 +261,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       for (const auto& [arena_id, feed] : feeds_) {
         feed->select_sources();
       }
+      publish_handover_plan();
     }
   }
 
@@ -278,8 +279,9 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   }
 
   void publish_handover_plan() {
-    const HandoverPlan plan = make_handover_plan(context_.cluster.get_map(),
-                                                 context_.network.get_node_id(), is_draining_);
+    const HandoverPlan plan =
+        make_handover_plan(context_.cluster.get_map(), context_.network.get_node_id(),
+                           context_.router_ids, is_draining_);
     for (Loop& loop : loops_) {
       loop.environment->post([&viewers = *loop.viewers, plan] { viewers.set_handover_plan(plan); });
     }

@@ -100,6 +100,15 @@ TEST_F(HandoverTest, LargeAudienceSpreadsOntoAnEmptyRouterAndThenStays) {
   EXPECT_EQ(count_moved(students), 0);
 }
 
+TEST_F(HandoverTest, NobodyIsSentToACrashedRouterThatTheMapStillLists) {
+  const Viewers spectators = join_viewers(280);
+  report_load(kRouterA, 280);
+  report_load(kRouterB, 0);
+  kill_node(kRouterB);
+  simulation_.run_for(Handover::kStayMin + 2s);
+  EXPECT_EQ(count_moved(spectators), 0);
+}
+
 TEST_F(HandoverTest, SmallAudiencesAndLightLoadsAreNotMoved) {
   const Viewers spectators = join_viewers(60);
   report_load(kRouterA, 300);
