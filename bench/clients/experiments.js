@@ -1,7 +1,5 @@
-// Times each experiment feature in both SDKs and the browser, on two 10-minute experiments. The
-// first run records them in real time into test-results/, and later runs reuse those files.
-import { existsSync } from "node:fs";
-import { mkdir, readFile, writeFile } from "node:fs/promises";
+// Records two 10-minute experiments in real time, and then times each feature on them in both SDKs
+// and the browser. Takes about 20 minutes.
 import { formatCsv, joinArena, loadReplay, TICKS_PER_SECOND } from "tickarena";
 import {
   clickWorld,
@@ -16,8 +14,6 @@ import { PILE_SCENE, stirPile } from "./pile.js";
 const TICK_COUNT = 10 * 60 * TICKS_PER_SECOND;
 const STUDENT_COUNT = 10;
 const SCENES = { playground: { kind: "demo" }, pile: PILE_SCENE };
-
-const getFile = (name) => getRepositoryPath(`test-results/${name}.experiment`);
 
 /** Returns a function that runs an action, and stores its duration in seconds in `durations`. */
 const createTimer = (durations) => async (name, action) => {
@@ -49,24 +45,25 @@ async function recordExperiment(cluster, name) {
   await time("load_last_2_minutes", () =>
     loadReplay(links.teacher, { fromTick: range.lastTick - 7200 }),
   );
-  await writeFile(getFile(name), await cluster.api.exportExperiment(links.id, id));
-  console.log(name, "recording", durations);
+  await time("fork", () => cluster.api.forkArena(links.id, { tick: range.lastTick }));
+  const file = await time("export", () => cluster.api.exportExperiment(links.id, id));
+  await time("import", () =>
+    cluster.api.importExperiment(file).catch(({ message }) => console.log(message)),
+  );
+  console.log(name, `servers, file of ${file.length} bytes`, durations);
+  return `${links.spectator}&experiment=${id}`;
 }
 
-async function timeTypescript(api, name) {
+/** Returns the body that it measured. */
+async function timeTypescript(name, link) {
   const durations = {};
   const time = createTimer(durations);
-  const file = await readFile(getFile(name));
-  const { arenaId, id, firstTick } = await time("import", () => api.importExperiment(file));
-  const link = `${(await api.createLink(arenaId, "spectator")).url}&experiment=${id}`;
-  await time("export", () => api.exportExperiment(arenaId, id));
-  await time("fork", () => api.forkArena(arenaId, { experimentId: id, tick: firstTick + 600 }));
   const replay = await time("load", () => loadReplay(link));
   const body = replay.getBodies().find(({ kind }) => kind === "dynamic");
   await time("measure", async () => formatCsv(await replay.measure([body.id])));
-  await time("seek", () => replay.seek(firstTick + (2 * TICK_COUNT) / 3));
-  console.log(name, `typescript, file of ${file.length} bytes`, durations);
-  return { link, body };
+  await time("seek", () => replay.seek(replay.firstTick + (2 * TICK_COUNT) / 3));
+  console.log(name, "typescript", durations);
+  return body;
 }
 
 async function timeBrowser(name, link, body) {
@@ -91,14 +88,13 @@ async function timeBrowser(name, link, body) {
   console.log(name, "browser", durations);
 }
 
-const names = process.argv.length > 2 ? process.argv.slice(2) : Object.keys(SCENES);
-await mkdir(getRepositoryPath("test-results"), { recursive: true });
 await installPythonSdk();
 const cluster = await startCluster();
-const missingNames = names.filter((name) => !existsSync(getFile(name)));
-await Promise.all(missingNames.map((name) => recordExperiment(cluster, name)));
-for (const name of names) {
-  const { link, body } = await timeTypescript(cluster.api, name);
+const names = Object.keys(SCENES);
+const links = await Promise.all(names.map((name) => recordExperiment(cluster, name)));
+for (const [index, name] of names.entries()) {
+  const link = links[index];
+  const body = await timeTypescript(name, link);
   const parameters = [getRepositoryPath("bench/clients/replay.py"), link, `${body.id}`];
   console.log(name, "python", JSON.parse((await runPython(parameters)).stdout));
   await timeBrowser(name, link, body);

@@ -17,15 +17,16 @@ export function showSidePanel(label: string, sectionIds: string[], startsOpen: b
   setOpen(startsOpen && innerWidth >= OPEN_WINDOW_WIDTH_MIN_PX);
 }
 
-/** Calls `refresh` now, and then at `intervalMs` after each call while the panel is in view. */
+/** While the panel is in view, calls `refresh`, and again `intervalMs` after each call. */
 export function pollWhileVisible(refresh: () => Promise<void>, intervalMs: number): void {
-  const poll = async (isFirst = false) => {
-    if (isFirst || !(document.hidden || getElement("panel").hidden)) {
+  const poll = async () => {
+    if (!document.hidden && !getElement("panel").hidden) {
       // The status in the header already reports a lost connection, and the next poll recovers.
       await refresh().catch(() => undefined);
     }
     setTimeout(() => void poll(), intervalMs);
   };
   getElement("panel-toggle").addEventListener("click", () => void refresh().catch(() => undefined));
-  void poll(true);
+  // After the caller has opened the panel. A closed one sends nothing, however large the audience.
+  queueMicrotask(() => void poll());
 }
