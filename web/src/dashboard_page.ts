@@ -86,7 +86,7 @@ async function importExperiment(api: Api, input: HTMLInputElement): Promise<void
   if (!file) {
     return;
   }
-  showToast(`Importing ${file.name}…`);
+  showToast(`Checking ${file.name}. A large arena may take minutes.`);
   input.disabled = true;
   await api
     .importExperiment(file)

@@ -16,7 +16,7 @@ _Result = TypeVar("_Result")
 
 RETRYABLE_CODES = {"no_quorum", "overloaded", "rate_limited", "timeout", "unavailable"}
 _RETRY_DELAY_S = 0.5
-# A save, fork or import may replay for 30 s before it answers.
+# A save or a fork may replay for 30 s before it answers.
 _REQUEST_TIMEOUT_S = 60
 _JOIN_TIMEOUT_S = 10
 

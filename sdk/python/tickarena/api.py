@@ -10,6 +10,9 @@ _Record = TypeVar("_Record")
 
 Role = Literal["spectator", "student", "teacher"]
 
+# The servers replay the whole file before they answer.
+_IMPORT_TIMEOUT_S = 300
+
 
 @dataclass(frozen=True)
 class ArenaSummary:
@@ -169,7 +172,8 @@ class Api:
 
     def import_experiment(self, file_content: bytes) -> Experiment:
         """Stores an experiment file in a new read-only arena."""
-        return _read_record(Experiment, self._request_json("POST", "/v1/experiments", file_content))
+        body = send_request(self._link, "POST", "/v1/experiments", file_content, _IMPORT_TIMEOUT_S)
+        return _read_record(Experiment, parse_json(body))
 
     def fork_arena(
         self,
@@ -184,6 +188,6 @@ class Api:
         return _read_record(ArenaDetails, self._request_json("POST", path, body))
 
     def _request_json(
-        self, method: str, path: str, body: dict[str, Any] | bytes | None = None
+        self, method: str, path: str, body: dict[str, Any] | None = None
     ) -> dict[str, Any]:
         return parse_json(send_request(self._link, method, path, body))

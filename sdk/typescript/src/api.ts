@@ -1,6 +1,9 @@
 import { type Endpoint, requestJson, sendRequest } from "./http.js";
 import type { Role } from "./types.js";
 
+/** The servers replay the whole file before they answer. */
+const IMPORT_TIMEOUT_MS = 300_000;
+
 export interface ArenaSummary {
   id: number;
   name: string;
@@ -134,7 +137,13 @@ export class Api {
 
   /** Stores an experiment file in a new read-only arena. */
   importExperiment(file: Blob | Uint8Array<ArrayBuffer>): Promise<Experiment> {
-    return requestJson(this.endpoint, "POST", "/v1/experiments", new Blob([file]));
+    return requestJson(
+      this.endpoint,
+      "POST",
+      "/v1/experiments",
+      new Blob([file]),
+      IMPORT_TIMEOUT_MS,
+    );
   }
 
   /** Creates an arena from the exact state after a tick. */

@@ -1,6 +1,6 @@
 import { type ErrorCode, type Role, TickarenaError } from "./types.js";
 
-/** A save, fork or import may replay for 30 s before it answers. */
+/** A save or a fork may replay for 30 s before it answers. */
 const REQUEST_TIMEOUT_MS = 60_000;
 const RETRY_DELAY_MS = 500;
 
