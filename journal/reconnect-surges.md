@@ -1,0 +1,91 @@
+# Reconnect surges
+
+## Problem
+
+In `router_crash.json` the students who kept their router had a p99 of 43 ms instead of 33. With
+`--tls` the run once took 25 s to recover. All runs below are on a 32-core virtual machine on which
+others were compiling. A write then cost 12 to 20 us instead of 10, and the commit p99 alone was 5 to
+9 ms, so compare rows, not targets.
+
+## What was wrong
+
+| Finding | Change |
+|---|---|
+| A loop alternated 20 writes with 8 accepts or one handshake, also while students waited. 250 students took a dozen rounds. | A student's live write costs a twentieth of a slice, so a tick's students are written in one go. Accepts are limited by the iteration's length. |
+| The benchmark divided the routers' 8 cores among four routers and then killed two, leaving 4 loops for 25,500 viewers. No policy can recover that. | The surviving routers get the 8 cores. This changes the benchmark, not the product. |
+| A handshake took 0.4 ms of the loop. A gateway has one loop, so 1,800 TLS joins per second stopped its commands. | Handshakes run on threads. |
+| A FIFO backlog grows until its delay equals the clients' timeout. Then every handshake is with a client that is about to leave, and none succeeds. | An accepted client that has left, or has waited 2 s (`TCP_INFO`), is closed before any cryptography. Spectators wait 4 s. |
+| Spectators returned from 0 ms on, and a refused connection cost a student 50 to 200 ms of backoff. | Spectators start at 100 ms. The first pass over the URLs has no backoff. |
+| A client that had discarded its view could get a shared snapshot older than its last tick, and then reconnected. | It sends its tick with a hash that cannot match. |
+
+A shortened `router_crash`, one run each:
+
+| Version | Recovery | Other students' p99 |
+|---|---|---|
+| Before | 9.0 s | 63 ms |
+| Students uninterrupted, and refusals, still on 4 loops | 17 s: the routers refused what they could not carry | 33 ms |
+| 8 surviving loops | 3.4 s | 27 ms |
+
+## Where handshakes run
+
+Two routers share 4 cores; the one with 3,200 of 6,150 TLS viewers is killed. Each cell lists its runs.
+
+| Handshakes | Recovery, s | Other students' p99, ms | Loop lag p99, ms |
+|---|---|---|---|
+| On the loop (the old version) | 4.6 | 27.3 | not measured |
+| Threads at nice 0 | 1.6, 3.2 | 27.3, 27.2 | 2.7, 3.6 |
+| Threads at nice 10 | 1.7, 1.5 | 24.2, 37.0 | 3.4, 3.3 |
+| Threads at nice 10 that yield after each step (kept) | 2.8, 1.5 | 26.1, 24.3 | 2.6, 2.6 |
+
+The differences among the last three are within the noise. I kept the one that bounds a loop's wait
+at one handshake. `SCHED_IDLE` would preempt at once, but gets 0.3% of a busy core, so a noisy
+neighbor would stop all handshakes. Low priority has a catch: a loop writes whenever it can and would
+starve the handshakes. So a handshake backlog makes the pacer use its longest cycle.
+
+Wrong guess: that the gateway was slow when 2,500 TLS joins per second still collapsed. Its handshake
+threads were idle and its 512 handshake slots were full, waiting for the generators, whose own
+handshake threads ran at nice 19. Only accepted client streams now use the low priority. A connection
+costs about 1.55 ms of handshake threads in all, two thirds of it in the client, and a join needs two
+connections. So the generators bound the TLS runs on one machine.
+
+## Not built
+
+- **Session tickets shared by routers.** A resumed TLS 1.3 handshake still does the key exchange: 372
+  against 395 us in an earlier measurement of a bare OpenSSL server. Browsers file tickets by host and
+  port, so only our own generator would have gained.
+- **Kept-alive joins in the generator** would halve its handshakes, but real viewers share no
+  connection.
+- **A port for students** is the only way to tell them apart before the handshake. It costs every
+  deployment a second address. Displaced students are ahead by timing instead; one who joins in the
+  middle of a TLS surge waits like anyone else.
+
+## Overload
+
+A loop refuses spectators once every write for seven ticks had waited seven ticks. Using the minimum
+over a window, as CoDel does, ignores a single stall. Seven leaves a margin below the 230 ms at which
+views turn stale and clients start to probe and move, which adds load. In the simulated test, 2,500
+spectators arrive at a loop that makes 165 writes per tick; it admits 1,600, and they lag by at most
+10 ticks.
+
+## Moving viewers
+
+Routers decide, because only they hold a connection to the viewer. Each derives the same even shares
+from the cluster map, so there is no coordinator. Opening the new connection before closing the old
+one would hide even the pause, but needs two sockets per session in every SDK. Instead the client keeps
+the age bound of its last tick, which remains true, and so stays `live` through a quick move.
+
+The map lists a crashed router for a while, with fewer viewers than the survivors, which made it the
+best target. Targets must now also have a peer link.
+
+## Public failure reports
+
+| Report | Failure | Test |
+|---|---|---|
+| nats-io/nats-server#2679 | A suspended subscriber blocks the publisher | `SlowViewer.ViewerThatNeverReadsDelaysNobodyAndIsClosed` |
+| nats-io/nats-server#5394 | A slow consumer takes throughput from others | `FanOutLoadWithLargeFrames.StalledViewersTakeNoneOfTheCapacity` |
+| uNetworking/uWebSockets.js#499 | Messages are dropped under backpressure | `SlowViewer.ShortStallIsStaleAndThenDeliversEveryTick` |
+| centrifugal/centrifugo#165 | A client cannot detect an incomplete recovery | `Resume.FromBeforeTheRingOrFromAnotherViewGetsAnExplicitSnapshot` |
+| centrifugal/centrifuge-go#150 | Recovered messages arrive twice | `Resume.ContinuesWithTheNextTickAfterFiveSeconds`, `ViewSessionTest.NeverDeliversAGapARepeatOrAnOlderSnapshot` |
+| socketio/socket.io#5538 | Recovery fails before the first event | `Resume.WorksFromTickZero` |
+| coder/coder#24096 | Synchronized reconnects amplify an outage | `Reconnect.StudentsReturnFirstAndSpectatorsAreSpreadOverASecond`, `Tls.ClientThatWaitedTooLongInTheBacklogIsClosedWithoutAHandshake` |
+| mattermost/mattermost-webapp#10960 | Mass reconnects cause CPU spikes | `Admission.SurgeOfJoinersCostsTheSimulatorsOneSnapshot`, `FanOutLoad.SurgeUsesOnlyWhatLiveViewersLeaveAndAdmitsStudentsFirst` |
