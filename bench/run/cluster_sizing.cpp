@@ -9,7 +9,7 @@ namespace {
 /// The share of its open file limit that a gateway or router is planned to use.
 constexpr double kOpenFileShare = 0.8;
 /// What one gateway thread handles without adding latency.
-constexpr double kCommandsPerGatewayPerSecond = 20'000;
+constexpr double kCommandsPerGatewayPerSecond = 14'000;
 constexpr uint32_t kCoresPerGateway = 6;
 /// Keeps the one thread on which a router verifies frames below a quarter of a core.
 constexpr double kArenasPerRouter = 500;

@@ -17,7 +17,9 @@ struct ReferenceStream {
   explicit ReferenceStream(size_t body_count) : arena(1, body_count) {}
 
   void add_tick(Instant now) {
-    view.encode_frame(arena.step(), frames.emplace_back());
+    view::TickChanges changes = arena.step();
+    changes.commands.command_count = command_count;
+    view.encode_frame(changes, frames.emplace_back());
     closing_times.push_back(now);
   }
 
@@ -25,6 +27,8 @@ struct ReferenceStream {
 
   SyntheticArena arena;
   view::View view;
+  /// Of each further tick.
+  uint32_t command_count = 0;
   /// By tick. The times are the simulation's.
   std::vector<Bytes> frames;
   std::vector<Instant> closing_times;
