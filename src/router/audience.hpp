@@ -59,8 +59,7 @@ using ViewerList = boost::intrusive::list<Viewer, boost::intrusive::constant_tim
 using ViewerLists = std::array<ViewerList, kPriorityCount>;
 
 /// The viewers of one arena on one viewer loop, and that loop's references to the arena's stream.
-struct Audience
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+struct Audience {
   ArenaId arena_id;
   FrameRing ring;
   protocol::StreamState state = protocol::StreamState::kLive;
@@ -69,10 +68,6 @@ struct Audience
   SharedRevocations revocations;
   ViewerPresence presence;
   bool has_had_student = false;
-  /// A sensor belongs to a control loop, which needs every tick at once.
-  bool has_had_sensor = false;
-  /// While the audience is in an AudienceList: when its students get the deferred ticks.
-  Instant deferred_until;
 
   SharedSnapshot snapshot;
   /// The end of the ring when `snapshot` arrived.
@@ -81,7 +76,7 @@ struct Audience
   std::array<Bytes, 4> snapshot_messages;
   bool is_snapshot_requested = false;
 
-  /// Viewers that hold the newest tick, or lack only deferred ones.
+  /// Viewers that hold the newest tick.
   ViewerLists current_viewers;
   /// Viewers that wait for the ring to reach their resume tick.
   ViewerLists viewers_awaiting_ring;
@@ -90,7 +85,5 @@ struct Audience
   /// When the last viewer left.
   Instant emptied_at{};
 };
-
-using AudienceList = boost::intrusive::list<Audience, boost::intrusive::constant_time_size<false>>;
 
 }  // namespace tickarena

@@ -33,13 +33,10 @@ Bytes make_websocket_message(const Message& message) {
   return frame;
 }
 
-void move_viewers(ViewerLists& source, ViewerLists& target, Priority priority) {
-  target[priority].splice(target[priority].end(), source[priority]);
-}
-
 void move_viewers(ViewerLists& source, ViewerLists& target) {
-  move_viewers(source, target, kStudentPriority);
-  move_viewers(source, target, kSpectatorPriority);
+  for (size_t priority = 0; priority < kPriorityCount; ++priority) {
+    target[priority].splice(target[priority].end(), source[priority]);
+  }
 }
 
 /// Students resume from frames whenever they can, because only frames carry command results.
@@ -130,38 +127,10 @@ FanOut::FanOut(WebSocketTransport& transport, Metrics& metrics,
   }
 }
 
-void FanOut::add_frame(Audience& audience, SharedFrame frame, Instant now) {
+void FanOut::add_frame(Audience& audience, SharedFrame frame) {
   audience.ring.add_frame(std::move(frame));
-  if (!defer_students(audience, now)) {
-    audience.unlink();
-    move_viewers(audience.current_viewers, live_queues_, kStudentPriority);
-  }
-  move_viewers(audience.current_viewers, live_queues_, kSpectatorPriority);
+  move_viewers(audience.current_viewers, live_queues_);
   move_viewers(audience.viewers_awaiting_ring, catch_up_queues_);
-}
-
-bool FanOut::defer_students(Audience& audience, Instant now) {
-  if (!pacer_.is_short_of_cpu() || audience.has_had_sensor ||
-      audience.ring.get_newest_frame().has_commands()) {
-    return false;
-  }
-  if (!audience.is_linked()) {
-    audience.deferred_until = now + kStudentDeferralMax;
-    deferred_audiences_.push_back(audience);
-  }
-  // The last tick that arrives within the deferral ends it, which saves a wake-up.
-  return now + kTickPeriod / 2 < audience.deferred_until;
-}
-
-Instant FanOut::end_deferrals(Instant now) {
-  for (; !deferred_audiences_.empty(); deferred_audiences_.pop_front()) {
-    Audience& audience = deferred_audiences_.front();
-    if (now < audience.deferred_until) {
-      return audience.deferred_until;
-    }
-    move_viewers(audience.current_viewers, live_queues_, kStudentPriority);
-  }
-  return kNever;
 }
 
 void FanOut::set_snapshot(Audience& audience, SharedSnapshot snapshot) {
@@ -191,13 +160,12 @@ Instant FanOut::write_slice(Instant now, uint32_t spectator_count) {
       spectators.empty() || !has_waited(spectators.front(), kOverloadDelay, now)) {
     kept_up_at_ = now;
   }
-  const Instant deferral_end = end_deferrals(now);
   for (size_t cost = 0; cost < kSliceCost;) {
     ViewerList* queue = select_queue(now);
     if (queue == nullptr) {
       return live_queues_[kSpectatorPriority].empty()
-                 ? deferral_end
-                 : std::min(deferral_end, pacer_.get_next_write_time() + kPacedSliceInterval);
+                 ? kNever
+                 : pacer_.get_next_write_time() + kPacedSliceInterval;
     }
     if (queue == &live_queues_[kSpectatorPriority]) {
       pacer_.record_write(now, spectator_count);

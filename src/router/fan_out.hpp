@@ -14,9 +14,6 @@ namespace tickarena {
 /// A write costs the same whatever its size, and each one carries all the ticks that its viewer
 /// lacks. So spectators get one write per tick while there is CPU to spare, and otherwise several
 /// ticks per write, at evenly staggered times, without any setting.
-///
-/// Students get a tick with a command at once. While the machine is short of CPU even so, a tick
-/// without commands may wait for the next two (journal/school-day.md).
 class FanOut {
  public:
   /// A spectator whose next frame has waited this long goes before joining spectators, which
@@ -25,8 +22,6 @@ class FanOut {
   /// A loop is overloaded once every spectator that it wrote for this time had waited this long.
   /// Their views are still live then, with a margin for those who are being admitted.
   static constexpr Duration kOverloadDelay = 7 * kTickPeriod;
-  /// The longest that students wait for a tick without commands.
-  static constexpr Duration kStudentDeferralMax = 2 * kTickPeriod + 4ms;
   /// A viewer whose next frame leaves the ring twice within this time gets periodic snapshots for
   /// this time. Then the stream is tried again.
   static constexpr Duration kSlowViewerPeriod = 30s;
@@ -35,7 +30,7 @@ class FanOut {
   FanOut(WebSocketTransport& transport, Metrics& metrics,
          std::function<void(const FeedRequest&)> send_request);
 
-  void add_frame(Audience& audience, SharedFrame frame, Instant now);
+  void add_frame(Audience& audience, SharedFrame frame);
   void set_snapshot(Audience& audience, SharedSnapshot snapshot);
   void set_state(Audience& audience, protocol::StreamState state);
 
@@ -59,10 +54,6 @@ class FanOut {
     bool needs_snapshot = false;
   };
 
-  /// Returns true if the students of `audience` are not to be written for its newest frame.
-  bool defer_students(Audience& audience, Instant now);
-  /// Queues the students whose deferral has ended, and returns when the next one ends.
-  Instant end_deferrals(Instant now);
   ViewerList* select_queue(Instant now);
   /// Returns the number of bytes offered to the transport.
   size_t serve_viewer(Viewer& viewer, Instant now);
@@ -80,8 +71,6 @@ class FanOut {
   /// Viewers that were current when a frame or state arrived, in order of waiting time.
   ViewerLists live_queues_;
   ViewerLists catch_up_queues_;
-  /// In ascending order of `deferred_until`.
-  AudienceList deferred_audiences_;
   uint32_t overdue_write_count_ = 0;
   /// When a spectator was last written within kOverloadDelay, or none was waiting.
   Instant kept_up_at_{};

@@ -26,14 +26,12 @@ class VerifiedFrame {
         closed_at_(closed_at),
         verified_at_(verified_at),
         payload_size_(payload_size),
-        message_(std::move(message)),
-        has_commands_(view::has_commands(get_payload())) {}
+        message_(std::move(message)) {}
 
   [[nodiscard]] const view::FrameHeader& get_header() const { return header_; }
   [[nodiscard]] Tick get_tick() const { return header_.tick; }
   [[nodiscard]] std::optional<Instant> get_closed_at() const { return closed_at_; }
   [[nodiscard]] Instant get_verified_at() const { return verified_at_; }
-  [[nodiscard]] bool has_commands() const { return has_commands_; }
   /// Returns true if the tick may have closed more than `age` before `now`.
   [[nodiscard]] bool is_older_than(Duration age, Instant now) const {
     return !closed_at_ || *closed_at_ + age < now;
@@ -51,7 +49,6 @@ class VerifiedFrame {
   Instant verified_at_;
   size_t payload_size_;
   Bytes message_;
-  bool has_commands_;
 };
 
 using SharedFrame = std::shared_ptr<const VerifiedFrame>;

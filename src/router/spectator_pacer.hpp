@@ -22,9 +22,7 @@ class SpectatorPacer {
 
   /// Records that updates took `delay` from the router's main loop to this one.
   void record_delay(Duration delay, uint32_t router_spectator_count) {
-    const Duration change = delay > kLateDelay ? kCycleIncrease : -kCycleIncrease / 200;
-    pressure_ = std::clamp(pressure_ + change, {}, 2 * kCycleMax);
-    cycle_ += change;
+    cycle_ += delay > kLateDelay ? kCycleIncrease : -kCycleIncrease / 200;
     cycle_max_ = std::min(kCycleMax, router_spectator_count * kCyclePerSpectatorMax);
     cycle_ = std::clamp(cycle_, {}, cycle_max_);
   }
@@ -38,19 +36,15 @@ class SpectatorPacer {
     next_write_at_ = std::max(next_write_at_, now - kTickPeriod) + cycle / spectator_count;
   }
 
-  /// Returns true if ticks have stayed late although spectators get the longest cycle.
-  [[nodiscard]] bool is_short_of_cpu() const { return pressure_ > kCycleMax; }
   [[nodiscard]] Instant get_next_write_time() const { return next_write_at_; }
 
  private:
   static constexpr Duration kCycleIncrease = 8ms;
   /// Delaying a small audience would free no CPU.
-  static constexpr Duration kCyclePerSpectatorMax = 30us;
+  static constexpr Duration kCyclePerSpectatorMax = 20us;
 
   Duration cycle_{};
   Duration cycle_max_{};
-  /// Follows `cycle_`, but beyond its limit.
-  Duration pressure_{};
   Instant longest_cycle_until_ = Instant::min();
   Instant next_write_at_ = Instant::min();
 };

@@ -97,7 +97,7 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
     }
     Audience& audience = found->second;
     if (const auto* frame = std::get_if<SharedFrame>(&event)) {
-      fan_out_.add_frame(audience, *frame, posted_at);
+      fan_out_.add_frame(audience, *frame);
     } else if (const auto* snapshot = std::get_if<SharedSnapshot>(&event)) {
       fan_out_.set_snapshot(audience, *snapshot);
     } else if (const auto* state = std::get_if<protocol::StreamState>(&event)) {
@@ -292,7 +292,6 @@ Result<void> ViewerLoop::set_sensor(Viewer& viewer, const protocol::SetSensor& m
   TICKARENA_RETURN_IF_ERROR(protocol::validate_sensor_settings(message.settings));
   remove_sensor(viewer);
   if (message.sensor_id != 0) {
-    viewer.audience->has_had_sensor = true;
     viewer.sensor_serial_number = ++last_sensor_serial_number_;
     sensor_stream_ids_[viewer.sensor_serial_number] = viewer.stream_id;
     callbacks_.send_request(

@@ -65,11 +65,6 @@ Result<FrameHeader> parse_frame_header(ByteView frame_or_snapshot) {
   return read_frame_header(reader);
 }
 
-bool has_commands(ByteView frame) {
-  ByteReader reader(frame);
-  return read_frame_header(reader) && reader.read_varint() > 0;
-}
-
 Result<FrameCommands> parse_frame_commands(ByteView frame) {
   ByteReader reader(frame);
   TICKARENA_RETURN_IF_ERROR(read_frame_header(reader));

@@ -37,9 +37,6 @@ struct FrameCommands {
 /// Reads the command results of a frame, without a view.
 [[nodiscard]] Result<FrameCommands> parse_frame_commands(ByteView frame);
 
-/// Returns true if the tick of `frame` applied a command, in constant time.
-[[nodiscard]] bool has_commands(ByteView frame);
-
 void write_frame_header(const FrameHeader& header, ByteWriter& writer);
 void write_frame_commands(const FrameCommands& commands, ByteWriter& writer);
 [[nodiscard]] Result<FrameHeader> read_frame_header(ByteReader& reader);

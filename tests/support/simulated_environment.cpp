@@ -58,7 +58,7 @@ void SimulatedEnvironment::close(StreamId stream_id) {
 }
 
 void SimulatedEnvironment::post(Task task) {
-  post_after(simulation_.get_options().post_latency, std::move(task));
+  post_after(0s, std::move(task));
 }
 
 void SimulatedEnvironment::post_after(Duration delay, Task task) {

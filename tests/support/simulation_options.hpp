@@ -21,8 +21,6 @@ struct SimulationOptions {
   DurationRange compute_task_latency{20us, 500us};
   /// From an input or deadline to the next poll; inputs in between form one batch.
   DurationRange poll_latency{1us, 100us};
-  /// From Environment::post() to its task, as on a machine that is short of CPU.
-  Duration post_latency{};
   /// Bytes that a stream accepts before its receiver reads, unless StreamOptions sets a limit.
   size_t stream_capacity_bytes = 1 << 20;
   /// Lowers StreamOptions::send_buffer_bytes, so that small frames can fill a viewer's stream.

@@ -17,9 +17,7 @@ struct ReferenceStream {
   explicit ReferenceStream(size_t body_count) : arena(1, body_count) {}
 
   void add_tick(Instant now) {
-    view::TickChanges changes = arena.step();
-    changes.commands.command_count = command_count;
-    view.encode_frame(changes, frames.emplace_back());
+    view.encode_frame(arena.step(), frames.emplace_back());
     closing_times.push_back(now);
   }
 
@@ -27,8 +25,6 @@ struct ReferenceStream {
 
   SyntheticArena arena;
   view::View view;
-  /// Of each further tick.
-  uint32_t command_count = 0;
   /// By tick. The times are the simulation's.
   std::vector<Bytes> frames;
   std::vector<Instant> closing_times;
