@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace tickarena {
 namespace {
@@ -270,7 +271,13 @@ void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
       std::pair(map.term(), map.sequence()) <= std::pair(map_.term(), map_.sequence())) {
     return;
   }
-  map_ = std::move(map);
+  const pb::ClusterMap previous_map = std::exchange(map_, std::move(map));
+  for (const pb::NodeEntry& node : previous_map.nodes()) {
+    if (const NodeId node_id{node.description().node_id()};
+        find_node(node_id) == nullptr && !is_controller(node_id)) {
+      network_.stop_connecting(node_id);
+    }
+  }
   for (const auto role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_SIMULATOR, pb::NODE_ROLE_ROUTER}) {
     neighborhoods_.at(role) = Neighborhoods(map_, role);
   }

@@ -60,6 +60,7 @@ struct Link {
 };
 
 struct Dialer {
+  bool is_enabled = true;
   std::string address;
   /// kNever while a stream exists.
   Instant next_attempt_time;
@@ -87,7 +88,14 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   void connect(NodeId node_id, const std::string& address) {
     if (node_id != identity_.node_id) {
       dialers_[node_id].address = address;
+      dialers_[node_id].is_enabled = true;
       next_dial_time_ = {};
+    }
+  }
+
+  void stop_connecting(NodeId node_id) {
+    if (const auto dialer = dialers_.find(node_id); dialer != dialers_.end()) {
+      dialer->second.is_enabled = false;
     }
   }
 
@@ -226,6 +234,9 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   void dial_peers(Instant now) {
     next_dial_time_ = kNever;
     for (auto& [node_id, dialer] : dialers_) {
+      if (!dialer.is_enabled) {
+        continue;
+      }
       if (dialer.next_attempt_time <= now) {
         dialer.next_attempt_time = kNever;
         const StreamId stream_id = environment_.connect(dialer.address, stream_options_, *this);
@@ -424,6 +435,10 @@ Result<void> PeerNetwork::listen(const std::string& address) {
 
 void PeerNetwork::connect(NodeId node_id, const std::string& address) {
   implementation_->connect(node_id, address);
+}
+
+void PeerNetwork::stop_connecting(NodeId node_id) {
+  implementation_->stop_connecting(node_id);
 }
 
 void PeerNetwork::add_handler(Channel channel, PeerHandler& handler) {

@@ -70,6 +70,8 @@ class PeerNetwork {
   /// Keeps a link to `node_id` open from now on, reconnecting as needed. Exactly one node of a
   /// pair calls this (ClusterClient decides which). A repeated call updates `address`.
   void connect(NodeId node_id, const std::string& address);
+  /// Undoes connect(). An open link stays open.
+  void stop_connecting(NodeId node_id);
 
   /// Delivers messages of `channel` to `handler`. Each distinct handler also receives every link
   /// event once, in order of registration.

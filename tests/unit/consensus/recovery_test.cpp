@@ -283,6 +283,34 @@ TEST(ForcedRecovery, OnACutOffMemberLosesNoEntry) {
   }
 }
 
+TEST(ForcedRecovery, WorkingMajorityKeepsItsLogsWhenACutOffPairContinued) {
+  LogCluster cluster({.node_count = 5});
+  cluster.create_partition({kNodeA, kNodeB, kNodeC, kNodeD, kNodeE});
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const auto set_split = [&](bool is_split) {
+    for (const NodeId majority_id : {kNodeA, kNodeB, kNodeC}) {
+      for (const NodeId minority_id : {kNodeD, kNodeE}) {
+        cluster.set_blocked(majority_id, minority_id, is_split);
+        cluster.set_blocked(minority_id, majority_id, is_split);
+      }
+    }
+  };
+  set_split(true);
+  ASSERT_TRUE(cluster.commit_entries(20));
+  cluster.run_for(5s);
+  const LogIndex commit_index = cluster.get_status(kNodeA)->commit_index;
+  ASSERT_TRUE(cluster.get_log(kNodeD).force_recovery(kPartition, false));
+  cluster.run_for(2s);
+  set_split(false);
+  cluster.run_for(5s);
+
+  for (const NodeId node_id : {kNodeA, kNodeB, kNodeC}) {
+    const PartitionStatus status = cluster.get_status(node_id).value();
+    EXPECT_THAT(status.problem, HasSubstr("recovered by force"));
+    EXPECT_GE(status.last_index, commit_index);
+  }
+}
+
 TEST(ForcedRecovery, IsCancelledByAReturningMemberWithABetterLog) {
   CheckedCluster cluster;
   cluster.isolate_node(kNodeC);

@@ -41,6 +41,25 @@ TEST(PartitionPlanner, WaitsForEnoughSequencers) {
   EXPECT_TRUE(plan_partitions(input).empty());
 }
 
+TEST(PartitionPlanner, BusyPartitionsEndWithDistinctLeaders) {
+  PlannerInput input;
+  add_sequencers(input, 3, 3);
+  plan_until_stable(input);
+  std::vector<PlannedPartition*> busy_partitions;
+  for (PlannedPartition& partition : input.partitions) {
+    if (partition.node_ids.front() == NodeId{1} && busy_partitions.size() < 3) {
+      partition.cost = get_partition_cost(100, 20'000);
+      busy_partitions.push_back(&partition);
+    }
+  }
+  plan_until_stable(input);
+  std::set<NodeId> leader_ids;
+  for (const PlannedPartition* partition : busy_partitions) {
+    leader_ids.insert(partition->node_ids.front());
+  }
+  EXPECT_EQ(leader_ids.size(), 3);
+}
+
 TEST(PartitionPlanner, GrowingClusterEndsBalancedAcrossZones) {
   PlannerInput input;
   for (int added_count : {3, 1, 2, 3}) {
