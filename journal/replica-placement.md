@@ -22,6 +22,19 @@ Compared by argument; only the last was built.
 Against oscillation the source counts with the lower of its last and its mean load, and the target with the
 higher. A plain moving average would have added 2 s to the feedback delay.
 
+In a simulation with scripted simulators (one partition, ten one-core simulators, 400 arenas at 20 us per tick of
+which ten prove to take 2 ms, all woken at once):
+
+| Time | Moves | Hot replicas per simulator | Highest utilization |
+|---|---|---|---|
+| 2 s | 0 | 1 to 4 | 0.66 |
+| 10 s | 34 | 2 to 4 | 0.65 |
+| 20 s | 36 | 3 | 0.58 |
+| 120 s | 36 | 3 | 0.58 |
+
+The mean is 0.54. About five moves would have sufficed; the others are light replicas that filled the simulator
+with one hot replica before further hot ones arrived. The costs had no noise, so this does not test the margin.
+
 ## The learner
 
 Counting four replicas during a move is the smallest change, since routers and the verifier take any matching
