@@ -10,6 +10,7 @@
 #include "bench/cluster_sizing.hpp"
 #include "bench/fault_injector.hpp"
 #include "bench/host_record.hpp"
+#include "bench/resource_trend.hpp"
 #include "bench/stage_monitor.hpp"
 #include "config/text_file.hpp"
 
@@ -155,6 +156,7 @@ class BenchmarkRun {
     RunClock clock(environment, convert_unix_time(generator_options.start_unix_time_s));
     const ResourceMonitor monitor(plan.workload, *cluster_, clock);
     StageMonitor stages(environment, plan.workload, *cluster_, clock);
+    const ResourceTrend trend(plan.workload, *cluster_, clock);
     const FaultInjector injector(plan, *cluster_, packet_filter_ ? &*packet_filter_ : nullptr,
                                  monitor, api, clock);
     TICKARENA_RETURN_IF_ERROR(await_generators(**runtime, *generators));
@@ -166,6 +168,7 @@ class BenchmarkRun {
                           2 * plan.workload.duration);
     monitor.add_observations(observations_);
     observations_.stages = stages.get_histograms();
+    observations_.resource_peaks = trend.get_peaks();
     injector.add_observations(observations_);
     for (const NodeExit& exit : cluster_->collect_exits()) {
       const LocalNode& node = cluster_->get_node(exit.node_id);

@@ -109,6 +109,9 @@ void add_resources(Json& report, const RunSummary& summary, ClusterObservations&
     report["rss_mib"][role] = std::round(use.rss_mib);
   }
   report["process_count"] = observations.process_counts;
+  if (!observations.resource_peaks.empty()) {
+    report["resource_trend"] = observations.resource_peaks;
+  }
 }
 
 /// Returns true if there is no violation.

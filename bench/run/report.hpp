@@ -10,12 +10,16 @@
 
 namespace tickarena::bench {
 
+/// By name of the figure, its peak in each period of the run.
+using ResourcePeaks = std::map<std::string, std::vector<uint64_t>>;
+
 /// What is known of a cluster that the benchmark ran itself.
 struct ClusterObservations {
   std::vector<InjectedFault> faults;
   /// By role name.
   std::map<std::string, ResourceUse> resource_use;
   std::map<std::string, uint32_t> process_counts;
+  ResourcePeaks resource_peaks;
   StageHistograms stages;
   /// Events that fail a run without being violations, such as a node that crashed.
   std::vector<std::string> failures;
