@@ -74,7 +74,7 @@ enum class TaskQueue {
   kDisk,
   /// One thread per core, earliest deadline first: short computation that a live tick waits for.
   kLive,
-  /// As kLive, for tasks of half a millisecond or more. It has threads of its own, which yield the
+  /// As kLive, for long tasks. It has threads of its own, which yield the
   /// CPU to those of kLive, so that no short task waits for a long one.
   kHeavy,
   /// A few low-priority threads, earliest deadline first: catch-up, replay and compression.

@@ -1,5 +1,6 @@
 #include "simulator/job_scheduler.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/coverage.hpp"
@@ -8,10 +9,14 @@
 namespace tickarena {
 namespace {
 
-/// A task costs a thread wake-up and a completion, so it should be much longer than those; its
-/// first frame waits for its last, so it should be much shorter than a tick. A job of this cost is
-/// heavy.
-constexpr Duration kBatchCostTarget = 400us;
+/// A job of this cost has a task of its own.
+constexpr Duration kHeavyJobCost = 400us;
+/// A batch costs a thread wake-up and a completion, so it should be much longer than those; its
+/// first frame waits for its last, so it should be much shorter than a tick. Its size grows with
+/// the number of replicas that became runnable together.
+constexpr Duration kBatchCostMin = 400us;
+constexpr Duration kBatchCostMax = 900us;
+constexpr Duration kBatchCostPerReplica = 5us;
 /// Further completed batches are freed.
 constexpr size_t kSpareBatchCountMax = 64;
 constexpr size_t kBackgroundJobCountMax = 32;
@@ -31,6 +36,8 @@ bool JobScheduler::has_background_capacity() const {
 }
 
 void JobScheduler::dispatch_jobs() {
+  batch_cost_target_ = std::clamp<Duration>(std::ssize(runnable_replicas_) * kBatchCostPerReplica,
+                                            kBatchCostMin, kBatchCostMax);
   for (const std::shared_ptr<Replica>& replica : runnable_replicas_) {
     replica->start_job();
   }
@@ -41,7 +48,7 @@ void JobScheduler::dispatch_jobs() {
 }
 
 void JobScheduler::submit_ticks(JobPlan plan, TickJob job, std::span<const TickInput> inputs) {
-  if (plan.job_class != JobClass::kLive || plan.estimated_cost >= kBatchCostTarget) {
+  if (plan.job_class != JobClass::kLive || plan.estimated_cost >= kHeavyJobCost) {
     const Replica& replica = *job.replica;
     const auto task = std::make_shared<TickTask>();
     task->add_job(std::move(job), inputs);
@@ -58,7 +65,7 @@ void JobScheduler::submit_ticks(JobPlan plan, TickJob job, std::span<const TickI
   }
   batch_->add_job(std::move(job), inputs);
   batch_cost_ += plan.estimated_cost;
-  if (batch_cost_ >= kBatchCostTarget) {
+  if (batch_cost_ >= batch_cost_target_) {
     submit_batch();
   }
 }

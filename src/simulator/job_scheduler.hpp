@@ -69,6 +69,7 @@ class JobScheduler {
   /// The light jobs that dispatch_jobs() has collected, or null.
   std::shared_ptr<TickTask> batch_;
   Duration batch_cost_{};
+  Duration batch_cost_target_{};
   /// Completed batches, kept for their capacity.
   std::vector<std::shared_ptr<TickTask>> spare_batches_;
   size_t running_batch_count_ = 0;
