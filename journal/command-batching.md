@@ -46,8 +46,33 @@ four pairs were starved of CPU and say nothing.
 - I expected the saving to grow with the command rate. It does not on one machine: a busier gateway
   already finds several commands per iteration, and the write of each acknowledgement remains.
 
-## Decision
+## First decision
 
 Removed. It saves about 0.13 cores per busy arena, and puts a timer on the path of the number that
 matters most. It may pay when dozens of gateways each talk to many leaders, where natural batches are
 small; that was not measured.
+
+## Second attempt, on separate machines
+
+That case arrived with `full_scale.json`: 14 gateways and 3 leaders at a quarter of the load, where a
+packet between hosts costs over 100 us (journal/neighborhoods.md). The fixed margin was the weak point
+of the first design, since all held commands shared one release time just before the deadline. Now a
+command waits for half of the time that remains, and for 4 ms at most, so the other half always
+absorbs a late timer. It does not wait from 0.5 ms before the deadline until 1.5 ms after it.
+
+One run each, in this order, on the same hosts, with the sequencers' main threads about 75% busy:
+
+| Variant | Packets per second at the sequencers | Commit p50 | Student p50, busy / classrooms | Student p99 |
+|---|---|---|---|---|
+| Half of the remaining time (an earlier run) | 43,600 | 5.1 ms | 31.5 / 25.6 ms | 57 / 48 ms |
+| Immediate | 94,300 | 7.3 ms | 34.2 / 28.7 ms | 68 / 57 ms |
+| Half of the remaining time | 41,300 | 4.9 ms | 32.3 / 27.3 ms | 57 / 57 ms |
+| The same, but no wait in the last 3 ms | 51,200 | 5.7 ms | 37.1 / 28.5 ms | 70 / 60 ms |
+
+The p99 varies by 10 ms between equal runs, so only the packets and the commit time are firm. Gateway
+CPU did not change (5.0 to 5.2 cores): it goes to the students' sockets.
+
+## Decision
+
+Kept, in commit 1676db7. It more than halves the packets that reach a leader, and the commit shares
+the leader's thread and network interface with them.
