@@ -63,3 +63,12 @@ is not enough either, because the preferred member gets the leadership back afte
 
 A margin of 15% of the target's cost against noise left idle clusters at 11 to 13 members per node. The margin is
 now half of the moved partition's measured cost, which is zero when idle.
+
+## Open: command latency in a full rolling restart
+
+Single restarts kept every tick gap under 90 ms. Restarting all eleven nodes of a cluster in turn gave a maximum
+command-to-view latency of 314 ms, of which 304 ms was before the commit. That run gave the generators one gateway
+URL, so all sessions moved twice, but I did not isolate which step caused it.
+
+A first attempt to wipe a sequencer under `school_day.json` on such a cluster was useless for latency: it was
+saturated before the fault (join p50 19 s). The sequencer, with 242 MB of data, was redundant again after 9 s.

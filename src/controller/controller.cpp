@@ -346,13 +346,12 @@ PlannerInput Controller::make_planner_input(Instant now) const {
     }
     const NodeStatus& status = leadership_->statuses.at(node_id);
     SequencerState state = SequencerState::kDown;
-    if (drained_ids_.contains(node_id)) {
+    if (drained_ids_.contains(node_id) ||
+        (!status.is_alive && now - status.last_seen_time > options_.replacement_delay)) {
       state = SequencerState::kLost;
     } else if (status.is_alive) {
       state = status.load.is_degraded() || status.load.is_stopping() ? SequencerState::kDegraded
                                                                      : SequencerState::kHealthy;
-    } else if (now - status.last_seen_time > options_.replacement_delay) {
-      state = SequencerState::kLost;
     }
     input.sequencers.push_back({node_id, description.zone(), state});
   }
