@@ -42,9 +42,8 @@ Result<std::unique_ptr<Node>> Node::start(Environment& environment, const NodeCo
   TICKARENA_RETURN_IF_ERROR(node->network_.listen(
       config.peer_listen_address.empty() ? config.peer_address : config.peer_listen_address));
   if (!config.metrics.listen_address.empty()) {
-    node->monitor_ =
-        std::make_unique<NodeMonitor>(config.role, event_loops, node->cluster_,
-                                      node->log_host_.get(), std::move(write_process_metrics));
+    node->monitor_ = std::make_unique<NodeMonitor>(config.role, event_loops, node->cluster_,
+                                                   std::move(write_process_metrics));
     TICKARENA_RETURN_IF_ERROR(node->monitor_->listen(config.metrics.listen_address));
   }
   return node;

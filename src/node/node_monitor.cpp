@@ -6,11 +6,10 @@
 namespace tickarena {
 
 NodeMonitor::NodeMonitor(NodeRole role, const std::vector<Environment*>& event_loops,
-                         ClusterClient& cluster, const LogHost* log_host,
+                         ClusterClient& cluster,
                          std::function<void(MetricWriter&)> write_process_metrics)
     : role_(role),
       cluster_(cluster),
-      log_host_(log_host),
       write_process_metrics_(std::move(write_process_metrics)),
       server_(*event_loops.front(),
               {.write_metrics = [this](MetricWriter& writer) { write_metrics(writer); },

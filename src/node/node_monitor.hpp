@@ -4,7 +4,6 @@
 
 #include "cluster/cluster_client.hpp"
 #include "config/node_config.hpp"
-#include "consensus/log_host.hpp"
 #include "monitoring/metrics_server.hpp"
 
 namespace tickarena {
@@ -15,9 +14,9 @@ struct Metrics;
 class NodeMonitor final : private ClusterObserver {
  public:
   /// Construct it after the role, whose load reports it reads.
-  /// The first of `event_loops` is the node's own. `log_host` is null unless `role` is sequencer.
+  /// The first of `event_loops` is the node's own.
   NodeMonitor(NodeRole role, const std::vector<Environment*>& event_loops, ClusterClient& cluster,
-              const LogHost* log_host, std::function<void(MetricWriter&)> write_process_metrics);
+              std::function<void(MetricWriter&)> write_process_metrics);
 
   Result<void> listen(const std::string& address) { return server_.listen(address); }
 
@@ -29,7 +28,6 @@ class NodeMonitor final : private ClusterObserver {
   NodeRole role_;
   std::vector<const Metrics*> loop_metrics_;
   const ClusterClient& cluster_;
-  const LogHost* log_host_;
   std::function<void(MetricWriter&)> write_process_metrics_;
   pb::NodeReport report_;
   MetricsServer server_;
