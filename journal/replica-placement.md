@@ -72,3 +72,6 @@ URL, so all sessions moved twice, but I did not isolate which step caused it.
 
 A first attempt to wipe a sequencer under `school_day.json` on such a cluster was useless for latency: it was
 saturated before the fault (join p50 19 s). The sequencer, with 242 MB of data, was redundant again after 9 s.
+A second attempt, `school_day.json` with a `wipe_disk` fault on the benchmark's own cluster, had no violation or
+refusal. The machine was saturated by other work (generator timers 262 ms late at p99), and student p99 was 205 ms
+outside the fault and 255 ms during it, so it does not show whether backfill holds the latency target.
