@@ -37,6 +37,16 @@ otherwise inherit another's objects.
 Importing a file's ticks as history was left out. The log's hashes mean "two replicas agreed". Uploaded
 hashes would break that, and a wrong one would fence every replica of the arena.
 
+## Moving the replay into the gateway
+
+The web app and SDKs need forks and files too, and a spectator's link must not start a replay from tick
+1. The first option above now applies, and its costs are bounded: one in eight checkpoints is kept, a
+save stores its exact starting state, and work is counted in body steps, not time, so that a refusal does
+not depend on the machine's load. Readers of an experiment cause no replay on a server.
+
+Imports now keep their ticks. The objection above holds for an arena that ticks, so an imported arena
+never does, and the gateway replays the whole file first.
+
 ## One file format
 
 The earlier history file had no name, range or checkpoint, and ended at an empty record with

@@ -1,5 +1,5 @@
 tickarena_add_library(cli tickarena::local_cluster tickarena::native_client tickarena::node
-                      tickarena::experiment tickarena::heap tickarena::scene
+                      tickarena::backup tickarena::experiment tickarena::heap tickarena::scene
                       nlohmann_json::nlohmann_json)
 
 add_executable(tickarena main.cpp)

@@ -12,7 +12,7 @@ namespace tickarena::cli {
 using Json = nlohmann::ordered_json;
 
 /// Saving, forking and importing replay ticks on the gateway before it answers.
-inline constexpr Duration kRequestTimeout = 180s;
+inline constexpr Duration kRequestTimeout = 600s;
 
 /// Sends `body` unless it is null, and parses the response. An empty response gives null.
 Result<Json> request_json(ApiClient& client, std::string method, std::string target,

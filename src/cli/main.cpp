@@ -13,6 +13,7 @@
 #include "cli/node_command.hpp"
 #include "cli/replay_command.hpp"
 #include "cli/status_command.hpp"
+#include "cli/storage_commands.hpp"
 #include "cli/teacher_commands.hpp"
 #include "cli/up_command.hpp"
 
@@ -38,6 +39,8 @@ class CommandLine {
     add_token_command();
     add_replay_command();
     add_log_commands();
+    add_backup_commands();
+    add_checkpoint_commands();
     add_init_command();
     add_certificate_command();
   }
@@ -215,6 +218,11 @@ class CommandLine {
                       })
         .add_flag("--delete-experiments", deletes_experiments_,
                   "Also delete its saved experiments");
+    CLI::App& log =
+        add_source_command(arena, "log", "Print each tick's hash and commands as a JSON line",
+                           [this](const auto& source) { return dump_ticks(source, storage_); });
+    log.add_option("--first-tick", storage_.first_tick);
+    log.add_option("--last-tick", storage_.last_tick);
     add_teacher_commands(arena);
   }
 
@@ -363,6 +371,10 @@ class CommandLine {
     };
     add_log_command("status", "Show each partition's state on the sequencer, and what it waits for",
                     [this] { return show_log_status(config_file_, prints_json_); });
+    CLI::App& dump = add_command(log, "dump", "Print a stopped sequencer's logs as JSON lines",
+                                 [this] { return dump_data_directory(storage_); });
+    dump.add_option("directory", storage_.directory, "The sequencer's data directory")->required();
+    dump.add_option("--partition", storage_.partition_id, "Default: all");
     CLI::App& recover = add_log_command(
         "force-recovery", "Continue partitions whose majority is lost for good; may lose data",
         [this] { return force_recovery(config_file_, recovery_, prints_json_); });
@@ -392,6 +404,36 @@ class CommandLine {
       command->add_option("--timeout-s", drain_.timeout_s, "Fail after this many seconds")
           ->capture_default_str();
     }
+  }
+
+  void add_backup_commands() {
+    CLI::App& backup = add_api_command(
+        app_, "backup", "Copy a running cluster's arenas to a directory, or update that copy",
+        [this](ApiClient& client) { return run_backup(client, storage_, prints_json_); });
+    backup.add_option("directory", storage_.directory, "Empty, or an earlier backup")->required();
+    backup.add_flag("--verify", storage_.verifies, "Reread earlier files, and repair damaged ones");
+    CLI::App& restore = add_api_command(
+        app_, "restore", "Create the arenas of a backup in an empty cluster",
+        [this](ApiClient& client) { return run_restore(client, storage_, prints_json_); });
+    restore.add_option("directory", storage_.directory, "Written by `backup`")->required();
+    restore.add_flag("--merge", storage_.merges, "Accept a cluster that has other arenas");
+  }
+
+  void add_checkpoint_commands() {
+    CLI::App& checkpoint = *app_.add_subcommand("checkpoint", "Save and compare world states");
+    checkpoint.require_subcommand(1);
+    CLI::App& save = add_source_command(
+        checkpoint, "save", "Write the state after a verified tick",
+        [this](const auto& source) { return save_checkpoint(source, storage_, prints_json_); });
+    save.add_option("file", storage_.first_file, "Output file")->required();
+    save.add_option("--tick", storage_.last_tick, "Default: the last verified tick");
+    CLI::App& compare =
+        add_command(checkpoint, "compare", "Fail, naming the first difference, unless equal",
+                    [this] { return compare_checkpoints(storage_, prints_json_); });
+    compare.add_option("first", storage_.first_file, "From `save`, a data directory or a backup")
+        ->required();
+    compare.add_option("second", storage_.second_file)->required();
+    add_json_flag(compare);
   }
 
   void add_init_command() {
@@ -478,6 +520,7 @@ class CommandLine {
   SaveExperimentOptions save_;
   ForkOptions fork_;
   CsvOptions csv_;
+  StorageOptions storage_;
 };
 
 }  // namespace

@@ -66,6 +66,12 @@ void visit_keys(Visitor& visitor, MetricsConfig& metrics) {
   visitor.visit_key("trusted_network", metrics.is_network_trusted);
 }
 
+template <typename Visitor>
+void visit_keys(Visitor& visitor, RetentionConfig& retention) {
+  visitor.visit_key("arena_days", retention.arena_days);
+  visitor.visit_key("history_hours", retention.history_hours);
+}
+
 struct Document {
   uint32_t version = kFormatVersion;
   NodeConfig config;
@@ -77,6 +83,9 @@ void visit_keys(Visitor& visitor, Document& document) {
   visitor.visit_key("node", document.config, Presence::kRequired);
   visitor.visit_key("cluster", document.config.cluster, Presence::kRequired);
   visitor.visit_key("metrics", document.config.metrics);
+  if (document.config.role == NodeRole::kSequencer) {
+    visitor.visit_key("retention", document.config.retention);
+  }
   if (serves_clients(document.config.role)) {
     visitor.visit_key("client", document.config.client, Presence::kRequired);
   }

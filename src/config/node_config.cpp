@@ -207,6 +207,11 @@ std::string_view get_role_name(NodeRole role) {
 }
 
 Result<void> validate_node_config(const NodeConfig& config) {
+  // The history is also the record of which commands were saved, for clients that reconnect.
+  if (const uint32_t hours = config.retention.history_hours; hours != 0 && hours < 24) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "retention.history_hours = {} must be 0 or at least 24", hours);
+  }
   TICKARENA_RETURN_IF_ERROR(validate_node_table(config));
   TICKARENA_RETURN_IF_ERROR(validate_cluster_table(config));
   TICKARENA_RETURN_IF_ERROR(validate_metrics_table(config.metrics));

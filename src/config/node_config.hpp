@@ -76,6 +76,17 @@ struct MetricsConfig {
   bool operator==(const MetricsConfig&) const = default;
 };
 
+/// The `[retention]` table of a sequencer. 0 keeps everything.
+struct RetentionConfig {
+  /// Deletes an arena that has no experiment and has not changed for this long.
+  uint32_t arena_days = 0;
+  /// Deletes the ticks that are this much simulated time behind their arena's newest one, unless
+  /// an experiment has them.
+  uint32_t history_hours = 0;
+
+  bool operator==(const RetentionConfig&) const = default;
+};
+
 /// The configuration of one node. docs/configuration.md describes its TOML form.
 struct NodeConfig {
   NodeId node_id;
@@ -99,6 +110,7 @@ struct NodeConfig {
   ClusterConfig cluster;
   ClientEndpointConfig client;
   MetricsConfig metrics;
+  RetentionConfig retention;
 
   bool operator==(const NodeConfig&) const = default;
 };

@@ -243,6 +243,9 @@ size_t HostedPartition::update_state_machine(size_t bytes_max) {
   }
 
   const size_t applied_bytes = apply_entries(bytes_max);
+  if (!failure_.empty()) {
+    return 0;
+  }
   has_caught_up_ |=
       member_->is_recovered() && applied_index_ == member_->get_log().get_commit_index();
   member_->set_applied_state(applied_index_, state_machine_->is_backfilled());
@@ -286,8 +289,16 @@ size_t HostedPartition::apply_entries(size_t bytes_max) {
       mark_dirty();
       break;
     }
+    const pb::LogEntry& entry = log.get_entry(applied_index_.next());
+    if (const Result<void> result = entry.has_configuration()
+                                        ? Result<void>()
+                                        : state_machine_->check_entry(entry.payload());
+        !result) {
+      fail(fmt::format("cannot apply the entry at index {}: {}", applied_index_.next(),
+                       result.error().message));
+      return 0;
+    }
     applied_index_ = applied_index_.next();
-    const pb::LogEntry& entry = log.get_entry(applied_index_);
     if (!entry.has_configuration()) {
       state_machine_->apply_entry({applied_index_, Term{entry.term()}, entry.payload()});
     }

@@ -105,33 +105,48 @@ void finish_replay(PartitionId partition_id, StoredLog& stored) {
   }
 }
 
+void finish_replays(PartitionMap& partitions) {
+  for (auto& [partition_id, partition] : partitions) {
+    if (partition.log) {
+      finish_replay(partition_id, *partition.log);
+    }
+  }
+}
+
+Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions) {
+  return [&partitions, batch = pb::WalBatch()](uint64_t sequence, ByteView bytes) mutable {
+    if (!batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return;
+    }
+    for (pb::WalRecord& record : *batch.mutable_records()) {
+      replay_record(sequence, record, partitions[PartitionId{record.partition_id()}]);
+    }
+  };
+}
+
 }  // namespace
 
 Result<LogStore> open_log_store(Environment& environment, const LogOptions& options) {
   LogStore store;
   TICKARENA_RETURN_IF_ERROR(read_partition_files(environment.get_file_system(), store.partitions));
-  pb::WalBatch batch;
   auto wal = Wal::open(environment,
                        {.directory = kDirectory,
                         .segment_bytes = options.segment_bytes,
                         .recycled_bytes_max = options.wal_bytes_target + 4 * options.segment_bytes},
-                       [&](uint64_t sequence, ByteView bytes) {
-                         if (!batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-                           return;
-                         }
-                         for (pb::WalRecord& record : *batch.mutable_records()) {
-                           replay_record(sequence, record,
-                                         store.partitions[PartitionId{record.partition_id()}]);
-                         }
-                       });
+                       make_batch_visitor(store.partitions));
   TICKARENA_RETURN_IF_ERROR(wal);
   store.wal = std::move(*wal);
-  for (auto& [partition_id, partition] : store.partitions) {
-    if (partition.log) {
-      finish_replay(partition_id, *partition.log);
-    }
-  }
+  finish_replays(store.partitions);
   return store;
+}
+
+Result<PartitionMap> read_stored_partitions(FileSystem& file_system) {
+  PartitionMap partitions;
+  TICKARENA_RETURN_IF_ERROR(read_partition_files(file_system, partitions));
+  TICKARENA_RETURN_IF_ERROR(
+      Wal::read_batches(file_system, kDirectory, make_batch_visitor(partitions)));
+  finish_replays(partitions);
+  return partitions;
 }
 
 Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,

@@ -37,6 +37,9 @@ struct LogStore {
 /// intact records connect to the snapshot, which is a state that the member once had.
 Result<LogStore> open_log_store(Environment& environment, const LogOptions& options);
 
+/// Returns the partitions as open_log_store() does, but changes no file.
+Result<std::map<PartitionId, StoredPartition>> read_stored_partitions(FileSystem& file_system);
+
 /// Replaces the file of `partition_id` durably, blocking.
 Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,
                                   const PartitionFile& file);

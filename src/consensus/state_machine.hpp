@@ -16,6 +16,18 @@ struct CommittedEntry {
   ByteView payload;
 };
 
+/// Checks a serialized Protobuf message whose field 1 is its format version.
+inline Result<void> check_entry_version(ByteView payload, uint64_t expected_version) {
+  constexpr uint64_t kVersionTag = 1 << 3;
+  ByteReader reader(payload);
+  const uint64_t version = reader.read_varint() == kVersionTag ? reader.read_varint() : 0;
+  if (version != expected_version) {
+    return make_error(ErrorCode::kUnsupportedVersion, "it has format_version={}, expected {}",
+                      version, expected_version);
+  }
+  return {};
+}
+
 /// The replicated state of one partition on one member.
 ///
 /// LogHost calls it on the event loop's thread and never from inside a call to LogHost, so every
@@ -26,6 +38,9 @@ class StateMachine {
 
   virtual ~StateMachine() = default;
 
+  /// Precedes apply_entry(). An error, such as an unknown version, takes this member out of
+  /// service.
+  [[nodiscard]] virtual Result<void> check_entry(ByteView /*payload*/) const { return {}; }
   /// Called once per committed entry, in log order, on every member. After a restart the entries
   /// that follow the loaded snapshot are applied again.
   virtual void apply_entry(const CommittedEntry& entry) = 0;

@@ -81,6 +81,10 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   partitions_.clear();
 }
 
+Result<void> Controller::check_entry(ByteView payload) const {
+  return check_entry_version(payload, kFormatVersion);
+}
+
 void Controller::apply_entry(const CommittedEntry& entry) {
   if (const Result<void> result = apply_update(entry.payload); !result) {
     fail_assertion(__FILE__, __LINE__, result.error().message);

@@ -68,6 +68,7 @@ class Controller final : private StateMachineProvider,
 
   StateMachine& create_state_machine(PartitionId partition_id) override;
   void remove_state_machine(PartitionId partition_id) override;
+  [[nodiscard]] Result<void> check_entry(ByteView payload) const override;
   void apply_entry(const CommittedEntry& entry) override;
   void on_leadership_gained(Term term) override;
   void on_leadership_lost() override;

@@ -6,9 +6,9 @@
 
 namespace tickarena {
 
-/// The work of a tick is 1, plus its awake bodies, plus its commands. This much takes about half a
-/// minute of one core.
-inline constexpr uint64_t kReplayWorkMax = 100'000'000;
+/// The work of a tick is 1, plus its awake bodies, plus its commands. This much takes a few minutes
+/// of one core.
+inline constexpr uint64_t kReplayWorkMax = 300'000'000;
 
 /// A replay on a server: it runs in short slices, and refuses to exceed a limit on its work.
 class BoundedReplay {

@@ -294,15 +294,18 @@ Result<Bytes> parse_action_request(ByteView body) {
 Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
                                                        const TokenAuthority& authority,
                                                        std::chrono::sys_seconds wall_time) {
-  const Result<json> object = parse_object(body, {"subject", "token"});
+  const Result<json> object = parse_object(body, {"subject", "token", "revoked_at"});
   TICKARENA_RETURN_IF_ERROR(object);
-  if (object->size() != 1) {
+  const uint64_t unix_s = wall_time.time_since_epoch().count();
+  const Result<uint64_t> revoked_at_unix_s = read_integer(*object, "revoked_at", unix_s, INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(revoked_at_unix_s);
+  if (object->contains("subject") == object->contains("token")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the body must have either the field subject or the field token");
   }
   Result<std::string> subject = read_string(*object, "subject");
   TICKARENA_RETURN_IF_ERROR(subject);
-  std::chrono::sys_seconds revoked_at = wall_time;
+  std::chrono::sys_seconds revoked_at{std::chrono::seconds(std::min(*revoked_at_unix_s, unix_s))};
   if (object->contains("token")) {
     const json& token = object->at("token");
     const Result<TokenClaims> claims =
@@ -324,7 +327,9 @@ Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
                       kSubjectBytesMax);
   }
   // Covers a token that was issued just after an earlier revocation of the subject.
-  revoked_at = authority.get_revocations()->get_issue_time(*subject, revoked_at);
+  if (!object->contains("revoked_at")) {
+    revoked_at = authority.get_revocations()->get_issue_time(*subject, revoked_at);
+  }
   pb::SubjectRevocation revocation;
   revocation.set_subject(*subject);
   revocation.set_revoked_at_unix_s(revoked_at.time_since_epoch().count());

@@ -97,6 +97,11 @@ Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resou
     controller_ = std::make_unique<Controller>(environment_, network_, cluster_, *log_host_,
                                                resources.controller_options);
   }
+  resources.sequencer_options.arena_retention =
+      std::chrono::seconds(24h) * config.retention.arena_days;
+  if (const uint64_t hours = config.retention.history_hours; hours != 0) {
+    resources.sequencer_options.history_retention_ticks = hours * 3600 * kTicksPerSecond;
+  }
   sequencer_ = std::make_unique<Sequencer>(environment_, network_, cluster_, *log_host_,
                                            *blob_store_, resources.sequencer_options);
   return {};

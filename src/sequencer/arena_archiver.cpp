@@ -168,7 +168,7 @@ void ArenaArchiver::trim_history(const pb::ArenaRecord& arena) {
   const auto end = std::partition_point(checkpoints.begin(), checkpoints.end(), [&](const auto& c) {
     return c.tick() + tick_count <= get_verified_tick(arena).value;
   });
-  if (end == checkpoints.begin()) {
+  if (end == checkpoints.begin() || !can_trim_at(arena, {std::prev(end)->tick()})) {
     return;
   }
   is_trimming_ = true;

@@ -55,6 +55,10 @@ std::vector<Tick> get_start_ticks(const pb::ArenaRecord& arena) {
   return ticks;
 }
 
+bool can_trim_at(const pb::ArenaRecord& arena, Tick tick) {
+  return !std::ranges::binary_search(get_start_ticks(arena), tick.next());
+}
+
 std::vector<std::string> list_arena_blobs(const pb::ArenaRecord& arena) {
   std::vector<std::string> names = list_all_blobs(arena);
   names.resize(names.size() - arena.missing_blob_count());

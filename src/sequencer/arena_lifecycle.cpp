@@ -170,7 +170,7 @@ void PartitionState::trim_history(pb::ArenaRecord& arena, pb::HistoryTrim& trim)
   const auto position = std::find_if(checkpoints.begin(), checkpoints.end(), [&](const auto& kept) {
     return kept.tick() == trim.checkpoint().tick();
   });
-  if (position == checkpoints.end()) {
+  if (position == checkpoints.end() || !can_trim_at(arena, {position->tick()})) {
     return;
   }
   mark_branch("sequencer.history_trimmed");

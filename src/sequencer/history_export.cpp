@@ -24,7 +24,6 @@ void start_at_checkpoint(const pb::ArenaRecord& arena, Tick tick_min, PageReques
       if (const Tick tick{checkpoint.tick()}; tick >= page.first_tick && tick < tick_max) {
         page.first_tick = tick.next();
         page.state_name = get_checkpoint_name(arena_id, tick);
-        page.is_replica_checkpoint = true;
       }
     }
   }

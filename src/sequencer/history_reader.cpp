@@ -157,11 +157,8 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
       blobs->read(
           request.state_name,
           [page, request](ByteView state) -> Result<void> {
-            if (request.is_replica_checkpoint) {
-              const auto parts = world::split_replica_checkpoint(state);
-              TICKARENA_RETURN_IF_ERROR(parts);
-              state = parts->world;
-            }
+            // The start of a trimmed history is a replica's checkpoint too.
+            state = world::get_world_checkpoint(state);
             const bool is_scene = request.first_tick == Tick{1};
             append_wire_field(*page,
                               is_scene ? pb::HistoryPage::kSceneFieldNumber

@@ -23,8 +23,6 @@ struct PageRequest {
   Tick last_tick;
   /// The blob with the state before first_tick, to be included in the page; empty for none.
   std::string state_name;
-  /// True if that blob is a replica's checkpoint, of which the page gets only the world.
-  bool is_replica_checkpoint = false;
 };
 
 /// Produces a serialized HistoryPage. A page within the tail is produced inline; all other work

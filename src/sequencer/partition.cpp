@@ -1,11 +1,16 @@
 #include "sequencer/partition.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/assert.hpp"
 
 namespace tickarena {
 namespace {
+
+/// A restart repeats the blob writes of the entries after the snapshot, however small those entries
+/// are, so this many writes cause a snapshot.
+constexpr uint64_t kSnapshotWriteCount = 256;
 
 /// Frees each piece once it is copied.
 Bytes concatenate(std::vector<Bytes> pieces) {
@@ -62,6 +67,7 @@ void Partition::on_leadership_lost() {
 
 void Partition::save_snapshot(SnapshotCallback callback) {
   snapshot_lifetime_ = {};
+  snapshot_write_count_ = blobs_->get_write_count();
   state_.begin_snapshot();
   continue_snapshot(std::move(callback));
 }
@@ -111,6 +117,10 @@ void Partition::maintain_blobs() {
   const std::optional<PartitionStatus> status = node_.log_host.get_status(partition_id_);
   if (!status) {
     return;
+  }
+  if (blobs_->get_write_count() - snapshot_write_count_ >=
+      std::max<uint64_t>(kSnapshotWriteCount, state_.get_arenas().size())) {
+    node_.log_host.request_snapshot(partition_id_);
   }
   std::vector<NodeId> peer_ids = status->voter_ids;
   peer_ids.insert(peer_ids.end(), status->learner_ids.begin(), status->learner_ids.end());

@@ -20,6 +20,9 @@ class Partition final : public StateMachine {
   Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_store,
             PartitionId partition_id);
 
+  [[nodiscard]] Result<void> check_entry(ByteView payload) const override {
+    return check_entry_version(payload, kPartitionFormatVersion);
+  }
   void apply_entry(const CommittedEntry& entry) override;
   void on_leadership_gained(Term term) override;
   void on_leadership_lost() override;
@@ -50,6 +53,8 @@ class Partition final : public StateMachine {
   std::unique_ptr<PartitionLeader> leader_;
   /// Replaced when a snapshot is loaded.
   std::optional<BlobAuditor> auditor_;
+  /// The blobs' write count when the latest snapshot was begun.
+  uint64_t snapshot_write_count_ = 0;
   /// Replaced to abandon the snapshot in progress.
   Lifetime snapshot_lifetime_;
 };

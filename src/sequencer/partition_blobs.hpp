@@ -58,6 +58,8 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   /// Abandons unfinished writes and withdraws all requirements. Deletes nothing.
   void reset();
 
+  /// Returns the number of writes that were ever started.
+  [[nodiscard]] uint64_t get_write_count() const { return last_write_number_; }
   [[nodiscard]] size_t get_pending_write_count() const { return writes_.size(); }
   [[nodiscard]] size_t get_active_read_count() const { return active_read_count_; }
 

@@ -42,6 +42,28 @@ Result<std::unique_ptr<File>> create_zeroed_file(FileSystem& file_system,
   return file;
 }
 
+/// Passes each intact block of the segment `path`, with its offset, to `visit`.
+Result<void> visit_blocks(const std::string& path, ByteView content,
+                          const std::function<void(const WalBlock&, size_t)>& visit) {
+  size_t damaged_count = 0;
+  for (size_t offset = 0; offset + kWalBlockSize <= content.size(); offset += kWalBlockSize) {
+    const auto block = decode_wal_block(content.substr(offset, kWalBlockSize));
+    if (block) {
+      visit(*block, offset);
+    } else if (block.error().code == ErrorCode::kUnsupportedVersion) {
+      return make_error(ErrorCode::kUnsupportedVersion, "{}: {}", path, block.error().message);
+    } else if (block.error().code == ErrorCode::kCorruptData) {
+      ++damaged_count;
+    }
+  }
+  if (damaged_count > 0) {
+    mark_branch("wal.damaged_block");
+    spdlog::warn("{} has {} torn or damaged blocks; peers supply whatever they held", path,
+                 damaged_count);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions options,
@@ -81,6 +103,27 @@ Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions opti
   return wal;
 }
 
+Result<void> Wal::read_batches(FileSystem& file_system, const std::string& directory,
+                               const BatchVisitor& visitor) {
+  const auto names = file_system.list_directory(directory);
+  TICKARENA_RETURN_IF_ERROR(names);
+  WalBatchAssembler assembler;
+  for (const std::string& name : *names) {
+    if (parse_segment_number(name)) {
+      const std::string path = fmt::format("{}/{}", directory, name);
+      TICKARENA_RETURN_IF_ERROR(read_file(file_system, path).and_then([&](const Bytes& content) {
+        return visit_blocks(path, content, [&](const WalBlock& block, size_t /*offset*/) {
+          assembler.add_block(block);
+        });
+      }));
+    }
+  }
+  while (const auto batch = assembler.take_batch()) {
+    visitor(batch->first, batch->second);
+  }
+  return {};
+}
+
 Result<void> Wal::load_segment(uint64_t number, WalBatchAssembler& assembler) {
   const std::string path = get_segment_path(number);
   FileSystem& file_system = environment_.get_file_system();
@@ -92,26 +135,13 @@ Result<void> Wal::load_segment(uint64_t number, WalBatchAssembler& assembler) {
   Segment segment{.number = number,
                   .file = std::move(*writer),
                   .size = content->size() / kWalBlockSize * kWalBlockSize};
-  size_t damaged_count = 0;
-  for (size_t offset = 0; offset < segment.size; offset += kWalBlockSize) {
-    const auto block = decode_wal_block(ByteView(*content).substr(offset, kWalBlockSize));
-    if (block) {
-      assembler.add_block(*block);
-      if (block->sequence >= segment.last_sequence) {
-        segment.last_sequence = block->sequence;
-        segment.end_offset = offset + kWalBlockSize;
-      }
-    } else if (block.error().code == ErrorCode::kUnsupportedVersion) {
-      return make_error(ErrorCode::kUnsupportedVersion, "{}: {}", path, block.error().message);
-    } else if (block.error().code == ErrorCode::kCorruptData) {
-      ++damaged_count;
+  TICKARENA_RETURN_IF_ERROR(visit_blocks(path, *content, [&](const WalBlock& block, size_t offset) {
+    assembler.add_block(block);
+    if (block.sequence >= segment.last_sequence) {
+      segment.last_sequence = block.sequence;
+      segment.end_offset = offset + kWalBlockSize;
     }
-  }
-  if (damaged_count > 0) {
-    mark_branch("wal.damaged_block");
-    spdlog::warn("{} has {} torn or damaged blocks; peers supply whatever they held", path,
-                 damaged_count);
-  }
+  }));
   next_segment_number_ = std::max(next_segment_number_, number + 1);
   next_sequence_ = std::max(next_sequence_, segment.last_sequence + 1);
   total_bytes_ += segment.size;

@@ -36,6 +36,10 @@ class Wal {
   static Result<std::unique_ptr<Wal>> open(Environment& environment, WalOptions options,
                                            const BatchVisitor& visitor);
 
+  /// Visits the batches as open() does, but changes no file.
+  static Result<void> read_batches(FileSystem& file_system, const std::string& directory,
+                                   const BatchVisitor& visitor);
+
   /// Writes `batch` as get_next_sequence() and calls `completion` once it is durable. Requires
   /// is_idle().
   void append(Bytes batch, Task completion);

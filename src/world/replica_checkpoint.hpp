@@ -27,4 +27,11 @@ struct ReplicaCheckpoint {
   return ReplicaCheckpoint{view, reader.get_remaining()};
 }
 
+/// Returns the world's part of a replica's checkpoint, and any other bytes unchanged. A world's
+/// checkpoint and a scene begin with a letter, so neither is mistaken for a replica's checkpoint.
+[[nodiscard]] inline ByteView get_world_checkpoint(ByteView checkpoint) {
+  const Result<ReplicaCheckpoint> parts = split_replica_checkpoint(checkpoint);
+  return parts ? parts->world : checkpoint;
+}
+
 }  // namespace tickarena::world

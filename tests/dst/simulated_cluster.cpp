@@ -42,6 +42,7 @@ ClusterShape draw_cluster_shape(Random& random) {
   sequencer.segment_tick_count = draw_count(random, {32, 128, 4096});
   sequencer.checkpoint_interval_ticks = draw_count(random, {30, 120, 7200});
   sequencer.hibernation_delay_ticks = draw_count(random, {10, 60});
+  sequencer.archival_delay = sequencer.hibernation_delay_ticks == 10 ? 0ms : 500ms;
   return shape;
 }
 

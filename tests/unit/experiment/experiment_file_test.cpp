@@ -8,6 +8,9 @@
 
 #include "cli/csv_command.hpp"
 #include "config/text_file.hpp"
+#include "experiment/experiment_importer.hpp"
+#include "experiment/restore_validation.hpp"
+#include "sequencer/arena_blobs.hpp"
 #include "world_support/recorded_arena.hpp"
 
 namespace tickarena::cli {
@@ -27,6 +30,15 @@ Result<void> replay_file(const std::string& path) {
     Replayer replayer;
     return source.replay_ticks({source.get_header().last_tick()}, replayer);
   });
+}
+
+Result<ImportedArena> import_file(const Bytes& content, const ImportLimits& limits = {}) {
+  ExperimentImporter importer(content, limits);
+  Result<bool> is_complete = false;
+  while (is_complete && !*is_complete) {
+    is_complete = importer.run_slice();
+  }
+  return is_complete.map([&](bool /*is_complete*/) { return importer.get_arena(); });
 }
 
 /// Holds ticks 11 to 40 of an arena, as a checkpoint and two pages.
@@ -116,6 +128,33 @@ TEST_F(ExperimentFile, MissingHashesAndOtherEnginesAreRefused) {
   EXPECT_THAT(get_replay_error(write_file()), HasSubstr("lacks the hash of tick=40"));
   header.set_engine_version(999);
   EXPECT_THAT(get_replay_error(write_file()), HasSubstr("engine_version=999"));
+}
+
+TEST_F(ExperimentFile, ImportYieldsAValidArenaWithAllItsBlobs) {
+  ImportedArena arena = import_file(write_file()).value();
+  EXPECT_THAT(list_arena_blobs(arena.record), testing::ElementsAre("0.start.11", "0.history.11"));
+  for (const std::string& name : list_arena_blobs(arena.record)) {
+    EXPECT_TRUE(validate_restored_blob(name, arena.frames.at(name)));
+  }
+  arena.record.mutable_properties()->set_idempotency_key("key");
+  EXPECT_TRUE(parse_restored_record(serialize_arena_record(arena.record)));
+  arena.record.add_segment_first_ticks(5);
+  EXPECT_FALSE(parse_restored_record(serialize_arena_record(arena.record)));
+}
+
+TEST_F(ExperimentFile, ImportRefusesAWrongHashAndEachExceededLimit) {
+  const auto get_error = [&](const ImportLimits& limits) {
+    return import_file(write_file(), limits).error().message;
+  };
+  EXPECT_THAT(get_error({.content_bytes_max = 100}), HasSubstr("decompresses to more than"));
+  EXPECT_THAT(get_error({.tick_count_max = 29}), HasSubstr("tick_count=30"));
+  EXPECT_THAT(get_error({.work_max = 20}), HasSubstr("maximum of 20 body steps"));
+  pages[1].set_state_hashes(4, 1);
+  EXPECT_THAT(get_error({}), HasSubstr("first differs at tick=30"));
+  pages[1].set_scene("scene");
+  EXPECT_THAT(get_error({}), HasSubstr("misplaced starting state"));
+  pages[1].set_scene(Bytes(size_t{9} << 20, '\0'));
+  EXPECT_THAT(get_error({}), HasSubstr("oversized record"));
 }
 
 TEST_F(ExperimentFile, FailedExportKeepsTheExistingFile) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <numeric>
 
 #include "sequencer/history_chunk.hpp"
@@ -38,7 +39,10 @@ class PartitionStateTest : public testing::Test {
       record.set_arena_id(arena_id.value);
       if (const uint64_t choice = random.draw_below(100); choice == 0) {
         record.mutable_deletion();
-      } else if (choice < 5) {
+      } else if (choice < 3) {
+        record.mutable_archival()->set_revision(get_revision(arena));
+        archived_arenas.push_back(arena);
+      } else if (choice < 7) {
         record.mutable_hibernation();
       } else {
         record.mutable_session_opening()->set_epoch(++last_epoch);
@@ -49,6 +53,12 @@ class PartitionStateTest : public testing::Test {
         command.set_participant_id(1);
         command.set_sequence(last_epoch);
       }
+    }
+    if (archived_arenas.size() > 20) {
+      pb::ArenaRecord& loaded = *entry.add_records()->mutable_loaded_record() =
+          archived_arenas.front();
+      loaded.set_archival_count(loaded.archival_count() + 1);
+      archived_arenas.pop_front();
     }
     apply_entry(entry);
   }
@@ -63,6 +73,8 @@ class PartitionStateTest : public testing::Test {
     for (const auto& [arena_id, arena] : source.get_arenas()) {
       arena.AppendToString(&bytes);
     }
+    source.get_catalog().visit_arenas(
+        {}, "", [&](const auto& arena) { return arena.AppendToString(&bytes); });
     return bytes;
   }
 
@@ -75,6 +87,7 @@ class PartitionStateTest : public testing::Test {
   PartitionState state{kPartitionId, *blobs};
   Random random{1};
   uint32_t last_epoch = 0;
+  std::deque<pb::ArenaRecord> archived_arenas;
 };
 
 TEST_F(PartitionStateTest, SnapshotHoldsTheStateAtItsStartWhileEntriesAreApplied) {

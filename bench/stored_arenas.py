@@ -1,0 +1,160 @@
+#!/usr/bin/env python3
+"""Measures a `tickarena up` cluster that stores many unused arenas; see docs/storage.md."""
+import argparse
+import http.client
+import json
+import multiprocessing
+import os
+import random
+import shutil
+import signal
+import statistics
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+OWNER_COUNT = 32
+
+
+class Cluster:
+    def __init__(self, executable: str, directory: Path) -> None:
+        self.executable = executable
+        self.directory = directory
+
+    def start(self) -> None:
+        self.process = subprocess.Popen(
+            [self.executable, "up", "--data-directory", str(self.directory), "--port=0", "--json"],
+            stdout=subprocess.PIPE)
+        assert self.process.stdout is not None
+        self.address: str = json.loads(self.process.stdout.readline())["url"].split("/")[2]
+
+    def stop(self) -> None:
+        self.process.send_signal(signal.SIGINT)
+        self.process.wait()
+
+    def run_command(self, *arguments: str) -> Any:
+        return json.loads(subprocess.check_output(
+            [self.executable, *arguments, "--data-directory", str(self.directory), "--json"]))
+
+    def get_sequencer_ids(self) -> list[int]:
+        children = [child for task in Path(f"/proc/{self.process.pid}/task").iterdir()
+                    for child in (task / "children").read_text().split()]
+        return [int(child) for child in children
+                if "sequencer-" in Path(f"/proc/{child}/cmdline").read_text()]
+
+    def measure_sequencers(self) -> dict[str, float]:
+        """Returns the largest resident memory and the mean CPU use of a sequencer."""
+        def read_fields(process_id: int) -> list[str]:
+            return Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
+
+        def get_cpu_s() -> float:
+            return statistics.mean((int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+                                   for fields in map(read_fields, process_ids))
+
+        process_ids = self.get_sequencer_ids()
+        start_cpu_s = get_cpu_s()
+        time.sleep(5)
+        page_count = max(int(read_fields(process_id)[21]) for process_id in process_ids)
+        return {"memory_mib": round(page_count * os.sysconf("SC_PAGE_SIZE") / 2**20),
+                "cores": round((get_cpu_s() - start_cpu_s) / 5, 3)}
+
+
+class Client:
+    def __init__(self, address: str, token: str) -> None:
+        self.connection = http.client.HTTPConnection(address)
+        self.headers = {"Authorization": f"Bearer {token}"}
+
+    def send_request(self, method: str, path: str, body: Any = None) -> Any:
+        self.connection.request(method, path, body and json.dumps(body), self.headers)
+        response = self.connection.getresponse()
+        result = json.load(response)
+        if response.status >= 300:
+            raise RuntimeError(f"{method} {path}: {result}")
+        return result
+
+
+def create_arenas(address: str, token: str, count: int) -> list[int]:
+    client = Client(address, token)
+    body = {"name": "Period 3, robotics", "scene": {"kind": "field", "bodies": 10}}
+    return [client.send_request("POST", "/v1/arenas", body)["id"] for _ in range(count)]
+
+
+def time_ms(function: Any, *arguments: Any) -> float:
+    start = time.monotonic()
+    function(*arguments)
+    return round((time.monotonic() - start) * 1000, 1)
+
+
+def summarize_times(times_ms: list[float]) -> dict[str, float]:
+    return {"p50_ms": statistics.median_high(times_ms), "max_ms": max(times_ms)}
+
+
+def count_records(cluster: Cluster) -> int:
+    return sum(".record." in name for _, _, names in os.walk(cluster.directory / "sequencer-1")
+               for name in names)
+
+
+def report(name: str, value: Any) -> None:
+    print(json.dumps({name: value}), flush=True)
+
+
+def measure_restart(cluster: Cluster, name: str) -> None:
+    cluster.stop()
+    report(f"{name}_restart_ms", time_ms(cluster.start))
+    time.sleep(5)
+    report(f"{name}_sequencer", cluster.measure_sequencers())
+
+
+def run_benchmark(cluster: Cluster, arena_count: int) -> None:
+    measure_restart(cluster, "empty")
+    tokens = [cluster.run_command("token", "--role=teacher", f"--subject=t{index}")["token"]
+              for index in range(OWNER_COUNT + 1)]
+    start = time.monotonic()
+    with multiprocessing.Pool(OWNER_COUNT) as pool:
+        batches = pool.starmap(create_arenas, [(cluster.address, token, arena_count // OWNER_COUNT)
+                                               for token in tokens[1:]])
+    arena_ids = [arena_id for batch in batches for arena_id in batch]
+    report("creations_per_s", round(len(arena_ids) / (time.monotonic() - start)))
+    while count_records(cluster) < len(arena_ids):
+        time.sleep(2)
+    report("archived_after_s", round(time.monotonic() - start))
+    report("archived_sequencer", cluster.measure_sequencers())
+    measure_restart(cluster, "stored")
+    snapshots = (cluster.directory / "sequencer-1/data/log").glob("partition-*")
+    report("snapshot_bytes", [snapshot.stat().st_size for snapshot in snapshots])
+
+    admin_token = cluster.run_command("token", "--role=admin", "--subject=bench")["token"]
+    admin, other_owner = Client(cluster.address, admin_token), Client(cluster.address, tokens[0])
+    for name, client in (("list_page", admin), ("list_owner_without_arenas", other_owner)):
+        report(name, summarize_times([time_ms(client.send_request, "GET", "/v1/arenas")
+                                      for _ in range(50)]))
+    report("list_all_ms", time_ms(cluster.run_command, "arena", "list"))
+    sample = random.sample(arena_ids, 120)
+    report("inspect_archived", summarize_times(
+        [time_ms(admin.send_request, "GET", f"/v1/arenas/{arena_id}") for arena_id in sample[20:]]))
+    report("first_command_archived", summarize_times(
+        [time_ms(cluster.run_command, "arena", "pause", str(arena_id))
+         for arena_id in sample[:20]]))
+    for name in ("first_backup_ms", "second_backup_ms"):
+        report(name, time_ms(cluster.run_command, "backup", str(cluster.directory / "backup")))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--arenas", type=int, default=100_000)
+    parser.add_argument("--work-directory", default="/var/tmp")
+    parser.add_argument("--executable", default="build/release/bin/tickarena")
+    options = parser.parse_args()
+    cluster = Cluster(options.executable, Path(tempfile.mkdtemp(dir=options.work_directory)))
+    cluster.start()
+    try:
+        run_benchmark(cluster, options.arenas)
+    finally:
+        cluster.stop()
+        shutil.rmtree(cluster.directory)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+tickarena_add_library(backup tickarena::api_client tickarena::sequencer)

@@ -1,0 +1,301 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "config/text_file.hpp"
+#include "local_cluster/local_cluster.hpp"
+#include "net/api_message.hpp"
+#include "student_group.hpp"
+#include "test_tools.hpp"
+
+namespace tickarena {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using Arguments = std::vector<std::string>;
+
+class StorageCluster {
+ public:
+  /// `archive` holds a data directory to start from.
+  explicit StorageCluster(LocalClusterOptions options = {}, const fs::path& archive = {}) {
+    options.data_directory = get_path("cluster");
+    options.gateway_count = options.router_count = 1;
+    if (!archive.empty()) {
+      EXPECT_EQ(CommandProcess({"-xf", archive, "-C", get_path("")}, "/bin/tar")
+                    .wait_for_exit()
+                    .exit_cause,
+                "exit code 0");
+    }
+    nodes = get_value(LocalCluster::start(options));
+    get_value(nodes->wait_until_ready(kTestTimeout));
+    admin = get_value(
+        ApiClient::create(nodes->get_admin_endpoint(nodes->get_node_ids(NodeRole::kGateway)[0])));
+  }
+
+  [[nodiscard]] std::string get_path(const std::string& name) const {
+    return directory_.get_path() / name;
+  }
+  [[nodiscard]] Arguments select_cluster(Arguments arguments) const {
+    arguments.insert(arguments.end(), {"--data-directory", get_path("cluster")});
+    return arguments;
+  }
+  Json run_json(Arguments arguments) const {
+    return run_json_command(select_cluster(std::move(arguments)));
+  }
+  [[nodiscard]] std::string get_failure(Arguments arguments) const {
+    const CommandResult result = run_command(select_cluster(std::move(arguments)));
+    return result.exit_cause == "exit code 1" ? result.output : "";
+  }
+
+  [[nodiscard]] ApiEndpoint get_endpoint(const Json& arena, const char* role) const {
+    const std::string link = arena.at("links").at(role);
+    return {admin->get_endpoint().gateway_url, link.substr(link.find('=') + 1)};
+  }
+
+  /// Returns the result of replaying every experiment, by owner, arena and experiment name.
+  [[nodiscard]] Json replay_experiments() const {
+    Json replays = Json::object();
+    for (const Json& arena : run_json({"arena", "list"})) {
+      for (const Json& experiment : run_json({"experiment", "list", arena.at("id").dump()})) {
+        const Json key = {arena.at("owner"), arena.at("name"), experiment.at("name")};
+        replays[key.dump()] = run_json({"replay", experiment.at("source")});
+      }
+    }
+    return replays;
+  }
+
+ private:
+  TemporaryDirectory directory_;
+
+ public:
+  std::unique_ptr<LocalCluster> nodes;
+  std::unique_ptr<ApiClient> admin;
+};
+
+std::string read_file(const fs::path& path) {
+  return get_value(read_text_file(path, SIZE_MAX));
+}
+
+TEST(Storage, ExperimentFileIsDownloadedImportedAndForkedThroughTheApi) {
+  StorageCluster cluster;
+  const Json arena = cluster.run_json({"arena", "create", "Class", "--template", "field"});
+  const std::string id = arena.at("id").dump();
+  StudentGroup(cluster.get_endpoint(arena, "student"), 2).run_until_acknowledged(40);
+  cluster.run_json({"experiment", "save", id, "Trial", "--first-tick", "20", "--last-tick", "60"});
+  const auto spectator = get_value(ApiClient::create(cluster.get_endpoint(arena, "spectator")));
+  const std::string path = "/v1/arenas/" + id + "/experiments/";
+  const Bytes file = get_value(spectator->send_request("GET", path + "1/file"));
+  for (const char* target : {"0/file", "0/history", "1/history?from_tick=19"}) {
+    EXPECT_FALSE(spectator->send_request("GET", path + target)) << target;
+  }
+
+  const auto import_file = [&](const Bytes& content) {
+    return cluster.admin->send_request("POST", "/v1/experiments", content);
+  };
+  const Error error = import_file(file.substr(0, file.size() - 1)).error();
+  EXPECT_EQ(error.code, ErrorCode::kMalformed);
+  EXPECT_THAT(error.message, HasSubstr("truncated"));
+  const std::string imported_id = Json::parse(get_value(import_file(file))).at("arena_id").dump();
+  for (const NodeId node_id : cluster.nodes->get_node_ids(NodeRole::kSequencer)) {
+    get_value(cluster.nodes->restart_node(node_id));
+  }
+  wait_until("a leader",
+             [&] { return cluster.get_failure({"arena", "show", imported_id}).empty(); });
+  EXPECT_EQ(cluster.run_json({"arena", "show", imported_id}).at("state"), "imported");
+  std::ofstream(cluster.get_path("file"), std::ios::binary)
+      << get_value(cluster.admin->send_request("GET", "/v1/arenas/" + imported_id + "/file"));
+  EXPECT_EQ(run_json_command({"replay", cluster.get_path("file")}),
+            cluster.run_json({"replay", id + ":1"}));
+
+  // An imported arena has the suspended state, so this also forks a suspended one.
+  const auto read_fork_scene = [&](const std::string& source) {
+    const Json fork = cluster.run_json({"arena", "fork", source, "--tick", "45"});
+    const Result<Bytes> page =
+        cluster.admin->send_request("GET", "/v1/arenas/" + fork.at("id").dump() + "/history");
+    return get_value(page.and_then(parse_history_page)).scene();
+  };
+  cluster.run_json({"checkpoint", "save", id, cluster.get_path("45"), "--tick", "45"});
+  for (const std::string& source : {id, id + ":1", imported_id, cluster.get_path("file")}) {
+    EXPECT_TRUE(read_fork_scene(source) == read_file(cluster.get_path("45"))) << source;
+  }
+}
+
+TEST(Storage, SavesAndForksReplayFromAReplicasCheckpoint) {
+  StorageCluster cluster;
+  const Json arena = cluster.run_json({"arena", "create", "A", "--bodies", "10"});
+  const std::string id = arena.at("id").dump();
+  cluster.run_json({"arena", "pause", id});
+  uint64_t tick = 0;
+  wait_until("a checkpoint", [&] {
+    tick = cluster.run_json({"arena", "show", id}).at("checkpoint_tick");
+    return tick != 0;
+  });
+  cluster.run_json({"arena", "resume", id});
+  wait_until("later ticks", [&] {
+    return cluster.run_json({"arena", "show", id}).at("verified_tick") > tick + 5;
+  });
+  cluster.run_json({"experiment", "save", id, "Late", "--first-tick", std::to_string(tick + 3)});
+  EXPECT_GT(cluster.run_json({"replay", id + ":1"}).at("matched_hash_count"), 0);
+  cluster.run_json({"arena", "fork", id, "--tick", std::to_string(tick)});
+  cluster.run_json(
+      {"checkpoint", "save", id, cluster.get_path("a"), "--tick", std::to_string(tick)});
+  const std::string blob_path = fmt::format("{}/blobs/{}/0/{}.checkpoint.{}",
+                                            cluster.nodes->get_node({1}).config.data_directory,
+                                            arena.at("partition_id").dump(), id, tick);
+  wait_until("the blob", [&] { return fs::exists(blob_path); });
+  EXPECT_EQ(
+      run_json_command({"checkpoint", "compare", cluster.get_path("a"), blob_path}).at("tick"),
+      tick);
+}
+
+TEST(Storage, BackupUnderLoadRestoresIntoASmallerClusterAfterInterruptions) {
+  StorageCluster source({.sequencer_count = 5});
+  std::vector<Json> arenas;
+  for (int index = 0; index < 12; ++index) {
+    arenas.push_back(source.run_json({"arena", "create", std::to_string(index), "--bodies", "20"}));
+    source.run_json({"arena", "pause", arenas.back().at("id").dump()});
+  }
+  const std::string id = arenas[0].at("id").dump();
+  StudentGroup students(source.get_endpoint(arenas[0], "student"), 5);
+  students.run_until_acknowledged(20);
+  for (const Json& arena : arenas) {
+    source.run_json({"experiment", "save", arena.at("id").dump(), "First", "--first-tick", "1"});
+  }
+  const Json revocation = Json::parse(get_value(source.admin->send_request(
+      "POST", "/v1/revocations", R"({"subject": "eve", "revoked_at": 1790000000})")));
+  const std::string backup = source.get_path("backup");
+  const Arguments backup_command = source.select_cluster({"backup", backup, "--json"});
+  const auto run_backup = [&] {
+    CommandProcess process(backup_command);
+    students.run_until("the backup", [&] { return process.read_output().ends_with("\n"); });
+    EXPECT_EQ(process.wait_for_exit().exit_cause, "exit code 0") << process.read_output();
+    return process.wait_for_json();
+  };
+  {
+    CommandProcess interrupted(backup_command);
+    wait_until("the first files", [&] { return fs::exists(backup + "/arenas"); });
+    interrupted.send_signal(SIGKILL);
+    interrupted.wait_for_exit();
+  }
+  EXPECT_EQ(run_backup().at("arena_count"), 12);
+  students.run_until_acknowledged(20);
+  source.run_json({"experiment", "save", id, "Second", "--first-tick", "30"});
+  source.run_json({"arena", "delete", arenas[11].at("id").dump(), "--delete-experiments"});
+  source.nodes->kill_node({source.run_json({"arena", "show", id}).at("leader_node_id")});
+  const Json summary = run_backup();
+  EXPECT_EQ(summary.at("deleted_arena_count"), 1);
+  EXPECT_EQ(summary.at("experiment_count"), 12);
+  const Json expected_replays = source.replay_experiments();
+  source.nodes->stop();
+
+  StorageCluster target;
+  EXPECT_THAT(target.get_failure({"backup", backup}), HasSubstr("needs a new directory"));
+  {
+    CommandProcess interrupted(target.select_cluster({"restore", backup}));
+    wait_until("a restored arena", [&] {
+      return get_value(target.admin->send_request("GET", "/v1/arenas")).find("name") != Bytes::npos;
+    });
+    interrupted.send_signal(SIGKILL);
+    interrupted.wait_for_exit();
+  }
+  const Json restored = target.run_json({"restore", backup});
+  EXPECT_EQ(target.run_json({"restore", backup}), restored);
+  EXPECT_EQ(target.run_json({"arena", "list"}).size(), 11);
+  EXPECT_EQ(target.replay_experiments(), expected_replays);
+
+  EXPECT_EQ(Json::parse(get_value(target.admin->send_request("GET", "/v1/revocations")))
+                .at("revocations"),
+            Json::array({revocation}));
+  const size_t partition_count =
+      Json::parse(get_value(target.admin->send_request("GET", "/v1/cluster")))
+          .at("partitions")
+          .size() -
+      1;
+  std::string restored_id = id;
+  for (const Json& change : restored.at("changed_ids")) {
+    EXPECT_GT(get_partition_id({change.at("old_id")}).value, partition_count);
+    restored_id = change.at("old_id").dump() == id ? change.at("new_id").dump() : restored_id;
+  }
+  const Json links = {{"links", target.run_json({"arena", "links", restored_id})}};
+  StudentGroup(target.get_endpoint(links, "student"), 1).run_until_acknowledged(10);
+  EXPECT_EQ(target.run_json({"arena", "show", restored_id}).at("participant_count"), 7);
+  EXPECT_GT(target.run_json({"replay", restored_id}).at("command_count"), 200);
+  target.run_json({"arena", "create", "New"});
+  EXPECT_THAT(target.get_failure({"restore", backup}), HasSubstr("not from this backup"));
+}
+
+TEST(Storage, UnchangedArenaIsNotCopiedAndDamageIsReportedAndRepaired) {
+  StorageCluster cluster;
+  const std::string id = cluster.run_json({"arena", "create", "A"}).at("id").dump();
+  const std::string backup = cluster.get_path("backup");
+  EXPECT_EQ(cluster.run_json({"backup", backup}).at("copied_arena_count"), 1);
+  EXPECT_EQ(cluster.run_json({"backup", backup}).at("copied_bytes"), 0);
+
+  std::ofstream(fs::directory_iterator(backup + "/arenas")->path() / (id + ".scene"))
+      << "damaged!!!!!";
+  EXPECT_THAT(cluster.get_failure({"restore", backup, "--merge"}), HasSubstr("wrong checksum"));
+  cluster.run_json({"backup", backup, "--verify"});
+  EXPECT_EQ(cluster.run_json({"restore", backup, "--merge"}).at("changed_ids").size(), 1);
+
+  std::ofstream(backup + "/format") << "tickarena backup 2\n";
+  for (const char* command : {"backup", "restore"}) {
+    EXPECT_THAT(cluster.get_failure({command, backup}), HasSubstr("backup of version 1"));
+  }
+  EXPECT_EQ(read_file(backup + "/format"), "tickarena backup 2\n");
+}
+
+TEST(Storage, ToolsDumpLogsAndCompareCheckpoints) {
+  StorageCluster cluster;
+  const Json arena = cluster.run_json({"arena", "create", "Dumped", "--template", "field"});
+  const std::string id = arena.at("id").dump();
+  StudentGroup(cluster.get_endpoint(arena, "student"), 1).run_until_acknowledged(20);
+  EXPECT_THAT(run_command(cluster.select_cluster({"arena", "log", id})).output,
+              HasSubstr(R"("participant_id":1,"is_teacher":false,"sequence":1,)"));
+  const Json tick = cluster.run_json({"arena", "log", id, "--first-tick", "9", "--last-tick", "9"});
+  const std::string first_path = cluster.get_path("9");
+  const std::string second_path = cluster.get_path("10");
+  cluster.run_json({"checkpoint", "save", id, first_path, "--tick", "9"});
+  cluster.run_json({"checkpoint", "save", id, second_path, "--tick", "10"});
+  EXPECT_THAT(run_command({"checkpoint", "compare", first_path, second_path}).output,
+              HasSubstr("differ: "));
+  cluster.run_json({"experiment", "save", id, "A", "--first-tick", "10"});
+
+  const std::string directory = cluster.nodes->get_node({1}).config.data_directory;
+  const std::string blob_path =
+      fmt::format("{}/blobs/{}/0/{}.start.10", directory, arena.at("partition_id").dump(), id);
+  wait_until("the blob", [&] { return fs::exists(blob_path); });
+  EXPECT_EQ(run_json_command({"checkpoint", "compare", first_path, blob_path}).at("state_hash"),
+            tick.at("state_hash"));
+  EXPECT_THAT(run_command({"log", "dump", directory}).output, HasSubstr("in use"));
+  cluster.nodes->stop();
+  EXPECT_THAT(run_command({"log", "dump", directory}).output, HasSubstr(R"("name":"Dumped")"));
+}
+
+/// A failure means that users' data no longer opens. A release's files must never be rewritten.
+TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
+  ASSERT_FALSE(fs::is_empty(RELEASE_DIRECTORY));
+  for (const fs::path& release : fs::directory_iterator(RELEASE_DIRECTORY)) {
+    const Json expected_replays = Json::parse(read_file(release / "replays.json"));
+    StorageCluster cluster({}, release / "data.tar.xz");
+    EXPECT_EQ(cluster.replay_experiments(), expected_replays);
+    for (const Json& arena : cluster.run_json({"arena", "list"})) {
+      if (const std::string id = arena.at("id").dump(); arena.at("state") != "imported") {
+        cluster.run_json({"arena", "pause", id});
+        EXPECT_GE(cluster.run_json({"replay", id}).at("matched_hash_count"), arena.at("tick"));
+      }
+    }
+    cluster.nodes->stop();
+
+    const StorageCluster target;
+    target.run_json({"restore", cluster.get_path("backup")});
+    EXPECT_EQ(target.replay_experiments(), expected_replays);
+    const Json imported = target.run_json({"experiment", "import", release / "lesson.experiment"});
+    EXPECT_EQ(target.run_json({"replay", imported.at("source")}),
+              expected_replays.at(R"(["admin","Archived","Lesson"])"));
+  }
+}
+
+}  // namespace
+}  // namespace tickarena
