@@ -99,3 +99,8 @@ at the same time). Two attempts gained nothing:
 npm installs only the root of a repository. An alias (`tickarena@git+...`) would have kept the
 workspaces, but the plain command would then install a package of another name. So the root
 `package.json` is the SDK, and the web app imports it by self-reference.
+
+## Where the controller stands
+
+The final runs, at a load average of 60 to 114, gave 9.9 to 12.4 % for TypeScript and 8.8 to 10.9 %
+for Python. The target is missed under that load, and was not measured on an idle machine.

@@ -63,3 +63,13 @@ next batch. It now decays with elapsed time, and speed stays within 10 %.
 
 A plot re-runs the whole arena, and the CSV of the same body then ran it again. Rows are now cached,
 a long measurement draws as it goes, and verification waits for it and continues from its keyframes.
+
+Timing a 10-minute experiment of 4,970 moving bodies (load average about 100) showed a jump of the
+slider taking 66 s. The page stepped for 12 ms and then drew the intermediate tick, which took far
+longer in software WebGL. It now steps for 50 ms and draws only the target: a jump of 600 ticks went
+from 22.1 to 9.3 s, one run each. The SDK benchmark had reported 1 ms for a seek, because its target
+happened to be a keyframe.
+
+The same recording found that no experiment could be saved after an arena's first stored checkpoint:
+history pages carried the replica's checkpoint, encoder state included, where a world's was expected.
+No test had run an arena for long enough. One now forces a checkpoint through hibernation.

@@ -12,6 +12,8 @@ import { installPythonSdk, runPython } from "../../tests/e2e/python.js";
 import { PILE_SCENE, stirPile } from "./pile.js";
 
 const TICK_COUNT = 10 * 60 * TICKS_PER_SECOND;
+/** Midway between two keyframes of the replay. */
+const SEEK_TICK_OFFSET = 24_480;
 const STUDENT_COUNT = 10;
 const SCENES = { playground: { kind: "demo" }, pile: PILE_SCENE };
 
@@ -61,7 +63,7 @@ async function timeTypescript(name, link) {
   const replay = await time("load", () => loadReplay(link));
   const body = replay.getBodies().find(({ kind }) => kind === "dynamic");
   await time("measure", async () => formatCsv(await replay.measure([body.id])));
-  await time("seek", () => replay.seek(replay.firstTick + (2 * TICK_COUNT) / 3));
+  await time("seek", () => replay.seek(replay.firstTick + SEEK_TICK_OFFSET));
   console.log(name, "typescript", durations);
   return body;
 }
@@ -80,7 +82,7 @@ async function timeBrowser(name, link, body) {
   await time("verify_after_plot", () => waitForStatus(page, /hashes match/));
   await time("csv_after_plot", () => downloadWithButton(page, "CSV"));
   await time("seek", async () => {
-    const tick = await page.evaluate(() => Math.floor((2 * replay.lastTick) / 3));
+    const tick = SEEK_TICK_OFFSET + (await page.evaluate(() => replay.firstTick));
     await page.getByLabel("Tick", { exact: true }).fill(`${tick}`);
     await page.waitForFunction((target) => replay.tick === target, tick);
   });

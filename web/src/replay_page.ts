@@ -9,8 +9,8 @@ import { Renderer } from "./render/renderer";
 import { showSidePanel } from "./side_panel";
 import { Timeline } from "./timeline";
 
-/** Leaves time to draw while a long jump is being computed. */
-const SEEK_TIMEOUT_MS = 12;
+/** The page handles input this often while a long jump is being computed. */
+const SEEK_TIMEOUT_MS = 50;
 const EARLIER_TICK_COUNT = 5 * 60 * TICKS_PER_SECOND;
 
 /** Replays an experiment or an arena's history, with a timeline, plots and CSV export. */
@@ -47,14 +47,13 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
     .then(() => showStatus(`All ${replay.lastTick - replay.firstTick} hashes match`, "good"))
     .catch((error: Error) => showStatus(error.message, "bad"));
 
-  let table = replay.getBodyTable();
+  let [table, tableTick] = [replay.getBodyTable(), replay.tick];
   const drawFrame = () => {
     requestAnimationFrame(drawFrame);
     const targetTick = timeline.advance();
     if (targetTick !== replay.tick) {
       try {
         replay.seek(targetTick, SEEK_TIMEOUT_MS);
-        table = replay.getBodyTable();
       } catch (error) {
         showStatus((error as Error).message, "bad");
         return;
@@ -65,6 +64,10 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
     setText("banner", isSeeking ? `Computing the ticks up to ${targetTick}…` : "");
     setText("tick", String(replay.tick));
     setText("hash", replay.stateHash);
+    // Drawing the ticks on the way would take longer than computing them.
+    if (replay.tick === targetTick && tableTick !== targetTick) {
+      [table, tableTick] = [replay.getBodyTable(), targetTick];
+    }
     cameraControls.update(table);
     renderer.draw(replay, table, { selectedBodyId: measurements.bodyId });
     measurements.showTick(replay.tick);
