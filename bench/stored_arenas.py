@@ -26,7 +26,8 @@ class Cluster:
     def start(self) -> None:
         self.process = subprocess.Popen(
             [self.executable, "up", "--data-directory", str(self.directory), "--port=0", "--json"],
-            stdout=subprocess.PIPE)
+            stdout=subprocess.PIPE,
+        )
         assert self.process.stdout is not None
         self.address: str = json.loads(self.process.stdout.readline())["url"].split("/")[2]
 
@@ -35,30 +36,44 @@ class Cluster:
         self.process.wait()
 
     def run_command(self, *arguments: str) -> Any:
-        return json.loads(subprocess.check_output(
-            [self.executable, *arguments, "--data-directory", str(self.directory), "--json"]))
+        return json.loads(
+            subprocess.check_output(
+                [self.executable, *arguments, "--data-directory", str(self.directory), "--json"]
+            )
+        )
 
     def get_sequencer_ids(self) -> list[int]:
-        children = [child for task in Path(f"/proc/{self.process.pid}/task").iterdir()
-                    for child in (task / "children").read_text().split()]
-        return [int(child) for child in children
-                if "sequencer-" in Path(f"/proc/{child}/cmdline").read_text()]
+        children = [
+            child
+            for task in Path(f"/proc/{self.process.pid}/task").iterdir()
+            for child in (task / "children").read_text().split()
+        ]
+        return [
+            int(child)
+            for child in children
+            if "sequencer-" in Path(f"/proc/{child}/cmdline").read_text()
+        ]
 
     def measure_sequencers(self) -> dict[str, float]:
         """Returns the largest resident memory and the mean CPU use of a sequencer."""
+
         def read_fields(process_id: int) -> list[str]:
             return Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
 
         def get_cpu_s() -> float:
-            return statistics.mean((int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-                                   for fields in map(read_fields, process_ids))
+            return statistics.mean(
+                (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+                for fields in map(read_fields, process_ids)
+            )
 
         process_ids = self.get_sequencer_ids()
         start_cpu_s = get_cpu_s()
         time.sleep(5)
         page_count = max(int(read_fields(process_id)[21]) for process_id in process_ids)
-        return {"memory_mib": round(page_count * os.sysconf("SC_PAGE_SIZE") / 2**20),
-                "cores": round((get_cpu_s() - start_cpu_s) / 5, 3)}
+        return {
+            "memory_mib": round(page_count * os.sysconf("SC_PAGE_SIZE") / 2**20),
+            "cores": round((get_cpu_s() - start_cpu_s) / 5, 3),
+        }
 
 
 class Client:
@@ -92,8 +107,11 @@ def summarize_times(times_ms: list[float]) -> dict[str, float]:
 
 
 def count_records(cluster: Cluster) -> int:
-    return sum(".record." in name for _, _, names in os.walk(cluster.directory / "sequencer-1")
-               for name in names)
+    return sum(
+        ".record." in name
+        for _, _, names in os.walk(cluster.directory / "sequencer-1")
+        for name in names
+    )
 
 
 def report(name: str, value: Any) -> None:
@@ -109,12 +127,16 @@ def measure_restart(cluster: Cluster, name: str) -> None:
 
 def run_benchmark(cluster: Cluster, arena_count: int) -> None:
     measure_restart(cluster, "empty")
-    tokens = [cluster.run_command("token", "--role=teacher", f"--subject=t{index}")["token"]
-              for index in range(OWNER_COUNT + 1)]
+    tokens = [
+        cluster.run_command("token", "--role=teacher", f"--subject=t{index}")["token"]
+        for index in range(OWNER_COUNT + 1)
+    ]
     start = time.monotonic()
     with multiprocessing.Pool(OWNER_COUNT) as pool:
-        batches = pool.starmap(create_arenas, [(cluster.address, token, arena_count // OWNER_COUNT)
-                                               for token in tokens[1:]])
+        batches = pool.starmap(
+            create_arenas,
+            [(cluster.address, token, arena_count // OWNER_COUNT) for token in tokens[1:]],
+        )
     arena_ids = [arena_id for batch in batches for arena_id in batch]
     report("creations_per_s", round(len(arena_ids) / (time.monotonic() - start)))
     while count_records(cluster) < len(arena_ids):
@@ -128,15 +150,30 @@ def run_benchmark(cluster: Cluster, arena_count: int) -> None:
     admin_token = cluster.run_command("token", "--role=admin", "--subject=bench")["token"]
     admin, other_owner = Client(cluster.address, admin_token), Client(cluster.address, tokens[0])
     for name, client in (("list_page", admin), ("list_owner_without_arenas", other_owner)):
-        report(name, summarize_times([time_ms(client.send_request, "GET", "/v1/arenas")
-                                      for _ in range(50)]))
+        report(
+            name,
+            summarize_times([time_ms(client.send_request, "GET", "/v1/arenas") for _ in range(50)]),
+        )
     report("list_all_ms", time_ms(cluster.run_command, "arena", "list"))
     sample = random.sample(arena_ids, 120)
-    report("inspect_archived", summarize_times(
-        [time_ms(admin.send_request, "GET", f"/v1/arenas/{arena_id}") for arena_id in sample[20:]]))
-    report("first_command_archived", summarize_times(
-        [time_ms(cluster.run_command, "arena", "pause", str(arena_id))
-         for arena_id in sample[:20]]))
+    report(
+        "inspect_archived",
+        summarize_times(
+            [
+                time_ms(admin.send_request, "GET", f"/v1/arenas/{arena_id}")
+                for arena_id in sample[20:]
+            ]
+        ),
+    )
+    report(
+        "first_command_archived",
+        summarize_times(
+            [
+                time_ms(cluster.run_command, "arena", "pause", str(arena_id))
+                for arena_id in sample[:20]
+            ]
+        ),
+    )
     for name in ("first_backup_ms", "second_backup_ms"):
         report(name, time_ms(cluster.run_command, "backup", str(cluster.directory / "backup")))
 

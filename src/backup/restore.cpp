@@ -52,7 +52,7 @@ Result<void> restore_revocations(ApiClient& client, const BackupDirectory& direc
 /// the ascending order that this requires.
 std::vector<std::vector<std::string>> assign_entries(
     std::vector<std::string> entries, const std::vector<PartitionId>& partition_ids) {
-  std::ranges::stable_sort(entries, {}, get_blob_arena_id);
+  std::ranges::sort(entries, {}, get_blob_arena_id);
   std::vector<std::vector<std::string>> queues(partition_ids.size());
   std::vector<std::string> moved_entries;
   for (std::string& entry : entries) {
