@@ -135,6 +135,9 @@ class Environment {
   /// Returns true while connections wait to be accepted because TLS handshakes, which run at a low
   /// priority, lack CPU time.
   [[nodiscard]] virtual bool has_handshake_backlog() const { return false; }
+  /// Leaves at least `interval` between two accepts on an address. Further clients wait in the
+  /// kernel.
+  virtual void set_accept_interval(Duration /*interval*/) {}
 
   /// Runs `task` on this loop's thread, in posting order.
   virtual void post(Task task) = 0;

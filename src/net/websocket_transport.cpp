@@ -112,6 +112,16 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
     environment_.post([this, stream_id] { remove_connection(stream_id); });
   }
 
+  void send_with_next_write(StreamId stream_id, ByteView payload) {
+    Connection* connection = find_connection(stream_id);
+    if (connection == nullptr || connection->state != State::kOpen || connection->is_client ||
+        !connection->output.is_empty()) {
+      send_frame(stream_id, WebSocketOpcode::kBinary, payload);
+    } else {
+      append_websocket_frame(connection->output.get_tail(), payload);
+    }
+  }
+
   size_t write_frames(StreamId stream_id, std::span<const ByteView> buffers) {
     Connection* connection = find_connection(stream_id);
     if (connection == nullptr || connection->state != State::kOpen || connection->is_blocked) {
@@ -400,6 +410,10 @@ Result<void> WebSocketTransport::accept(StreamId stream_id, const HttpRequest& r
 
 void WebSocketTransport::send(StreamId stream_id, ByteView message) {
   implementation_->send_frame(stream_id, WebSocketOpcode::kBinary, message);
+}
+
+void WebSocketTransport::send_with_next_write(StreamId stream_id, ByteView message) {
+  implementation_->send_with_next_write(stream_id, message);
 }
 
 size_t WebSocketTransport::write_frames(StreamId stream_id, std::span<const ByteView> buffers) {

@@ -182,6 +182,12 @@ Instant FanOut::write_slice(Instant now, uint32_t spectator_count) {
   return now;
 }
 
+bool FanOut::is_behind(Instant now) const {
+  const ViewerList& spectators = live_queues_[kSpectatorPriority];
+  return !spectators.empty() &&
+         has_waited(spectators.front(), SpectatorPacer::kCycleMax + kTickPeriod, now);
+}
+
 bool FanOut::is_overloaded(Instant now) const {
   const ViewerList& spectators = live_queues_[kSpectatorPriority];
   return now >= kept_up_at_ + kOverloadDelay && !spectators.empty() &&

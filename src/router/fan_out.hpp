@@ -41,6 +41,8 @@ class FanOut {
   /// of the next slice. `spectator_count` is the number of spectators on this loop.
   Instant write_slice(Instant now, uint32_t spectator_count);
 
+  /// Returns true if a spectator has waited longer than pacing explains.
+  [[nodiscard]] bool is_behind(Instant now) const;
   /// Returns true if a further spectator would make the others late.
   [[nodiscard]] bool is_overloaded(Instant now) const;
 

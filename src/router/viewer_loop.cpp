@@ -12,6 +12,8 @@ constexpr uint16_t kProbesPerSweepMax = 32;
 constexpr size_t kSendBufferBytes = 64 << 10;
 /// What the transport may hold for one viewer: the rest of the largest snapshot, and probe answers.
 constexpr size_t kQueuedBytesMax = 1 << 20;
+/// While spectators are behind, this limits admissions and refusals to an eighth of a loop's time.
+constexpr Duration kAcceptIntervalWhileBehind = 1ms;
 constexpr uint32_t kRetryAfterMilliseconds = 1000;
 
 tl::unexpected<Error> make_missing_arena_error(ArenaId arena_id) {
@@ -47,6 +49,12 @@ void record_presence(const Viewer& viewer, Instant now) {
                        now - viewer.heard_at <= kLiveSilenceMax;
   (is_live ? presence.live_subject_hashes : presence.stale_subject_hashes)
       .push_back(viewer.credential.subject_hash);
+}
+
+/// Returns true if the viewer is queued for a write of frames.
+bool awaits_frames(const Viewer& viewer) {
+  return viewer.is_linked() && !viewer.snapshot_reason && !viewer.resume_view_hash &&
+         viewer.audience->ring.contains(viewer.next_tick);
 }
 
 }  // namespace
@@ -170,6 +178,7 @@ Instant ViewerLoop::poll() {
     fan_out_.get_pacer().record_handshake_backlog(now);
   }
   Instant deadline = fan_out_.write_slice(now, spectator_count_);
+  environment_.set_accept_interval(fan_out_.is_behind(now) ? kAcceptIntervalWhileBehind : 0ms);
   if (fan_out_.is_overloaded(now)) {
     quota_.record_overload(now);
   }
@@ -235,7 +244,12 @@ Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
   }
   const protocol::ProbeAnswer answer{std::get<protocol::Probe>(*request).probe_id,
                                      environment_.get_time()};
-  transport_.send(viewer.stream_id, protocol::encode(answer));
+  // Spectators probe more when they are late, and a write for each answer would make them later.
+  if (viewer.priority == kSpectatorPriority && awaits_frames(viewer)) {
+    transport_.send_with_next_write(viewer.stream_id, protocol::encode(answer));
+  } else {
+    transport_.send(viewer.stream_id, protocol::encode(answer));
+  }
   return {};
 }
 

@@ -57,6 +57,7 @@ class EventLoop final : public Environment {
   [[nodiscard]] bool has_handshake_backlog() const override {
     return streams_.has_handshake_backlog();
   }
+  void set_accept_interval(Duration interval) override { streams_.set_accept_interval(interval); }
 
   void post(Task task) override;
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;

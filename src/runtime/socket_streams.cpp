@@ -159,6 +159,9 @@ void SocketStreams::accept_connection(Listener& listener) {
     wait_for_connection(listener);
     return;
   }
+  if (accept_interval_ > Duration::zero()) {
+    listener.next_accept_time = get_time() + accept_interval_;
+  }
   if (error == asio::error::connection_aborted) {
     return;
   }

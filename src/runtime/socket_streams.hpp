@@ -32,6 +32,7 @@ class SocketStreams final : public Poller {
   void set_reading(StreamId stream_id, bool is_reading);
   [[nodiscard]] std::string get_peer_name(StreamId stream_id);
   [[nodiscard]] bool has_handshake_backlog() const;
+  void set_accept_interval(Duration interval) { accept_interval_ = interval; }
 
   /// Accepts a bounded number of connections, and enforces timeouts.
   Instant poll() override;
@@ -131,6 +132,7 @@ class SocketStreams final : public Poller {
   /// When `server_handshake_count_` was last at its limit.
   Instant handshake_limit_reached_at_{};
   size_t closing_stream_count_ = 0;
+  Duration accept_interval_{};
   Instant next_warning_time_{};
   Instant polled_at_{};
 

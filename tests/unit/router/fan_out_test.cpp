@@ -59,6 +59,19 @@ TEST_F(FanOutLoad, WithoutCapacitySpectatorsAreBatchedAndStudentsAreNot) {
   EXPECT_THAT(take_lag_ticks_max(spectators), testing::AnyOf(3, 4));
 }
 
+TEST_F(FanOutLoad, BatchedSpectatorsGetTheirProbeAnswers) {
+  const Viewers spectators = connect_viewers(500);
+  warm_up({&spectators});
+  for (RecordingViewer* viewer : spectators) {
+    viewer->send(protocol::encode(protocol::Probe{7}));
+  }
+  is_ticking_ = false;
+  simulation_.run_for(100ms);
+  EXPECT_TRUE(std::ranges::all_of(spectators, [](const RecordingViewer* viewer) {
+    return viewer->probe_answer && viewer->probe_answer->probe_id == 7;
+  }));
+}
+
 TEST_F(FanOutLoad, SurgeUsesOnlyWhatLiveViewersLeaveAndAdmitsStudentsFirst) {
   const Viewers spectators = connect_viewers(200);
   const Viewers students = connect_viewers(20, Role::kStudent);

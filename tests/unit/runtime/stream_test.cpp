@@ -127,6 +127,14 @@ TEST_P(StreamTest, AcceptsASurgeOfConnections) {
       loopback.run_until([&] { return loopback.server.get_opened_count() == kConnectionCount; }));
 }
 
+TEST_P(StreamTest, AcceptIntervalHoldsBackFurtherClients) {
+  loopback.environment.set_accept_interval(1h);
+  ASSERT_TRUE(loopback.connect());
+  loopback.client.connect(loopback.address, loopback.options);
+  loopback.runtime->run_until({}, 100ms);
+  EXPECT_EQ(loopback.server.get_opened_count(), 1);
+}
+
 TEST_P(StreamTest, DistinguishesARefusalFromAFailure) {
   const StreamId refused_id = loopback.client.connect(
       fmt::format("127.0.0.1:{}", find_free_ports(1)->front()), loopback.options);
