@@ -1,0 +1,82 @@
+# The cost of a replica tick
+
+## Problem
+
+`full_arenas.json` runs 360,000 replica ticks per second, so 8 cores allow 22 us for each, with
+messages and wake-ups. It took 13 cores at 44 ticks per second and lagged by seconds.
+
+Every figure here comes from a 32-core virtual machine that eight other jobs kept at a load average
+of 50 to 110. One binary's tick varied between 9 and 19 us within a minute, and the machine has no
+hardware counters. Two methods gave usable comparisons: a stage's `perf` samples divided by those of
+unchanged functions (within about 15%), and two builds that share one core at the same time, timed in
+CPU time (within 1%). I found the second one late.
+
+## The benchmark was too kind
+
+Its replicas were copies of one arena, so each trained the branch predictor for the next, and they
+had no joints. With 64 scenes and the load generator's pilots, a cold tick took 35 to 39 us instead
+of 29, close to the real process. I had blamed that gap on messages: the workers' own code was 81% of
+the samples.
+
+## Roofline
+
+An arena with two rovers has about 20 awake bodies. Cache lines per tick, counted from the layout:
+
+| Data | Lines | 4 KiB pages |
+|---|---|---|
+| Frame models, which the view hash reads whole | 113 | 2-3 |
+| Awake bodies and their sleeping neighbors | 110 | 15-25 |
+| Box tree | 60 | 10 |
+| Rolling scrub: 10 bodies in three arrays | 36 | 30 |
+| Headers, pairs, holds, predictors | 70 | 15 |
+
+At 100 ns or more per serial miss, 390 lines explain the 20 to 30 us between a warm and a cold tick.
+At 10 GB/s per core they take 2.5 us, so the floor is the warm tick plus that.
+
+## Changes
+
+| Change | Before | After |
+|---|---|---|
+| Five prefetch stages across the replicas of a batch, small pages | 24-25 us | 17-18 us |
+| The same on huge pages | 26-27 us | 13-15 us |
+| Exact array capacities, a fuller view index, codec scratch per thread | 26-30 us, 1.85 MiB | 24-25 us, 1.29 MiB |
+| One-point contacts fill the spare lanes of two-point batches: contact stage relative to hash and encode, 2 rovers | 1.5-1.85 | 1.14 |
+| The same, classroom | 1.18 | 0.85 |
+| Scalar kernels for up to three joints: joint stage, same unit | 0.42-0.48 | 0.22-0.29 |
+| `-O3` for physics and view, 2 rovers; classroom | | 5% less; 2% less |
+
+Huge pages alone gained nothing in those runs, and prefetching gained twice as much with them: a
+prefetch that misses the TLB still stalls. Prefetching is now about 18% of a tick, and the scrub's 30
+pages are a third of that.
+
+## Tried without gain
+
+- **Spreading the scrub's prefetches over the solver passes,** to overlap their page walks with
+  computation: 3 to 5% slower in three paired runs.
+- **AVX2 for steps with few contacts per color.** It saved a quarter of the contact stage before
+  batches were shared, and nothing measurable after (1.05-1.12 against 1.14). Four lanes saved a third
+  before; they would double the kernels' compile time.
+
+## Not built
+
+- **A cache of the scrub's terms for 16 steps** would save about 7%, but corruption would show within
+  527 steps instead of 512, and a missed invalidation would change a frozen hash.
+- **An incremental hash of the frame models** would save about 5% on small arenas, and cost large
+  ones a multiplication per coded bit.
+- **Replicas sharded over event loops.** The saturated loop was missing the cache in per-replica
+  vectors, strings and deques that it shared with the workers, not parsing. With a batch's commands and
+  frames in flat arrays and the ring in one buffer, it takes 13% of a simulator's CPU time, a third of
+  that in the kernel. Shards would save part of that and lose balancing across cores.
+- **Stepping while the log syncs.** A light arena's tick is a hundredth of a sync, and a tick that
+  does not commit would need a rebuild.
+
+## Loading
+
+Half of a load was the first access to its memory: this machine returns free pages to its host, and
+2 MiB then take 7 to 10 ms. In two runs the last join of `full_arenas.json` came after 12.6 and 14.7 s
+while the heap's one prefaulting thread had used 11.1 s. I suspect that its populating call blocks
+other threads' `mmap`, but did not confirm it. With an allocator arena per background thread, and ten
+such threads instead of four, the last join came after 7.8 s.
+
+The other half fell by about a third: tick 0 is applied without range coding, range checks are
+inlined, and a sleeping body skips the search for awake neighbors when there are none.
