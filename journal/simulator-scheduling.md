@@ -1,5 +1,7 @@
 # Hosting thousands of replicas
 
+The first design. [simulator-cost.md](simulator-cost.md) has what replaced parts of it.
+
 All timings here come from a 32-core machine that other builds and test sweeps kept at a load
 average of 13 to 80. CPU time per tick is usable; latencies are not.
 

@@ -145,6 +145,7 @@ RuntimeOptions make_runtime_options(const NodeConfig& config) {
     options.source_ip_address = host;
   }
   if (config.role == NodeRole::kSimulator) {
+    options.starts_compute_threads = true;
     options.initialize_background_thread = use_private_heap_arena;
   }
   if (config.role == NodeRole::kRouter) {

@@ -4,11 +4,14 @@
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <mutex>
+#include <span>
 #include <string>
 #include <thread>
 
@@ -42,7 +45,8 @@ class HugePageReserve {
     while (true) {
       sem_wait(&refill_requests_);
       for (void* page = nullptr; needs_page() && (page = map_page()) != nullptr;) {
-        madvise(page, kHugePageBytes, MADV_POPULATE_WRITE);
+        // Unlike MADV_POPULATE_WRITE, a fault does not lock all mappings of the process.
+        std::fill_n(static_cast<char*>(page), kHugePageBytes, 0);
         const std::lock_guard lock(mutex_);
         pages_[page_count_++] = page;
       }
@@ -100,30 +104,49 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, size_t size, siz
                               arena_index);
 }
 
+/// The address space of the private arenas, mapped once. A change to the mappings waits for page
+/// faults in progress, and meanwhile blocks any other thread that needs one.
+std::span<char> private_region;
+std::atomic<size_t> private_region_used_bytes;
+
+void map_private_region() {
+  const size_t size = 4 * static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  void* mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapping != MAP_FAILED) {
+    madvise(mapping, size, MADV_HUGEPAGE);
+    private_region =
+        std::span(static_cast<char*>(mapping), size)
+            .subspan(kHugePageBytes - reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes);
+  }
+}
+
 /// An extent_alloc_t for use_private_heap_arena().
 void* allocate_private_extent(extent_hooks_t* /*hooks*/, void* address, size_t size,
                               size_t alignment, bool* is_zeroed, bool* is_committed,
                               unsigned arena_index) {
-  void* extent =
-      default_hooks->alloc(default_hooks, address, size, std::max(alignment, kHugePageBytes),
-                           is_zeroed, is_committed, arena_index);
-  if (extent != nullptr) {
-    madvise(extent, size, MADV_HUGEPAGE);
+  if (address == nullptr && alignment <= kHugePageBytes && size % kHugePageBytes == 0) {
+    if (const size_t offset = private_region_used_bytes.fetch_add(size);
+        offset + size <= private_region.size()) {
+      *is_zeroed = *is_committed = true;
+      return &private_region[offset];
+    }
   }
-  return extent;
+  return default_hooks->alloc(default_hooks, address, size, alignment, is_zeroed, is_committed,
+                              arena_index);
 }
 
 template <typename Value>
 Value get_allocator_value(const std::string& name) {
   Value value{};
-  size_t size = sizeof(value);
+  size_t size = sizeof(Value);
   mallctl(name.c_str(), static_cast<void*>(&value), &size, nullptr, 0);
   return value;
 }
 
 template <typename Value>
 void set_allocator_value(const std::string& name, Value value) {
-  mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&value), sizeof(value));
+  mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&value), sizeof(Value));
 }
 
 }  // namespace
@@ -147,8 +170,12 @@ void configure_heap() {
 }
 
 void use_private_heap_arena() {
+  static std::once_flag mapping_flag;
+  std::call_once(mapping_flag, map_private_region);
   const auto index = get_allocator_value<unsigned>("arenas.create");
-  set_allocator_value("arena." + std::to_string(index) + ".extent_hooks", &private_arena_hooks);
+  const std::string prefix = "arena." + std::to_string(index);
+  set_allocator_value(prefix + ".extent_hooks", &private_arena_hooks);
+  set_allocator_value(prefix + ".retain_grow_limit", kHugePageBytes);
   set_allocator_value("thread.arena", index);
 }
 

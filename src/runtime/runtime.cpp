@@ -26,6 +26,9 @@ class Runtime::Implementation {
       : tls_context_(std::move(tls_context)),
         file_system_(std::move(file_system)),
         task_queues_(get_worker_thread_count(options), options.initialize_background_thread) {
+    if (options.starts_compute_threads) {
+      task_queues_.start_compute_threads();
+    }
     while (loops_.size() < options.event_loop_count) {
       loops_.push_back(
           std::make_unique<EventLoop>(options, *tls_context_, task_queues_, file_system_.get()));

@@ -36,6 +36,9 @@ struct RuntimeOptions {
   /// Threads of TaskQueue::kLive, and for TLS handshakes; 0 means one per core. Threads start when
   /// first needed.
   size_t live_thread_count = 0;
+  /// Starts the threads of kLive, kHeavy and kBackground at once. Otherwise an event loop starts
+  /// them in the first burst of work, when mapping a stack can wait for other threads' page faults.
+  bool starts_compute_threads = false;
   /// If not empty, each thread of TaskQueue::kBackground calls it before its first task.
   Task initialize_background_thread;
   /// If positive, an idle event loop sleeps this long at a time instead of waiting for input.

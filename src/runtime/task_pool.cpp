@@ -52,9 +52,20 @@ void TaskPool::submit(Instant deadline, Task task) {
     lock.unlock();
     sem_post(&worker->wake_up);
   } else if (workers_.size() < thread_count_max_) {
-    Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
-    worker.thread = std::thread([this, &worker] { run_worker(worker); });
+    start_worker();
   }
+}
+
+void TaskPool::start_all_threads() {
+  const std::lock_guard lock(mutex_);
+  while (workers_.size() < thread_count_max_) {
+    start_worker();
+  }
+}
+
+void TaskPool::start_worker() {
+  Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
+  worker.thread = std::thread([this, &worker] { run_worker(worker); });
 }
 
 void TaskPool::stop() {
@@ -98,6 +109,12 @@ TaskQueues::TaskQueues(size_t live_thread_count, Task initialize_background_thre
       background_pool_("background",
                        std::clamp<size_t>(live_thread_count, 2, kBackgroundThreadCountMax),
                        kBackgroundNiceness, std::move(initialize_background_thread)) {}
+
+void TaskQueues::start_compute_threads() {
+  for (TaskPool* pool : {&live_pool_, &heavy_pool_, &background_pool_}) {
+    pool->start_all_threads();
+  }
+}
 
 void TaskQueues::submit(TaskQueue queue, Instant deadline, Task task) {
   switch (queue) {

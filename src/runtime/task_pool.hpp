@@ -21,6 +21,7 @@ class TaskPool {
            Task initialize_thread = {});
   ~TaskPool();
 
+  void start_all_threads();
   void submit(Instant deadline, Task task);
   /// Waits for running tasks. Queued and later tasks never run.
   void stop();
@@ -28,6 +29,8 @@ class TaskPool {
  private:
   struct Worker;
 
+  /// The caller holds `mutex_`.
+  void start_worker();
   void run_worker(Worker& worker);
 
   const std::string thread_name_;
@@ -47,6 +50,7 @@ class TaskQueues {
  public:
   TaskQueues(size_t live_thread_count, Task initialize_background_thread);
 
+  void start_compute_threads();
   void submit(TaskQueue queue, Instant deadline, Task task);
   void stop();
 
