@@ -161,8 +161,9 @@ void configure_heap() {
     set_allocator_value(prefix + ".extent_hooks", &huge_page_hooks);
     set_allocator_value(prefix + ".retain_grow_limit", kHugePageBytes);
   }
-  // Keeps the system calls that return memory off the event loops.
-  set_allocator_value("background_thread", true);
+  // Keeps the system calls that return memory off the event loops. A sanitizer replaces malloc(),
+  // and crashes in a thread that jemalloc starts without its interceptor.
+  set_allocator_value("background_thread", !TICKARENA_IS_SANITIZED);
   std::thread([] {
     pthread_setname_np(pthread_self(), "heap");
     reserve.refill_forever();
