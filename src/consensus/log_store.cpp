@@ -31,6 +31,10 @@ Result<void> decode_partition_file(ByteView content, PartitionMap& partitions) {
   if (!header.ParseFromArray(header_bytes.data(), static_cast<int>(header_bytes.size()))) {
     return make_error(ErrorCode::kCorruptData, "the header is malformed");
   }
+  if (const uint64_t index = header.snapshot().position().index();
+      header.has_snapshot() && (index == 0 || index > INT64_MAX)) {
+    return make_error(ErrorCode::kCorruptData, "the snapshot has the invalid index={}", index);
+  }
   StoredPartition& partition = partitions[PartitionId{header.partition_id()}];
   partition.file = {header.removal_count(), Term{header.term()}, decode(header.tombstone())};
   if (header.has_snapshot()) {

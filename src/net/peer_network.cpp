@@ -366,6 +366,12 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     if (!reader.is_complete()) {
       return make_error(ErrorCode::kMalformed, "probe reply has size={}", payload.size());
     }
+    // The bound keeps the clock arithmetic from overflowing.
+    constexpr Instant kTimeMax{Duration::max() / 4};
+    constexpr Instant kTimeMin{Duration::min() / 4};
+    if (std::min(sent_at, peer_time) < kTimeMin || std::max(sent_at, peer_time) > kTimeMax) {
+      return make_error(ErrorCode::kMalformed, "probe reply has a clock reading beyond 73 years");
+    }
     link.clock_offset.add_probe(sent_at, peer_time, environment_.get_time());
     if (link.state != Link::State::kOpen) {
       open_link(link);

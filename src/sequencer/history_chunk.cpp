@@ -22,6 +22,22 @@ size_t get_command_offset(const pb::HistoryChunk& chunk, int index) {
                                               : chunk.encoded_ticks().size();
 }
 
+/// Returns true if the bytes at the offset of `index` encode its tick and no other field of a page.
+bool has_one_tick(const pb::HistoryChunk& chunk, int index) {
+  const size_t begin = get_command_offset(chunk, index);
+  const size_t end = get_command_offset(chunk, index + 1);
+  if (begin > end || end > chunk.encoded_ticks().size()) {
+    return false;
+  }
+  ByteReader reader(ByteView(chunk.encoded_ticks()).substr(begin, end - begin));
+  const bool has_tag = reader.read<uint8_t>() == make_wire_tag(pb::HistoryPage::kTicksFieldNumber);
+  reader.read_sized_bytes();
+  pb::HistoryPage page;
+  return has_tag && reader.is_complete() &&
+         page.ParseFromArray(chunk.encoded_ticks().data() + begin, static_cast<int>(end - begin)) &&
+         page.ticks(0).tick() == chunk.command_ticks(index);
+}
+
 }  // namespace
 
 void append_tick(pb::HistoryChunk& chunk, const pb::LoggedTick& tick) {
@@ -70,19 +86,15 @@ Bytes cut_segment(pb::HistoryChunk& chunk) {
 }
 
 Result<void> validate_chunk(const pb::HistoryChunk& chunk) {
-  pb::HistoryPage page;
   bool is_valid = chunk.first_tick() != 0 && chunk.first_tick() <= INT64_MAX &&
                   chunk.tick_count() <= UINT32_MAX &&
                   static_cast<uint64_t>(chunk.state_hashes_size()) <= chunk.tick_count() &&
-                  page.ParseFromString(chunk.encoded_ticks()) &&
-                  chunk.command_ticks_size() == page.ticks_size() &&
-                  chunk.command_offsets_size() == page.ticks_size();
+                  chunk.command_offsets_size() == chunk.command_ticks_size() &&
+                  get_command_offset(chunk, 0) == 0;
   uint64_t tick_min = chunk.first_tick();
-  for (int index = 0; is_valid && index < page.ticks_size(); ++index) {
-    const uint64_t tick = page.ticks(index).tick();
-    is_valid = tick == chunk.command_ticks(index) && tick >= tick_min &&
-               tick <= get_last_tick(chunk).value &&
-               get_command_offset(chunk, index) < get_command_offset(chunk, index + 1);
+  for (int index = 0; is_valid && index < chunk.command_ticks_size(); ++index) {
+    const uint64_t tick = chunk.command_ticks(index);
+    is_valid = tick >= tick_min && tick <= get_last_tick(chunk).value && has_one_tick(chunk, index);
     tick_min = tick + 1;
   }
   if (!is_valid) {
