@@ -1,6 +1,7 @@
 #include "monitoring/node_log.hpp"
 
 #include <fmt/chrono.h>
+#include <google/protobuf/stubs/logging.h>
 #include <poll.h>
 #include <spdlog/async.h>
 #include <spdlog/details/null_mutex.h>
@@ -19,6 +20,12 @@ namespace {
 
 constexpr Duration kShutdownTimeout = 1s;
 constexpr int kPollTimeoutMs = 100;
+
+/// Protobuf's own handler blocks on standard error, for example on invalid UTF-8 in an upload.
+void log_protobuf_message(google::protobuf::LogLevel /*level*/, const char* /*file_name*/,
+                          int /*line_number*/, const std::string& message) {
+  spdlog::warn("Protobuf: {}", message);
+}
 
 }  // namespace
 
@@ -85,6 +92,7 @@ NodeLog::NodeLog(const NodeConfig& config, int file_descriptor)
       "node", sink_, writer_thread_, spdlog::async_overflow_policy::overrun_oldest);
   logger->set_level(spdlog::level::from_str(config.log_level));
   spdlog::set_default_logger(logger);
+  google::protobuf::SetLogHandler(log_protobuf_message);
 }
 
 NodeLog::~NodeLog() {

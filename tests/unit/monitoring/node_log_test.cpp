@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "config/file_descriptor.hpp"
+#include "proto/history.pb.h"
 
 namespace tickarena {
 namespace {
@@ -53,6 +54,14 @@ TEST_F(NodeLogTest, InvalidUtf8IsReplacedAndLongMessageIsTruncated) {
   spdlog::info("{}", "\xff" + std::string(100'000, 'a'));
   EXPECT_EQ(nlohmann::json::parse(read_line()).at("message"),
             "\ufffd" + std::string(NodeLog::kMessageBytesMax - 1, 'a'));
+}
+
+TEST_F(NodeLogTest, ProtobufErrorBecomesRecord) {
+  const NodeLog log(config, writer.get());
+  EXPECT_FALSE(pb::ExperimentHeader().ParseFromString("\x0a\x01\xff"));
+  spdlog::info("parsed");
+  const std::string message = nlohmann::json::parse(read_line()).at("message");
+  EXPECT_NE(message.find("ExperimentHeader.name"), std::string::npos) << message;
 }
 
 TEST_F(NodeLogTest, BlockedOutputBlocksNeitherCallerNorDestructor) {
