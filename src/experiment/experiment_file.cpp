@@ -1,8 +1,10 @@
 #include "experiment/experiment_file.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "base/hash.hpp"
+#include "base/wire_fields.hpp"
 #include "compression/compression.hpp"
 #include "replay/logged_ticks.hpp"
 
@@ -13,6 +15,33 @@ constexpr ByteView kSignature = "tickarena experiment 1\n";
 constexpr size_t kRecordHeaderBytes = sizeof(uint32_t) + sizeof(uint64_t);
 /// Before and after decompression.
 constexpr uint32_t kRecordBytesMax = uint32_t{8} << 20;
+/// Protobuf allocates about 90 bytes for an element that takes 2 in the record. A command that a
+/// sequencer logged takes at least 16.
+constexpr size_t kRecordElementCountMax = kRecordBytesMax / 16;
+
+/// Returns the number of fields in `record`, in its ticks and, unless LoggedCommand defines them,
+/// in their commands. Returns nothing if it is malformed.
+std::optional<size_t> count_elements(ByteView record) {
+  using enum WireType;
+  static constexpr std::array kCommandFieldTypes = {kVarint, kVarint, kFixed64, kVarint, kSized};
+  size_t count = 0;
+  const auto visit_command_field = [&](const WireField& field) {
+    const uint64_t index = field.number - 1;
+    count += index >= kCommandFieldTypes.size() || kCommandFieldTypes[index] != field.type;
+    return true;
+  };
+  const auto visit_tick_field = [&](const WireField& field) {
+    count += field.number != pb::LoggedTick::kTickFieldNumber || field.type != kVarint;
+    return field.number != pb::LoggedTick::kCommandsFieldNumber ||
+           visit_wire_fields(field.bytes, visit_command_field);
+  };
+  const bool is_valid = visit_wire_fields(record, [&](const WireField& field) {
+    ++count;
+    return field.number != pb::HistoryPage::kTicksFieldNumber ||
+           visit_wire_fields(field.bytes, visit_tick_field);
+  });
+  return is_valid ? std::optional(count) : std::nullopt;
+}
 
 }  // namespace
 
@@ -70,7 +99,13 @@ Result<void> ExperimentFileReader::read_record(google::protobuf::MessageLite& me
     return make_error(ErrorCode::kTooLarge, "{} has an oversized record at offset {}: {}", name_,
                       offset, content.error().message);
   }
-  if (!content || !message.ParseFromString(*content)) {
+  const std::optional<size_t> element_count = content ? count_elements(*content) : std::nullopt;
+  if (element_count > kRecordElementCountMax) {
+    return make_error(ErrorCode::kTooLarge,
+                      "{} has a record of {} elements at offset {}, more than the maximum of {}",
+                      name_, *element_count, offset, kRecordElementCountMax);
+  }
+  if (!element_count || !message.ParseFromString(*content)) {
     return make_error(ErrorCode::kCorruptData, "{} has a malformed record at offset {}", name_,
                       offset);
   }

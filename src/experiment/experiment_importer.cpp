@@ -89,6 +89,11 @@ Result<void> ExperimentImporter::convert_page() {
       break;
     }
     *tick.mutable_commands() = get_logged_commands(*page, {tick.tick()});
+    if (tick.commands_size() > limits_.tick_command_count_max) {
+      return make_error(ErrorCode::kLimitExceeded,
+                        "tick={} has {} commands, more than the maximum of {}", tick.tick(),
+                        tick.commands_size(), limits_.tick_command_count_max);
+    }
     record.set_command_count(record.command_count() + tick.commands_size());
     append_tick(tail, tick);
     tail.add_state_hashes(state_hash);

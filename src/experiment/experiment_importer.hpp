@@ -19,6 +19,8 @@ struct ImportLimits {
   /// 4 hours.
   uint64_t tick_count_max = 864'000;
   uint64_t work_max = kReplayWorkMax;
+  /// A slice cannot end within a tick. A sequencer admits 2,048 new and 2,048 scheduled commands.
+  int tick_command_count_max = 16'384;
 };
 
 /// An arena as a sequencer stores it, under the id 0.

@@ -13,6 +13,9 @@ constexpr int64_t kReplayCountMax = 128;
 constexpr int64_t kExportCountMax = 64;
 constexpr int64_t kImportCountMax = 4;
 constexpr size_t kExportBytesMax = size_t{256} << 20;
+/// The limit on replay work counts all commands alike, but one can cost as much as 5,000 body
+/// steps.
+constexpr std::chrono::minutes kImportTimeout{15};
 
 tl::unexpected<Error> make_overload_error(std::string_view kind, int64_t count_max) {
   return make_error(ErrorCode::kOverloaded, "the gateway is running its maximum of {} {}",
@@ -98,6 +101,7 @@ struct ExperimentJobs::Import {
   JobCounter counter;
   Callback<std::shared_ptr<ImportedArena>> callback;
   ExperimentImporter importer;
+  Instant deadline;
 };
 
 ExperimentJobs::ExperimentJobs(Environment& environment, ArenaRequester& requester)
@@ -193,10 +197,18 @@ void ExperimentJobs::import_file(Bytes file, Callback<std::shared_ptr<ImportedAr
     callback(make_overload_error("imports", kImportCountMax));
     return;
   }
-  continue_import(std::make_shared<Import>(imports_, std::move(file), std::move(callback)));
+  const auto job = std::make_shared<Import>(imports_, std::move(file), std::move(callback));
+  job->deadline = environment_.get_time() + kImportTimeout;
+  continue_import(job);
 }
 
 void ExperimentJobs::continue_import(const std::shared_ptr<Import>& job) {
+  if (environment_.get_time() > job->deadline) {
+    job->callback(make_error(ErrorCode::kLimitExceeded,
+                             "the import exceeds the maximum of {} minutes; choose a shorter range",
+                             kImportTimeout.count()));
+    return;
+  }
   run_task<bool>([job] { return job->importer.run_slice(); },
                  [this, job](const Result<bool>& is_complete) {
                    if (is_complete && !*is_complete) {

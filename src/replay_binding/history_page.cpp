@@ -1,49 +1,12 @@
 #include "replay_binding/history_page.hpp"
 
+#include "base/wire_fields.hpp"
+
 namespace tickarena::binding {
 namespace {
 
-enum class WireType : uint8_t { kVarint = 0, kFixed64 = 1, kSized = 2, kFixed32 = 5 };
-
-/// A varint is in `integer`, and a value of any other wire type in `bytes`.
-struct Field {
-  uint64_t number = 0;
-  uint64_t integer = 0;
-  ByteView bytes;
-};
-
-/// Returns false if `message` is malformed, or as soon as `visit` does.
-template <typename Visitor>
-bool visit_fields(ByteView message, Visitor visit) {
-  ByteReader reader(message);
-  while (!reader.get_remaining().empty()) {
-    const uint64_t tag = reader.read_varint();
-    Field field{.number = tag >> 3};
-    switch (static_cast<WireType>(tag & 7)) {
-      case WireType::kVarint:
-        field.integer = reader.read_varint();
-        break;
-      case WireType::kFixed64:
-        field.bytes = reader.read_bytes(sizeof(uint64_t));
-        break;
-      case WireType::kSized:
-        field.bytes = reader.read_sized_bytes();
-        break;
-      case WireType::kFixed32:
-        field.bytes = reader.read_bytes(sizeof(uint32_t));
-        break;
-      default:
-        reader.fail();
-    }
-    if (reader.has_failed() || !visit(field)) {
-      return false;
-    }
-  }
-  return true;
-}
-
 bool parse_command(ByteView message, world::TickCommand& command) {
-  return visit_fields(message, [&](const Field& field) {
+  return visit_wire_fields(message, [&](const WireField& field) {
     if (field.number == 1) {
       command.sender = {static_cast<uint32_t>(field.integer)};
     } else if (field.number == 2) {
@@ -56,7 +19,7 @@ bool parse_command(ByteView message, world::TickCommand& command) {
 }
 
 bool parse_tick(ByteView message, HistoryPage::LoggedTick& tick) {
-  return visit_fields(message, [&](const Field& field) {
+  return visit_wire_fields(message, [&](const WireField& field) {
     if (field.number == 1) {
       tick.tick = {field.integer};
     }
@@ -76,7 +39,7 @@ bool parse_hashes(ByteView packed_hashes, std::vector<uint64_t>& state_hashes) {
 
 Result<HistoryPage> parse_history_page(ByteView bytes) {
   HistoryPage page;
-  const bool is_valid = visit_fields(bytes, [&](const Field& field) {
+  const bool is_valid = visit_wire_fields(bytes, [&](const WireField& field) {
     switch (field.number) {
       case 2:
         page.scene = field.bytes;

@@ -149,12 +149,21 @@ TEST_F(ExperimentFile, ImportRefusesAWrongHashAndEachExceededLimit) {
   EXPECT_THAT(get_error({.content_bytes_max = 100}), HasSubstr("decompresses to more than"));
   EXPECT_THAT(get_error({.tick_count_max = 29}), HasSubstr("tick_count=30"));
   EXPECT_THAT(get_error({.work_max = 20}), HasSubstr("maximum of 20 body steps"));
+  EXPECT_THAT(get_error({.tick_command_count_max = 0}), HasSubstr("has 1 commands"));
   pages[1].set_state_hashes(4, 1);
   EXPECT_THAT(get_error({}), HasSubstr("first differs at tick=30"));
   pages[1].set_scene("scene");
   EXPECT_THAT(get_error({}), HasSubstr("misplaced starting state"));
   pages[1].set_scene(Bytes(size_t{9} << 20, '\0'));
   EXPECT_THAT(get_error({}), HasSubstr("oversized record"));
+}
+
+TEST_F(ExperimentFile, RecordWithTooManyElementsIsRefused) {
+  pb::LoggedTick& tick = *pages[1].mutable_ticks(0);
+  for (int index = 0; index < 1 << 19; ++index) {
+    tick.add_commands();
+  }
+  EXPECT_THAT(get_replay_error(write_file()), HasSubstr("elements at offset"));
 }
 
 TEST_F(ExperimentFile, FailedExportKeepsTheExistingFile) {
