@@ -92,3 +92,11 @@ the system recovers; it needs repeating on an idle machine.
 typically the error message that explains the close. So a closed stream is shut down for writing and
 read until its end, for at most 5 s. This lives in the runtime once, instead of in HTTP, WebSocket
 and peer links each.
+
+## An epoll set after all
+
+With 2,000 arenas, generators and gateways read 600,000 messages per second, and `epoll_ctl` alone
+was 0.6 cores: with cold caches its tree lookup costs over 1 us. `async_read_some` avoids it only with
+a buffer per socket, and still makes a second, empty read. Open sockets are now in a level-triggered
+epoll set whose descriptor Asio waits on, so Asio keeps connects, accepts, timers and posting. An
+iteration with one event makes one more system call than before, and one with 64 makes 62 fewer.

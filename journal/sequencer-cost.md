@@ -65,3 +65,14 @@ assumption that the blob store would meanwhile fetch the blob from a peer. In si
 all three disks were full when an arena was created, and its idle partition never took another
 snapshot. No data was lost, since the scene was still in the WAL, but the members stayed degraded.
 Failed writes are now repeated on a timer.
+
+## Prefetching
+
+The next step named above: a command reaches its outcome slot through six dependent pointers, on
+every member. `EntryPrefetcher` follows one level for the whole entry at a time, and the leader finds
+arenas and connections in open-addressing tables. On `school_day.json` the prefetching took the three
+loops from 1.37-1.44 cores to 1.29-1.34, less than the 0.35 that I expected from the profile. I did
+not measure the tables separately.
+
+`tickarena-bench sequencer` is gone: `tickarena-bench run` reports the same figures from the real
+assembly.

@@ -2,6 +2,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "base/prefetch.hpp"
 #include "cluster/cluster_health.hpp"
 #include "metrics/metrics.hpp"
 #include "world/command.hpp"
@@ -82,12 +83,13 @@ void CommandRelay::send_message(const Client& client, const Message& message) {
 
 void CommandRelay::on_websocket_opened(StreamId stream_id) {
   const Instant now = environment_.get_time();
-  clients_[stream_id] = {
-      .stream_id = stream_id, .deadline = now + kAuthenticationTimeout, .allowance_time = now};
+  clients_[stream_id] = std::make_unique<Client>(Client{
+      .stream_id = stream_id, .deadline = now + kAuthenticationTimeout, .allowance_time = now});
 }
 
 void CommandRelay::on_websocket_message(StreamId stream_id, ByteView message) {
-  Client& client = clients_.at(stream_id);
+  Client& client = *clients_.at(stream_id);
+  prefetch_object(&client);
   const Result<void> result =
       protocol::decode_gateway_request(message).and_then([&](const auto& request) -> Result<void> {
         if (client.phase == Phase::kUnauthenticated &&
@@ -102,7 +104,7 @@ void CommandRelay::on_websocket_message(StreamId stream_id, ByteView message) {
 }
 
 void CommandRelay::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
-  release_handle(clients_.at(stream_id));
+  release_handle(*clients_.at(stream_id));
   clients_.erase(stream_id);
 }
 
@@ -290,7 +292,8 @@ void CommandRelay::handle_response(Client& client, const pb::SessionClosed& clos
 
 void CommandRelay::on_leader_changed(PartitionId partition_id) {
   const bool has_leader = cluster_.find_leader(partition_id).has_value();
-  for (auto& [stream_id, client] : clients_) {
+  for (const auto& entry : clients_) {
+    Client& client = *entry.second;
     if (client.phase < Phase::kAwaitingLeader ||
         get_partition_id(client.get_arena_id()) != partition_id) {
       continue;
@@ -327,7 +330,7 @@ void CommandRelay::hand_over_clients() {
       std::max(handover_batch_size_, 1 + clients_.size() / (kHandoverDuration / kCheckInterval));
   for (size_t count = 0; count < handover_batch_size_ && !clients_.empty(); ++count) {
     mark_branch("gateway.client_handed_over");
-    disconnect_client(clients_.begin()->second,
+    disconnect_client(*clients_.begin()->second,
                       {ErrorCode::kUnavailable, "the gateway is draining"});
   }
 }
@@ -336,7 +339,7 @@ void CommandRelay::check_clients(Instant now) {
   const std::shared_ptr<const RevocationSet> revocations = authority_.get_revocations();
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
   for (auto entry = clients_.begin(); entry != clients_.end();) {
-    Client& client = (entry++)->second;
+    Client& client = *(entry++)->second;
     if (std::exchange(client.is_throttled, false)) {
       transport_.set_reading(client.stream_id, true);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
 
 #include "auth/token.hpp"
 #include "cluster/cluster_client.hpp"
@@ -87,8 +88,8 @@ class CommandRelay final : private WebSocketHandler,
   ClusterClient& cluster_;
   const TokenAuthority& authority_;
   WebSocketTransport transport_;
-  std::unordered_map<StreamId, Client> clients_;
-  std::unordered_map<uint64_t, Client*> clients_by_handle_;
+  boost::unordered_flat_map<StreamId, std::unique_ptr<Client>, std::hash<StreamId>> clients_;
+  boost::unordered_flat_map<uint64_t, Client*> clients_by_handle_;
   uint64_t last_handle_ = 0;
   SessionBatcher batcher_;
   pb::SessionResponseBatch response_batch_;

@@ -77,7 +77,7 @@ uint32_t choose_thread_count(const LocalClusterOptions& options, NodeRole role) 
     return std::max<uint32_t>(1, affinity->second.size() / node_count);
   }
   const uint32_t cpu_count = get_available_cpu_count();
-  const uint32_t cpu_share = role == NodeRole::kSimulator ? cpu_count : cpu_count * 3 / 8;
+  const uint32_t cpu_share = role == NodeRole::kSimulator ? cpu_count * 5 / 8 : cpu_count * 3 / 8;
   return std::max<uint32_t>(1, cpu_share / node_count);
 }
 

@@ -41,7 +41,7 @@ class SpectatorPacer {
  private:
   static constexpr Duration kCycleIncrease = 8ms;
   /// Delaying a small audience would free no CPU.
-  static constexpr Duration kCyclePerSpectatorMax = 20us;
+  static constexpr Duration kCyclePerSpectatorMax = 30us;
 
   Duration cycle_{};
   Duration cycle_max_{};

@@ -125,14 +125,15 @@ void ArenaSessions::detach(const Connection& connection) {
 
 void ArenaSessions::close_all(const Error& error) {
   while (!connections_.empty()) {
-    context_.node.connections.close(*connections_.begin()->second, error);
+    context_.node.connections.close(*connections_.rbegin()->second, error);
   }
   queue_.clear();
 }
 
 void ArenaSessions::close_revoked() {
-  for (auto position = connections_.begin(); position != connections_.end();) {
-    Connection& connection = *(position++)->second;
+  // Backwards, because closing a connection removes its element.
+  for (size_t index = connections_.size(); index-- > 0;) {
+    Connection& connection = *connections_.nth(index)->second;
     pb::CallerIdentity caller;
     caller.set_subject(
         arena_.participants(static_cast<int>(connection.participant_id.value - 1)).subject());

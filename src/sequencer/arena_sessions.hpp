@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 #include <utility>
 #include <vector>
@@ -70,8 +71,9 @@ class ArenaSessions {
 
   LeaderContext& context_;
   const pb::ArenaRecord& arena_;
-  std::map<SessionKey, Connection*> connections_;
-  std::map<ParticipantId, RateLimiter> rate_limiters_;
+  /// A sorted array: a lookup in a tree costs a cache miss per level.
+  boost::container::flat_map<SessionKey, Connection*> connections_;
+  boost::unordered_flat_map<ParticipantId, RateLimiter, std::hash<ParticipantId>> rate_limiters_;
   std::vector<QueuedCommand> queue_;
   /// One element per outcome search in progress.
   std::multiset<ParticipantId> searching_participants_;

@@ -5,22 +5,24 @@
 namespace tickarena {
 
 Connection& ConnectionTable::add(NodeId gateway_id, const pb::OpenSession& request) {
-  return connections_[gateway_id][request.handle()] = {
-             .gateway_id = gateway_id,
-             .handle = request.handle(),
-             .arena_id = {request.arena_id()},
-             .session_id = {request.session_id()},
-             .epoch = request.epoch(),
-             .is_teacher = request.is_teacher(),
-             .link_id = request.link_id(),
-             .first_unresolved_sequence = request.first_unresolved_sequence(),
-         };
+  std::unique_ptr<Connection>& connection = connections_[gateway_id][request.handle()];
+  connection = std::make_unique<Connection>(Connection{
+      .gateway_id = gateway_id,
+      .handle = request.handle(),
+      .arena_id = {request.arena_id()},
+      .session_id = {request.session_id()},
+      .epoch = request.epoch(),
+      .is_teacher = request.is_teacher(),
+      .link_id = request.link_id(),
+      .first_unresolved_sequence = request.first_unresolved_sequence(),
+  });
+  return *connection;
 }
 
 Connection* ConnectionTable::find(NodeId gateway_id, uint64_t handle) {
   auto& connections = connections_[gateway_id];
   const auto connection = connections.find(handle);
-  return connection == connections.end() ? nullptr : &connection->second;
+  return connection == connections.end() ? nullptr : connection->second.get();
 }
 
 void ConnectionTable::remove(Connection& connection) {
@@ -38,8 +40,8 @@ void ConnectionTable::close(Connection& connection, const Error& error) {
 
 void ConnectionTable::remove_gateway(NodeId gateway_id) {
   auto& connections = connections_[gateway_id];
-  while (!connections.empty()) {
-    remove(connections.begin()->second);
+  for (auto position = connections.begin(); position != connections.end();) {
+    remove(*(position++)->second);
   }
   connections_.erase(gateway_id);
 }
@@ -47,7 +49,7 @@ void ConnectionTable::remove_gateway(NodeId gateway_id) {
 void ConnectionTable::close_partition(PartitionId partition_id, const Error& error) {
   for (auto& [gateway_id, connections] : connections_) {
     for (auto position = connections.begin(); position != connections.end();) {
-      Connection& connection = (position++)->second;
+      Connection& connection = *(position++)->second;
       if (get_partition_id(connection.arena_id) == partition_id) {
         close(connection, error);
       }

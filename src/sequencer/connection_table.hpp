@@ -1,8 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
-#include <unordered_map>
+#include <memory>
 
 #include "base/error.hpp"
 #include "base/ids.hpp"
@@ -59,7 +60,7 @@ class ConnectionTable {
   void flush() { responses_.flush(); }
 
  private:
-  std::map<NodeId, std::unordered_map<uint64_t, Connection>> connections_;
+  std::map<NodeId, boost::unordered_flat_map<uint64_t, std::unique_ptr<Connection>>> connections_;
   Outbox<pb::SessionResponseBatch> responses_;
 };
 

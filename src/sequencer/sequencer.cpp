@@ -157,6 +157,9 @@ class Sequencer::Implementation final : private StateMachineProvider,
     }
     const Instant now = node_.environment.get_time();
     for (const pb::SubmitCommand& command : session_requests_.commands()) {
+      prefetch_object(connections.find(gateway_id, command.handle()));
+    }
+    for (const pb::SubmitCommand& command : session_requests_.commands()) {
       Connection* connection = connections.find(gateway_id, command.handle());
       if (connection == nullptr) {
         connections.reject_handle(

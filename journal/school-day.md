@@ -1,0 +1,69 @@
+# 2,000 arenas on one machine
+
+## Problem
+
+`school_day.json` had a student p99 of 139 to 196 ms against a target of 25 ms, and the 32-core
+machine was saturated. Figures marked "idle" come from a machine that ran nothing else. The others
+come from one on which other jobs took 2 to 11 cores, and where one binary needed 6.4 simulator cores
+in one run and 9.0 in the next.
+
+## The roofline
+
+6,900 students and 9,200 spectators make the load mostly kernel work. A loopback write costs 10 to
+16 us here, and its read, which also sends the TCP acknowledgement, 4 to 5 us.
+
+| Work | Per second | Cores |
+|---|---|---|
+| A write and a read per student and tick | 414,000 | 6.2 |
+| The same per spectator, at four ticks per write | 138,000 | 2.1 |
+| A command and its acknowledgement | 138,000 | 2.5 |
+| Three replicas of each tick | 360,000 | 6 |
+
+That is 17 cores before any user time of routers, gateways, sequencers and generators, and before
+any wake-up. Latency also degrades well below 32: a command passes a dozen threads, and each waited
+in a run queue for about as long as it ran (`/proc/PID/task/*/schedstat`), even with several cores
+idle. With 35% of the load the p99 was 25 to 28 ms on the shared machine.
+
+## What paid
+
+| Change | Effect |
+|---|---|
+| jemalloc on huge pages | A tenth of the simulators' and sequencers' time; see [heap.md](heap.md) |
+| Decoding a router's view only for 5 s after a snapshot | Decoding threads: 0.37-0.46 cores to 0.06-0.25 |
+| A feed's per-tick state inline, prefetched, and parsed in a reused buffer | Verifying loops: 0.82-0.87 cores to 0.59-0.72 |
+| A level-triggered epoll set | Removes `epoll_ctl`, 0.6 cores of the profile; see [event-loop.md](event-loop.md) |
+| Prefetching an entry's records | Sequencer loops: 1.37-1.44 cores to 1.29-1.34 |
+| Accepting in proportion to an iteration's length, with more gateways | Join p99: 6-17 s to 0.7 s in the best run; idle, 0.3-0.7 s |
+| 12 phases instead of 4 | At 35% load, student p50 14.6 to 13.3 ms and p99 27.5 to 25.9 ms, for 0.8 more cores. At full load, no difference. |
+
+## What did not
+
+- **Sharding arenas over router threads.** I expected the verifying thread to be the bottleneck. It
+  was at a quarter of a core in each router, so I did not build this.
+- **Fixed-layout batches.** Protobuf parsing was 0.1 cores in the routers and about 0.05 in the
+  sequencers. The rest was cache misses on per-arena state, which no format changes.
+- **Stepping while the log syncs.** A typical tick takes 20 us, so there is little to overlap.
+- **Short scheduler slices** (`sched_setattr`, 300 to 500 us) for event loops and the log thread.
+  Idle: p99 59.8 ms against 53-63 without.
+- **Niceness 5 for the simulators' workers.** Arenas fell to 25 ticks/s: the workers are on the path
+  too. Real-time priority was refused in the measuring environment, so it is untested.
+- **More threads.** With 16 viewer loops instead of 8, routers took 7.1 cores instead of 5.8, because
+  spectators absorb any spare loop time, and student latency did not improve.
+- **The WAL on tmpfs**, as a bound for what quieter disks could give: 2 to 4 ms of the p99 at 35% load.
+
+## Deferring ticks without commands: rejected
+
+Most ticks of a two-student class have no command. Commit 28d9e2f let such a tick share a student's
+write with the next two while CPU was short, and the next commit removed it. Viewer loops fell from
+6.9-7.2 cores to 5.9 and the student p50 from 45-59 ms to 34, but the p99 stayed at 95 ms. More
+important, it delays exactly the ticks that the latency figure does not sample, while students watch
+all of them. The figure would have improved more than the service.
+
+## Bounding a router's lag
+
+Only the replicas could slow an arena, so a router that could not keep up fell behind until its
+links overflowed at 64 MiB. Dropping frames would make it worse, because each gap costs a snapshot
+per arena. Pausing on a "late" notice stutters, and would throttle a router that is merely far away.
+So a late router reports its newest tick, and the leader keeps a window of 16 ticks, as with the
+replicas. It holds only while all watchers are behind: otherwise one slow router could slow a class
+that is served elsewhere. The price is that such a router's own viewers stay stale.
