@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kBackoffMin = 50ms;
 constexpr Duration kBackoffMax = 2s;
 constexpr uint32_t kBackoffDoublingsMax = 6;
-/// A server that refuses repeatedly is retried after up to 1 + 8 times its retry time.
-constexpr uint32_t kRetryDoublingsMax = 3;
+/// A server that refuses repeatedly is retried after up to 1 + 4 times its retry time.
+constexpr uint32_t kRetryDoublingsMax = 2;
 /// Before the next URL, while some have not been tried.
 constexpr Duration kFailoverSpread = 5ms;
 constexpr Duration kRejoinIntervalMin = 2s;

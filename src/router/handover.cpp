@@ -75,6 +75,8 @@ void Handover::set_plan(HandoverPlan plan, Instant now) {
 void Handover::start_period(size_t viewer_count, Instant now, Instant end_time) {
   stream_ids_.clear();
   next_move_at_ = now;
+  settled_count_ = 0;
+  newcomer_count_ = 0;
   period_end_time_ = is_draining() ? std::max(end_time, drain_end_time_) : end_time;
   const auto move_count_max = static_cast<double>((end_time - now) / kBalanceIntervalMin);
   move_probability_ = std::min(kBalanceGain * plan_.surplus_fraction,
@@ -91,8 +93,10 @@ void Handover::consider_viewer(const Viewer& viewer, Instant now) {
     }
     return;
   }
+  const bool is_settled = now >= viewer.connected_at + kStayMin;
+  ++(is_settled ? settled_count_ : newcomer_count_);
   const bool is_movable = !viewer.is_pinned && viewer.blocked_since == kNever &&
-                          !viewer.snapshot_reason && now >= viewer.connected_at + kStayMin &&
+                          !viewer.snapshot_reason && is_settled &&
                           get_spread_router_count(viewer.audience->viewer_count * loop_count_) > 1;
   if (is_draining() || (is_movable && random_.draw_fraction() < move_probability_)) {
     stream_ids_.push_back(viewer.stream_id);
@@ -100,6 +104,10 @@ void Handover::consider_viewer(const Viewer& viewer, Instant now) {
 }
 
 std::optional<StreamId> Handover::take_due_viewer(Instant now) {
+  // In a surge the load reports are outdated, and the target might refuse a viewer who was live.
+  if (!is_draining() && newcomer_count_ > settled_count_ / 3) {
+    stream_ids_.clear();
+  }
   if (now < get_next_move_time()) {
     return std::nullopt;
   }

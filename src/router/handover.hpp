@@ -84,6 +84,9 @@ class Handover {
   std::deque<StreamId> stream_ids_;
   /// The chance of each spectator to be moved for balance in the current period.
   double move_probability_ = 0;
+  /// The considered spectators that connected more and less than kStayMin ago.
+  uint32_t settled_count_ = 0;
+  uint32_t newcomer_count_ = 0;
   Instant period_end_time_{};
   Instant next_move_at_{};
 };

@@ -12,9 +12,10 @@ constexpr uint16_t kProbesPerSweepMax = 32;
 constexpr size_t kSendBufferBytes = 64 << 10;
 /// What the transport may hold for one viewer: the rest of the largest snapshot, and probe answers.
 constexpr size_t kQueuedBytesMax = 1 << 20;
-/// While spectators are behind, this limits admissions and refusals to an eighth of a loop's time.
-constexpr Duration kAcceptIntervalWhileBehind = 1ms;
-constexpr uint32_t kRetryAfterMilliseconds = 1000;
+/// While spectators are behind, this limits admissions and refusals to a quarter of a loop's time.
+constexpr Duration kAcceptIntervalWhileBehind = 500us;
+/// Long enough that the retries of a crowd twice the capacity fit into that quarter.
+constexpr uint32_t kRetryAfterMilliseconds = 3000;
 
 tl::unexpected<Error> make_missing_arena_error(ArenaId arena_id) {
   return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);

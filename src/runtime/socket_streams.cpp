@@ -15,9 +15,9 @@ using asio::ip::tcp;
 constexpr size_t kInputBufferSize = 256 << 10;
 /// Plaintext that is encrypted per system call. It bounds what a blocked TLS stream holds.
 constexpr size_t kTlsChunkSize = 32 << 10;
-/// A TLS client that has waited this long in the kernel's backlog is closed. Otherwise a backlog
-/// grows until each client times out during its handshake, and none succeeds.
-constexpr Duration kBacklogDelayMax = 2s;
+/// A client that has waited this long in the backlog of a TLS or throttled listener is closed.
+/// Otherwise a backlog grows until each client times out during its handshake, and none succeeds.
+constexpr Duration kBacklogDelayMax = 1800ms;
 /// With this many handshake steps in progress, new connections stay in the kernel, where they cost
 /// nothing.
 constexpr size_t kHandshakeStepCountMax = 16;
@@ -159,9 +159,6 @@ void SocketStreams::accept_connection(Listener& listener) {
     wait_for_connection(listener);
     return;
   }
-  if (accept_interval_ > Duration::zero()) {
-    listener.next_accept_time = get_time() + accept_interval_;
-  }
   if (error == asio::error::connection_aborted) {
     return;
   }
@@ -172,10 +169,14 @@ void SocketStreams::accept_connection(Listener& listener) {
   }
   // A wait behind stalled handshakes is no sign of an overload.
   const bool was_at_limit = get_time() < handshake_limit_reached_at_ + kBacklogDelayMax;
-  if (listener.options.uses_tls &&
+  const bool is_throttled = accept_interval_ > Duration::zero();
+  if ((listener.options.uses_tls || is_throttled) &&
       is_handshake_futile(socket.native_handle(),
                           was_at_limit ? kHandshakeTimeout : kBacklogDelayMax)) {
     return;
+  }
+  if (is_throttled) {
+    listener.next_accept_time = get_time() + accept_interval_;
   }
   Stream& stream = add_stream(std::move(socket), listener.handler);
   stream.is_accepted = true;

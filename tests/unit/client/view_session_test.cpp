@@ -239,7 +239,7 @@ TEST_F(ViewSessionTest, RefusalsAreReportedAsFullAndRetriedLessOften) {
     accept_connection();
     deliver_message(Redirect{1'000, ""});
   }
-  EXPECT_GT(now - start, 60s);
+  EXPECT_GT(now - start, 45s);
   EXPECT_FALSE(view.take_rejoin_request());
   accept_connection();
   answer_probe();

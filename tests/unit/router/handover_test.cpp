@@ -100,6 +100,18 @@ TEST_F(HandoverTest, LargeAudienceSpreadsOntoAnEmptyRouterAndThenStays) {
   EXPECT_EQ(count_moved(students), 0);
 }
 
+TEST_F(HandoverTest, NobodyIsMovedForBalanceDuringASurge) {
+  const Viewers spectators = join_viewers(150);
+  simulation_.run_for(Handover::kStayMin);
+  join_viewers(100);
+  report_load(kRouterA, 250);
+  report_load(kRouterB, 0);
+  simulation_.run_for(2s);
+  EXPECT_EQ(count_moved(spectators), 0);
+  simulation_.run_for(2s);
+  EXPECT_GT(count_moved(spectators), 0);
+}
+
 TEST_F(HandoverTest, NobodyIsSentToACrashedRouterThatTheMapStillLists) {
   const Viewers spectators = join_viewers(280);
   report_load(kRouterA, 280);
