@@ -14,8 +14,10 @@ constexpr size_t kSendBufferBytes = 64 << 10;
 constexpr size_t kQueuedBytesMax = 1 << 20;
 /// While spectators are behind, this limits admissions and refusals to a quarter of a loop's time.
 constexpr Duration kAcceptIntervalWhileBehind = 500us;
-/// Long enough that the retries of a crowd twice the capacity fit into that quarter.
-constexpr uint32_t kRetryAfterMilliseconds = 3000;
+/// The retry time grows with the duration of the refusals: a surge overloads a loop only briefly,
+/// but the retries of a crowd twice the capacity must fit into that quarter.
+constexpr Duration kRetryTimeMin = 250ms;
+constexpr Duration kRetryTimeMax = 3s;
 
 tl::unexpected<Error> make_missing_arena_error(ArenaId arena_id) {
   return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
@@ -219,8 +221,16 @@ bool ViewerLoop::admit_viewer(const Viewer& viewer, ArenaId arena_id) {
   const auto audience = audiences_.find(arena_id);
   const std::string_view url = handover_.select_refusal_url(
       arena_id, audience == audiences_.end() ? 0 : audience->second.viewer_count, viewer.priority);
-  redirect_viewer(viewer.stream_id, {url.empty() ? kRetryAfterMilliseconds : 0, url});
+  const Duration retry_time = url.empty() ? record_refusal(environment_.get_time()) : 0ms;
+  redirect_viewer(viewer.stream_id, {static_cast<uint32_t>(retry_time / 1ms), url});
   return false;
+}
+
+Duration ViewerLoop::record_refusal(Instant now) {
+  if (now > std::exchange(last_refusal_at_, now) + 2 * kRetryTimeMax) {
+    first_refusal_at_ = now;
+  }
+  return std::clamp((now - first_refusal_at_) / 2, kRetryTimeMin, kRetryTimeMax);
 }
 
 Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {

@@ -75,6 +75,8 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);
   /// Redirects or refuses the viewer, and returns false, if the router cannot take it.
   bool admit_viewer(const Viewer& viewer, ArenaId arena_id);
+  /// Returns the time after which the refused viewer should try again.
+  Duration record_refusal(Instant now);
   void move_due_viewers(Instant now);
   Result<void> set_sensor(Viewer& viewer, const protocol::SetSensor& message);
   void remove_sensor(Viewer& viewer);
@@ -103,6 +105,9 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   uint64_t last_sensor_serial_number_ = 0;
   uint32_t spectator_count_ = 0;
   bool is_ready_ = false;
+  /// Of the current series of refusals.
+  Instant first_refusal_at_{};
+  Instant last_refusal_at_ = Instant::min();
   Instant next_sweep_at_ = Instant::min();
 };
 

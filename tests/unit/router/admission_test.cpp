@@ -74,7 +74,13 @@ TEST_F(Admission, FullRouterRefusesOrRedirectsSpectatorsAndKeepsRoomForStudents)
   RecordingViewer& refused = connect_viewer();
   ASSERT_TRUE(simulation_.run_until([&] { return refused.is_closed; }, 1s));
   EXPECT_EQ(refused.redirect_url, "");
-  EXPECT_GT(refused.retry_after_ms, 0);
+  EXPECT_EQ(refused.retry_after_ms, 250);
+  const RecordingViewer* last_refused = nullptr;
+  for (int i = 0; i < 40; ++i) {
+    last_refused = &connect_viewer();
+    simulation_.run_for(250ms);
+  }
+  EXPECT_EQ(last_refused->retry_after_ms, 3'000);
 
   start_router(kRouterB);
   get_map_entry(kRouterB).mutable_load()->set_viewer_capacity(100);
