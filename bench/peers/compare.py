@@ -8,7 +8,6 @@ import argparse
 import json
 import os
 import re
-import signal
 import socket
 import subprocess
 import tempfile
@@ -66,7 +65,7 @@ def start_process(cpus: list[int], command: Sequence[Any]) -> Iterator[subproces
         try:
             yield process
         finally:
-            process.send_signal(signal.SIGINT)
+            process.terminate()
 
 
 def read_json_line(process: subprocess.Popen[bytes]) -> Any:
