@@ -76,6 +76,7 @@ class DataRaceTest(DeploymentTest):
         self.call_until_success("experiment", "export", f"{arena_id}:1", experiment_file)
         self.call_until_success("experiment", "import", experiment_file)
         self.call_until_success("arena", "fork", f"{arena_id}:1")
+        self.call_until_success("backup", self.directory / "backup")
 
     def restart_nodes(self, node_ids: list[int], signal_number: signal.Signals) -> None:
         self.signal_nodes(node_ids, signal_number)

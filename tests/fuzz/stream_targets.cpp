@@ -1,0 +1,225 @@
+// Servers and clients on a simulated network. Each part of an input is one write.
+#include "fuzz/fuzz_target.hpp"
+#include "net/http_codec.hpp"
+#include "net/http_server.hpp"
+#include "net/peer_network.hpp"
+#include "net/peer_wire.hpp"
+#include "net/websocket_handshake.hpp"
+#include "support/simulation.hpp"
+#include "support/stream_recorder.hpp"
+
+namespace tickarena::fuzz {
+namespace {
+
+constexpr size_t kMessageBytesMax = 300;
+constexpr const char* kServerAddress = "server:1";
+constexpr NodeId kLocalNodeId{1};
+constexpr NodeId kRemoteNodeId{2};
+
+/// A server of type `Server` and one raw stream to it.
+template <typename Server>
+struct Connection {
+  /// Sends `parts` and closes the stream.
+  void send_parts(const std::vector<ByteView>& parts) {
+    const StreamId stream_id = client.connect(kServerAddress);
+    for (const ByteView part : parts) {
+      client.send(stream_id, part);
+      simulation.run_for(5ms);
+    }
+    client_environment.close(stream_id);
+    simulation.run_for(10ms);
+  }
+
+  Simulation simulation;
+  SimulatedMachine& server_machine = simulation.add_machine("server");
+  SimulatedMachine& client_machine = simulation.add_machine("client");
+  Environment& client_environment = client_machine.start_process();
+  Server& server = server_machine.emplace<Server>(server_machine.start_process());
+  StreamRecorder& client = client_machine.emplace<StreamRecorder>(client_environment);
+};
+
+struct WebServer final : HttpHandler, WebSocketHandler {
+  explicit WebServer(Environment& environment)
+      : transport(environment, {.message_bytes_max = kMessageBytesMax}, *this),
+        server(environment, {}, *this) {
+    FUZZ_ASSERT_SUCCESS(server.listen(kServerAddress, {}));
+  }
+
+  Result<size_t> get_body_limit(const HttpRequest& /*request*/) override {
+    return kMessageBytesMax;
+  }
+  void on_http_request(StreamId stream_id, HttpRequest request) override {
+    TICKARENA_ASSERT(request.body.size() <= kMessageBytesMax);
+    ++request_count;
+    if (request.get_path() == "/socket") {
+      server.upgrade(stream_id, request, transport);
+    } else {
+      server.respond(stream_id, make_error_response({ErrorCode::kNotFound, request.target}));
+    }
+  }
+  void on_websocket_opened(StreamId /*stream_id*/) override { ++open_count; }
+  void on_websocket_message(StreamId /*stream_id*/, ByteView message) override {
+    TICKARENA_ASSERT(open_count == 1 && message.size() <= kMessageBytesMax);
+    messages.emplace_back(message);
+  }
+  void on_websocket_writable(StreamId /*stream_id*/) override {}
+  void on_websocket_closed(StreamId /*stream_id*/, uint16_t code) override {
+    --open_count;
+    close_code = code;
+  }
+
+  WebSocketTransport transport;
+  HttpServer server;
+  int request_count = 0;
+  int open_count = 0;
+  uint16_t close_code = 0;
+  std::vector<Bytes> messages;
+};
+
+Bytes encode_request(const HttpRequest& request) {
+  Bytes output;
+  append_http_request(output, request, "server");
+  return output;
+}
+
+Bytes make_handshake() {
+  return encode_request(make_upgrade_request("/socket", "0123456789abcdef"));
+}
+
+Bytes make_client_frame(ByteView payload, WebSocketOpcode opcode, bool is_final = true) {
+  Bytes frame;
+  append_websocket_frame(frame, payload, opcode, 0);
+  frame[0] = static_cast<char>(frame[0] & (is_final ? 0xFF : 0x7F));
+  return frame;
+}
+
+std::vector<Bytes> make_http_server_seeds() {
+  return {encode_request({"POST", "/a?b=c", {{"Expect", "100-continue"}}, "body"}) +
+              encode_request({"HEAD", "/", {{"Connection", "close"}}}),
+          join_parts({"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\nx",
+                      "y\r\n0\r\nTrailer: 1\r\n\r\n"}),
+          join_parts({make_handshake(), make_client_frame("message", WebSocketOpcode::kBinary)})};
+}
+
+bool run_http_server(ByteView input) {
+  Connection<WebServer> connection;
+  connection.send_parts(split_parts(input));
+  TICKARENA_ASSERT_EQ(connection.server.open_count, 0);
+  TICKARENA_ASSERT_EQ(connection.server.transport.get_connection_count(), size_t{0});
+  return connection.server.request_count > 0;
+}
+
+std::vector<Bytes> make_websocket_stream_seeds() {
+  const Bytes frames =
+      make_client_frame("ab", WebSocketOpcode::kBinary, false) +
+      make_client_frame("ping", WebSocketOpcode::kPing) +
+      make_client_frame(Bytes(130, 'x'), WebSocketOpcode::kContinuation) +
+      make_client_frame(encode_close_payload(1000, "end"), WebSocketOpcode::kClose);
+  return {frames, join_parts({frames.substr(0, 3), frames.substr(3, 20), frames.substr(23)})};
+}
+
+/// The messages and the close code do not depend on how the bytes are divided into reads.
+bool run_websocket_stream(ByteView input) {
+  std::vector<ByteView> parts = split_parts(input);
+  Bytes stream;
+  for (const ByteView part : parts) {
+    stream += part;
+  }
+  const Bytes handshake = make_handshake();
+  parts.insert(parts.begin(), handshake);
+  Connection<WebServer> divided;
+  Connection<WebServer> whole;
+  divided.send_parts(parts);
+  whole.send_parts({handshake, stream});
+  TICKARENA_ASSERT(divided.server.messages == whole.server.messages);
+  TICKARENA_ASSERT_EQ(divided.server.close_code, whole.server.close_code);
+  TICKARENA_ASSERT_EQ(divided.server.transport.get_connection_count(), size_t{0});
+  return !whole.server.messages.empty();
+}
+
+std::vector<Bytes> make_http_response_seeds() {
+  Bytes response;
+  append_http_response(response, make_error_response({ErrorCode::kNotFound, "text"}));
+  return {response, join_parts({"HTTP/1.0 200 OK\r\n", "\r\nbody"}),
+          "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n"};
+}
+
+bool run_http_response(ByteView input) {
+  HttpParser<HttpResponse> parser(1024);
+  bool has_header = false;
+  bool is_complete = false;
+  for (const ByteView part : split_parts(input)) {
+    parser.add_input(part);
+    const Result<bool> header_result = parser.parse_header();
+    has_header = header_result.value_or(false);
+    const Result<bool> result = has_header ? parser.parse_body(kMessageBytesMax) : header_result;
+    if (!result) {
+      return false;
+    }
+    is_complete = *result;
+    if (is_complete) {
+      break;
+    }
+  }
+  if (!is_complete && !(has_header && parser.parse_end_of_stream())) {
+    return false;
+  }
+  TICKARENA_ASSERT(parser.get_message().body.size() <= kMessageBytesMax);
+  return true;
+}
+
+struct PeerServer final : PeerHandler {
+  explicit PeerServer(Environment& node_environment)
+      : environment(node_environment), network(node_environment, kLocalNodeId, "fuzz") {
+    network.add_handler(Channel::kFrame, *this);
+    FUZZ_ASSERT_SUCCESS(network.listen(kServerAddress));
+  }
+
+  void on_peer_connected(NodeId /*node_id*/) override { ++link_count; }
+  void on_peer_disconnected(NodeId /*node_id*/, CloseReason /*reason*/) override { --link_count; }
+  void on_peer_message(NodeId node_id, Channel channel, ByteView /*message*/) override {
+    TICKARENA_ASSERT(link_count == 1 && channel == Channel::kFrame && node_id != kLocalNodeId);
+    TICKARENA_ASSERT(network.convert_peer_time(node_id, environment.get_time()).has_value());
+    ++message_count;
+  }
+
+  Environment& environment;
+  PeerNetwork network;
+  int link_count = 0;
+  int message_count = 0;
+};
+
+std::vector<Bytes> make_peer_stream_seeds() {
+  using peer_wire::FrameType;
+  const auto make_frame = [](FrameType type, ByteView payload) {
+    Bytes frame;
+    peer_wire::append_frame(frame, {type, static_cast<uint8_t>(Channel::kFrame), payload});
+    return frame;
+  };
+  return {join_parts(
+      {make_frame(FrameType::kHello, peer_wire::encode_hello({"fuzz", kRemoteNodeId, {5}})),
+       make_frame(FrameType::kProbe, Bytes(8, '\0')) +
+           make_frame(FrameType::kProbeReply, Bytes(16, '\0')),
+       make_frame(FrameType::kBulkPart, "first") + make_frame(FrameType::kMessage, "message") +
+           make_frame(FrameType::kBulkEnd, "second")})};
+}
+
+/// Messages arrive only on an open link, and the link ends with its stream.
+bool run_peer_stream(ByteView input) {
+  Connection<PeerServer> connection;
+  connection.send_parts(split_parts(input));
+  TICKARENA_ASSERT_EQ(connection.server.link_count, 0);
+  TICKARENA_ASSERT(connection.server.network.get_connected_nodes().empty());
+  return connection.server.message_count > 0;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> get_stream_targets() {
+  return {{"http_server", make_http_server_seeds, run_http_server},
+          {"http_response", make_http_response_seeds, run_http_response},
+          {"websocket_stream", make_websocket_stream_seeds, run_websocket_stream},
+          {"peer_stream", make_peer_stream_seeds, run_peer_stream}};
+}
+
+}  // namespace tickarena::fuzz
