@@ -139,14 +139,15 @@ void* allocate_private_extent(extent_hooks_t* /*hooks*/, void* address, size_t s
 template <typename Value>
 Value get_allocator_value(const std::string& name) {
   Value value{};
-  size_t size = sizeof(Value);
+  size_t size = sizeof(value);  // NOLINT(bugprone-sizeof-expression): may be a pointer.
   mallctl(name.c_str(), static_cast<void*>(&value), &size, nullptr, 0);
   return value;
 }
 
 template <typename Value>
 void set_allocator_value(const std::string& name, Value value) {
-  mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&value), sizeof(Value));
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): `value` may be a pointer.
+  mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&value), sizeof(value));
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ struct BodyBatch {
   IntVector spin_leverage;
   IntVector inner_radius;
   IntVector rest_step_count;
+  bool has_jointed_body;
 };
 
 /// The settings per substep.
@@ -160,6 +161,10 @@ void load_body_batches(const State& state, Workspace& workspace) {
     batch->acceleration = {(activity.x + gravity.x) & traits.z, (activity.y + gravity.y) & traits.z,
                            activity.z & traits.z};
     batch->rest_step_count = activity.w;
+    batch->has_jointed_body = workspace.joint_batch_count != 0 &&
+                              std::any_of(indices, indices + kLaneCount, [&](BodyIndex index) {
+                                return state.properties[index].joint_count != 0;
+                              });
     batch->displacement = {0, 0, 0};
     batch->start_position = {transform.x, transform.y};
     batch->start_angle = motion.w;
@@ -218,12 +223,15 @@ void displace_body_batches(const State& state, Workspace& workspace) {
   }
 }
 
-void move_body_batches(State& state, Workspace& workspace) {
+void move_body_batches(State& state, Workspace& workspace, bool is_final) {
   // Converts a sum of Q11.20 angular velocities to an Angle.
   constexpr int32_t kAngleFactor = to_q<28>(4096 / (kRadiansPerTurn * kSubstepsPerSecond));
   Body* const bodies = state.bodies.data();
   const auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
+    if (!is_final && !batch->has_jointed_body) {
+      continue;
+    }
     const BodyIndex* const indices = &state.moved_bodies[first];
     const TwistVector& sum = batch->displacement;
     const IntVector angular_sum =
@@ -337,8 +345,8 @@ void integrate_displacements(const State& state, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(displace_body_batches)(state, workspace);
 }
 
-void update_transforms(State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(move_body_batches)(state, workspace);
+void update_transforms(State& state, Workspace& workspace, bool is_final) {
+  HWY_DYNAMIC_DISPATCH(move_body_batches)(state, workspace, is_final);
 }
 
 void finish_integration(State& state, Workspace& workspace) {

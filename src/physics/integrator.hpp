@@ -23,7 +23,8 @@ void toggle_warm_start_tracking(const State& state, Workspace& workspace);
 void integrate_displacements(const State& state, Workspace& workspace);
 
 /// Moves the bodies by their displacements so far.
-void update_transforms(State& state, Workspace& workspace);
+/// Unless `is_final`, it may skip the bodies without joints.
+void update_transforms(State& state, Workspace& workspace, bool is_final);
 
 /// Stores the velocities, clears the forces and the solver bodies, counts slow steps and fills
 /// Workspace::sweeps.

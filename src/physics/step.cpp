@@ -65,8 +65,9 @@ void solve_constraints(State& state, Workspace& workspace) {
     solve_joints(workspace, SolverPass::kPush);
     solve_contacts(workspace, SolverPass::kPush);
     integrate_displacements(state, workspace);
-    if (workspace.joint_batch_count != 0 || substep == kSubstepCount - 1) {
-      update_transforms(state, workspace);
+    if (const bool is_final = substep == kSubstepCount - 1;
+        is_final || workspace.joint_batch_count != 0) {
+      update_transforms(state, workspace, is_final);
     }
     apply_restitution(state, workspace);
     update_joint_rows(state, workspace);
