@@ -27,10 +27,15 @@ struct Blob {
   bool has_failed_write = false;
   /// True while the blob is in the repair queue or being repaired.
   bool is_repairing = false;
+  /// The current write began while the blob was not needed, so it is routine and no repair.
+  bool is_first_write = false;
   /// The file while it is being written. Reads are served from it.
   std::shared_ptr<const Bytes> unwritten_file;
 
   [[nodiscard]] bool is_needed() const { return is_required || is_damaged; }
+  [[nodiscard]] bool is_missing() const {
+    return is_needed() && !(unwritten_file && is_first_write);
+  }
   [[nodiscard]] bool needs_repair() const { return is_needed() && !unwritten_file; }
 };
 
@@ -85,7 +90,10 @@ class BlobStore::Implementation final : private Poller {
 
   void store_file(const BlobKey& key, Bytes content, std::function<void(Result<void>)> on_stored) {
     const auto file = std::make_shared<const Bytes>(std::move(content));
-    update_blob(key, [&](Blob& blob) { blob.unwritten_file = file; });
+    update_blob(key, [&](Blob& blob) {
+      blob.is_first_write = !blob.is_needed();
+      blob.unwritten_file = file;
+    });
     operations_.push_back(
         {[key, file](FileSystem& file_system) { return write_blob_file(file_system, key, *file); },
          get_blob_directory(key),
@@ -117,9 +125,9 @@ class BlobStore::Implementation final : private Poller {
     Blob& blob = blobs_[key];
     size_t& missing_count = partitions_[key.partition_id].missing_count;
     const bool is_counted = !is_recomputable_blob(key.name);
-    missing_count -= is_counted && blob.is_needed() ? 1 : 0;
+    missing_count -= is_counted && blob.is_missing() ? 1 : 0;
     change(blob);
-    missing_count += is_counted && blob.is_needed() ? 1 : 0;
+    missing_count += is_counted && blob.is_missing() ? 1 : 0;
     if (blob.needs_repair() && !std::exchange(blob.is_repairing, true)) {
       repair_queue_.push_back(key);
     } else if (!blob.is_needed() && !blob.unwritten_file && !blob.has_failed_write) {

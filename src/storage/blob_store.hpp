@@ -53,7 +53,8 @@ class BlobStore {
   /// Sets the nodes from which to fetch; the local node is ignored.
   void set_peers(PartitionId partition_id, std::vector<NodeId> node_ids);
 
-  /// Returns the number of required, irreplaceable blobs not known to be durable on this node.
+  /// Returns the number of required, irreplaceable blobs not known to be durable on this node,
+  /// except those that were required during their first write: the caller still holds their source.
   [[nodiscard]] size_t get_missing_count(PartitionId partition_id) const;
 
  private:

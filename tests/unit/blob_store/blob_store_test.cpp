@@ -138,6 +138,17 @@ TEST_F(BlobStoreTest, FailedSyncLeavesTheBlobMissingUntilItIsFetched) {
   EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 0);
 }
 
+TEST_F(BlobStoreTest, BlobIsNotMissingDuringItsFirstWriteUnlessThatFails) {
+  machines[0]->get_disk().fail_syncs(1);
+  stores[0]->store(kPartitionId, "a", "content", {});
+  require_blob(0, "a");
+  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 0);
+  simulation.run_for(1s);
+  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 1);
+  stores[0]->store(kPartitionId, "a", "content", {});
+  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 1);
+}
+
 TEST_F(BlobStoreTest, ListingHasTheBlobsOfOneShardAfterEarlierRemovals) {
   for (const char* name : {"10001.a", "10001.b", "20001.a", "2560001.a"}) {
     ASSERT_TRUE(store_blob(0, name, ""));
