@@ -1,1 +1,2 @@
-tickarena_add_library(backup tickarena::api_client tickarena::sequencer)
+tickarena_add_library(backup tickarena::api_client tickarena::compression tickarena::records
+                      tickarena::storage)

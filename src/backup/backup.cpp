@@ -5,9 +5,9 @@
 #include <set>
 
 #include "backup/backup_directory.hpp"
-#include "sequencer/arena_blobs.hpp"
-#include "sequencer/arena_catalog.hpp"
-#include "sequencer/session_records.hpp"
+#include "records/arena_blobs.hpp"
+#include "records/history_chunk.hpp"
+#include "records/session_records.hpp"
 #include "storage/blob_file.hpp"
 
 namespace tickarena {

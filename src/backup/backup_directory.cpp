@@ -4,8 +4,8 @@
 #include <filesystem>
 
 #include "compression/compression.hpp"
+#include "records/arena_blobs.hpp"
 #include "runtime/posix_file_system.hpp"
-#include "sequencer/arena_blobs.hpp"
 #include "storage/blob_file.hpp"
 #include "storage/whole_file.hpp"
 

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "backup/backup_directory.hpp"
-#include "sequencer/arena_blobs.hpp"
+#include "records/arena_blobs.hpp"
 #include "storage/blob_file.hpp"
 
 namespace tickarena {

@@ -1,1 +1,1 @@
-tickarena_add_library(experiment tickarena::replay tickarena::sequencer)
+tickarena_add_library(experiment tickarena::compression tickarena::records tickarena::replay)

@@ -1,10 +1,10 @@
 #include "experiment/experiment_importer.hpp"
 
 #include "compression/compression.hpp"
+#include "records/arena_blobs.hpp"
+#include "records/history_chunk.hpp"
+#include "records/segment_limits.hpp"
 #include "replay/logged_ticks.hpp"
-#include "sequencer/arena_blobs.hpp"
-#include "sequencer/history_chunk.hpp"
-#include "sequencer/sequencer_options.hpp"
 
 namespace tickarena {
 namespace {
@@ -80,7 +80,6 @@ Result<void> ExperimentImporter::convert_page() {
     arena_.frames[get_start_name({}, first_tick)] =
         compress_blob(first_tick == Tick{1} ? page->scene() : page->checkpoint());
   }
-  constexpr SequencerOptions kOptions;
   pb::HistoryChunk& tail = *record.mutable_tail();
   pb::LoggedTick tick;
   for (const uint64_t state_hash : page->state_hashes()) {
@@ -97,8 +96,8 @@ Result<void> ExperimentImporter::convert_page() {
     record.set_command_count(record.command_count() + tick.commands_size());
     append_tick(tail, tick);
     tail.add_state_hashes(state_hash);
-    if (tail.tick_count() >= kOptions.segment_tick_count ||
-        tail.encoded_ticks().size() >= kOptions.segment_bytes) {
+    if (tail.tick_count() >= kDefaultSegmentTickCount ||
+        tail.encoded_ticks().size() >= kDefaultSegmentBytes) {
       write_segment();
     }
   }

@@ -4,8 +4,8 @@
 
 #include "base/limits.hpp"
 #include "compression/compression.hpp"
-#include "sequencer/arena_blobs.hpp"
-#include "sequencer/history_chunk.hpp"
+#include "records/arena_blobs.hpp"
+#include "records/history_chunk.hpp"
 
 namespace tickarena {
 namespace {

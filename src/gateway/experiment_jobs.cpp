@@ -3,8 +3,8 @@
 #include "compression/compression.hpp"
 #include "experiment/experiment_importer.hpp"
 #include "net/api_message.hpp"
+#include "records/arena_blobs.hpp"
 #include "replay/logged_ticks.hpp"
-#include "sequencer/arena_blobs.hpp"
 
 namespace tickarena {
 namespace {

@@ -1,2 +1,2 @@
 tickarena_add_library(sequencer tickarena::cluster tickarena::consensus tickarena::storage
-                      tickarena::compression tickarena::world Boost::headers)
+                      tickarena::compression tickarena::records Boost::headers)

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.hpp"
-#include "sequencer/history_chunk.hpp"
+#include "records/history_chunk.hpp"
 
 namespace tickarena {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "base/assert.hpp"
 #include "base/hash.hpp"
-#include "sequencer/arena_blobs.hpp"
-#include "sequencer/history_chunk.hpp"
-#include "sequencer/wire_field.hpp"
+#include "records/arena_blobs.hpp"
+#include "records/history_chunk.hpp"
+#include "records/wire_field.hpp"
 #include "storage/blob_file.hpp"
 
 namespace tickarena {
@@ -165,10 +165,6 @@ std::vector<std::shared_ptr<const Bytes>> ArenaCatalog::share_pages() const {
     pieces.push_back(page.encoded);
   }
   return pieces;
-}
-
-uint64_t get_revision(const pb::ArenaRecord& arena) {
-  return arena.change_count() + get_committed_tick(arena).value + get_verified_tick(arena).value;
 }
 
 pb::ArenaDescription summarize_arena(const pb::ArenaRecord& arena) {

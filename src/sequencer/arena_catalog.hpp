@@ -64,9 +64,6 @@ class ArenaCatalog {
   size_t size_ = 0;
 };
 
-/// Increases with every change of the arena other than its archival and loading.
-[[nodiscard]] uint64_t get_revision(const pb::ArenaRecord& arena);
-
 /// Returns the fields that do not depend on the leader, with the state that it has when stopped.
 [[nodiscard]] pb::ArenaDescription summarize_arena(const pb::ArenaRecord& arena);
 

@@ -3,7 +3,8 @@
 
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
-#include "sequencer/experiment_records.hpp"
+#include "records/experiment_records.hpp"
+#include "records/history_chunk.hpp"
 #include "sequencer/partition_state.hpp"
 
 namespace tickarena {

@@ -5,7 +5,7 @@
 
 #include "base/assert.hpp"
 #include "base/limits.hpp"
-#include "sequencer/access_records.hpp"
+#include "records/access_records.hpp"
 
 namespace tickarena {
 namespace {

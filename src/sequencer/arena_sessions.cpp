@@ -4,10 +4,10 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
-#include "sequencer/access_records.hpp"
-#include "sequencer/history_chunk.hpp"
+#include "records/access_records.hpp"
+#include "records/history_chunk.hpp"
+#include "records/session_records.hpp"
 #include "sequencer/history_reader.hpp"
-#include "sequencer/session_records.hpp"
 #include "sequencer/tick_schedule.hpp"
 
 namespace tickarena {

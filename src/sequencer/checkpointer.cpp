@@ -8,7 +8,7 @@
 #include "base/hash.hpp"
 #include "base/random.hpp"
 #include "compression/compression.hpp"
-#include "sequencer/history_chunk.hpp"
+#include "records/history_chunk.hpp"
 
 namespace tickarena {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.hpp"
-#include "sequencer/session_records.hpp"
+#include "records/session_records.hpp"
 
 namespace tickarena {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "records/wire_field.hpp"
 #include "sequencer/history_reader.hpp"
-#include "sequencer/wire_field.hpp"
 
 namespace tickarena {
 

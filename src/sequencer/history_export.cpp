@@ -1,8 +1,8 @@
 // The members of ArenaService that send an arena's history and stored data.
 #include <algorithm>
 
+#include "records/experiment_records.hpp"
 #include "sequencer/arena_service.hpp"
-#include "sequencer/experiment_records.hpp"
 #include "sequencer/history_reader.hpp"
 #include "storage/blob_file.hpp"
 

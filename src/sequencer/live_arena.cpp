@@ -6,8 +6,8 @@
 
 #include "base/coverage.hpp"
 #include "base/random.hpp"
-#include "sequencer/access_records.hpp"
-#include "sequencer/history_chunk.hpp"
+#include "records/access_records.hpp"
+#include "records/history_chunk.hpp"
 
 namespace tickarena {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/ids.hpp"
 #include "io/environment.hpp"
 #include "proto/partition.pb.h"
-#include "sequencer/arena_blobs.hpp"
+#include "records/arena_blobs.hpp"
 #include "storage/blob_store.hpp"
 
 namespace tickarena {

@@ -5,10 +5,10 @@
 #include "base/assert.hpp"
 #include "base/coverage.hpp"
 #include "base/random.hpp"
-#include "sequencer/access_records.hpp"
-#include "sequencer/experiment_records.hpp"
-#include "sequencer/history_chunk.hpp"
-#include "sequencer/session_records.hpp"
+#include "records/access_records.hpp"
+#include "records/experiment_records.hpp"
+#include "records/history_chunk.hpp"
+#include "records/session_records.hpp"
 
 namespace tickarena {
 namespace {
@@ -63,18 +63,6 @@ bool is_segment_due(const pb::ArenaRecord& arena) {
 }
 
 }  // namespace
-
-pb::LoggedTick& get_scheduled_tick(pb::ArenaRecord& arena, uint64_t tick) {
-  auto& ticks = *arena.mutable_scheduled_ticks();
-  const auto position = std::partition_point(
-      ticks.begin(), ticks.end(), [&](const pb::LoggedTick& other) { return other.tick() < tick; });
-  const auto index = static_cast<int>(position - ticks.begin());
-  if (position == ticks.end() || position->tick() != tick) {
-    ticks.Add()->set_tick(tick);
-    std::rotate(ticks.pointer_begin() + index, ticks.pointer_end() - 1, ticks.pointer_end());
-  }
-  return ticks[index];
-}
 
 tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id) {
   return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);

@@ -127,9 +127,6 @@ class PartitionState {
   EntryPrefetcher prefetcher_;
 };
 
-/// Returns the saved commands of the future `tick`, adding an empty list if there are none.
-pb::LoggedTick& get_scheduled_tick(pb::ArenaRecord& arena, uint64_t tick);
-
 [[nodiscard]] tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id);
 
 }  // namespace tickarena

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "sequencer/history_chunk.hpp"
-#include "sequencer/wire_field.hpp"
+#include "records/history_chunk.hpp"
+#include "records/wire_field.hpp"
 
 namespace tickarena {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
-#include "sequencer/history_chunk.hpp"
+#include "records/history_chunk.hpp"
 
 namespace tickarena {
 namespace {

@@ -1,7 +1,7 @@
 #include "sequencer/snapshot_writer.hpp"
 
-#include "sequencer/history_chunk.hpp"
-#include "sequencer/wire_field.hpp"
+#include "records/history_chunk.hpp"
+#include "records/wire_field.hpp"
 
 namespace tickarena {
 namespace {

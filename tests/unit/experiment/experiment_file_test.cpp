@@ -10,7 +10,7 @@
 #include "config/text_file.hpp"
 #include "experiment/experiment_importer.hpp"
 #include "experiment/restore_validation.hpp"
-#include "sequencer/arena_blobs.hpp"
+#include "records/arena_blobs.hpp"
 #include "world_support/recorded_arena.hpp"
 
 namespace tickarena::cli {

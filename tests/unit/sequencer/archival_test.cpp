@@ -3,7 +3,7 @@
 #include "arena_fixture.hpp"
 #include "base/hash.hpp"
 #include "consensus/log_store.hpp"
-#include "sequencer/arena_blobs.hpp"
+#include "records/arena_blobs.hpp"
 #include "storage/wal_block.hpp"
 #include "storage/whole_file.hpp"
 

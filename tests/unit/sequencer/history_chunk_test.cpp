@@ -1,4 +1,4 @@
-#include "sequencer/history_chunk.hpp"
+#include "records/history_chunk.hpp"
 
 #include <gtest/gtest.h>
 

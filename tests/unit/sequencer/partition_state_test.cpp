@@ -5,7 +5,7 @@
 #include <deque>
 #include <numeric>
 
-#include "sequencer/history_chunk.hpp"
+#include "records/history_chunk.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {

@@ -1,4 +1,4 @@
-#include "sequencer/session_records.hpp"
+#include "records/session_records.hpp"
 
 #include <gtest/gtest.h>
 

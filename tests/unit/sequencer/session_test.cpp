@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/limits.hpp"
+#include "records/session_records.hpp"
 #include "sequencer/history_reader.hpp"
-#include "sequencer/session_records.hpp"
 #include "sequencer_fixture.hpp"
 
 namespace tickarena {

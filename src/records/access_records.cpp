@@ -1,12 +1,11 @@
-#include "sequencer/access_records.hpp"
+#include "records/access_records.hpp"
 
 #include <algorithm>
 #include <limits>
 #include <set>
 #include <utility>
 
-#include "sequencer/history_chunk.hpp"
-#include "sequencer/partition_state.hpp"
+#include "records/history_chunk.hpp"
 #include "world/command.hpp"
 
 namespace tickarena {

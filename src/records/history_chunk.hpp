@@ -29,6 +29,14 @@ namespace tickarena {
   return {arena.checkpoints().empty() ? 0 : arena.checkpoints().rbegin()->tick()};
 }
 
+/// Increases with every change of the arena other than its archival and loading.
+[[nodiscard]] inline uint64_t get_revision(const pb::ArenaRecord& arena) {
+  return arena.change_count() + get_committed_tick(arena).value + get_verified_tick(arena).value;
+}
+
+/// Returns the saved commands of the future `tick`, adding an empty list if there are none.
+pb::LoggedTick& get_scheduled_tick(pb::ArenaRecord& arena, uint64_t tick);
+
 /// Appends `tick`, which must follow the last tick of `chunk`.
 void append_tick(pb::HistoryChunk& chunk, const pb::LoggedTick& tick);
 

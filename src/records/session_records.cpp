@@ -1,12 +1,12 @@
-#include "sequencer/session_records.hpp"
+#include "records/session_records.hpp"
 
 #include <algorithm>
 #include <limits>
 #include <utility>
 
 #include "base/coverage.hpp"
-#include "sequencer/access_records.hpp"
-#include "sequencer/history_chunk.hpp"
+#include "records/access_records.hpp"
+#include "records/history_chunk.hpp"
 
 namespace tickarena {
 namespace {

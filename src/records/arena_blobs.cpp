@@ -1,4 +1,4 @@
-#include "sequencer/arena_blobs.hpp"
+#include "records/arena_blobs.hpp"
 
 #include <algorithm>
 

@@ -1,9 +1,9 @@
-#include "sequencer/history_chunk.hpp"
+#include "records/history_chunk.hpp"
 
 #include <algorithm>
 
 #include "base/assert.hpp"
-#include "sequencer/wire_field.hpp"
+#include "records/wire_field.hpp"
 
 namespace tickarena {
 namespace {
@@ -39,6 +39,18 @@ bool has_one_tick(const pb::HistoryChunk& chunk, int index) {
 }
 
 }  // namespace
+
+pb::LoggedTick& get_scheduled_tick(pb::ArenaRecord& arena, uint64_t tick) {
+  auto& ticks = *arena.mutable_scheduled_ticks();
+  const auto position = std::partition_point(
+      ticks.begin(), ticks.end(), [&](const pb::LoggedTick& other) { return other.tick() < tick; });
+  const auto index = static_cast<int>(position - ticks.begin());
+  if (position == ticks.end() || position->tick() != tick) {
+    ticks.Add()->set_tick(tick);
+    std::rotate(ticks.pointer_begin() + index, ticks.pointer_end() - 1, ticks.pointer_end());
+  }
+  return ticks[index];
+}
 
 void append_tick(pb::HistoryChunk& chunk, const pb::LoggedTick& tick) {
   TICKARENA_ASSERT_EQ(Tick{tick.tick()}, get_last_tick(chunk).next());

@@ -1,8 +1,8 @@
-#include "sequencer/experiment_records.hpp"
+#include "records/experiment_records.hpp"
 
 #include <algorithm>
 
-#include "sequencer/history_chunk.hpp"
+#include "records/history_chunk.hpp"
 
 namespace tickarena {
 namespace {
