@@ -126,11 +126,11 @@ std::vector<Blocks> assign_hosts(const Workload& workload, std::span<const Arena
 
 /// Divides `blocks`, which are all of one kind, among the processes of one host.
 std::vector<pb::PlannedShard> assign_processes(Blocks blocks, double core_share,
-                                               uint32_t host_core_count,
+                                               uint32_t process_count_max,
                                                uint32_t socket_count_max) {
   std::ranges::sort(blocks, std::greater{}, &CostedBlock::core_count);
   const size_t shard_count = std::min<size_t>(std::ceil(sum_core_counts(blocks) / core_share),
-                                              std::max(1U, (host_core_count + 1) / 3));
+                                              std::max(1U, process_count_max));
   struct ShardLoad {
     pb::PlannedShard shard;
     double core_count = 0;
@@ -174,8 +174,11 @@ std::vector<pb::PlannedShard> assign_shards(const Workload& workload,
         return costed.block.has_students() != has_students;
       });
       const double core_share = has_students ? kStudentCoreShare : kSpectatorCoreShare;
+      // A busy student process delays its reads, and that counts as the cluster's latency.
+      const uint32_t process_count_max =
+          has_students ? capacity.core_count / 2 : (capacity.core_count + 1) / 3;
       for (pb::PlannedShard& shard :
-           assign_processes(std::move(blocks), core_share, capacity.core_count, socket_count_max)) {
+           assign_processes(std::move(blocks), core_share, process_count_max, socket_count_max)) {
         shard.set_host_index(host_index);
         shards.push_back(std::move(shard));
       }
