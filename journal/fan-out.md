@@ -69,3 +69,42 @@ so that is no evidence for pacing. `router_crash` had 14,039 viewers live again 
 students at a p99 of 43 ms (36 ms in one run before pacing). In `school_day`, the cheaper verifying
 loop and four routers instead of two took the p50 from acknowledgement to view from 1,520 to 35 ms;
 student p99 is 156 ms, with 27 of the 32 cores in use, 9 of them by the generator.
+
+## io_uring, priority and pinning
+
+None was kept. The machine was also compiling.
+
+A bare sender on one core, 700 sockets, 650 bytes per tick, alternating with the router:
+
+| Sender | us per write, three runs |
+|---|---|
+| `send` | 12.0, 10.4, 11.5 |
+| io_uring, one submission per tick | 11.1, 11.3, 11.7 |
+| The router (`viewer_costs.py write`) | 12.1, 12.1, 14.2 |
+
+The time is in the TCP stack, not in entering the kernel. io_uring would also need each result before
+the viewer's cursor moves, so I did not build it into the router.
+
+For threads I changed running routers with `renice` and `taskset`: 16,000 spectators on four cores,
+two runs each.
+
+| Viewer loops | Student p99, ms | Spectator p99, ms |
+|---|---|---|
+| Unchanged | 24.0, 23.8 | 91, 113 |
+| At nice 5, below the verifying loop | 23.6, 24.3 | 151, 90 |
+| Each pinned to a core | 22.7, 23.6 | 98, 92 |
+
+Pinning may gain 0.7 ms, which two runs cannot tell from noise, and is wrong on a shared machine.
+
+## Delivery to many small arenas
+
+With 1,200 arenas of `school_day.json`, 78% of the viewer loops' time is in the kernel. The largest
+function of ours takes 1.7%, and the lookup of a frame's audience 0.5%. The lookups of a stream, two
+per write, are now in open-addressing tables; I did not measure that change alone. What remains is one
+write per student per tick.
+
+## The school link
+
+The kernel lacks `netem`, so `bench/routers/school_link.py` forwards packets between two TUN devices,
+and real TCP sees the loss. Its first version used one process for 330 connections, and reported a
+median of 2 s and 172 resyncs, all caused by its own backlog. It now uses six and prints their load.

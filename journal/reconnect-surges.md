@@ -14,7 +14,7 @@ others were compiling. A write then cost 12 to 20 us instead of 10, and the comm
 | A loop alternated 20 writes with 8 accepts or one handshake, also while students waited. 250 students took a dozen rounds. | A student's live write costs a twentieth of a slice, so a tick's students are written in one go. Accepts are limited by the iteration's length. |
 | The benchmark divided the routers' 8 cores among four routers and then killed two, leaving 4 loops for 25,500 viewers. No policy can recover that. | The surviving routers get the 8 cores. This changes the benchmark, not the product. |
 | A handshake took 0.4 ms of the loop. A gateway has one loop, so 1,800 TLS joins per second stopped its commands. | Handshakes run on threads. |
-| A FIFO backlog grows until its delay equals the clients' timeout. Then every handshake is with a client that is about to leave, and none succeeds. | An accepted client that has left, or has waited 2 s (`TCP_INFO`), is closed before any cryptography. Spectators wait 4 s. |
+| A FIFO backlog grows until its delay equals the clients' timeout. Then every handshake is with a client that is about to leave, and none succeeds. | An accepted client that has left, or has waited 1.8 s (`TCP_INFO`), is closed before any cryptography. Spectators wait 4 s. |
 | Spectators returned from 0 ms on, and a refused connection cost a student 50 to 200 ms of backoff. | Spectators start at 100 ms. The first pass over the URLs has no backoff. |
 | A client that had discarded its view could get a shared snapshot older than its last tick, and then reconnected. | It sends its tick with a hash that cannot match. |
 
@@ -67,6 +67,23 @@ views turn stale and clients start to probe and move, which adds load. In the si
 spectators arrive at a loop that makes 165 writes per tick; it admits 1,600, and they lag by at most
 10 ticks.
 
+That was not enough on real sockets. A refusal costs nearly as much as an admission, and the two took
+up to half of the loop. Its spectators turned stale, probed, and each answer was one more write.
+`router_overload.json --router-cores 2`, for the class that was already running:
+
+| Version | Student p99, ms | Spectator p50 / p99, ms | Resyncs |
+|---|---|---|---|
+| Refusals only | 62, 285* | 242 / 14,900, 322 / miss | 1,045, 1,416 |
+| One accept per ms while behind; probe answers leave with the frames | 24, 23, 22 | 71 / 276, 73 / miss, 63 / 215 | 0, 30, 0 |
+| Two accepts per ms, old backlog closed, no balancing in a surge | 22, 22, 41* | 69 / 194, 82 / 284, 100 / 391 | 0, 0, 0 |
+
+In the runs marked * the routers got only 1.5 of their 2 cores. I did not measure the changes of a
+row apart. The second row had a flaw that the latencies do not show: the backlog filled with clients
+that had timed out, and for 4 s no connection reached `Subscribe`. A fixed retry time of 3 s was wrong
+too: a short overload in a TLS surge then took 6.5 s to recover. With a time that grows from 0.25 s it
+took 1.8 and 3.3 s. Admitted spectators still overshoot the 117 ms for a second or two; I have not
+found why.
+
 ## Moving viewers
 
 Routers decide, because only they hold a connection to the viewer. Each derives the same even shares
@@ -76,6 +93,9 @@ the age bound of its last tick, which remains true, and so stays `live` through 
 
 The map lists a crashed router for a while, with fewer viewers than the survivors, which made it the
 best target. Targets must now also have a peer link.
+
+In one run of `router_crash_snapshot.json`, the routers had 0, 0, 12,596 and 12,787 viewers when two of
+them restarted, and between 5,561 and 5,934 each 6 s later.
 
 ## Public failure reports
 
