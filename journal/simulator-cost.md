@@ -43,11 +43,26 @@ At 10 GB/s per core they take 2.5 us, so the floor is the warm tick plus that.
 | One-point contacts fill the spare lanes of two-point batches: contact stage relative to hash and encode, 2 rovers | 1.5-1.85 | 1.14 |
 | The same, classroom | 1.18 | 0.85 |
 | Scalar kernels for up to three joints: joint stage, same unit | 0.42-0.48 | 0.22-0.29 |
+| Between substeps, move only the batches with a jointed body: 2 rovers; classroom; field | | Equal; 1% less; 2.6% less |
 | `-O3` for physics and view, 2 rovers; classroom | | 5% less; 2% less |
 
 Huge pages alone gained nothing in those runs, and prefetching gained twice as much with them: a
 prefetch that misses the TLB still stalls. Prefetching is now about 18% of a tick, and the scrub's 30
-pages are a third of that.
+pages are a third of that. Leaving out one prefetch at a time cost 12% for the scrub, 3% for the
+tree's parents and 1% for its leaves.
+
+In the whole cluster, with the machine saturated (`full_arenas.json`, one run each, cumulative):
+
+| Version | Simulator cores | Slowest arena, ticks/s | Student p99, ms | Last join, s |
+|---|---|---|---|---|
+| Before | 13.0 | 44 | 2,204 | 12.1 |
+| Huge pages, prefetching, flat batches | 10.4 | 37 | Refusals | 14.7 |
+| Shared contact batches, faster loads | 9.5 | 43 | Refusals | 12.7 |
+| Loaders fault their own pages; the last thread to run wakes first | 9.2 | 56 | 81 | 7.8 |
+| `-O3`; batches of up to 0.9 ms instead of 0.4 | 8.5 | 55 | 77 | 7.9 |
+| No change of mappings during loads | 8.4 | 60 | 47 | 5.8 |
+
+Other roles changed between these runs too, and I did not measure the wake-up order alone.
 
 ## Tried without gain
 
@@ -56,6 +71,10 @@ pages are a third of that.
 - **AVX2 for steps with few contacts per color.** It saved a quarter of the contact stage before
   batches were shared, and nothing measurable after (1.05-1.12 against 1.14). Four lanes saved a third
   before; they would double the kernels' compile time.
+- **Batches of up to 1.8 ms.** Alternating 15 s runs took 7.7 and 7.3 cores against 8.4, 7.5 and 7.9,
+  but the median tick was published 0.7 ms later, which the latency target cannot spare.
+- **Prefetching the solver's scratch rows,** and the boxes of neighbors only before a pruning step:
+  within 0.5%.
 
 ## Not built
 
@@ -67,8 +86,10 @@ pages are a third of that.
   vectors, strings and deques that it shared with the workers, not parsing. With a batch's commands and
   frames in flat arrays and the ring in one buffer, it takes 13% of a simulator's CPU time, a third of
   that in the kernel. Shards would save part of that and lose balancing across cores.
-- **Stepping while the log syncs.** A light arena's tick is a hundredth of a sync, and a tick that
-  does not commit would need a rebuild.
+- **A faster motion encoder.** Hash plus encode is still about half of the step on `field`. By
+  instruction count, a vector predictor would save 7% of the encoder; more needs another format.
+- **Stepping while the log syncs.** It would hide at most the time of a batch, under 1 ms, for all but
+  the largest arenas, and a tick that does not commit would need a rebuild.
 
 ## Loading
 
@@ -80,3 +101,34 @@ such threads instead of four, the last join came after 7.8 s.
 
 The other half fell by about a third: tick 0 is applied without range coding, range checks are
 inlined, and a sleeping body skips the search for awake neighbors when there are none.
+
+When 400 arenas of 300 to 4,950 bodies woke within 0.1 s beside 200 running ones, ticks still reached
+the simulators' handlers up to 250 ms late. My guess was the lock on the process's mappings: the event
+loop started 20 threads in that burst, while loaders grew their heaps and faulted huge pages. I mapped
+the loaders' address space once, started the threads with the process, and prefaulted by writing, all
+in one change, so I do not know the share of each.
+
+| Version | Join p99, ms | Age of a received tick at p99.9, ms |
+|---|---|---|
+| One prefaulting thread | 1,042 | 128 |
+| An allocator arena per loader | 1,524, 967 | 251, 63 |
+| No change of mappings | 563, 473 | 19, 15 |
+
+## Heavy and light arenas
+
+Deadlines order a queue but cannot preempt: once every thread ran a heavy tick, light arenas waited.
+Reserving one thread for them would halve a two-core simulator's capacity for heavy arenas. Heavy jobs
+got a second pool at niceness 2 instead, and the kernel preempts them.
+
+Piles of 4,700 bodies and 60 fields of 200, with the whole cluster on six CPUs that another benchmark
+also used, so that the piles overloaded the simulators. Student p99 in ms, alternating runs:
+
+| Piles | Pools | Light arenas | Piles |
+|---|---|---|---|
+| 5 | One | 49, 46, 43 | 295, 259, 213 |
+| 5 | Two | 32, 32, 29 | 241, 229, 230 |
+| 12 | One | 116, 134 | 608, 678 |
+| 12 | Two | 32, 34 | 715, 868 |
+
+With two pools, the light arenas' latency no longer depends on the number of piles. The overloaded
+piles pay for it.
