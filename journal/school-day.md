@@ -51,10 +51,23 @@ idle. With 35% of the load the p99 was 25 to 28 ms on the shared machine.
   spectators absorb any spare loop time, and student latency did not improve.
 - **The WAL on tmpfs**, as a bound for what quieter disks could give: 2 to 4 ms of the p99 at 35% load.
 
+## Result
+
+Idle, three runs each, student p99: `school_day.json` 53, 57 and 80 ms; `full_arenas.json` 22.6, 22.9
+and 28.5 ms. In the worst run of each the virtual CPUs waited 20 to 46 s for the host. One run of an
+uneven workload (816 arenas of all five scene kinds, all three arrival patterns, and 300 classes that
+join within one second) gave 19.6 to 22.7 ms by group and a join p99 of at most 80 ms.
+
+I blamed the generators' read queues for 15 ms, because their student processes were 60% busy. With 16
+instead of 11 of them, three 17 s runs gave 39 to 43 ms and three others, with more host contention,
+57 to 74 ms. The full-length runs did not improve: time moved from the wait stage to the view stage.
+So the machine as a whole is the limit. 27 cores are busy, a tick's median age at the student's write
+is 13 ms instead of 5, and the idle 3.5 to 4.3 cores do not shorten the run queues. Pinning is untested.
+
 ## Deferring ticks without commands: rejected
 
 Most ticks of a two-student class have no command. Commit 28d9e2f let such a tick share a student's
-write with the next two while CPU was short, and the next commit removed it. Viewer loops fell from
+write with the next two while CPU was short, and was reverted. Viewer loops fell from
 6.9-7.2 cores to 5.9 and the student p50 from 45-59 ms to 34, but the p99 stayed at 95 ms. More
 important, it delays exactly the ticks that the latency figure does not sample, while students watch
 all of them. The figure would have improved more than the service.
