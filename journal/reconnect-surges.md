@@ -48,6 +48,22 @@ handshake threads ran at nice 19. Only accepted client streams now use the low p
 costs about 1.55 ms of handshake threads in all, two thirds of it in the client, and a join needs two
 connections. So the generators bound the TLS runs on one machine.
 
+## Misses
+
+| Run | Recovery, s | Other students' p99, ms | Generator timer lateness p99, ms |
+|---|---|---|---|
+| `router_crash` with snapshots, four runs | 8.9, 9.5, 19.4, 19.1 | 27 to 31 | 34 to 121 |
+| `router_crash --tls` with a 25 s ramp | 15.4 | 31 | 107 |
+| 18,400 viewers left to one router of 4 loops: snapshots, TLS | 22.8, 23.1 | 28, 46 | 13, 68 |
+
+In a snapshot run the spectators' generators waited for a CPU 25 to 55% of the time, and every gap of
+150 ms extends the recovery. So the first two rows say little about the router. The last row is beyond
+its capacity on that machine.
+
+On the same busy machine a shortened `hot_arena --router-cores 4` gave the routers only 3.4 cores. The
+version before this work had a student p99 of 50 ms and a spectator p99 of 1,929 ms (one run); the
+present one had 25 to 26 ms and 216 to 515 ms (two runs), and some spectators joined seconds late.
+
 ## Not built
 
 - **Session tickets shared by routers.** A resumed TLS 1.3 handshake still does the key exchange: 372
