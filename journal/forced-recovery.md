@@ -22,6 +22,15 @@ These were compared by argument; only the third was built.
 Equal logs are not enough to proceed. An idle partition, such as the controller's, has equal logs on both
 sides of a cut, so the answer also carries `has_leader`.
 
+## Backups
+
+An incremental backup reuses files by name and skips arenas by revision, and both can repeat with another
+content after a forced recovery. The generation is now part of an arena's directory name and of every read, so a
+recovery between or during runs is refused. Copying the arena again into the same directory was rejected: an
+interrupted run would leave two histories of one id, and the old one may be the only copy of the lost ticks.
+Two recoveries from different stale members can produce the same generation; only a revision that went backward
+detects that.
+
 ## What remains
 
 Two of five members cut off together do answer each other, and both sides then acknowledge commands. One

@@ -18,6 +18,13 @@ constexpr int kAttemptCountMax = 4;
 
 using Names = std::vector<std::string>;
 
+tl::unexpected<Error> make_divergence_error(ArenaId arena_id) {
+  return make_error(ErrorCode::kConflict,
+                    "this backup has another history of arena_id={}; after a forced recovery or a "
+                    "restore, the cluster needs a new directory",
+                    arena_id);
+}
+
 /// Copies one arena.
 class ArenaCopier {
  public:
@@ -27,7 +34,8 @@ class ArenaCopier {
         directory_(directory),
         arena_id_{description.arena_id()},
         revision_(description.revision()),
-        entry_(BackupDirectory::get_entry_name(arena_id_, description.history_id())),
+        log_generation_(description.log_generation()),
+        entry_(BackupDirectory::get_entry_name(description)),
         verifies_(verifies) {}
 
   /// Returns the record in the backup, or nothing if the arena was deleted meanwhile.
@@ -35,6 +43,9 @@ class ArenaCopier {
     Result<pb::ArenaRecord> arena = directory_.read_record(entry_);
     if (!arena && arena.error().code == ErrorCode::kUnsupportedVersion) {
       return tl::unexpected(arena.error());
+    }
+    if (arena && get_revision(*arena) > revision_) {
+      return make_divergence_error(arena_id_);
     }
     if (arena && get_revision(*arena) == revision_ && !verifies_) {
       return std::move(*arena);
@@ -65,8 +76,10 @@ class ArenaCopier {
 
  private:
   Result<Bytes> download_data(const std::string& name) {
-    Result<Bytes> data = send_with_retries(
-        client_, "GET", fmt::format("/v1/backup/data?arena_id={}&name={}", arena_id_, name));
+    Result<Bytes> data =
+        send_with_retries(client_, "GET",
+                          fmt::format("/v1/backup/data?arena_id={}&name={}&log_generation={}",
+                                      arena_id_, name, log_generation_));
     copied_bytes_ += data ? data->size() : 0;
     return data;
   }
@@ -109,6 +122,7 @@ class ArenaCopier {
   const BackupDirectory& directory_;
   ArenaId arena_id_;
   uint64_t revision_;
+  uint64_t log_generation_;
   std::string entry_;
   bool verifies_;
   uint64_t copied_bytes_ = 0;
@@ -121,7 +135,14 @@ Result<std::set<std::string>> find_deleted_entries(
   TICKARENA_RETURN_IF_ERROR(entries);
   std::set<std::string> deleted_entries(entries->begin(), entries->end());
   for (const pb::ArenaDescription& arena : arenas) {
-    deleted_entries.erase(BackupDirectory::get_entry_name({arena.arena_id()}, arena.history_id()));
+    deleted_entries.erase(BackupDirectory::get_entry_name(arena));
+  }
+  for (const pb::ArenaDescription& arena : arenas) {
+    const std::string prefix = fmt::format("{}-", arena.arena_id());
+    if (const auto entry = deleted_entries.lower_bound(prefix);
+        entry != deleted_entries.end() && entry->starts_with(prefix)) {
+      return make_divergence_error({arena.arena_id()});
+    }
   }
   // A scheduled backup of a replacement cluster must not empty the backup that it is restored from.
   if (!entries->empty() && deleted_entries.size() == entries->size()) {

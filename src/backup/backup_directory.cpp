@@ -51,8 +51,8 @@ Result<BackupDirectory> BackupDirectory::open(const std::string& path, bool may_
   return BackupDirectory(std::move(*file_system));
 }
 
-std::string BackupDirectory::get_entry_name(ArenaId arena_id, uint64_t history_id) {
-  return fmt::format("{}-{:016x}", arena_id, history_id);
+std::string BackupDirectory::get_entry_name(const pb::ArenaDescription& arena) {
+  return fmt::format("{}-{:016x}", arena.arena_id(), arena.history_id() + arena.log_generation());
 }
 
 Result<std::vector<std::string>> BackupDirectory::list_entries() const {

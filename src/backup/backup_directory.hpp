@@ -19,8 +19,9 @@ class BackupDirectory {
   /// or missing directory is initialized if `may_create`.
   static Result<BackupDirectory> open(const std::string& path, bool may_create);
 
-  /// Includes the history id, because another cluster may give the same id to other ticks.
-  [[nodiscard]] static std::string get_entry_name(ArenaId arena_id, uint64_t history_id);
+  /// Includes the history id and the log generation, because another cluster, or this one after a
+  /// forced recovery, may give the same id to other ticks.
+  [[nodiscard]] static std::string get_entry_name(const pb::ArenaDescription& arena);
   Result<std::vector<std::string>> list_entries() const;
   /// Moves the entry of a deleted arena to where a restore ignores it.
   Result<void> retire_entry(const std::string& entry) const;

@@ -71,7 +71,11 @@ Result<void> HttpApi::list_stored_arenas(const CallPointer& call) {
 Result<void> HttpApi::read_stored_data(const CallPointer& call) {
   const auto query = parse_blob_query(call->request);
   TICKARENA_RETURN_IF_ERROR(query);
+  const Result<uint64_t> log_generation =
+      api::parse_query_integer(call->request, "log_generation", 0, UINT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(log_generation);
   pb::ArenaRequest request;
+  request.mutable_read_stored_data()->set_log_generation(*log_generation);
   request.mutable_read_stored_data()->set_arena_id(query->first.value);
   request.mutable_read_stored_data()->set_name(query->second);
   submit_backup_request(call, get_partition_id(query->first), std::move(request));

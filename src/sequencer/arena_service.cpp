@@ -5,6 +5,7 @@
 
 #include "base/assert.hpp"
 #include "base/limits.hpp"
+#include "consensus/configuration.hpp"
 #include "records/access_records.hpp"
 
 namespace tickarena {
@@ -333,6 +334,7 @@ void ArenaService::describe_arena(const pb::ArenaRecord& arena,
 
 void ArenaService::add_members(const std::vector<NodeId>& voter_ids,
                                pb::ArenaDescription& description) const {
+  description.set_log_generation(raft::get_generation(context_.term));
   description.set_leader_node_id(context_.node.network.get_node_id().value);
   for (const NodeId voter_id : voter_ids) {
     description.add_member_node_ids(voter_id.value);

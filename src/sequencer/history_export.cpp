@@ -1,6 +1,7 @@
 // The members of ArenaService that send an arena's history and stored data.
 #include <algorithm>
 
+#include "consensus/configuration.hpp"
 #include "records/experiment_records.hpp"
 #include "sequencer/arena_service.hpp"
 #include "sequencer/history_reader.hpp"
@@ -103,7 +104,11 @@ void ArenaService::read_stored_data(const pb::ReadStoredDataRequest& request,
   const ArenaId arena_id{request.arena_id()};
   const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
   const auto archived = context_.state.get_catalog().find_arena(arena_id);
-  if (arena == nullptr && !archived) {
+  if (request.log_generation() != raft::get_generation(context_.term)) {
+    responder.send(make_error(ErrorCode::kConflict,
+                              "log_generation={} of partition_id={} ended in a forced recovery",
+                              request.log_generation(), context_.partition_id));
+  } else if (arena == nullptr && !archived) {
     responder.send(make_arena_not_found_error(arena_id));
   } else if (!request.name().empty()) {
     context_.blobs.read_frame(request.name(), [responder](Result<Bytes> frame) {
