@@ -45,17 +45,16 @@ void add_session(pb::ParticipantRecord& participant, const pb::SessionOpening& o
 
 }  // namespace
 
-Result<ParticipantId> open_session(pb::ArenaRecord& arena, const pb::SessionOpening& opening) {
+Result<ParticipantId> open_session(pb::ArenaRecord& arena, ParticipantIndex& participants,
+                                   const pb::SessionOpening& opening) {
   pb::CallerIdentity caller;
   caller.set_subject(opening.subject());
   caller.set_link_id(opening.link_id());
   TICKARENA_RETURN_IF_ERROR(check_caller(arena, caller));
-  int index = 0;
-  while (index < arena.participants_size() &&
-         arena.participants(index).subject() != opening.subject()) {
-    ++index;
-  }
-  if (index == arena.participants_size()) {
+  const std::optional<ParticipantId> known_id =
+      participants.find_participant(arena, opening.subject());
+  const int index = known_id ? static_cast<int>(known_id->value - 1) : arena.participants_size();
+  if (!known_id) {
     const int count_max =
         kParticipantCountMax - (opening.is_teacher() ? 0 : kReservedParticipantCount);
     if (index >= count_max) {

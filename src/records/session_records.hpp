@@ -8,6 +8,7 @@
 #include "base/ids.hpp"
 #include "proto/partition.pb.h"
 #include "proto/session.pb.h"
+#include "records/participant_index.hpp"
 
 namespace tickarena {
 
@@ -22,7 +23,8 @@ inline constexpr int kRecentOutcomeCountMax = 32;
 
 /// Makes `opening.epoch` the session's current epoch, creating participant and session if needed.
 /// Fails with kUnavailable if the session has reached that epoch already.
-Result<ParticipantId> open_session(pb::ArenaRecord& arena, const pb::SessionOpening& opening);
+Result<ParticipantId> open_session(pb::ArenaRecord& arena, ParticipantIndex& participants,
+                                   const pb::SessionOpening& opening);
 
 /// `participant_id` must exist. Returns null if the session is unknown or was discarded.
 [[nodiscard]] pb::SessionRecord* find_session(pb::ArenaRecord& arena, ParticipantId participant_id,

@@ -69,6 +69,7 @@ void PartitionState::erase_arena(pb::ArenaRecord& arena) {
     snapshot_writer_->preserve_tail(arena);
   }
   created_arenas_.erase(get_creation_key(arena.properties()));
+  participant_indexes_.erase(ArenaId{arena.arena_id()});
   arenas_.erase(ArenaId{arena.arena_id()});
 }
 

@@ -201,15 +201,11 @@ void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
 
 void PartitionLeader::answer_participant_lookup(NodeId router_id,
                                                 const pb::ParticipantLookup& lookup) {
-  const pb::ArenaRecord* arena = context_.state.find_arena({lookup.arena_id()});
-  for (int index = 0; arena != nullptr && index < arena->participants_size(); ++index) {
-    if (arena->participants(index).subject() == lookup.subject()) {
-      pb::ParticipantLookup& answer =
-          *context_.node.watch_updates.get_message(router_id).add_participants();
-      answer = lookup;
-      answer.set_participant_id(index + 1);
-      return;
-    }
+  if (const auto id = context_.state.find_participant({lookup.arena_id()}, lookup.subject())) {
+    pb::ParticipantLookup& answer =
+        *context_.node.watch_updates.get_message(router_id).add_participants();
+    answer = lookup;
+    answer.set_participant_id(id->value);
   }
 }
 

@@ -77,6 +77,13 @@ const pb::ArenaRecord* PartitionState::find_arena(ArenaId arena_id) const {
                                                                            : &arena->second;
 }
 
+std::optional<ParticipantId> PartitionState::find_participant(ArenaId arena_id,
+                                                              const std::string& subject) const {
+  const pb::ArenaRecord* arena = find_arena(arena_id);
+  return arena == nullptr ? std::nullopt
+                          : participant_indexes_[arena_id].find_participant(*arena, subject);
+}
+
 tl::unexpected<Error> PartitionState::make_lookup_error(ArenaId arena_id) const {
   return catalog_.contains(arena_id)
              ? make_error(ErrorCode::kUnavailable, "arena_id={} is not loaded yet", arena_id)
@@ -143,8 +150,9 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
     }
   } else if (record.has_session_opening()) {
     const Result<ParticipantId> participant_id =
-        arena != nullptr ? open_session(*arena, record.session_opening())
-                         : make_lookup_error(arena_id);
+        arena != nullptr
+            ? open_session(*arena, participant_indexes_[arena_id], record.session_opening())
+            : make_lookup_error(arena_id);
     if (observer != nullptr) {
       observer->on_session_opened(arena_id, record.session_opening(), participant_id);
     }
@@ -355,6 +363,7 @@ Result<void> PartitionState::load_snapshot(ByteView snapshot) {
   snapshot_writer_.reset();
   arenas_.clear();
   created_arenas_.clear();
+  participant_indexes_.clear();
   blobs_.reset();
   for (pb::ArenaRecord& arena : *parsed.mutable_arenas()) {
     insert_arena(std::move(arena));

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/ids.hpp"
 #include "proto/partition.pb.h"
+#include "records/participant_index.hpp"
 #include "sequencer/arena_catalog.hpp"
 #include "sequencer/entry_prefetcher.hpp"
 #include "sequencer/partition_blobs.hpp"
@@ -67,6 +68,9 @@ class PartitionState {
   /// Returns null if the arena does not exist, is archived, or waits for the blobs of a restore.
   /// The address is stable until the arena is deleted or archived, or a snapshot is loaded.
   [[nodiscard]] const pb::ArenaRecord* find_arena(ArenaId arena_id) const;
+  /// Returns nothing if find_arena() does not find the arena, or `subject` never opened a session.
+  [[nodiscard]] std::optional<ParticipantId> find_participant(ArenaId arena_id,
+                                                              const std::string& subject) const;
   /// Returns the error for an arena that find_arena() does not find.
   [[nodiscard]] tl::unexpected<Error> make_lookup_error(ArenaId arena_id) const;
   /// Returns the arenas that are not archived.
@@ -121,6 +125,8 @@ class PartitionState {
   ArenaCatalog catalog_;
   /// Of the arenas that are not archived.
   std::map<CreationKey, ArenaId> created_arenas_;
+  /// A cache, for arenas in `arenas_`.
+  mutable std::map<ArenaId, ParticipantIndex> participant_indexes_;
   std::optional<SnapshotWriter> snapshot_writer_;
   /// The tick that apply_update() is building. A member, so that its memory is reused.
   pb::LoggedTick closing_tick_;
