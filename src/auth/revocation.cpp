@@ -8,7 +8,8 @@
 namespace tickarena {
 
 Credential make_credential(const TokenClaims& claims) {
-  return {hash_bytes(claims.subject), hash_bytes(claims.grantor), claims.link_id, claims.issued_at};
+  return {hash_bytes(claims.subject), hash_bytes(claims.grantor), claims.link_id, claims.issued_at,
+          claims.key_hash};
 }
 
 void RevocationSet::revoke_subject(std::string_view subject, std::chrono::sys_seconds revoked_at) {
@@ -20,7 +21,14 @@ void RevocationSet::restrict_links(uint64_t last_link_id, std::set<uint64_t> val
   valid_link_ids_ = std::move(valid_link_ids);
 }
 
+void RevocationSet::restrict_keys(std::set<uint64_t> valid_key_hashes) {
+  valid_key_hashes_ = std::move(valid_key_hashes);
+}
+
 Result<void> RevocationSet::check_credential(const Credential& credential) const {
+  if (valid_key_hashes_ && !valid_key_hashes_->contains(credential.key_hash)) {
+    return make_error(ErrorCode::kUnauthenticated, "the key that signed the token was removed");
+  }
   if (credential.link_id != 0 && credential.link_id <= last_link_id_ &&
       !valid_link_ids_.contains(credential.link_id)) {
     return make_error(ErrorCode::kTokenRevoked, "link_id={} was revoked", credential.link_id);

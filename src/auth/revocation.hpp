@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string_view>
 
@@ -19,6 +20,7 @@ struct Credential {
   uint64_t grantor_hash = 0;
   uint64_t link_id = 0;
   std::chrono::sys_seconds issued_at{};
+  uint64_t key_hash = 0;
 };
 
 [[nodiscard]] Credential make_credential(const TokenClaims& claims);
@@ -31,8 +33,10 @@ class RevocationSet {
                       std::chrono::sys_seconds revoked_at = std::chrono::sys_seconds::max());
   /// Revokes every link up to `last_link_id` other than `valid_link_ids`.
   void restrict_links(uint64_t last_link_id, std::set<uint64_t> valid_link_ids);
+  /// Rejects the tokens of every key other than `valid_key_hashes`.
+  void restrict_keys(std::set<uint64_t> valid_key_hashes);
 
-  /// Fails with kTokenRevoked.
+  /// Fails with kTokenRevoked, or with kUnauthenticated for a removed key.
   [[nodiscard]] Result<void> check_credential(const Credential& credential) const;
   /// Returns the earliest time from `wall_time` on at which a valid token of `subject` is issued.
   [[nodiscard]] std::chrono::sys_seconds get_issue_time(std::string_view subject,
@@ -43,6 +47,7 @@ class RevocationSet {
   std::map<uint64_t, std::chrono::sys_seconds> revocation_times_;
   uint64_t last_link_id_ = 0;
   std::set<uint64_t> valid_link_ids_;
+  std::optional<std::set<uint64_t>> valid_key_hashes_;
 };
 
 }  // namespace tickarena

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <limits>
@@ -175,6 +176,17 @@ struct TokenAuthority::State {
   std::mutex mutex;
   std::shared_ptr<const std::vector<TokenKey>> keys;
   std::shared_ptr<const RevocationSet> revocations = std::make_shared<RevocationSet>();
+  std::atomic<bool> awaits_revocations = false;
+
+  /// `mutex` must be locked.
+  void publish_revocations(RevocationSet new_revocations) {
+    std::set<uint64_t> key_hashes;
+    for (const TokenKey& key : *keys) {
+      key_hashes.insert(hash_bytes(key.text));
+    }
+    new_revocations.restrict_keys(std::move(key_hashes));
+    revocations = std::make_shared<RevocationSet>(std::move(new_revocations));
+  }
 
   std::shared_ptr<const std::vector<TokenKey>> get_keys() {
     const std::scoped_lock lock(mutex);
@@ -200,12 +212,18 @@ Result<void> TokenAuthority::set_keys(std::string_view secret_keys, std::string_
   TICKARENA_RETURN_IF_ERROR(keys);
   const std::scoped_lock lock(state_->mutex);
   state_->keys = std::make_shared<std::vector<TokenKey>>(std::move(*keys));
+  state_->publish_revocations(*state_->revocations);
   return {};
+}
+
+void TokenAuthority::require_revocations() {
+  state_->awaits_revocations = true;
 }
 
 void TokenAuthority::set_revocations(RevocationSet revocations) {
   const std::scoped_lock lock(state_->mutex);
-  state_->revocations = std::make_shared<RevocationSet>(std::move(revocations));
+  state_->publish_revocations(std::move(revocations));
+  state_->awaits_revocations = false;
 }
 
 std::shared_ptr<const RevocationSet> TokenAuthority::get_revocations() const {
@@ -243,11 +261,17 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
 
 Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,
                                                  std::chrono::sys_seconds wall_time) const {
+  if (state_->awaits_revocations) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the node has no cluster map yet, so it cannot check for revoked tokens");
+  }
   JwtPointer owner(nullptr, jwt_free);
+  uint64_t key_hash = 0;
   if (token.size() <= kTokenBytesMax && token.find('\0') == token.npos) {
     const auto keys = state_->get_keys();
     for (auto key = keys->begin(); key != keys->end() && owner == nullptr; ++key) {
       owner = decode_token(std::string(token), *key);
+      key_hash = hash_bytes(key->text);
     }
   }
   jwt_t* jwt = owner.get();
@@ -263,6 +287,7 @@ Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,
     return make_error(ErrorCode::kUnauthenticated, "the token is invalid: {}",
                       claims.error().message);
   }
+  claims->key_hash = key_hash;
   if (claims->expires_at <= wall_time) {
     return make_error(ErrorCode::kTokenExpired, "the token expired at exp={}",
                       claims->expires_at.time_since_epoch().count());

@@ -40,6 +40,8 @@ struct TokenClaims {
   uint64_t link_id = 0;
   /// The name in the roster: UTF-8 without control characters. May be empty.
   std::string name;
+  /// Not a claim: identifies the key that verified the token.
+  uint64_t key_hash = 0;
 };
 
 /// Returns kPermissionDenied unless `claims` names `arena_id` or is an admin's.
@@ -59,9 +61,11 @@ class TokenAuthority {
   /// `secret_keys` has one key of at least 32 bytes per line: the first signs, and all verify.
   /// `public_keys` has the PEM keys of sign-in services. Changes nothing on failure.
   Result<void> set_keys(std::string_view secret_keys, std::string_view public_keys);
+  /// Makes verify_token() fail with kUnavailable until set_revocations() is called.
+  void require_revocations();
   /// Replaces the cluster-wide revocations.
   void set_revocations(RevocationSet revocations);
-  /// Never null.
+  /// Never null. Also covers the tokens of keys that set_keys() has removed.
   [[nodiscard]] std::shared_ptr<const RevocationSet> get_revocations() const;
 
   /// Fails with kInvalidArgument if `claims` breaks a rule of TokenClaims.

@@ -6,10 +6,12 @@
 namespace tickarena {
 
 /// Keeps the cluster-wide revocations of a TokenAuthority equal to those of the cluster map.
+/// No token is accepted before the first map, which any sequencer that has one provides.
 class RevocationObserver final : private ClusterObserver {
  public:
   RevocationObserver(ClusterClient& cluster, TokenAuthority authority)
       : cluster_(cluster), authority_(std::move(authority)) {
+    authority_.require_revocations();
     cluster.add_observer(*this);
   }
 

@@ -101,6 +101,7 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
   const auto router_spectator_count = static_cast<uint32_t>(
       uint64_t{quota_.get_count()} * spectator_count_ / std::max<size_t>(viewers_.size(), 1));
   fan_out_.get_pacer().record_delay(environment_.get_time() - posted_at, router_spectator_count);
+  apply_revocations(updates);
   for (const auto& [arena_id, event] : updates) {
     const auto found = audiences_.find(arena_id);
     if (found == audiences_.end()) {
@@ -115,12 +116,30 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
       fan_out_.set_state(audience, *state);
     } else if (const auto* reading = std::get_if<SharedReading>(&event)) {
       send_reading(**reading);
-    } else if (const auto* revocations = std::get_if<SharedRevocations>(&event)) {
-      audience.revocations = *revocations;
-      next_sweep_at_ = Instant::min();
-    } else {
+    } else if (std::holds_alternative<ArenaNotFound>(event)) {
       audience.is_arena_missing = true;
       next_sweep_at_ = Instant::min();
+    }
+  }
+}
+
+void ViewerLoop::apply_revocations(const std::vector<FeedUpdate>& updates) {
+  bool has_changed = false;
+  for (const auto& [arena_id, event] : updates) {
+    const auto* revocations = std::get_if<SharedRevocations>(&event);
+    if (revocations != nullptr && audiences_.contains(arena_id)) {
+      audiences_.at(arena_id).revocations = *revocations;
+      has_changed = true;
+    }
+  }
+  if (!has_changed) {
+    return;
+  }
+  const SharedRevocations cluster_revocations = token_authority_.get_revocations();
+  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
+    const Viewer& viewer = (entry++)->second;
+    if (const Result<void> checked = check_revocations(viewer, *cluster_revocations); !checked) {
+      fail_viewer(viewer.stream_id, checked.error());
     }
   }
 }

@@ -71,6 +71,8 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   void on_websocket_closed(StreamId stream_id, uint16_t code) override;
   Instant poll() override;
 
+  /// Precedes the other updates, so that a revoked viewer gets none of their frames.
+  void apply_revocations(const std::vector<FeedUpdate>& updates);
   Result<void> handle_request(Viewer& viewer, ByteView message);
   Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);
   /// Redirects or refuses the viewer, and returns false, if the router cannot take it.

@@ -53,6 +53,29 @@ TEST_F(Admission, ExpiryOfTheTokenEndsTheStream) {
   EXPECT_TRUE(viewer.is_closed);
 }
 
+TEST_F(Admission, RemovedStudentGetsNoViewWithoutALeaderOrAsTheFirstViewerOfALoop) {
+  start_router(kRouterA, {}, 4);
+  set_leader(kLeaderId, false);
+  simulation_.run_for(100ms);
+  std::vector<const RecordingViewer*> viewers{
+      &connect_viewer({.role = Role::kStudent, .subject = "eve"})};
+  RecordingViewer& classmate = connect_viewer({.role = Role::kStudent});
+  simulation_.run_for(1s);
+  sequencers_[kFollowerId]->removed_subjects = {"eve"};
+  set_leader(kFollowerId, true);
+  ASSERT_TRUE(wait_until_live(classmate));
+  for (int index = 0; index < 12; ++index) {
+    viewers.push_back(&connect_viewer(
+        {.role = Role::kStudent, .resume_from = classmate.header, .subject = "eve"}));
+    simulation_.run_for(100ms);
+  }
+  for (const RecordingViewer* viewer : viewers) {
+    EXPECT_EQ(viewer->error_code, ErrorCode::kTokenRevoked);
+    EXPECT_EQ(viewer->frame_count, 0);
+  }
+  EXPECT_FALSE(viewers[0]->header);
+}
+
 TEST_F(Admission, ProbeFloodClosesOnlyItsSender) {
   start_router(kRouterA, {}, 0);
   RecordingViewer& bystander = join_viewer();

@@ -32,6 +32,11 @@ MockSequencer::MockSequencer(NodeLinks& node_links, const pb::WatchedArena& stat
 void MockSequencer::publish_status() {
   pb::WatchUpdate update;
   *update.add_arenas() = status_;
+  if (!removed_subjects.empty()) {
+    pb::ArenaRevocations& revocations = *update.add_revocations();
+    revocations.set_arena_id(status_.arena_id());
+    revocations.mutable_removed_subjects()->Add(removed_subjects.begin(), removed_subjects.end());
+  }
   for (const NodeId node_id : watcher_ids) {
     links.network.send(node_id, Channel::kWatch, update);
   }

@@ -51,6 +51,8 @@ class MockSequencer final : private PeerHandler {
   std::set<NodeId> watcher_ids;
   /// RouterBacklog.released_tick of every report.
   std::vector<uint64_t> backlog_ticks;
+  /// Removed from the arena.
+  std::vector<std::string> removed_subjects;
   /// By subject.
   std::map<std::string, uint32_t> participant_ids;
 
