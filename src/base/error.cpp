@@ -46,6 +46,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "conflict";
     case ErrorCode::kTokenRevoked:
       return "token_revoked";
+    case ErrorCode::kOutcomeUnknown:
+      return "outcome_unknown";
   }
   return "unknown";
 }

@@ -34,6 +34,7 @@ enum class ErrorCode : uint8_t {
   kTimeout = 19,
   kConflict = 20,
   kTokenRevoked = 21,
+  kOutcomeUnknown = 22,
 };
 
 /// Returns the stable snake_case name of `code`, or "unknown" for a value outside the enum.

@@ -9,7 +9,8 @@
 namespace tickarena::client {
 namespace {
 
-/// Delay before a failed open is repeated on the same connection, if the gateway names none.
+/// Delay before a failed open is repeated on the same connection, if the gateway names none. The
+/// first repetition has none: in a handover, the first open often still reaches the old leader.
 constexpr Duration kReopenDelay = 20ms;
 
 }  // namespace
@@ -23,6 +24,7 @@ CommandSession::CommandSession(Socket& socket, CommandSessionOptions options,
   if (const auto& checkpoint = options.checkpoint) {
     session_id_ = checkpoint->session_id;
     epoch_ = checkpoint->epoch;
+    opened_tick_ = checkpoint->opened_tick;
     last_sequence_ = checkpoint->last_sequence;
     last_command_id_ = checkpoint->last_command_id;
     for (const auto& [sequence, id] : checkpoint->unresolved_commands) {
@@ -58,6 +60,7 @@ Result<CommandId> CommandSession::submit_command(Instant now, ByteView payload, 
 
 SessionCheckpoint CommandSession::save_checkpoint() const {
   SessionCheckpoint checkpoint{session_id_, epoch_, last_sequence_, last_command_id_};
+  checkpoint.opened_tick = opened_tick_;
   for (const auto& [sequence, command] : sent_) {
     checkpoint.unresolved_commands[sequence] = command.id;
   }
@@ -114,6 +117,7 @@ void CommandSession::handle(Instant now, const protocol::EpochOpened& opened) {
   }
   mark_established(now);
   participant_id_ = opened.participant_id;
+  opened_tick_ = opened.tick;
   end_code_ = ErrorCode::kUnavailable;
   for (const protocol::SavedCommand& command : opened.saved_commands) {
     mark_branch("client.pending_command_saved");
@@ -157,7 +161,8 @@ void CommandSession::handle(Instant now, const protocol::EpochEnded& ended) {
   Duration delay = std::chrono::milliseconds(ended.retry_after_ms);
   if (is_open()) {
     closed_since_ = now;
-  } else {
+    may_reopen_at_once_ = true;
+  } else if (!std::exchange(may_reopen_at_once_, false)) {
     delay = std::max(delay, kReopenDelay);
   }
   phase_ = Phase::kWaitingToOpen;
@@ -181,6 +186,7 @@ void CommandSession::open_epoch(Instant now) {
       protocol::OpenEpoch{.session_id = session_id_,
                           .epoch = ++epoch_,
                           .first_unresolved_sequence = sent_.empty() ? 0 : sent_.begin()->first,
+                          .opened_tick = opened_tick_,
                           .token = get_options().token});
 }
 

@@ -39,6 +39,7 @@ struct SessionCheckpoint {
   CommandId last_command_id;
   /// By sequence.
   std::map<uint64_t, CommandId> unresolved_commands;
+  Tick opened_tick;
 };
 
 struct CommandSessionOptions {
@@ -108,12 +109,16 @@ class CommandSession final : public Session {
   ParticipantId participant_id_;
   Phase phase_ = Phase::kDisconnected;
   uint32_t epoch_ = 0;
+  /// Of the last epoch that opened, in which all of `sent_` was sent.
+  Tick opened_tick_;
   uint64_t last_sequence_ = 0;
   CommandId last_command_id_;
   /// kWaitingToOpen: the time of the next OpenEpoch. kOpening: the time of the last one.
   Instant open_at_;
   /// The time since which this connection has had no open epoch.
   Instant closed_since_;
+  /// True from the end of an open epoch until the first open that fails.
+  bool may_reopen_at_once_ = false;
   /// Why the last epoch ended.
   ErrorCode end_code_ = ErrorCode::kUnavailable;
   /// Commands that may have been saved, by sequence.

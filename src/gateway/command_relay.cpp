@@ -19,6 +19,8 @@ constexpr Duration kOpenTimeout = 3s;
 constexpr double kOpenMessageCount = 4;
 /// Spreads the handshakes that a drain causes on the other gateways.
 constexpr Duration kHandoverDuration = 3s;
+/// Short, because the clients of one batch wait for each other's handshakes and token checks.
+constexpr Duration kHandoverInterval = 5ms;
 constexpr uint32_t kOverloadRetryDelayMs = 500;
 
 Result<TokenClaims> authorize_session(const TokenAuthority& authority, std::string_view token,
@@ -108,6 +110,26 @@ void CommandRelay::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
   clients_.erase(stream_id);
 }
 
+Result<void> CommandRelay::authenticate_client(Client& client, std::string_view token) {
+  // A leader change reopens thousands of sessions at once, so a token is verified once per socket.
+  if (!client.token.empty() && client.token == token &&
+      environment_.get_wall_time() < client.expires_at) {
+    return authority_.get_revocations()->check_credential(client.credential);
+  }
+  const Result<TokenClaims> claims =
+      authorize_session(authority_, token, environment_.get_wall_time());
+  TICKARENA_RETURN_IF_ERROR(claims);
+  client.expires_at = claims->expires_at;
+  client.credential = make_credential(*claims);
+  client.open_request.set_link_id(claims->link_id);
+  client.open_request.set_name(claims->name);
+  client.open_request.set_arena_id(claims->arena_id->value);
+  client.open_request.set_subject(claims->subject);
+  client.open_request.set_is_teacher(claims->role >= Role::kTeacher);
+  client.token = token;
+  return {};
+}
+
 Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEpoch& request) {
   if (handover_batch_size_ > 0) {
     return make_error(ErrorCode::kUnavailable, "the gateway is draining");
@@ -118,18 +140,10 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEp
     end_epoch(client, ErrorCode::kRateLimited, kOverloadRetryDelayMs);
     return {};
   }
-  const Result<TokenClaims> claims =
-      authorize_session(authority_, request.token, environment_.get_wall_time());
-  TICKARENA_RETURN_IF_ERROR(claims);
-  client.expires_at = claims->expires_at;
-  client.credential = make_credential(*claims);
-  client.open_request.set_link_id(claims->link_id);
-  client.open_request.set_name(claims->name);
-  client.open_request.set_arena_id(claims->arena_id->value);
-  client.open_request.set_subject(claims->subject);
-  client.open_request.set_is_teacher(claims->role >= Role::kTeacher);
+  TICKARENA_RETURN_IF_ERROR(authenticate_client(client, request.token));
   client.open_request.set_session_id(request.session_id.value);
   client.open_request.set_first_unresolved_sequence(request.first_unresolved_sequence);
+  client.open_request.set_opened_tick(request.opened_tick.value);
   client.last_sequence = 0;
   client.phase = Phase::kAwaitingLeader;
   client.deadline = environment_.get_time() + kLeaderTimeout;
@@ -311,9 +325,12 @@ Instant CommandRelay::poll() {
   if (const Instant now = environment_.get_time(); now >= next_check_time_) {
     next_check_time_ = now + kCheckInterval;
     check_clients(now);
-    hand_over_clients();
   }
-  return std::min(next_check_time_, batcher_.flush());
+  if (const Instant now = environment_.get_time(); now >= next_handover_time_) {
+    hand_over_clients();
+    next_handover_time_ = handover_batch_size_ > 0 ? now + kHandoverInterval : next_check_time_;
+  }
+  return std::min({next_check_time_, next_handover_time_, batcher_.flush()});
 }
 
 void CommandRelay::add_load(pb::NodeReport& report) {
@@ -327,7 +344,7 @@ void CommandRelay::hand_over_clients() {
     return;
   }
   handover_batch_size_ =
-      std::max(handover_batch_size_, 1 + clients_.size() / (kHandoverDuration / kCheckInterval));
+      std::max(handover_batch_size_, 1 + clients_.size() / (kHandoverDuration / kHandoverInterval));
   for (size_t count = 0; count < handover_batch_size_ && !clients_.empty(); ++count) {
     mark_branch("gateway.client_handed_over");
     disconnect_client(*clients_.begin()->second,
@@ -345,7 +362,8 @@ void CommandRelay::check_clients(Instant now) {
     }
     if (wall_time >= client.expires_at) {
       disconnect_client(client, {ErrorCode::kTokenExpired, "the token expired"});
-    } else if (const auto checked = revocations->check_credential(client.credential); !checked) {
+    } else if (const auto checked = revocations->check_credential(client.credential);
+               !checked && !client.token.empty()) {
       disconnect_client(client, checked.error());
     } else if (now >= client.deadline && client.phase == Phase::kUnauthenticated) {
       disconnect_client(client, {ErrorCode::kTimeout, "no OpenEpoch arrived"});

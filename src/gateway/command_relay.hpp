@@ -39,6 +39,8 @@ class CommandRelay final : private WebSocketHandler,
     /// When the phase times out.
     Instant deadline;
     std::chrono::sys_seconds expires_at = std::chrono::sys_seconds::max();
+    /// The verified token, or empty.
+    std::string token;
     Credential credential;
     /// Describes the current or last epoch.
     pb::OpenSession open_request;
@@ -63,6 +65,7 @@ class CommandRelay final : private WebSocketHandler,
   Instant poll() override;
 
   /// An error ends the connection.
+  Result<void> authenticate_client(Client& client, std::string_view token);
   Result<void> handle_request(Client& client, const protocol::OpenEpoch& request);
   Result<void> handle_request(Client& client, const protocol::SubmitCommand& command);
   Result<void> handle_request(Client& client, const protocol::Probe& probe);
@@ -95,7 +98,8 @@ class CommandRelay final : private WebSocketHandler,
   pb::SessionResponseBatch response_batch_;
   Bytes encoded_message_;
   Instant next_check_time_{};
-  /// The clients per check that empty a draining gateway in time; 0 unless it hands over.
+  Instant next_handover_time_{};
+  /// The clients per batch that empty a draining gateway in time; 0 unless it hands over.
   size_t handover_batch_size_ = 0;
 };
 

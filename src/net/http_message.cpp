@@ -56,6 +56,7 @@ unsigned get_http_status(ErrorCode code) {
     case ErrorCode::kTickClosed:
     case ErrorCode::kSuspended:
     case ErrorCode::kConflict:
+    case ErrorCode::kOutcomeUnknown:
       return 409;
     case ErrorCode::kTooLarge:
       return 413;

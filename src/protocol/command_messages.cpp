@@ -21,6 +21,7 @@ OpenEpoch read_open_epoch(ByteReader& reader) {
   const OpenEpoch message{.session_id = {reader.read<uint64_t>()},
                           .epoch = read_varint32(reader),
                           .first_unresolved_sequence = reader.read_varint(),
+                          .opened_tick = {reader.read_varint()},
                           .token = read_tail(reader)};
   if (message.epoch == 0) {
     reader.fail();
@@ -57,6 +58,7 @@ void encode(const OpenEpoch& message, Bytes& output) {
   writer.write(message.session_id.value);
   writer.write_varint(message.epoch);
   writer.write_varint(message.first_unresolved_sequence);
+  writer.write_varint(message.opened_tick.value);
   writer.write_bytes(message.token);
 }
 

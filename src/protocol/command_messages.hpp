@@ -19,6 +19,9 @@ struct OpenEpoch {
   uint32_t epoch = 0;
   /// The lowest sequence that was sent and has no outcome at the client; 0 if there is none.
   uint64_t first_unresolved_sequence = 0;
+  /// EpochOpened::tick of the epoch in which those commands were sent, or 0. Without it, their
+  /// outcomes can be unknown in an arena whose history was trimmed.
+  Tick opened_tick;
   std::string_view token;
 };
 

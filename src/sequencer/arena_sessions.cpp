@@ -73,6 +73,7 @@ void ArenaSessions::resolve_from_history(Connection& connection, const pb::Sessi
   const OutcomeQuery query{.participant_id = connection.participant_id,
                            .session_id = connection.session_id,
                            .first_sequence = connection.first_unresolved_sequence,
+                           .first_tick = connection.opened_tick,
                            .last_tick = get_saved_tick_max(session)};
   search_outcomes(
       context_.blobs, arena_, query,
@@ -94,6 +95,8 @@ void ArenaSessions::resolve_from_history(Connection& connection, const pb::Sessi
                            kSearchedOutcomeCountMax, query.first_sequence)});
         } else if (outcomes) {
           confirm_connection(*waiting, *outcomes);
+        } else if (outcomes.error().code == ErrorCode::kOutcomeUnknown) {
+          context_.node.connections.close(*waiting, outcomes.error());
         } else {
           context_.node.connections.close(*waiting,
                                           {ErrorCode::kUnavailable, outcomes.error().message});

@@ -15,6 +15,7 @@ Connection& ConnectionTable::add(NodeId gateway_id, const pb::OpenSession& reque
       .is_teacher = request.is_teacher(),
       .link_id = request.link_id(),
       .first_unresolved_sequence = request.first_unresolved_sequence(),
+      .opened_tick = {request.opened_tick()},
   });
   return *connection;
 }

@@ -24,6 +24,7 @@ struct Connection {
   bool is_teacher = false;
   uint64_t link_id = 0;
   uint64_t first_unresolved_sequence = 0;
+  Tick opened_tick;
 
   /// Both are set once the epoch is committed.
   ArenaSessions* sessions = nullptr;

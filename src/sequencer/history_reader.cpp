@@ -68,6 +68,8 @@ struct OutcomeSearch {
   OutcomeQuery query;
   /// Lower bound for the ticks of the commands that are searched for.
   Tick first_tick;
+  /// The ticks before this one were trimmed.
+  Tick retained_tick;
   /// The ticks from this one on have been searched.
   Tick searched_tick;
   std::vector<uint64_t> segment_first_ticks;
@@ -89,7 +91,9 @@ void search_ticks(OutcomeSearch& search,
         outcome.set_sequence(command.sequence());
         outcome.set_tick(tick.tick());
         outcome.set_index(index);
-      } else if (tick.tick() > limits::kScheduleAheadTicksMax) {
+      }
+      if (command.sequence() <= search.query.first_sequence &&
+          tick.tick() > limits::kScheduleAheadTicksMax) {
         // Later commands were saved after this one, which may have been scheduled this far ahead.
         search.first_tick =
             std::max(search.first_tick, Tick{tick.tick() - limits::kScheduleAheadTicksMax});
@@ -98,11 +102,23 @@ void search_ticks(OutcomeSearch& search,
   }
 }
 
+Result<std::vector<pb::SavedCommand>> take_outcomes(OutcomeSearch& search) {
+  if (search.outcomes.size() <= kSearchedOutcomeCountMax &&
+      search.first_tick < search.retained_tick && search.first_tick <= search.query.last_tick) {
+    mark_branch("sequencer.outcome_trimmed");
+    return make_error(ErrorCode::kOutcomeUnknown,
+                      "the commands from sequence={} on may have been saved before tick={}, where "
+                      "the retained history begins; do not resend them, and start a new session",
+                      search.query.first_sequence, search.retained_tick);
+  }
+  std::ranges::sort(search.outcomes, {}, &pb::SavedCommand::sequence);
+  return std::move(search.outcomes);
+}
+
 void continue_search(const std::shared_ptr<OutcomeSearch>& search) {
   if (search->outcomes.size() > kSearchedOutcomeCountMax || search->segment_first_ticks.empty() ||
-      search->searched_tick <= search->first_tick) {
-    std::ranges::sort(search->outcomes, {}, &pb::SavedCommand::sequence);
-    search->on_finished(std::move(search->outcomes));
+      search->searched_tick <= std::max(search->first_tick, search->retained_tick)) {
+    search->on_finished(take_outcomes(*search));
     return;
   }
   mark_branch("sequencer.outcome_in_segment");
@@ -221,12 +237,13 @@ void search_outcomes(PartitionBlobs& blobs, const pb::ArenaRecord& arena, const 
                      std::function<void(Result<std::vector<pb::SavedCommand>>)> on_finished) {
   mark_branch("sequencer.outcome_in_history");
   const auto& first_ticks = arena.segment_first_ticks();
+  const auto& participant = arena.participants(static_cast<int>(query.participant_id.value - 1));
   auto search = std::make_shared<OutcomeSearch>(OutcomeSearch{
       .blobs = blobs.shared_from_this(),
       .arena_id = {arena.arena_id()},
       .query = query,
-      .first_tick =
-          {arena.participants(static_cast<int>(query.participant_id.value - 1)).first_tick()},
+      .first_tick = std::max(query.first_tick, Tick{participant.first_tick()}),
+      .retained_tick = {arena.first_tick()},
       .searched_tick = {arena.tail().first_tick()},
       .segment_first_ticks = {first_ticks.begin(),
                               first_ticks.begin() + count_segments_through(arena, query.last_tick)},

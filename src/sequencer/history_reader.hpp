@@ -39,12 +39,15 @@ struct OutcomeQuery {
   ParticipantId participant_id;
   SessionId session_id;
   uint64_t first_sequence = 0;
+  /// Lower bound for the ticks of the commands from `first_sequence` on.
+  Tick first_tick;
   /// Upper bound for the ticks of the session's commands.
   Tick last_tick;
 };
 
 /// Searches scheduled commands and history, newest first, for the session's saved commands from
-/// `query.first_sequence` on. Produces them in ascending order.
+/// `query.first_sequence` on. Produces them in ascending order. Fails with kOutcomeUnknown if one
+/// of them may be in ticks that retention has deleted.
 void search_outcomes(PartitionBlobs& blobs, const pb::ArenaRecord& arena, const OutcomeQuery& query,
                      std::function<void(Result<std::vector<pb::SavedCommand>>)> on_finished);
 

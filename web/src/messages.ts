@@ -5,6 +5,7 @@ const ERROR_TEXTS: Partial<Record<ErrorCode, string>> = {
   unauthenticated: "This link is not valid. Check that you copied all of it.",
   token_expired: "This link has expired. Ask your teacher for a new one.",
   token_revoked: "The teacher has removed you or revoked this link.",
+  outcome_unknown: "You were away for too long. Reload the page to continue.",
   permission_denied: "Your link does not allow that.",
   not_found: "This arena or experiment no longer exists.",
   rate_limited: "Too many actions at once. Slow down a little.",

@@ -175,6 +175,7 @@ export type ErrorCode =
   | "unauthenticated"
   | "token_expired"
   | "token_revoked"
+  | "outcome_unknown"
   | "permission_denied"
   | "not_found"
   | "rate_limited"

@@ -34,7 +34,7 @@ class CommandSession:
         self.session_id = random.getrandbits(64)
         self.gateway_index = random.randrange(len(identity["gateway_urls"]))
         self.url = self.connection = None
-        self.epoch = self.sequence = self.participant_id = 0
+        self.epoch = self.sequence = self.participant_id = self.opened_tick = 0
         self.unresolved = {}
         # Commands that an epoch proved not to be saved. The owner may send them again.
         self.unsaved = []
@@ -84,7 +84,9 @@ class CommandSession:
     def encode_open_epoch(self, epoch):
         first_sequence = min(self.unresolved, default=0)
         token = self.identity["token"]
-        return messages.encode_open_epoch(self.session_id, epoch, first_sequence, token)
+        return messages.encode_open_epoch(
+            self.session_id, epoch, first_sequence, token, self.opened_tick
+        )
 
     def prepare_command(self, payload, target_tick=0, permitted_refusals=(), is_valid=True):
         """Records a command as sent and returns its message."""
@@ -142,6 +144,7 @@ class CommandSession:
             sequence, tick, index = reader.read_varints(3)
             self.add_outcome(sequence, "saved", arena_id=arena_id, tick=tick, index=index)
         if epoch == self.epoch and connection is self.connection:
+            self.opened_tick = tick
             for command in list(self.unresolved.values()):
                 self.unsaved.append(command)
                 self.add_outcome(command.sequence, "not_saved")

@@ -17,7 +17,7 @@ ERROR_NAMES = (
     "none malformed too_large invalid_argument unauthenticated token_expired permission_denied "
     "not_found rate_limited tick_closed no_quorum overloaded unavailable limit_exceeded suspended "
     "protocol_violation unsupported_version corrupt_data io_error timeout conflict "
-    "token_revoked"
+    "token_revoked outcome_unknown"
 ).split()
 RETRYABLE_ERRORS = {"rate_limited", "no_quorum", "overloaded", "unavailable", "io_error", "timeout"}
 TRANSPORT_ERRORS = (OSError, EOFError, asyncio.TimeoutError, websockets.WebSocketException)
@@ -33,8 +33,8 @@ def encode_probe(probe_id):
     return bytes([PROBE]) + encode_varint(probe_id)
 
 
-def encode_open_epoch(session_id, epoch, first_unresolved_sequence, token):
-    fields = encode_varint(epoch) + encode_varint(first_unresolved_sequence)
+def encode_open_epoch(session_id, epoch, first_unresolved_sequence, token, opened_tick=0):
+    fields = b"".join(map(encode_varint, (epoch, first_unresolved_sequence, opened_tick)))
     return struct.pack("<BBQ", OPEN_EPOCH, VERSION, session_id) + fields + token.encode()
 
 

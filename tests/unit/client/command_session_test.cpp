@@ -124,6 +124,28 @@ TEST_F(CommandSessionTest, ReopensOnTheSameConnectionAfterLeaderChange) {
   EXPECT_THAT(connected_urls, ElementsAre("a"));
 }
 
+TEST_F(CommandSessionTest, RepeatsOnlyTheFirstFailedOpenAtOnce) {
+  deliver_message(EpochEnded{1, ErrorCode::kUnavailable, 0});
+  deliver_message(EpochEnded{2, ErrorCode::kUnavailable, 0});
+  EXPECT_EQ(get_last_open().epoch, 3);
+  deliver_message(EpochEnded{3, ErrorCode::kUnavailable, 0});
+  EXPECT_EQ(get_last_open().epoch, 3);
+  advance_time(30ms);
+  EXPECT_EQ(get_last_open().epoch, 4);
+}
+
+TEST_F(CommandSessionTest, CommandWithAnUnknownOutcomeIsNeitherRefusedNorResent) {
+  deliver_message(EpochEnded{1, ErrorCode::kUnavailable, 0});
+  deliver_message(EpochOpened{2, kArenaId, {1}, {700}, {}});
+  submit_commands({"x"});
+  deliver_message(EpochEnded{2, ErrorCode::kUnavailable, 0});
+  EXPECT_EQ(get_last_open().opened_tick, Tick{700});
+  deliver_message(ConnectionError{ErrorCode::kOutcomeUnknown, ""});
+  advance_time(1min);
+  EXPECT_THAT(events, ElementsAre("1 pending", "failed outcome_unknown"));
+  EXPECT_THAT(connected_urls, ElementsAre("a"));
+}
+
 TEST_F(CommandSessionTest, PendingCommandOutlastsAnyOutageButUnsentOneIsRefused) {
   submit_commands({"saved", "lost"});
   deliver_message(EpochEnded{1, ErrorCode::kNoQuorum, 0});

@@ -22,7 +22,7 @@ class TestClient final : private WebSocketHandler {
   void open_epoch(uint32_t epoch, const std::string& token,
                   uint64_t first_unresolved_sequence = 0) {
     send_bytes(protocol::encode(
-        protocol::OpenEpoch{SessionId{5}, epoch, first_unresolved_sequence, token}));
+        protocol::OpenEpoch{SessionId{5}, epoch, first_unresolved_sequence, {}, token}));
   }
   void submit_command(uint64_t sequence, ByteView payload, Tick target_tick = {}) {
     send_bytes(protocol::encode(protocol::SubmitCommand{sequence, target_tick, payload}));

@@ -22,8 +22,9 @@ void expect_layout(const Message& message, const Bytes& expected, Decoder decode
 }
 
 TEST(Protocol, GatewayRequestsHaveTheDocumentedLayout) {
-  expect_layout(OpenEpoch{{0x0807060504030201}, 2, 300, "tok"},
-                "\x10\x01\x01\x02\x03\x04\x05\x06\x07\x08\x02\xAC\x02tok"s, decode_gateway_request);
+  expect_layout(OpenEpoch{{0x0807060504030201}, 2, 300, {9}, "tok"},
+                "\x10\x01\x01\x02\x03\x04\x05\x06\x07\x08\x02\xAC\x02\x09tok"s,
+                decode_gateway_request);
   expect_layout(SubmitCommand{5, {}, "\x01"}, "\x11\x05\x00\x01"s, decode_gateway_request);
   expect_layout(SubmitCommand{5, {128}, "xy"}, "\x11\x05\x80\x01xy"s, decode_gateway_request);
   expect_layout(Probe{7}, "\x01\x07"s, decode_gateway_request);

@@ -194,6 +194,33 @@ TEST_F(Archival, HistoryRetentionBoundsTheFilesAndKeepsExperiments) {
   EXPECT_EQ(count_files({1}, ".scene"), 0);
 }
 
+TEST_F(Archival, OutcomeInTrimmedHistoryIsUnknownAndARecentOneIsResolved) {
+  options.history_retention_ticks = 600;
+  start_cluster();
+  run_lesson();
+  watch_arena();
+  simulation.run_for(40s);
+  ASSERT_GT(inspect_arena().first_tick(), 600);
+  const auto& old_session =
+      open_session({.epoch = 2, .first_unresolved_sequence = 60, .opened_tick = 1});
+  EXPECT_EQ(ErrorCode(old_session.closed.value().error_code()), ErrorCode::kOutcomeUnknown);
+
+  // The leader cannot tell a new session from a discarded one, except by its opened_tick.
+  const uint64_t opened_tick = open_session({.session_id = 8}).opened.value().tick();
+  SessionOptions session{.session_id = 8, .epoch = 2, .first_unresolved_sequence = 1};
+  EXPECT_EQ(ErrorCode(open_session(session).closed.value().error_code()),
+            ErrorCode::kOutcomeUnknown);
+  session.epoch = 3;
+  session.opened_tick = opened_tick;
+  const auto& handle = open_session(session);
+  EXPECT_THAT(handle.opened.value().saved_commands(), SizeIs(0));
+
+  submit_commands(handle, 2, 80);
+  EXPECT_EQ(get_resolved_commands(
+                open_session({.session_id = 8, .epoch = 4, .first_unresolved_sequence = 2})),
+            get_acknowledged_commands(handle));
+}
+
 TEST_F(Archival, PageStartsAtAKeptCheckpointAndStaysWithinItsExperiment) {
   start_cluster();
   watch_arena();

@@ -260,7 +260,20 @@ TEST_F(Replicas, ArenaThatCrashesItsReplicasIsSuspendedAndOthersContinue) {
   EXPECT_THAT(get_resolved_commands(handle), SizeIs(1));
   submit_commands(handle, 2, 2);
   EXPECT_EQ(ErrorCode(handle.outcomes.at(2).error_code()), ErrorCode::kSuspended);
-  EXPECT_THAT(export_commands(), SizeIs(1));
+  const std::vector<ExportedCommand> commands = export_commands();
+  ASSERT_THAT(commands, SizeIs(1));
+
+  // A fork replays to a verified tick, so it never runs the fatal command.
+  const uint64_t verified_tick = inspect_arena().verified_tick();
+  EXPECT_LT(verified_tick, commands[0].tick);
+  pb::ArenaRequest request;
+  request.mutable_export_history()->set_arena_id(arena_id.value);
+  request.mutable_export_history()->set_first_tick(verified_tick + 1);
+  request.mutable_export_history()->set_is_from_checkpoint(true);
+  pb::HistoryPage page;
+  ASSERT_TRUE(page.ParseFromString(call_leader(request).history()));
+  EXPECT_FALSE(page.scene().empty() && page.checkpoint().empty());
+  EXPECT_EQ(page.first_tick() + page.state_hashes_size(), verified_tick + 1);
 
   arena_id = healthy_arena_id;
   simulation.run_for(2s);

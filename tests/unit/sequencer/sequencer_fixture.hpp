@@ -30,6 +30,7 @@ class SequencerFixture : public testing::Test {
     uint64_t session_id = 7;
     uint32_t epoch = 1;
     uint64_t first_unresolved_sequence = 0;
+    uint64_t opened_tick = 0;
     NodeId gateway_id = kGatewayId;
   };
 
