@@ -41,6 +41,20 @@ A gateway could open a session like a client, but removing a student must revoke
 remove the rover atomically. One control record does both, by scheduling the command for the next
 tick. The price is that the response cannot carry the world's result, which is only in frames.
 
+A 202 for a declined `step` was a wrong answer, so the gateway now replays the tick from the newest checkpoint,
+which the sequencer keeps within about a second of computation. Subscribing to a router would have needed a
+view client inside the gateway. The first version replayed the committed tick; that tick may be the one that
+crashes simulators, and would then crash the gateway, so it waits for verification. `GET .../controls` uses the
+same replay, because adding the permissions to frames would change the view hash for a teacher's menu.
+
+## Failing closed
+
+A gateway or router accepted tokens before its first map, when it knew no account revocation. It now answers
+`unavailable`. That costs no availability: every sequencer passes on its map, and a node that reaches no
+sequencer can serve nothing. A router was suspected of serving an arena before its leader's revocations, but it
+learns the replicas from the same message. The real gap was smaller: the first viewer on an event loop got the
+ring before the sweep that closed it. Revocations are now applied before the frames of their batch.
+
 ## Review of node TLS
 
 Reading tls.cpp and certificate.cpp found no flaw in chain or name checks. `trusted_network` allowed

@@ -46,7 +46,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes"
       - alert: TickarenaNodeNotReady
-        expr: tickarena_ready == 0
+        expr: tickarena_ready == 0 unless tickarena_draining == 1
         for: 5m
         labels: {severity: warning}
         annotations:

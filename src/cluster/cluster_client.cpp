@@ -8,6 +8,8 @@ namespace tickarena {
 namespace {
 
 constexpr Duration kReportInterval = 250ms;
+/// Long enough that a failover or a burst of joins does not count as saturation.
+constexpr Duration kUtilizationTimeConstant = 10s;
 constexpr Duration kRequestTimeout = 3s;
 /// A further request to the controller fails with kOverloaded.
 constexpr size_t kPendingRequestCountMax = 64;
@@ -214,6 +216,12 @@ void ClusterClient::send_report(Instant now) {
   if (now - last_usage_time_ >= kReportInterval) {
     busy_core_count_ = std::chrono::duration<float>(usage.cpu_time - last_cpu_time_) /
                        std::chrono::duration<float>(now - last_usage_time_);
+    const std::chrono::duration<float> elapsed = now - last_usage_time_;
+    const Duration loop_time =
+        usage.thread_cpu_time - last_thread_cpu_time_.value_or(usage.thread_cpu_time);
+    main_loop_utilization_ += (loop_time / elapsed - main_loop_utilization_) *
+                              (elapsed / (elapsed + kUtilizationTimeConstant));
+    last_thread_cpu_time_ = usage.thread_cpu_time;
     last_usage_time_ = now;
     last_cpu_time_ = usage.cpu_time;
   }
@@ -222,6 +230,7 @@ void ClusterClient::send_report(Instant now) {
   *report.mutable_description() = description_;
   report.mutable_load()->set_core_count(usage.core_count);
   report.mutable_load()->set_busy_core_count(busy_core_count_);
+  report.mutable_load()->set_main_loop_utilization(main_loop_utilization_);
   report.mutable_load()->set_is_stopping(is_stopping_);
   report.mutable_load()->set_problem(find_problem());
   for (ClusterObserver* observer : observers_) {

@@ -139,6 +139,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   Instant last_usage_time_;
   Duration last_cpu_time_;
   float busy_core_count_ = 0;
+  /// Empty before the first report, because the constructor may run on another thread.
+  std::optional<Duration> last_thread_cpu_time_;
+  float main_loop_utilization_ = 0;
 };
 
 }  // namespace tickarena

@@ -1,7 +1,10 @@
 // The members of HttpApi that serve an arena's links, roster and teacher actions.
+#include <algorithm>
+
 #include "gateway/api_requests.hpp"
 #include "gateway/api_responses.hpp"
 #include "gateway/http_api.hpp"
+#include "world/world.hpp"
 
 namespace tickarena {
 namespace {
@@ -14,15 +17,24 @@ HttpResponse make_empty_response(const pb::AccessChangeResult& /*result*/) {
 
 void HttpApi::submit_access_change(const CallPointer& call, pb::AccessChange change,
                                    AccessFormatter format_result) {
+  commit_access_change(call, std::move(change),
+                       [call, format_result = std::move(format_result)](const auto& result) {
+                         call->respond(format_result(result));
+                       });
+}
+
+void HttpApi::commit_access_change(
+    const CallPointer& call, pb::AccessChange change,
+    std::function<void(const pb::AccessChangeResult&)> on_committed) {
   change.set_idempotency_key(generate_identifier());
   pb::ArenaRequest request;
   request.mutable_change_access()->set_arena_id(call->arena_id.value);
   *request.mutable_change_access()->mutable_change() = std::move(change);
   requester_.send_request(
       get_partition_id(call->arena_id), std::move(request),
-      [call, format_result = std::move(format_result)](const Result<pb::ArenaResponse>& response) {
-        call->respond(response.and_then(
-            [&](const pb::ArenaResponse& changed) { return format_result(changed.access()); }));
+      [call, on_committed = std::move(on_committed)](const Result<pb::ArenaResponse>& response) {
+        response ? on_committed(response->access())
+                 : call->respond(tl::unexpected(response.error()));
       });
 }
 
@@ -106,9 +118,58 @@ Result<void> HttpApi::submit_action(const CallPointer& call) {
   TICKARENA_RETURN_IF_ERROR(command);
   pb::AccessChange change;
   change.set_command(*command);
-  submit_access_change(call, std::move(change), [](const pb::AccessChangeResult& result) {
-    return api::make_action_response(result.action());
+  const bool can_be_declined = *command == world::encode_command(world::SingleStepCommand{}) ||
+                               *command == world::encode_command(world::ResetCommand{});
+  commit_access_change(call, std::move(change), [=, this](const pb::AccessChangeResult& result) {
+    if (can_be_declined) {
+      resolve_action(call, result.action());
+    } else {
+      call->respond(api::make_action_response(result.action(), world::CommandStatus::kOk));
+    }
   });
+  return {};
+}
+
+void HttpApi::resolve_action(const CallPointer& call, const pb::SavedAction& action) {
+  const auto read_status = [index = action.index()](const world::World& world) {
+    const auto& results = world.get_events().results;
+    const auto result = std::ranges::find(results, index, &world::CommandResult::index);
+    return Bytes(
+        1, static_cast<char>(result == results.end() ? world::CommandStatus::kOk : result->status));
+  };
+  const auto respond = [call, action](const Result<Bytes>& status) {
+    call->respond(api::make_action_response(
+        action,
+        status ? std::optional(static_cast<world::CommandStatus>(status->front())) : std::nullopt));
+  };
+  const Tick tick{action.tick()};
+  verification_waiter_.wait_for_tick(
+      call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
+        if (verified_tick.value_or(Tick{}) >= tick) {
+          jobs_.read_world({call->arena_id}, tick, /*needs_events=*/true, read_status, respond);
+        } else {
+          call->respond(api::make_action_response(action, std::nullopt));
+        }
+      });
+}
+
+Result<void> HttpApi::inspect_controls(const CallPointer& call) {
+  const auto respond = [call](Result<Bytes> body) {
+    call->respond(body.map([](Bytes& text) {
+      return api::make_binary_response("application/json", std::move(text));
+    }));
+  };
+  // Only the ticks of an arena that has replicas become verified.
+  const Tick tick{call->arena.replicas().empty() ? 0 : call->arena.committed_tick()};
+  verification_waiter_.wait_for_tick(
+      call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
+        if (verified_tick) {
+          jobs_.read_world({call->arena_id}, *verified_tick, /*needs_events=*/false,
+                           api::format_controls, respond);
+        } else {
+          respond(tl::unexpected(verified_tick.error()));
+        }
+      });
   return {};
 }
 

@@ -215,8 +215,29 @@ HttpResponse make_roster_response(const pb::Roster& roster) {
             {"spectator_count", roster.spectator_count()}});
 }
 
-HttpResponse make_action_response(const pb::SavedAction& action) {
-  return make_json_response(202, {{"tick", action.tick()}, {"index", action.index()}});
+Result<HttpResponse> make_action_response(const pb::SavedAction& action,
+                                          std::optional<world::CommandStatus> status) {
+  if (status && *status != world::CommandStatus::kOk) {
+    return make_error(ErrorCode::kConflict,
+                      "the world declined the action at tick={} with status={}", action.tick(),
+                      world::get_status_name(*status));
+  }
+  return make_json_response(status ? 200 : 202,
+                            {{"tick", action.tick()}, {"index", action.index()}});
+}
+
+Bytes format_controls(const world::World& world) {
+  const world::Controls& controls = world.get_controls();
+  const world::Permissions& permissions = controls.permissions;
+  return Json{{"tick", world.get_tick().value},
+              {"is_paused", controls.is_paused},
+              {"is_spawn_locked", controls.is_spawn_locked},
+              {"can_move_unowned", permissions.can_move_unowned},
+              {"can_move_others", permissions.can_move_others},
+              {"can_remove_others", permissions.can_remove_others},
+              {"body_quota", permissions.body_quota},
+              {"joint_quota", permissions.joint_quota}}
+      .dump();
 }
 
 HttpResponse make_revocation_response(const pb::SubjectRevocation& revocation) {

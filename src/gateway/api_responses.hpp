@@ -6,6 +6,7 @@
 #include "cluster/cluster_client.hpp"
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
+#include "world/world.hpp"
 
 /// The JSON responses of the API; see docs/http-api.md.
 namespace tickarena::api {
@@ -35,7 +36,10 @@ struct JoinResult {
 [[nodiscard]] HttpResponse make_link_list_response(const pb::ShareLinkList& list,
                                                    std::chrono::sys_seconds wall_time);
 [[nodiscard]] HttpResponse make_roster_response(const pb::Roster& roster);
-[[nodiscard]] HttpResponse make_action_response(const pb::SavedAction& action);
+/// `status` is absent if the world's result is not known.
+[[nodiscard]] Result<HttpResponse> make_action_response(const pb::SavedAction& action,
+                                                        std::optional<world::CommandStatus> status);
+[[nodiscard]] Bytes format_controls(const world::World& world);
 [[nodiscard]] HttpResponse make_revocation_response(const pb::SubjectRevocation& revocation);
 [[nodiscard]] HttpResponse make_revocation_list_response(const pb::ClusterMap& map);
 [[nodiscard]] HttpResponse make_cluster_response(const ClusterClient& cluster);

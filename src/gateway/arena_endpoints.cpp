@@ -1,6 +1,7 @@
 // The members of HttpApi that create, list, inspect and delete arenas.
 #include <algorithm>
 
+#include "cluster/sequencer_load.hpp"
 #include "cluster/simulator_load.hpp"
 #include "gateway/api_requests.hpp"
 #include "gateway/api_responses.hpp"
@@ -75,8 +76,10 @@ Result<void> HttpApi::create_arena(const CallPointer& call) {
 }
 
 Result<PartitionId> HttpApi::select_partition() {
-  const std::optional<PartitionId> partition_id = partition_selector_.select_partition(
-      cluster_.get_map(), [this](PartitionId id) { return cluster_.find_leader(id).has_value(); });
+  const std::optional<PartitionId> partition_id =
+      partition_selector_.select_partition(cluster_.get_map(), [this](PartitionId id) {
+        return cluster_.find_leader(id) && check_sequencer_capacity(cluster_, id);
+      });
   if (!partition_id) {
     return make_no_partition_error();
   }
@@ -86,6 +89,7 @@ Result<PartitionId> HttpApi::select_partition() {
 Result<void> HttpApi::submit_creation(const CallPointer& call, pb::CreateArenaRequest creation) {
   const Result<PartitionId> partition_id = select_partition();
   TICKARENA_RETURN_IF_ERROR(partition_id);
+  TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, *partition_id));
   creation.set_idempotency_key(generate_identifier());
   creation.set_owner(call->claims.subject);
   creation.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());

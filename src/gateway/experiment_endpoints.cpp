@@ -90,31 +90,32 @@ Result<void> HttpApi::delete_experiment(const CallPointer& call) {
 }
 
 Result<void> HttpApi::import_experiment(const CallPointer& call) {
-  jobs_.import_file(std::move(call->request.body), [this, call](const auto& imported) {
-    const Result<PartitionId> partition_id =
-        imported.map_error(api::blame_request)
-            .and_then([](const auto& arena) {
-              return api::validate_name(arena->record.properties().name());
-            })
-            .and_then([this] { return select_partition(); });
-    if (!partition_id) {
-      call->respond(tl::unexpected(partition_id.error()));
-      return;
-    }
-    const int64_t unix_s = environment_.get_wall_time().time_since_epoch().count();
-    pb::ArenaRecord& record = (*imported)->record;
-    record.mutable_properties()->set_owner(call->claims.subject);
-    record.mutable_properties()->set_idempotency_key(generate_identifier());
-    record.mutable_properties()->set_created_at_unix_s(unix_s);
-    record.mutable_experiments(0)->set_created_at_unix_s(unix_s);
-    record.set_used_at_unix_s(unix_s);
-    jobs_.store_arena(*partition_id, *imported,
-                      [call, experiment = record.experiments(0)](const auto& stored) {
-                        call->respond(stored.map([&](const pb::ArenaDescription& arena) {
-                          return api::make_experiment_response(201, arena, experiment);
-                        }));
-                      });
-  });
+  jobs_.import_file(
+      call->claims.subject, std::move(call->request.body), [this, call](const auto& imported) {
+        const Result<PartitionId> partition_id =
+            imported.map_error(api::blame_request)
+                .and_then([](const auto& arena) {
+                  return api::validate_name(arena->record.properties().name());
+                })
+                .and_then([this] { return select_partition(); });
+        if (!partition_id) {
+          call->respond(tl::unexpected(partition_id.error()));
+          return;
+        }
+        const int64_t unix_s = environment_.get_wall_time().time_since_epoch().count();
+        pb::ArenaRecord& record = (*imported)->record;
+        record.mutable_properties()->set_owner(call->claims.subject);
+        record.mutable_properties()->set_idempotency_key(generate_identifier());
+        record.mutable_properties()->set_created_at_unix_s(unix_s);
+        record.mutable_experiments(0)->set_created_at_unix_s(unix_s);
+        record.set_used_at_unix_s(unix_s);
+        jobs_.store_arena(*partition_id, *imported,
+                          [call, experiment = record.experiments(0)](const auto& stored) {
+                            call->respond(stored.map([&](const pb::ArenaDescription& arena) {
+                              return api::make_experiment_response(201, arena, experiment);
+                            }));
+                          });
+      });
   return {};
 }
 

@@ -34,15 +34,17 @@ Result<pb::HistoryPage> parse_page(ByteView bytes, Tick last_tick) {
 }  // namespace
 
 struct ExperimentJobs::Replay {
-  Replay(JobCounter counter, Source source, Tick tick, bool compresses, Callback<Bytes> callback)
+  Replay(JobCounter counter, Source source, Tick tick, bool needs_events, WorldReader read,
+         Callback<Bytes> callback)
       : counter(std::move(counter)),
         source(source),
         tick(tick),
-        compresses(compresses),
+        first_tick_max(needs_events ? tick : tick.next()),
+        read(std::move(read)),
         callback(std::move(callback)),
         replay(tick) {}
 
-  /// Returns the checkpoint once it is complete, and until then nothing.
+  /// Returns the result of `read` once the replay is complete, and until then nothing.
   Result<Bytes> run_slice(ByteView page) {
     if (replay.needs_page()) {
       Result<pb::HistoryPage> parsed = parse_page(page, tick);
@@ -50,18 +52,15 @@ struct ExperimentJobs::Replay {
       replay.set_page(std::move(*parsed));
     }
     TICKARENA_RETURN_IF_ERROR(replay.run_slice());
-    Bytes checkpoint;
-    if (!replay.is_complete()) {
-      return checkpoint;
-    }
-    replay.find_world()->save(checkpoint);
-    return compresses ? compress_blob(checkpoint) : checkpoint;
+    return replay.is_complete() ? read(*replay.find_world()) : Bytes();
   }
 
   JobCounter counter;
   Source source;
   Tick tick;
-  bool compresses;
+  /// The replay starts at this tick or earlier.
+  Tick first_tick_max;
+  WorldReader read;
   Callback<Bytes> callback;
   BoundedReplay replay;
 };
@@ -124,18 +123,29 @@ void ExperimentJobs::request_page(Source source, Tick first_tick, bool is_from_c
 
 void ExperimentJobs::compute_checkpoint(Source source, Tick tick, bool compresses,
                                         Callback<Bytes> callback) {
+  const auto save_checkpoint = [compresses](const world::World& world) {
+    Bytes checkpoint;
+    world.save(checkpoint);
+    return compresses ? compress_blob(checkpoint) : checkpoint;
+  };
+  read_world(source, tick, /*needs_events=*/false, save_checkpoint, std::move(callback));
+}
+
+void ExperimentJobs::read_world(Source source, Tick tick, bool needs_events, WorldReader read,
+                                Callback<Bytes> callback) {
   if (replays_.use_count() > kReplayCountMax) {
     callback(make_overload_error("replays", kReplayCountMax));
     return;
   }
-  continue_replay(std::make_shared<Replay>(replays_, source, tick, compresses, std::move(callback)),
+  continue_replay(std::make_shared<Replay>(replays_, source, tick, needs_events, std::move(read),
+                                           std::move(callback)),
                   {});
 }
 
 void ExperimentJobs::continue_replay(const std::shared_ptr<Replay>& job, Bytes page) {
   if (job->replay.needs_page() && page.empty()) {
     const world::World* world = job->replay.find_world();
-    request_page(job->source, (world != nullptr ? world->get_tick() : job->tick).next(),
+    request_page(job->source, world != nullptr ? world->get_tick().next() : job->first_tick_max,
                  /*is_from_checkpoint=*/world == nullptr, [this, job](Result<Bytes> bytes) {
                    bytes ? continue_replay(job, std::move(*bytes))
                          : job->callback(std::move(bytes));
@@ -192,12 +202,20 @@ void ExperimentJobs::continue_export(const std::shared_ptr<Export>& job) {
       });
 }
 
-void ExperimentJobs::import_file(Bytes file, Callback<std::shared_ptr<ImportedArena>> callback) {
+void ExperimentJobs::import_file(const std::string& owner, Bytes file,
+                                 Callback<std::shared_ptr<ImportedArena>> callback) {
+  std::erase_if(owner_imports_, [](const auto& entry) { return entry.second.expired(); });
+  if (owner_imports_.contains(owner)) {
+    callback(make_error(ErrorCode::kLimitExceeded,
+                        "owner={} has an import in progress; wait for it to end", owner));
+    return;
+  }
   if (imports_.use_count() > kImportCountMax) {
     callback(make_overload_error("imports", kImportCountMax));
     return;
   }
   const auto job = std::make_shared<Import>(imports_, std::move(file), std::move(callback));
+  owner_imports_[owner] = job;
   job->deadline = environment_.get_time() + kImportTimeout;
   continue_import(job);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "gateway/arena_requester.hpp"
@@ -9,6 +10,9 @@
 namespace tickarena {
 
 struct ImportedArena;
+namespace world {
+class World;
+}
 
 /// The long-running work of the experiment endpoints. It replays and compresses on background
 /// threads, in slices, so that the gateway's event loop keeps relaying commands. Each method calls
@@ -17,6 +21,9 @@ class ExperimentJobs {
  public:
   template <typename Value>
   using Callback = std::function<void(Result<Value>)>;
+
+  /// Runs in the background. Its result must not be empty.
+  using WorldReader = std::function<Bytes(const world::World&)>;
 
   /// An arena's history, or the part of it that an experiment names.
   struct Source {
@@ -29,10 +36,16 @@ class ExperimentJobs {
 
   /// Produces the world's checkpoint after the verified `tick`, as a zstd frame if `compresses`.
   void compute_checkpoint(Source source, Tick tick, bool compresses, Callback<Bytes> callback);
+  /// Produces what `read` returns for the world after the verified `tick`. With `needs_events`,
+  /// that tick is replayed even if it has a checkpoint, so that World::get_events() describes it.
+  void read_world(Source source, Tick tick, bool needs_events, WorldReader read,
+                  Callback<Bytes> callback);
   /// Produces the experiment file with `header`.
   void export_file(Source source, const pb::ExperimentHeader& header, Callback<Bytes> callback);
   /// Verifies `file` and produces the arena to be stored. The job counts until that is destroyed.
-  void import_file(Bytes file, Callback<std::shared_ptr<ImportedArena>> callback);
+  /// Each `owner` has one job at most, so that one cannot take all of them.
+  void import_file(const std::string& owner, Bytes file,
+                   Callback<std::shared_ptr<ImportedArena>> callback);
   /// Produces the arena's description once its record and all its blobs are committed.
   void store_arena(PartitionId partition_id, std::shared_ptr<ImportedArena> arena,
                    Callback<pb::ArenaDescription> callback);
@@ -68,6 +81,8 @@ class ExperimentJobs {
   JobCounter replays_ = std::make_shared<bool>();
   JobCounter exports_ = std::make_shared<bool>();
   JobCounter imports_ = std::make_shared<bool>();
+  /// The latest import of each owner.
+  std::map<std::string, std::weak_ptr<Import>> owner_imports_;
   /// The size of the files that exports are building.
   size_t export_bytes_ = 0;
 };

@@ -10,6 +10,7 @@
 #include "gateway/experiment_jobs.hpp"
 #include "gateway/placement.hpp"
 #include "gateway/subject_revoker.hpp"
+#include "gateway/verification_waiter.hpp"
 #include "net/http_message.hpp"
 
 namespace tickarena {
@@ -97,6 +98,7 @@ class HttpApi {
   Result<void> inspect_roster(const CallPointer& call);
   Result<void> remove_student(const CallPointer& call);
   Result<void> submit_action(const CallPointer& call);
+  Result<void> inspect_controls(const CallPointer& call);
   /// These are in experiment_endpoints.cpp.
   Result<void> save_experiment(const CallPointer& call);
   Result<void> list_experiments(const CallPointer& call);
@@ -132,9 +134,14 @@ class HttpApi {
   /// Responds with the error, or calls `on_passed` if the caller may own one more arena.
   void check_arena_quota(const CallPointer& call, const std::function<void()>& on_passed);
   using AccessFormatter = std::function<Result<HttpResponse>(const pb::AccessChangeResult&)>;
+  /// Responds with the error, or calls `on_committed`.
+  void commit_access_change(const CallPointer& call, pb::AccessChange change,
+                            std::function<void(const pb::AccessChangeResult&)> on_committed);
   /// Responds with the error, or with the formatted result once `change` is committed.
   void submit_access_change(const CallPointer& call, pb::AccessChange change,
                             AccessFormatter format_result);
+  /// Responds with what the world did with `action`. A gateway gets no frames, so it replays.
+  void resolve_action(const CallPointer& call, const pb::SavedAction& action);
   [[nodiscard]] Result<HttpResponse> make_token_response(const TokenClaims& claims) const;
   [[nodiscard]] std::vector<std::string> select_command_urls(ArenaId arena_id);
   [[nodiscard]] std::string generate_identifier();
@@ -147,6 +154,7 @@ class HttpApi {
   /// One element for each request of a teacher account that is creating an arena.
   std::multiset<std::string> creating_owners_;
   ExperimentJobs jobs_{environment_, requester_};
+  VerificationWaiter verification_waiter_{environment_, requester_};
   RouterSelector router_selector_;
   PartitionSelector partition_selector_;
   size_t creation_count_ = 0;

@@ -30,6 +30,7 @@ std::span<const HttpApi::Route> HttpApi::get_routes() {
       {"DELETE", "/v1/arenas/{id}/participants/{participant_id}", kTeacher, kArena,
        &HttpApi::remove_student},
       {"POST", "/v1/arenas/{id}/actions", kTeacher, kArena, &HttpApi::submit_action},
+      {"GET", "/v1/arenas/{id}/controls", kTeacher, kArena, &HttpApi::inspect_controls},
       {"GET", "/v1/arenas/{id}/history", kTeacher, kArena, &HttpApi::export_history},
       {"POST", "/v1/arenas/{id}/experiments", kTeacher, kArena, &HttpApi::save_experiment},
       {"GET", "/v1/arenas/{id}/experiments", kSpectator, kArena, &HttpApi::list_experiments},

@@ -1,6 +1,7 @@
 // The members of HttpApi that issue and revoke tokens.
 #include <algorithm>
 
+#include "cluster/sequencer_load.hpp"
 #include "cluster/simulator_load.hpp"
 #include "gateway/api_requests.hpp"
 #include "gateway/api_responses.hpp"
@@ -47,6 +48,7 @@ Result<void> HttpApi::list_revocations(const CallPointer& call) {
 Result<void> HttpApi::join_arena(const CallPointer& call) {
   if (call->arena.replicas().empty() && call->arena.state() != pb::ARENA_STATE_SUSPENDED) {
     TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
+    TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, get_partition_id(call->arena_id)));
   }
   const Result<std::string> name = api::parse_join_request(call->request.body);
   TICKARENA_RETURN_IF_ERROR(name);

@@ -88,6 +88,8 @@ struct ProcessUsage {
   Duration cpu_time{};
   /// The number of files and streams that the process may have open.
   uint32_t open_file_limit = 0;
+  /// Consumed by the calling thread.
+  Duration thread_cpu_time{};
 };
 
 /// One event loop: everything that a core may use of the outside world. Production runs cores on

@@ -63,6 +63,10 @@ void write_cluster_metrics(const ClusterClient& cluster, const pb::NodeReport& r
   const auto role = static_cast<NodeRole>(cluster.get_description().role());
   writer.add_gauge({"node_id", "The node's id.", {"role", get_role_name(role)}},
                    cluster.get_description().node_id());
+  writer.add_gauge({"draining", "1 while the node is drained or stopping."}, cluster.is_draining());
+  writer.add_gauge({"main_loop_utilization_ratio",
+                    "Share of a core that the main event loop uses, over about 10 s."},
+                   report.load().main_loop_utilization());
   write_partition_metrics(cluster, writer);
   if (role == NodeRole::kSequencer) {
     write_leader_metrics(report, writer);

@@ -15,12 +15,16 @@ ProcessUsage measure_process_usage() {
   sched_getaffinity(getpid(), sizeof(cores), &cores);
   timespec cpu_time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
+  timespec thread_time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &thread_time);
   rlimit file_limit{};
   getrlimit(RLIMIT_NOFILE, &file_limit);
-  return {.core_count = static_cast<uint32_t>(std::max(1, CPU_COUNT(&cores))),
-          .cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec),
-          .open_file_limit = static_cast<uint32_t>(
-              std::min<rlim_t>(file_limit.rlim_cur, std::numeric_limits<int32_t>::max()))};
+  return {
+      .core_count = static_cast<uint32_t>(std::max(1, CPU_COUNT(&cores))),
+      .cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec),
+      .open_file_limit = static_cast<uint32_t>(
+          std::min<rlim_t>(file_limit.rlim_cur, std::numeric_limits<int32_t>::max())),
+      .thread_cpu_time = std::chrono::seconds(thread_time.tv_sec) + Duration(thread_time.tv_nsec)};
 }
 
 void use_hard_open_file_limit() {

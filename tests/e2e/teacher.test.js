@@ -59,6 +59,14 @@ test("a teacher creates an arena, shares it and controls the class", async (t) =
   await clickButton(teacher, "Resume");
   await waitForStatus(student, "Live");
 
+  const waitForPreset = (preset) =>
+    teacher.waitForFunction((key) => document.getElementById("permissions").value === key, preset);
+  await waitForPreset("scene");
+  await teacher.evaluate(() => arena.setPermissions({ canMoveUnowned: false }));
+  await teacher.reload();
+  await waitForPreset("own");
+  await waitForStatus(teacher, "Live");
+
   await teacher.getByLabel("Lock spawning").click();
   await student.waitForFunction(() => arena.getProperties()?.isSpawnLocked);
   await clickButton(student, "Ball");

@@ -35,7 +35,7 @@ function startPanels(link: PageLink, arena: Arena, camera: CameraControls) {
   const sectionIds = ["world-section", "share-section", "roster-section", "experiment-section"];
   showSidePanel("Controls", sectionIds, true);
   const api = new Api(link);
-  startWorldPanel(arena);
+  startWorldPanel(arena, api);
   startSharePanel(api, arena.id);
   experiments.addRecorder(arena);
   getElement("open-replay").hidden = false;

@@ -1,4 +1,4 @@
-import type { Arena, Permissions } from "tickarena";
+import type { Api, Arena, ArenaControls, Permissions } from "tickarena";
 import { getElement, setText } from "./dom";
 import { reportOutcome } from "./messages";
 
@@ -8,8 +8,19 @@ const PERMISSION_PRESETS: Record<string, Permissions> = {
   all: { canMoveOthers: true, canRemoveOthers: true },
 };
 
+/** Returns the key of the preset that equals `controls`, or "custom". */
+function findPreset(controls: ArenaControls): string {
+  const preset = Object.entries(PERMISSION_PRESETS).find(
+    ([, { canMoveUnowned = true, canMoveOthers = false, canRemoveOthers = false }]) =>
+      controls.canMoveUnowned === canMoveUnowned &&
+      controls.canMoveOthers === canMoveOthers &&
+      controls.canRemoveOthers === canRemoveOthers,
+  );
+  return preset?.[0] ?? "custom";
+}
+
 /** A teacher's controls of the world. */
-export function startWorldPanel(arena: Arena): void {
+export function startWorldPanel(arena: Arena, api: Api): void {
   const lockCheckbox = getElement<HTMLInputElement>("lock-spawning");
   const permissionsSelect = getElement<HTMLSelectElement>("permissions");
   getElement("pause").onclick = () =>
@@ -25,10 +36,24 @@ export function startWorldPanel(arena: Arena): void {
     event.preventDefault();
     reportOutcome(arena.setSpawnLocked(!arena.getProperties()?.isSpawnLocked));
   };
+  // Frames do not carry the permissions. Only the newest request or change may set the menu.
+  let requestCount = 0;
+  const showPermissions = async () => {
+    const requestNumber = ++requestCount;
+    const preset = await api.getControls(arena.id).then(findPreset, () => "");
+    if (requestNumber === requestCount) {
+      permissionsSelect.value = preset;
+    }
+  };
   permissionsSelect.onchange = () => {
-    reportOutcome(arena.setPermissions(PERMISSION_PRESETS[permissionsSelect.value]));
+    ++requestCount;
+    const outcome = arena.setPermissions(PERMISSION_PRESETS[permissionsSelect.value]);
+    reportOutcome(outcome);
+    void outcome.then(showPermissions);
     permissionsSelect.blur();
   };
+  addEventListener("focus", showPermissions);
+  void showPermissions();
   arena.on("tick", () => {
     const { isPaused = false, isSpawnLocked = false } = arena.getProperties() ?? {};
     setText("pause", isPaused ? "Resume" : "Pause");

@@ -1,5 +1,5 @@
 import { type Endpoint, requestJson, sendRequest } from "./http.js";
-import type { Role } from "./types.js";
+import type { Permissions, Role } from "./types.js";
 
 /** The servers replay the whole file before they answer. */
 const IMPORT_TIMEOUT_MS = 300_000;
@@ -66,6 +66,13 @@ export interface LinkRecord {
   isRevoked: boolean;
 }
 
+/** What the teachers have set, as of `tick`. */
+export interface ArenaControls extends Required<Permissions> {
+  tick: number;
+  isPaused: boolean;
+  isSpawnLocked: boolean;
+}
+
 export interface ShareLink {
   id: number;
   url: string;
@@ -102,6 +109,11 @@ export class Api {
 
   getArena(arenaId: number): Promise<ArenaDetails> {
     return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}`);
+  }
+
+  /** The gateway replays the arena from its newest checkpoint for each call, so do not poll it. */
+  getControls(arenaId: number): Promise<ArenaControls> {
+    return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}/controls`);
   }
 
   /** Fails with "conflict" if the arena has experiments, unless `deleteExperiments` is set. */

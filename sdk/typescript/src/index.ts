@@ -1,5 +1,6 @@
 export { Api } from "./api.js";
 export type {
+  ArenaControls,
   ArenaDetails,
   ArenaSummary,
   Experiment,

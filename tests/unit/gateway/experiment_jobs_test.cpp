@@ -29,7 +29,7 @@ TEST(ExperimentJobs, ImportEndsAtItsTimeout) {
   header.set_verified_tick(1);
   const auto get_error_after_pause = [&](Duration pause) {
     std::string message;
-    jobs.import_file(ExperimentFileEncoder().encode_header(header),
+    jobs.import_file("ada", ExperimentFileEncoder().encode_header(header),
                      [&](const auto& arena) { message = arena.error().message; });
     machine.set_paused(true);
     simulation.run_for(pause);

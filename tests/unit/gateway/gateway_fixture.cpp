@@ -57,6 +57,7 @@ ScriptedSequencer::ScriptedSequencer(Environment& environment)
 void ScriptedSequencer::publish_map() {
   pb::ClusterMap map;
   map.set_term(1);
+  map.set_sequence(++map_sequence_);
   for (const pb::NodeDescription& description :
        {cluster_.get_description(),
         describe_node(kGatewayId.value, pb::NODE_ROLE_GATEWAY, "http://gateway:80"),
@@ -66,6 +67,7 @@ void ScriptedSequencer::publish_map() {
     pb::NodeEntry& node = *map.add_nodes();
     *node.mutable_description() = description;
     node.set_is_alive(true);
+    *node.mutable_load() = load;
   }
   map.add_partitions()->set_partition_id(kFirstPartition.value);
   map.add_partitions()->set_partition_id(kSecondPartition.value);

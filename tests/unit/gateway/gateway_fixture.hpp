@@ -29,6 +29,8 @@ class ScriptedSequencer final : private PeerHandler {
   void close_session(uint64_t handle, ErrorCode code);
 
   bool is_answering = true;
+  /// The load of every node in the next map.
+  pb::NodeLoad load;
   std::map<ArenaId, pb::ArenaDescription> arenas;
   std::vector<pb::ArenaRequest> arena_requests;
   /// All session requests so far.
@@ -42,6 +44,7 @@ class ScriptedSequencer final : private PeerHandler {
   PeerNetwork network_;
   ClusterClient cluster_;
   Term term_;
+  uint64_t map_sequence_ = 0;
 };
 
 struct ApiResponse {

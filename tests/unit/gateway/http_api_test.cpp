@@ -27,6 +27,41 @@ class HttpApiTest : public GatewayFixture {
   std::string owner_token = sign_token(Role::kTeacher, {}, "ada");
 };
 
+TEST_F(HttpApiTest, SaturatedSimulatorsOrSequencersRefuseNewArenasButNotAwakeOnes) {
+  pb::NodeLoad simulator_load;
+  simulator_load.set_core_count(4);
+  simulator_load.set_replica_core_count(3.5);
+  simulator_load.set_busy_core_count(3.5);
+  pb::NodeLoad sequencer_load;
+  sequencer_load.set_main_loop_utilization(0.7F);
+  sequencer.arenas[kOtherArena].add_replicas();
+  const auto publish_load = [&](const pb::NodeLoad& load) {
+    sequencer.load = load;
+    sequencer.publish_map();
+    simulation.run_for(100ms);
+  };
+  for (const auto& [load, cause] : {std::pair(simulator_load, "7.0 of 8 simulator cores"),
+                                    std::pair(sequencer_load, "uses 70% of a core")}) {
+    publish_load(load);
+    for (const ApiResponse& response : {call_api(admin_token, "POST", "/v1/arenas", kCreateBody),
+                                        call_api(admin_token, "POST", "/v1/arenas/10001/join")}) {
+      EXPECT_EQ(response.status, 503);
+      EXPECT_EQ(response.get_error_code(), "overloaded");
+      EXPECT_THAT(response.raw.body, HasSubstr(cause));
+    }
+    EXPECT_EQ(call_api(admin_token, "POST", "/v1/arenas/10002/join").status, 200);
+  }
+  publish_load({});
+  EXPECT_EQ(call_api(admin_token, "POST", "/v1/arenas", kCreateBody).status, 201);
+}
+
+TEST_F(HttpApiTest, NoTokenIsAcceptedUntilTheRevocationsAreKnown) {
+  authority.require_revocations();
+  EXPECT_EQ(call_api(admin_token, "GET", "/v1/arenas").get_error_code(), "unavailable");
+  authority.set_revocations({});
+  EXPECT_EQ(call_api(admin_token, "GET", "/v1/arenas").status, 200);
+}
+
 TEST_F(HttpApiTest, EachEndpointAdmitsExactlyTheListedCallers) {
   const std::map<std::string, std::string> tokens = {
       {"admin", admin_token},
