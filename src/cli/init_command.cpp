@@ -174,7 +174,8 @@ Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNo
   // Not from the cluster's CA: a browser that trusted the CA would trust it for every site.
   const auto client_certificate = generate_certificate({client_hosts.begin(), client_hosts.end()});
   TICKARENA_RETURN_IF_ERROR(client_certificate);
-  const std::string token_key = generate_token_key();
+  // With a line end, so that a second key can be appended.
+  const std::string token_key = generate_token_key() + "\n";
   for (const std::string& host : client_hosts) {
     files[root / "hosts" / host / "token.key"] = token_key;
     add_certificate(files, root / "hosts" / host / "tls", *client_certificate);

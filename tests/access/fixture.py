@@ -133,3 +133,24 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         message = await asyncio.wait_for(socket.recv(), TIMEOUT_S)
         self.assertIn(message[0], (ACKNOWLEDGEMENT, REFUSAL))
         return messages.ERROR_NAMES[message[2]] if message[0] == REFUSAL else None
+
+    async def connect_student(self, link, **body):
+        token = await self.join(link, **body)
+        session, error = await self.open_session(token)
+        self.assertIsNone(error)
+        view = await self.open_view(token)
+        await view.recv()
+        return token, session, view
+
+    async def expect_revoked(self, token):
+        self.assertEqual(await self.get_error(token, "POST", "/v1/join"), "token_revoked")
+        self.assertEqual((await self.open_session(token))[1], "token_revoked")
+        self.assertEqual(await receive_error(await self.open_view(token)), "token_revoked")
+
+    async def wait_for_listeners(self, node_ids):
+        urls = [f"http://{self.cluster.subnet}.{node_id}:{CLIENT_PORT}" for node_id in node_ids]
+
+        async def are_listening():
+            return all([(await send_request(url, "GET", "/healthz", ""))[0] == 200 for url in urls])
+
+        await wait_until(are_listening)

@@ -27,6 +27,7 @@ ENDPOINTS = [
     ("GET", ARENA + "/links", TEACHERS, None),
     ("GET", ARENA + "/roster", TEACHERS, None),
     ("POST", ARENA + "/actions", TEACHERS, {"action": "resume"}),
+    ("GET", ARENA + "/controls", TEACHERS, None),
     ("GET", ARENA + "/history", TEACHERS, None),
     ("GET", ARENA + "/file", TEACHERS, None),
     ("POST", ARENA + "/fork", OWNER, {}),

@@ -1,15 +1,12 @@
-"""The roster, removals, revocations, key rotation and limits."""
+"""The roster, removals, revocations, teacher actions and key rotation."""
 
 import asyncio
-import resource
 import secrets
 import signal
 import time
-from pathlib import Path
 
 import jwt
-import websockets
-from client import messages, payloads
+from client import payloads
 from client.http_api import sign_token
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
@@ -18,14 +15,6 @@ from harness.cluster import CLUSTER_ID
 
 
 class RevocationTest(ClusterTest):
-    async def connect_student(self, link, **body):
-        token = await self.join(link, **body)
-        session, error = await self.open_session(token)
-        self.assertIsNone(error)
-        view = await self.open_view(token)
-        await view.recv()
-        return token, session, view
-
     async def wait_for_roster(self, arena, expected_rows, spectator_count=0):
         async def has_expected_roster():
             roster = await self.call(self.admin, "GET", f"{arena}/roster")
@@ -33,11 +22,6 @@ class RevocationTest(ClusterTest):
             return (rows, roster["spectator_count"]) == (expected_rows, spectator_count)
 
         await wait_until(has_expected_roster)
-
-    async def expect_revoked(self, token):
-        self.assertEqual(await self.get_error(token, "POST", "/v1/join"), "token_revoked")
-        self.assertEqual((await self.open_session(token))[1], "token_revoked")
-        self.assertEqual(await receive_error(await self.open_view(token)), "token_revoked")
 
     async def test_roster_follows_a_student_who_falls_silent_and_leaves(self):
         arena = await self.create_arena(self.admin)
@@ -97,6 +81,29 @@ class RevocationTest(ClusterTest):
         await wait_until(is_verified)
         self.assertEqual((await self.call(self.admin, "GET", arena))["command_count"], 1)
 
+    async def test_step_and_reset_report_what_the_world_did(self):
+        arena = await self.create_arena(self.admin)
+
+        async def submit_action(action, **fields):
+            body = {"action": action, **fields}
+            status, value = await self.request(self.admin, "POST", f"{arena}/actions", body)
+            return value["error"]["message"].split("=")[-1] if status == 409 else status
+
+        self.assertEqual((await self.call(self.admin, "GET", f"{arena}/controls"))["tick"], 0)
+        results = [await submit_action(action) for action in ("step", "pause", "step")]
+        self.assertEqual(results, ["not_paused", 200, 200])
+        results = await asyncio.gather(submit_action("reset"), submit_action("reset"))
+        self.assertCountEqual(results, [200, "too_frequent"])
+        permissions = {"can_move_unowned": False, "can_move_others": True, "body_quota": 7}
+        permissions |= {"can_remove_others": False, "joint_quota": 8}
+        await submit_action("set_permissions", **permissions)
+
+        async def has_permissions():
+            controls = await self.call(self.admin, "GET", f"{arena}/controls")
+            return controls["is_paused"] and permissions.items() <= controls.items()
+
+        await wait_until(has_permissions)
+
     async def test_link_admits_its_limit_and_a_removal_makes_room(self):
         arena = await self.create_arena(self.admin)
         link = await self.create_link(self.admin, arena, "student", participant_limit=2)
@@ -118,6 +125,30 @@ class RevocationTest(ClusterTest):
         self.assertEqual(len(arenas["arenas"]), 200)
 
 
+class FailoverTest(ClusterTest):
+    async def test_revocation_with_remove_objects_survives_the_loss_of_its_leader(self):
+        arena = await self.create_arena(self.admin)
+        link = await self.create_link(self.admin, arena, "student")
+        token, session, view = await self.connect_student(link)
+        self.assertIsNone(await self.submit_command(session, 1, payloads.encode_claim_rover()))
+        leader_id = (await self.call(self.admin, "GET", arena))["leader_node_id"]
+        target = f"{arena}/links/{link['id']}?remove_objects=true"
+        self.cluster.stop_nodes([leader_id])
+        revocation = asyncio.create_task(self.get_error(self.admin, "DELETE", target))
+        await asyncio.sleep(0.05)
+        self.cluster.kill_nodes([leader_id])
+        self.assertIsNone(await revocation)
+        self.assertEqual(await receive_error(view), "token_revoked")
+        await self.expect_revoked(token)
+        self.cluster.start_nodes([leader_id])
+
+        async def has_one_removal():
+            history = await self.call(self.admin, "GET", f"{arena}/history")
+            return history.count(bytes([20, 1, 0, 0, 0, 1])) == 1
+
+        await wait_until(has_one_removal)
+
+
 class KeyTest(ClusterTest):
     async def reload_keys(self, file_name, content, token, expected_error):
         (self.cluster.directory / file_name).write_bytes(content)
@@ -133,7 +164,18 @@ class KeyTest(ClusterTest):
         token = sign_token(new_key, aud=CLUSTER_ID, role="admin", sub="a")
         await self.reload_keys("token.key", new_key + b"\r\n" + old_key, token, None)
         account = await self.create_account("ada")
+        arena = await self.create_arena(account)
+        arena_id = int(arena.split("/")[-1])
+        claims = {"aud": CLUSTER_ID, "role": "student", "sub": "eve", "arena": arena_id}
+        old_token, new_token = (sign_token(key, **claims) for key in (old_key, new_key))
+        old_view = await self.open_view(old_token)
+        await old_view.recv()
+        old_session, _ = await self.open_session(old_token)
+        new_session, _ = await self.open_session(new_token)
         await self.reload_keys("token.key", new_key, self.admin, "unauthenticated")
+        for socket in (old_view, old_session):
+            self.assertEqual(await receive_error(socket), "unauthenticated")
+        self.assertIsNone(await self.submit_command(new_session, 1, payloads.encode_claim_rover()))
         await self.call(account, "GET", "/v1/arenas")
         await self.reload_keys("token.key", old_key, self.admin, None)
 
@@ -157,41 +199,3 @@ class KeyTest(ClusterTest):
             jwt.encode({**claims, "aud": "other"}, keys["ES256"], "ES256"),
         ]:
             self.assertEqual(await self.get_error(token, "GET", "/v1/arenas"), "unauthenticated")
-
-
-class LimitTest(ClusterTest):
-    async def test_limits_refuse_under_a_memory_cap(self):
-        arena = await self.create_arena(self.admin)
-        token = await self.join(await self.create_link(self.admin, arena, "student"))
-        for node_id in self.cluster.gateways + self.cluster.routers:
-            process_id = self.cluster.processes[node_id].pid
-            page_count = int(Path(f"/proc/{process_id}/statm").read_text().split()[0])
-            size = page_count * resource.getpagesize() + (256 << 20)
-            resource.prlimit(process_id, resource.RLIMIT_AS, (size, size))
-        silent_sockets = [
-            await self.connect(self.cluster.gateways[0], "/v1/commands"),
-            await self.connect(self.cluster.routers[0], "/v1/view"),
-        ]
-        nested_scene = []
-        for _ in range(40):
-            nested_scene = [nested_scene]
-        for request in [
-            (token + "x" * 9000, "POST", "/v1/join"),
-            (token, "POST", "/v1/join", {"name": "x" * 5000}),
-            (self.admin, "POST", "/v1/arenas", {"name": "a", "scene": nested_scene}),
-        ]:
-            self.assertEqual(await self.get_error(*request), "too_large")
-        session, _ = await self.open_session(token)
-        claim = payloads.encode_claim_rover()
-        for sequence in range(1, 1000):
-            await session.send(messages.encode_submit_command(sequence, 0, claim))
-        outcomes = [await session.recv() for _ in range(999)]
-        self.assertTrue(any(b"commands per second" in outcome for outcome in outcomes))
-        for socket in (session, await self.open_view(token)):
-            await socket.send(bytes(5000))
-            with self.assertRaises(websockets.ConnectionClosed) as raised:
-                await receive_error(socket)
-            self.assertEqual(raised.exception.code, 1009)
-        for socket in silent_sockets:
-            self.assertEqual(await receive_error(socket), "timeout")
-        await self.call(token, "POST", "/v1/join")

@@ -29,7 +29,7 @@ def sign_token(key, **claims):
 async def send_request(url, method, path, token, body=None, timeout_s=7):
     """Returns the status and the body. The status is None if no response arrived."""
     address = urlsplit(url)
-    content = b"" if body is None else json.dumps(body).encode()
+    content = body or b"" if isinstance(body, bytes | None) else json.dumps(body).encode()
     header = (
         f"{method} {path} HTTP/1.1\r\nHost: {address.netloc}\r\n"
         f"Authorization: Bearer {token}\r\nContent-Length: {len(content)}\r\n\r\n"

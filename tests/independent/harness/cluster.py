@@ -94,11 +94,12 @@ class Cluster:
         if not self.relay.stdout.readline():
             raise RuntimeError(f"the relay exited during request={request}")
 
-    def start_nodes(self, node_ids):
+    def start_nodes(self, node_ids, prefix=()):
         for node_id in node_ids:
             if node_id in self.processes:
                 continue
-            command = [self.binary, "node", "--config", self.get_configuration_path(node_id)]
+            path = self.get_configuration_path(node_id)
+            command = [*prefix, self.binary, "node", "--config", path]
             with open(self.directory / f"node-{node_id}.log", "ab") as log:
                 process = subprocess.Popen(EXIT_WITH_PARENT + command, stdout=log, stderr=log)
             self.processes[node_id] = process

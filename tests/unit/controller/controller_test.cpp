@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "proto/controller.pb.h"
 #include "support/simulation.hpp"
 
 namespace tickarena {
@@ -16,6 +17,7 @@ class ControllerTest : public testing::Test {
     SimulatedMachine* machine = nullptr;
     PeerNetwork* network = nullptr;
     ClusterClient* cluster = nullptr;
+    LogHost* log_host = nullptr;
   };
 
   void SetUp() override {
@@ -44,6 +46,7 @@ class ControllerTest : public testing::Test {
     if (id <= 3) {
       LogHost& log_host = node.machine->adopt(LogHost::open(environment, *node.network).value());
       node.machine->emplace<Controller>(environment, *node.network, *node.cluster, log_host);
+      node.log_host = &log_host;
     }
   }
 
@@ -58,6 +61,23 @@ class ControllerTest : public testing::Test {
   Simulation simulation;
   std::map<uint32_t, TestNode> nodes;
 };
+
+TEST_F(ControllerTest, RecordOfAnUnknownVersionStopsTheControllerAndIsKeptAcrossARestart) {
+  pb::ControllerUpdate update;
+  update.set_format_version(2);
+  const NodeId leader_id = get_router_view().find_leader(kControllerPartitionId).value();
+  ASSERT_TRUE(
+      nodes[leader_id.value].log_host->propose(kControllerPartitionId, update.SerializeAsString()));
+  simulation.run_for(5s);
+  EXPECT_FALSE(get_router_view().find_leader(kControllerPartitionId));
+  for (uint32_t id = 1; id <= 3; ++id) {
+    nodes[id].machine->kill_process();
+    start_node(id);
+  }
+  simulation.run_for(5s);
+  EXPECT_FALSE(get_router_view().find_leader(kControllerPartitionId));
+  EXPECT_FALSE(get_router_view().get_map().partitions().empty());
+}
 
 TEST_F(ControllerTest, NodesRegisterAndOpenTheLinksOfTheirRole) {
   EXPECT_EQ(get_router_view().get_map().nodes_size(), 6);
