@@ -23,6 +23,7 @@ struct FuzzTarget {
 [[nodiscard]] std::vector<FuzzTarget> get_world_targets();
 [[nodiscard]] std::vector<FuzzTarget> get_view_targets();
 [[nodiscard]] std::vector<FuzzTarget> get_storage_targets();
+[[nodiscard]] FuzzTarget get_cluster_target();
 
 /// Unlike a size prefix, a separator stays valid when a mutation inserts or removes bytes.
 inline constexpr ByteView kPartSeparator = "\xF5\xA7|\xF5";

@@ -62,7 +62,6 @@ struct WebServer final : HttpHandler, WebSocketHandler {
     TICKARENA_ASSERT(open_count == 1 && message.size() <= kMessageBytesMax);
     messages.emplace_back(message);
   }
-  void on_websocket_writable(StreamId /*stream_id*/) override {}
   void on_websocket_closed(StreamId /*stream_id*/, uint16_t code) override {
     --open_count;
     close_code = code;
