@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::string_view kViewPath = "/v1/view";
 constexpr size_t kCommandUrlCountMax = 4;
+/// Beyond this, a gateway no longer lists itself first.
+constexpr uint32_t kPreferredSessionCountMax = 200;
 
 }  // namespace
 
@@ -83,14 +85,19 @@ Result<void> HttpApi::join_arena(const CallPointer& call) {
 
 std::vector<std::string> HttpApi::select_command_urls(ArenaId arena_id) {
   // Live gateways in the arena's neighborhood are first. Among equals, this gateway precedes a
-  // random order, because the client has just reached it.
+  // random order, because the client has just reached it, unless it has many sessions: a
+  // published URL would otherwise bring every class to one event loop.
   const auto get_rank = [&](const pb::NodeDescription& gateway) {
     const Neighborhoods& neighborhoods = cluster_.get_neighborhoods(pb::NODE_ROLE_GATEWAY);
     return neighborhoods.has_node(arena_id, {gateway.node_id()}) ? 0 : 1;
   };
   const pb::NodeDescription& own = cluster_.get_description();
+  const pb::NodeEntry* own_entry = cluster_.find_node({own.node_id()});
+  const bool is_busy =
+      own_entry != nullptr && own_entry->load().session_count() > kPreferredSessionCountMax;
   std::vector<std::tuple<int, uint64_t, std::string_view>> gateways = {
-      {cluster_.is_draining() ? 2 : get_rank(own), 0, own.client_url()}};
+      {cluster_.is_draining() ? 2 : get_rank(own), is_busy ? environment_.generate_random() : 0,
+       own.client_url()}};
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
     const pb::NodeDescription& other = node.description();
     if (other.role() == pb::NODE_ROLE_GATEWAY && other.node_id() != own.node_id()) {

@@ -55,6 +55,24 @@ TEST_F(HttpApiTest, SaturatedSimulatorsOrSequencersRefuseNewArenasButNotAwakeOne
   EXPECT_EQ(call_api(admin_token, "POST", "/v1/arenas", kCreateBody).status, 201);
 }
 
+TEST_F(HttpApiTest, GatewayListsItselfFirstOnlyWhileItHasFewSessions) {
+  const auto count_first_urls = [&](uint32_t session_count) {
+    sequencer.load.set_session_count(session_count);
+    sequencer.publish_map();
+    simulation.run_for(100ms);
+    std::set<std::string> urls;
+    for (int index = 0; index < 30; ++index) {
+      urls.insert(call_api(admin_token, "POST", "/v1/arenas/10001/join")
+                      .json.at("gateway_urls")
+                      .at(0)
+                      .get<std::string>());
+    }
+    return urls.size();
+  };
+  EXPECT_EQ(count_first_urls(200), 1);
+  EXPECT_EQ(count_first_urls(201), 2);
+}
+
 TEST_F(HttpApiTest, NoTokenIsAcceptedUntilTheRevocationsAreKnown) {
   authority.require_revocations();
   EXPECT_EQ(call_api(admin_token, "GET", "/v1/arenas").get_error_code(), "unavailable");
