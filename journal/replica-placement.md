@@ -64,11 +64,27 @@ is not enough either, because the preferred member gets the leadership back afte
 A margin of 15% of the target's cost against noise left idle clusters at 11 to 13 members per node. The margin is
 now half of the moved partition's measured cost, which is zero when idle.
 
-## Open: command latency in a full rolling restart
+## Command latency in a full rolling restart
 
 Single restarts kept every tick gap under 90 ms. Restarting all eleven nodes of a cluster in turn gave a maximum
 command-to-view latency of 314 ms, of which 304 ms was before the commit. That run gave the generators one gateway
 URL, so all sessions moved twice, but I did not isolate which step caused it.
+
+Later runs recorded every command with `--history` and matched the slow ones to the steps. Each row is one run, at a
+load average of 80 to 110. The two middle columns are the maxima over half of the classrooms, in ms:
+
+| Version | Sequencer handovers | Gateway handovers | All students: p99, p99.9, maximum |
+|---|---|---|---|
+| Before | 120 | 133 | 35, 67, 134 |
+| Gateway batches every 5 ms instead of 250 ms; no signature check for a reopen; no delay before the first repeated open | 114 | 106 | 40, 57, 122 |
+| Also: a gateway with over 200 sessions no longer lists itself first | 64 | 98 | 30, 47, 109 |
+
+The suspect, the client's reconnect delay, was a small part, and elections took 1 to 3 ms. The cause was the one URL:
+each join listed its own gateway first, so one event loop relayed 23,000 commands/s, against the 14,000 that the
+benchmark plans for, and had no time left for a burst of reopens. The three changes of the second row were not measured
+separately, and 314 ms did not recur. In the last run the slowest commands were sent only once, while one gateway was
+draining into the other. Spectators' maximum was 136, 261 and 234 ms in these runs, and is not explained; the first run's
+load ended before the last three simulators restarted.
 
 A first attempt to wipe a sequencer under `school_day.json` on such a cluster was useless for latency: it was
 saturated before the fault (join p50 19 s). The sequencer, with 242 MB of data, was redundant again after 9 s.
