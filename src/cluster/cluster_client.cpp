@@ -159,9 +159,7 @@ void ClusterClient::broadcast(const pb::ClusterMessage& message) {
 void ClusterClient::on_peer_connected(NodeId node_id) {
   // Every sequencer passes on its map, so that a node can start while the controller is down.
   if (description_.role() == pb::NODE_ROLE_SEQUENCER && map_.nodes_size() > 0) {
-    pb::ClusterMessage message;
-    *message.mutable_map() = map_;
-    network_.send(node_id, Channel::kCluster, message);
+    send_map(node_id);
   }
   if (is_stopping_) {
     network_.send(node_id, Channel::kCluster, make_stop_notice());
@@ -296,9 +294,29 @@ void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
       network_.connect(node_id, node.description().peer_address());
     }
   }
+  if (description_.role() == pb::NODE_ROLE_SEQUENCER && sender_id != network_.get_node_id()) {
+    forward_map();
+  }
   for (ClusterObserver* observer : observers_) {
     observer->on_map_changed();
   }
+}
+
+void ClusterClient::forward_map() {
+  for (const pb::NodeEntry& node : map_.nodes()) {
+    const NodeId node_id{node.description().node_id()};
+    const bool serves_clients = node.description().role() == pb::NODE_ROLE_GATEWAY ||
+                                node.description().role() == pb::NODE_ROLE_ROUTER;
+    if (serves_clients && !node.is_alive() && network_.is_connected(node_id)) {
+      send_map(node_id);
+    }
+  }
+}
+
+void ClusterClient::send_map(NodeId node_id) {
+  pb::ClusterMessage message;
+  *message.mutable_map() = map_;
+  network_.send(node_id, Channel::kCluster, message);
 }
 
 void ClusterClient::record_announcement(NodeId node_id,

@@ -113,6 +113,10 @@ class ClusterClient final : private PeerHandler, private Poller {
   [[nodiscard]] std::string find_problem() const;
   void finish_node_request(const pb::NodeResponse& response);
   void install_map(NodeId sender_id, pb::ClusterMap&& map);
+  /// Sends the map to the linked gateways and routers that the controller does not reach. They
+  /// still serve clients, and would otherwise go on accepting revoked tokens.
+  void forward_map();
+  void send_map(NodeId node_id);
   void record_announcement(NodeId node_id, const pb::LeaderAnnouncement& announcement);
   void notify_leader_changed(PartitionId partition_id);
   [[nodiscard]] bool is_controller(NodeId node_id) const;

@@ -5,6 +5,19 @@
 #include <algorithm>
 
 namespace tickarena {
+namespace {
+
+/// Counts the partitions that may need the disk of `node_id`, also while that node is down. That
+/// includes those whose members no leader has reported.
+size_t count_possible_memberships(const pb::ClusterMap& map, uint32_t node_id) {
+  return std::ranges::count_if(map.partitions(), [&](const pb::PartitionEntry& partition) {
+    const auto& member_ids = partition.load().member_node_ids();
+    return member_ids.empty() || std::ranges::count(member_ids, node_id) > 0 ||
+           std::ranges::count(partition.desired_node_ids(), node_id) > 0;
+  });
+}
+
+}  // namespace
 
 size_t count_nodes_in_service(const pb::ClusterMap& map, pb::NodeRole role, NodeId excluded_id) {
   return std::ranges::count_if(map.nodes(), [&](const pb::NodeEntry& node) {
@@ -13,19 +26,15 @@ size_t count_nodes_in_service(const pb::ClusterMap& map, pb::NodeRole role, Node
   });
 }
 
-size_t count_desired_memberships(const pb::ClusterMap& map, NodeId node_id) {
-  return std::ranges::count_if(map.partitions(), [&](const pb::PartitionEntry& partition) {
-    return std::ranges::count(partition.desired_node_ids(), node_id.value) > 0;
-  });
-}
-
 size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node) {
-  const size_t desired_count = count_desired_memberships(map, {node.description().node_id()});
+  const size_t partition_count = node.description().role() == pb::NODE_ROLE_SEQUENCER
+                                     ? count_possible_memberships(map, node.description().node_id())
+                                     : 0;
   if (!node.is_alive()) {
-    return desired_count;
+    return partition_count;
   }
   const pb::NodeLoad& load = node.load();
-  return std::max<size_t>({desired_count, load.member_count(), load.leader_count()}) +
+  return std::max<size_t>({partition_count, load.member_count(), load.leader_count()}) +
          load.replica_count() + load.viewer_count() + load.session_count();
 }
 

@@ -12,9 +12,6 @@ namespace tickarena {
 [[nodiscard]] size_t count_nodes_in_service(const pb::ClusterMap& map, pb::NodeRole role,
                                             NodeId excluded_id = {});
 
-/// Returns the number of arena partitions that have `node_id` as a desired member.
-[[nodiscard]] size_t count_desired_memberships(const pb::ClusterMap& map, NodeId node_id);
-
 /// Returns the partitions, leaderships, replicas, viewers or sessions that a drain still has to
 /// move off `node`. A controller host keeps its member of the controller's partition.
 [[nodiscard]] size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node);

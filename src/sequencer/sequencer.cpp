@@ -113,7 +113,15 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
   void add_load(pb::NodeReport& report) override {
     visit_leaders([&](PartitionLeader& leader) {
-      *report.add_partition_loads() = leader.measure_load(node_.environment.get_time());
+      pb::PartitionLoad& load = *report.add_partition_loads();
+      load = leader.measure_load(node_.environment.get_time());
+      if (const auto status = node_.log_host.get_status(PartitionId{load.partition_id()})) {
+        for (const std::vector<NodeId>* node_ids : {&status->voter_ids, &status->learner_ids}) {
+          for (const NodeId node_id : *node_ids) {
+            load.add_member_node_ids(node_id.value);
+          }
+        }
+      }
     });
   }
 

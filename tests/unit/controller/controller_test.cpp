@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_health.hpp"
 #include "proto/controller.pb.h"
 #include "support/simulation.hpp"
 
@@ -97,6 +98,22 @@ TEST_F(ControllerTest, LostLeaderIsReplacedAfterTheDelay) {
   EXPECT_EQ(count_memberships(leader_id.value), 0);
 }
 
+TEST_F(ControllerTest, DeadSequencerHasWorkUntilEveryLeaderReportsOtherMembers) {
+  nodes[4].machine->kill_process();
+  simulation.run_for(65s);
+  ASSERT_EQ(count_memberships(4), 0);
+  pb::ClusterMap map = get_router_view().get_map();
+  const pb::NodeEntry& node = *get_router_view().find_node(NodeId{4});
+  EXPECT_EQ(count_remaining_work(map, node), map.partitions_size());
+
+  for (pb::PartitionEntry& partition : *map.mutable_partitions()) {
+    *partition.mutable_load()->mutable_member_node_ids() = partition.desired_node_ids();
+  }
+  EXPECT_EQ(count_remaining_work(map, node), 0);
+  map.mutable_partitions(0)->mutable_load()->add_member_node_ids(4);
+  EXPECT_EQ(count_remaining_work(map, node), 1);
+}
+
 TEST_F(ControllerTest, StateSurvivesPowerLossWithOneWipedDisk) {
   nodes[4].machine->kill_process();
   for (uint32_t id = 1; id <= 3; ++id) {
@@ -119,6 +136,21 @@ TEST_F(ControllerTest, RouterStartsWhileTheControllerHasNoQuorum) {
   simulation.run_for(5s);
   EXPECT_FALSE(get_router_view().find_leader(kControllerPartitionId));
   EXPECT_TRUE(nodes[6].network->is_connected(NodeId{5}));
+}
+
+TEST_F(ControllerTest, RouterThatIsCutOffFromTheLeaderGetsMapsFromOtherSequencers) {
+  const std::string leader_host =
+      std::to_string(get_router_view().find_leader(kControllerPartitionId).value().value);
+  for (const bool is_one_way : {true, false}) {
+    simulation.get_network().set_blocked(leader_host, "6", true);
+    simulation.get_network().set_blocked("6", leader_host, !is_one_way);
+    simulation.run_for(100ms);
+    const uint64_t missed_sequence = nodes[4].cluster->get_map().sequence() + 1;
+    simulation.run_for(3s);
+    EXPECT_GE(get_router_view().get_map().sequence(), missed_sequence) << is_one_way;
+    simulation.get_network().heal();
+    simulation.run_for(10s);
+  }
 }
 
 }  // namespace
