@@ -215,7 +215,8 @@ TEST_F(Up, ExperimentsAreReadByTheirArenaAndChangedByItsTeachers) {
 }
 
 TEST_F(Up, TeacherCommandsReportTheirTickOrFailure) {
-  const std::string id = start_up().at("arena_id").dump();
+  const Json description = start_up();
+  const std::string id = description.at("arena_id").dump();
   const auto step_command = add_directory({"arena", "step", id});
   expect_failure(run_command(step_command), "status=not_paused");
   const Json pause = run_json_command(add_directory({"arena", "pause", id}));
@@ -230,6 +231,13 @@ TEST_F(Up, TeacherCommandsReportTheirTickOrFailure) {
   EXPECT_EQ(
       run_json_command(add_directory({"arena", "roster", id})).at("participants").at(0).at("role"),
       "teacher");
+  StudentGroup(get_student_endpoint(description), 1).run_until_acknowledged(1);
+  const auto get_student = [&] {
+    return run_json_command(add_directory({"arena", "roster", id})).at("participants").back();
+  };
+  ASSERT_EQ(get_student().at("role"), "student");
+  run_json_command(add_directory({"arena", "remove-student", id, get_student().at("id").dump()}));
+  EXPECT_EQ(get_student().at("status"), "removed");
   run_json_command(add_directory({"arena", "links", id}));
   run_json_command(add_directory({"arena", "revoke-link", id, "2"}));
   EXPECT_EQ(run_json_command(add_directory({"arena", "list-links", id}))

@@ -58,15 +58,35 @@ class HaproxyTest(DeploymentTest):
         self.client_url, self.client_ca_file = f"https://{host}:9443", self.proxy_certificate
         self.connection_options += ["--ca-file", self.proxy_certificate]
 
-    def test_class_uses_one_port_through_router_and_gateway_failures(self) -> None:
-        self.start_cluster()
-        clients = self.start_class(duration_s=600)
-        self.wait_for_proxied_viewers(66)
+    def kill_busiest_nodes(self) -> int:
+        """Kills a router and a gateway, and returns the gateway's id."""
         counts = self.count_proxied_connections()
         router_id = max(ROUTERS, key=lambda node_id: counts[f"router-{node_id}"])
         gateway_id = max(GATEWAYS, key=lambda node_id: counts[f"gateway-{node_id}"])
         self.signal_nodes([router_id, gateway_id], signal.SIGKILL)
         self.processes[router_id].wait()
+        return gateway_id
+
+    def test_promises_hold_through_router_and_gateway_failures(self) -> None:
+        self.start_cluster()
+        clients = self.start_class(duration_s=10)
+
+        def has_commands_and_viewers() -> bool:
+            """Does not wait for every client, which an overloaded machine may not have time for."""
+            return any(
+                self.get_metric(node_id, "commands_acknowledged_total") >= 10
+                for node_id in GATEWAYS
+            ) and any(self.get_metric(node_id, "viewers") for node_id in ROUTERS)
+
+        wait_until("a class", lambda: has_commands_and_viewers() or clients.poll() is not None)
+        self.kill_busiest_nodes()
+        self.assert_class_passes(clients)
+
+    def test_class_uses_one_port_through_router_and_gateway_failures(self) -> None:
+        self.start_cluster()
+        self.start_class(duration_s=600)
+        self.wait_for_proxied_viewers(66)
+        gateway_id = self.kill_busiest_nodes()
         self.wait_for_proxied_viewers(66)
 
         def count_acknowledgements() -> float:
@@ -75,8 +95,6 @@ class HaproxyTest(DeploymentTest):
 
         expected_count = count_acknowledgements() + 100
         wait_until("acknowledgements", lambda: count_acknowledgements() > expected_count)
-        clients.kill()
-        self.assert_class_passes(self.start_class(duration_s=3))
 
     def test_full_router_redirects_through_proxy(self) -> None:
         self.start_node(201, prefix=["prlimit", "--nofile=200"])

@@ -279,6 +279,23 @@ TEST_F(HttpApiTest, CreationIsRepeatedAtANewLeaderWithTheSameKey) {
             sequencer.arena_requests[1].SerializeAsString());
 }
 
+// A teacher's creation is preceded by a count of their arenas, which these faults hit first.
+TEST_F(HttpApiTest, CreationByATeacherOutlastsAChangeOfLeader) {
+  const size_t arena_count = sequencer.arenas.size();
+  sequencer.set_leadership(false);
+  simulation.run_for(10ms);
+  EXPECT_EQ(call_api(owner_token, "POST", "/v1/arenas", kCreateBody).get_error_code(), "no_quorum");
+
+  sequencer.set_leadership(true);
+  sequencer.is_answering = false;
+  simulation.schedule(1s, [&] {
+    sequencer.is_answering = true;
+    sequencer.set_leadership(true);
+  });
+  EXPECT_EQ(call_api(owner_token, "POST", "/v1/arenas", kCreateBody).status, 201);
+  EXPECT_EQ(sequencer.arenas.size(), arena_count + 1);
+}
+
 TEST_F(HttpApiTest, DistinguishesAnUnknownOutcomeFromNoQuorum) {
   sequencer.is_answering = false;
   EXPECT_EQ(call_api(admin_token, "POST", "/v1/arenas", kCreateBody).get_error_code(), "timeout");

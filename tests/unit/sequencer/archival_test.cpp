@@ -132,12 +132,17 @@ TEST_F(Archival, ArchivedArenaSurvivesEachMemberBeingWipedInTurn) {
 TEST_F(Archival, DeletionRemovesTheFilesOfAMemberThatWasDown) {
   start_cluster();
   run_lesson();
+  const std::string kept_name = fmt::format("/{}.scene", create_arena("kept").arena().arena_id());
   wait_for_archival();
   get_machine({3}).kill_process();
   EXPECT_EQ(delete_arena().error_message(), "");
   fill_log();
+  ASSERT_GT(count_arena_files({3}), 0);
   start_node({3});
-  simulation.run_for(10s);
+  // A required blob that was removed would be fetched again, so the final state cannot show it.
+  EXPECT_FALSE(simulation.run_until([&] { return count_files({3}, kept_name) == 0; }, 10s));
+  EXPECT_TRUE(branches.contains("sequencer.orphan_removed"));
+  EXPECT_EQ(count_files({3}, ".scene"), count_files({1}, ".scene"));
   for (const NodeId node_id : kSequencerIds) {
     EXPECT_EQ(count_arena_files(node_id), 0);
   }
