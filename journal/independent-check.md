@@ -73,3 +73,45 @@ must admit the resend of up to 512 unresolved commands.
   faults. Damage to each member in turn now comes last.
 - I expected a flipped bit in a blob to go unnoticed until it is read, so that flipping every member
   in turn would lose it. No export or replay showed a loss.
+
+## Second check: faults during procedures
+
+By another model, after drains, graceful stops, revocations, imports, archival and backups were added.
+The checks were written from the docs; the source was read only to explain and fix a failure. The
+first suite still passed at fecf4f7 (124 checks and mutations, 112 s).
+
+| Question | Choice | Why |
+|---|---|---|
+| How to hit a request that takes 10 ms | Delay the sequencers' links by 40 ms, send eight requests at once, and kill | With requests only in the background, 28 faults interrupted none of 66 imports. The targeted fault interrupted 12 of 18. |
+| How to see an archival | The record blob of docs/storage.md | The API hides it by design. Faults of other roles fill the 70 s that it takes. |
+| CI time | The three clusters run in parallel, given 4 cores each | One cluster would have taken their sum, and needs spares that the old faults do not expect. |
+| Faults on several machines | The same load and checks against any gateways | Only `no_commit_without_quorum` and the waits need the fault schedule. |
+
+### Findings
+
+1. **A dead sequencer was `drained` before anything had moved.** The state counted the controller's
+   plan, plus the node's own report if it was alive. After a restart of all nodes during a drain, the
+   API said `drained` while `log status` showed the node as a voter of 15 partitions. The documented
+   next step, removing it, then gives up a copy of partitions that may have no quorum without it.
+   Leaders now report their present members, and a partition without a report counts as remaining.
+   Reproduction: `--variant maintenance --faults drain_without_quorum`.
+2. **A gateway cut off from the controller's leader accepted a revoked subject without limit**, 60 s in
+   the reproduction (`--faults isolate_gateway`), while it kept serving through the other sequencers.
+   Those now forward each map to the gateways and routers that it shows as down.
+3. **Another gateway accepted a revoked subject 1 ms after the 201.** All gateways get the map at the
+   same moment, and one of them answers. Waiting for confirmations would not close the window, since a
+   gateway that is silent may be dead or serving; a lease or a read at the controller per request would,
+   but clients must be able to join while the controller is down. I corrected the docs and not the
+   product. My check had demanded a refusal everywhere from the answer on. It still does for students
+   and links; for a subject it demands that of the answering gateway, that no gateway accepts a token
+   that it has refused, and that an isolated gateway comes to refuse it.
+4. **A restored arena does not always hibernate until it is used.** A new leader wakes it if it has
+   scheduled commands. That is right, since they were acknowledged, so the docs changed. The check had
+   required a plain prefix of the original; it now also requires those commands at their ticks.
+
+### Wrong guesses
+
+- My first reproduction of finding 1 killed a second sequencer, and passed: with no target for some
+  partitions, the plan itself kept the node. The quorum has to be lost among nodes that look healthy.
+- A run hung at its end. The likely cause is `asyncio.wait_for` in the WebSocket library, which can
+  lose a cancellation, so the harness now cancels until a task has ended.

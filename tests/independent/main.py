@@ -3,6 +3,8 @@
 import argparse
 import asyncio
 import itertools
+import multiprocessing
+import os
 import pickle
 import shutil
 import signal
@@ -11,47 +13,60 @@ import tempfile
 import traceback
 from pathlib import Path
 
-from checks.mutations import MUTATIONS_BY_CHECK, copy_record
-from harness.cluster import Cluster
-from harness.scenario import run_scenario
+from checks.mutations import MUTATIONS_BY_CHECK, RESTORE_MUTATIONS_BY_CHECK, copy_record
+from harness.backups import MaintenanceScenario
+from harness.cluster import Cluster, ExistingCluster
+from harness.scenario import FaultScenario, Scenario, run_scenario
 from record import Record
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/release/bin/tickarena"
 REPORTED_VIOLATIONS_MAX = 5
-# Without --members, partitions of 5 get only the faults that hit several members at once.
-FIVE_MEMBER_FAULTS = "node leader|lose_quorum|damage_only_copies|kill_all_nodes"
-ROUND_TIMEOUT_S = 1200
+CORES_PER_CLUSTER = 4
+VARIANTS = {
+    "maintenance": {"scenario_class": MaintenanceScenario, "member_count": 3, "spare_count": 1},
+    "three": {"scenario_class": FaultScenario, "member_count": 3, "spare_count": 0},
+    "five": {"scenario_class": FaultScenario, "member_count": 5, "spare_count": 0},
+}
+# Without --variant, partitions of 5 get only the faults that hit several members at once.
+DEFAULT_FAULTS = {"five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes"}
 
 
 def parse_options():
     parser = argparse.ArgumentParser(prog="tests/independent/run", description=__doc__)
     add_option = parser.add_argument
     add_option("--seed", type=int, default=1, help="selects the order and targets of faults")
-    add_option("--members", type=int, choices=(3, 5), help="run only this partition size")
+    add_option("--variant", choices=VARIANTS, help="run only this cluster")
     add_option("--rounds", type=int, default=1, help="repetitions of the list of faults")
     add_option("--students", type=int, default=10, help="senders in the busy arena")
     add_option("--faults", default="", help="regular expression of fault names")
     add_option("--binary", type=Path, default=DEFAULT_BINARY, help="the tickarena executable")
     add_option("--keep-files", action="store_true", help="keep logs and record of a passing run")
-    return parser.parse_args()
+    add_option = parser.add_argument_group(
+        "an existing cluster, without injected faults"
+    ).add_argument
+    add_option("--gateway-url", action="append", help="base URL; repeat it for each gateway")
+    add_option("--token", help="an admin token")
+    add_option("--duration-s", type=float, default=60, help="duration of the load")
+    options = parser.parse_args()
+    if bool(options.gateway_url) != bool(options.token):
+        parser.error("--gateway-url and --token require each other")
+    return options
 
 
 def run_cluster(directory, record, options):
-    """Fills `record`, and returns the errors that ended the run early."""
-    errors = []
-    with Cluster(options.binary, directory, options.members) as cluster:
-        scenario = run_scenario(cluster, record, options)
-        try:
-            asyncio.run(asyncio.wait_for(scenario, ROUND_TIMEOUT_S * options.rounds))
-        except Exception:
-            errors.append(traceback.format_exc())
+    if options.gateway_url:
+        cluster = ExistingCluster(options.binary, options.gateway_url, options.token)
+        asyncio.run(run_scenario(cluster, record, options))
+        return
+    with Cluster(options.binary, directory, options.member_count, options.spare_count) as cluster:
+        asyncio.run(run_scenario(cluster, record, options))
     record.add_expectation("crash", "(node id, exit code)", [], cluster.unexpected_exits)
-    return errors
 
 
 def run_checks(record):
     """Yields the name and the violations of each check, and of each doctored record."""
-    for check, mutations in MUTATIONS_BY_CHECK.items():
+    restore_checks = RESTORE_MUTATIONS_BY_CHECK if record.restore else {}
+    for check, mutations in (MUTATIONS_BY_CHECK | restore_checks).items():
         yield check.__name__, list(itertools.islice(check(record), REPORTED_VIOLATIONS_MAX))
         for mutate in mutations:
             doctored = copy_record(record)
@@ -60,42 +75,59 @@ def run_checks(record):
             yield name, [] if any(check(doctored)) else ["the doctored record passed"]
 
 
-def print_volumes(record):
+def describe_volumes(record):
     tick_count = sum(len(history.commands) for history in record.histories.values())
-    print(
-        f"{len(record.commands)} commands, {len(record.deliveries)} deliveries, {tick_count} ticks"
-    )
-    print(", ".join(f"{name}: {count}" for name, count in sorted(record.event_counts.items())))
+    command_count, delivery_count = len(record.commands), len(record.deliveries)
+    yield f"{command_count} commands, {delivery_count} deliveries, {tick_count} ticks"
+    yield ", ".join(f"{name}: {count}" for name, count in sorted(record.event_counts.items()))
 
 
 def check_cluster(options):
     """Returns whether each check passed."""
     directory, record = Path(tempfile.mkdtemp(prefix="tickarena-independent-")), Record()
-    print(f"seed {options.seed}, partitions of {options.members}, files in {directory}")
-    errors = run_cluster(directory, record, options)
+    title = f"{options.name}: seed {options.seed}, files in {directory}"
+    print(title)
+    reports = []
+    try:
+        run_cluster(directory, record, options)
+        reports += run_checks(record)
+    except Exception:
+        reports.append(("run_scenario", [traceback.format_exc()]))
     (directory / "record.pickle").write_bytes(pickle.dumps(record))
-    print_volumes(record)
-    checks = [] if errors else run_checks(record)
-    results = []
-    for name, violations in itertools.chain([("run_scenario", errors)], checks):
-        print("\n       ".join([f"{'FAIL' if violations else 'ok':4} {name}", *violations]))
-        results.append(not violations)
+    lines = [title, *describe_volumes(record)]
+    for name, violations in reports:
+        lines.append("\n       ".join([f"{'FAIL' if violations else 'ok':4} {name}", *violations]))
+    print("\n".join(lines))
+    results = [not violations for _, violations in reports]
     if all(results) and not options.keep_files:
         shutil.rmtree(directory)
     return results
 
 
+def list_runs(options):
+    """Yields the options that differ between the clusters."""
+    if options.gateway_url:
+        yield {"name": "existing", "scenario_class": Scenario}
+    elif options.variant:
+        yield {"name": options.variant, **VARIANTS[options.variant]}
+    else:
+        for name, variant in VARIANTS.items():
+            yield {
+                "name": name,
+                "faults": options.faults or DEFAULT_FAULTS.get(name, ""),
+                **variant,
+            }
+
+
 def main():
     options = parse_options()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    variants = (
-        [{}]
-        if options.members
-        else [{"members": 3}, {"members": 5, "faults": options.faults or FIVE_MEMBER_FAULTS}]
-    )
-    results = []
-    for variant in variants:
-        results += check_cluster(argparse.Namespace(**vars(options) | variant))
+    runs = [argparse.Namespace(**vars(options) | run) for run in list_runs(options)]
+    process_count = max(1, len(os.sched_getaffinity(0)) // CORES_PER_CLUSTER)
+    with multiprocessing.Pool(min(len(runs), process_count)) as pool:
+        results = sum(pool.map(check_cluster, runs, chunksize=1), [])
+        pool.close()
+        pool.join()
     print(f"{results.count(True)} passed, {results.count(False)} failed")
     return 0 if all(results) else 1
 

@@ -78,6 +78,7 @@ class LoggedCommand(NamedTuple):
     sequence: int
     participant_id: int
     payload: bytes
+    is_teacher: bool = False
 
 
 class History(NamedTuple):
@@ -85,6 +86,61 @@ class History(NamedTuple):
     # A list of LoggedCommand for every exported tick.
     commands: dict
     state_hashes: dict
+
+
+class TeacherAction(NamedTuple):
+    """One request, never repeated. `status` is None if no response arrived."""
+
+    arena_id: int
+    payload: bytes
+    status: Optional[int]
+    # (tick, index) from a response with status 202.
+    position: Optional[tuple]
+
+
+class Revocation(NamedTuple):
+    # "participant", "link" or "subject".
+    kind: str
+    arena_id: int
+    participant_id: int
+    token: str
+    gateway_url: str
+    status: Optional[int]
+    answered_at: float
+
+    @property
+    def is_confirmed(self):
+        return self.status in (201, 204)
+
+
+class TokenUse(NamedTuple):
+    """A request that was either accepted or refused with `token_revoked`."""
+
+    token: str
+    gateway_url: str
+    endpoint: str
+    sent_at: float
+    answered_at: float
+    is_accepted: bool
+
+
+class Experiment(NamedTuple):
+    name: str
+    arena_id: int
+    first_tick: int
+    last_tick: int
+
+
+class Restore(NamedTuple):
+    """The content of an empty cluster after a backup was restored into it."""
+
+    backup_started_at: float
+    # Whether each arena name and Experiment existed, if that did not change after the backup began.
+    expected_entries: dict
+    listed_entries: frozenset
+    histories: dict
+    replays: dict
+    accepted_tokens: frozenset
 
 
 @dataclass
@@ -102,7 +158,23 @@ class Record:
     # Whether each arena name must exist at the end, and the names that do.
     expected_arenas: dict = field(default_factory=dict)
     listed_arenas: list = field(default_factory=list)
+    teacher_actions: list = field(default_factory=list)
+    revocations: list = field(default_factory=list)
+    token_uses: list = field(default_factory=list)
+    # Whether each token of `revocations` is accepted at the end.
+    final_token_states: dict = field(default_factory=dict)
+    # Sessions that lost the right to ask for the outcomes of their pending commands.
+    revoked_session_ids: set = field(default_factory=set)
+    # Every requested Experiment: whether it must exist at the end, or None if that is unknown.
+    expected_experiments: dict = field(default_factory=dict)
+    listed_experiments: list = field(default_factory=list)
+    # The Experiment whose file was imported, and the History, of each listed import.
+    imported_histories: list = field(default_factory=list)
+    # The initial states of the listed forks, by the name of the experiment that they came from.
+    fork_states: dict = field(default_factory=dict)
+    restore: Optional[Restore] = None
     event_counts: Counter = field(default_factory=Counter)
+    required_events: list = field(default_factory=list)
 
     def add_expectation(self, group, subject, expected, actual):
         self.expectations.append(Expectation(group, subject, expected, actual))

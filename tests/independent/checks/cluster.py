@@ -11,7 +11,10 @@ REQUIRED_EVENTS = (
     "command refused permission_denied",
     "delayed copy",
     "resume by frames",
-    "snapshot reason 2",
+    "teacher action 202",
+    "experiment saved",
+    "experiment imported",
+    "fork compared",
 )
 
 
@@ -69,6 +72,14 @@ def check_documented_errors(record):
     return find_unmet_expectations(record, "api")
 
 
+def check_maintenance_completes(record):
+    return find_unmet_expectations(record, "maintenance")
+
+
+def check_revocation_takes_effect(record):
+    return find_unmet_expectations(record, "revocation")
+
+
 def check_no_node_crashes(record):
     return find_unmet_expectations(record, "crash")
 
@@ -76,6 +87,6 @@ def check_no_node_crashes(record):
 def check_required_events(record):
     return (
         f"event={name!r} never occurred"
-        for name in REQUIRED_EVENTS
+        for name in (*REQUIRED_EVENTS, *record.required_events)
         if not record.event_counts[name]
     )

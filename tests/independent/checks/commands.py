@@ -11,12 +11,13 @@ def get_key(event):
     return event.session_id, event.sequence
 
 
-def list_logged_commands(record):
-    """Yields each command of the final histories with its (arena id, tick, index)."""
+def list_logged_commands(record, is_teacher=False):
+    """Yields the students' or teachers' commands with their (arena id, tick, index)."""
     for arena_id, history in record.histories.items():
         for tick, commands in history.commands.items():
             for index, command in enumerate(commands):
-                yield command, (arena_id, tick, index)
+                if command.is_teacher == is_teacher:
+                    yield command, (arena_id, tick, index)
 
 
 def get_positions(record):
@@ -53,9 +54,9 @@ def check_scheduled_at_target_tick(record):
 
 def check_every_command_has_outcome(record):
     keys = set(map(get_key, record.outcomes))
-    yield from (
-        f"{command} has no outcome" for command in record.commands if get_key(command) not in keys
-    )
+    for command in record.commands:
+        if get_key(command) not in keys and command.session_id not in record.revoked_session_ids:
+            yield f"{command} has no outcome"
 
 
 def check_refused_never_applied(record):

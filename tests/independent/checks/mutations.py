@@ -7,9 +7,9 @@ import copy
 import dataclasses
 import functools
 
-from checks import cluster, commands, timeline, views
+from checks import administration, backup, cluster, commands, timeline, views
 from client import payloads
-from record import LoggedCommand, QuorumLoss, Record
+from record import Experiment, LoggedCommand, QuorumLoss, Record, TokenUse
 
 
 def copy_record(record):
@@ -186,6 +186,111 @@ def omit_required_event(record):
     del record.event_counts[cluster.REQUIRED_EVENTS[0]]
 
 
+def replace_saved_action(record, **changes):
+    replace_first(record.teacher_actions, lambda action: action.position, lambda _: changes)
+
+
+def misreport_action(record):
+    replace_saved_action(record, position=(0, 0))
+
+
+def apply_refused_action(record):
+    replace_saved_action(record, status=503, position=None)
+
+
+def repeat_action(record):
+    action = next(action for action in record.teacher_actions if action.position)
+    log = record.histories[action.arena_id].commands
+    log[1] = log[1] + [LoggedCommand(0, 0, 0, action.payload, is_teacher=True)]
+
+
+def log_unrequested_action(record):
+    log = get_first_saved(record)[1]
+    log[1] = log[1] + [LoggedCommand(0, 0, 0, payloads.encode_set_paused(True), is_teacher=True)]
+
+
+def get_first_revocation(record, kind="participant"):
+    return next(r for r in record.revocations if r.is_confirmed and r.kind == kind)
+
+
+def make_accepted_use(revocation, gateway_url):
+    sent_at = revocation.answered_at + 1
+    return TokenUse(revocation.token, gateway_url, "join", sent_at, sent_at, is_accepted=True)
+
+
+def accept_revoked_token(record):
+    revocation = get_first_revocation(record)
+    record.token_uses.append(make_accepted_use(revocation, "http://other"))
+
+
+def accept_revoked_subject(record):
+    revocation = get_first_revocation(record, "subject")
+    record.token_uses.append(make_accepted_use(revocation, revocation.gateway_url))
+
+
+def forget_revocation(record):
+    record.final_token_states[get_first_revocation(record).token] = True
+
+
+def apply_refused_revocation(record):
+    record.revocations.append(get_first_revocation(record)._replace(status=503))
+
+
+def keep_removed_objects(record):
+    record.revocations.append(get_first_revocation(record)._replace(participant_id=2**31))
+
+
+def lose_experiment(record):
+    record.expected_experiments[Experiment("doctored", 0, 1, 2)] = True
+
+
+def restore_deleted_experiment(record):
+    record.expected_experiments[record.listed_experiments[0]] = False
+
+
+def alter_experiment_range(record):
+    replace_first(record.listed_experiments, bool, lambda e: {"last_tick": e.last_tick + 1})
+
+
+def truncate_import(record):
+    experiment, history = record.imported_histories[0]
+    record.imported_histories[0] = experiment, history._replace(
+        commands={t: c for t, c in history.commands.items() if t != experiment.last_tick}
+    )
+
+
+def fork_another_state(record):
+    source, states = next(iter(record.fork_states.items()))
+    record.fork_states[source] = [*states, b"doctored"]
+
+
+def replace_restored_history(record, get_commands):
+    arena_id = get_first_saved(record)[0].arena_id
+    history = record.restore.histories[arena_id]
+    changed = {arena_id: history._replace(commands=get_commands(history.commands))}
+    record.restore = record.restore._replace(histories=record.restore.histories | changed)
+
+
+def restore_older_history(record):
+    replace_restored_history(record, lambda log: {1: log[1]})
+
+
+def restore_other_commands(record):
+    replace_restored_history(record, lambda log: log | {len(log): [LoggedCommand(0, 0, 0, b"")]})
+
+
+def restore_without_entries(record):
+    record.restore = record.restore._replace(listed_entries=frozenset())
+
+
+def restore_deleted_entries(record):
+    record.restore = record.restore._replace(listed_entries=set(record.restore.expected_entries))
+
+
+def restore_without_revocation(record):
+    record.restore = record.restore._replace(accepted_tokens={get_first_revocation(record).token})
+
+
 def miss_expectation(group, record):
     record.add_expectation(group, "doctored", None, "timeout")
 
@@ -218,5 +323,33 @@ MUTATIONS_BY_CHECK = {
     cluster.check_diverged_replica_is_fenced: [functools.partial(miss_expectation, "fence")],
     cluster.check_documented_errors: [functools.partial(miss_expectation, "api")],
     cluster.check_no_node_crashes: [functools.partial(miss_expectation, "crash")],
+    cluster.check_maintenance_completes: [functools.partial(miss_expectation, "maintenance")],
+    cluster.check_revocation_takes_effect: [functools.partial(miss_expectation, "revocation")],
     cluster.check_required_events: [omit_required_event],
+    administration.check_teacher_actions: [
+        misreport_action,
+        apply_refused_action,
+        repeat_action,
+        log_unrequested_action,
+    ],
+    administration.check_revoked_tokens_are_refused: [accept_revoked_token, accept_revoked_subject],
+    administration.check_revocations_persist: [forget_revocation, apply_refused_revocation],
+    administration.check_removal_is_complete: [keep_removed_objects],
+    administration.check_experiment_directory: [
+        lose_experiment,
+        restore_deleted_experiment,
+        alter_experiment_range,
+    ],
+    administration.check_imports_equal_their_source: [truncate_import],
+    administration.check_forks_agree: [fork_another_state],
+}
+
+# The same for a record that has a restore.
+RESTORE_MUTATIONS_BY_CHECK = {
+    backup.check_restored_history: [restore_older_history, restore_other_commands],
+    backup.check_restored_records: [
+        restore_without_entries,
+        restore_deleted_entries,
+        restore_without_revocation,
+    ],
 }

@@ -40,6 +40,8 @@ class CommandSession:
         self.unsaved = []
         self.newest_tick = 0
         self.newest_saved_sent_at = 0
+        # Whether `token_revoked` is a permitted error, and whether it has arrived.
+        self.may_be_revoked = self.is_revoked = False
 
     def is_usable(self):
         if not (self.connection and self.connection.is_epoch_open):
@@ -131,7 +133,9 @@ class CommandSession:
                 connection.has_response.set()
         elif message_type == messages.CONNECTION_ERROR:
             code = messages.ERROR_NAMES[reader.read_u8()]
-            if code not in messages.RETRYABLE_ERRORS and connection is self.connection:
+            if code == "token_revoked" and self.may_be_revoked:
+                self.is_revoked = True
+            elif code not in messages.RETRYABLE_ERRORS and connection is self.connection:
                 subject = f"session_id={self.session_id}: {reader.read_tail()!r}"
                 self.record.add_expectation("api", subject, "a retryable error", code)
         else:

@@ -18,17 +18,21 @@ def load_page_class():
     return message_factory.GetMessages(descriptors.file)["tickarena.pb.HistoryPage"]
 
 
+async def fetch_page(api, arena_id, first_tick):
+    path = f"/v1/arenas/{arena_id}/history?from_tick={first_tick}&limit=600"
+    return load_page_class().FromString(await api.fetch_bytes("GET", path))
+
+
 async def export_history(api, arena_id, first_tick=1):
     history = History(arena_id, {}, {})
     while True:
-        path = f"/v1/arenas/{arena_id}/history?from_tick={first_tick}&limit=600"
-        page = load_page_class().FromString(await api.fetch_bytes("GET", path))
+        page = await fetch_page(api, arena_id, first_tick)
         history.commands.update({page.first_tick + index: [] for index in range(page.tick_count)})
         history.state_hashes.update(enumerate(page.state_hashes, page.first_tick))
         for tick in page.ticks:
             history.commands[tick.tick] += [
-                LoggedCommand(entry.session_id, entry.sequence, entry.participant_id, entry.data)
-                for entry in tick.commands
+                LoggedCommand(c.session_id, c.sequence, c.participant_id, c.data, c.is_teacher)
+                for c in tick.commands
             ]
         first_tick = page.first_tick + page.tick_count
         if first_tick > page.committed_tick:

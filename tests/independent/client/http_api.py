@@ -29,7 +29,8 @@ def sign_token(key, **claims):
 async def send_request(url, method, path, token, body=None, timeout_s=7):
     """Returns the status and the body. The status is None if no response arrived."""
     address = urlsplit(url)
-    content = body or b"" if isinstance(body, bytes | None) else json.dumps(body).encode()
+    content = json.dumps(body).encode() if isinstance(body, dict) else body or b""
+    is_tls = address.scheme == "https"
     header = (
         f"{method} {path} HTTP/1.1\r\nHost: {address.netloc}\r\n"
         f"Authorization: Bearer {token}\r\nContent-Length: {len(content)}\r\n\r\n"
@@ -37,7 +38,9 @@ async def send_request(url, method, path, token, body=None, timeout_s=7):
     writer = None
     try:
         async with asyncio.timeout(timeout_s):
-            reader, writer = await asyncio.open_connection(address.hostname, address.port)
+            reader, writer = await asyncio.open_connection(
+                address.hostname, address.port or (443 if is_tls else 80), ssl=is_tls or None
+            )
             writer.write(header.encode() + content)
             status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).lower().splitlines()
             fields = dict(line.split(b":", 1) for line in lines if line)
@@ -61,7 +64,7 @@ class Api:
         while True:
             url = self.gateway_urls[0]
             status, content = await send_request(url, method, path, token or self.admin_token, body)
-            if status in (200, 201):
+            if status in (200, 201, 204):
                 return content
             if status not in (None, 503, 504) or time.monotonic() > deadline:
                 raise ApiError(f"{method} {url}{path}: status={status} body={content!r}")

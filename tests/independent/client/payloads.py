@@ -3,7 +3,7 @@
 import struct
 
 CLAIM_ROVER, FORCE, DRIVE, SPAWN, JOINT, REMOVE_BODY = range(1, 7)
-SET_PAUSED = 16
+SET_PAUSED, REMOVE_PARTICIPANT, SET_PERMISSIONS = 16, 20, 21
 OWN_ROVER = 0
 
 
@@ -44,6 +44,17 @@ def encode_spring(body_a, body_b):
 
 def encode_remove_body(body_id):
     return struct.pack("<BI", REMOVE_BODY, body_id)
+
+
+def encode_set_permissions(
+    can_move_unowned, can_move_others, can_remove_others, body_quota, joint_quota
+):
+    flags = can_move_unowned, can_move_others, can_remove_others
+    return struct.pack("<4B2H", SET_PERMISSIONS, *flags, body_quota, joint_quota)
+
+
+def encode_remove_participant(participant_id, is_blocked):
+    return struct.pack("<BIB", REMOVE_PARTICIPANT, participant_id, is_blocked)
 
 
 def encode_set_paused(is_paused):

@@ -36,7 +36,9 @@ class Viewer:
         # The highest result value so far: the id of a recent body or joint.
         self.newest_result_value = 0
         self.probe_times = []
-        self.clock_sample = None
+        self.clock_sample = self.redirect_url = None
+        # Whether `token_revoked` is a permitted error, and whether it has arrived.
+        self.may_be_revoked = self.is_revoked = False
 
     async def watch_arena(self):
         while True:
@@ -46,7 +48,7 @@ class Viewer:
         """Uses one connection until it fails. With `resume_event`, reads only once that is set."""
         urls = self.identity["router_urls"]
         self.router_index += 1
-        self.url = urls[self.router_index % len(urls)]
+        self.url, self.redirect_url = self.redirect_url or urls[self.router_index % len(urls)], None
         with contextlib.suppress(*messages.TRANSPORT_ERRORS):
             options = {"sock": connect_with_small_buffer(self.url)} if resume_event else {}
             websocket = await messages.connect_websocket(self.url, **options)
@@ -60,7 +62,7 @@ class Viewer:
             finally:
                 self.state = None
                 websocket.transport.abort()
-        await asyncio.sleep(0.05)
+        await asyncio.sleep(0 if self.redirect_url else 0.05)
 
     async def subscribe_arena(self, websocket, has_wrong_hash):
         next_tick = self.newest.tick + 1 if self.newest else 0
@@ -105,10 +107,15 @@ class Viewer:
             self.add_delivery(reason, reader.read_svarint(), reader.read_tail())
         elif message_type == messages.CONNECTION_ERROR:
             code = messages.ERROR_NAMES[reader.read_u8()]
-            if code not in messages.RETRYABLE_ERRORS:
+            if code == "token_revoked" and self.may_be_revoked:
+                self.is_revoked = True
+            elif code not in messages.RETRYABLE_ERRORS:
                 subject = f"viewer={self.name}: {reader.read_tail()!r}"
                 self.record.add_expectation("api", subject, "a retryable error", code)
-        elif message_type != messages.REDIRECT:
+        elif message_type == messages.REDIRECT:
+            _, self.redirect_url = reader.read_varint(), bytes(reader.read_tail()).decode()
+            self.record.event_counts["redirect to a router"] += bool(self.redirect_url)
+        else:
             raise DecodeError(f"a router sent message_type={message_type}")
         return message_type not in (messages.CONNECTION_ERROR, messages.REDIRECT)
 

@@ -18,18 +18,50 @@ RELAY_PORT, PEER_PORT, CLIENT_PORT = 7101, 7102, 7103
 EXIT_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
 
 
-class Cluster:
-    def __init__(self, binary, directory, member_count):
-        self.binary, self.directory = binary, directory
-        self.sequencers = list(range(1, member_count + 1))
-        self.simulators, self.routers, self.gateways = [11, 12, 13], [21, 22], [31, 32]
-        self.node_ids = self.sequencers + self.simulators + self.routers + self.gateways
+class ExistingCluster:
+    """A cluster that is known only by its gateways, which others may start and stop."""
+
+    def __init__(self, binary, gateway_urls, admin_token):
+        self.binary, self.api = binary, Api(gateway_urls, admin_token)
+
+    async def run_command(self, *arguments, timeout_s=600):
+        """Runs `tickarena ARGUMENTS --json` and returns the exit code and the parsed output.
+
+        Kills the process and raises subprocess.TimeoutExpired after `timeout_s`.
+        """
+        command = [*EXIT_WITH_PARENT, self.binary, *map(str, arguments), "--json"]
+        result = await asyncio.to_thread(
+            subprocess.run, command, capture_output=True, timeout=timeout_s
+        )
+        output = (result.stdout or result.stderr or b"null").splitlines()[-1]
+        return result.returncode, json.loads(output)
+
+    async def run_admin_command(self, *arguments, **options):
+        url, token = self.api.gateway_urls[0], self.api.admin_token
+        return await self.run_command(*arguments, "--url", url, "--token", token, **options)
+
+    async def find_repair_problem(self):
+        return (await self.api.fetch_json("GET", "/v1/cluster/redundancy"))["problems"]
+
+
+class Cluster(ExistingCluster):
+    def __init__(self, binary, directory, member_count, spare_count):
+        """`spare_count` is the number of sequencers, and of simulators, that can be drained."""
+        self.directory = directory
+        self.controllers = list(range(1, member_count + 1))
+        self.sequencers = list(range(1, member_count + 1 + spare_count))
+        self.simulators = list(range(11, 14 + spare_count))
+        self.routers, self.gateways = [21, 22], [31, 32]
         self.minority_size = member_count // 2
         self.subnet = f"127.{100 + secrets.randbelow(100)}.{secrets.randbelow(256)}"
         self.token_key = secrets.token_hex(32).encode()
         self.processes, self.delays, self.unexpected_exits = {}, {}, []
         gateway_urls = [f"http://{self.subnet}.{id}:{CLIENT_PORT}" for id in self.gateways]
-        self.api = Api(gateway_urls, self.sign_token(role="admin", sub="checker"))
+        super().__init__(binary, gateway_urls, self.sign_token(role="admin", sub="checker"))
+
+    @property
+    def node_ids(self):
+        return self.sequencers + self.simulators + self.routers + self.gateways
 
     def __enter__(self):
         (self.directory / "token.key").write_bytes(self.token_key)
@@ -64,7 +96,7 @@ class Cluster:
         host = f"{self.subnet}.{node_id}"
         controllers = ", ".join(
             f'{{ id = {id}, peer_address = "{self.subnet}.{id}:{RELAY_PORT}" }}'
-            for id in self.sequencers
+            for id in self.controllers
         )
         text = f"""
             [node]
@@ -77,7 +109,7 @@ class Cluster:
             enable_fault_injection = {json.dumps(role == "simulator")}
             [cluster]
             id = "{CLUSTER_ID}"
-            replication_factor = {len(self.sequencers)}
+            replication_factor = {len(self.controllers)}
             controllers = [{controllers}]
         """
         if role in ("router", "gateway"):
@@ -119,6 +151,14 @@ class Cluster:
         for node_id in self.kill_processes(node_ids):
             self.call_relay("remove_node", node_id)
 
+    def collect_exit_code(self, node_id):
+        """Returns None while the process runs. After that, the node can be started again."""
+        exit_code = self.processes[node_id].poll()
+        if exit_code is not None:
+            del self.processes[node_id]
+            self.call_relay("remove_node", node_id)
+        return exit_code
+
     def signal_nodes(self, node_ids, signal_number):
         for node_id in node_ids:
             if node_id in self.processes:
@@ -146,17 +186,13 @@ class Cluster:
         self.signal_nodes(self.node_ids, signal.SIGCONT)
         self.start_nodes(self.node_ids)
 
-    async def run_command(self, *arguments):
-        """Runs `tickarena ARGUMENTS --json` and returns the exit code and the parsed output."""
-        command = [*EXIT_WITH_PARENT, self.binary, *map(str, arguments), "--json"]
-        result = await asyncio.to_thread(subprocess.run, command, capture_output=True, timeout=600)
-        return result.returncode, json.loads(result.stdout or result.stderr or "null")
-
     async def find_repair_problem(self):
         """Returns None if the documented indicators say that all members are repaired."""
         for node_id, process in self.processes.items():
             if process.poll() is not None:
                 raise RuntimeError(f"node_id={node_id} exited with code={process.returncode}")
+        if self.sequencers != self.controllers:
+            return await super().find_repair_problem()
         for node_id in self.sequencers:
             path = self.get_configuration_path(node_id)
             exit_code, partitions = await self.run_command("log", "status", "--config", path)

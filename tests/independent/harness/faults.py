@@ -6,10 +6,19 @@ import random as random_module
 import signal
 
 from harness import disks
+from harness.workload import cancel_tasks
 
 # The router's 64 KB of unsent data, and the stalled viewer's receive buffer.
 BUFFERED_BYTES_MAX = 80_000
 RING_TICK_COUNT = 6 * 60
+
+
+def name_calls(calls):
+    """Returns a name and a partial function for each tuple of a function and its arguments."""
+    return [
+        (" ".join(getattr(x, "__name__", str(x)) for x in call), functools.partial(*call))
+        for call in calls
+    ]
 
 
 class Faults:
@@ -35,10 +44,7 @@ class Faults:
         self.random.shuffle(calls)
         # Last, because history segments and checkpoints exist only after a minute of load.
         calls += [(self.damage_each_member, f) for f in (disks.flip_bits, disks.wipe_disk)]
-        return [
-            (" ".join(getattr(x, "__name__", str(x)) for x in call), functools.partial(*call))
-            for call in calls
-        ]
+        return name_calls(calls)
 
     async def find_leader(self):
         leader_id = (await self.cluster.api.get_arena(self.busy_arena_id))["leader_node_id"]
@@ -156,8 +162,7 @@ class Faults:
         resume_event.set()
         await asyncio.sleep(0.5)
         workload.steady_viewers.remove(reference)
-        for task in tasks:
-            task.cancel()
+        await cancel_tasks(tasks)
 
     async def delay_pipeline(self, stage):
         cluster = self.cluster

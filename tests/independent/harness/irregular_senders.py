@@ -59,6 +59,7 @@ async def send_bursts(workload, arena_id):
             session.abandon_connection(linger_s=0)
         session_ids = tuple(session.session_id for session in sessions)
         workload.record.bursts.append(Burst(session_ids, is_reopened, started_at, time.monotonic()))
+        workload.record.event_counts["burst"] += 1
 
 
 async def send_delayed_copies(workload, arena_id):

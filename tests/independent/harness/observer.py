@@ -20,9 +20,9 @@ class Observer:
         self.workload, self.record = workload, workload.record
         self.fault_name = "start"
 
-    async def wait_until_resolved(self, group, subject, find_problem):
+    async def wait_until_resolved(self, group, subject, find_problem, timeout_s=HANG_TIMEOUT_S):
         """Polls the coroutine function `find_problem` until it returns a false value."""
-        deadline = time.monotonic() + HANG_TIMEOUT_S
+        deadline = time.monotonic() + timeout_s
         while (problem := await find_problem()) and time.monotonic() < deadline:
             await asyncio.sleep(0.05)
         subject = f"{subject} in fault={self.fault_name}"

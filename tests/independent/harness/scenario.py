@@ -1,21 +1,35 @@
-"""One run: starts the load, injects each fault in turn, and exports the histories."""
+"""One run: starts the load, waits for or injects faults, and exports the cluster's state."""
 
 import asyncio
 import re
 import time
 
 from client.history import export_history
-from harness import bad_requests, disks, irregular_senders
+from harness import bad_requests, disks, experiments, irregular_senders, revocations
 from harness.faults import Faults
 from harness.observer import Observer
-from harness.workload import SCENE_BODY_COUNT, Workload, generate_bouncing_scene
+from harness.workload import SCENE_BODY_COUNT, Workload, cancel_tasks, generate_bouncing_scene
+
+ROUND_TIMEOUT_S = 1200
+# The load continues until these have occurred, because the checks or their mutations need them.
+SLOW_EVENTS = (
+    "burst",
+    "snapshot reason 2",
+    "participant revocation 204",
+    "link revocation 204",
+    "subject revocation 201",
+    "forked import",
+)
 
 
 class Scenario:
+    """Puts load on a cluster for `duration_s`, while others may inject faults."""
+
     def __init__(self, cluster, record, task_group, options):
         self.cluster, self.record, self.options = cluster, record, options
         self.workload = Workload(cluster, record, task_group, options.seed)
         self.observer = Observer(self.workload)
+        self.exported_tick = 0
 
     async def start_load(self):
         workload = self.workload
@@ -25,6 +39,8 @@ class Scenario:
         idle_id = await workload.create_arena("idle", {})
         bouncing_scene = generate_bouncing_scene(workload.random)
         workload.bouncing_arena_id = await workload.create_arena("bouncing", bouncing_scene)
+        managed_id = await workload.create_arena("managed", {"kind": "field", "bodies": 10})
+        workload.managed_arena_id = managed_id
         await workload.start_class(busy_id, self.options.students)
         await workload.start_class(quiet_id, 2)
         workload.start_viewer(workload.run_intermittent_viewer(busy_id))
@@ -32,12 +48,90 @@ class Scenario:
         workload.start_sender(irregular_senders.send_invalid_commands(workload, busy_id))
         workload.start_sender(irregular_senders.send_bursts(workload, busy_id))
         workload.start_sender(irregular_senders.send_delayed_copies(workload, busy_id))
+        workload.start_sender(revocations.send_teacher_actions(workload, managed_id))
+        workload.start_sender(revocations.revoke_students(self.observer, managed_id))
+        workload.start_sender(revocations.reuse_revoked_tokens(workload, managed_id))
+        await self.observer.wait_for_progress()
+        workload.start_sender(experiments.run_experiments(workload, [busy_id, quiet_id]))
         await asyncio.gather(
             workload.leave_commands_pending(busy_id),
             workload.leave_commands_pending(idle_id),
-            bad_requests.send_bad_messages(workload, busy_id),
-            bad_requests.send_bad_requests(workload, busy_id),
         )
+
+    async def stop_load(self):
+        self.observer.fault_name = "end"
+
+        async def find_missing_events():
+            return [name for name in SLOW_EVENTS if not self.record.event_counts[name]]
+
+        await self.observer.wait_until_resolved("progress", "slow events", find_missing_events)
+        # The first call ends the senders that start further ones.
+        for _ in range(2):
+            await cancel_tasks(self.workload.sender_tasks)
+        sessions = self.workload.sessions
+        tasks = [self.workload.task_group.create_task(s.resolve_commands()) for s in sessions]
+
+        async def find_unresolved_sessions():
+            return [s.session_id for s, task in zip(sessions, tasks) if not task.done()]
+
+        await self.observer.wait_until_resolved("progress", "outcomes", find_unresolved_sessions)
+        await cancel_tasks(self.workload.viewer_tasks)
+
+    async def wait_for_hashes(self, last_ticks):
+        """Waits until each arena of `last_ticks` has verified its tick."""
+        api = self.cluster.api
+        # A session wakes its arena, which then closes the ticks of scheduled commands.
+        for arena_id in last_ticks:
+            await (await self.workload.join_student(arena_id)).open_epoch()
+
+        async def find_unverified_arenas():
+            arenas = [await api.get_arena(arena_id) for arena_id in last_ticks]
+            return [arena for arena in arenas if arena["verified_tick"] < last_ticks[arena["id"]]]
+
+        await self.observer.wait_until_resolved("progress", "hashes", find_unverified_arenas)
+
+    async def export_histories(self):
+        api, record = self.cluster.api, self.record
+        last_ticks = dict.fromkeys(self.workload.arena_ids, 0)
+        for event in record.deliveries + [o for o in record.outcomes if o.is_saved]:
+            last_ticks[event.arena_id] = max(last_ticks[event.arena_id], event.tick)
+        await self.observer.wait_for_repair()
+        await self.wait_for_hashes(last_ticks)
+        record.listed_arenas = await experiments.export_arenas(self.workload)
+        record.listed_experiments = await experiments.list_experiments(api, last_ticks)
+        record.final_token_states = await revocations.get_token_states(self.observer)
+        for arena_id in last_ticks:
+            record.histories[arena_id] = await export_history(api, arena_id)
+            record.replays[arena_id] = await self.cluster.run_admin_command("replay", arena_id)
+
+    async def export_recent_history(self):
+        api, arena_id = self.cluster.api, self.workload.arena_ids[0]
+        history = await export_history(api, arena_id, self.exported_tick + 1)
+        self.record.intermediate_histories.append(history)
+        self.exported_tick = max(history.commands, default=self.exported_tick)
+
+    def print_progress(self, text):
+        clock = time.strftime("%X", time.gmtime())
+        print(f"  {clock} {self.options.name:11} tick {self.exported_tick:6} {text}")
+
+    async def run_phases(self):
+        await self.observer.wait_for_repair()
+        await self.start_load()
+        self.print_progress(f"load started on arena_ids={self.workload.arena_ids}")
+        deadline = time.monotonic() + self.options.duration_s
+        while time.monotonic() < deadline:
+            await asyncio.sleep(min(5, deadline - time.monotonic()))
+            await self.export_recent_history()
+            self.print_progress(f"command_count={len(self.record.commands)}")
+        await self.observer.wait_for_progress()
+        await self.stop_load()
+        await self.export_histories()
+
+
+class FaultScenario(Scenario):
+    """Owns the cluster, and injects each fault of `faults_class` in turn."""
+
+    faults_class = Faults
 
     async def recover_cluster(self):
         self.cluster.heal_faults()
@@ -45,8 +139,7 @@ class Scenario:
         await self.observer.wait_for_repair()
 
     async def inject_faults(self):
-        faults = Faults(self.observer, self.workload.arena_ids[0], self.options.seed)
-        exported_tick = 0
+        faults = self.faults_class(self.observer, self.workload.arena_ids[0], self.options.seed)
         for _ in range(self.options.rounds):
             disks.copy_disks(self.cluster, self.cluster.sequencers)
             await self.recover_cluster()
@@ -57,64 +150,26 @@ class Scenario:
                 await faults.find_leader()
                 await inject_fault()
                 await self.recover_cluster()
-                api, arena_id = self.cluster.api, faults.busy_arena_id
-                history = await export_history(api, arena_id, exported_tick + 1)
-                self.record.intermediate_histories.append(history)
-                exported_tick = max(history.commands, default=exported_tick)
+                await self.export_recent_history()
                 self.record.event_counts["fault"] += 1
-                clock, duration_s = (
-                    time.strftime("%X", time.gmtime()),
-                    time.monotonic() - started_at,
-                )
-                print(f"  {clock} tick {exported_tick:6} {duration_s:5.1f} s  {name}")
+                self.print_progress(f"{time.monotonic() - started_at:5.1f} s  {name}")
 
-    async def stop_load(self):
-        self.observer.fault_name = "end"
-        for task in self.workload.sender_tasks:
-            task.cancel()
-        await asyncio.wait(self.workload.sender_tasks)
-        sessions = self.workload.sessions
-        tasks = [self.workload.task_group.create_task(s.resolve_commands()) for s in sessions]
-
-        async def find_unresolved_sessions():
-            return [s.session_id for s, task in zip(sessions, tasks) if not task.done()]
-
-        await self.observer.wait_until_resolved("progress", "outcomes", find_unresolved_sessions)
-
-    async def export_histories(self):
-        """Restarts every node first, so that the export comes from the disks."""
-        api, record = self.cluster.api, self.record
-        last_ticks = dict.fromkeys(self.workload.arena_ids, 0)
-        for task in self.workload.viewer_tasks:
-            task.cancel()
-        for event in record.deliveries + [o for o in record.outcomes if o.is_saved]:
-            last_ticks[event.arena_id] = max(last_ticks[event.arena_id], event.tick)
-        self.cluster.kill_nodes(self.cluster.node_ids)
+    async def run_phases(self):
         self.cluster.heal_faults()
         await self.observer.wait_for_repair()
-        # A session wakes its arena, which then closes the ticks of scheduled commands.
-        for arena_id in last_ticks:
-            await (await self.workload.join_student(arena_id)).open_epoch()
-
-        async def find_unverified_arenas():
-            arenas = [await api.get_arena(arena_id) for arena_id in last_ticks]
-            return [arena for arena in arenas if arena["verified_tick"] < last_ticks[arena["id"]]]
-
-        await self.observer.wait_until_resolved("progress", "hashes", find_unverified_arenas)
-        record.listed_arenas = [arena["name"] for arena in await api.list_arenas()]
-        for arena_id in last_ticks:
-            record.histories[arena_id] = await export_history(api, arena_id)
-            access = "--url", api.gateway_urls[0], "--token", api.admin_token
-            record.replays[arena_id] = await self.cluster.run_command("replay", arena_id, *access)
+        await self.start_load()
+        busy_id = self.workload.arena_ids[0]
+        await bad_requests.send_bad_messages(self.workload, busy_id)
+        await bad_requests.send_bad_requests(self.workload, busy_id)
+        await self.inject_faults()
+        await self.stop_load()
+        # The export then comes from the disks.
+        self.cluster.kill_nodes(self.cluster.node_ids)
+        self.cluster.heal_faults()
+        await self.export_histories()
 
 
 async def run_scenario(cluster, record, options):
-    async with asyncio.TaskGroup() as task_group:
-        scenario = Scenario(cluster, record, task_group, options)
-        cluster.heal_faults()
-        await scenario.observer.wait_for_repair()
-        await scenario.start_load()
-        await scenario.inject_faults()
-        await scenario.stop_load()
-        await scenario.export_histories()
-        cluster.kill_nodes(cluster.node_ids)
+    async with asyncio.timeout(ROUND_TIMEOUT_S * options.rounds), asyncio.TaskGroup() as task_group:
+        await options.scenario_class(cluster, record, task_group, options).run_phases()
+        await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import random as random_module
+import secrets
 
 from client import payloads
 from client.command_session import CommandSession
@@ -14,6 +15,12 @@ from client.viewer import Viewer
 # Sleeping between commands keeps every sender at or below 30 per second, resends included.
 COMMAND_INTERVAL_S = 1 / 30
 SCENE_BODY_COUNT = 60
+
+
+async def cancel_tasks(tasks):
+    """Repeats the cancellation, which `asyncio.wait_for` in the WebSocket library can lose."""
+    while tasks := [task for task in tasks if task.cancel()]:
+        await asyncio.wait(tasks, timeout=0.1)
 
 
 def generate_bouncing_scene(random):
@@ -42,13 +49,31 @@ class Workload:
         self.record, self.task_group = record, task_group
         self.random = random_module.Random(seed)
         self.arena_ids, self.sessions, self.sender_tasks, self.viewer_tasks = [], [], [], []
-        self.bouncing_arena_id = None
+        self.bouncing_arena_id = self.managed_arena_id = None
+        # Distinguishes this run's arenas in a cluster that has others.
+        self.name_prefix = f"temporary-{secrets.token_hex(4)}"
         # The clients that must make progress whenever the cluster can.
         self.steady_sessions, self.steady_viewers = [], []
 
     async def create_arena(self, name, scene):
         self.arena_ids.append(await self.api.create_arena(name, scene))
         return self.arena_ids[-1]
+
+    async def send_once(self, method, path, body=None, url=None):
+        """Sends an admin's request to `url` or any gateway. Returns the status and the body."""
+        url = url or self.random.choice(self.api.gateway_urls)
+        status, content = await send_request(url, method, path, self.api.admin_token, body)
+        if status and status >= 400 and status not in (429, 503, 504):
+            subject = f"{method} {path}: {content!r}"
+            self.record.add_expectation("api", subject, "success or a retryable error", status)
+        return status, json.loads(content or "{}")
+
+    async def request_arena(self, name, path, body):
+        """Creates, forks or imports an arena once. Returns the response if it succeeded."""
+        status, response = await self.send_once("POST", path, body)
+        if status in (201, 429, 503):
+            self.record.expected_arenas[name] = status == 201
+        return response if status == 201 else None
 
     def create_session(self, identity):
         self.sessions.append(CommandSession(self.record, self.task_group, identity, self.random))
@@ -63,6 +88,7 @@ class Workload:
 
     def start_sender(self, coroutine):
         self.sender_tasks.append(self.task_group.create_task(coroutine))
+        return self.sender_tasks[-1]
 
     def start_viewer(self, coroutine):
         self.viewer_tasks.append(self.task_group.create_task(coroutine))
@@ -133,21 +159,18 @@ class Workload:
             await session.submit_command(self.generate_force())
             await asyncio.sleep(COMMAND_INTERVAL_S)
         session.abandon_connection(linger_s=0)
+        return session
 
     async def run_administrator(self):
         """Creates and deletes arenas, and notes what each response implies."""
         expected_arenas = self.record.expected_arenas
         for index in itertools.count():
             await asyncio.sleep(1)
-            name, url = f"temporary-{index}", self.random.choice(self.api.gateway_urls)
-            token, body = self.api.admin_token, {"name": name, "scene": {}}
-            status, content = await send_request(url, "POST", "/v1/arenas", token, body)
-            if status in (201, 503):
-                expected_arenas[name] = status == 201
-            if status == 201 and index % 2:
+            name = f"{self.name_prefix}-{index}"
+            arena = await self.request_arena(name, "/v1/arenas", {"name": name, "scene": {}})
+            if arena and index % 2:
                 await asyncio.sleep(1)
                 del expected_arenas[name]
-                path = f"/v1/arenas/{json.loads(content)['id']}"
-                status, _ = await send_request(url, "DELETE", path, token)
+                status, _ = await self.send_once("DELETE", f"/v1/arenas/{arena['id']}")
                 if status in (204, 503):
                     expected_arenas[name] = status == 503
