@@ -108,6 +108,9 @@ first suite still passed at fecf4f7 (124 checks and mutations, 112 s).
 4. **A restored arena does not always hibernate until it is used.** A new leader wakes it if it has
    scheduled commands. That is right, since they were acknowledged, so the docs changed. The check had
    required a plain prefix of the original; it now also requires those commands at their ticks.
+5. **A restarted gateway opened command sessions of revoked subjects** before it had a cluster map; only
+   HTTP waited for one. A full run hit it at least five times. Main had been fixed meanwhile, so I only
+   added the reproduction `--faults in_isolation`.
 
 ### Wrong guesses
 

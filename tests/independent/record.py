@@ -94,7 +94,7 @@ class TeacherAction(NamedTuple):
     arena_id: int
     payload: bytes
     status: Optional[int]
-    # (tick, index) from a response with status 202.
+    # (tick, index) from a response with status 200.
     position: Optional[tuple]
 
 

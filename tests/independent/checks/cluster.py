@@ -11,7 +11,7 @@ REQUIRED_EVENTS = (
     "command refused permission_denied",
     "delayed copy",
     "resume by frames",
-    "teacher action 202",
+    "teacher action 200",
     "experiment saved",
     "experiment imported",
     "fork compared",

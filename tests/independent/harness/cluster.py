@@ -45,7 +45,7 @@ class ExistingCluster:
 
 
 class Cluster(ExistingCluster):
-    def __init__(self, binary, directory, member_count, spare_count):
+    def __init__(self, binary, directory, member_count, spare_count=0):
         """`spare_count` is the number of sequencers, and of simulators, that can be drained."""
         self.directory = directory
         self.controllers = list(range(1, member_count + 1))

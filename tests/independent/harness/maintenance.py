@@ -33,6 +33,7 @@ class MaintenanceFaults(Faults):
             for interference in (self.kill_target, self.kill_peer)
         ]
         early_calls += [(self.drain_node, "simulator", self.corrupt_replicas)]
+        early_calls += [(self.restart_gateway_in_isolation,)]
         early_calls += [(self.restart_in_turn, role) for role in ROLES[1:]]
         late_calls = [(p, "simulator", self.kill_leader) for p in procedures]
         late_calls += [(self.terminate_node, "gateway", self.isolate_leader)]
@@ -245,6 +246,34 @@ class MaintenanceFaults(Faults):
 
         subject = f"refusal at {isolated_url}"
         await self.observer.wait_until_resolved("revocation", subject, find_accepted_token)
+
+    async def restart_gateway_in_isolation(self):
+        """A revoked subject connects before the new process has heard from any sequencer."""
+        cluster, workload = self.cluster, self.observer.workload
+        url, revocation = self.random.choice(self.api.gateway_urls), None
+        while not (revocation and revocation.is_confirmed):
+            link_id, session = await revocations.join_with_link(workload, self.busy_arena_id)
+            revocation = await revocations.revoke_student(
+                workload, "subject", link_id, session, url
+            )
+        node_ids = [cluster.get_node_id(url)]
+        cluster.kill_nodes(node_ids)
+        cluster.partition_nodes(node_ids)
+        cluster.start_nodes(node_ids)
+
+        async def find_closed_port():
+            return (await send_request(url, "GET", "/healthz", ""))[0] != 200
+
+        await self.observer.wait_until_resolved("progress", f"start of {url}", find_closed_port)
+        uses = asyncio.gather(
+            *(
+                revocations.record_token_use(workload, revocation, url, e)
+                for e in revocations.ENDPOINTS
+            )
+        )
+        await asyncio.sleep(0.1)
+        cluster.heal_faults()
+        await uses
 
     async def create_dormant_arena(self, index):
         """Leaves it with pending commands, an experiment and a revoked link."""

@@ -34,7 +34,7 @@ async def send_teacher_actions(workload, arena_id):
         actions.append(TeacherAction(arena_id, payload, None, None))
         body = {"action": "set_permissions", **permissions}
         status, response = await workload.send_once("POST", f"/v1/arenas/{arena_id}/actions", body)
-        position = (response["tick"], response["index"]) if status == 202 else None
+        position = (response["tick"], response["index"]) if status == 200 else None
         actions[-1] = TeacherAction(arena_id, payload, status, position)
         workload.record.event_counts[f"teacher action {status}"] += 1
 
