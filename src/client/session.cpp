@@ -112,6 +112,10 @@ void Session::handle_error(Instant now, const protocol::ConnectionError& error) 
 void Session::open_socket(Instant now) {
   if (!redirect_url_.empty()) {
     url_ = std::exchange(redirect_url_, {});
+    // Otherwise the next URL could be this one, and a silent server would cost a connect timeout.
+    if (const auto entry = std::ranges::find(options_.urls, url_); entry != options_.urls.end()) {
+      next_url_index_ = static_cast<size_t>(entry - options_.urls.begin()) + 1;
+    }
   } else if (!options_.urls.empty()) {
     url_ = options_.urls[next_url_index_++ % options_.urls.size()];
   } else {

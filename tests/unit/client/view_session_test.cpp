@@ -222,6 +222,14 @@ TEST_F(ViewSessionTest, StaysLiveWhileItMovesToAnotherRouterAtOnce) {
   EXPECT_THAT(statuses, ElementsAre("live"));
 }
 
+TEST_F(ViewSessionTest, FailsOverToAnotherRouterWhenTheTargetOfARedirectBecomesSilent) {
+  deliver_message(Redirect{0, "b"});
+  accept_connection();
+  stream_frames(120, 5ms);
+  advance_time(1s);
+  EXPECT_THAT(connected_urls, ElementsAre("a", "b", "a"));
+}
+
 TEST_F(ViewSessionTest, MoveThatTakesTooLongEndsTheLiveStatusInTime) {
   stream_frames(120, 5ms);
   deliver_frame(131, 100ms);
