@@ -97,8 +97,10 @@ struct IntVector {
 
 using Mask = hn::Mask<Tag32>;
 
+/// The even and the odd lanes, or on WebAssembly the lower and the upper ones: each target's
+/// widening multiplication yields those without a shuffle.
 struct WideVector {
-  hn::Vec<Tag64> even, odd;
+  hn::Vec<Tag64> first, second;
 };
 
 struct RowVectors {
@@ -123,8 +125,8 @@ HWY_INLINE Mask is_equal(IntVector a, IntVector b) { return hn::Eq(a.raw, b.raw)
 HWY_INLINE Mask mask_and(Mask a, Mask b) { return hn::And(a, b); }
 HWY_INLINE Mask mask_or(Mask a, Mask b) { return hn::Or(a, b); }
 HWY_INLINE IntVector select(Mask mask, IntVector yes, IntVector no) { return hn::IfThenElse(mask, yes.raw, no.raw); }
-HWY_INLINE WideVector operator+(WideVector a, WideVector b) { return {hn::Add(a.even, b.even), hn::Add(a.odd, b.odd)}; }
-HWY_INLINE WideVector operator-(WideVector a, WideVector b) { return {hn::Sub(a.even, b.even), hn::Sub(a.odd, b.odd)}; }
+HWY_INLINE WideVector operator+(WideVector a, WideVector b) { return {hn::Add(a.first, b.first), hn::Add(a.second, b.second)}; }
+HWY_INLINE WideVector operator-(WideVector a, WideVector b) { return {hn::Sub(a.first, b.first), hn::Sub(a.second, b.second)}; }
 HWY_INLINE IntVector multiply_narrow(IntVector a, IntVector b) { return hn::Mul(a.raw, b.raw); }
 HWY_INLINE void store_lanes(IntVector a, int32_t* lanes) { hn::StoreU(a.raw, Tag32(), lanes); }
 HWY_INLINE IntVector load_lanes(const int32_t* lanes) { return hn::LoadU(Tag32(), lanes); }
@@ -140,10 +142,9 @@ HWY_INLINE uint32_t get_lane_bits(Mask mask) {
 
 HWY_INLINE WideVector operator*(IntVector a, IntVector b) {
 #if HWY_TARGET == HWY_WASM
-  // Highway 1.0.3 zero-extends the operands of a signed MulEven on this target.
-  const v128_t left = wasm_i32x4_shuffle(a.raw.raw, a.raw.raw, 0, 2, 1, 3);
-  const v128_t right = wasm_i32x4_shuffle(b.raw.raw, b.raw.raw, 0, 2, 1, 3);
-  return {{wasm_i64x2_extmul_low_i32x4(left, right)}, {wasm_i64x2_extmul_high_i32x4(left, right)}};
+  // Not MulEven: Highway 1.0.3 zero-extends its signed operands on this target.
+  return {{wasm_i64x2_extmul_low_i32x4(a.raw.raw, b.raw.raw)},
+          {wasm_i64x2_extmul_high_i32x4(a.raw.raw, b.raw.raw)}};
 #else
   return {hn::BitCast(Tag64(), hn::MulEven(a.raw, b.raw)),
           hn::BitCast(Tag64(), hn::MulEven(hn::DupOdd(a.raw), hn::DupOdd(b.raw)))};
@@ -154,8 +155,14 @@ HWY_INLINE WideVector operator*(IntVector a, IntVector b) {
 template <int kBitCount>
 HWY_INLINE IntVector round_shift(WideVector a) {
   const auto half = hn::Set(Tag64(), uint64_t{1} << (kBitCount - 1));
-  return hn::OddEven(hn::BitCast(Tag32(), hn::ShiftLeft<32 - kBitCount>(hn::Add(a.odd, half))),
-                     hn::BitCast(Tag32(), hn::ShiftRight<kBitCount>(hn::Add(a.even, half))));
+  const auto first = hn::BitCast(Tag32(), hn::ShiftRight<kBitCount>(hn::Add(a.first, half)));
+#if HWY_TARGET == HWY_WASM
+  const auto second = hn::BitCast(Tag32(), hn::ShiftRight<kBitCount>(hn::Add(a.second, half)));
+  return hn::ConcatEven(Tag32(), second, first);
+#else
+  const auto second = hn::BitCast(Tag32(), hn::ShiftLeft<32 - kBitCount>(hn::Add(a.second, half)));
+  return hn::OddEven(second, first);
+#endif
 }
 
 /// As round_shift(), but limits the magnitude of the result to `limit`.
@@ -165,8 +172,8 @@ HWY_INLINE IntVector round_shift_clamped(WideVector a, int32_t limit) {
   const auto high = hn::Set(tag, int64_t{limit} << kBitCount);
   const auto low = hn::Set(tag, -(int64_t{limit} << kBitCount));
   return round_shift<kBitCount>(
-      {hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.even), low), high)),
-       hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.odd), low), high))});
+      {hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.first), low), high)),
+       hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.second), low), high))});
 }
 
 /// Transposes each 4 x 4 block.
