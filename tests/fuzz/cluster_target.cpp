@@ -163,7 +163,7 @@ class FuzzedCluster {
     using namespace protocol;
     const auto [first, second, third] = numbers;
     const std::array<Bytes, kMessageKindCount> messages = {
-        encode(OpenEpoch{{first}, static_cast<uint32_t>(second), third, student_token_}),
+        encode(OpenEpoch{{first}, static_cast<uint32_t>(second), third, {}, student_token_}),
         encode(SubmitCommand{first, {second}, "\x01"}),
         encode(Subscribe{Tick{first}, second, student_token_}),
         encode(SetSensor{static_cast<uint32_t>(first),
