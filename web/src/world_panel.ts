@@ -52,7 +52,7 @@ export function startWorldPanel(arena: Arena, api: Api): void {
     void outcome.then(showPermissions);
     permissionsSelect.blur();
   };
-  addEventListener("focus", showPermissions);
+  addEventListener("focus", () => void showPermissions());
   void showPermissions();
   arena.on("tick", () => {
     const { isPaused = false, isSpawnLocked = false } = arena.getProperties() ?? {};
