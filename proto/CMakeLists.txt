@@ -13,6 +13,7 @@ foreach(schema ${schemas})
   list(APPEND sources ${output_stem}.pb.cc)
 endforeach()
 
+add_custom_target(generate_proto DEPENDS ${sources})
 add_library(tickarena_proto STATIC ${sources})
 add_library(tickarena::proto ALIAS tickarena_proto)
 target_include_directories(tickarena_proto SYSTEM PUBLIC ${output_directory})

@@ -40,7 +40,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunSummary, statistics, faults, checks, gener
 namespace {
 
 namespace fs = std::filesystem;
-using Json = nlohmann::json;
 
 fs::path get_host_record_path(const fs::path& directory, uint32_t host_index) {
   return directory / fmt::format("host-{}.record", host_index);
@@ -82,7 +81,8 @@ Result<void> write_host_record(const Plan& plan, uint32_t host_index,
 
   pb::HostRecord record;
   record.set_plan_checksum(plan.checksum);
-  record.set_summary(Json(summary).dump(-1, ' ', false, Json::error_handler_t::replace));
+  record.set_summary(
+      nlohmann::json(summary).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   for (pb::ShardRecord& shard : *shards) {
     for (pb::BlockRecord& block : *shard.mutable_blocks()) {
       if (!sole_hosts[block.arena_index()]) {
@@ -103,7 +103,7 @@ Result<RunSummary> merge_host_records(const Plan& plan, const fs::path& record_d
     auto record =
         load_record<pb::HostRecord>(plan, get_host_record_path(record_directory, host_index));
     TICKARENA_RETURN_IF_ERROR(record);
-    summary.merge_summary(Json::parse(record->summary()).get<RunSummary>());
+    summary.merge_summary(nlohmann::json::parse(record->summary()).get<RunSummary>());
     shared_records.push_back(std::move(*record->mutable_shared()));
   }
   const auto sole_hosts = find_sole_hosts(plan);

@@ -5,7 +5,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kSampleInterval = 10s;
+constexpr Duration kTrendSampleInterval = 10s;
 constexpr double kBytesPerMebibyte = 1 << 20;
 
 /// Calls `visit` for the entries that `Iterator` finds. The directory may change or vanish.
@@ -41,7 +41,7 @@ void add_node_use(const LocalNode& node, pid_t process_id, std::map<std::string,
 ResourceTrend::ResourceTrend(const Workload& workload, const LocalCluster& cluster, RunClock& clock)
     : workload_(workload), cluster_(cluster), clock_(clock) {
   if (workload.duration >= 2 * kPeriod) {
-    clock.schedule_task(kSampleInterval, [this] { sample_nodes(kSampleInterval); });
+    clock.schedule_task(kTrendSampleInterval, [this] { sample_nodes(kTrendSampleInterval); });
   }
 }
 
@@ -57,7 +57,7 @@ void ResourceTrend::sample_nodes(Duration due) {
     peaks.resize(due / kPeriod + 1);
     peaks.back() = std::max(peaks.back(), static_cast<uint64_t>(total));
   }
-  if (const Duration next_due = due + kSampleInterval; next_due < workload_.duration) {
+  if (const Duration next_due = due + kTrendSampleInterval; next_due < workload_.duration) {
     clock_.schedule_task(next_due, [this, next_due] { sample_nodes(next_due); });
   }
 }

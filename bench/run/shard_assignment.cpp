@@ -18,7 +18,7 @@ constexpr uint32_t kSpectatorBlockSizeMax = 1000;
 constexpr double kStudentCoreShare = 0.1;
 constexpr double kSpectatorCoreShare = 0.25;
 /// Leaves descriptors for joins and for connections that are closing.
-constexpr double kOpenFileShare = 0.45;
+constexpr double kGeneratorOpenFileShare = 0.45;
 constexpr double kSecondsPerMessage = 8e-6;
 /// Loaded routers send a spectator several ticks per message.
 constexpr double kSpectatorMessagesPerSecond = kTicksPerSecond / 2.0;
@@ -164,7 +164,8 @@ std::vector<pb::PlannedShard> assign_processes(Blocks blocks, double core_share,
 std::vector<pb::PlannedShard> assign_shards(const Workload& workload,
                                             std::span<const ArenaId> arena_ids,
                                             const GeneratorCapacity& capacity) {
-  const auto socket_count_max = static_cast<uint32_t>(capacity.open_file_limit * kOpenFileShare);
+  const auto socket_count_max =
+      static_cast<uint32_t>(capacity.open_file_limit * kGeneratorOpenFileShare);
   const std::vector<Blocks> hosts = assign_hosts(workload, arena_ids, capacity, socket_count_max);
   std::vector<pb::PlannedShard> shards;
   for (uint32_t host_index = 0; host_index < hosts.size(); ++host_index) {

@@ -8,7 +8,7 @@
 namespace tickarena {
 namespace {
 
-constexpr int kAttemptCountMax = 10;
+constexpr int kRequestAttemptCountMax = 10;
 constexpr Duration kRetryDelay = 500ms;
 constexpr size_t kThreadCountMax = 8;
 
@@ -24,7 +24,7 @@ Result<Bytes> send_with_retries(ApiClient& client, const std::string& method,
                                 const std::string& target, const Bytes& body) {
   for (int attempt = 1;; ++attempt) {
     Result<Bytes> response = client.send_request(method, target, body);
-    if (response || !is_transient(response.error().code) || attempt == kAttemptCountMax) {
+    if (response || !is_transient(response.error().code) || attempt == kRequestAttemptCountMax) {
       return response;
     }
     std::this_thread::sleep_for(kRetryDelay);

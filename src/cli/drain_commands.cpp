@@ -10,7 +10,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kPollInterval = 200ms;
+constexpr Duration kDrainPollInterval = 200ms;
 /// Longer than the age of a load in the map, so that no result predates the command.
 constexpr Duration kConfirmationDuration = 1s;
 
@@ -22,7 +22,7 @@ Result<Json> poll_until_clear(
   const Clock::time_point deadline = Clock::now() + std::chrono::seconds(timeout_s);
   Clock::time_point blocked_at = Clock::now();
   std::string printed_obstacle;
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
+  for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
     Result<Json> response = request_json(client, "GET", target);
     if (!response && response.error().code != ErrorCode::kUnavailable &&
         response.error().code != ErrorCode::kTimeout &&

@@ -13,7 +13,7 @@ namespace {
 constexpr unsigned kContinueStatus = 100;
 constexpr unsigned kHeaderTooLargeStatus = 431;
 
-struct Connection {
+struct HttpConnection {
   enum class State { kReadingHeader, kReadingBody, kAwaitingHandler, kWritingResponse };
 
   StreamId id;
@@ -28,7 +28,7 @@ struct Connection {
   Instant deadline = kNever;
 };
 
-using State = Connection::State;
+using HttpState = HttpConnection::State;
 
 }  // namespace
 
@@ -44,13 +44,13 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
   }
 
   void respond(StreamId stream_id, HttpResponse response) {
-    if (Connection* connection = find_connection(stream_id)) {
+    if (HttpConnection* connection = find_connection(stream_id)) {
       send_response(*connection, std::move(response));
     }
   }
 
   void upgrade(StreamId stream_id, const HttpRequest& request, WebSocketTransport& transport) {
-    Connection* connection = find_connection(stream_id);
+    HttpConnection* connection = find_connection(stream_id);
     if (connection == nullptr) {
       return;
     }
@@ -80,9 +80,9 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
   }
 
   void on_stream_data(StreamId stream_id, ByteView data) override {
-    Connection& connection = connections_.at(stream_id);
+    HttpConnection& connection = connections_.at(stream_id);
     connection.parser->add_input(data);
-    if (connection.state < State::kAwaitingHandler) {
+    if (connection.state < HttpState::kAwaitingHandler) {
       parse_request(connection);
     } else {
       // A pipelined request waits in the kernel until the response has left.
@@ -107,16 +107,16 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     return kNever;
   }
 
-  Connection* find_connection(StreamId stream_id) {
+  HttpConnection* find_connection(StreamId stream_id) {
     const auto entry = connections_.find(stream_id);
     return entry == connections_.end() ? nullptr : &entry->second;
   }
 
-  void begin_request(Connection& connection, ByteView input) {
+  void begin_request(HttpConnection& connection, ByteView input) {
     auto parser = std::make_unique<HttpParser<HttpRequest>>(options_.header_bytes_max);
     parser->add_input(input);
     connection.parser = std::move(parser);
-    connection.state = State::kReadingHeader;
+    connection.state = HttpState::kReadingHeader;
     connection.is_head_request = false;
     set_deadline(connection, environment_.get_time() + options_.transfer_timeout);
     // Reading resumes once the buffered requests are answered, which bounds the buffer.
@@ -126,14 +126,14 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
       return;
     }
     environment_.post([this, stream_id = connection.id] {
-      Connection* pipelined = find_connection(stream_id);
-      if (pipelined != nullptr && pipelined->state < State::kAwaitingHandler) {
+      HttpConnection* pipelined = find_connection(stream_id);
+      if (pipelined != nullptr && pipelined->state < HttpState::kAwaitingHandler) {
         parse_request(*pipelined);
       }
     });
   }
 
-  void parse_request(Connection& connection) {
+  void parse_request(HttpConnection& connection) {
     HttpParser<HttpRequest>& parser = *connection.parser;
     Result<bool> is_complete = parser.parse_header();
     if (!is_complete && is_complete.error().code == ErrorCode::kTooLarge) {
@@ -148,7 +148,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     if (!is_complete) {
       reject(connection, make_error_response(is_complete.error()));
     } else if (*is_complete) {
-      connection.state = State::kAwaitingHandler;
+      connection.state = HttpState::kAwaitingHandler;
       connection.is_keep_alive = parser.is_keep_alive();
       set_deadline(connection, kNever);
       handler_.on_http_request(connection.id, std::move(parser.get_message()));
@@ -157,9 +157,9 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     }
   }
 
-  Result<bool> parse_body(Connection& connection) {
+  Result<bool> parse_body(HttpConnection& connection) {
     HttpParser<HttpRequest>& parser = *connection.parser;
-    if (std::exchange(connection.state, State::kReadingBody) == State::kReadingBody) {
+    if (std::exchange(connection.state, HttpState::kReadingBody) == HttpState::kReadingBody) {
       return parser.parse_body(connection.body_limit);
     }
     connection.is_head_request = parser.get_message().method == "HEAD";
@@ -176,7 +176,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     return is_complete;
   }
 
-  Result<void> reserve_body(Connection& connection) {
+  Result<void> reserve_body(HttpConnection& connection) {
     const Result<size_t> limit = handler_.get_body_limit(connection.parser->get_message());
     TICKARENA_RETURN_IF_ERROR(limit);
     const size_t size = std::min(*limit, connection.parser->get_body_size().value_or(*limit));
@@ -190,25 +190,25 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     return {};
   }
 
-  void reject(Connection& connection, HttpResponse response) {
+  void reject(HttpConnection& connection, HttpResponse response) {
     connection.is_keep_alive = false;
     send_response(connection, std::move(response));
   }
 
-  void send_response(Connection& connection, HttpResponse response) {
+  void send_response(HttpConnection& connection, HttpResponse response) {
     response.headers.insert(response.headers.end(), options_.response_headers.begin(),
                             options_.response_headers.end());
     response.headers.push_back({"Connection", connection.is_keep_alive ? "keep-alive" : "close"});
     append_http_response(connection.output.get_tail(), response, connection.is_head_request);
-    connection.state = State::kWritingResponse;
+    connection.state = HttpState::kWritingResponse;
     reserved_bytes_ -= std::exchange(connection.reserved_bytes, 0);
     flush(connection);
   }
 
-  void flush(Connection& connection) {
+  void flush(HttpConnection& connection) {
     const bool is_drained = connection.output.flush(environment_, connection.id);
     connection.output.trim(0);
-    if (connection.state != State::kWritingResponse) {
+    if (connection.state != HttpState::kWritingResponse) {
       return;
     }
     if (!is_drained) {
@@ -220,19 +220,19 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     }
   }
 
-  void set_deadline(Connection& connection, Instant deadline) {
+  void set_deadline(HttpConnection& connection, Instant deadline) {
     deadlines_.erase({std::exchange(connection.deadline, deadline), connection.id});
     if (deadline != kNever) {
       deadlines_.emplace(deadline, connection.id);
     }
   }
 
-  void close_connection(Connection& connection) {
+  void close_connection(HttpConnection& connection) {
     environment_.close(connection.id);
     remove_connection(connection);
   }
 
-  void remove_connection(Connection& connection) {
+  void remove_connection(HttpConnection& connection) {
     set_deadline(connection, kNever);
     reserved_bytes_ -= connection.reserved_bytes;
     connections_.erase(StreamId(connection.id));
@@ -241,7 +241,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
   Environment& environment_;
   const HttpServerOptions options_;
   HttpHandler& handler_;
-  std::map<StreamId, Connection> connections_;
+  std::map<StreamId, HttpConnection> connections_;
   /// Of the connections that wait for their client.
   std::set<std::pair<Instant, StreamId>> deadlines_;
   size_t reserved_bytes_ = 0;

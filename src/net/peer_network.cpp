@@ -22,7 +22,7 @@ using peer_wire::FrameType;
 
 /// Silence is counted in checks, not in time. A node that was stalled runs one late check, so it
 /// reads its pending input before it can conclude that a peer is silent.
-constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kLinkCheckInterval = 100ms;
 constexpr int kSilentCheckCountMax = 20;
 constexpr int kChecksPerProbe = 5;
 
@@ -208,7 +208,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   Instant poll() override {
     const Instant now = environment_.get_time();
     if (now >= next_check_time_) {
-      next_check_time_ = now + kCheckInterval;
+      next_check_time_ = now + kLinkCheckInterval;
       check_links();
     }
     if (now >= next_dial_time_) {

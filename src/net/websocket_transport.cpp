@@ -18,14 +18,14 @@ constexpr Duration kCheckInterval = 5s;
 /// Checks that fall due within this time share one wake-up.
 constexpr Duration kCheckDelayMax = 100ms;
 constexpr Duration kHandshakeTimeout = 10s;
-constexpr uint32_t kResponseHeaderBytesMax = 8 << 10;
+constexpr uint32_t kHandshakeResponseBytesMax = 8 << 10;
 /// Pings, pongs and non-final fragments between two checks. No handler sees or limits them, so a
 /// further one closes an accepted connection.
 constexpr uint32_t kOverheadFrameCountMax = 1024;
 
 struct ClientHandshake {
   HttpRequest request;
-  HttpParser<HttpResponse> parser{kResponseHeaderBytesMax};
+  HttpParser<HttpResponse> parser{kHandshakeResponseBytesMax};
 };
 
 struct Connection {

@@ -13,7 +13,7 @@ constexpr Duration kDiagnosisTimeout = 60s;
 /// Bounds the time for which one task occupies a background thread.
 constexpr uint64_t kPageTickCountMax = 128;
 /// Places a diagnosis behind the rebuild of the fenced replica's successor.
-constexpr Duration kTaskSlack = 1s;
+constexpr Duration kDiagnosisSlack = 1s;
 
 }  // namespace
 
@@ -81,7 +81,7 @@ Instant DivergenceDiagnoser::poll(Instant now) {
 }
 
 void DivergenceDiagnoser::run_step(const DiagnosisPointer& diagnosis, Task work) {
-  environment_.run_task(TaskQueue::kBackground, environment_.get_time() + kTaskSlack,
+  environment_.run_task(TaskQueue::kBackground, environment_.get_time() + kDiagnosisSlack,
                         std::move(work), [this, diagnosis] { continue_diagnosis(diagnosis); });
 }
 

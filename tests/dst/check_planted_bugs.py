@@ -95,10 +95,15 @@ def build_mutant(bug, build_directory, output_directory):
     executable = output_directory / "tickarena-dst"
 
     entries = json.loads((build_directory / "compile_commands.json").read_text())
-    entry = next(entry for entry in entries if entry["file"] == str(source_path))
+    directive = f'#include "{source_path}"'
+    entry = next(entry for entry in entries if directive in pathlib.Path(entry["file"]).read_text())
+    unity_source = output_directory / "unity.cpp"
+    unity_source.write_text(
+        pathlib.Path(entry["file"]).read_text().replace(directive, f'#include "{mutant_source}"')
+    )
     compile_command = shlex.split(entry["command"])
     compile_command[compile_command.index("-o") :] = ["-w", "-o", mutant_object, "-c"]
-    subprocess.run([*compile_command, mutant_source], cwd=build_directory, check=True)
+    subprocess.run([*compile_command, unity_source], cwd=build_directory, check=True)
 
     link_command = subprocess.check_output(
         ["ninja", "-t", "commands", "-s", "bin/tickarena-dst"], cwd=build_directory, text=True
