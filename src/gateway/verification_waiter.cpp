@@ -3,7 +3,7 @@
 namespace tickarena {
 namespace {
 
-constexpr Duration kCheckInterval = 2 * kTickPeriod;
+constexpr Duration kVerificationInterval = 2 * kTickPeriod;
 /// Covers the wake-up of a hibernated arena.
 constexpr Duration kVerificationTimeout = 5s;
 
@@ -40,7 +40,7 @@ void VerificationWaiter::check_tick(const Wait& wait) {
             [](const auto& inspected) { return Tick{inspected.arena().verified_tick()}; });
         const Instant now = environment_.get_time();
         if (verified_tick && *verified_tick < wait.tick && now < wait.deadline) {
-          waits_.emplace_back(wait).next_check_time = now + kCheckInterval;
+          waits_.emplace_back(wait).next_check_time = now + kVerificationInterval;
         } else {
           wait.callback(verified_tick);
         }
