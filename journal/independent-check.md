@@ -1,7 +1,7 @@
 # The independent promise check
 
 The product's tests share its client and its authors' assumptions. `tests/independent` was written by
-a model that read only the brief, `docs/`, `--help` and `proto/history.proto`. Its README lists each
+a model that read only the requirements, `docs/`, `--help` and `proto/history.proto`. Its README lists each
 promise and its check.
 
 ## Design
@@ -55,8 +55,8 @@ credit for later epochs, and an open that fails during a fault makes the next ep
 they can exceed it, and every fourth burst reopens on purpose. The same five seeds then passed. The
 failed records did not include epochs, so their cause is inferred from the experiment and the reruns.
 
-Second review, by someone who did not write the change: accepted. The old bound contradicted the
-product's documented credit for a later epoch, and the brief sets no burst size. The new check still
+Second review, by a model that did not write the change: accepted. The old bound contradicted the
+product's documented credit for a later epoch, and the requirements set no burst size. The new check still
 fails for the defect that it exists for: with one bucket per gateway, all 800 commands would be saved.
 The reserve cannot be much smaller, because a new leader knows nothing of an identity's earlier rate and
 must admit the resend of up to 512 unresolved commands.

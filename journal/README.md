@@ -1,0 +1,72 @@
+# Journal
+
+One entry per design decision: the problem, the options with their measurements, and what failed.
+Entries keep their history, so their figures and names may be outdated; [docs/](../README.md#documentation)
+describes the product as it is.
+
+## Foundations
+
+- [replication-lessons](replication-lessons.md): what lockstep games and replicated logs taught this design.
+- [environment-and-simulation](environment-and-simulation.md): where to cut between logic and I/O, so that a seed reproduces a cluster.
+- [event-loop](event-loop.md): Asio, socket writes and a level-triggered epoll set.
+- [heap](heap.md): jemalloc on prefaulted huge pages.
+- [peer-links](peer-links.md): the links between nodes.
+- [directory-and-discovery](directory-and-discovery.md): no arena directory, and leaders that announce themselves.
+- [unity-build](unity-build.md): compiling each library as one unit.
+
+## Log and storage
+
+- [log-wal](log-wal.md): one write-ahead log for all partitions of a node.
+- [log-failover](log-failover.md): fast failover without false elections.
+- [log-recovery](log-recovery.md): recovery from an old, empty or damaged disk.
+- [forced-recovery](forced-recovery.md): making a forced recovery on the wrong member harmless.
+- [stored-arenas](stored-arenas.md): archival, no blob index, backup and retention.
+- [experiments](experiments.md): experiments as references to history, forks and the file format.
+
+## Commands
+
+- [command-outcomes](command-outcomes.md): epochs, the outcome table and the rate limit.
+- [trimmed-outcomes](trimmed-outcomes.md): the outcome of a command in trimmed history.
+- [command-batching](command-batching.md): holding commands at the gateway; removed, then kept.
+- [sequencer-cost](sequencer-cost.md): the sequencer's cost at 2,000 arenas.
+- [sequencer-admission](sequencer-admission.md): refusing arenas on a saturated sequencer.
+
+## Simulation
+
+- [stepper-design](stepper-design.md): the fixed-point SIMD stepper.
+- [world-rules](world-rules.md): the world's rules, state hash and scenes.
+- [frame-codec](frame-codec.md): predicted, range-coded frames.
+- [rover-sensors](rover-sensors.md): exact sensor readings beside the frames.
+- [simulator-scheduling](simulator-scheduling.md): hosting thousands of replicas.
+- [simulator-cost](simulator-cost.md): the cost of a replica's tick.
+- [simulator-loss-gap](simulator-loss-gap.md): the tick gap when a simulator dies.
+- [replica-supervision](replica-supervision.md): feeding, fencing and rebuilding replicas.
+- [replica-placement](replica-placement.md): placing and moving replicas, and rolling restarts.
+- [neighborhoods](neighborhoods.md): keeping a node's writes per tick independent of the cluster's size.
+
+## Delivery
+
+- [router-design](router-design.md): write queues, gaps and the second tier.
+- [fan-out](fan-out.md): batching and pacing under load.
+- [fan-out-peers](fan-out-peers.md): fan-out against uWebSockets, NATS and `ws`.
+- [reconnect-surges](reconnect-surges.md): TLS handshakes, overload and moving viewers.
+- [school-day](school-day.md): 2,000 arenas on one machine, and flow control from routers.
+
+## Clients and access
+
+- [client-core](client-core.md): the wire format, resends and detecting a frozen server.
+- [sdk-binding](sdk-binding.md): one client core for the browser, Node.js and Python.
+- [web-rendering](web-rendering.md): drawing 5,000 bodies, and identities in the browser.
+- [gateway-and-tokens](gateway-and-tokens.md): tokens, authorization, floods and WebSocket parsing.
+- [revocation](revocation.md): revocation, the roster and teacher actions.
+- [node-authentication](node-authentication.md): mutual TLS between nodes.
+
+## Operations and checks
+
+- [local-cluster](local-cluster.md): starting real processes without leaks or port races.
+- [metrics](metrics.md): recording metrics, logging and the proxy.
+- [load-benchmark](load-benchmark.md): a benchmark that checks the promises while it times them.
+- [baseline](baseline.md): the commit against which later work is measured.
+- [faults-on-separate-machines](faults-on-separate-machines.md): power loss and partitions on real hosts.
+- [independent-check](independent-check.md): a client and checkers written from the docs alone.
+- [fuzzing](fuzzing.md): fuzzing, ThreadSanitizer and RFC 6455 conformance.
