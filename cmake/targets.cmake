@@ -25,8 +25,9 @@ function(tickarena_add_library name)
   set_target_properties(tickarena_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(tickarena_${name} PUBLIC ${include_directory})
   target_link_libraries(tickarena_${name} PUBLIC ${ARGN})
-  # The others have sources that select an instruction set, which must not share a compilation.
-  if(TICKARENA_UNITY_BUILD AND NOT name MATCHES "^(base|physics)$")
+  # base and physics have sources that select an instruction set, which must not share a compilation.
+  # tickarena_python replaces one object of each binding library with its own.
+  if(TICKARENA_UNITY_BUILD AND NOT name MATCHES "^(base|physics|binding|replay_binding)$")
     set_target_properties(tickarena_${name} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
     # The warning is meant for headers, and takes an included source for one.
     target_compile_options(tickarena_${name} PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
