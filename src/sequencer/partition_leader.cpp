@@ -23,7 +23,8 @@ PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Te
       deadline_(node.environment.get_time()),
       load_measured_at_(deadline_) {
   for (const auto& [arena_id, arena] : state.get_arenas()) {
-    if (arena.is_awake() || !arena.scheduled_ticks().empty()) {
+    // An incomplete restore ignores replica changes, so a LiveArena would wait for one forever.
+    if (arena.missing_blob_count() == 0 && (arena.is_awake() || !arena.scheduled_ticks().empty())) {
       wake_arena(arena);
       feed_.update_replicas(arena, {}, {});
     }
