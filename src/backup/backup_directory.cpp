@@ -44,7 +44,11 @@ Result<BackupDirectory> BackupDirectory::open(const std::string& path, bool may_
     TICKARENA_RETURN_IF_ERROR(replace_file(**file_system, kFormatFile, kSignature));
     TICKARENA_RETURN_IF_ERROR((*file_system)->sync_directory(""));
   }
-  if (read_file(**file_system, kFormatFile).value_or("") != kSignature) {
+  const Result<Bytes> signature = read_file(**file_system, kFormatFile);
+  if (!signature && signature.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(signature.error());
+  }
+  if (signature.value_or("") != kSignature) {
     return make_error(ErrorCode::kUnsupportedVersion, "{} is not a tickarena backup of version 1",
                       path);
   }

@@ -26,11 +26,11 @@ class File {
 };
 
 enum class OpenMode {
-  kExisting,
+  kExisting,  ///< For reading only, so that the file may be on a read-only mount.
   /// Creates or truncates the file, and creates its parent directories durably.
   kCreate,
-  /// As kExisting, bypassing the page cache. Offsets and sizes of writes must be multiples of
-  /// kDirectBlockSize; buffers need no alignment.
+  /// Opens an existing file for writes that bypass the page cache. Offsets and sizes of writes must
+  /// be multiples of kDirectBlockSize; buffers need no alignment.
   kDirect,
 };
 

@@ -152,8 +152,9 @@ class PosixFileSystem final : public FileSystem {
     if (mode == OpenMode::kCreate) {
       TICKARENA_RETURN_IF_ERROR(prepare_directory(fs::path(path).parent_path()));
     }
-    Result<Descriptor> descriptor =
-        Descriptor::open(full_path, O_RDWR | (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0));
+    const int access_flags = mode == OpenMode::kExisting ? O_RDONLY : O_RDWR;
+    Result<Descriptor> descriptor = Descriptor::open(
+        full_path, access_flags | (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0));
     TICKARENA_RETURN_IF_ERROR(descriptor);
     std::optional<Descriptor> direct_descriptor;
     if (mode == OpenMode::kDirect) {

@@ -43,6 +43,13 @@ TEST_F(FileSystemTest, ReportsMissingFiles) {
   EXPECT_THAT(*file_system->list_directory("missing"), testing::IsEmpty());
 }
 
+TEST_F(FileSystemTest, OpensExistingFileWithoutWriteAccess) {
+  ASSERT_TRUE(file_system->open_file("record", OpenMode::kCreate).value()->write(0, "data"));
+  const auto file = file_system->open_file("record", OpenMode::kExisting).value();
+  EXPECT_FALSE(file->write(0, "text"));
+  EXPECT_EQ(file->read(0, 4), "data");
+}
+
 TEST_F(FileSystemTest, DirectWritesNeedNoAlignedBufferAndAreVisibleToReads) {
   ASSERT_TRUE(file_system->open_file("log", OpenMode::kCreate));
   const auto file = file_system->open_file("log", OpenMode::kDirect).value();
