@@ -17,6 +17,7 @@
 #include "auth/token_keys.hpp"
 #include "base/assert.hpp"
 #include "base/hash.hpp"
+#include "base/text.hpp"
 
 namespace tickarena {
 namespace {
@@ -41,14 +42,7 @@ Result<void> validate_claims(const TokenClaims& claims) {
     return make_error(ErrorCode::kInvalidArgument,
                       "subject must be at most {} printable ASCII characters", kSubjectBytesMax);
   }
-  // Names reach terminals, where C0 and C1 control characters would be interpreted.
-  const auto is_c0_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7F; };
-  const auto is_c1_control = [](unsigned char first, unsigned char second) {
-    return first == 0xC2 && second < 0xA0;
-  };
-  if (claims.name.size() > kDisplayNameBytesMax ||
-      std::ranges::any_of(claims.name, is_c0_control) ||
-      std::ranges::adjacent_find(claims.name, is_c1_control) != claims.name.end()) {
+  if (claims.name.size() > kDisplayNameBytesMax || has_control_character(claims.name)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "name must have at most {} bytes and no control characters",
                       kDisplayNameBytesMax);

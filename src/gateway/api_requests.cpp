@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/limits.hpp"
+#include "base/text.hpp"
 #include "experiment/experiment_file.hpp"
 #include "net/base64.hpp"
 #include "physics/engine.hpp"
@@ -87,9 +88,7 @@ Result<uint64_t> read_integer(const json& object, const char* name, uint64_t def
 Result<std::string> read_name(const json& object) {
   Result<std::string> name = read_string(object, "name");
   TICKARENA_RETURN_IF_ERROR(name);
-  // Names reach terminals and logs, where control characters would be interpreted.
-  const auto is_control = [](unsigned char byte) { return byte < ' ' || byte == 0x7F; };
-  if (name->empty() || name->size() > kNameBytesMax || std::ranges::any_of(*name, is_control)) {
+  if (name->empty() || name->size() > kNameBytesMax || has_control_character(*name)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "name must have 1 to {} bytes and no control characters", kNameBytesMax);
   }

@@ -234,6 +234,7 @@ TEST_F(HttpApiTest, RefusesBadInputAndNamesIt) {
       {make_post("/v1/arenas", R"({"name": 5, "scene": {}})"), "invalid_argument", "name=5"},
       {make_post("/v1/arenas", R"({"name": "\u001b[2J", "scene": {}})"), "invalid_argument",
        "name"},
+      {make_post("/v1/arenas", R"({"name": "\u009b2J", "scene": {}})"), "invalid_argument", "name"},
       {make_post("/v1/arenas", R"({"name": "a"})"), "invalid_argument", "scene"},
       {make_post("/v1/arenas", R"({"name": "a", "scene": {"kind": "moon"}})"), "invalid_argument",
        "moon"},
