@@ -96,7 +96,7 @@ def create_arenas(address: str, token: str, count: int) -> list[int]:
     return [client.send_request("POST", "/v1/arenas", body)["id"] for _ in range(count)]
 
 
-def time_ms(function: Any, *arguments: Any) -> float:
+def measure_call_ms(function: Any, *arguments: Any) -> float:
     start = time.monotonic()
     function(*arguments)
     return round((time.monotonic() - start) * 1000, 1)
@@ -114,68 +114,73 @@ def count_records(cluster: Cluster) -> int:
     )
 
 
-def report(name: str, value: Any) -> None:
+def print_result(name: str, value: Any) -> None:
     print(json.dumps({name: value}), flush=True)
 
 
 def measure_restart(cluster: Cluster, name: str) -> None:
     cluster.stop()
-    report(f"{name}_restart_ms", time_ms(cluster.start))
+    print_result(f"{name}_restart_ms", measure_call_ms(cluster.start))
     time.sleep(5)
-    report(f"{name}_sequencer", cluster.measure_sequencers())
+    print_result(f"{name}_sequencer", cluster.measure_sequencers())
 
 
 def run_benchmark(cluster: Cluster, arena_count: int) -> None:
     measure_restart(cluster, "empty")
+    # Admins, because a teacher account owns at most 200 arenas.
     tokens = [
-        cluster.run_command("token", "--role=teacher", f"--subject=t{index}")["token"]
-        for index in range(OWNER_COUNT + 1)
+        cluster.run_command("token", "--role=admin", f"--subject=t{index}")["token"]
+        for index in range(OWNER_COUNT)
     ]
     start = time.monotonic()
     with multiprocessing.Pool(OWNER_COUNT) as pool:
         batches = pool.starmap(
             create_arenas,
-            [(cluster.address, token, arena_count // OWNER_COUNT) for token in tokens[1:]],
+            [(cluster.address, token, arena_count // OWNER_COUNT) for token in tokens],
         )
     arena_ids = [arena_id for batch in batches for arena_id in batch]
-    report("creations_per_s", round(len(arena_ids) / (time.monotonic() - start)))
+    print_result("creations_per_s", round(len(arena_ids) / (time.monotonic() - start)))
     while count_records(cluster) < len(arena_ids):
         time.sleep(2)
-    report("archived_after_s", round(time.monotonic() - start))
-    report("archived_sequencer", cluster.measure_sequencers())
+    print_result("archived_after_s", round(time.monotonic() - start))
+    print_result("archived_sequencer", cluster.measure_sequencers())
     measure_restart(cluster, "stored")
     snapshots = (cluster.directory / "sequencer-1/data/log").glob("partition-*")
-    report("snapshot_bytes", [snapshot.stat().st_size for snapshot in snapshots])
+    print_result("snapshot_bytes", [snapshot.stat().st_size for snapshot in snapshots])
 
-    admin_token = cluster.run_command("token", "--role=admin", "--subject=bench")["token"]
-    admin, other_owner = Client(cluster.address, admin_token), Client(cluster.address, tokens[0])
+    teacher_token = cluster.run_command("token", "--role=teacher", "--subject=other")["token"]
+    admin, other_owner = Client(cluster.address, tokens[0]), Client(cluster.address, teacher_token)
     for name, client in (("list_page", admin), ("list_owner_without_arenas", other_owner)):
-        report(
+        print_result(
             name,
-            summarize_times([time_ms(client.send_request, "GET", "/v1/arenas") for _ in range(50)]),
+            summarize_times(
+                [measure_call_ms(client.send_request, "GET", "/v1/arenas") for _ in range(50)]
+            ),
         )
-    report("list_all_ms", time_ms(cluster.run_command, "arena", "list"))
+    print_result("list_all_ms", measure_call_ms(cluster.run_command, "arena", "list"))
     sample = random.sample(arena_ids, 120)
-    report(
+    print_result(
         "inspect_archived",
         summarize_times(
             [
-                time_ms(admin.send_request, "GET", f"/v1/arenas/{arena_id}")
+                measure_call_ms(admin.send_request, "GET", f"/v1/arenas/{arena_id}")
                 for arena_id in sample[20:]
             ]
         ),
     )
-    report(
+    print_result(
         "first_command_archived",
         summarize_times(
             [
-                time_ms(cluster.run_command, "arena", "pause", str(arena_id))
+                measure_call_ms(cluster.run_command, "arena", "pause", str(arena_id))
                 for arena_id in sample[:20]
             ]
         ),
     )
     for name in ("first_backup_ms", "second_backup_ms"):
-        report(name, time_ms(cluster.run_command, "backup", str(cluster.directory / "backup")))
+        print_result(
+            name, measure_call_ms(cluster.run_command, "backup", str(cluster.directory / "backup"))
+        )
 
 
 def main() -> None:

@@ -101,8 +101,8 @@ class Links:
 
 
 @contextlib.contextmanager
-def start_process(*arguments: object, **options: object) -> Iterator[subprocess.Popen[str]]:
-    with subprocess.Popen(list(map(str, arguments)), text=True, **options) as process:
+def start_process(*arguments: object, stdout: int | None = None) -> Iterator[subprocess.Popen[str]]:
+    with subprocess.Popen(list(map(str, arguments)), text=True, stdout=stdout) as process:
         try:
             yield process
         finally:
@@ -118,7 +118,7 @@ def run_workload(options: argparse.Namespace, directory: Path, stack: contextlib
     cluster = stack.enter_context(
         start_process(product, "up", "--data-directory", data, stdout=subprocess.PIPE)
     )
-    if not any("#token=" in line for line in cluster.stdout):
+    if not any("#token=" in line for line in cluster.stdout or ()):
         sys.exit("the cluster did not start")
     os.environ["TICKARENA_TOKEN"] = subprocess.check_output(
         [product, "token", "--role", "admin", "--subject", "bench", "--data-directory", data],
@@ -145,7 +145,7 @@ def run_workload(options: argparse.Namespace, directory: Path, stack: contextlib
     return subprocess.run(["nsenter", cluster_namespace, *report]).returncode
 
 
-def main() -> int:
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--bin", type=Path, default=REPOSITORY_DIRECTORY / "build/release/bin")
     parser.add_argument(
@@ -157,8 +157,8 @@ def main() -> int:
     parser.add_argument("--bits-per-s", type=float, default=1e6)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir="/var/tmp") as directory, contextlib.ExitStack() as stack:
-        return run_workload(options, Path(directory), stack)
+        sys.exit(run_workload(options, Path(directory), stack))
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

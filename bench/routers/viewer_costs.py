@@ -50,7 +50,8 @@ def run_arena(
                 rss_samples.append(round(read_router_rss_mib(bench.pid)))
         if bench.returncode != 0:
             raise subprocess.CalledProcessError(bench.returncode, command)
-        return json.loads(report_file.read_text()) | {"router_rss_mib": rss_samples}
+        report: dict[str, Any] = json.loads(report_file.read_text())
+        return report | {"router_rss_mib": rss_samples}
 
 
 def measure_memory(options: argparse.Namespace) -> None:

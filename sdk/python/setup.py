@@ -11,13 +11,13 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
 
 class BuildNativeLibrary(build_ext):
-    def build_extension(self, extension):
+    def build_extension(self, extension: Extension) -> None:
         for arguments in (
             ["--preset", "release"],
             ["--build", "build/release", "--target", "tickarena_python"],
         ):
             subprocess.run(["cmake", *arguments], cwd=REPOSITORY_DIRECTORY, check=True)
-        output_file = Path(self.get_ext_fullpath(extension.name))
+        output_file = Path(self.get_ext_fullpath(extension.name))  # type: ignore[no-untyped-call]
         output_file.parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(REPOSITORY_DIRECTORY / "build/release/lib/libtickarena_python.so", output_file)
 
