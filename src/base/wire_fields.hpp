@@ -4,7 +4,7 @@
 
 #include "base/bytes.hpp"
 
-// Reads the Protobuf wire format without allocating.
+// Reads and writes the Protobuf wire format without message objects.
 namespace tickarena {
 
 enum class WireType : uint8_t { kVarint = 0, kFixed64 = 1, kSized = 2, kFixed32 = 5 };
@@ -45,6 +45,19 @@ bool visit_wire_fields(ByteView message, Visitor visit) {
     }
   }
   return true;
+}
+
+/// Returns the tag of the length-delimited Protobuf field `field_number`.
+constexpr uint64_t make_wire_tag(int field_number) {
+  return static_cast<uint64_t>(field_number) << 3 | static_cast<uint64_t>(WireType::kSized);
+}
+
+/// Appends `content` to the serialized Protobuf message `output` as the length-delimited field
+/// `field_number`. This embeds a message that is already serialized without parsing it.
+inline void append_wire_field(Bytes& output, int field_number, ByteView content) {
+  ByteWriter writer(output);
+  writer.write_varint(make_wire_tag(field_number));
+  writer.write_sized_bytes(content);
 }
 
 }  // namespace tickarena

@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <thread>
@@ -16,6 +15,7 @@
 #include "monitoring/node_log.hpp"
 #include "monitoring/process_monitor.hpp"
 #include "node/node.hpp"
+#include "runtime/process_usage.hpp"
 #include "runtime/runtime.hpp"
 
 namespace tickarena::cli {
@@ -62,14 +62,6 @@ void reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
   } else {
     spdlog::error("keeping the previous certificates: {}", result.error().message);
   }
-}
-
-/// Raises the soft limit to the hard limit.
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 /// Returns a function for map_error() that names the configuration `key` in the message.
@@ -151,7 +143,7 @@ RuntimeOptions make_runtime_options(const NodeConfig& config) {
   if (config.role == NodeRole::kRouter) {
     // With several viewer loops, one more loop verifies frames.
     const size_t viewer_loop_count =
-        config.thread_count > 0 ? config.thread_count : get_available_cpu_count();
+        config.thread_count > 0 ? config.thread_count : measure_process_usage().core_count;
     options.event_loop_count = viewer_loop_count > 1 ? viewer_loop_count + 1 : 1;
   }
   return options;
@@ -169,7 +161,6 @@ Result<void> run_node(const std::string& config_file) {
   }
   const NodeLog log(*config, STDERR_FILENO);
   start_event_counting();
-  raise_open_file_limit();
   configure_heap();
   auto resources = load_resources(*config);
   TICKARENA_RETURN_IF_ERROR(resources);

@@ -8,12 +8,14 @@
 #include "base/ids.hpp"
 #include "cli/table.hpp"
 
+#include "base/limits.hpp"
+
 namespace tickarena::cli {
 namespace {
 
 using Problems = std::vector<std::string>;
 
-constexpr size_t kReplicaCount = 3;
+using limits::kReplicaCount;
 
 /// Returns null if no element of `rows` has `value` under `key`.
 Json find_row(const Json& rows, const char* key, const Json& value) {

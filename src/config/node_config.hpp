@@ -58,7 +58,9 @@ struct ClientEndpointConfig {
   /// PEM files. Both empty: no TLS.
   std::string tls_certificate_file;
   std::string tls_private_key_file;
-  /// Declares that a proxy terminates TLS in front of `listen_address`.
+  /// Declares that a proxy terminates TLS in front of `listen_address`, which may then be plain and
+  /// not loopback. Off, because tokens would otherwise cross the network unencrypted. See
+  /// journal/release-review.md.
   bool is_behind_tls_proxy = false;
   /// Gateway: the built web app. Empty: searched relative to the executable.
   std::string web_directory;
@@ -70,7 +72,9 @@ struct ClientEndpointConfig {
 struct MetricsConfig {
   /// Serves /metrics, /healthz and /readyz. Empty: no listener.
   std::string listen_address;
-  /// Declares that only operators can reach a `listen_address` that is not loopback.
+  /// Declares that only operators can reach a `listen_address` that is not loopback, so that
+  /// Prometheus can scrape from another host. Off, because metrics have no authentication. See
+  /// journal/metrics.md.
   bool is_network_trusted = false;
 
   bool operator==(const MetricsConfig&) const = default;
@@ -105,7 +109,8 @@ struct NodeConfig {
   uint32_t thread_count = 0;
   /// An spdlog level name.
   std::string log_level = "info";
-  /// Enables the hooks with which tests corrupt a replica. Never set it in production.
+  /// Enables the hooks with which tests corrupt a replica (SIGUSR1). Never set it in production.
+  /// See journal/release-review.md.
   bool enable_fault_injection = false;
   ClusterConfig cluster;
   ClientEndpointConfig client;

@@ -126,12 +126,8 @@ Result<void> HttpApi::export_history(const CallPointer& call) {
   const Result<uint64_t> tick_count =
       api::parse_query_integer(call->request, "limit", 0, INT32_MAX);
   TICKARENA_RETURN_IF_ERROR(tick_count);
-  const std::string_view flag =
-      call->request.find_query_parameter("from_checkpoint").value_or("false");
-  if (flag != "true" && flag != "false") {
-    return make_error(ErrorCode::kInvalidArgument, "from_checkpoint={:.40} is not true or false",
-                      flag);
-  }
+  const Result<bool> is_from_checkpoint = api::parse_query_flag(call->request, "from_checkpoint");
+  TICKARENA_RETURN_IF_ERROR(is_from_checkpoint);
   // The id 0 would select the whole arena, which the route's role may not read.
   if (names_experiment(*call->route) && call->item_id == 0) {
     return make_error(ErrorCode::kNotFound, "arena_id={} has no experiment_id=0", call->arena_id);
@@ -142,7 +138,7 @@ Result<void> HttpApi::export_history(const CallPointer& call) {
   history.set_experiment_id(call->item_id);
   history.set_first_tick(*first_tick);
   history.set_tick_count_max(*tick_count);
-  history.set_is_from_checkpoint(flag == "true");
+  history.set_is_from_checkpoint(*is_from_checkpoint);
   requester_.send_request(get_partition_id(call->arena_id), std::move(request),
                           [call](Result<pb::ArenaResponse> response) {
                             call->respond(response.map([](pb::ArenaResponse& page) {

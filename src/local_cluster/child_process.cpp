@@ -113,9 +113,4 @@ std::filesystem::path get_executable_directory() {
   return std::filesystem::read_symlink("/proc/self/exe", error).parent_path();
 }
 
-uint32_t get_available_cpu_count() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : 1;
-}
-
 }  // namespace tickarena

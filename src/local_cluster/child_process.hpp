@@ -47,7 +47,4 @@ class ChildProcess {
 /// Returns the directory of the running executable.
 [[nodiscard]] std::filesystem::path get_executable_directory();
 
-/// Returns the number of CPUs on which the calling thread may run.
-[[nodiscard]] uint32_t get_available_cpu_count();
-
 }  // namespace tickarena

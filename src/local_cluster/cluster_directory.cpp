@@ -12,6 +12,7 @@
 #include "config/text_file.hpp"
 #include "local_cluster/node_numbering.hpp"
 #include "runtime/certificate.hpp"
+#include "runtime/process_usage.hpp"
 
 namespace tickarena {
 namespace {
@@ -76,7 +77,7 @@ uint32_t choose_thread_count(const LocalClusterOptions& options, NodeRole role) 
   if (affinity != options.cpu_affinity.end() && !affinity->second.empty()) {
     return std::max<uint32_t>(1, affinity->second.size() / node_count);
   }
-  const uint32_t cpu_count = get_available_cpu_count();
+  const uint32_t cpu_count = measure_process_usage().core_count;
   const uint32_t cpu_share = role == NodeRole::kSimulator ? cpu_count * 5 / 8 : cpu_count * 3 / 8;
   return std::max<uint32_t>(1, cpu_share / node_count);
 }

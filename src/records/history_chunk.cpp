@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
-#include "records/wire_field.hpp"
+#include "base/wire_fields.hpp"
 
 namespace tickarena {
 namespace {

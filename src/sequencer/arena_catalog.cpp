@@ -4,9 +4,9 @@
 
 #include "base/assert.hpp"
 #include "base/hash.hpp"
+#include "base/wire_fields.hpp"
 #include "records/arena_blobs.hpp"
 #include "records/history_chunk.hpp"
-#include "records/wire_field.hpp"
 #include "storage/blob_file.hpp"
 
 namespace tickarena {

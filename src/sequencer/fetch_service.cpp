@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "records/wire_field.hpp"
+#include "base/wire_fields.hpp"
 #include "sequencer/history_reader.hpp"
 
 namespace tickarena {

@@ -6,8 +6,8 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "base/wire_fields.hpp"
 #include "records/history_chunk.hpp"
-#include "records/wire_field.hpp"
 #include "world/replica_checkpoint.hpp"
 
 namespace tickarena {

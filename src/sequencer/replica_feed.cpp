@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/wire_fields.hpp"
 #include "records/history_chunk.hpp"
-#include "records/wire_field.hpp"
 
 namespace tickarena {
 namespace {

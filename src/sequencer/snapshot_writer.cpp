@@ -1,7 +1,7 @@
 #include "sequencer/snapshot_writer.hpp"
 
+#include "base/wire_fields.hpp"
 #include "records/history_chunk.hpp"
-#include "records/wire_field.hpp"
 
 namespace tickarena {
 namespace {
