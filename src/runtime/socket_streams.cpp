@@ -123,6 +123,8 @@ Result<void> SocketStreams::listen(const std::string& address, const StreamOptio
     listener.acceptor.bind(endpoint);
     listener.acceptor.listen(kListenBacklog);
     listener.acceptor.non_blocking(true);
+    // Otherwise Asio answers an aborted connection by blocking until the next one arrives.
+    listener.acceptor.set_option(asio::socket_base::enable_connection_aborted(true));
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
                       error.code().message());
@@ -159,7 +161,7 @@ void SocketStreams::accept_connection(Listener& listener) {
     wait_for_connection(listener);
     return;
   }
-  if (error == asio::error::connection_aborted) {
+  if (is_connection_failure(error)) {
     return;
   }
   if (error) {

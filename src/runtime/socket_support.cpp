@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 namespace tickarena {
@@ -48,6 +49,14 @@ void apply_stream_options(int socket, const StreamOptions& options) {
   if (options.receive_buffer_bytes > 0) {
     set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, options.receive_buffer_bytes);
   }
+}
+
+bool is_connection_failure(const boost::system::error_code& error) {
+  // See "Error handling" in accept(2).
+  constexpr std::array kErrorNumbers = {ECONNABORTED, ENETDOWN,   EPROTO,
+                                        ENOPROTOOPT,  EHOSTDOWN,  ENONET,
+                                        EHOSTUNREACH, EOPNOTSUPP, ENETUNREACH};
+  return std::ranges::count(kErrorNumbers, error.value()) != 0;
 }
 
 bool is_handshake_futile(int socket, Duration delay_max) {

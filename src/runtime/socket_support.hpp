@@ -26,6 +26,10 @@ void apply_stream_options(int socket, const StreamOptions& options);
 
 [[nodiscard]] CloseReason get_close_reason(const boost::system::error_code& error);
 
+/// Returns true if `error`, from accept(), concerns only the pending connection and not the
+/// listener.
+[[nodiscard]] bool is_connection_failure(const boost::system::error_code& error);
+
 /// Returns true if the client of the accepted `socket` has left, or has been waiting for longer
 /// than `delay_max`.
 [[nodiscard]] bool is_handshake_futile(int socket, Duration delay_max);
