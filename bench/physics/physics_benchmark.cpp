@@ -11,7 +11,7 @@
 #include "physics/instruction_set.hpp"
 #include "physics_bench/benchmark_scene.hpp"
 #include "physics_bench/penetration.hpp"
-#include "simulator/frame_producer.hpp"
+#include "producer/frame_producer.hpp"
 
 namespace tickarena::bench {
 namespace {

@@ -6,20 +6,19 @@ namespace tickarena {
 namespace {
 
 constexpr auto kEventNames = std::to_array<std::string_view>({
-    "blob.damage_detected",      "blob.write_failed",
-    "election.leader_failed",    "election.leader_silent",
-    "election.split_vote",       "gateway.client_throttled",
-    "log.disk_stalled",          "log.quorum_lost",
-    "log.snapshot_failed",       "peer.queue_overflow",
-    "peer.silence_timeout",      "router.blocked_viewer_closed",
-    "router.frame_mismatch",     "router.full",
-    "router.handover",
-    "router.periodic_snapshots", "router.resume",
-    "router.resume_unavailable", "router.resync",
-    "router.slow_viewer_resync", "sequencer.fence",
-    "sequencer.suspension",      "sequencer.tie",
-    "wal.damaged_block",         "wal.preparation_failed",
-    "wal.write_failed",
+    "blob.damage_detected",   "blob.write_failed",
+    "election.leader_failed", "election.leader_silent",
+    "election.split_vote",    "gateway.client_throttled",
+    "log.disk_stalled",       "log.quorum_lost",
+    "log.snapshot_failed",    "peer.queue_overflow",
+    "peer.silence_timeout",   "router.blocked_viewer_closed",
+    "router.frame_mismatch",  "router.full",
+    "router.handover",        "router.periodic_snapshots",
+    "router.resume",          "router.resume_unavailable",
+    "router.resync",          "router.slow_viewer_resync",
+    "sequencer.fence",        "sequencer.suspension",
+    "sequencer.tie",          "wal.damaged_block",
+    "wal.preparation_failed", "wal.write_failed",
 });
 static_assert(std::ranges::is_sorted(kEventNames));
 

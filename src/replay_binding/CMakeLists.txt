@@ -1,4 +1,4 @@
-tickarena_add_library(replay_binding tickarena::binding tickarena::simulator)
+tickarena_add_library(replay_binding tickarena::binding tickarena::producer)
 
 # The native library that the Python package contains.
 add_library(tickarena_python MODULE ../binding/binding.cpp replay_binding.cpp)

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "producer/frame_producer.hpp"
 #include "replay_binding/history_page.hpp"
-#include "simulator/frame_producer.hpp"
 
 namespace tickarena::binding {
 

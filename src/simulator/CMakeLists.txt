@@ -1,3 +1,3 @@
 tickarena_add_library(simulator tickarena::cluster tickarena::protocol tickarena::replay
-                      tickarena::view)
+                      tickarena::producer)
 target_link_libraries(tickarena_simulator PRIVATE Boost::headers tickarena::compression spdlog::spdlog)

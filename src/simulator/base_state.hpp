@@ -1,7 +1,7 @@
 #pragma once
 
+#include "producer/frame_producer.hpp"
 #include "proto/replica.pb.h"
-#include "simulator/frame_producer.hpp"
 
 namespace tickarena {
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "io/environment.hpp"
-#include "simulator/frame_producer.hpp"
+#include "producer/frame_producer.hpp"
 #include "simulator/leader_links.hpp"
 
 namespace tickarena {

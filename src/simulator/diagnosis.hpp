@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "io/environment.hpp"
-#include "simulator/frame_producer.hpp"
+#include "producer/frame_producer.hpp"
 #include "simulator/history_fetcher.hpp"
 
 namespace tickarena {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "io/environment.hpp"
-#include "simulator/frame_producer.hpp"
+#include "producer/frame_producer.hpp"
 #include "simulator/rover_sensor.hpp"
 #include "simulator/tick_queue.hpp"
 

@@ -21,11 +21,11 @@ add_compile_definitions(NDEBUG FMT_STATIC_THOUSANDS_SEPARATOR=',')
 include_directories(${source_directory})
 include_directories(SYSTEM ${include_directory})
 
-foreach(name base client physics protocol view world)
+foreach(name base client physics producer protocol view world)
   file(GLOB library_sources CONFIGURE_DEPENDS ${source_directory}/${name}/*.cpp)
   list(APPEND sources ${library_sources})
 endforeach()
-add_library(portable STATIC fmt.cpp ${source_directory}/simulator/frame_producer.cpp ${sources})
+add_library(portable STATIC fmt.cpp ${sources})
 target_precompile_headers(portable PRIVATE <algorithm> <chrono> <deque> <fmt/core.h> <functional>
                           <map> <optional> <span> <tl/expected.hpp> <variant> <vector>)
 

@@ -1,4 +1,4 @@
-#include "simulator/frame_producer.hpp"
+#include "producer/frame_producer.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "simulator/frame_producer.hpp"
+#include "producer/frame_producer.hpp"
 
 #include "physics/moved_poses.hpp"
 #include "world/replica_checkpoint.hpp"
