@@ -69,4 +69,5 @@ describes the product as it is.
 - [baseline](baseline.md): the commit against which later work is measured.
 - [faults-on-separate-machines](faults-on-separate-machines.md): power loss and partitions on real hosts.
 - [independent-check](independent-check.md): a client and checkers written from the docs alone.
+- [release-review](release-review.md): defects found by reading, and assumptions about libraries and the kernel.
 - [fuzzing](fuzzing.md): fuzzing, ThreadSanitizer and RFC 6455 conformance.
