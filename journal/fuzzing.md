@@ -88,3 +88,21 @@ unguarded counter in `ViewerLoop::on_websocket_message` and another in `FramePro
 all three routers reported the first, and the simulators the second. A run takes 23 to 31 s on 8
 shared cores. It has 27 viewers, so it does not aim at overload, slow viewers or sensors. OpenSSL,
 Protobuf and spdlog are not instrumented.
+
+## Chromium's `wasClean` after close code 1009
+
+The conformance suite failed once under load: Chromium sent 1 MB and got code 1009 with
+`wasClean=false`. The first guesses were a reset from unread input and the close timeout, but the
+runtime reads a closed stream to its end, and a raw socket sees no reset. So Chromium sent oversized
+messages to three servers on a loaded machine. Closes with `wasClean=false`:
+
+| Server | 4,097 bytes | 1 MB | 20 MB |
+|---|---|---|---|
+| A gateway | 0 of 60 | 1 of 60 | 1 of 10 |
+| Node `ws` with `maxPayload` | 0 of 60 | 1 of 60 | 2 of 10 |
+| Node `ws`, `close(1009)` at the first byte, with the full closing handshake | 0 of 60 | 0 of 60 | 1 of 10 |
+
+All 390 had code 1009, and `wasClean` was false exactly when the page's `bufferedAmount` was above 0.
+A server could avoid that only by reading an oversized message to its end before it refuses it, so
+the product is unchanged. The test now expects a clean close for 4,097 bytes, and for 1 MB unless
+Chromium still has buffered output.

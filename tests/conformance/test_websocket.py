@@ -159,13 +159,18 @@ class Conformance:
     async def test_node_ws_and_chromium(self):
         process = await asyncio.create_subprocess_exec(
             *("node", Path(__file__).with_name("clients.js"), self.get_url()),
-            *(self.encode_first_message().hex() for _ in range(6)),
+            *(self.encode_first_message().hex() for _ in range(8)),
             stdout=asyncio.subprocess.PIPE,
         )
         output, _ = await process.communicate()
-        codes = {"close": 4000, "text": 1003, "oversized": 1009}
-        expected = {name: [code, True, ""] for name, code in codes.items()}
-        self.assertEqual(json.loads(output), {"ws": expected, "chromium": expected})
+        observed = json.loads(output)
+        codes = {"close": 4000, "text": 1003, "oversized": 1009, "megabyte": 1009}
+        expected = {name: [code, True, "", 0] for name, code in codes.items()}
+        self.assertEqual(observed["ws"], expected)
+        # With any server, Chromium reports wasClean=false if bufferedAmount is not yet 0.
+        buffered_amount = observed["chromium"]["megabyte"][3]
+        expected["megabyte"] = [1009, buffered_amount == 0, "", buffered_amount]
+        self.assertEqual(observed["chromium"], expected)
 
 
 class GatewayTest(Conformance, fixture.ClusterTest):
