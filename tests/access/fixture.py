@@ -59,7 +59,8 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
 
     async def wait_for_cluster(self):
         async def is_ready():
-            urls = self.cluster.api.gateway_urls
+            node_ids = self.cluster.gateways + self.cluster.routers
+            urls = [f"http://{self.cluster.subnet}.{id}:{CLIENT_PORT}" for id in node_ids]
             return all([(await send_request(url, "GET", "/readyz", ""))[0] == 200 for url in urls])
 
         await wait_until(is_ready)
