@@ -5,7 +5,9 @@ Each bug is a copy of one source file with one substitution, linked ahead of the
 working tree is not modified. Usage: check_planted_bugs.py BUILD_DIRECTORY [BUG_NAME...]
 """
 
+import concurrent.futures
 import dataclasses
+import functools
 import json
 import os
 import pathlib
@@ -16,6 +18,7 @@ import tempfile
 
 REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
 SEED_COUNT = 2000
+CORE_COUNT = len(os.sched_getaffinity(0))
 
 
 @dataclasses.dataclass
@@ -112,9 +115,8 @@ def build_mutant(bug, build_directory, output_directory):
     return executable
 
 
-def find_report(bug, executable):
+def find_report(bug, executable, batch_size):
     """Returns the first report of one of the bug's checkers, or None."""
-    batch_size = len(os.sched_getaffinity(0))
     for seed in range(1, SEED_COUNT, batch_size):
         output = subprocess.run(
             [executable, f"--seed={seed}", f"--count={batch_size}", f"--max-failures={batch_size}"],
@@ -127,15 +129,23 @@ def find_report(bug, executable):
     return None
 
 
+def check_bug(bug, build_directory, batch_size):
+    """Prints the bug's first report, and returns whether there is one."""
+    with tempfile.TemporaryDirectory() as directory:
+        executable = build_mutant(bug, build_directory, pathlib.Path(directory))
+        report = find_report(bug, executable, batch_size)
+    print(f"{bug.name}: {report or f'NOT DETECTED in {SEED_COUNT} seeds'}\n", end="", flush=True)
+    return report is not None
+
+
 def main():
     build_directory = pathlib.Path(sys.argv[1]).resolve()
     bugs = [bug for bug in PLANTED_BUGS if bug.name in sys.argv[2:] or not sys.argv[2:]]
-    missed_count = 0
-    for bug in bugs:
-        with tempfile.TemporaryDirectory() as directory:
-            report = find_report(bug, build_mutant(bug, build_directory, pathlib.Path(directory)))
-        print(f"{bug.name}: {report or f'NOT DETECTED in {SEED_COUNT} seeds'}", flush=True)
-        missed_count += report is None
+    check = functools.partial(
+        check_bug, build_directory=build_directory, batch_size=max(CORE_COUNT // 4, 2)
+    )
+    with concurrent.futures.ThreadPoolExecutor(CORE_COUNT) as executor:
+        missed_count = list(executor.map(check, bugs)).count(False)
     print(f"{len(bugs) - missed_count} passed, {missed_count} failed")
     return 1 if missed_count or not bugs else 0
 
