@@ -1,3 +1,6 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 
 #include <functional>
@@ -527,5 +530,7 @@ class CommandLine {
 }  // namespace tickarena::cli
 
 int main(int argument_count, char** arguments) {
+  // The library's default logger writes to standard output, which carries the command's result.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("tickarena"));
   return tickarena::cli::CommandLine().run(argument_count, arguments);
 }

@@ -6,7 +6,7 @@ import os
 import signal
 import subprocess
 
-from deployment import SIMULATORS, TIMEOUT_S, DeploymentTest, wait_until
+from deployment import GATEWAYS, SIMULATORS, TIMEOUT_S, DeploymentTest, wait_until
 
 
 class LoggingTest(DeploymentTest):
@@ -20,6 +20,16 @@ class LoggingTest(DeploymentTest):
         self.assert_class_passes(self.start_class(duration_s=3))
         self.signal_nodes(SIMULATORS[:1], signal.SIGTERM)
         self.assertEqual(self.processes[SIMULATORS[0]].wait(TIMEOUT_S), 0)
+
+    def test_command_logs_to_standard_error(self) -> None:
+        self.generate_cluster()
+        self.start_node(GATEWAYS[0])
+        wait_until("the start", lambda: self.read_log(GATEWAYS[0]).count("started role=gateway"))
+        self.connection_options = ["--url", self.client_url, "--token", "unused"]
+        result = self.run_command("arena", "list", "--json")
+        self.assertEqual(result.stdout, "")
+        self.assertIn("certificate verify failed", result.stderr)
+        self.assertIn("error", json.loads(result.stderr.splitlines()[-1]))
 
     def test_node_reports_limits_at_start(self) -> None:
         self.generate_cluster()
