@@ -111,6 +111,12 @@ first suite still passed at fecf4f7 (124 checks and mutations, 112 s).
 5. **A restarted gateway opened command sessions of revoked subjects** before it had a cluster map; only
    HTTP waited for one. A full run hit it at least five times. Main had been fixed meanwhile, so I only
    added the reproduction `--faults in_isolation`.
+6. **Commands logged warnings to standard output**, into their `--json` result. An untrusted
+   certificate showed it. They now go to standard error.
+
+One failure was the harness's: `history_has_no_gap` found tick 1,200 without a hash on 2 cores. A page
+had ended with that tick unverified, as proto/history.proto allows, and the next page had later hashes.
+The export now reads such ticks again; the check is unchanged.
 
 ### Wrong guesses
 

@@ -34,6 +34,7 @@ async def export_history(api, arena_id, first_tick=1):
                 LoggedCommand(c.session_id, c.sequence, c.participant_id, c.data, c.is_teacher)
                 for c in tick.commands
             ]
-        first_tick = page.first_tick + page.tick_count
-        if first_tick > page.committed_tick:
+        if page.first_tick + page.tick_count > page.committed_tick:
             return history
+        # Reads unverified ticks again, because the next page may have the hashes of later ones.
+        first_tick = page.first_tick + len(page.state_hashes)

@@ -38,6 +38,8 @@ class ExistingCluster:
 
     async def run_admin_command(self, *arguments, **options):
         url, token = self.api.gateway_urls[0], self.api.admin_token
+        if url.startswith("https") and (ca_file := os.environ.get("SSL_CERT_FILE")):
+            arguments += "--ca-file", ca_file
         return await self.run_command(*arguments, "--url", url, "--token", token, **options)
 
     async def find_repair_problem(self):
