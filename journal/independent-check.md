@@ -124,3 +124,15 @@ The export now reads such ticks again; the check is unchanged.
   partitions, the plan itself kept the node. The quorum has to be lost among nodes that look healthy.
 - A run hung at its end. The likely cause is `asyncio.wait_for` in the WebSocket library, which can
   lose a cancellation, so the harness now cancels until a task has ended.
+
+### Results after the fixes
+
+On a shared 32-core machine at a load average of 60 to 130. No check failed in these runs.
+
+| Run | Checks and mutations | Commands | Frames and snapshots | Time |
+|---|---|---|---|---|
+| Default, seed 1 | 265 | 106,484 | 74,044 | 207 s |
+| Default, seed 4 | 265 | 92,455 | 91,447 | 240 s |
+| `maintenance`, seeds 2 and 3 | 93 each | 119,768 | 85,002 | 212 and 216 s |
+| `maintenance`, seed 1, on 2 cores | 93 | 58,107 | 57,177 | 294 s |
+| An `init` cluster on loopback with all TLS; each host frozen and killed, then all at once | 86 | 14,574 | 13,221 | 50 s of load |
