@@ -76,3 +76,9 @@ not measure the tables separately.
 
 `tickarena-bench sequencer` is gone: `tickarena-bench run` reports the same figures from the real
 assembly.
+
+## Memory with mock peers
+
+`tickarena-bench sequencer` (commit 55c2603, removed in 87dc6f5) ran three sequencers against mock
+simulators and a mock gateway. At 120,000 ticks and 60,000 commands per second, a sequencer levelled off
+at about 1 GiB of memory and 0.5 GiB of WAL and snapshots.
