@@ -140,11 +140,12 @@ export class MeasurementPanel implements GestureHandler {
       if (performance.now() - drawTime > REDRAW_INTERVAL_MS) {
         drawTime = performance.now();
         setText("measurement-title", `Body ${bodyId}: measuring ${formatProgress(tick, range)}`);
-        this.drawRows(rows);
+        this.drawRows(rows.filter((row) => row.bodyId === bodyId));
       }
     };
     try {
-      const rows = await this.cache.measure([bodyId], { ...range, signal, onProgress });
+      const options = { ...range, signal, onProgress, prefetchIds: this.bodyIds };
+      const rows = await this.cache.measure([bodyId], options);
       signal.throwIfAborted();
       this.drawRows(rows);
     } catch (error) {

@@ -244,5 +244,8 @@ export class Renderer {
 }
 
 function areTablesEqual(first: Float64Array, second: Float64Array): boolean {
-  return first.length === second.length && first.every((value, index) => value === second[index]);
+  return (
+    first === second ||
+    (first.length === second.length && first.every((value, index) => value === second[index]))
+  );
 }
