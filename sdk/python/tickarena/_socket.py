@@ -15,8 +15,11 @@ from wsproto.utilities import ProtocolError
 # Receives the socket, the name of a function of src/binding/binding.hpp, and its last parameters.
 Listener = Callable[["Socket", str, tuple[object, ...]], None]
 
+# An asyncio.Protocol allocates 256 KiB for each read, which costs three system calls.
+_READ_BUFFER_BYTES = 64 << 10
 
-class Socket(asyncio.Protocol):
+
+class Socket(asyncio.BufferedProtocol):
     """Has no timeouts or pings: the client core has its own. Silent after abort()."""
 
     def __init__(self, index: int, url: str, listener: Listener) -> None:
@@ -25,6 +28,7 @@ class Socket(asyncio.Protocol):
         self._listener: Listener | None = listener
         self._websocket = WSConnection(ConnectionType.CLIENT)
         self._transport: asyncio.Transport | None = None
+        self._read_buffer = memoryview(bytearray(_READ_BUFFER_BYTES))
         self._fragments: list[bytes] = []
         self._connect_task = asyncio.create_task(self._connect())
 
@@ -48,9 +52,12 @@ class Socket(asyncio.Protocol):
         self._report_event("on_socket_closed")
         self.abort()
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, _size_hint: int) -> memoryview:
+        return self._read_buffer
+
+    def buffer_updated(self, byte_count: int) -> None:
         try:
-            self._websocket.receive_data(data)
+            self._websocket.receive_data(bytes(self._read_buffer[:byte_count]))
             for event in self._websocket.events():
                 self._handle_event(event)
         except ProtocolError as error:
