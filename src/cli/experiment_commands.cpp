@@ -28,7 +28,10 @@ Json add_source(Json experiment) {
 
 Result<void> save_experiment(ApiClient& client, uint64_t arena_id,
                              const SaveExperimentOptions& options, bool prints_json) {
-  Json body = {{"name", options.name}, {"first_tick", options.first_tick}};
+  Json body = {{"name", options.name}};
+  if (options.first_tick) {
+    body["first_tick"] = *options.first_tick;
+  }
   if (options.last_tick) {
     body["last_tick"] = *options.last_tick;
   }

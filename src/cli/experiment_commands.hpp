@@ -11,7 +11,8 @@ namespace tickarena::cli {
 
 struct SaveExperimentOptions {
   std::string name;
-  uint64_t first_tick = 1;
+  /// The first tick of the arena's history if absent.
+  std::optional<uint64_t> first_tick;
   /// The newest verified tick if absent.
   std::optional<uint64_t> last_tick;
 };

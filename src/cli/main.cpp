@@ -316,7 +316,7 @@ class CommandLine {
         experiment, "save", "Save a range of verified ticks under a name",
         [this](auto& client) { return save_experiment(client, arena_id_, save_, prints_json_); });
     save.add_option("name", save_.name, "Unique in the arena")->required();
-    save.add_option("--first-tick", save_.first_tick)->capture_default_str();
+    save.add_option("--first-tick", save_.first_tick, "Default: the oldest stored tick");
     save.add_option("--last-tick", save_.last_tick, "Default: the newest verified tick");
     add_arena_command(experiment, "list", "List an arena's experiments", [this](auto& client) {
       return list_experiments(client, arena_id_, prints_json_);
