@@ -47,11 +47,15 @@ the product.
 - `enable_fault_injection` lets a signal corrupt a replica, so that tests can show fencing on real
   processes.
 
+## A blob name with two contents
+
+An experiment's starting state and that of a trimmed history shared the name `ID.start.TICK`, with
+different contents. If an experiment begins exactly after a kept checkpoint and is deleted, and
+history is then trimmed there, an earlier backup or a member that missed both steps keeps the old
+content.
+The arena now records where deleted experiments began, and history is not trimmed at those ticks.
+
 ## Found and not changed
 
-- An experiment's starting state and that of a trimmed history share the name `ID.start.TICK`, with
-  different contents. If an experiment begins exactly after a kept checkpoint and is deleted, and
-  history is then trimmed there, an earlier backup or a member that missed both steps keeps the old
-  content. It needs history retention, which is off by default. A separate name would remove it.
 - `tickarena status` derives its list of problems itself, and `GET /v1/cluster/redundancy` has another.
 - Core counts come from the affinity mask and ignore a cgroup's CPU quota.

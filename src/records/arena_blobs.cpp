@@ -1,6 +1,7 @@
 #include "records/arena_blobs.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace tickarena {
 namespace {
@@ -56,7 +57,25 @@ std::vector<Tick> get_start_ticks(const pb::ArenaRecord& arena) {
 }
 
 bool can_trim_at(const pb::ArenaRecord& arena, Tick tick) {
-  return !std::ranges::binary_search(get_start_ticks(arena), tick.next());
+  return !std::ranges::binary_search(get_start_ticks(arena), tick.next()) &&
+         std::ranges::count(arena.retired_start_ticks(), tick.next().value) == 0;
+}
+
+void retire_start_tick(pb::ArenaRecord& arena, Tick first_tick) {
+  std::set<uint64_t> checkpoint_ticks;
+  for (const auto* checkpoints : {&arena.kept_checkpoints(), &arena.checkpoints()}) {
+    for (const pb::CheckpointRecord& checkpoint : *checkpoints) {
+      checkpoint_ticks.insert(checkpoint.tick());
+    }
+  }
+  std::set<uint64_t> ticks(arena.retired_start_ticks().begin(), arena.retired_start_ticks().end());
+  ticks.insert(first_tick.value);
+  // Checkpoints are added in ascending order, so none can appear before a later one.
+  std::erase_if(ticks, [&](uint64_t tick) {
+    const auto checkpoint_tick = checkpoint_ticks.lower_bound(tick - 1);
+    return checkpoint_tick != checkpoint_ticks.end() && *checkpoint_tick != tick - 1;
+  });
+  arena.mutable_retired_start_ticks()->Assign(ticks.begin(), ticks.end());
 }
 
 std::vector<std::string> list_arena_blobs(const pb::ArenaRecord& arena) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "records/arena_blobs.hpp"
 #include "records/history_chunk.hpp"
 
 namespace tickarena {
@@ -56,9 +57,14 @@ Result<pb::Experiment> delete_experiment(pb::ArenaRecord& arena, uint64_t experi
 }  // namespace
 
 Result<pb::Experiment> change_experiments(pb::ArenaRecord& arena, const pb::ControlRecord& record) {
-  return record.has_saved_experiment()
-             ? save_experiment(arena, record.saved_experiment().experiment())
-             : delete_experiment(arena, record.deleted_experiment_id());
+  if (record.has_saved_experiment()) {
+    return save_experiment(arena, record.saved_experiment().experiment());
+  }
+  Result<pb::Experiment> experiment = delete_experiment(arena, record.deleted_experiment_id());
+  if (experiment) {
+    retire_start_tick(arena, {experiment->first_tick()});
+  }
+  return experiment;
 }
 
 const pb::Experiment* find_experiment(const pb::ArenaRecord& arena, uint64_t experiment_id) {
