@@ -1,6 +1,6 @@
 // Records two 10-minute experiments in real time, and then times each feature on them in both SDKs
 // and the browser. Takes about 20 minutes.
-import { formatCsv, joinArena, loadReplay, TICKS_PER_SECOND } from "tickarena";
+import { formatCsv, loadReplay, TICKS_PER_SECOND } from "tickarena";
 import {
   clickWorld,
   downloadWithButton,
@@ -9,39 +9,15 @@ import {
 } from "../../tests/e2e/browser.js";
 import { getRepositoryPath, startCluster } from "../../tests/e2e/cluster.js";
 import { installPythonSdk, runPython } from "../../tests/e2e/python.js";
-import { PILE_SCENE, stirPile } from "./pile.js";
+import { createTimer, recordArena, SCENES } from "./recording.js";
 
 const TICK_COUNT = 10 * 60 * TICKS_PER_SECOND;
 /** Midway between two keyframes of the replay. */
 const SEEK_TICK_OFFSET = 24_480;
-const STUDENT_COUNT = 10;
-const SCENES = { playground: { kind: "demo" }, pile: PILE_SCENE };
-
-/** Returns a function that runs an action, and stores its duration in seconds in `durations`. */
-const createTimer = (durations) => async (name, action) => {
-  const startTime = performance.now();
-  const result = await action();
-  durations[name] = Math.round(performance.now() - startTime) / 1000;
-  return result;
-};
 
 async function recordExperiment(cluster, name) {
-  const links = await cluster.createArena(SCENES[name], name);
-  const teacher = await joinArena(links.teacher);
-  await (name === "pile" ? stirPile(teacher) : teacher.waitForTick(200));
-  const firstTick = teacher.tickInfo.tick;
-  teacher.close();
-  const driveRover = async (index) => {
-    const arena = await joinArena(links.student);
-    while (arena.tickInfo.tick < firstTick + TICK_COUNT + TICKS_PER_SECOND) {
-      arena.drive({ left: 2 + Math.sin(index + arena.tickInfo.tick / 90), right: 2 });
-      await arena.waitForTick(6);
-    }
-    arena.close();
-  };
-  await Promise.all(Array.from({ length: STUDENT_COUNT }, (_, index) => driveRover(index)));
+  const { links, range } = await recordArena(cluster, name, TICK_COUNT);
   const durations = {};
-  const range = { firstTick, lastTick: firstTick + TICK_COUNT - 1 };
   const time = createTimer(durations);
   const { id } = await time("save", () => cluster.api.saveExperiment(links.id, name, range));
   await time("load_last_2_minutes", () =>
