@@ -71,3 +71,4 @@ describes the product as it is.
 - [independent-check](independent-check.md): a client and checkers written from the docs alone.
 - [release-review](release-review.md): defects found by reading, and assumptions about libraries and the kernel.
 - [fuzzing](fuzzing.md): fuzzing, ThreadSanitizer and RFC 6455 conformance.
+- [release-timing](release-timing.md): new workloads, each feature through each interface, and the main job under TLS.
