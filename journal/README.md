@@ -68,6 +68,7 @@ describes the product as it is.
 - [load-benchmark](load-benchmark.md): a benchmark that checks the promises while it times them.
 - [baseline](baseline.md): the commit against which later work is measured.
 - [faults-on-separate-machines](faults-on-separate-machines.md): power loss and partitions on real hosts.
+- [full-scale](full-scale.md): the full load on 114 hosts, and what limits its latency.
 - [independent-check](independent-check.md): a client and checkers written from the docs alone.
 - [release-review](release-review.md): defects found by reading, and assumptions about libraries and the kernel.
 - [fuzzing](fuzzing.md): fuzzing, ThreadSanitizer and RFC 6455 conformance.
