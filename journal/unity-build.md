@@ -1,6 +1,6 @@
 # Compiling each library as one unit
 
-Written from commits aebd5c0 and 2884989, which hold no timed runs.
+Written from commits aebd5c0, 2884989 and b9f44fb, which hold no timed runs.
 
 ## Problem
 
@@ -19,3 +19,5 @@ because their sources select an instruction set and must not share a compilation
   more clash needed the next commit.
 - clang-tidy needs one entry per source in the compilation database, so it has its own preset, `lint`.
 - GCC's `-Wsubobject-linkage` takes an included source for a header, and is off for these libraries.
+- `libtickarena_python.so` compiles one source of each binding library again, so it no longer linked.
+  Commit b9f44fb leaves those libraries out too.
