@@ -136,3 +136,14 @@ On a shared 32-core machine at a load average of 60 to 130. No check failed in t
 | `maintenance`, seeds 2 and 3 | 93 each | 119,768 | 85,002 | 212 and 216 s |
 | `maintenance`, seed 1, on 2 cores | 93 | 58,107 | 57,177 | 294 s |
 | An `init` cluster on loopback with all TLS; each host frozen and killed, then all at once | 86 | 14,574 | 13,221 | 50 s of load |
+
+## On ten machines
+
+Commit 5f28d9d ran on 4 sequencers, 3 simulators and 2 hosts with a gateway and a router, with TLS
+toward clients and between nodes. The checker drove it from a tenth machine for 130 s, in its mode for an
+existing cluster. The faults, in order: power loss of one sequencer; a sequencer and a simulator cut off;
+every sequencer cut off from the others; a one-way partition; a disk limited to 20 operations per second;
+power loss of all nine servers; a sequencer that returned with an empty disk; power loss of a gateway and
+router. All 86 checks passed, over 57,284 commands and 28,361 ticks.
+
+Seeds from 3,274,000 on, 101,400 of them in 78 ranges, passed the simulation at commit 2884989.
