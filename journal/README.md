@@ -67,6 +67,7 @@ describes the product as it is.
 - [metrics](metrics.md): recording metrics, logging and the proxy.
 - [load-benchmark](load-benchmark.md): a benchmark that checks the promises while it times them.
 - [baseline](baseline.md): the commit against which later work is measured.
+- [release-measurements](release-measurements.md): the release against the baseline, run by run.
 - [faults-on-separate-machines](faults-on-separate-machines.md): power loss and partitions on real hosts.
 - [full-scale](full-scale.md): the full load on 114 hosts, and what limits its latency.
 - [independent-check](independent-check.md): a client and checkers written from the docs alone.
