@@ -9,7 +9,7 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 
-option(TICKARENA_UNITY_BUILD "Compile the sources of a library together, in half the time" ON)
+option(TICKARENA_UNITY_BUILD "Compile the sources of a library together, which is faster" ON)
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)

@@ -1,16 +1,17 @@
 # Compiling each library as one unit
 
-Written from commits aebd5c0, 2884989 and b9f44fb, which hold no timed runs.
-
 ## Problem
 
-A clean build had outgrown ten minutes on two cores. The libraries that instantiate large templates
+A clean build took 504 s on two idle cores at commit 3e8c40c, and the sources grew by about half
+after that. I expected it to pass ten minutes, but did not time it. The libraries that instantiate large templates
 and are on no hot path were already compiled at `-O1`.
 
 ## Decision
 
-CMake's unity build compiles all sources of a library together. The description of the option
-`TICKARENA_UNITY_BUILD` puts the gain at half of the build time. `base` and `physics` are left out,
+CMake's unity build compiles all sources of a library together. With it, `scripts/build` in a fresh
+clone took 545 s on two cores, without a compiler cache, while CI kept the other 30 busy. Batches of 12
+sources came first; their boundaries moved with each new file, so name clashes appeared at random.
+`base` and `physics` are left out,
 because their sources select an instruction set and must not share a compilation.
 
 ## Cost
