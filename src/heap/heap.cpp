@@ -47,6 +47,9 @@ class HugePageReserve {
       for (void* page = nullptr; needs_page() && (page = map_page()) != nullptr;) {
         // Unlike MADV_POPULATE_WRITE, a fault does not lock all mappings of the process.
         std::fill_n(static_cast<char*>(page), kHugePageBytes, 0);
+        // The huge page stays until the allocator purges a part of it. Without this, khugepaged
+        // then makes that part resident again, and the allocator never purges it a second time.
+        madvise(page, kHugePageBytes, MADV_NOHUGEPAGE);
         const std::lock_guard lock(mutex_);
         pages_[page_count_++] = page;
       }
@@ -63,8 +66,7 @@ class HugePageReserve {
     if (mapping == MAP_FAILED) {
       return nullptr;
     }
-    // The highest aligned address, because mappings descend: adjacent pages then share one entry of
-    // the process's limited table of mappings.
+    // The highest aligned address, because mappings descend: this leaves no gap between pages.
     const size_t offset = kHugePageBytes - reinterpret_cast<uintptr_t>(mapping) % kHugePageBytes;
     char* page = static_cast<char*>(mapping) + offset;
     munmap(mapping, offset);
