@@ -10,6 +10,7 @@ describes the product as it is.
 - [environment-and-simulation](environment-and-simulation.md): where to cut between logic and I/O, so that a seed reproduces a cluster.
 - [event-loop](event-loop.md): Asio, socket writes and a level-triggered epoll set.
 - [heap](heap.md): jemalloc on prefaulted huge pages.
+- [sequencer-memory](sequencer-memory.md): no leak, but fragmentation that khugepaged made resident.
 - [peer-links](peer-links.md): the links between nodes.
 - [directory-and-discovery](directory-and-discovery.md): no arena directory, and leaders that announce themselves.
 - [unity-build](unity-build.md): compiling each library as one unit.
