@@ -2,7 +2,7 @@
 
 ## Problem
 
-A clean build took 504 s on two idle cores at commit 3e8c40c, and the sources grew by about half
+A clean build took 504 s on two idle cores at commit 3e8c40c, and the sources grew by over a quarter
 after that. I expected it to pass ten minutes, but did not time it. The libraries that instantiate large templates
 and are on no hot path were already compiled at `-O1`.
 
