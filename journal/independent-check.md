@@ -147,3 +147,5 @@ power loss of all nine servers; a sequencer that returned with an empty disk; po
 router. All 86 checks passed, over 57,284 commands and 28,361 ticks.
 
 Seeds from 3,274,000 on, 101,400 of them in 78 ranges, passed the simulation at commit 2884989.
+12,000 more passed at 5f28d9d. After the last product change, f142c77, the run on ten machines was repeated
+with the same faults: 86 checks passed, over 53,572 commands.

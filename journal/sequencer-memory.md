@@ -49,3 +49,17 @@ that machine were not read.
 - **`lg_extent_max_active_fit`**, which keeps slabs from splitting large free extents. A value of 2
   lowered the model's address space from 166 to 141 MiB. In the real run, a value of 1 raised it
   from 222-234 to 253-303 MiB at 220 s.
+
+## On the machines of the one-hour run
+
+With the change, on the same two 8-core machines; MiB of the three sequencers together:
+
+| Run | Peak in each 5 minutes |
+|---|---|
+| `soak.json` without restarts, before (first 20 of 60 minutes) | 384, 438, 500, 595 |
+| Its first 18 minutes, after | 346, 361, 402, 402 |
+| 42 arenas at 25,000 commands/s for 15 minutes, after | 664, 704, 694 |
+
+The last run had 23 million commands, over twice the hour's, and its samples at each minute from the
+second on lay between 631 and 686. khugepaged had collapsed about 2,900 pages on each machine, so it was
+active there. The full hour remains to be repeated.
