@@ -15,5 +15,5 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 enable_testing()
-tickarena_add_subdirectories(proto src/* bench tests/* tests/unit/*)
+tickarena_add_subdirectories(proto src/* src/*/* bench tests/* tests/unit/* tests/unit/*/*)
 include(cmake/package.cmake)

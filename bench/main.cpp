@@ -5,9 +5,9 @@
 #include <functional>
 
 #include "bench/commands.hpp"
-#include "heap/heap.hpp"
 #include "physics_bench/physics_benchmark.hpp"
 #include "replica_bench/replica_benchmark.hpp"
+#include "runtime/heap/heap.hpp"
 
 namespace tickarena::bench {
 namespace {

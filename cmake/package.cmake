@@ -1,4 +1,4 @@
-# Installed files besides the executable and the web app (src/cli), and the Debian package.
+# Installed files besides the executable and the web app (src/app/cli), and the Debian package.
 install(FILES deploy/tickarena@.service DESTINATION lib/systemd/system)
 install(DIRECTORY deploy/grafana deploy/haproxy deploy/prometheus DESTINATION share/tickarena/deploy)
 install(DIRECTORY docs/ DESTINATION share/doc/tickarena)

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "world/scene.hpp"
+#include "simulation/world/scene.hpp"
 
 namespace tickarena::bench {
 namespace {

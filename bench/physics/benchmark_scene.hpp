@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
-#include "physics/engine.hpp"
-#include "world/command.hpp"
+#include "simulation/formats/command.hpp"
+#include "simulation/physics/engine.hpp"
 
 namespace tickarena::bench {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "physics/engine.hpp"
+#include "simulation/physics/engine.hpp"
 
 namespace tickarena::bench {
 

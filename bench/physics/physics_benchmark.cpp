@@ -8,10 +8,10 @@
 #include <fstream>
 #include <numeric>
 
-#include "physics/instruction_set.hpp"
 #include "physics_bench/benchmark_scene.hpp"
 #include "physics_bench/penetration.hpp"
-#include "producer/frame_producer.hpp"
+#include "simulation/physics/instruction_set.hpp"
+#include "simulation/world/frame_producer.hpp"
 
 namespace tickarena::bench {
 namespace {

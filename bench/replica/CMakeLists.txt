@@ -1,2 +1,2 @@
-tickarena_add_library(replica_bench tickarena::bench tickarena::compression tickarena::heap tickarena::scene
+tickarena_add_library(replica_bench tickarena::bench tickarena::base tickarena::heap tickarena::scene
                       tickarena::simulator)

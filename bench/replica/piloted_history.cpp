@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "bench/rover_pilot.hpp"
-#include "producer/frame_producer.hpp"
-#include "replay/logged_ticks.hpp"
+#include "simulation/replay/logged_ticks.hpp"
+#include "simulation/world/frame_producer.hpp"
 
 namespace tickarena::bench {
 

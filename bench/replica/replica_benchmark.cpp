@@ -6,15 +6,15 @@
 #include <ctime>
 #include <vector>
 
+#include "base/compression.hpp"
 #include "base/hash.hpp"
 #include "base/time.hpp"
-#include "compression/compression.hpp"
-#include "heap/heap.hpp"
-#include "replay/logged_ticks.hpp"
-#include "replay/replayer.hpp"
 #include "replica_bench/piloted_history.hpp"
-#include "scene/generators.hpp"
-#include "simulator/base_state.hpp"
+#include "roles/simulator/base_state.hpp"
+#include "runtime/heap/heap.hpp"
+#include "simulation/replay/logged_ticks.hpp"
+#include "simulation/replay/replayer.hpp"
+#include "simulation/scene/generators.hpp"
 
 namespace tickarena::bench {
 namespace {

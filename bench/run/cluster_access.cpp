@@ -4,7 +4,7 @@
 #include <mutex>
 #include <thread>
 
-#include "protocol/common_messages.hpp"
+#include "client/protocol/common_messages.hpp"
 
 namespace tickarena::bench {
 namespace {

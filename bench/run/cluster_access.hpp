@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "bench/plan.hpp"
-#include "native_client/gateway_api.hpp"
+#include "client/native/gateway_api.hpp"
 #include "runtime/runtime.hpp"
 
 namespace tickarena::bench {

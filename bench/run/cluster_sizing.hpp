@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "app/local_cluster/local_cluster.hpp"
 #include "bench/workload.hpp"
-#include "local_cluster/local_cluster.hpp"
 
 namespace tickarena::bench {
 

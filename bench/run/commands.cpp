@@ -6,13 +6,13 @@
 #include <fstream>
 #include <thread>
 
+#include "base/text_file.hpp"
 #include "bench/cluster_access.hpp"
 #include "bench/cluster_sizing.hpp"
 #include "bench/fault_injector.hpp"
 #include "bench/host_record.hpp"
 #include "bench/resource_trend.hpp"
 #include "bench/stage_monitor.hpp"
-#include "config/text_file.hpp"
 
 namespace tickarena::bench {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "config/address.hpp"
+#include "base/address.hpp"
 
 namespace tickarena::bench {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/random.hpp"
 #include "bench/plan.hpp"
-#include "native_client/gateway_api.hpp"
+#include "client/native/gateway_api.hpp"
 
 namespace tickarena::bench {
 

@@ -7,11 +7,11 @@
 #include <thread>
 #include <utility>
 
+#include "base/text_file.hpp"
 #include "bench/client_block.hpp"
 #include "bench/cluster_access.hpp"
 #include "bench/process_usage.hpp"
-#include "config/text_file.hpp"
-#include "replay/replayer.hpp"
+#include "simulation/replay/replayer.hpp"
 
 namespace tickarena::bench {
 namespace {

@@ -4,9 +4,9 @@
 #include <memory>
 #include <vector>
 
+#include "app/local_cluster/child_process.hpp"
 #include "bench/node_urls.hpp"
 #include "bench/plan.hpp"
-#include "local_cluster/child_process.hpp"
 
 namespace tickarena::bench {
 

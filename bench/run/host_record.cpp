@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "config/text_file.hpp"
+#include "base/text_file.hpp"
 
 namespace nlohmann {
 

@@ -11,9 +11,9 @@
 #include <fstream>
 #include <thread>
 
+#include "app/local_cluster/child_process.hpp"
+#include "base/text_file.hpp"
 #include "base/time.hpp"
-#include "config/text_file.hpp"
-#include "local_cluster/child_process.hpp"
 
 namespace tickarena::bench {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/text_file.hpp"
 #include "bench/workload.hpp"
-#include "config/text_file.hpp"
 #include "proto/benchmark.pb.h"
 
 namespace tickarena::bench {

@@ -9,7 +9,7 @@
 #include "base/ids.hpp"
 #include "proto/benchmark.pb.h"
 #include "proto/history.pb.h"
-#include "replay/replayer.hpp"
+#include "simulation/replay/replayer.hpp"
 
 namespace tickarena::bench {
 

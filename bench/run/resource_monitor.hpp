@@ -2,9 +2,9 @@
 
 #include <map>
 
+#include "app/local_cluster/local_cluster.hpp"
 #include "bench/report.hpp"
 #include "bench/run_clock.hpp"
-#include "local_cluster/local_cluster.hpp"
 
 namespace tickarena::bench {
 

@@ -6,8 +6,8 @@
 
 #include "base/random.hpp"
 #include "bench/workload.hpp"
-#include "view/view.hpp"
-#include "world/command.hpp"
+#include "simulation/formats/command.hpp"
+#include "simulation/view/view.hpp"
 
 namespace tickarena::bench {
 

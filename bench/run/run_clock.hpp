@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "base/environment.hpp"
 #include "bench/workload.hpp"
-#include "io/environment.hpp"
 
 namespace tickarena::bench {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "config/node_config.hpp"
+#include "base/node_config.hpp"
 
 namespace tickarena::bench {
 

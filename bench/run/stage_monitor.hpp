@@ -3,9 +3,9 @@
 #include <map>
 #include <string>
 
+#include "app/local_cluster/local_cluster.hpp"
 #include "bench/run_clock.hpp"
 #include "bench/stage_histograms.hpp"
-#include "local_cluster/local_cluster.hpp"
 #include "net/http_client.hpp"
 
 namespace tickarena::bench {

@@ -4,7 +4,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "world/command.hpp"
+#include "simulation/formats/command.hpp"
 
 namespace tickarena::bench {
 namespace {

@@ -5,9 +5,9 @@
 #include <fstream>
 #include <mutex>
 
+#include "base/text_file.hpp"
 #include "bench/cluster_access.hpp"
 #include "bench/process_usage.hpp"
-#include "config/text_file.hpp"
 
 namespace tickarena::bench {
 namespace {

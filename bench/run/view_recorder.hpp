@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "bench/workload.hpp"
-#include "client/view_session.hpp"
+#include "client/core/view_session.hpp"
 #include "proto/benchmark.pb.h"
 
 namespace tickarena::bench {

@@ -7,7 +7,7 @@
 #include "bench/node_urls.hpp"
 #include "bench/run_clock.hpp"
 #include "bench/view_recorder.hpp"
-#include "native_client/native_client.hpp"
+#include "client/native/native_client.hpp"
 
 namespace tickarena::bench {
 

@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/node_config.hpp"
 #include "base/time.hpp"
-#include "config/node_config.hpp"
 
 /// The load benchmark. docs/benchmark.md defines the workload file and the report.
 namespace tickarena::bench {

@@ -1,5 +1,5 @@
 tickarena_add_library(
-    net tickarena::io tickarena::proto Boost::headers OpenSSL::Crypto nlohmann_json::nlohmann_json)
+    net tickarena::base tickarena::proto Boost::headers OpenSSL::Crypto nlohmann_json::nlohmann_json)
 
 # Beast 1.81 asserts `n >= 5` on a valid last chunk that arrives in short reads. Client input must
 # not abort any type of build.

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 #include "net/http_message.hpp"
 #include "net/websocket_transport.hpp"
 

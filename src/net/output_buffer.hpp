@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 
 namespace tickarena {
 

@@ -4,7 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 #include "net/http_message.hpp"
 #include "net/websocket_frame.hpp"
 

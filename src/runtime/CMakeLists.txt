@@ -1,1 +1,1 @@
-tickarena_add_library(runtime tickarena::io Boost::headers OpenSSL::SSL Threads::Threads)
+tickarena_add_library(runtime tickarena::base Boost::headers OpenSSL::SSL Threads::Threads)

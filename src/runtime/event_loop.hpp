@@ -5,7 +5,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "metrics/metrics.hpp"
+#include "base/metrics.hpp"
 #include "runtime/socket_streams.hpp"
 #include "runtime/task_pool.hpp"
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "io/file_system.hpp"
+#include "base/file_system.hpp"
 
 namespace tickarena {
 

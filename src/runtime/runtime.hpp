@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 
 namespace tickarena {
 

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 
 namespace tickarena {
 

@@ -7,7 +7,7 @@
 #include <list>
 #include <optional>
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 #include "runtime/socket_set.hpp"
 #include "runtime/tls.hpp"
 

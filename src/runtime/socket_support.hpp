@@ -3,7 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <optional>
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 
 namespace tickarena {
 

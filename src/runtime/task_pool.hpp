@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 
 namespace tickarena {
 

@@ -3,7 +3,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "config/text_file.hpp"
+#include "base/text_file.hpp"
 #include "test_tools.hpp"
 
 namespace tickarena {

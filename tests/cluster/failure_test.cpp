@@ -3,7 +3,7 @@
 #include <csignal>
 #include <future>
 
-#include "local_cluster/local_cluster.hpp"
+#include "app/local_cluster/local_cluster.hpp"
 #include "student_group.hpp"
 #include "test_tools.hpp"
 

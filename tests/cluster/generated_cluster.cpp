@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "config/config_file.hpp"
+#include "base/config_file.hpp"
 #include "runtime/runtime.hpp"
 
 namespace tickarena {

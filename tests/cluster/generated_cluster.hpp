@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "config/node_config.hpp"
+#include "base/node_config.hpp"
 #include "test_tools.hpp"
 
 namespace tickarena {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "config/text_file.hpp"
+#include "app/local_cluster/cluster_directory.hpp"
+#include "base/text_file.hpp"
 #include "generated_cluster.hpp"
-#include "local_cluster/cluster_directory.hpp"
 #include "student_group.hpp"
 
 namespace tickarena {

@@ -2,10 +2,10 @@
 
 #include <csignal>
 
+#include "app/local_cluster/cluster_directory.hpp"
 #include "base/node_identity.hpp"
-#include "config/text_file.hpp"
+#include "base/text_file.hpp"
 #include "generated_cluster.hpp"
-#include "local_cluster/cluster_directory.hpp"
 #include "net/peer_network.hpp"
 #include "proto/operator.pb.h"
 

@@ -3,8 +3,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "config/text_file.hpp"
-#include "local_cluster/local_cluster.hpp"
+#include "app/local_cluster/local_cluster.hpp"
+#include "base/text_file.hpp"
 #include "net/api_message.hpp"
 #include "student_group.hpp"
 #include "test_tools.hpp"

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "api_client/history_download.hpp"
+#include "client/native/history_download.hpp"
+#include "simulation/formats/command.hpp"
 #include "test_tools.hpp"
-#include "world/command.hpp"
 
 namespace tickarena {
 namespace {

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "api_client/api_client.hpp"
-#include "native_client/native_client.hpp"
+#include "client/native/api_client.hpp"
+#include "client/native/native_client.hpp"
 
 namespace tickarena {
 

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "config/text_file.hpp"
+#include "base/text_file.hpp"
 
 namespace tickarena {
 

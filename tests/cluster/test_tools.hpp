@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "app/local_cluster/child_process.hpp"
 #include "base/time.hpp"
-#include "local_cluster/child_process.hpp"
 
 namespace tickarena {
 

@@ -3,8 +3,8 @@
 #include <csignal>
 #include <fstream>
 
-#include "config/text_file.hpp"
-#include "local_cluster/cluster_directory.hpp"
+#include "app/local_cluster/cluster_directory.hpp"
+#include "base/text_file.hpp"
 #include "student_group.hpp"
 #include "test_tools.hpp"
 

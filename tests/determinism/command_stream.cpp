@@ -1,6 +1,6 @@
 #include "determinism/command_stream.hpp"
 
-#include "physics/fixed_math.hpp"
+#include "simulation/formats/fixed_math.hpp"
 
 // Draws appear only in statements of their own or in braced lists, whose order is defined.
 namespace tickarena::physics {

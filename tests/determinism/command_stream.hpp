@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "base/random.hpp"
-#include "physics/engine.hpp"
+#include "simulation/physics/engine.hpp"
 
 namespace tickarena::physics {
 

@@ -11,7 +11,7 @@
 #include "base/assert.hpp"
 #include "base/hash.hpp"
 #include "determinism/pinned_runs.hpp"
-#include "physics/instruction_set.hpp"
+#include "simulation/physics/instruction_set.hpp"
 
 namespace tickarena::physics {
 namespace {

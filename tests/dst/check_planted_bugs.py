@@ -35,28 +35,28 @@ PLANTED_BUGS = [
     PlantedBug(
         "acknowledge_before_sync",
         ("saved",),
-        "src/storage/wal.cpp",
+        "src/log/storage/wal.cpp",
         "TICKARENA_RETURN_IF_ERROR(extent.file->sync());",
         "",
     ),
     PlantedBug(
         "vote_while_recovering",
         ("saved", "fork"),
-        "src/consensus/raft_member.cpp",
+        "src/log/consensus/raft_member.cpp",
         "finish_recovery_round(recovery_.evaluate_answers());",
         "recovery_.force_completion();",
     ),
     PlantedBug(
         "release_unmatched_frame",
         ("identical",),
-        "src/router/frame_verifier.cpp",
+        "src/roles/router/frame_verifier.cpp",
         "const Candidate* match = nullptr;",
         "const Candidate own_candidate{}; const Candidate* match = &own_candidate;",
     ),
     PlantedBug(
         "skip_tick",
         ("order",),
-        "src/router/fan_out.cpp",
+        "src/roles/router/fan_out.cpp",
         "const ByteView message = ring.get_frame(planned_.next_tick)->get_message();",
         "const bool is_skipped = !buffers_.empty() && planned_.next_tick.value % 16 == 0;\n"
         "const ByteView message ="
@@ -65,21 +65,21 @@ PLANTED_BUGS = [
     PlantedBug(
         "forget_session",
         ("saved", "outcome"),
-        "src/sequencer/arena_sessions.cpp",
+        "src/roles/sequencer/arena_sessions.cpp",
         "if (connection.first_unresolved_sequence == 0) {",
         "if (true) {",
     ),
     PlantedBug(
         "refuse_pending_command",
         ("outcome",),
-        "src/client/command_session.cpp",
+        "src/client/core/command_session.cpp",
         "observer_.on_command_pending(",
         "[&](CommandId id) { observer_.on_command_refused(id, {}); }(",
     ),
     PlantedBug(
         "report_stale_late",
         ("stale",),
-        "src/client/view_session.cpp",
+        "src/client/core/view_session.cpp",
         "kLiveAgeMax = limits::kStaleAge - 20ms;",
         "kLiveAgeMax = limits::kStaleAge + 20ms;",
     ),

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/limits.hpp"
-#include "replay/replayer.hpp"
+#include "simulation/replay/replayer.hpp"
 
 namespace tickarena::dst {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/hash.hpp"
 #include "base/limits.hpp"
-#include "world/command.hpp"
+#include "simulation/formats/command.hpp"
 
 namespace tickarena::dst {
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <memory>
 
+#include "client/native/native_client.hpp"
 #include "dst/record.hpp"
-#include "native_client/native_client.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena::dst {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/error.hpp"
-#include "protocol/command_messages.hpp"
-#include "view/frame_header.hpp"
+#include "client/protocol/command_messages.hpp"
+#include "simulation/view/frame_header.hpp"
 
 /// Deterministic simulation tests of the whole system. See docs/testing.md.
 namespace tickarena::dst {

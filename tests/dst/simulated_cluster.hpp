@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "auth/token.hpp"
-#include "node/node.hpp"
+#include "app/node/node.hpp"
+#include "cluster/token.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena::dst {

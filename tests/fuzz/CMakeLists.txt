@@ -1,4 +1,4 @@
-tickarena_add_library(fuzz tickarena::dst tickarena::replay_binding
+tickarena_add_library(fuzz tickarena::dst tickarena::binding
                       tickarena::support tickarena::world_support)
 
 # Other builds compile main.cpp only for the linter: they have no libFuzzer to link it with.

@@ -3,12 +3,12 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "client/protocol/command_messages.hpp"
+#include "client/protocol/view_messages.hpp"
 #include "dst/simulated_cluster.hpp"
 #include "fuzz/fuzz_target.hpp"
 #include "net/http_client.hpp"
 #include "net/websocket_transport.hpp"
-#include "protocol/command_messages.hpp"
-#include "protocol/view_messages.hpp"
 
 namespace tickarena::fuzz {
 namespace {

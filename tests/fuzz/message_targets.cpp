@@ -1,8 +1,8 @@
 // The parsers of single binary messages.
+#include "client/protocol/command_messages.hpp"
+#include "client/protocol/view_messages.hpp"
 #include "fuzz/fuzz_target.hpp"
 #include "net/websocket_frame.hpp"
-#include "protocol/command_messages.hpp"
-#include "protocol/view_messages.hpp"
 
 namespace tickarena::fuzz {
 namespace {

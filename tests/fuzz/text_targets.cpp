@@ -4,12 +4,12 @@
 #include <algorithm>
 #include <array>
 
-#include "binding/command_parser.hpp"
+#include "client/binding/command_parser.hpp"
 #include "fuzz/fuzz_target.hpp"
-#include "gateway/api_requests.hpp"
 #include "net/base64.hpp"
-#include "scene/scene_document.hpp"
-#include "world/world.hpp"
+#include "roles/gateway/api_requests.hpp"
+#include "simulation/scene/scene_document.hpp"
+#include "simulation/world/world.hpp"
 
 namespace tickarena::fuzz {
 namespace {

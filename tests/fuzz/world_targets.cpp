@@ -1,9 +1,9 @@
 // Commands, scenes and checkpoints. Whatever a parser accepts also has to run.
 #include "fuzz/fuzz_target.hpp"
 #include "fuzz/seed_arenas.hpp"
-#include "replay/logged_ticks.hpp"
-#include "scene/generators.hpp"
-#include "scene/scene_document.hpp"
+#include "simulation/replay/logged_ticks.hpp"
+#include "simulation/scene/generators.hpp"
+#include "simulation/scene/scene_document.hpp"
 #include "world_support/random_commands.hpp"
 
 namespace tickarena::fuzz {

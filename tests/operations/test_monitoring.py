@@ -63,7 +63,7 @@ class MonitoringTest(DeploymentTest):
         manual = (REPOSITORY / "docs/operations.md").read_text()
         for rule in rules:
             self.assertTrue(f"`{rule['name'].removeprefix('Tickarena')}`" in manual, rule["name"])
-        sources = "".join(path.read_text() for path in REPOSITORY.glob("src/*/*.cpp"))
+        sources = "".join(path.read_text() for path in REPOSITORY.glob("src/**/*.cpp"))
         for event in {row["metric"]["event"] for row in self.query("tickarena_events_total")}:
             self.assertTrue(f'mark_branch("{event}")' in sources, f"nothing counts {event}")
         for node_id in (1, 101, 201, 301):

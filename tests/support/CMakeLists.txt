@@ -1,1 +1,1 @@
-tickarena_add_library(support tickarena::io)
+tickarena_add_library(support tickarena::base)

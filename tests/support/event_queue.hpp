@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 
 namespace tickarena {
 

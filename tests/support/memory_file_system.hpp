@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/file_system.hpp"
 #include "base/random.hpp"
-#include "io/file_system.hpp"
 
 namespace tickarena {
 

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "io/environment.hpp"
-#include "metrics/metrics.hpp"
+#include "base/environment.hpp"
+#include "base/metrics.hpp"
 
 namespace tickarena {
 

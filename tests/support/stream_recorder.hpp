@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "io/environment.hpp"
+#include "base/environment.hpp"
 
 namespace tickarena {
 

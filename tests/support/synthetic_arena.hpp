@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/random.hpp"
-#include "view/view.hpp"
+#include "simulation/view/view.hpp"
 
 namespace tickarena {
 

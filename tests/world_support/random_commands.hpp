@@ -2,7 +2,7 @@
 
 #include "base/random.hpp"
 #include "proto/history.pb.h"
-#include "world/world.hpp"
+#include "simulation/world/world.hpp"
 
 namespace tickarena {
 

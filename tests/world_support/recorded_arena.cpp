@@ -1,7 +1,7 @@
 #include "world_support/recorded_arena.hpp"
 
-#include "replay/logged_ticks.hpp"
-#include "scene/scene_document.hpp"
+#include "simulation/replay/logged_ticks.hpp"
+#include "simulation/scene/scene_document.hpp"
 #include "world_support/random_commands.hpp"
 
 namespace tickarena {

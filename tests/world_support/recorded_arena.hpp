@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/random.hpp"
-#include "producer/frame_producer.hpp"
 #include "proto/history.pb.h"
+#include "simulation/world/frame_producer.hpp"
 
 namespace tickarena {
 

@@ -1,4 +1,4 @@
-"""The C interface of the client core and the stepper: src/binding and src/replay_binding."""
+"""The C interface of the client core and the stepper: src/client/binding and src/client/binding."""
 
 import ctypes
 import importlib.util

@@ -25,7 +25,7 @@ _DEFAULT_DURATION_TICKS = 15
 
 
 def _format_field(name: str, value: object) -> str:
-    """Formats a field for src/binding/command_parser.hpp, which validates it."""
+    """Formats a field for src/client/binding/command_parser.hpp, which validates it."""
     if name == "vertices" and isinstance(value, Sequence):
         return " ".join(_format_field("vertex", vertex) for vertex in value)
     if isinstance(value, (tuple, list)):

@@ -11,7 +11,7 @@ _Point = tuple[float, float]
 _BODY_KINDS = get_args(BodyKind)
 _SHAPES = get_args(Shape)
 _JOINT_KINDS = get_args(JointKind)
-# The layouts are those of src/binding/view_queries.hpp.
+# The layouts are those of src/client/binding/view_queries.hpp.
 _BODY_COLUMN_COUNT = 9
 _JOINT_COLUMN_COUNT = 9
 
@@ -65,4 +65,4 @@ class WorldView(ABC):
 
     @abstractmethod
     def _run_query(self, name: str, *values: float) -> Sequence[float]:
-        """Runs a query of src/binding/view_queries.hpp."""
+        """Runs a query of src/client/binding/view_queries.hpp."""

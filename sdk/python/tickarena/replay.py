@@ -14,7 +14,7 @@ from .types import Measurement, TickarenaError
 
 _Result = TypeVar("_Result")
 
-# The independent positions of src/replay_binding.
+# The independent positions of src/client/binding.
 _VIEW_CURSOR, _VERIFICATION_CURSOR, _MEASUREMENT_CURSOR = range(3)
 # Each request is repeated for this long, so that a failover does not end a download.
 _RETRY_TIMEOUT_S = 15

@@ -1,5 +1,5 @@
 /**
- * Formats a command for src/binding/command_parser.hpp, which validates it. Keys become snake_case,
+ * Formats a command for src/client/binding/command_parser.hpp, which validates it. Keys become snake_case,
  * `{anchorA: {x}}` becomes `anchor_a_x`, and each entry of `vertices` becomes a `vertex`.
  */
 export function formatCommand(name: string, fields: object): string {

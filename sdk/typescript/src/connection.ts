@@ -14,7 +14,7 @@ export interface JoinResponse {
   routerUrls: string[];
 }
 
-/** The events of src/binding/binding.hpp that concern the application. */
+/** The events of src/client/binding/binding.hpp that concern the application. */
 export type CoreEvent =
   | ({ type: "tick" } & TickInfo)
   | { type: "status" }

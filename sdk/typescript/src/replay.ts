@@ -4,7 +4,7 @@ import { TickarenaError } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
 import { WorldView } from "./world_view.js";
 
-/** The independent positions of src/replay_binding. */
+/** The independent positions of src/client/binding. */
 const Cursor = { view: 0, verification: 1, measurement: 2 } as const;
 
 /** Long computations yield to the event loop this often. */

@@ -1,7 +1,7 @@
 import { readWasmFile } from "#platform";
 import { type ErrorCode, TickarenaError } from "./types.js";
 
-/** The functions of src/binding without their `tickarena_` prefix. */
+/** The functions of src/client/binding without their `tickarena_` prefix. */
 type Exports = Record<string, (...values: (number | bigint)[]) => number>;
 
 type Value = number | bigint | string | Uint8Array;

@@ -51,7 +51,7 @@ function readBody(row: Float64Array): Body {
 
 /** Read access to the bodies and joints of the newest tick. Results are copies. */
 export abstract class WorldView {
-  /** Runs a query of src/binding/view_queries.hpp. */
+  /** Runs a query of src/client/binding/view_queries.hpp. */
   protected abstract runQuery(name: string, ...values: number[]): Float64Array;
 
   /** Returns undefined while there is no view. */

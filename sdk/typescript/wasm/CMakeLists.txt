@@ -21,15 +21,19 @@ add_compile_definitions(NDEBUG FMT_STATIC_THOUSANDS_SEPARATOR=',')
 include_directories(${source_directory})
 include_directories(SYSTEM ${include_directory})
 
-foreach(name base client physics producer protocol view world)
+foreach(name base client/core client/protocol simulation/formats simulation/physics simulation/view
+             simulation/world)
   file(GLOB library_sources CONFIGURE_DEPENDS ${source_directory}/${name}/*.cpp)
   list(APPEND sources ${library_sources})
 endforeach()
+# These need zstd, toml++ or a file system.
+list(FILTER sources EXCLUDE REGEX
+     "/base/(address|compression|config_file|file_descriptor|node_config|text_file)\\.cpp$")
 add_library(portable STATIC fmt.cpp ${sources})
 target_precompile_headers(portable PRIVATE <algorithm> <chrono> <deque> <fmt/core.h> <functional>
                           <map> <optional> <span> <tl/expected.hpp> <variant> <vector>)
 
-file(GLOB binding_sources CONFIGURE_DEPENDS ${source_directory}/*binding/*.cpp)
+file(GLOB binding_sources CONFIGURE_DEPENDS ${source_directory}/client/binding/*.cpp)
 add_executable(tickarena ${binding_sources})
 target_link_libraries(tickarena PRIVATE portable)
 target_precompile_headers(tickarena REUSE_FROM portable)
@@ -38,7 +42,7 @@ target_link_options(tickarena PRIVATE -mexec-model=reactor -fno-exceptions
                     LINKER:--stack-first,-z,stack-size=1048576)
 # --export-dynamic would also export, and so keep, much of libc++.
 foreach(name binding replay_binding)
-  set(header ${source_directory}/${name}/${name}.hpp)
+  set(header ${source_directory}/client/binding/${name}.hpp)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${header})
   file(READ ${header} declarations)
   string(REGEX MATCHALL "tickarena_[a-z_]+" exports "${declarations}")

@@ -5,8 +5,8 @@
 
 #include "base/hash.hpp"
 #include "bench/view_recorder.hpp"
-#include "scene/scene_document.hpp"
-#include "world/command.hpp"
+#include "simulation/formats/command.hpp"
+#include "simulation/scene/scene_document.hpp"
 
 namespace tickarena::bench {
 namespace {

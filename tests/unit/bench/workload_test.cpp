@@ -4,10 +4,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/text_file.hpp"
 #include "bench/cluster_sizing.hpp"
 #include "bench/fault_targets.hpp"
 #include "bench/plan.hpp"
-#include "config/text_file.hpp"
 
 namespace tickarena::bench {
 namespace {

@@ -1,0 +1,55 @@
+#include "app/cli/connection.hpp"
+
+#include "app/local_cluster/cluster_directory.hpp"
+#include "base/config_file.hpp"
+
+namespace tickarena::cli {
+namespace {
+
+/// A link never outlives the token that creates it. This token does not leave the process except
+/// toward the gateway.
+constexpr std::chrono::days kAdminTokenLifetime{366};
+
+Result<ApiEndpoint> select_endpoint(const ConnectionOptions& options) {
+  if (!options.url.empty()) {
+    if (options.token.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "--url={} needs --token or TICKARENA_TOKEN",
+                        options.url);
+    }
+    return ApiEndpoint{options.url, options.token};
+  }
+  const auto config = load_selected_config(options);
+  TICKARENA_RETURN_IF_ERROR(config);
+  auto endpoint = make_admin_endpoint(*config, kAdminTokenLifetime);
+  if (endpoint && !options.token.empty()) {
+    endpoint->token = options.token;
+  }
+  return endpoint;
+}
+
+}  // namespace
+
+Result<NodeConfig> load_selected_config(const ConnectionOptions& options) {
+  if (!options.config_file.empty()) {
+    return load_node_config(options.config_file);
+  }
+  auto config = load_gateway_config(options.data_directory);
+  if (!config) {
+    return make_error(config.error().code,
+                      "no cluster in data directory {} ({}); run `tickarena up`, or pass "
+                      "--data-directory, --config, or --url with --token",
+                      options.data_directory, config.error().message);
+  }
+  return config;
+}
+
+Result<std::unique_ptr<ApiClient>> connect_to_cluster(const ConnectionOptions& options) {
+  auto endpoint = select_endpoint(options);
+  TICKARENA_RETURN_IF_ERROR(endpoint);
+  if (!options.trusted_certificate_file.empty()) {
+    endpoint->trusted_certificate_file = options.trusted_certificate_file;
+  }
+  return ApiClient::create(std::move(*endpoint));
+}
+
+}  // namespace tickarena::cli

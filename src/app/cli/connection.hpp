@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/node_config.hpp"
+#include "client/native/api_client.hpp"
+
+namespace tickarena::cli {
+
+inline constexpr const char* kDefaultDataDirectory = "tickarena-data";
+
+/// How a command finds a cluster: `url` with `token`, else a gateway's `config_file`, else the
+/// `data_directory` of `tickarena up`. The last two act as admin, with the token key.
+struct ConnectionOptions {
+  std::string data_directory = kDefaultDataDirectory;
+  std::string config_file;
+  std::string url;
+  std::string token;
+  std::string trusted_certificate_file;
+};
+
+/// Loads the gateway configuration that `config_file` or `data_directory` selects.
+Result<NodeConfig> load_selected_config(const ConnectionOptions& options);
+
+Result<std::unique_ptr<ApiClient>> connect_to_cluster(const ConnectionOptions& options);
+
+}  // namespace tickarena::cli

@@ -1,0 +1,267 @@
+#include "app/cli/init_command.hpp"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "app/cli/table.hpp"
+#include "app/local_cluster/node_numbering.hpp"
+#include "base/address.hpp"
+#include "base/config_file.hpp"
+#include "base/node_identity.hpp"
+#include "base/text_file.hpp"
+#include "cluster/token.hpp"
+#include "runtime/certificate.hpp"
+
+namespace tickarena::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kPemBytesMax = size_t{64} << 10;
+
+/// File contents by path.
+using FileSet = std::map<fs::path, std::string>;
+
+struct PlannedNode {
+  std::string host;
+  NodeConfig config;
+};
+
+/// A host also becomes a directory name and a name in a certificate.
+Result<void> validate_host(const std::string& host) {
+  const bool is_ipv6 = std::ranges::count(host, ':') >= 2;
+  const bool has_valid_characters = std::ranges::all_of(host, [&](char character) {
+    return std::isalnum(static_cast<unsigned char>(character)) != 0 || character == '.' ||
+           character == (is_ipv6 ? ':' : '-');
+  });
+  if (host.empty() || host.front() == '.' || host.front() == '-' || !has_valid_characters) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "host={:?} must be a DNS name or an IP address, without a port", host);
+  }
+  return {};
+}
+
+std::string format_address(const std::string& host, int port) {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
+                                             : fmt::format("[{}]:{}", host, port);
+}
+
+NodeConfig make_node_config(const InitOptions& options, NodeRole role, uint32_t number,
+                            const std::string& host) {
+  const std::string role_name(get_role_name(role));
+  NodeConfig config{
+      .node_id = make_node_id(role, number),
+      .role = role,
+      .peer_address = format_address(host, options.peer_port + static_cast<int>(role) - 1),
+      .tls_certificate_file = role_name + ".crt",
+      .tls_private_key_file = role_name + ".key"};
+  const bool is_loopback = HostAndPort{.host = host}.is_loopback();
+  config.metrics = {.listen_address = format_address(
+                        is_loopback || options.is_metrics_network_trusted ? host : "127.0.0.1",
+                        options.metrics_port + static_cast<int>(role) - 1),
+                    .is_network_trusted = options.is_metrics_network_trusted};
+  if (role == NodeRole::kSequencer) {
+    config.data_directory = fs::path(options.state_directory) / fmt::format("sequencer-{}", number);
+  }
+  if (serves_clients(role)) {
+    const uint16_t port = role == NodeRole::kGateway ? options.gateway_port : options.router_port;
+    config.client = {.listen_address = format_address(host, port),
+                     .token_key_file = "token.key",
+                     .tls_certificate_file = "tls.crt",
+                     .tls_private_key_file = "tls.key"};
+    if (!options.proxy_address.empty()) {
+      config.client.public_url =
+          role == NodeRole::kGateway
+              ? "https://" + options.proxy_address
+              : fmt::format("wss://{}/router-{}", options.proxy_address, config.node_id);
+    }
+  }
+  return config;
+}
+
+Result<void> validate_nodes(const std::vector<PlannedNode>& nodes) {
+  std::set<std::string> addresses;
+  for (const auto& [host, config] : nodes) {
+    for (const std::string& address :
+         {config.peer_address, config.client.listen_address,
+          format_address(host, parse_host_and_port(config.metrics.listen_address)->port)}) {
+      if (!address.empty() && !addresses.insert(address).second) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "address={} would be used twice; hosts and ports must be distinct",
+                          address);
+      }
+    }
+  }
+  for (const PlannedNode& node : nodes) {
+    TICKARENA_RETURN_IF_ERROR(validate_node_config(node.config));
+  }
+  return {};
+}
+
+/// Returns sequencers, simulators, routers, then gateways.
+Result<std::vector<PlannedNode>> plan_nodes(const InitOptions& options) {
+  if (const std::string& proxy = options.proxy_address; !proxy.empty()) {
+    TICKARENA_RETURN_IF_ERROR(
+        validate_host(parse_host_and_port(proxy).value_or(HostAndPort{proxy}).host));
+  }
+  std::vector<PlannedNode> nodes;
+  for (const NodeRole role : kNodeRoles) {
+    const auto entry = options.role_hosts.find(role);
+    const std::vector<std::string>& hosts =
+        entry == options.role_hosts.end() || entry->second.empty() ? options.hosts : entry->second;
+    TICKARENA_RETURN_IF_ERROR(validate_node_count(role, hosts.size()));
+    for (uint32_t number = 1; const std::string& host : hosts) {
+      TICKARENA_RETURN_IF_ERROR(validate_host(host));
+      nodes.push_back({host, make_node_config(options, role, number++, host)});
+    }
+  }
+  ClusterConfig cluster{.id = "cluster-" + generate_token_key().substr(0, 8), .ca_file = "ca.crt"};
+  for (const PlannedNode& node : nodes | std::views::take(kControllerCount)) {
+    cluster.controllers.push_back({node.config.node_id, node.config.peer_address});
+  }
+  for (PlannedNode& node : nodes) {
+    node.config.cluster = cluster;
+  }
+  TICKARENA_RETURN_IF_ERROR(validate_nodes(nodes));
+  return nodes;
+}
+
+void add_certificate(FileSet& files, const std::string& prefix,
+                     const CertificateAndKey& certificate) {
+  files[prefix + ".crt"] = certificate.certificate_pem;
+  files[prefix + ".key"] = certificate.private_key_pem;
+}
+
+fs::path get_config_path(const fs::path& root, const PlannedNode& node) {
+  return root / "hosts" / node.host / fmt::format("{}.toml", get_role_name(node.config.role));
+}
+
+/// Returns a file for Prometheus's file-based service discovery.
+std::string format_prometheus_targets(const std::vector<PlannedNode>& nodes) {
+  Json groups = Json::array();
+  std::set<std::string> addresses;
+  for (const auto& [host, config] : nodes) {
+    // On loopback, the nodes of one role have the same address on every host.
+    if (addresses.insert(config.metrics.listen_address).second) {
+      groups.push_back({{"targets", Json::array({config.metrics.listen_address})},
+                        {"labels", {{"node_role", get_role_name(config.role)}}}});
+    }
+  }
+  return groups.dump(2) + '\n';
+}
+
+Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNode>& nodes) {
+  const auto authority = generate_authority();
+  TICKARENA_RETURN_IF_ERROR(authority);
+  FileSet files;
+  add_certificate(files, root / "ca", *authority);
+  files[root / "prometheus-targets.json"] = format_prometheus_targets(nodes);
+  std::set<std::string> client_hosts;
+  for (const PlannedNode& node : nodes) {
+    const auto certificate = issue_node_certificate(*authority, node.config.node_id);
+    TICKARENA_RETURN_IF_ERROR(certificate);
+    const fs::path config_path = get_config_path(root, node);
+    files[config_path] = format_node_config(node.config);
+    files[config_path.parent_path() / "ca.crt"] = authority->certificate_pem;
+    add_certificate(files, fs::path(config_path).replace_extension(), *certificate);
+    if (serves_clients(node.config.role)) {
+      client_hosts.insert(node.host);
+    }
+  }
+  // Not from the cluster's CA: a browser that trusted the CA would trust it for every site.
+  const auto client_certificate = generate_certificate({client_hosts.begin(), client_hosts.end()});
+  TICKARENA_RETURN_IF_ERROR(client_certificate);
+  // With a line end, so that a second key can be appended.
+  const std::string token_key = generate_token_key() + "\n";
+  for (const std::string& host : client_hosts) {
+    files[root / "hosts" / host / "token.key"] = token_key;
+    add_certificate(files, root / "hosts" / host / "tls", *client_certificate);
+  }
+  return files;
+}
+
+Result<void> create_private_directory(const fs::path& path) {
+  if (mkdir(path.c_str(), S_IRWXU) != 0) {
+    return make_system_error("create directory", path);
+  }
+  return {};
+}
+
+Result<void> write_new_files(const FileSet& files) {
+  for (const fs::path& path : files | std::views::keys) {
+    if (std::error_code error; fs::exists(fs::symlink_status(path, error))) {
+      return make_error(ErrorCode::kInvalidArgument, "{} exists and is not overwritten",
+                        path.string());
+    }
+  }
+  for (const auto& [path, content] : files) {
+    TICKARENA_RETURN_IF_ERROR(write_private_file(path, content));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
+  const fs::path& root = options.output_directory;
+  const auto nodes = plan_nodes(options);
+  TICKARENA_RETURN_IF_ERROR(nodes);
+  const auto files = generate_files(root, *nodes);
+  TICKARENA_RETURN_IF_ERROR(files);
+  // `root` sorts first, so nothing is written if it exists.
+  std::set<fs::path> directories = {root};
+  for (const PlannedNode& node : *nodes) {
+    directories.insert({root / "hosts", root / "hosts" / node.host});
+  }
+  for (const fs::path& directory : directories) {
+    TICKARENA_RETURN_IF_ERROR(create_private_directory(directory));
+  }
+  TICKARENA_RETURN_IF_ERROR(write_new_files(*files));
+
+  Json rows = Json::array();
+  for (const PlannedNode& node : *nodes) {
+    rows.push_back({{"id", node.config.node_id.value},
+                    {"role", get_role_name(node.config.role)},
+                    {"peer_address", node.config.peer_address},
+                    {"client_url", get_client_url(node.config)},
+                    {"config_file", get_config_path(root, node).string()}});
+  }
+  if (prints_json) {
+    fmt::print("{}\n", rows.dump());
+  } else {
+    print_table(rows, {"id", "role", "peer_address", "client_url", "config_file"});
+    fmt::print("\nCopy the files in {} to /etc/tickarena on each HOST. Keep {} off the hosts.\n",
+               (root / "hosts/HOST").string(), (root / "ca.key").string());
+  }
+  return {};
+}
+
+Result<void> issue_certificate(const CertificateOptions& options, bool prints_json) {
+  if (options.node_id == NodeId{} || is_operator_id(options.node_id)) {
+    return make_error(ErrorCode::kInvalidArgument, "--node={} must be from 1 to {}",
+                      options.node_id, kOperatorNodeIdBit - 1);
+  }
+  const auto authority_certificate = read_text_file(options.ca_directory / "ca.crt", kPemBytesMax);
+  TICKARENA_RETURN_IF_ERROR(authority_certificate);
+  const auto authority_key = read_text_file(options.ca_directory / "ca.key", kPemBytesMax);
+  TICKARENA_RETURN_IF_ERROR(authority_key);
+  const auto certificate =
+      issue_node_certificate({*authority_certificate, *authority_key}, options.node_id);
+  TICKARENA_RETURN_IF_ERROR(certificate);
+  FileSet files;
+  add_certificate(files, options.output_prefix, *certificate);
+  TICKARENA_RETURN_IF_ERROR(write_new_files(files));
+  const Json paths = {{"certificate_file", options.output_prefix + ".crt"},
+                      {"private_key_file", options.output_prefix + ".key"}};
+  if (prints_json) {
+    fmt::print("{}\n", paths.dump());
+  } else {
+    print_fields(paths);
+  }
+  return {};
+}
+
+}  // namespace tickarena::cli

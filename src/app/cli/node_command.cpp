@@ -1,0 +1,224 @@
+#include "app/cli/node_command.hpp"
+
+#include <arpa/inet.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "app/local_cluster/cluster_directory.hpp"
+#include "app/monitoring/event_counters.hpp"
+#include "app/monitoring/node_log.hpp"
+#include "app/monitoring/process_monitor.hpp"
+#include "app/node/node.hpp"
+#include "base/address.hpp"
+#include "base/config_file.hpp"
+#include "base/text_file.hpp"
+#include "runtime/heap/heap.hpp"
+#include "runtime/process_usage.hpp"
+#include "runtime/runtime.hpp"
+
+namespace tickarena::cli {
+namespace {
+
+sigset_t make_signal_set(int signal_number) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal_number);
+  return signals;
+}
+
+/// Threads that start later inherit the mask.
+void block_signal(int signal_number) {
+  const sigset_t signals = make_signal_set(signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+/// Runs `task` on its own thread for each `signal_number`, which all threads must have blocked.
+class SignalListener {
+ public:
+  SignalListener(int signal_number, Task task)
+      : signal_number_(signal_number),
+        thread_([signal_number, task = std::move(task)](const std::stop_token& stop_token) {
+          const sigset_t signals = make_signal_set(signal_number);
+          for (int number = 0; sigwait(&signals, &number) == 0 && !stop_token.stop_requested();) {
+            task();
+          }
+        }) {}
+  ~SignalListener() {
+    thread_.request_stop();
+    pthread_kill(thread_.native_handle(), signal_number_);
+  }
+
+ private:
+  int signal_number_;
+  std::jthread thread_;
+};
+
+void reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
+  if (const Result<void> result = runtime.reload_certificates()) {
+    monitor.read_certificates();
+    spdlog::info("reloaded the certificates");
+  } else {
+    spdlog::error("keeping the previous certificates: {}", result.error().message);
+  }
+}
+
+/// Returns a function for map_error() that names the configuration `key` in the message.
+auto make_key_annotator(std::string_view key) {
+  return [key](const Error& error) {
+    return Error{error.code, fmt::format("{}: {}", key, error.message)};
+  };
+}
+
+Result<StaticFiles> load_web_app(const NodeConfig& config) {
+  if (!config.client.web_directory.empty()) {
+    return load_static_files(config.client.web_directory)
+        .map_error(make_key_annotator("client.web_directory"));
+  }
+  auto files = load_static_files(get_executable_directory() / "../share/tickarena/web/");
+  if (!files) {
+    spdlog::warn("serving no web app, which `npm run build` creates: {}", files.error().message);
+    return StaticFiles{};
+  }
+  return files;
+}
+
+Result<void> load_token_keys(const NodeConfig& config, NodeResources& resources) {
+  constexpr size_t kPublicKeyBytesMax = 64 << 10;
+  auto secret_keys = load_token_key(config).map_error(make_key_annotator("client.token_key_file"));
+  TICKARENA_RETURN_IF_ERROR(secret_keys);
+  resources.token_key = std::move(*secret_keys);
+  if (!config.client.token_public_key_file.empty()) {
+    auto public_keys = read_text_file(config.client.token_public_key_file, kPublicKeyBytesMax)
+                           .map_error(make_key_annotator("client.token_public_key_file"));
+    TICKARENA_RETURN_IF_ERROR(public_keys);
+    resources.token_public_keys = std::move(*public_keys);
+  }
+  return {};
+}
+
+void reload_token_keys(const NodeConfig& config, TokenAuthority& authority) {
+  NodeResources resources;
+  if (const Result<void> result = load_token_keys(config, resources).and_then([&] {
+        return authority.set_keys(resources.token_key, resources.token_public_keys);
+      })) {
+    spdlog::info("reloaded the token keys");
+  } else {
+    spdlog::error("keeping the previous token keys: {}", result.error().message);
+  }
+}
+
+Result<NodeResources> load_resources(const NodeConfig& config) {
+  NodeResources resources;
+  if (serves_clients(config.role)) {
+    TICKARENA_RETURN_IF_ERROR(load_token_keys(config, resources));
+    TICKARENA_RETURN_IF_ERROR(TokenAuthority::create(resources.token_key, config.cluster.id,
+                                                     resources.token_public_keys));
+  }
+  if (config.role == NodeRole::kGateway) {
+    auto files = load_web_app(config);
+    TICKARENA_RETURN_IF_ERROR(files);
+    resources.static_files = std::move(*files);
+  }
+  return resources;
+}
+
+RuntimeOptions make_runtime_options(const NodeConfig& config) {
+  RuntimeOptions options{.data_directory = config.data_directory,
+                         .live_thread_count = config.thread_count,
+                         .tls = {.certificate_file = config.client.tls_certificate_file,
+                                 .private_key_file = config.client.tls_private_key_file,
+                                 .mutual = get_mutual_tls_options(config)}};
+  // Links leave from the node's own address, so that packet filters can tell nodes apart.
+  const std::string host = parse_host_and_port(config.peer_address)->host;
+  if (in_addr ignored{};
+      config.peer_listen_address.empty() && inet_pton(AF_INET, host.c_str(), &ignored) == 1) {
+    options.source_ip_address = host;
+  }
+  if (config.role == NodeRole::kSimulator) {
+    options.starts_compute_threads = true;
+    options.initialize_background_thread = use_private_heap_arena;
+  }
+  if (config.role == NodeRole::kRouter) {
+    // With several viewer loops, one more loop verifies frames.
+    const size_t viewer_loop_count =
+        config.thread_count > 0 ? config.thread_count : measure_process_usage().core_count;
+    options.event_loop_count = viewer_loop_count > 1 ? viewer_loop_count + 1 : 1;
+  }
+  return options;
+}
+
+}  // namespace
+
+Result<void> run_node(const std::string& config_file) {
+  const auto config = load_node_config(config_file);
+  TICKARENA_RETURN_IF_ERROR(config);
+  block_signal(SIGHUP);
+  block_signal(SIGTERM);
+  if (config->enable_fault_injection) {
+    block_signal(SIGUSR1);
+  }
+  const NodeLog log(*config, STDERR_FILENO);
+  start_event_counting();
+  configure_heap();
+  auto resources = load_resources(*config);
+  TICKARENA_RETURN_IF_ERROR(resources);
+  const auto created_runtime = Runtime::create(make_runtime_options(*config));
+  TICKARENA_RETURN_IF_ERROR(created_runtime);
+  Runtime& runtime = **created_runtime;
+  for (size_t index = 1; index < runtime.get_event_loop_count(); ++index) {
+    resources->extra_event_loops.push_back(&runtime.get_environment(index));
+  }
+  runtime.stop_on_signals();
+
+  ProcessMonitor monitor(*config);
+  monitor.report_limits();
+  resources->write_process_metrics = [&](MetricWriter& writer) {
+    monitor.write_metrics(writer);
+    write_event_counts(writer);
+    writer.add_counter({"log_lines_dropped_total", "Log lines that were never written."},
+                       log.get_dropped_line_count());
+  };
+  const auto node = Node::start(runtime.get_environment(), *config, std::move(*resources));
+  TICKARENA_RETURN_IF_ERROR(node);
+  const SignalListener reload_listener(SIGHUP, [&] {
+    reload_certificates(runtime, monitor);
+    if (TokenAuthority* authority = (*node)->find_token_authority()) {
+      reload_token_keys(*config, *authority);
+    }
+  });
+  const SignalListener stop_listener(SIGTERM, [&runtime, &node] {
+    runtime.get_environment().post([&runtime, &node] {
+      if ((*node)->get_cluster().is_stopping()) {
+        runtime.stop();
+      } else {
+        (*node)->begin_stop([&runtime] { runtime.stop(); });
+      }
+    });
+  });
+  std::optional<SignalListener> fault_listener;
+  if (Simulator* simulator = (*node)->find_simulator();
+      simulator != nullptr && config->enable_fault_injection) {
+    fault_listener.emplace(SIGUSR1, [&runtime, simulator] {
+      runtime.get_environment().post(
+          [simulator] { simulator->inject_fault(ReplicaFault::kAwakeBody); });
+    });
+  }
+  spdlog::info("started role={} node_id={} peer_address={}", get_role_name(config->role),
+               config->node_id, config->peer_address);
+  runtime.run();
+  spdlog::info("stopped");
+  return {};
+}
+
+Result<void> check_node_config(const std::string& config_file) {
+  const auto config = load_node_config(config_file);
+  TICKARENA_RETURN_IF_ERROR(config);
+  TICKARENA_RETURN_IF_ERROR(load_resources(*config));
+  TICKARENA_RETURN_IF_ERROR(Runtime::create({.tls = make_runtime_options(*config).tls}));
+  fmt::print("{} is valid\n", config_file);
+  return {};
+}
+
+}  // namespace tickarena::cli

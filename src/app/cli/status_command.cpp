@@ -1,0 +1,218 @@
+#include "app/cli/status_command.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "app/cli/table.hpp"
+#include "base/ids.hpp"
+
+#include "base/limits.hpp"
+
+namespace tickarena::cli {
+namespace {
+
+using Problems = std::vector<std::string>;
+
+using limits::kReplicaCount;
+
+/// Returns null if no element of `rows` has `value` under `key`.
+Json find_row(const Json& rows, const char* key, const Json& value) {
+  const auto row =
+      std::ranges::find_if(rows, [&](const Json& row) { return row.at(key) == value; });
+  return row == rows.end() ? Json() : *row;
+}
+
+bool has_flag(const Json& node, const char* key) {
+  return !node.is_null() && node.value(key, false);
+}
+
+/// Adds `healthy_node_ids`, and `spare_member_count`: how many of those may still fail.
+void add_redundancy(Json& partition, const Json& nodes) {
+  Json healthy_ids = Json::array();
+  for (const Json& node_id : partition.at("reachable_node_ids")) {
+    if (!has_flag(find_row(nodes, "id", node_id), "is_degraded")) {
+      healthy_ids.push_back(node_id);
+    }
+  }
+  const size_t majority = partition.at("member_node_ids").size() / 2 + 1;
+  partition["spare_member_count"] = std::max(healthy_ids.size(), majority) - majority;
+  partition["healthy_node_ids"] = std::move(healthy_ids);
+}
+
+Result<Json> fetch_cluster(ApiClient& client) {
+  auto cluster = request_json(client, "GET", "/v1/cluster");
+  TICKARENA_RETURN_IF_ERROR(cluster);
+  for (Json& partition : cluster->at("partitions")) {
+    add_redundancy(partition, cluster->at("nodes"));
+  }
+  return cluster;
+}
+
+/// Returns an empty string if the partition has a leader and all its members are healthy.
+std::string describe_partition_problem(const Json& partition) {
+  const Json& members = partition.at("member_node_ids");
+  if (partition.at("leader_node_id").is_null()) {
+    return fmt::format("no leader: of members {} the gateway reaches {}, and {} are needed",
+                       members.dump(), partition.at("reachable_node_ids").dump(),
+                       members.size() / 2 + 1);
+  }
+  if (partition.at("healthy_node_ids").size() < members.size()) {
+    return fmt::format("reduced redundancy: of members {} only {} are healthy", members.dump(),
+                       partition.at("healthy_node_ids").dump());
+  }
+  return {};
+}
+
+Problems find_cluster_problems(const Json& cluster) {
+  Problems problems;
+  const Json& partitions = cluster.at("partitions");
+  if (partitions.at(0).at("leader_node_id").is_null()) {
+    problems.emplace_back("the controller has no leader, so the node table is out of date");
+  }
+  for (const Json& node : cluster.at("nodes")) {
+    if (!has_flag(node, "is_alive")) {
+      problems.push_back(
+          fmt::format("{} {} is down", format_value(node.at("role")), node.at("id").dump()));
+    } else if (has_flag(node, "is_draining")) {
+      problems.push_back(
+          fmt::format("{} {} is drained", format_value(node.at("role")), node.at("id").dump()));
+    }
+  }
+  std::map<std::string, std::vector<uint32_t>> partition_ids;
+  for (const Json& partition : partitions) {
+    if (const std::string problem = describe_partition_problem(partition); !problem.empty()) {
+      partition_ids[problem].push_back(partition.at("id"));
+    }
+    if (partition.at("under_replicated_arena_count") != 0) {
+      partition_ids["arenas with fewer than three replicas"].push_back(partition.at("id"));
+    }
+  }
+  for (const auto& [problem, ids] : partition_ids) {
+    problems.push_back(fmt::format("partitions {} have {}", fmt::join(ids, ","), problem));
+  }
+  return problems;
+}
+
+void print_problems(const Problems& problems) {
+  for (const std::string& problem : problems) {
+    fmt::print("Problem: {}\n", problem);
+  }
+}
+
+std::string describe_arena_state(const Json& arena) {
+  const Json& state = arena.at("state");
+  if (state == "starting") {
+    return "ticks are held until two replicas run";
+  }
+  if (state == "overloaded") {
+    return fmt::format("ticks are held, because no two replicas have verified a tick after {}",
+                       arena.at("verified_tick").dump());
+  }
+  return state == "suspended" ? "ticks are stopped, because they repeatedly crashed simulators"
+                              : "";
+}
+
+/// Adds what the arena's leader knows to `status`.
+void add_leader_view(const Json& arena, const Json& nodes, Json& status, Problems& problems) {
+  for (const char* key : {"name", "state", "tick", "verified_tick", "fences"}) {
+    status[key] = arena.at(key);
+  }
+  if (const std::string problem = describe_arena_state(arena); !problem.empty()) {
+    problems.push_back(problem);
+  }
+  Json& simulator_ids = status["simulator_node_ids"] = Json::array();
+  for (const Json& replica : arena.at("replicas")) {
+    const Json& node_id = replica.at("node_id");
+    simulator_ids.push_back(node_id);
+    if (!has_flag(find_row(nodes, "id", node_id), "is_alive")) {
+      problems.push_back(fmt::format("simulator {} is down", node_id.dump()));
+    }
+  }
+  if (!simulator_ids.empty() && simulator_ids.size() < kReplicaCount) {
+    problems.push_back(
+        fmt::format("only {} of {} replicas are placed", simulator_ids.size(), kReplicaCount));
+  }
+}
+
+void add_router_view(const Json& nodes, uint64_t arena_id, Json& status, Problems& problems) {
+  Json& router_ids = status["router_node_ids"] = Json::array();
+  for (const Json& node : nodes) {
+    const Json audience = find_row(node.at("audiences"), "arena_id", arena_id);
+    if (audience.is_null() || !has_flag(node, "is_alive")) {
+      continue;
+    }
+    router_ids.push_back(node.at("id"));
+    if (has_flag(audience, "is_stale")) {
+      problems.push_back(fmt::format("router {} gets no timely frames, so {} viewers are stale",
+                                     node.at("id").dump(), audience.at("viewer_count").dump()));
+    }
+  }
+}
+
+}  // namespace
+
+Result<void> show_cluster_status(ApiClient& client, bool prints_json) {
+  auto cluster = fetch_cluster(client);
+  TICKARENA_RETURN_IF_ERROR(cluster);
+  const auto readiness = client.send_request("GET", "/readyz");
+  const Problems problems = find_cluster_problems(*cluster);
+  if (prints_json) {
+    cluster->update({{"is_ready", readiness.has_value()}, {"problems", problems}});
+    fmt::print("{}\n", cluster->dump());
+  } else {
+    fmt::print("Nodes\n");
+    print_table(cluster->at("nodes"),
+                {"id", "role", "zone", "peer_address", "is_alive", "is_degraded", "busy_core_count",
+                 "replica_count", "viewer_count"});
+    fmt::print("\nPartitions (0 is the controller)\n");
+    print_table(cluster->at("partitions"),
+                {"id", "leader_node_id", "member_node_ids", "spare_member_count", "arena_count",
+                 "live_arena_count", "commands_per_s"});
+    fmt::print("\n");
+    print_problems(problems);
+    fmt::print("The cluster is {}.\n", readiness ? "ready" : "not ready");
+  }
+  TICKARENA_RETURN_IF_ERROR(readiness);
+  return {};
+}
+
+Result<void> show_arena_status(ApiClient& client, uint64_t arena_id, bool prints_json) {
+  const auto cluster = fetch_cluster(client);
+  TICKARENA_RETURN_IF_ERROR(cluster);
+  const PartitionId partition_id = get_partition_id(ArenaId{arena_id});
+  const Json partition = find_row(cluster->at("partitions"), "id", partition_id.value);
+  if (partition.is_null() || partition_id == kControllerPartitionId) {
+    return make_error(ErrorCode::kNotFound, "the gateway knows no partition for arena_id={}",
+                      arena_id);
+  }
+  Json status = {{"id", arena_id}, {"state", "paused"}, {"partition_id", partition_id.value}};
+  for (const char* key : {"leader_node_id", "member_node_ids", "spare_member_count"}) {
+    status[key] = partition.at(key);
+  }
+  Problems problems;
+  if (const std::string problem = describe_partition_problem(partition); !problem.empty()) {
+    problems.push_back(fmt::format("partition {} has {}", partition_id, problem));
+  }
+  if (!partition.at("leader_node_id").is_null()) {
+    const auto arena = request_json(client, "GET", fmt::format("/v1/arenas/{}", arena_id));
+    TICKARENA_RETURN_IF_ERROR(arena);
+    add_leader_view(*arena, cluster->at("nodes"), status, problems);
+  }
+  add_router_view(cluster->at("nodes"), arena_id, status, problems);
+  if (prints_json) {
+    status["problems"] = problems;
+    fmt::print("{}\n", status.dump());
+  } else {
+    print_fields(status);
+    print_problems(problems);
+  }
+  if (const Json& state = status.at("state");
+      state == "paused" || !describe_arena_state(status).empty()) {
+    return make_error(ErrorCode::kUnavailable, "arena_id={} is {}", arena_id, format_value(state));
+  }
+  return {};
+}
+
+}  // namespace tickarena::cli

@@ -1,0 +1,157 @@
+#include "app/cli/up_command.hpp"
+
+#include <algorithm>
+#include <csignal>
+
+#include "app/cli/json_api.hpp"
+#include "app/local_cluster/cluster_directory.hpp"
+
+namespace tickarena::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// The teacher account that owns the demo arena.
+constexpr const char* kDemoSubject = "demo";
+constexpr std::chrono::days kLinkLifetime{30};
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kStartTimeout = 120s;
+/// Shortest time between two starts of one node, so that a crash loop stays cheap.
+constexpr Duration kRestartInterval = 1s;
+
+/// Blocks the signals that end `up`, so that they are received only by wait_for_signal().
+class StopSignals {
+ public:
+  StopSignals() {
+    sigemptyset(&signals_);
+    for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+      sigaddset(&signals_, signal_number);
+    }
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  /// Returns true if a signal arrives within kPollInterval.
+  [[nodiscard]] bool wait_for_signal() const {
+    const timespec timeout{.tv_nsec = kPollInterval.count()};
+    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+/// Returns the demo account's first arena, which is created if the account has none.
+Result<Json> find_or_create_demo_arena(const ApiEndpoint& endpoint) {
+  const auto client = ApiClient::create(endpoint);
+  TICKARENA_RETURN_IF_ERROR(client);
+  const auto arenas = list_all_arenas(**client);
+  TICKARENA_RETURN_IF_ERROR(arenas);
+  if (!arenas->empty()) {
+    // Ids do not grow with time across partitions.
+    return *std::ranges::min_element(*arenas, {},
+                                     [](const Json& arena) { return arena.at("created_at"); });
+  }
+  return request_json(**client, "POST", "/v1/arenas",
+                      {{"name", "Demo arena"}, {"scene", {{"kind", "demo"}}}});
+}
+
+Result<Json> describe_cluster(LocalCluster& cluster) {
+  TICKARENA_RETURN_IF_ERROR(cluster.wait_until_ready(kPollInterval));
+  const NodeConfig& gateway =
+      cluster.get_node(cluster.get_node_ids(NodeRole::kGateway).front()).config;
+  const std::string url = get_client_url(gateway);
+  const auto account_token =
+      issue_token(gateway, {.role = Role::kTeacher, .subject = kDemoSubject}, kLinkLifetime);
+  TICKARENA_RETURN_IF_ERROR(account_token);
+  const auto arena =
+      find_or_create_demo_arena({url, *account_token, gateway.client.tls_certificate_file});
+  TICKARENA_RETURN_IF_ERROR(arena);
+
+  Json description = {{"url", url}, {"arena_id", arena->at("id")}, {"name", arena->at("name")}};
+  const ArenaId arena_id{arena->at("id").get<uint64_t>()};
+  for (const Role role : {Role::kTeacher, Role::kStudent, Role::kSpectator}) {
+    const auto token = issue_token(gateway, {.role = role, .arena_id = arena_id}, kLinkLifetime);
+    TICKARENA_RETURN_IF_ERROR(token);
+    description["links"][std::string(get_role_name(role))] = url + "/#token=" + *token;
+  }
+  description["links"]["dashboard"] = url + "/#token=" + *account_token;
+  for (const LocalNode& node : cluster.get_nodes()) {
+    description["nodes"].push_back(
+        {{"id", node.config.node_id.value},
+         {"name", node.name},
+         {"process_id", cluster.get_process_id(node.config.node_id).value_or(0)}});
+  }
+  return description;
+}
+
+void print_description(const Json& description, const LocalClusterOptions& options) {
+  fmt::print("tickarena is up at {} with {} nodes. Data and logs are in {}\n\n",
+             description.at("url").get<std::string>(), description.at("nodes").size(),
+             options.data_directory.string());
+  fmt::print("Links to arena {}, valid for {} days. The dashboard creates more arenas.\n\n",
+             description.at("arena_id").dump(), kLinkLifetime.count());
+  for (const auto& [name, link] : description.at("links").items()) {
+    fmt::print("  {:<10} {}\n\n", name, link.get<std::string>());
+  }
+  fmt::print("Press Ctrl-C to stop.\n");
+}
+
+void supervise_nodes(LocalCluster& cluster, const StopSignals& signals) {
+  std::map<NodeId, Clock::time_point> next_start_times;
+  while (!signals.wait_for_signal()) {
+    for (const NodeExit& exit : cluster.collect_exits()) {
+      const LocalNode& node = cluster.get_node(exit.node_id);
+      fmt::print(stderr, "{} ended with {}; restarting it (log: {})\n", node.name, exit.cause,
+                 node.log_file.string());
+    }
+    for (const LocalNode& node : cluster.get_nodes()) {
+      const NodeId node_id = node.config.node_id;
+      if (cluster.get_process_id(node_id) || Clock::now() < next_start_times[node_id]) {
+        continue;
+      }
+      next_start_times[node_id] = Clock::now() + kRestartInterval;
+      if (const auto result = cluster.restart_node(node_id); !result) {
+        fmt::print(stderr, "cannot restart {}: {}\n", node.name, result.error().message);
+      }
+    }
+  }
+}
+
+/// Returns the description of the cluster once it is ready, or null after a stop signal.
+Result<Json> wait_for_start(LocalCluster& cluster, const StopSignals& signals) {
+  const auto deadline = Clock::now() + kStartTimeout;
+  const auto is_running = [&](const LocalNode& node) {
+    return cluster.get_process_id(node.config.node_id).has_value();
+  };
+  while (!signals.wait_for_signal()) {
+    auto description = describe_cluster(cluster);
+    if (description || Clock::now() >= deadline ||
+        !std::ranges::all_of(cluster.get_nodes(), is_running)) {
+      return description;
+    }
+  }
+  return Json();
+}
+
+}  // namespace
+
+Result<void> run_up(const LocalClusterOptions& options, bool prints_json) {
+  const StopSignals signals;
+  const auto cluster = LocalCluster::start(options);
+  TICKARENA_RETURN_IF_ERROR(cluster);
+  const auto description = wait_for_start(**cluster, signals);
+  TICKARENA_RETURN_IF_ERROR(description);
+  if (!description->is_null()) {
+    if (prints_json) {
+      fmt::print("{}\n", description->dump());
+    } else {
+      print_description(*description, options);
+    }
+    std::fflush(stdout);
+    supervise_nodes(**cluster, signals);
+  }
+  (*cluster)->stop();
+  return {};
+}
+
+}  // namespace tickarena::cli

@@ -1,0 +1,1 @@
+tickarena_add_library(local_cluster tickarena::native_client)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "app/local_cluster/local_cluster.hpp"
+#include "app/local_cluster/port_reservation.hpp"
+#include "base/file_descriptor.hpp"
+#include "client/native/api_client.hpp"
+#include "cluster/token.hpp"
+#include "runtime/runtime.hpp"
+
+namespace tickarena {
+
+/// The data directory of a local cluster, with its ports, held for the life of this object:
+///
+///     lock, cluster_id, token.key, tls.crt, tls.key, ca.crt
+///     <role>-<number>/node.toml, node.log, node.crt, node.key, data/
+struct ClusterDirectory {
+  FileDescriptor lock;
+  std::vector<PortReservation> ports;
+  std::vector<LocalNode> nodes;
+};
+
+/// Creates or reopens the directory, and writes the configuration of every node. Keys are kept, and
+/// so are ports that are still free.
+Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& options);
+
+/// Loads the configuration of the first gateway of the local cluster in `data_directory`.
+Result<NodeConfig> load_gateway_config(const std::filesystem::path& data_directory);
+
+/// Returns the certificates with which the node `config`, or its operator, opens peer links.
+[[nodiscard]] MutualTlsOptions get_mutual_tls_options(const NodeConfig& config);
+
+/// Loads the token key that the configuration of a gateway or router names.
+Result<std::string> load_token_key(const NodeConfig& config);
+
+/// Signs `claims` with the key that `config` names, to expire after `lifetime`.
+Result<std::string> issue_token(const NodeConfig& config, TokenClaims claims,
+                                std::chrono::seconds lifetime);
+
+/// Returns the endpoint of the gateway `config`, with an admin token that is valid for `lifetime`.
+Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime);
+
+}  // namespace tickarena

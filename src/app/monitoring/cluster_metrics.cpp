@@ -1,0 +1,80 @@
+#include "app/monitoring/cluster_metrics.hpp"
+
+#include "base/node_config.hpp"
+
+namespace tickarena {
+namespace {
+
+void write_partition_metrics(const ClusterClient& cluster, MetricWriter& writer) {
+  const auto& partitions = cluster.get_map().partitions();
+  writer.add_gauge({"partitions", "Partitions in this node's map, without the controller's."},
+                   partitions.size());
+  writer.add_gauge(
+      {"partitions_without_leader", "Partitions of which this node reaches no leader."},
+      std::ranges::count_if(partitions, [&](const pb::PartitionEntry& partition) {
+        return !cluster.find_leader({partition.partition_id()});
+      }));
+  writer.add_gauge(
+      {"partitions_with_unreachable_member", "Partitions with a member that has no link here."},
+      std::ranges::count_if(partitions, [&](const pb::PartitionEntry& partition) {
+        return !std::ranges::all_of(partition.desired_node_ids(),
+                                    [&](uint32_t node_id) { return cluster.is_linked({node_id}); });
+      }));
+  writer.add_gauge({"controller_has_leader", "1 if this node reaches the controller's leader."},
+                   cluster.find_leader(kControllerPartitionId) ? 1 : 0);
+}
+
+void write_leader_metrics(const pb::NodeReport& report, MetricWriter& writer) {
+  const auto add_sum = [&](const Series& series, uint32_t (pb::PartitionLoad::*get_count)() const) {
+    uint64_t sum = 0;
+    for (const pb::PartitionLoad& load : report.partition_loads()) {
+      sum += (load.*get_count)();
+    }
+    writer.add_gauge(series, sum);
+  };
+  writer.add_gauge({"led_partitions", "Partitions that this node leads."},
+                   report.partition_loads_size());
+  using Load = pb::PartitionLoad;
+  add_sum({"arenas", "Arenas of the led partitions."}, &Load::arena_count);
+  add_sum({"live_arenas", "Led arenas that are awake or in use."}, &Load::live_arena_count);
+  const auto make_series = [](std::string_view reason) {
+    return Series{
+        "impaired_arenas", "Led arenas that are in use and impaired.", {"reason", reason}};
+  };
+  add_sum(make_series("starting"), &Load::starting_arena_count);
+  add_sum(make_series("overloaded"), &Load::overloaded_arena_count);
+  add_sum(make_series("suspended"), &Load::suspended_arena_count);
+  add_sum(make_series("under_replicated"), &Load::under_replicated_arena_count);
+}
+
+void write_router_metrics(const pb::NodeLoad& load, MetricWriter& writer) {
+  writer.add_gauge({"viewers", "Connected viewers."}, load.viewer_count());
+  writer.add_gauge({"viewers_limit", "Viewers that the router accepts."}, load.viewer_capacity());
+  writer.add_gauge({"paused_arenas", "Arenas whose viewers are told that there is no quorum."},
+                   load.paused_arena_count());
+  writer.add_gauge({"stale_arenas", "Arenas whose viewers are told that the stream is late."},
+                   load.stale_arena_count());
+}
+
+}  // namespace
+
+void write_cluster_metrics(const ClusterClient& cluster, const pb::NodeReport& report,
+                           MetricWriter& writer) {
+  const auto role = static_cast<NodeRole>(cluster.get_description().role());
+  writer.add_gauge({"node_id", "The node's id.", {"role", get_role_name(role)}},
+                   cluster.get_description().node_id());
+  writer.add_gauge({"draining", "1 while the node is drained or stopping."}, cluster.is_draining());
+  writer.add_gauge({"main_loop_utilization_ratio",
+                    "Share of a core that the main event loop uses, over about 10 s."},
+                   report.load().main_loop_utilization());
+  write_partition_metrics(cluster, writer);
+  if (role == NodeRole::kSequencer) {
+    write_leader_metrics(report, writer);
+  } else if (role == NodeRole::kSimulator) {
+    writer.add_gauge({"replicas", "Hosted replicas."}, report.load().replica_count());
+  } else if (role == NodeRole::kRouter) {
+    write_router_metrics(report.load(), writer);
+  }
+}
+
+}  // namespace tickarena

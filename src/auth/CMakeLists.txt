@@ -1,1 +1,0 @@
-tickarena_add_library(auth tickarena::base PkgConfig::jwt OpenSSL::Crypto)

@@ -1,0 +1,236 @@
+#include "base/node_config.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "base/address.hpp"
+#include "base/node_identity.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr uint32_t kThreadCountMax = 256;
+constexpr std::array<std::string_view, 4> kLogLevels = {"debug", "info", "warning", "error"};
+
+template <typename Value>
+tl::unexpected<Error> reject_value(std::string_view key, const Value& value,
+                                   std::string_view reason) {
+  const char* quote = std::is_convertible_v<Value, std::string_view> ? "\"" : "";
+  return make_error(ErrorCode::kInvalidArgument, "{} = {}{}{} {}", key, quote, value, quote,
+                    reason);
+}
+
+Result<HostAndPort> parse_address_value(std::string_view key, const std::string& address) {
+  if (auto parsed = parse_host_and_port(address)) {
+    return *parsed;
+  }
+  return reject_value(key, address, "must have the form \"host:port\"");
+}
+
+Result<void> validate_peer_address(std::string_view key, const std::string& address,
+                                   const ClusterConfig& cluster) {
+  const auto parsed = parse_address_value(key, address);
+  TICKARENA_RETURN_IF_ERROR(parsed);
+  if (!parsed->is_loopback() && cluster.ca_file.empty()) {
+    return reject_value(key, address,
+                        "is not a loopback address; set cluster.ca_file for mutual TLS");
+  }
+  return {};
+}
+
+Result<void> validate_node_table(const NodeConfig& config) {
+  if (config.node_id == NodeId{}) {
+    return reject_value("node.id", 0, "must be at least 1");
+  }
+  if (is_operator_id(config.node_id)) {
+    return reject_value("node.id", config.node_id,
+                        fmt::format("exceeds the maximum of {}", kOperatorNodeIdBit - 1));
+  }
+  if (config.tls_certificate_file.empty() != config.cluster.ca_file.empty() ||
+      config.tls_private_key_file.empty() != config.cluster.ca_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cluster.ca_file, node.tls_certificate_file and node.tls_private_key_file "
+                      "must be set together");
+  }
+  if (config.role == NodeRole::kSequencer && config.data_directory.empty()) {
+    return reject_value("node.data_directory", "", "must be set on a sequencer");
+  }
+  TICKARENA_RETURN_IF_ERROR(
+      validate_peer_address("node.peer_address", config.peer_address, config.cluster));
+  if (parse_host_and_port(config.peer_address)->is_wildcard()) {
+    return reject_value("node.peer_address", config.peer_address,
+                        "cannot be dialled; use node.peer_listen_address for a wildcard");
+  }
+  if (!config.peer_listen_address.empty()) {
+    TICKARENA_RETURN_IF_ERROR(validate_peer_address("node.peer_listen_address",
+                                                    config.peer_listen_address, config.cluster));
+  }
+  if (config.thread_count > kThreadCountMax) {
+    return reject_value("node.thread_count", config.thread_count,
+                        fmt::format("exceeds the maximum of {}", kThreadCountMax));
+  }
+  if (std::ranges::find(kLogLevels, config.log_level) == kLogLevels.end()) {
+    return reject_value("node.log_level", config.log_level,
+                        fmt::format("must be one of {}", fmt::join(kLogLevels, ", ")));
+  }
+  return {};
+}
+
+Result<void> validate_cluster_table(const NodeConfig& config) {
+  const ClusterConfig& cluster = config.cluster;
+  if (cluster.id.empty()) {
+    return reject_value("cluster.id", "", "must not be empty");
+  }
+  if (cluster.replication_factor != 3 && cluster.replication_factor != 5) {
+    return reject_value("cluster.replication_factor", cluster.replication_factor, "must be 3 or 5");
+  }
+  if (cluster.controllers.size() != 3 && cluster.controllers.size() != 5) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cluster.controllers has {} entries, but must have 3 or 5",
+                      cluster.controllers.size());
+  }
+  std::set<NodeId> node_ids;
+  std::set<std::string> addresses;
+  for (const ControllerConfig& controller : cluster.controllers) {
+    const std::string key = fmt::format("cluster.controllers[{}]", node_ids.size());
+    if (controller.node_id == NodeId{} || !node_ids.insert(controller.node_id).second) {
+      return reject_value(key + ".id", controller.node_id, "must be unique and at least 1");
+    }
+    TICKARENA_RETURN_IF_ERROR(
+        validate_peer_address(key + ".peer_address", controller.peer_address, cluster));
+    if (!addresses.insert(controller.peer_address).second) {
+      return reject_value(key + ".peer_address", controller.peer_address, "must be unique");
+    }
+  }
+  if (node_ids.contains(config.node_id) && config.role != NodeRole::kSequencer) {
+    return reject_value("node.id", config.node_id,
+                        "is in cluster.controllers, so node.role must be \"sequencer\"");
+  }
+  return {};
+}
+
+bool is_protected(const ClientEndpointConfig& client) {
+  return !client.tls_certificate_file.empty() || client.is_behind_tls_proxy;
+}
+
+std::string get_url_prefix(const NodeConfig& config) {
+  return fmt::format("{}{}://", config.role == NodeRole::kGateway ? "http" : "ws",
+                     is_protected(config.client) ? "s" : "");
+}
+
+Result<void> validate_client_table(const NodeConfig& config) {
+  const ClientEndpointConfig& client = config.client;
+  if (!serves_clients(config.role)) {
+    if (client != ClientEndpointConfig{}) {
+      return reject_value("node.role", get_role_name(config.role), "takes no [client] table");
+    }
+    return {};
+  }
+  const auto address = parse_address_value("client.listen_address", client.listen_address);
+  TICKARENA_RETURN_IF_ERROR(address);
+  if (client.token_key_file.empty()) {
+    return reject_value("client.token_key_file", "", "must be set on a gateway or router");
+  }
+  if (client.tls_certificate_file.empty() != client.tls_private_key_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "client.tls_certificate_file and client.tls_private_key_file must be set "
+                      "together");
+  }
+  if (!address->is_loopback() && !is_protected(client)) {
+    return reject_value("client.listen_address", client.listen_address,
+                        "is not a loopback address; set client.tls_certificate_file or "
+                        "client.behind_tls_proxy");
+  }
+  if (client.public_url.empty()) {
+    if (address->is_wildcard() || client.is_behind_tls_proxy) {
+      return reject_value("client.public_url", "",
+                          "must be set with a wildcard client.listen_address or a TLS proxy");
+    }
+  } else if (const std::string prefix = get_url_prefix(config);
+             !client.public_url.starts_with(prefix) || client.public_url.ends_with('/')) {
+    return reject_value("client.public_url", client.public_url,
+                        fmt::format("must start with \"{}\" and not end with \"/\"", prefix));
+  }
+  if (std::ranges::any_of(client.public_url, [](unsigned char byte) {
+        return byte <= ' ' || byte > '~' || byte == '?' || byte == '#';
+      })) {
+    return reject_value("client.public_url", client.public_url,
+                        "must be printable ASCII without a space, query or fragment");
+  }
+  return {};
+}
+
+Result<void> validate_distinct_listeners(const NodeConfig& config) {
+  std::set<std::string> addresses = {
+      config.peer_listen_address.empty() ? config.peer_address : config.peer_listen_address};
+  for (const auto& [key, address] :
+       {std::pair{"client.listen_address", config.client.listen_address},
+        {"metrics.listen_address", config.metrics.listen_address}}) {
+    if (!address.empty() && !addresses.insert(address).second) {
+      return reject_value(key, address, "is also the address of another listener of this node");
+    }
+  }
+  return {};
+}
+
+Result<void> validate_metrics_table(const MetricsConfig& metrics) {
+  if (metrics.listen_address.empty()) {
+    return {};
+  }
+  const auto address = parse_address_value("metrics.listen_address", metrics.listen_address);
+  TICKARENA_RETURN_IF_ERROR(address);
+  if (!address->is_loopback() && !metrics.is_network_trusted) {
+    return reject_value("metrics.listen_address", metrics.listen_address,
+                        "is not a loopback address; set metrics.trusted_network = true if only "
+                        "operators can reach it");
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view get_role_name(NodeRole role) {
+  switch (role) {
+    case NodeRole::kSequencer:
+      return "sequencer";
+    case NodeRole::kSimulator:
+      return "simulator";
+    case NodeRole::kRouter:
+      return "router";
+    case NodeRole::kGateway:
+      return "gateway";
+  }
+  return "unknown";
+}
+
+Result<void> validate_node_config(const NodeConfig& config) {
+  // The history is also the record of which commands were saved, for clients that reconnect.
+  if (const uint32_t hours = config.retention.history_hours; hours != 0 && hours < 24) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "retention.history_hours = {} must be 0 or at least 24", hours);
+  }
+  TICKARENA_RETURN_IF_ERROR(validate_node_table(config));
+  TICKARENA_RETURN_IF_ERROR(validate_cluster_table(config));
+  TICKARENA_RETURN_IF_ERROR(validate_metrics_table(config.metrics));
+  TICKARENA_RETURN_IF_ERROR(validate_client_table(config));
+  return validate_distinct_listeners(config);
+}
+
+std::string get_client_url(const NodeConfig& config) {
+  if (!serves_clients(config.role) || !config.client.public_url.empty()) {
+    return config.client.public_url;
+  }
+  return get_url_prefix(config) + config.client.listen_address;
+}
+
+std::string get_zone(const NodeConfig& config) {
+  if (!config.zone.empty()) {
+    return config.zone;
+  }
+  return parse_host_and_port(config.peer_address).value_or(HostAndPort{}).host;
+}
+
+}  // namespace tickarena

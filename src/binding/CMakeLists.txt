@@ -1,1 +1,0 @@
-tickarena_add_library(binding tickarena::client tickarena::world)

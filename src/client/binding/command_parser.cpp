@@ -1,0 +1,267 @@
+#include "client/binding/command_parser.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "client/binding/text.hpp"
+
+namespace tickarena::binding {
+namespace {
+
+using physics::Vector2;
+
+/// Converts named fields to the engine's number formats, and keeps the first error.
+class FieldReader {
+ public:
+  explicit FieldReader(std::vector<std::string> fields) : fields_(std::move(fields)) {}
+
+  [[nodiscard]] bool has_field(std::string_view name) { return find_field(name) != fields_.end(); }
+
+  template <std::integral Integer>
+  void read_integer(std::string_view name, Integer& value) {
+    using Limits = std::numeric_limits<Integer>;
+    if (const auto number = take_number(name, Limits::min(), Limits::max())) {
+      value = static_cast<Integer>(*number);
+      if (value != *number) {
+        record_error(fmt::format("{}={} must be an integer", name, *number));
+      }
+    }
+  }
+
+  void read_fixed(std::string_view name, physics::Fixed& value) {
+    constexpr double kMagnitudeMax = INT32_MAX >> physics::kFixedFractionBits;
+    if (const auto number = take_number(name, -kMagnitudeMax, kMagnitudeMax)) {
+      value = physics::to_fixed(*number);
+    }
+  }
+
+  void read_force(std::string_view name, physics::Force& value) {
+    constexpr double kMagnitudeMax = physics::kForceMax >> physics::kForceFractionBits;
+    if (const auto number = take_number(name, -kMagnitudeMax, kMagnitudeMax)) {
+      value = physics::to_force(*number);
+    }
+  }
+
+  void read_angle(std::string_view name, physics::Angle& value) {
+    constexpr double kMagnitudeMax = 1e9;
+    if (const auto number = take_number(name, -kMagnitudeMax, kMagnitudeMax)) {
+      value = physics::to_angle(*number);
+    }
+  }
+
+  /// Reads the fields `prefix` + "x" and `prefix` + "y".
+  void read_vector(const std::string& prefix, Vector2& value) {
+    read_fixed(prefix + "x", value.x);
+    read_fixed(prefix + "y", value.y);
+  }
+
+  /// The values of `Enum` are the indexes of `choices`.
+  template <typename Enum>
+  void read_choice(std::string_view name, std::initializer_list<std::string_view> choices,
+                   Enum& value) {
+    if (const auto text = take_text(name)) {
+      const auto choice = std::ranges::find(choices, *text);
+      if (choice == choices.end()) {
+        record_error(fmt::format("{}={} is not a known {}", name, *text, name));
+      } else {
+        value = static_cast<Enum>(choice - choices.begin());
+      }
+    }
+  }
+
+  void record_error(std::string message) {
+    if (error_.empty()) {
+      error_ = std::move(message);
+    }
+  }
+
+  [[nodiscard]] Result<void> get_result() const {
+    if (!error_.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{}", error_);
+    }
+    if (!fields_.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "unexpected field {}", fields_.front());
+    }
+    return {};
+  }
+
+ private:
+  std::vector<std::string>::iterator find_field(std::string_view name) {
+    return std::ranges::find_if(fields_, [&](const std::string& field) {
+      return field.starts_with(name) && field[name.size()] == '=';
+    });
+  }
+
+  std::optional<std::string> take_text(std::string_view name) {
+    const auto field = find_field(name);
+    if (field == fields_.end()) {
+      return std::nullopt;
+    }
+    std::string text = field->substr(name.size() + 1);
+    fields_.erase(field);
+    return text;
+  }
+
+  std::optional<double> take_number(std::string_view name, double minimum, double maximum) {
+    const auto text = take_text(name);
+    if (!text) {
+      return std::nullopt;
+    }
+    const double number = parse_number(*text);
+    if (number >= minimum && number <= maximum) {
+      return number;
+    }
+    record_error(
+        fmt::format("{}={} must be a number from {} to {}", name, *text, minimum, maximum));
+    return std::nullopt;
+  }
+
+  std::vector<std::string> fields_;
+  std::string error_;
+};
+
+world::Command read_force(FieldReader& reader) {
+  world::ForceCommand command;
+  reader.read_integer("body_id", command.body_id.value);
+  reader.read_force("x", command.force.x);
+  reader.read_force("y", command.force.y);
+  reader.read_force("torque", command.torque);
+  reader.read_integer("duration_ticks", command.duration_ticks);
+  return command;
+}
+
+world::Command read_drive(FieldReader& reader) {
+  world::DriveCommand command;
+  reader.read_integer("body_id", command.body_id.value);
+  reader.read_fixed("left", command.left_speed);
+  reader.read_fixed("right", command.right_speed);
+  reader.read_integer("duration_ticks", command.duration_ticks);
+  return command;
+}
+
+physics::Shape read_shape(FieldReader& reader) {
+  physics::Shape shape;
+  reader.read_choice("shape", {"circle", "box", "polygon"}, shape.type);
+  if (shape.type == physics::ShapeType::kCircle) {
+    reader.read_fixed("radius", shape.half_extents.x);
+    shape.half_extents.y = shape.half_extents.x;
+  } else if (shape.type == physics::ShapeType::kBox) {
+    Vector2 size;
+    reader.read_fixed("width", size.x);
+    reader.read_fixed("height", size.y);
+    shape.half_extents = {(size.x + 1) / 2, (size.y + 1) / 2};
+  } else {
+    while (reader.has_field("vertex_x") && shape.vertex_count < shape.vertices.size()) {
+      reader.read_vector("vertex_", shape.vertices[shape.vertex_count++]);
+    }
+    if (reader.has_field("vertex_x")) {
+      reader.record_error(fmt::format("vertices has more than {} entries", shape.vertices.size()));
+    }
+  }
+  return shape;
+}
+
+world::Command read_spawn(FieldReader& reader) {
+  physics::BodyDefinition body{.shape = read_shape(reader)};
+  reader.read_choice("kind", {"static", "kinematic", "dynamic"}, body.type);
+  reader.read_vector("", body.position);
+  reader.read_angle("angle", body.angle);
+  reader.read_vector("velocity_", body.velocity);
+  reader.read_fixed("angular_velocity", body.angular_velocity);
+  reader.read_fixed("density", body.density);
+  reader.read_fixed("friction", body.friction);
+  reader.read_fixed("restitution", body.restitution);
+  return world::SpawnCommand{body};
+}
+
+world::Command read_joint(FieldReader& reader) {
+  physics::JointDefinition joint;
+  reader.read_choice("kind", {"distance", "spring", "revolute", "prismatic", "weld"}, joint.type);
+  reader.read_integer("body_a", joint.body_a.value);
+  reader.read_integer("body_b", joint.body_b.value);
+  reader.read_vector("anchor_a_", joint.anchor_a);
+  reader.read_vector("anchor_b_", joint.anchor_b);
+  reader.read_fixed("length", joint.length);
+  reader.read_fixed("frequency", joint.frequency);
+  reader.read_fixed("damping_ratio", joint.damping_ratio);
+  reader.read_angle("axis_angle", joint.axis_angle);
+  joint.has_limits = reader.has_field("lower_limit") || reader.has_field("upper_limit");
+  reader.read_fixed("lower_limit", joint.lower_limit);
+  reader.read_fixed("upper_limit", joint.upper_limit);
+  reader.read_fixed("motor_speed", joint.motor_speed);
+  reader.read_force("motor_force_max", joint.motor_force_max);
+  return world::JointCommand{joint};
+}
+
+world::Command read_permissions(FieldReader& reader) {
+  world::Permissions permissions;
+  reader.read_integer("can_move_unowned", permissions.can_move_unowned);
+  reader.read_integer("can_move_others", permissions.can_move_others);
+  reader.read_integer("can_remove_others", permissions.can_remove_others);
+  reader.read_integer("body_quota", permissions.body_quota);
+  reader.read_integer("joint_quota", permissions.joint_quota);
+  return world::SetPermissionsCommand{permissions};
+}
+
+world::Command read_command(std::string_view name, FieldReader& reader) {
+  const auto read_field = [&](std::string_view field, auto value) {
+    reader.read_integer(field, value);
+    return value;
+  };
+  if (name == "force") {
+    return read_force(reader);
+  }
+  if (name == "drive") {
+    return read_drive(reader);
+  }
+  if (name == "spawn") {
+    return read_spawn(reader);
+  }
+  if (name == "joint") {
+    return read_joint(reader);
+  }
+  if (name == "remove_body") {
+    return world::RemoveBodyCommand{{read_field("body_id", 0U)}};
+  }
+  if (name == "remove_joint") {
+    return world::RemoveJointCommand{{read_field("joint_id", 0U)}};
+  }
+  if (name == "set_paused") {
+    return world::SetPausedCommand{read_field("is_paused", true)};
+  }
+  if (name == "single_step") {
+    return world::SingleStepCommand{};
+  }
+  if (name == "reset") {
+    return world::ResetCommand{};
+  }
+  if (name == "set_spawn_locked") {
+    return world::SetSpawnLockedCommand{read_field("is_locked", true)};
+  }
+  if (name == "remove_participant") {
+    return world::RemoveParticipantCommand{{read_field("participant_id", 0U)},
+                                           read_field("is_blocked", true)};
+  }
+  if (name == "set_permissions") {
+    return read_permissions(reader);
+  }
+  if (name != "claim_rover") {
+    reader.record_error(fmt::format("unknown command {}", name));
+  }
+  return world::ClaimRoverCommand{};
+}
+
+}  // namespace
+
+Result<world::Command> parse_command(std::string_view text) {
+  const std::string_view name = text.substr(0, text.find(' '));
+  FieldReader reader(split_words(text.substr(name.size())));
+  const world::Command command = read_command(name, reader);
+  TICKARENA_RETURN_IF_ERROR(reader.get_result());
+  TICKARENA_RETURN_IF_ERROR(world::validate_command(command));
+  return command;
+}
+
+}  // namespace tickarena::binding

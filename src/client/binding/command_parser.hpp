@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string_view>
+
+#include "simulation/formats/command.hpp"
+
+namespace tickarena::binding {
+
+/// Parses and validates a command such as "force x=1.5 y=-2 duration_ticks=6": a name, then fields
+/// in SI units, separated by single spaces. An omitted field keeps its default. Booleans are 0 or
+/// 1, and a polygon repeats `vertex_x` and `vertex_y`.
+Result<world::Command> parse_command(std::string_view text);
+
+}  // namespace tickarena::binding

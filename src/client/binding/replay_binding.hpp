@@ -1,0 +1,26 @@
+#pragma once
+
+#include "client/binding/binding.hpp"
+
+/// The C interface of the stepper, for replaying a history with random access. It follows the
+/// conventions of binding/binding.hpp, whose queries show the tick of cursor 0. `cursor` is below
+/// BoundReplay::kCursorCount.
+
+TICKARENA_EXPORT TickarenaHandle* tickarena_create_replay();
+/// Appends an encoded HistoryPage; see BoundReplay::add_page(). Outputs nothing, or an error code,
+/// a line feed and a message. All other functions need a first page.
+TICKARENA_EXPORT size_t tickarena_add_page(TickarenaHandle* replay, const char* data, size_t size);
+/// Outputs the tick of the starting state, and the last tick.
+TICKARENA_EXPORT size_t tickarena_get_tick_range(TickarenaHandle* replay);
+
+/// Moves `cursor` toward `tick` with at most one step of the world, and returns its new tick.
+TICKARENA_EXPORT double tickarena_advance_cursor(TickarenaHandle* replay, uint32_t cursor,
+                                                 double tick);
+/// Returns the first tick so far whose hash differed from the logged one, or 0.
+TICKARENA_EXPORT double tickarena_get_differing_tick(TickarenaHandle* replay);
+/// Outputs the state hash at `cursor` as 16 hexadecimal digits.
+TICKARENA_EXPORT size_t tickarena_get_state_hash(TickarenaHandle* replay, uint32_t cursor);
+/// Outputs x, y, angle, velocity (x, y), angular velocity, kinetic energy and potential energy of
+/// a body at `cursor`, from the exact state; nothing if there is no such body.
+TICKARENA_EXPORT size_t tickarena_measure_body(TickarenaHandle* replay, uint32_t cursor,
+                                               uint32_t body_id);

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "simulation/view/view.hpp"
+
+/// Copies parts of a view into arrays of numbers in SI units. Kinds and shapes keep the values of
+/// their enums in view/types.hpp.
+namespace tickarena::binding {
+
+using Numbers = std::vector<double>;
+
+/// Appends is_paused, is_spawn_locked, gravity (x, y), bounds_min (x, y) and bounds_max (x, y).
+void append_properties(const view::ArenaProperties& properties, Numbers& output);
+
+/// Appends id, kind, shape, owner, x, y, angle, half width and half height. A circle's radius is
+/// both; a polygon has those of its bounding box around its position.
+void append_body(const view::Body& body, const view::Pose& pose, Numbers& output);
+
+/// Appends x and y of each vertex, in the body's frame.
+void append_vertices(const view::Body& body, Numbers& output);
+
+/// Appends id, kind, owner, body_a, body_b, anchor_a (x, y) and anchor_b (x, y).
+void append_joint(const view::Joint& joint, Numbers& output);
+
+struct Ray {
+  double x = 0;
+  double y = 0;
+  double angle = 0;
+  double length = 0;
+  BodyId ignored_body_id;
+};
+
+/// Appends the id of the nearest body that `ray` hits and its distance, or nothing. A ray that
+/// starts inside a body hits it at distance 0.
+void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output);
+
+}  // namespace tickarena::binding

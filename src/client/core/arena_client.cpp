@@ -1,0 +1,97 @@
+#include "client/core/arena_client.hpp"
+
+#include <utility>
+
+namespace tickarena::client {
+namespace {
+
+/// Spectators outnumber students a hundred to one and return after them.
+constexpr Duration kSpectatorReconnectDelay = 100ms;
+constexpr Duration kSpectatorReconnectSpread = 900ms;
+/// A spectator that leaves a router's backlog in a surge only queues again at the end of another.
+constexpr Duration kSpectatorConnectTimeout = 4s;
+/// A mass departure from a router that is merely overloaded would overload the next one too.
+constexpr Duration kSpectatorProbeTimeout = 750ms;
+
+}  // namespace
+
+ArenaClientOptions make_client_options(const std::string& token,
+                                       std::vector<std::string> gateway_urls,
+                                       std::vector<std::string> router_urls, uint64_t seed) {
+  ArenaClientOptions options;
+  options.view.session = {.urls = std::move(router_urls), .token = token, .seed = mix_bits(seed)};
+  if (gateway_urls.empty()) {
+    options.view.session.connect_timeout = kSpectatorConnectTimeout;
+    options.view.session.reconnect_delay = kSpectatorReconnectDelay;
+    options.view.session.reconnect_spread = kSpectatorReconnectSpread;
+    options.view.session.probe_timeout = kSpectatorProbeTimeout;
+  } else {
+    options.commands = {.session = {.urls = std::move(gateway_urls), .token = token, .seed = seed}};
+  }
+  return options;
+}
+
+ArenaClient::ArenaClient(Socket& gateway_socket, Socket& router_socket, ArenaClientOptions options,
+                         ArenaObserver& observer)
+    : observer_(observer), view_(router_socket, std::move(options.view), *this) {
+  if (options.commands) {
+    commands_.emplace(gateway_socket, std::move(*options.commands),
+                      static_cast<CommandObserver&>(*this));
+    result_matcher_.emplace();
+  }
+}
+
+bool ArenaClient::take_rejoin_request() {
+  const bool is_requested_by_commands = commands_ && commands_->take_rejoin_request();
+  return view_.take_rejoin_request() || is_requested_by_commands;
+}
+
+void ArenaClient::on_epoch_opened(const protocol::EpochOpened& opened) {
+  observer_.on_epoch_opened(opened);
+}
+
+void ArenaClient::on_command_sent(CommandId id, uint64_t sequence) {
+  observer_.on_command_sent(id, sequence);
+}
+
+void ArenaClient::on_command_pending(CommandId id) {
+  observer_.on_command_pending(id);
+}
+
+void ArenaClient::on_command_acknowledged(CommandId id,
+                                          const protocol::Acknowledgement& acknowledgement) {
+  observer_.on_command_acknowledged(id, acknowledgement);
+  report_applied_commands(result_matcher_->add_acknowledgement(id, acknowledgement.command));
+}
+
+void ArenaClient::on_command_refused(CommandId id, const Error& error) {
+  observer_.on_command_refused(id, error);
+}
+
+void ArenaClient::on_command_session_failed(const Error& error) {
+  observer_.on_command_session_failed(error);
+}
+
+void ArenaClient::on_view_update(const ViewUpdate& update) {
+  observer_.on_view_update(update);
+  if (commands_) {
+    report_applied_commands(
+        result_matcher_->add_update(update, commands_->get_unresolved_count() > 0));
+  }
+}
+
+void ArenaClient::on_view_status(ViewStatus status) {
+  observer_.on_view_status(status);
+}
+
+void ArenaClient::on_view_error(const Error& error) {
+  observer_.on_view_error(error);
+}
+
+void ArenaClient::report_applied_commands(const std::vector<AppliedCommand>& commands) {
+  for (const AppliedCommand& command : commands) {
+    observer_.on_command_applied(command);
+  }
+}
+
+}  // namespace tickarena::client

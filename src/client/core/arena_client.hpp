@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/core/command_session.hpp"
+#include "client/core/result_matcher.hpp"
+#include "client/core/view_session.hpp"
+
+namespace tickarena::client {
+
+class ArenaObserver : public CommandObserver, public ViewObserver {
+ public:
+  /// Follows on_command_acknowledged(), and the on_view_update() that reaches the command's tick.
+  virtual void on_command_applied(const AppliedCommand& /*command*/) {}
+};
+
+struct ArenaClientOptions {
+  /// Absent for a spectator.
+  std::optional<CommandSessionOptions> commands;
+  ViewSessionOptions view;
+};
+
+/// Returns the default options for the response of `POST /v1/arenas/{id}/join`. Pass no
+/// `gateway_urls` for a spectator. `seed` must be random.
+[[nodiscard]] ArenaClientOptions make_client_options(const std::string& token,
+                                                     std::vector<std::string> gateway_urls,
+                                                     std::vector<std::string> router_urls,
+                                                     uint64_t seed);
+
+/// One participant: a view, a command session, and the results of its commands. The driver runs
+/// the two sessions as Session describes.
+class ArenaClient final : private CommandObserver, private ViewObserver {
+ public:
+  ArenaClient(Socket& gateway_socket, Socket& router_socket, ArenaClientOptions options,
+              ArenaObserver& observer);
+
+  /// See Session::take_rejoin_request(). One join serves both sessions.
+  [[nodiscard]] bool take_rejoin_request();
+
+  /// Returns null for a spectator.
+  [[nodiscard]] CommandSession* get_command_session() { return commands_ ? &*commands_ : nullptr; }
+  [[nodiscard]] const CommandSession* get_command_session() const {
+    return commands_ ? &*commands_ : nullptr;
+  }
+  [[nodiscard]] ViewSession& get_view_session() { return view_; }
+  [[nodiscard]] const ViewSession& get_view_session() const { return view_; }
+
+ private:
+  void on_epoch_opened(const protocol::EpochOpened& opened) override;
+  void on_command_sent(CommandId id, uint64_t sequence) override;
+  void on_command_pending(CommandId id) override;
+  void on_command_acknowledged(CommandId id,
+                               const protocol::Acknowledgement& acknowledgement) override;
+  void on_command_refused(CommandId id, const Error& error) override;
+  void on_command_session_failed(const Error& error) override;
+  void on_view_update(const ViewUpdate& update) override;
+  void on_view_status(ViewStatus status) override;
+  void on_view_error(const Error& error) override;
+
+  void report_applied_commands(const std::vector<AppliedCommand>& commands);
+
+  ArenaObserver& observer_;
+  ViewSession view_;
+  std::optional<CommandSession> commands_;
+  std::optional<ResultMatcher> result_matcher_;
+};
+
+}  // namespace tickarena::client

@@ -1,0 +1,229 @@
+#include "client/core/command_session.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.hpp"
+#include "base/limits.hpp"
+
+namespace tickarena::client {
+namespace {
+
+/// Delay before a failed open is repeated on the same connection, if the gateway names none. The
+/// first repetition has none: in a handover, the first open often still reaches the old leader.
+constexpr Duration kReopenDelay = 20ms;
+
+}  // namespace
+
+CommandSession::CommandSession(Socket& socket, CommandSessionOptions options,
+                               CommandObserver& observer)
+    : Session(socket, std::move(options.session)),
+      observer_(observer),
+      send_timeout_(options.send_timeout),
+      session_id_{get_random().draw()} {
+  if (const auto& checkpoint = options.checkpoint) {
+    session_id_ = checkpoint->session_id;
+    epoch_ = checkpoint->epoch;
+    opened_tick_ = checkpoint->opened_tick;
+    last_sequence_ = checkpoint->last_sequence;
+    last_command_id_ = checkpoint->last_command_id;
+    for (const auto& [sequence, id] : checkpoint->unresolved_commands) {
+      sent_[sequence] = {.id = id, .send_deadline = Instant::min(), .is_pending = true};
+    }
+  }
+}
+
+Result<CommandId> CommandSession::submit_command(Instant now, ByteView payload, Tick target_tick) {
+  if (get_failure()) {
+    return tl::unexpected(*get_failure());
+  }
+  if (payload.size() > limits::kCommandBytesMax) {
+    return make_error(ErrorCode::kTooLarge, "command size={} exceeds the maximum of {} bytes",
+                      payload.size(), limits::kCommandBytesMax);
+  }
+  if (get_unresolved_count() >= limits::kUnresolvedCommandCountMax) {
+    return make_error(ErrorCode::kLimitExceeded, "unresolved_count={} is at its maximum",
+                      get_unresolved_count());
+  }
+  const CommandId id = last_command_id_ = last_command_id_.next();
+  Command command{.id = id,
+                  .payload = Bytes(payload),
+                  .target_tick = target_tick,
+                  .send_deadline = now + send_timeout_};
+  if (is_open() && unsent_.empty()) {
+    send_command(now, std::move(command));
+  } else {
+    unsent_.push_back(std::move(command));
+  }
+  return id;
+}
+
+SessionCheckpoint CommandSession::save_checkpoint() const {
+  SessionCheckpoint checkpoint{session_id_, epoch_, last_sequence_, last_command_id_};
+  checkpoint.opened_tick = opened_tick_;
+  for (const auto& [sequence, command] : sent_) {
+    checkpoint.unresolved_commands[sequence] = command.id;
+  }
+  return checkpoint;
+}
+
+void CommandSession::handle_connected(Instant now) {
+  closed_since_ = now;
+  open_epoch(now);
+}
+
+void CommandSession::handle_message(Instant now, ByteView message) {
+  const auto response = protocol::decode_gateway_response(message);
+  if (!response) {
+    reconnect(now);
+    return;
+  }
+  std::visit([&](const auto& body) { handle(now, body); }, *response);
+}
+
+void CommandSession::handle_disconnected(Instant now) {
+  phase_ = Phase::kDisconnected;
+  report_pending_commands();
+  if (get_failure()) {
+    const Error failure = *get_failure();
+    refuse_expired_commands(now);
+    observer_.on_command_session_failed(failure);
+  }
+}
+
+Instant CommandSession::handle_timers(Instant now) {
+  if (now >= get_progress_deadline()) {
+    mark_branch("client.gateway_without_progress");
+    reconnect(now);
+  }
+  if (phase_ == Phase::kWaitingToOpen && now >= open_at_) {
+    open_epoch(now);
+  }
+  refuse_expired_commands(now);
+  return std::min({get_progress_deadline(), phase_ == Phase::kWaitingToOpen ? open_at_ : kNever,
+                   unsent_.empty() ? kNever : unsent_.front().send_deadline});
+}
+
+Instant CommandSession::get_input_expected_since() const {
+  if (phase_ == Phase::kOpening) {
+    return open_at_;
+  }
+  return is_open() && !sent_.empty() ? sent_.begin()->second.sent_at : kNever;
+}
+
+void CommandSession::handle(Instant now, const protocol::EpochOpened& opened) {
+  if (phase_ != Phase::kOpening || opened.epoch != epoch_) {
+    return;
+  }
+  mark_established(now);
+  participant_id_ = opened.participant_id;
+  opened_tick_ = opened.tick;
+  end_code_ = ErrorCode::kUnavailable;
+  for (const protocol::SavedCommand& command : opened.saved_commands) {
+    mark_branch("client.pending_command_saved");
+    handle(now, protocol::Acknowledgement{.arena_id = opened.arena_id, .command = command});
+  }
+  while (!sent_.empty()) {
+    mark_branch("client.pending_command_not_saved");
+    unsent_.push_front(std::move(sent_.extract(std::prev(sent_.end())).mapped()));
+  }
+  refuse_expired_commands(now);
+  phase_ = Phase::kOpen;
+  while (!unsent_.empty()) {
+    Command command = std::move(unsent_.front());
+    unsent_.pop_front();
+    send_command(now, std::move(command));
+  }
+  observer_.on_epoch_opened(opened);
+}
+
+void CommandSession::handle(Instant /*now*/, const protocol::Acknowledgement& acknowledgement) {
+  if (const auto node = sent_.extract(acknowledgement.command.sequence)) {
+    observer_.on_command_acknowledged(node.mapped().id, acknowledgement);
+  }
+}
+
+void CommandSession::handle(Instant /*now*/, const protocol::Refusal& refusal) {
+  // Outside an open epoch a refusal could concern a copy that an earlier leader saved.
+  if (!is_open()) {
+    return;
+  }
+  if (const auto node = sent_.extract(refusal.sequence)) {
+    observer_.on_command_refused(node.mapped().id, {refusal.code, std::string(refusal.message)});
+  }
+}
+
+void CommandSession::handle(Instant now, const protocol::EpochEnded& ended) {
+  if (ended.epoch != epoch_ || phase_ == Phase::kWaitingToOpen) {
+    return;
+  }
+  mark_branch("client.epoch_ended");
+  Duration delay = std::chrono::milliseconds(ended.retry_after_ms);
+  if (is_open()) {
+    closed_since_ = now;
+    may_reopen_at_once_ = true;
+  } else if (!std::exchange(may_reopen_at_once_, false)) {
+    delay = std::max(delay, kReopenDelay);
+  }
+  phase_ = Phase::kWaitingToOpen;
+  open_at_ = now + delay + get_random().draw_duration({}, delay / 2);
+  end_code_ = ended.code;
+  report_pending_commands();
+}
+
+void CommandSession::handle(Instant now, const protocol::ProbeAnswer& answer) {
+  accept_probe_answer(now, answer);
+}
+
+void CommandSession::handle(Instant now, const protocol::ConnectionError& error) {
+  handle_error(now, error);
+}
+
+void CommandSession::open_epoch(Instant now) {
+  phase_ = Phase::kOpening;
+  open_at_ = now;
+  send_message(
+      protocol::OpenEpoch{.session_id = session_id_,
+                          .epoch = ++epoch_,
+                          .first_unresolved_sequence = sent_.empty() ? 0 : sent_.begin()->first,
+                          .opened_tick = opened_tick_,
+                          .token = get_options().token});
+}
+
+void CommandSession::send_command(Instant now, Command command) {
+  const uint64_t sequence = ++last_sequence_;
+  command.sent_at = now;
+  const Command& sent = sent_.emplace_hint(sent_.end(), sequence, std::move(command))->second;
+  send_message(protocol::SubmitCommand{sequence, sent.target_tick, sent.payload});
+  observer_.on_command_sent(sent.id, sequence);
+}
+
+void CommandSession::report_pending_commands() {
+  for (auto& [sequence, command] : sent_) {
+    if (!std::exchange(command.is_pending, true)) {
+      observer_.on_command_pending(command.id);
+    }
+  }
+}
+
+void CommandSession::refuse_expired_commands(Instant now) {
+  while (!unsent_.empty() && (get_failure() || now >= unsent_.front().send_deadline)) {
+    mark_branch("client.command_expired");
+    const CommandId id = unsent_.front().id;
+    unsent_.pop_front();
+    observer_.on_command_refused(
+        id, get_failure().value_or(
+                Error{end_code_, fmt::format("command was not saved within send_timeout_ms={}",
+                                             send_timeout_ / 1ms)}));
+  }
+}
+
+Instant CommandSession::get_progress_deadline() const {
+  if (phase_ == Phase::kDisconnected || (is_open() && sent_.empty())) {
+    return kNever;
+  }
+  return (is_open() ? sent_.begin()->second.sent_at : closed_since_) +
+         get_options().progress_timeout;
+}
+
+}  // namespace tickarena::client

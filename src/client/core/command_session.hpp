@@ -1,0 +1,130 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "client/core/session.hpp"
+#include "client/protocol/command_messages.hpp"
+
+namespace tickarena::client {
+
+/// Names a command from submission to outcome, across resends. Counts from 1 in a session.
+using CommandId = StrongId<struct CommandIdTag, uint64_t>;
+
+/// Every submitted command gets exactly one of on_command_acknowledged() and on_command_refused(),
+/// never during submit_command().
+class CommandObserver {
+ public:
+  virtual ~CommandObserver() = default;
+
+  virtual void on_epoch_opened(const protocol::EpochOpened& /*opened*/) {}
+  /// A copy of the command left under `sequence`. Another follows only if this one was not saved.
+  /// May be called during submit_command().
+  virtual void on_command_sent(CommandId /*id*/, uint64_t /*sequence*/) {}
+  /// The command may or may not have been saved; the session will find out. Called at most once.
+  virtual void on_command_pending(CommandId /*id*/) {}
+  virtual void on_command_acknowledged(CommandId /*id*/,
+                                       const protocol::Acknowledgement& /*acknowledgement*/) {}
+  virtual void on_command_refused(CommandId /*id*/, const Error& /*error*/) {}
+  /// Pending commands stay unresolved until set_credentials() restarts the session.
+  virtual void on_command_session_failed(const Error& /*error*/) {}
+};
+
+/// What another CommandSession of the same identity needs to resolve this one's pending commands.
+struct SessionCheckpoint {
+  SessionId session_id;
+  uint32_t epoch = 0;
+  uint64_t last_sequence = 0;
+  CommandId last_command_id;
+  /// By sequence.
+  std::map<uint64_t, CommandId> unresolved_commands;
+  Tick opened_tick;
+};
+
+struct CommandSessionOptions {
+  SessionOptions session;
+  /// A command that is known not to be saved this long after its submission is refused instead of
+  /// sent. At the rate limit, the commands of this period fit into limits::kCommandBurstMax.
+  Duration send_timeout = 2500ms;
+  /// Continues the session of a client that ended. Its unsaved commands are refused.
+  std::optional<SessionCheckpoint> checkpoint;
+};
+
+/// Sends commands through any gateway, so that each is applied exactly once or refused.
+class CommandSession final : public Session {
+ public:
+  CommandSession(Socket& socket, CommandSessionOptions options, CommandObserver& observer);
+
+  /// Sends `payload` (world/command.hpp) for `target_tick`, or for the next tick if that is 0.
+  /// Commands are applied in the order of submission, unless they name different ticks. Returns
+  /// kTooLarge, kLimitExceeded with limits::kUnresolvedCommandCountMax commands unresolved, or the
+  /// session's failure; such a command is never applied.
+  Result<CommandId> submit_command(Instant now, ByteView payload, Tick target_tick = {});
+
+  /// Returns true while commands leave at once.
+  [[nodiscard]] bool is_open() const { return phase_ == Phase::kOpen; }
+  [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  /// Returns 0 until the first epoch opens.
+  [[nodiscard]] ParticipantId get_participant_id() const { return participant_id_; }
+  [[nodiscard]] size_t get_unresolved_count() const { return sent_.size() + unsent_.size(); }
+  /// The result is valid only if this session sends nothing afterwards.
+  [[nodiscard]] SessionCheckpoint save_checkpoint() const;
+
+ private:
+  enum class Phase : uint8_t { kDisconnected, kWaitingToOpen, kOpening, kOpen };
+
+  struct Command {
+    CommandId id;
+    Bytes payload;
+    Tick target_tick;
+    /// Instant::min() for a command from a checkpoint, which has no payload.
+    Instant send_deadline;
+    Instant sent_at;
+    bool is_pending = false;
+  };
+
+  void handle_connected(Instant now) override;
+  void handle_message(Instant now, ByteView message) override;
+  void handle_disconnected(Instant now) override;
+  Instant handle_timers(Instant now) override;
+  [[nodiscard]] Instant get_input_expected_since() const override;
+
+  void handle(Instant now, const protocol::EpochOpened& opened);
+  void handle(Instant now, const protocol::Acknowledgement& acknowledgement);
+  void handle(Instant now, const protocol::Refusal& refusal);
+  void handle(Instant now, const protocol::EpochEnded& ended);
+  void handle(Instant now, const protocol::ProbeAnswer& answer);
+  void handle(Instant now, const protocol::ConnectionError& error);
+
+  void open_epoch(Instant now);
+  void send_command(Instant now, Command command);
+  void report_pending_commands();
+  void refuse_expired_commands(Instant now);
+  [[nodiscard]] Instant get_progress_deadline() const;
+
+  CommandObserver& observer_;
+  Duration send_timeout_;
+  SessionId session_id_;
+  ParticipantId participant_id_;
+  Phase phase_ = Phase::kDisconnected;
+  uint32_t epoch_ = 0;
+  /// Of the last epoch that opened, in which all of `sent_` was sent.
+  Tick opened_tick_;
+  uint64_t last_sequence_ = 0;
+  CommandId last_command_id_;
+  /// kWaitingToOpen: the time of the next OpenEpoch. kOpening: the time of the last one.
+  Instant open_at_;
+  /// The time since which this connection has had no open epoch.
+  Instant closed_since_;
+  /// True from the end of an open epoch until the first open that fails.
+  bool may_reopen_at_once_ = false;
+  /// Why the last epoch ended.
+  ErrorCode end_code_ = ErrorCode::kUnavailable;
+  /// Commands that may have been saved, by sequence.
+  std::map<uint64_t, Command> sent_;
+  /// Commands that are known not to be saved, in order of submission.
+  std::deque<Command> unsent_;
+};
+
+}  // namespace tickarena::client

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "client/core/command_session.hpp"
+#include "client/core/view_session.hpp"
+
+namespace tickarena::client {
+
+/// An acknowledged command whose tick the view has reached.
+struct AppliedCommand {
+  CommandId id;
+  Tick tick;
+  /// Absent if a snapshot skipped the frame of `tick`. The command was applied all the same.
+  std::optional<view::CommandResult> result;
+};
+
+/// Joins acknowledgements with the results in frames. Either may arrive first.
+class ResultMatcher {
+ public:
+  /// Frames that are kept for acknowledgements yet to arrive; the oldest is dropped.
+  static constexpr size_t kFrameCountMax = 10 * kTicksPerSecond;
+  /// Commands that may wait for their frame; the oldest is reported without a result.
+  static constexpr size_t kWaitingCountMax = 4096;
+
+  /// Each returns the commands that became applied, in log order.
+  [[nodiscard]] std::vector<AppliedCommand> add_acknowledgement(
+      CommandId id, const protocol::SavedCommand& command);
+  /// `expects_acknowledgement` is false if no command is unresolved, so that none can be in it.
+  [[nodiscard]] std::vector<AppliedCommand> add_update(const ViewUpdate& update,
+                                                       bool expects_acknowledgement);
+
+ private:
+  struct FrameResults {
+    Tick tick;
+    view::FrameCommands commands;
+  };
+
+  std::vector<AppliedCommand> take_applied_commands();
+  [[nodiscard]] std::optional<view::CommandResult> find_result(Tick tick, uint32_t index) const;
+
+  Tick view_tick_;
+  std::deque<FrameResults> frames_;
+  /// By tick and index.
+  std::map<std::pair<Tick, uint32_t>, CommandId> waiting_;
+};
+
+}  // namespace tickarena::client

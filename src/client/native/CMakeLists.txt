@@ -1,0 +1,1 @@
+tickarena_add_library(native_client tickarena::client tickarena::cluster tickarena::runtime)

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "base/ids.hpp"
+#include "cluster/revocation.hpp"
+
+namespace tickarena {
+
+/// Each role has the rights of those before it.
+enum class Role : uint8_t { kSpectator = 1, kStudent = 2, kTeacher = 3, kAdmin = 4 };
+
+[[nodiscard]] std::string_view get_role_name(Role role);
+[[nodiscard]] Result<Role> parse_role(std::string_view name);
+
+inline constexpr size_t kTokenBytesMax = 3072;
+inline constexpr size_t kSubjectBytesMax = 128;
+inline constexpr size_t kDisplayNameBytesMax = 128;
+
+struct TokenClaims {
+  Role role = Role::kSpectator;
+  /// The only arena that the token opens. Absent in an admin's token and in a teacher's account
+  /// token, which manages the arenas that its subject owns.
+  std::optional<ArenaId> arena_id;
+  /// The identity, in printable ASCII. Empty in a share link's token, which needs an arena.
+  std::string subject;
+  /// Connections that were opened with the token must end at this time.
+  std::chrono::sys_seconds expires_at{};
+  /// When the first token of the chain that led to this one was issued.
+  std::chrono::sys_seconds issued_at{};
+  /// The subject of that first token, if it differs from `subject`. Revoking it revokes this token.
+  std::string grantor;
+  /// The stored share link that this token is, or came from; 0 if there is none.
+  uint64_t link_id = 0;
+  /// The name in the roster: UTF-8 without control characters. May be empty.
+  std::string name;
+  /// Not a claim: identifies the key that verified the token.
+  uint64_t key_hash = 0;
+};
+
+/// Returns kPermissionDenied unless `claims` names `arena_id` or is an admin's.
+[[nodiscard]] Result<void> check_arena_access(const TokenClaims& claims, ArenaId arena_id);
+
+/// Returns a new random key for TokenAuthority, as 64 hexadecimal digits.
+[[nodiscard]] std::string generate_token_key();
+
+/// Signs and verifies JSON Web Tokens. Thread-safe; copies share their keys and revocations.
+/// Errors never quote a token or key.
+class TokenAuthority {
+ public:
+  /// `audience` is the cluster id. See set_keys() for the others.
+  static Result<TokenAuthority> create(std::string_view secret_keys, std::string audience,
+                                       std::string_view public_keys = {});
+
+  /// `secret_keys` has one key of at least 32 bytes per line: the first signs, and all verify.
+  /// `public_keys` has the PEM keys of sign-in services. Changes nothing on failure.
+  Result<void> set_keys(std::string_view secret_keys, std::string_view public_keys);
+  /// Makes verify_token() fail with kUnavailable until set_revocations() is called.
+  void require_revocations();
+  /// Replaces the cluster-wide revocations.
+  void set_revocations(RevocationSet revocations);
+  /// Never null. Also covers the tokens of keys that set_keys() has removed.
+  [[nodiscard]] std::shared_ptr<const RevocationSet> get_revocations() const;
+
+  /// Fails with kInvalidArgument if `claims` breaks a rule of TokenClaims.
+  [[nodiscard]] Result<std::string> sign_token(const TokenClaims& claims) const;
+  /// Fails with kTokenExpired, kTokenRevoked, or kUnauthenticated for any other defect. The
+  /// revocations of an arena are its leader's and routers' to check.
+  [[nodiscard]] Result<TokenClaims> verify_token(std::string_view token,
+                                                 std::chrono::sys_seconds wall_time) const;
+
+ private:
+  struct State;
+
+  explicit TokenAuthority(std::string audience);
+
+  std::shared_ptr<State> state_;
+  std::string audience_;
+};
+
+}  // namespace tickarena

@@ -1,1 +1,0 @@
-tickarena_add_library(config tickarena::base tomlplusplus::tomlplusplus)

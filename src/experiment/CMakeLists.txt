@@ -1,1 +1,0 @@
-tickarena_add_library(experiment tickarena::compression tickarena::records tickarena::replay)

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "history/backup/backup_client.hpp"
+
+namespace tickarena {
+
+struct BackupSummary {
+  size_t arena_count = 0;
+  size_t experiment_count = 0;
+  /// The arenas that had changed since the previous backup.
+  size_t copied_arena_count = 0;
+  uint64_t copied_bytes = 0;
+  /// The arenas of the previous backup that no longer exist.
+  size_t deleted_arena_count = 0;
+};
+
+/// Brings the backup in `path` up to date, with an admin's `client`. Each arena is copied as it was
+/// at one moment during the call, and replaces its earlier copy atomically. With `verifies`, files
+/// of earlier backups are reread, and copied again if they are damaged.
+Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path, bool verifies,
+                                      const ProgressObserver& on_progress);
+
+}  // namespace tickarena

@@ -1,0 +1,137 @@
+#include "history/backup/backup_directory.hpp"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/compression.hpp"
+#include "history/records/arena_blobs.hpp"
+#include "log/storage/blob_file.hpp"
+#include "log/storage/whole_file.hpp"
+#include "runtime/posix_file_system.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr const char* kFormatFile = "format";
+constexpr ByteView kSignature = "tickarena backup 1\n";
+constexpr const char* kStatusFile = "status";
+constexpr ByteView kCompleteStatus = "complete\n";
+constexpr const char* kRevocationsFile = "revocations.json";
+constexpr const char* kRecordFile = "record";
+
+std::string get_directory(const std::string& entry) {
+  return "arenas/" + entry;
+}
+
+/// The checksum of a file covers its entry and its name.
+BlobKey get_key(const std::string& entry, const std::string& name) {
+  return {.name = fmt::format("{}/{}", entry, name)};
+}
+
+}  // namespace
+
+Result<BackupDirectory> BackupDirectory::open(const std::string& path, bool may_create) {
+  if (std::error_code error; !may_create && !std::filesystem::is_directory(path, error)) {
+    return make_error(ErrorCode::kNotFound, "{} is not a directory", path);
+  }
+  Result<std::unique_ptr<FileSystem>> file_system = open_data_directory(path);
+  TICKARENA_RETURN_IF_ERROR(file_system);
+  Result<std::vector<std::string>> names = (*file_system)->list_directory("");
+  TICKARENA_RETURN_IF_ERROR(names);
+  std::erase(*names, fmt::format("{}{}", kFormatFile, kTemporarySuffix));
+  std::erase(*names, "lost+found");
+  if (names->empty() && may_create) {
+    TICKARENA_RETURN_IF_ERROR(replace_file(**file_system, kFormatFile, kSignature));
+    TICKARENA_RETURN_IF_ERROR((*file_system)->sync_directory(""));
+  }
+  const Result<Bytes> signature = read_file(**file_system, kFormatFile);
+  if (!signature && signature.error().code != ErrorCode::kNotFound) {
+    return tl::unexpected(signature.error());
+  }
+  if (signature.value_or("") != kSignature) {
+    return make_error(ErrorCode::kUnsupportedVersion, "{} is not a tickarena backup of version 1",
+                      path);
+  }
+  return BackupDirectory(std::move(*file_system));
+}
+
+std::string BackupDirectory::get_entry_name(const pb::ArenaDescription& arena) {
+  return fmt::format("{}-{:016x}", arena.arena_id(), arena.history_id() + arena.log_generation());
+}
+
+Result<std::vector<std::string>> BackupDirectory::list_entries() const {
+  return file_system_->list_directory("arenas");
+}
+
+Result<void> BackupDirectory::retire_entry(const std::string& entry) const {
+  // Creating a file also creates its directory.
+  TICKARENA_RETURN_IF_ERROR(file_system_->open_file("deleted/.keep", OpenMode::kCreate));
+  return file_system_->rename_file(get_directory(entry), "deleted/" + entry);
+}
+
+Result<pb::ArenaRecord> BackupDirectory::read_record(const std::string& entry) const {
+  return read_blob(entry, kRecordFile).and_then(decompress_blob).and_then(parse_arena_record);
+}
+
+Result<void> BackupDirectory::commit_record(const std::string& entry,
+                                            const pb::ArenaRecord& arena) const {
+  const std::string directory = get_directory(entry);
+  TICKARENA_RETURN_IF_ERROR(file_system_->sync_directory(directory));
+  TICKARENA_RETURN_IF_ERROR(
+      write_blob(entry, kRecordFile, compress_blob(serialize_arena_record(arena))));
+  TICKARENA_RETURN_IF_ERROR(file_system_->sync_directory(directory));
+
+  std::vector<std::string> used_names = list_arena_blobs(arena);
+  used_names.emplace_back(kRecordFile);
+  std::ranges::sort(used_names);
+  const Result<std::vector<std::string>> names = list_blobs(entry);
+  TICKARENA_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (!std::ranges::binary_search(used_names, name)) {
+      TICKARENA_RETURN_IF_ERROR(file_system_->remove_file(fmt::format("{}/{}", directory, name)));
+    }
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> BackupDirectory::list_blobs(const std::string& entry) const {
+  return file_system_->list_directory(get_directory(entry));
+}
+
+Result<Bytes> BackupDirectory::read_blob(const std::string& entry, const std::string& name) const {
+  const std::string path = fmt::format("{}/{}", get_directory(entry), name);
+  const Result<Bytes> file = read_file(*file_system_, path);
+  TICKARENA_RETURN_IF_ERROR(file);
+  const Result<ByteView> frame = decode_blob_file(get_key(entry, name), *file);
+  if (!frame) {
+    return make_error(frame.error().code, "{} has {}", path,
+                      frame.error().code == ErrorCode::kCorruptData ? "a wrong checksum"
+                                                                    : "an unknown format version");
+  }
+  return Bytes(*frame);
+}
+
+Result<void> BackupDirectory::write_blob(const std::string& entry, const std::string& name,
+                                         ByteView frame) const {
+  return replace_file(*file_system_, fmt::format("{}/{}", get_directory(entry), name),
+                      encode_blob_file(get_key(entry, name), frame));
+}
+
+Result<Bytes> BackupDirectory::read_revocations() const {
+  return read_file(*file_system_, kRevocationsFile);
+}
+
+Result<void> BackupDirectory::write_revocations(ByteView revocations) const {
+  return replace_file(*file_system_, kRevocationsFile, revocations);
+}
+
+bool BackupDirectory::is_complete() const {
+  return read_file(*file_system_, kStatusFile).value_or("") == kCompleteStatus;
+}
+
+Result<void> BackupDirectory::set_complete(bool is_complete) const {
+  return replace_file(*file_system_, kStatusFile, is_complete ? kCompleteStatus : "incomplete\n")
+      .and_then([this] { return file_system_->sync_directory(""); });
+}
+
+}  // namespace tickarena

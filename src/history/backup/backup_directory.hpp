@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/file_system.hpp"
+#include "base/ids.hpp"
+#include "proto/partition.pb.h"
+
+namespace tickarena {
+
+/// The files of a backup (docs/backup.md), locked against other processes. Each arena has a
+/// directory, named by get_entry_name(), with its record and its blobs. Thread-safe for distinct
+/// entries.
+class BackupDirectory {
+ public:
+  /// Fails with kUnsupportedVersion if `path` holds anything but a backup of this format. An empty
+  /// or missing directory is initialized if `may_create`.
+  static Result<BackupDirectory> open(const std::string& path, bool may_create);
+
+  /// Includes the history id and the log generation, because another cluster, or this one after a
+  /// forced recovery, may give the same id to other ticks.
+  [[nodiscard]] static std::string get_entry_name(const pb::ArenaDescription& arena);
+  Result<std::vector<std::string>> list_entries() const;
+  /// Moves the entry of a deleted arena to where a restore ignores it.
+  Result<void> retire_entry(const std::string& entry) const;
+
+  /// Fails with kNotFound if the entry's first backup was interrupted.
+  Result<pb::ArenaRecord> read_record(const std::string& entry) const;
+  /// Makes the entry's blobs durable, replaces its record, and then deletes the other blobs.
+  Result<void> commit_record(const std::string& entry, const pb::ArenaRecord& arena) const;
+
+  Result<std::vector<std::string>> list_blobs(const std::string& entry) const;
+  Result<Bytes> read_blob(const std::string& entry, const std::string& name) const;
+  Result<void> write_blob(const std::string& entry, const std::string& name, ByteView frame) const;
+
+  /// The response of GET /v1/revocations.
+  Result<Bytes> read_revocations() const;
+  Result<void> write_revocations(ByteView revocations) const;
+
+  /// Whether the latest backup into the directory ran to its end.
+  [[nodiscard]] bool is_complete() const;
+  Result<void> set_complete(bool is_complete) const;
+
+ private:
+  explicit BackupDirectory(std::unique_ptr<FileSystem> file_system)
+      : file_system_(std::move(file_system)) {}
+
+  std::unique_ptr<FileSystem> file_system_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,1 @@
+tickarena_add_library(experiment tickarena::records tickarena::replay)

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+
+#include "simulation/replay/replayer.hpp"
+
+namespace tickarena {
+
+/// The work of a tick is 1, plus its awake bodies, plus its commands. This much takes a few minutes
+/// of one core.
+inline constexpr uint64_t kReplayWorkMax = 300'000'000;
+
+/// A replay on a server: it runs in short slices, and refuses to exceed a limit on its work.
+class BoundedReplay {
+ public:
+  /// Stops after `last_tick`.
+  explicit BoundedReplay(Tick last_tick, uint64_t work_max = kReplayWorkMax);
+  BoundedReplay(const BoundedReplay&) = delete;
+  BoundedReplay& operator=(const BoundedReplay&) = delete;
+
+  /// Sets the page that the next slices replay; see Replayer::replay_page().
+  void set_page(pb::HistoryPage page);
+  /// Fails as Replayer does, or with kLimitExceeded.
+  Result<void> run_slice();
+
+  [[nodiscard]] bool needs_page() const { return needs_page_; }
+  [[nodiscard]] bool is_complete() const {
+    return find_world() != nullptr && replayer_.get_tick() >= last_tick_;
+  }
+  /// Null before the first slice.
+  [[nodiscard]] const world::World* find_world() const { return replayer_.find_world(); }
+
+ private:
+  Tick last_tick_;
+  uint64_t work_max_;
+  uint64_t work_ = 0;
+  Replayer replayer_;
+  pb::HistoryPage page_;
+  bool needs_page_ = true;
+};
+
+}  // namespace tickarena

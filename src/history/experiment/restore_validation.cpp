@@ -1,0 +1,73 @@
+#include "history/experiment/restore_validation.hpp"
+
+#include <algorithm>
+
+#include "base/compression.hpp"
+#include "base/limits.hpp"
+#include "history/records/arena_blobs.hpp"
+#include "history/records/history_chunk.hpp"
+
+namespace tickarena {
+namespace {
+
+/// Returns true if the ticks of `elements` increase strictly from above `tick` to `tick_max`.
+template <typename Elements, typename GetTick>
+bool is_ascending(const Elements& elements, GetTick get_tick, uint64_t& tick, uint64_t tick_max) {
+  return std::all_of(elements.begin(), elements.end(), [&](const auto& element) {
+    const uint64_t previous_tick = std::exchange(tick, std::invoke(get_tick, element));
+    return previous_tick < tick && tick <= tick_max;
+  });
+}
+
+bool has_consistent_ticks(const pb::ArenaRecord& arena) {
+  const uint64_t verified_tick = get_verified_tick(arena).value;
+  uint64_t segment_tick = 0;
+  uint64_t checkpoint_tick = arena.first_tick() - 1;
+  uint64_t scheduled_tick = get_committed_tick(arena).value;
+  const auto& segments = arena.segment_first_ticks();
+  return arena.first_tick() != 0 && arena.first_tick() <= verified_tick + 1 &&
+         (segments.empty() ? arena.tail().first_tick() : segments[0]) <= arena.first_tick() &&
+         is_ascending(segments, std::identity(), segment_tick, arena.tail().first_tick() - 1) &&
+         is_ascending(arena.kept_checkpoints(), &pb::CheckpointRecord::tick, checkpoint_tick,
+                      verified_tick) &&
+         is_ascending(arena.checkpoints(), &pb::CheckpointRecord::tick, checkpoint_tick,
+                      get_committed_tick(arena).value) &&
+         is_ascending(arena.scheduled_ticks(), &pb::LoggedTick::tick, scheduled_tick, INT64_MAX) &&
+         std::all_of(arena.experiments().begin(), arena.experiments().end(),
+                     [&](const auto& range) {
+                       return range.first_tick() != 0 && range.first_tick() <= range.last_tick() &&
+                              range.last_tick() <= verified_tick;
+                     });
+}
+
+}  // namespace
+
+Result<pb::ArenaRecord> parse_restored_record(ByteView content) {
+  Result<pb::ArenaRecord> arena = parse_arena_record(content);
+  TICKARENA_RETURN_IF_ERROR(arena);
+  TICKARENA_RETURN_IF_ERROR(validate_chunk(arena->tail()));
+  if (!has_consistent_ticks(*arena) || arena->arena_id() > limits::kArenaIdMax ||
+      arena->properties().idempotency_key().empty()) {
+    return make_error(ErrorCode::kMalformed, "the record of arena_id={} is inconsistent",
+                      arena->arena_id());
+  }
+  // A backup has no sessions; see discard_sessions().
+  for (const pb::ParticipantRecord& participant : arena->participants()) {
+    if (!participant.sessions().empty()) {
+      return make_error(ErrorCode::kMalformed, "the record of arena_id={} has sessions",
+                        arena->arena_id());
+    }
+  }
+  return arena;
+}
+
+Result<void> validate_restored_blob(std::string_view name, ByteView frame) {
+  const Result<Bytes> content = decompress_blob(frame);
+  TICKARENA_RETURN_IF_ERROR(content);
+  if (name.find(".history.") == std::string_view::npos) {
+    return {};
+  }
+  return parse_segment(*content).and_then(validate_chunk);
+}
+
+}  // namespace tickarena

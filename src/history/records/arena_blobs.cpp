@@ -1,0 +1,117 @@
+#include "history/records/arena_blobs.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace tickarena {
+namespace {
+
+std::vector<std::string> list_all_blobs(const pb::ArenaRecord& arena) {
+  const ArenaId arena_id{arena.arena_id()};
+  std::vector<std::string> names;
+  for (const Tick first_tick : get_start_ticks(arena)) {
+    names.push_back(get_start_name(arena_id, first_tick));
+  }
+  for (const uint64_t first_tick : arena.segment_first_ticks()) {
+    names.push_back(get_segment_name(arena_id, {first_tick}));
+  }
+  for (const auto* checkpoints : {&arena.kept_checkpoints(), &arena.checkpoints()}) {
+    for (const pb::CheckpointRecord& checkpoint : *checkpoints) {
+      names.push_back(get_checkpoint_name(arena_id, {checkpoint.tick()}));
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+std::string get_start_name(ArenaId arena_id, Tick first_tick) {
+  return first_tick == Tick{1} ? fmt::format("{}.scene", arena_id)
+                               : fmt::format("{}.start.{}", arena_id, first_tick);
+}
+
+std::string get_segment_name(ArenaId arena_id, Tick first_tick) {
+  return fmt::format("{}.history.{}", arena_id, first_tick);
+}
+
+std::string get_checkpoint_name(ArenaId arena_id, Tick tick) {
+  return fmt::format("{}.checkpoint.{}", arena_id, tick);
+}
+
+std::string get_record_name(ArenaId arena_id, uint64_t archival_count) {
+  return fmt::format("{}.record.{}", arena_id, archival_count);
+}
+
+std::string rename_blob(std::string_view name, ArenaId arena_id) {
+  return fmt::format("{}{}", arena_id, name.substr(std::min(name.find('.'), name.size())));
+}
+
+std::vector<Tick> get_start_ticks(const pb::ArenaRecord& arena) {
+  std::vector<Tick> ticks{{arena.first_tick()}};
+  for (const pb::Experiment& experiment : arena.experiments()) {
+    ticks.push_back({experiment.first_tick()});
+  }
+  std::ranges::sort(ticks);
+  ticks.erase(std::unique(ticks.begin(), ticks.end()), ticks.end());
+  return ticks;
+}
+
+bool can_trim_at(const pb::ArenaRecord& arena, Tick tick) {
+  return !std::ranges::binary_search(get_start_ticks(arena), tick.next()) &&
+         std::ranges::count(arena.retired_start_ticks(), tick.next().value) == 0;
+}
+
+void retire_start_tick(pb::ArenaRecord& arena, Tick first_tick) {
+  std::set<uint64_t> checkpoint_ticks;
+  for (const auto* checkpoints : {&arena.kept_checkpoints(), &arena.checkpoints()}) {
+    for (const pb::CheckpointRecord& checkpoint : *checkpoints) {
+      checkpoint_ticks.insert(checkpoint.tick());
+    }
+  }
+  std::set<uint64_t> ticks(arena.retired_start_ticks().begin(), arena.retired_start_ticks().end());
+  ticks.insert(first_tick.value);
+  // Checkpoints are added in ascending order, so none can appear before a later one.
+  std::erase_if(ticks, [&](uint64_t tick) {
+    const auto checkpoint_tick = checkpoint_ticks.lower_bound(tick - 1);
+    return checkpoint_tick != checkpoint_ticks.end() && *checkpoint_tick != tick - 1;
+  });
+  arena.mutable_retired_start_ticks()->Assign(ticks.begin(), ticks.end());
+}
+
+std::vector<std::string> list_arena_blobs(const pb::ArenaRecord& arena) {
+  std::vector<std::string> names = list_all_blobs(arena);
+  names.resize(names.size() - arena.missing_blob_count());
+  return names;
+}
+
+std::string get_next_blob_name(const pb::ArenaRecord& arena) {
+  if (arena.missing_blob_count() == 0) {
+    return {};
+  }
+  return *(list_all_blobs(arena).end() - arena.missing_blob_count());
+}
+
+Bytes serialize_arena_record(const pb::ArenaRecord& arena) {
+  pb::ArenaRecord header;
+  header.set_format_version(kPartitionFormatVersion);
+  Bytes content = header.SerializeAsString();
+  arena.AppendToString(&content);
+  return content;
+}
+
+Result<pb::ArenaRecord> parse_arena_record(ByteView content) {
+  pb::ArenaRecord arena;
+  if (!arena.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
+    return make_error(ErrorCode::kCorruptData, "arena record of {} bytes does not parse",
+                      content.size());
+  }
+  if (arena.format_version() != kPartitionFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "arena record has format_version={}, expected {}", arena.format_version(),
+                      kPartitionFormatVersion);
+  }
+  arena.clear_format_version();
+  return arena;
+}
+
+}  // namespace tickarena

@@ -1,1 +1,0 @@
-tickarena_add_library(io tickarena::base tickarena::metrics spdlog::spdlog)

@@ -1,0 +1,86 @@
+#include "log/consensus/configuration.hpp"
+
+namespace tickarena::raft {
+namespace {
+
+using NodeList = google::protobuf::RepeatedField<uint32_t>;
+
+NodeSet decode_nodes(const NodeList& list) {
+  NodeSet node_ids;
+  for (const uint32_t value : list) {
+    node_ids.insert(NodeId{value});
+  }
+  return node_ids;
+}
+
+void encode_nodes(const NodeSet& node_ids, NodeList& list) {
+  list.Clear();
+  for (const NodeId node_id : node_ids) {
+    list.Add(node_id.value);
+  }
+}
+
+uint64_t find_majority_value(const NodeSet& node_ids,
+                             const std::function<uint64_t(NodeId)>& get_value) {
+  if (node_ids.empty()) {
+    return 0;
+  }
+  std::vector<uint64_t> values(node_ids.size());
+  std::ranges::transform(node_ids, values.begin(), std::cref(get_value));
+  std::ranges::sort(values, std::greater{});
+  return values[get_majority_size(values.size()) - 1];
+}
+
+}  // namespace
+
+NodeSet Configuration::get_all_voters() const {
+  NodeSet node_ids = voter_ids;
+  node_ids.insert(old_voter_ids.begin(), old_voter_ids.end());
+  return node_ids;
+}
+
+NodeSet Configuration::get_members() const {
+  NodeSet node_ids = get_all_voters();
+  node_ids.insert(learner_ids.begin(), learner_ids.end());
+  return node_ids;
+}
+
+uint64_t Configuration::find_quorum_value(const std::function<uint64_t(NodeId)>& get_value) const {
+  const uint64_t value = find_majority_value(voter_ids, get_value);
+  return is_joint() ? std::min(value, find_majority_value(old_voter_ids, get_value)) : value;
+}
+
+bool Configuration::has_quorum(const NodePredicate& predicate) const {
+  return find_quorum_value([&](NodeId node_id) { return predicate(node_id) ? 1 : 0; }) == 1;
+}
+
+Configuration decode(const pb::LogConfiguration& message) {
+  return {decode_nodes(message.voter_ids()), decode_nodes(message.old_voter_ids()),
+          decode_nodes(message.learner_ids())};
+}
+
+Position decode(const pb::LogPosition& message) {
+  return {Term{message.term()}, LogIndex{message.index()}};
+}
+
+Milestone decode(const pb::LogMilestone& message) {
+  return {decode(message.position()), decode(message.configuration())};
+}
+
+void encode(const Configuration& configuration, pb::LogConfiguration& message) {
+  encode_nodes(configuration.voter_ids, *message.mutable_voter_ids());
+  encode_nodes(configuration.old_voter_ids, *message.mutable_old_voter_ids());
+  encode_nodes(configuration.learner_ids, *message.mutable_learner_ids());
+}
+
+void encode(Position position, pb::LogPosition& message) {
+  message.set_term(position.term.value);
+  message.set_index(position.index.value);
+}
+
+void encode(const Milestone& milestone, pb::LogMilestone& message) {
+  encode(milestone.position, *message.mutable_position());
+  encode(milestone.configuration, *message.mutable_configuration());
+}
+
+}  // namespace tickarena::raft

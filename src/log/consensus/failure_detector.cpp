@@ -1,0 +1,77 @@
+#include "log/consensus/failure_detector.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.hpp"
+
+namespace tickarena::raft {
+namespace {
+
+/// A peer that returns within this many failure timeouts was slow, not down.
+constexpr int kSlowPeerFactor = 4;
+constexpr Duration kExtensionDuration = 20s;
+
+}  // namespace
+
+bool FailureDetector::is_known_down(NodeId node_id, Instant now) const {
+  const auto entry = peers_.find(node_id);
+  return entry != peers_.end() && entry->second.down_time <= now - options_.demotion_delay;
+}
+
+void FailureDetector::watch(NodeId node_id, bool is_connected, Instant now) {
+  peers_.try_emplace(node_id, Peer{.is_alive = is_connected, .message_time = now});
+}
+
+void FailureDetector::record_connection(NodeId node_id, Instant now) {
+  if (peers_.contains(node_id)) {
+    record_message(node_id, true, now);
+  }
+}
+
+void FailureDetector::record_disconnection(NodeId node_id, bool is_closed_by_peer, Instant now) {
+  if (const auto entry = peers_.find(node_id); entry != peers_.end()) {
+    entry->second.has_timed_out = false;
+    entry->second.down_time = is_closed_by_peer ? now : kNever;
+    set_alive(node_id, entry->second, false);
+  }
+}
+
+void FailureDetector::record_message(NodeId node_id, bool is_available, Instant now) {
+  Peer& peer = peers_[node_id];
+  const Duration silence = now - std::exchange(peer.message_time, now);
+  if (std::exchange(peer.has_timed_out, false) &&
+      silence < kSlowPeerFactor * options_.failure_timeout) {
+    mark_branch("election.timeout_extended");
+    peer.extended_timeout = 2 * silence;
+    peer.extension_end = now + kExtensionDuration;
+  }
+  peer.down_time = is_available ? kNever : std::min(peer.down_time, now);
+  set_alive(node_id, peer, is_available);
+}
+
+Instant FailureDetector::check_timeouts(Instant now) {
+  Instant deadline = kNever;
+  for (auto& [node_id, peer] : peers_) {
+    if (!peer.is_alive) {
+      continue;
+    }
+    const Duration timeout =
+        now < peer.extension_end ? peer.extended_timeout : options_.failure_timeout;
+    if (now < peer.message_time + timeout) {
+      deadline = std::min(deadline, peer.message_time + timeout);
+      continue;
+    }
+    spdlog::warn("Node {} has been silent for {:.0f} ms", node_id, to_milliseconds(timeout));
+    peer.has_timed_out = true;
+    set_alive(node_id, peer, false);
+  }
+  return deadline;
+}
+
+void FailureDetector::set_alive(NodeId node_id, Peer& peer, bool is_alive) {
+  if (is_alive != std::exchange(peer.is_alive, is_alive)) {
+    changed_ids_.push_back(node_id);
+  }
+}
+
+}  // namespace tickarena::raft

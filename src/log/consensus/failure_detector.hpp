@@ -1,0 +1,73 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "log/consensus/log_options.hpp"
+
+namespace tickarena::raft {
+
+/// A clock that counts at most `step_max` between two updates. While the node is stalled it reads
+/// no messages, so that time must not count toward a peer's silence.
+class ObservedClock {
+ public:
+  ObservedClock(Instant start_time, Duration step_max)
+      : step_max_(step_max), true_time_(start_time) {}
+
+  void update(Instant true_time) {
+    time_ += std::min(true_time - true_time_, step_max_);
+    true_time_ = true_time;
+  }
+
+  [[nodiscard]] Instant get_time() const { return time_; }
+  [[nodiscard]] Instant convert_to_true_time(Instant time) const {
+    return time == kNever ? kNever : true_time_ + (time - time_);
+  }
+
+ private:
+  Duration step_max_;
+  Instant true_time_;
+  /// Starts late enough that Instant{} is long ago.
+  Instant time_{24h};
+};
+
+/// Decides which peer nodes are alive, for all partitions at once. Times are observed times.
+class FailureDetector {
+ public:
+  explicit FailureDetector(const LogOptions& options) : options_(options) {}
+
+  [[nodiscard]] bool is_alive(NodeId node_id) const { return peers_.at(node_id).is_alive; }
+  [[nodiscard]] bool is_known_down(NodeId node_id, Instant now) const;
+
+  /// Starts watching `node_id`, without reporting a change.
+  void watch(NodeId node_id, bool is_connected, Instant now);
+  void record_connection(NodeId node_id, Instant now);
+  void record_disconnection(NodeId node_id, bool is_closed_by_peer, Instant now);
+  void record_message(NodeId node_id, bool is_available, Instant now);
+  /// Marks silent peers as failed, and returns the time of the next call.
+  Instant check_timeouts(Instant now);
+  /// Returns the peers whose is_alive() has changed since the last call.
+  std::vector<NodeId> take_changes() { return std::exchange(changed_ids_, {}); }
+
+ private:
+  struct Peer {
+    bool is_alive = false;
+    bool has_timed_out = false;
+    Instant message_time{};
+    Instant down_time = kNever;
+    /// Replaces the failure timeout until `extension_end`, after a timeout proved wrong.
+    Duration extended_timeout{};
+    Instant extension_end{};
+  };
+
+  void set_alive(NodeId node_id, Peer& peer, bool is_alive);
+
+  const LogOptions& options_;
+  std::map<NodeId, Peer> peers_;
+  std::vector<NodeId> changed_ids_;
+};
+
+}  // namespace tickarena::raft

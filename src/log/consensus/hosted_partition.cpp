@@ -1,0 +1,461 @@
+#include "log/consensus/hosted_partition.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.hpp"
+
+namespace tickarena::raft {
+namespace {
+
+constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kSnapshotSpacing = 5ms;
+/// Further calls of confirm_leadership() fail with kOverloaded.
+constexpr size_t kConfirmationCountMax = 100'000;
+
+tl::unexpected<Error> make_not_leader_error(NodeId node_id, PartitionId partition_id) {
+  return make_error(ErrorCode::kNoQuorum, "node_id={} does not lead partition_id={}", node_id,
+                    partition_id);
+}
+
+}  // namespace
+
+HostedPartition::HostedPartition(HostContext& host, PartitionId partition_id,
+                                 StoredPartition stored)
+    : host_(host),
+      partition_id_(partition_id),
+      file_(std::move(stored.file)),
+      pinned_sequence_(stored.pinned_sequence) {
+  if (stored.log) {
+    create_member(std::move(*stored.log));
+  }
+}
+
+void HostedPartition::create_member(StoredLog stored) {
+  member_.emplace(host_.raft_context, host_.options, partition_id_, host_.node_id,
+                  std::move(stored), file_.tombstone);
+  member_->set_desired_voters(desired_ids_);
+  on_disk_changed();
+}
+
+void HostedPartition::create(const std::vector<NodeId>& initial_node_ids) {
+  const NodeSet node_ids(initial_node_ids.begin(), initial_node_ids.end());
+  if (provider_ == nullptr || file_.removal_count > 0 || !node_ids.contains(host_.node_id)) {
+    return;
+  }
+  if (!member_) {
+    create_member({});
+  }
+  if (member_->get_log().get_configuration().is_empty()) {
+    member_->set_initial_voters(node_ids);
+    mark_dirty();
+  }
+}
+
+void HostedPartition::set_desired_voters(const std::vector<NodeId>& node_ids) {
+  if (node_ids != desired_ids_) {
+    desired_ids_ = node_ids;
+    if (member_) {
+      member_->set_desired_voters(node_ids);
+      mark_dirty();
+    }
+  }
+}
+
+bool HostedPartition::is_serving() const {
+  return member_ && member_->is_established_leader() && announced_term_ == member_->get_term();
+}
+
+Result<LogIndex> HostedPartition::propose(Bytes payload) {
+  if (!is_serving()) {
+    return make_not_leader_error(host_.node_id, partition_id_);
+  }
+  mark_dirty();
+  return member_->propose(std::move(payload));
+}
+
+void HostedPartition::confirm_leadership(LogHost::ConfirmationCallback callback) {
+  if (is_serving() && confirmations_.size() < kConfirmationCountMax) {
+    confirmations_.push_back({member_->start_confirmation(), member_->get_log().get_commit_index(),
+                              std::move(callback)});
+    mark_dirty();
+    return;
+  }
+  const Result<void> result =
+      is_serving() ? make_error(ErrorCode::kOverloaded, "partition_id={} has {} pending reads",
+                                partition_id_, confirmations_.size())
+                   : make_not_leader_error(host_.node_id, partition_id_);
+  host_.environment.post([callback = std::move(callback), result] { callback(result); });
+}
+
+void HostedPartition::request_snapshot() {
+  is_snapshot_requested_ = true;
+  mark_dirty();
+}
+
+Result<ForcedRecoveryReport> HostedPartition::force_recovery(bool is_dry_run) {
+  if (!member_ || member_->get_removal()) {
+    return make_error(ErrorCode::kNotFound, "node_id={} is not a member of partition_id={}",
+                      host_.node_id, partition_id_);
+  }
+  mark_dirty();
+  return member_->force_recovery(is_dry_run);
+}
+
+std::optional<PartitionStatus> HostedPartition::get_status() const {
+  if (!member_) {
+    return std::nullopt;
+  }
+  PartitionStatus status = member_->get_status();
+  if (!failure_.empty()) {
+    status.role = MemberRole::kFailed;
+    status.problem = failure_;
+  } else if (!host_.is_disk_working) {
+    status.problem = "the WAL cannot be written";
+  } else if (status.problem.empty() && !(has_caught_up_ && state_machine_->is_backfilled())) {
+    status.problem = "stored data is being backfilled";
+  }
+  status.is_healthy = status.problem.empty();
+  return status;
+}
+
+bool HostedPartition::is_healthy() const {
+  return member_ ? get_status()->is_healthy : std::ranges::count(desired_ids_, host_.node_id) == 0;
+}
+
+bool HostedPartition::is_invitation(const pb::RaftMessage& message) const {
+  const Term term{message.term()};
+  if (message.has_append_request()) {
+    return term >= file_.tombstone.position.term &&
+           get_generation(term) >= get_generation(file_.term);
+  }
+  // A leaderless partition may need the vote of a member that has lost its disk.
+  const Position position = decode(message.recovery_request().membership_position());
+  return position > file_.tombstone.position &&
+         get_generation(position.term) >= get_generation(file_.term);
+}
+
+void HostedPartition::receive(NodeId sender_id, pb::RaftMessage& message) {
+  // A new member's WAL records are valid only after the tombstone that voids the old ones.
+  if (!member_ && provider_ != nullptr && !is_file_outdated_ && !is_writing_file_ &&
+      is_invitation(message)) {
+    mark_branch("membership.member_joined");
+    create_member({.term = file_.term});
+  }
+  if (member_) {
+    if (state_machine_ != nullptr) {
+      member_->set_applied_state(applied_index_, state_machine_->is_backfilled());
+    }
+    member_->receive(sender_id, message);
+    mark_dirty();
+  } else if (message.has_recovery_request()) {
+    answer_without_member(sender_id, message);
+  }
+}
+
+void HostedPartition::answer_without_member(NodeId sender_id, const pb::RaftMessage& message) {
+  const Milestone& tombstone = file_.tombstone;
+  if (!tombstone.configuration.is_empty()) {
+    mark_branch("recovery.answered_from_tombstone");
+  }
+  pb::RaftMessage answer;
+  answer.set_partition_id(partition_id_.value);
+  answer.set_term(file_.term.value);
+  answer.set_round(message.round());
+  answer.set_stamp(host_.stamp + file_.removal_count);
+  pb::RecoveryResponse& response = *answer.mutable_recovery_response();
+  encode(tombstone.position, *response.mutable_last());
+  encode(tombstone.position, *response.mutable_committed());
+  encode(tombstone.configuration, *response.mutable_configuration());
+  host_.raft_context.send(sender_id, std::move(answer), Lane::kLive);
+}
+
+void HostedPartition::on_peer_changed(NodeId node_id) {
+  if (member_) {
+    member_->on_peer_changed(node_id);
+    mark_dirty();
+  }
+}
+
+void HostedPartition::on_disk_changed() {
+  if (member_) {
+    member_->set_available(host_.is_disk_working && failure_.empty());
+    mark_dirty();
+  }
+}
+
+void HostedPartition::mark_dirty() {
+  if (!std::exchange(is_dirty_, true)) {
+    host_.dirty_partitions.push_back(this);
+  }
+}
+
+void HostedPartition::fail(std::string problem) {
+  mark_branch("log.member_failed");
+  spdlog::critical("Partition {} is out of service on this node: {}", partition_id_, problem);
+  failure_ = std::move(problem);
+  on_disk_changed();
+}
+
+void HostedPartition::poll_member() {
+  is_dirty_ = false;
+  member_deadline_ = member_ ? member_->poll() : kNever;
+  write_file_if_due();
+}
+
+Instant HostedPartition::get_deadline() const {
+  return std::min({member_deadline_, save_deadline_,
+                   is_file_outdated_ && !is_writing_file_ ? file_retry_time_ : kNever});
+}
+
+size_t HostedPartition::update_state_machine(size_t bytes_max) {
+  save_deadline_ = kNever;
+  if (!member_) {
+    return 0;
+  }
+  if (announced_term_ && !is_serving()) {
+    announce_leadership_lost();
+  }
+  if (member_->get_removal()) {
+    remove_member();
+    return 0;
+  }
+  if (failure_.empty() && member_->has_diverged()) {
+    fail("its log contradicts the leader's; more disks were lost than the partition tolerates");
+  }
+  if (failure_.empty() && member_->has_rival_generation()) {
+    fail(
+        "another member was recovered by force while this one's majority worked; the log is kept "
+        "until this node restarts, so copy its data directory first");
+  }
+  if (failure_.empty() && state_machine_ == nullptr) {
+    start_state_machine();
+  }
+  if (auto snapshot = member_->take_received_snapshot();
+      failure_.empty() && snapshot && snapshot->milestone.position.index > applied_index_) {
+    mark_branch("log.snapshot_received");
+    load_snapshot(*snapshot);
+    if (failure_.empty()) {
+      queue_file(std::move(snapshot));
+    }
+  }
+  if (!failure_.empty()) {
+    return 0;
+  }
+
+  const size_t applied_bytes = apply_entries(bytes_max);
+  if (!failure_.empty()) {
+    return 0;
+  }
+  has_caught_up_ |=
+      member_->is_recovered() && applied_index_ == member_->get_log().get_commit_index();
+  member_->set_applied_state(applied_index_, state_machine_->is_backfilled());
+  if (!announced_term_ && member_->is_established_leader()) {
+    announced_term_ = member_->get_term();
+    state_machine_->on_leadership_gained(*announced_term_);
+    // The role's poller may have run already in this iteration.
+    mark_dirty();
+  }
+  complete_confirmations();
+  save_snapshot_if_due();
+  return applied_bytes;
+}
+
+void HostedPartition::start_state_machine() {
+  if (provider_ == nullptr) {
+    fail("this node has its log but is not configured to host it");
+    return;
+  }
+  state_machine_ = &provider_->create_state_machine(partition_id_);
+  if (const SharedSnapshot& snapshot = member_->get_log().get_snapshot()) {
+    load_snapshot(*snapshot);
+  }
+}
+
+void HostedPartition::load_snapshot(const Snapshot& snapshot) {
+  ++save_number_;
+  is_saving_ = false;
+  applied_index_ = snapshot.milestone.position.index;
+  if (const auto result = state_machine_->load_snapshot(snapshot.state); !result) {
+    fail(fmt::format("cannot load the snapshot at index {}: {}", applied_index_,
+                     result.error().message));
+  }
+}
+
+size_t HostedPartition::apply_entries(size_t bytes_max) {
+  const RaftLog& log = member_->get_log();
+  const LogIndex start_index = applied_index_;
+  while (applied_index_ < log.get_commit_index() && member_->may_apply_entries()) {
+    if (log.count_bytes(start_index, applied_index_) >= bytes_max) {
+      mark_dirty();
+      break;
+    }
+    const pb::LogEntry& entry = log.get_entry(applied_index_.next());
+    if (const Result<void> result = entry.has_configuration()
+                                        ? Result<void>()
+                                        : state_machine_->check_entry(entry.payload());
+        !result) {
+      fail(fmt::format("cannot apply the entry at index {}: {}", applied_index_.next(),
+                       result.error().message));
+      return 0;
+    }
+    applied_index_ = applied_index_.next();
+    if (!entry.has_configuration()) {
+      state_machine_->apply_entry({applied_index_, Term{entry.term()}, entry.payload()});
+    }
+  }
+  return log.count_bytes(start_index, applied_index_);
+}
+
+void HostedPartition::announce_leadership_lost() {
+  announced_term_.reset();
+  mark_dirty();
+  state_machine_->on_leadership_lost();
+  for (const Confirmation& confirmation : std::exchange(confirmations_, {})) {
+    confirmation.callback(make_not_leader_error(host_.node_id, partition_id_));
+  }
+}
+
+void HostedPartition::complete_confirmations() {
+  while (!confirmations_.empty() && confirmations_.front().commit_index <= applied_index_ &&
+         confirmations_.front().round <= member_->find_confirmed_round()) {
+    const LogHost::ConfirmationCallback callback = std::move(confirmations_.front().callback);
+    confirmations_.pop_front();
+    callback({});
+  }
+}
+
+void HostedPartition::remove_member() {
+  spdlog::info("Partition {}: this node is no longer a member", partition_id_);
+  const RaftMember::Removal& removal = *member_->get_removal();
+  file_ = {file_.removal_count + 1, removal.term, removal.tombstone};
+  member_.reset();
+  is_writing_record_ = is_saving_ = is_snapshot_requested_ = has_caught_up_ = false;
+  applied_index_ = {};
+  ++save_number_;
+  is_file_outdated_ = true;
+  mark_dirty();
+  if (std::exchange(state_machine_, nullptr) != nullptr) {
+    provider_->remove_state_machine(partition_id_);
+  }
+}
+
+void HostedPartition::save_snapshot_if_due() {
+  const RaftLog& log = member_->get_log();
+  if (is_saving_ || is_file_outdated_ || is_writing_file_ ||
+      applied_index_ <= log.get_snapshot_index()) {
+    return;
+  }
+  const size_t interval_bytes = std::max(host_.options.snapshot_interval_bytes,
+                                         file_.snapshot ? file_.snapshot->state.size() : 0);
+  if (!is_snapshot_requested_ &&
+      log.count_bytes(log.get_snapshot_index(), applied_index_) < interval_bytes) {
+    return;
+  }
+  const Instant now = host_.raft_context.get_time();
+  if (const Instant time = std::max(save_retry_time_, host_.next_snapshot_time); now < time) {
+    save_deadline_ = time;
+    return;
+  }
+  host_.next_snapshot_time = now + kSnapshotSpacing;
+  is_snapshot_requested_ = false;
+  is_saving_ = true;
+  state_machine_->save_snapshot(
+      [this, number = ++save_number_,
+       milestone = log.get_milestone(applied_index_)](Result<Bytes> state) {
+        if (number == save_number_) {
+          finish_save(milestone, std::move(state));
+        }
+      });
+}
+
+void HostedPartition::finish_save(Milestone milestone, Result<Bytes> state) {
+  is_saving_ = false;
+  if (state) {
+    queue_file(std::make_shared<Snapshot>(Snapshot{std::move(milestone), std::move(*state)}));
+    return;
+  }
+  mark_branch("log.snapshot_failed");
+  spdlog::warn("Partition {} cannot save a snapshot: {}", partition_id_, state.error().message);
+  save_retry_time_ = host_.raft_context.get_time() + kRetryInterval;
+  request_snapshot();
+}
+
+void HostedPartition::queue_file(SharedSnapshot snapshot) {
+  file_.term = member_->get_term();
+  file_.snapshot = std::move(snapshot);
+  is_file_outdated_ = true;
+  mark_dirty();
+}
+
+void HostedPartition::write_file_if_due() {
+  if (!is_file_outdated_ || is_writing_file_ || host_.raft_context.get_time() < file_retry_time_) {
+    return;
+  }
+  is_file_outdated_ = false;
+  is_writing_file_ = true;
+  const auto result = std::make_shared<Result<void>>();
+  host_.environment.run_task(
+      TaskQueue::kDisk, kNever,
+      [this, result, file = file_] {
+        *result = write_partition_file(host_.environment.get_file_system(), partition_id_, file);
+      },
+      [this, result, removal_count = file_.removal_count, snapshot = file_.snapshot] {
+        is_writing_file_ = false;
+        mark_dirty();
+        if (!*result) {
+          mark_branch("log.partition_file_failed");
+          spdlog::warn("Partition {} cannot write its file: {}", partition_id_,
+                       result->error().message);
+          is_file_outdated_ = true;
+          file_retry_time_ = host_.raft_context.get_time() + kRetryInterval;
+        } else if (removal_count == file_.removal_count && snapshot) {
+          member_->install_snapshot(snapshot);
+        } else if (removal_count == file_.removal_count) {
+          pinned_sequence_.reset();
+        }
+      });
+}
+
+void HostedPartition::begin_write(uint64_t sequence, pb::WalRecord& record) {
+  if (!pinned_sequence_) {
+    pinned_sequence_ = sequence;
+  }
+  record.set_partition_id(partition_id_.value);
+  record.set_removal_count(file_.removal_count);
+  member_->begin_write(record);
+  is_writing_record_ = true;
+  complete_record_sequence_ = record.is_complete() ? std::optional(sequence) : std::nullopt;
+}
+
+void HostedPartition::finish_write() {
+  if (std::exchange(is_writing_record_, false)) {
+    if (complete_record_sequence_) {
+      pinned_sequence_ = complete_record_sequence_;
+    }
+    member_->finish_write();
+    mark_dirty();
+  }
+}
+
+size_t HostedPartition::count_log_bytes() const {
+  if (!member_) {
+    return 0;
+  }
+  const RaftLog& log = member_->get_log();
+  return log.count_bytes(log.get_snapshot_index(), log.get_last_index());
+}
+
+void HostedPartition::release_wal(bool may_copy_entries) {
+  if (!member_ || (is_writing_record_ && complete_record_sequence_)) {
+    return;
+  }
+  if (may_copy_entries || count_log_bytes() == 0) {
+    mark_branch("log.record_rewritten");
+    member_->request_complete_record();
+    mark_dirty();
+  } else if (!is_saving_ && !is_file_outdated_ && !is_writing_file_) {
+    request_snapshot();
+  }
+}
+
+}  // namespace tickarena::raft

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/consensus/log_host.hpp"
+#include "log/consensus/log_store.hpp"
+#include "log/consensus/raft_member.hpp"
+
+namespace tickarena::raft {
+
+class HostedPartition;
+
+/// What the partitions of one LogHost share.
+struct HostContext {
+  Environment& environment;
+  RaftContext& raft_context;
+  const LogOptions& options;
+  NodeId node_id;
+  /// The stamp of answers given without a member.
+  uint64_t stamp;
+  bool is_disk_working = true;
+  /// Snapshots are spaced out, because each one occupies the event loop.
+  Instant next_snapshot_time{};
+  /// Partitions that have had an input since their last poll.
+  std::vector<HostedPartition*> dirty_partitions;
+};
+
+/// One partition on one node: its member, state machine and file while the node is a member, and
+/// its tombstone otherwise. Lives as long as the LogHost.
+class HostedPartition {
+ public:
+  HostedPartition(HostContext& host, PartitionId partition_id, StoredPartition stored);
+  HostedPartition(const HostedPartition&) = delete;
+  HostedPartition& operator=(const HostedPartition&) = delete;
+
+  void set_provider(StateMachineProvider& provider) { provider_ = &provider; }
+  void create(const std::vector<NodeId>& initial_node_ids);
+  void set_desired_voters(const std::vector<NodeId>& node_ids);
+  Result<LogIndex> propose(Bytes payload);
+  void confirm_leadership(LogHost::ConfirmationCallback callback);
+  void request_snapshot();
+  Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
+  [[nodiscard]] std::optional<PartitionStatus> get_status() const;
+  [[nodiscard]] bool is_healthy() const;
+
+  void receive(NodeId sender_id, pb::RaftMessage& message);
+  void on_peer_changed(NodeId node_id);
+  void on_disk_changed();
+  void mark_dirty();
+
+  /// Runs the member's timers and sends its messages.
+  void poll_member();
+  /// Brings the state machine up to date with the member, applying up to about `bytes_max` of
+  /// entries, and returns their size.
+  size_t update_state_machine(size_t bytes_max);
+  [[nodiscard]] bool is_leading() const { return member_ && member_->is_leader(); }
+  /// Returns the observed time at which the partition must be polled without an input.
+  [[nodiscard]] Instant get_deadline() const;
+
+  [[nodiscard]] bool needs_write() const { return member_ && member_->needs_write(); }
+  void begin_write(uint64_t sequence, pb::WalRecord& record);
+  void finish_write();
+  /// Returns the first WAL batch that this partition needs.
+  [[nodiscard]] std::optional<uint64_t> get_pinned_sequence() const { return pinned_sequence_; }
+  /// Returns the size of the entries that no snapshot covers.
+  [[nodiscard]] size_t count_log_bytes() const;
+  /// Moves get_pinned_sequence() forward by a snapshot or, if nothing remains to be covered or
+  /// `may_copy_entries`, by writing the log again.
+  void release_wal(bool may_copy_entries);
+
+ private:
+  struct Confirmation {
+    uint64_t round;
+    LogIndex commit_index;
+    LogHost::ConfirmationCallback callback;
+  };
+
+  void create_member(StoredLog stored);
+  void remove_member();
+  void answer_without_member(NodeId sender_id, const pb::RaftMessage& message);
+  [[nodiscard]] bool is_invitation(const pb::RaftMessage& message) const;
+  [[nodiscard]] bool is_serving() const;
+  void fail(std::string problem);
+
+  void start_state_machine();
+  void load_snapshot(const Snapshot& snapshot);
+  size_t apply_entries(size_t bytes_max);
+  void announce_leadership_lost();
+  void complete_confirmations();
+  void save_snapshot_if_due();
+  void finish_save(Milestone milestone, Result<Bytes> state);
+  void queue_file(SharedSnapshot snapshot);
+  void write_file_if_due();
+
+  HostContext& host_;
+  PartitionId partition_id_;
+  StateMachineProvider* provider_ = nullptr;
+  std::vector<NodeId> desired_ids_;
+  std::optional<RaftMember> member_;
+  bool is_dirty_ = false;
+  Instant member_deadline_ = kNever;
+  /// Not empty once the member is out of service.
+  std::string failure_;
+
+  StateMachine* state_machine_ = nullptr;
+  LogIndex applied_index_;
+  /// Until then the state machine does not know all the data that it lacks.
+  bool has_caught_up_ = false;
+  /// The term in which the state machine believes that it leads.
+  std::optional<Term> announced_term_;
+  std::deque<Confirmation> confirmations_;
+
+  bool is_snapshot_requested_ = false;
+  bool is_saving_ = false;
+  /// Increases to void the callback of a save.
+  uint64_t save_number_ = 0;
+  Instant save_retry_time_{};
+  Instant save_deadline_ = kNever;
+
+  /// The content that the partition's file has or will have.
+  PartitionFile file_;
+  bool is_file_outdated_ = false;
+  bool is_writing_file_ = false;
+  Instant file_retry_time_{};
+
+  std::optional<uint64_t> pinned_sequence_;
+  bool is_writing_record_ = false;
+  /// The pinned sequence once the record in progress is durable.
+  std::optional<uint64_t> complete_record_sequence_;
+};
+
+}  // namespace tickarena::raft

@@ -1,0 +1,361 @@
+#include "log/consensus/log_host.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "base/coverage.hpp"
+#include "log/consensus/hosted_partition.hpp"
+#include "log/consensus/peer_transport.hpp"
+
+namespace tickarena {
+namespace {
+
+using raft::HostedPartition;
+
+/// Entries applied per poll, over all partitions that this node does not lead, so that catching up
+/// does not delay live ticks.
+constexpr size_t kApplyBytesMax = size_t{256} << 10;
+/// A leader's own write has a round trip of slack. Delaying it lets the entries that other leaders
+/// proposed at the same tick deadline share its sync instead of waiting for it
+/// (journal/log-wal.md).
+constexpr Duration kLeaderWriteDelay = 250us;
+constexpr Duration kWalReviewInterval = 50ms;
+
+class WalLogHost final : public LogHost, private PeerHandler, private Poller {
+ public:
+  WalLogHost(Environment& environment, PeerNetwork& network, const LogOptions& options,
+             raft::LogStore store)
+      : network_(network),
+        options_(options),
+        transport_(environment, network, options_),
+        context_{environment, transport_, options_, network.get_node_id(),
+                 environment.generate_random()},
+        wal_(std::move(store.wal)),
+        write_start_time_(transport_.get_time()) {
+    for (auto& [partition_id, stored] : store.partitions) {
+      partitions_.try_emplace(partition_id, context_, partition_id, std::move(stored));
+    }
+    network.add_handler(Channel::kConsensus, *this);
+    environment.add_poller(*this);
+  }
+
+  void add_provider(PartitionId first_id, PartitionId last_id,
+                    StateMachineProvider& provider) override {
+    providers_.push_back({first_id, last_id, &provider});
+    for (auto& [partition_id, partition] : partitions_) {
+      assign_provider(partition_id, partition);
+    }
+  }
+
+  void create_partition(PartitionId partition_id,
+                        const std::vector<NodeId>& initial_node_ids) override {
+    get_partition(partition_id).create(initial_node_ids);
+  }
+
+  void set_desired_voters(PartitionId partition_id,
+                          const std::vector<NodeId>& desired_node_ids) override {
+    get_partition(partition_id).set_desired_voters(desired_node_ids);
+  }
+
+  void set_leadership_penalty(LeadershipPenalty penalty) override {
+    if (penalty != transport_.get_penalty(context_.node_id)) {
+      transport_.set_penalty(penalty);
+      for (auto& [partition_id, partition] : partitions_) {
+        partition.mark_dirty();
+      }
+    }
+  }
+
+  [[nodiscard]] bool has_pending_handover() override {
+    const auto is_better = [&](NodeId node_id) {
+      return transport_.is_alive(node_id) &&
+             transport_.get_penalty(node_id) < transport_.get_penalty(context_.node_id);
+    };
+    return std::ranges::any_of(partitions_, [&](const auto& pair) {
+      return pair.second.is_leading() &&
+             std::ranges::any_of(pair.second.get_status()->voter_ids, is_better);
+    });
+  }
+
+  Result<LogIndex> propose(PartitionId partition_id, Bytes payload) override {
+    return get_partition(partition_id).propose(std::move(payload));
+  }
+
+  void confirm_leadership(PartitionId partition_id, ConfirmationCallback callback) override {
+    get_partition(partition_id).confirm_leadership(std::move(callback));
+  }
+
+  void request_snapshot(PartitionId partition_id) override {
+    get_partition(partition_id).request_snapshot();
+  }
+
+  [[nodiscard]] std::optional<PartitionStatus> get_status(PartitionId partition_id) const override {
+    const auto entry = partitions_.find(partition_id);
+    return entry == partitions_.end() ? std::nullopt : entry->second.get_status();
+  }
+
+  [[nodiscard]] std::vector<PartitionStatus> get_statuses() const override {
+    std::vector<PartitionStatus> statuses;
+    for (const auto& [partition_id, partition] : partitions_) {
+      if (auto status = partition.get_status()) {
+        statuses.push_back(std::move(*status));
+      }
+    }
+    return statuses;
+  }
+
+  [[nodiscard]] bool is_healthy() const override {
+    return context_.is_disk_working && std::ranges::all_of(partitions_, [](const auto& pair) {
+             return pair.second.is_healthy();
+           });
+  }
+
+  Result<ForcedRecoveryReport> force_recovery(PartitionId partition_id, bool is_dry_run) override {
+    return get_partition(partition_id).force_recovery(is_dry_run);
+  }
+
+ private:
+  struct ProviderRange {
+    PartitionId first_id;
+    PartitionId last_id;
+    StateMachineProvider* provider;
+  };
+
+  void assign_provider(PartitionId partition_id, HostedPartition& partition) {
+    for (const ProviderRange& range : providers_) {
+      if (partition_id >= range.first_id && partition_id <= range.last_id) {
+        partition.set_provider(*range.provider);
+      }
+    }
+  }
+
+  HostedPartition& get_partition(PartitionId partition_id) {
+    if (const auto entry = partitions_.find(partition_id); entry != partitions_.end()) {
+      return entry->second;
+    }
+    HostedPartition& partition =
+        partitions_.try_emplace(partition_id, context_, partition_id, raft::StoredPartition{})
+            .first->second;
+    assign_provider(partition_id, partition);
+    return partition;
+  }
+
+  void on_peer_connected(NodeId node_id) override {
+    transport_.update_clock();
+    transport_.get_detector().record_connection(node_id, transport_.get_time());
+    report_peer_changes();
+  }
+
+  void on_peer_disconnected(NodeId node_id, CloseReason reason) override {
+    transport_.update_clock();
+    transport_.get_detector().record_disconnection(node_id, reason == CloseReason::kClosedByPeer,
+                                                   transport_.get_time());
+    report_peer_changes();
+  }
+
+  void on_peer_message(NodeId node_id, Channel /*channel*/, ByteView bytes) override {
+    transport_.update_clock();
+    if (const auto result = transport_.receive_batch(node_id, bytes, received_batch_); !result) {
+      spdlog::error("{}", result.error().message);
+      network_.reset_link(node_id);
+      return;
+    }
+    report_peer_changes();
+    for (pb::RaftMessage& message : *received_batch_.mutable_messages()) {
+      if (message.partition_id() < kPartitionIdLimit) {
+        HostedPartition& partition = get_partition(PartitionId{message.partition_id()});
+        partition.receive(node_id, message);
+        apply_if_leading(partition);
+      }
+    }
+  }
+
+  /// A leader applies before the pollers run, so that its role sends the results in this iteration.
+  /// A follower applies in poll(), after it has started the write that the leader waits for.
+  static void apply_if_leading(HostedPartition& partition) {
+    if (partition.is_leading()) {
+      partition.update_state_machine(SIZE_MAX);
+    }
+  }
+
+  void report_peer_changes() {
+    for (const NodeId node_id : transport_.get_detector().take_changes()) {
+      for (auto& [partition_id, partition] : partitions_) {
+        partition.on_peer_changed(node_id);
+      }
+    }
+  }
+
+  Instant poll() override {
+    transport_.update_clock();
+    const Instant now = transport_.get_time();
+    const Instant retry_time = wal_->poll();
+    Instant deadline = transport_.get_detector().check_timeouts(now);
+    report_peer_changes();
+    check_disk();
+    if (now >= next_wal_review_time_) {
+      review_wal();
+    }
+    if (now >= partition_deadline_) {
+      mark_due_partitions();
+    }
+
+    std::swap(polled_partitions_, context_.dirty_partitions);
+    for (HostedPartition* partition : polled_partitions_) {
+      partition->poll_member();
+      if (partition->needs_write() && std::ranges::count(unwritten_partitions_, partition) == 0) {
+        unwritten_partitions_.push_back(partition);
+      }
+    }
+    deadline = std::min(deadline, start_write_if_due());
+    deadline = std::min(deadline, transport_.flush(context_.is_disk_working));
+    if (!polled_partitions_.empty()) {
+      network_.flush();
+      update_state_machines();
+    }
+    deadline = context_.dirty_partitions.empty() ? std::min(deadline, partition_deadline_) : now;
+    return std::min(retry_time, transport_.get_clock().convert_to_true_time(deadline));
+  }
+
+  void mark_due_partitions() {
+    partition_deadline_ = kNever;
+    for (auto& [partition_id, partition] : partitions_) {
+      if (const Instant deadline = partition.get_deadline(); deadline <= transport_.get_time()) {
+        partition.mark_dirty();
+      } else {
+        partition_deadline_ = std::min(partition_deadline_, deadline);
+      }
+    }
+  }
+
+  void update_state_machines() {
+    size_t remaining_bytes = kApplyBytesMax;
+    for (HostedPartition* partition : polled_partitions_) {
+      const size_t applied_bytes =
+          partition->update_state_machine(partition->is_leading() ? SIZE_MAX : remaining_bytes);
+      remaining_bytes -= std::min(remaining_bytes, applied_bytes);
+      partition_deadline_ = std::min(partition_deadline_, partition->get_deadline());
+    }
+    polled_partitions_.clear();
+  }
+
+  /// Group commit: everything that accumulated during the previous write goes into one batch.
+  /// Returns the time of the next call.
+  Instant start_write_if_due() {
+    if (unwritten_partitions_.empty()) {
+      return kNever;
+    }
+    const Instant now = transport_.get_time();
+    leader_write_time_ = std::min(leader_write_time_, now + kLeaderWriteDelay);
+    if (!wal_->is_idle()) {
+      return kNever;
+    }
+    if (now < leader_write_time_ &&
+        std::ranges::all_of(unwritten_partitions_, &HostedPartition::is_leading)) {
+      return leader_write_time_;
+    }
+    leader_write_time_ = kNever;
+    pb::WalBatch batch;
+    for (HostedPartition* partition : unwritten_partitions_) {
+      if (partition->needs_write()) {
+        partition->begin_write(wal_->get_next_sequence(), *batch.add_records());
+        writing_partitions_.push_back(partition);
+      }
+    }
+    unwritten_partitions_.clear();
+    if (!writing_partitions_.empty()) {
+      write_start_time_ = now;
+      wal_->append(batch.SerializeAsString(), [this] { finish_write(); });
+    }
+    return kNever;
+  }
+
+  void finish_write() {
+    transport_.update_clock();
+    for (HostedPartition* partition : std::exchange(writing_partitions_, {})) {
+      partition->finish_write();
+      apply_if_leading(*partition);
+    }
+  }
+
+  void check_disk() {
+    const bool is_working =
+        wal_->is_idle() ||
+        (!wal_->get_error() && transport_.get_time() - write_start_time_ < options_.disk_timeout);
+    if (is_working == std::exchange(context_.is_disk_working, is_working)) {
+      return;
+    }
+    if (is_working) {
+      spdlog::info("The WAL is being written again");
+    } else {
+      mark_branch("log.disk_stalled");
+      spdlog::error("The WAL cannot be written; this node's log members are out of service");
+    }
+    for (auto& [partition_id, partition] : partitions_) {
+      partition.on_disk_changed();
+    }
+  }
+
+  /// Releases what no partition needs, and makes the partitions that hold the excess move on.
+  void review_wal() {
+    next_wal_review_time_ = transport_.get_time() + kWalReviewInterval;
+    uint64_t pinned_sequence = wal_->get_next_sequence();
+    size_t log_bytes = 0;
+    for (const auto& [partition_id, partition] : partitions_) {
+      pinned_sequence =
+          std::min(pinned_sequence, partition.get_pinned_sequence().value_or(UINT64_MAX));
+      log_bytes += partition.count_log_bytes();
+    }
+    wal_->release_before(pinned_sequence);
+    const uint64_t snapshot_sequence = wal_->find_release_sequence(options_.wal_bytes_target);
+    if (pinned_sequence >= snapshot_sequence) {
+      return;
+    }
+    // Copying entries that no snapshot can cover pays only if it frees more than it writes.
+    const uint64_t copy_sequence =
+        wal_->find_release_sequence(options_.wal_bytes_target + 2 * log_bytes);
+    for (auto& [partition_id, partition] : partitions_) {
+      const uint64_t sequence = partition.get_pinned_sequence().value_or(UINT64_MAX);
+      if (sequence < snapshot_sequence) {
+        partition.release_wal(sequence < copy_sequence);
+      }
+    }
+  }
+
+  PeerNetwork& network_;
+  LogOptions options_;
+  raft::PeerTransport transport_;
+  raft::HostContext context_;
+  std::unique_ptr<Wal> wal_;
+  std::vector<ProviderRange> providers_;
+  std::map<PartitionId, HostedPartition> partitions_;
+  std::vector<HostedPartition*> polled_partitions_;
+  std::vector<HostedPartition*> unwritten_partitions_;
+  std::vector<HostedPartition*> writing_partitions_;
+  pb::RaftBatch received_batch_;
+  /// No partition's deadline is earlier.
+  Instant partition_deadline_ = kNever;
+  Instant write_start_time_;
+  Instant leader_write_time_ = kNever;
+  Instant next_wal_review_time_{};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LogHost>> LogHost::open(Environment& environment, PeerNetwork& network,
+                                               const LogOptions& options) {
+  if (options.heartbeat_interval <= 0ms ||
+      options.failure_timeout < 3 * options.heartbeat_interval) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "failure_timeout={} ms must be at least three times heartbeat_interval={} ms, "
+        "which must be positive",
+        to_milliseconds(options.failure_timeout), to_milliseconds(options.heartbeat_interval));
+  }
+  auto store = raft::open_log_store(environment, options);
+  TICKARENA_RETURN_IF_ERROR(store);
+  return std::make_unique<WalLogHost>(environment, network, options, std::move(*store));
+}
+
+}  // namespace tickarena

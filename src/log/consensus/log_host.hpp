@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/environment.hpp"
+#include "log/consensus/log_options.hpp"
+#include "log/consensus/partition_status.hpp"
+#include "log/consensus/state_machine.hpp"
+#include "net/peer_network.hpp"
+
+namespace tickarena {
+
+/// Runs all of a node's log partitions (Raft groups) over one WAL and Channel::kConsensus.
+///
+/// Construct it after the PeerNetwork and before the roles that use it: its poller then sends and
+/// writes their proposals in the same iteration of the event loop. Someone else must keep links
+/// open between all sequencers. See docs/log.md for the guarantees and fault assumptions.
+class LogHost {
+ public:
+  using ConfirmationCallback = std::function<void(Result<void>)>;
+
+  /// Reads the WAL and the snapshots in the directory "log", blocking. Damaged data is not an
+  /// error, because peers repair it; an unknown format version or an unusable directory is.
+  static Result<std::unique_ptr<LogHost>> open(Environment& environment, PeerNetwork& network,
+                                               const LogOptions& options = {});
+  virtual ~LogHost() = default;
+
+  /// Makes `provider` the owner of the state machines of partitions `first_id` to `last_id`
+  /// inclusive. Call it before the event loop runs. A partition without a provider is not hosted.
+  virtual void add_provider(PartitionId first_id, PartitionId last_id,
+                            StateMachineProvider& provider) = 0;
+
+  /// Declares that `partition_id` exists. `initial_node_ids` must be the same on every node and in
+  /// every call. Idempotent and cheap: call it on every sequencer for every partition of every map.
+  /// It has an effect only on an initial member that holds no state for the partition; all initial
+  /// members must be up for the first election. Any other node becomes a member when a leader adds
+  /// it, without a call.
+  virtual void create_partition(PartitionId partition_id,
+                                const std::vector<NodeId>& initial_node_ids) = 0;
+  /// Sets the voters toward which this node reconfigures `partition_id` whenever it leads it. The
+  /// first one gets the leadership once it is caught up and stable. Call it on every sequencer. A
+  /// list of fewer than two changes no membership.
+  virtual void set_desired_voters(PartitionId partition_id,
+                                  const std::vector<NodeId>& desired_node_ids) = 0;
+
+  /// Makes this node's leaders hand over to members with a lower penalty, and its members campaign
+  /// after those.
+  virtual void set_leadership_penalty(LeadershipPenalty penalty) = 0;
+  /// Returns true if this node leads a partition that has a live voter with a lower penalty.
+  [[nodiscard]] virtual bool has_pending_handover() = 0;
+
+  /// Appends `payload` and returns its index. It is either applied at that index, or
+  /// on_leadership_lost() comes first. Fails with kNoQuorum if this node is not the leader or is
+  /// handing leadership over (on_leadership_lost() then follows), and with kOverloaded above
+  /// LogOptions::uncommitted_bytes_max. A failed proposal is never applied.
+  virtual Result<LogIndex> propose(PartitionId partition_id, Bytes payload) = 0;
+  /// For linearizable reads: calls `callback` with success once a majority has confirmed this
+  /// leader after this call and the state machine has applied every entry committed before it, or
+  /// else with kNoQuorum. Takes one round trip and no disk write. Never calls back inline.
+  virtual void confirm_leadership(PartitionId partition_id, ConfirmationCallback callback) = 0;
+  /// Asks for a snapshot soon, even if few entries were applied since the last one.
+  virtual void request_snapshot(PartitionId partition_id) = 0;
+
+  /// Returns nothing if this node is not a member of `partition_id`.
+  [[nodiscard]] virtual std::optional<PartitionStatus> get_status(
+      PartitionId partition_id) const = 0;
+  /// Returns the status of every local member, in ascending order of partition id.
+  [[nodiscard]] virtual std::vector<PartitionStatus> get_statuses() const = 0;
+  /// Returns true if the disk works, every local member is healthy, and this node is a member
+  /// wherever it is a desired voter.
+  [[nodiscard]] virtual bool is_healthy() const = 0;
+
+  /// The operator's last resort for a partition that has lost its majority for good: this member
+  /// becomes the only voter as soon as a second node answers it, then adds the desired ones.
+  /// Acknowledged entries may be lost. An answer with a leader or a better log cancels it. With
+  /// `is_dry_run` it only returns the report. Fails if the partition has or just had a leader,
+  /// or if a reachable member has a better log, which the error then names.
+  virtual Result<ForcedRecoveryReport> force_recovery(PartitionId partition_id,
+                                                      bool is_dry_run) = 0;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,180 @@
+#include "log/consensus/log_store.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.hpp"
+#include "base/hash.hpp"
+#include "log/storage/whole_file.hpp"
+
+namespace tickarena::raft {
+namespace {
+
+// Layout of a partition file: checksum of the rest (8 bytes), version (4), sized header, snapshot.
+constexpr uint32_t kFileVersion = 1;
+constexpr const char* kDirectory = "log";
+constexpr std::string_view kFilePrefix = "partition-";
+
+using PartitionMap = std::map<PartitionId, StoredPartition>;
+
+Result<void> decode_partition_file(ByteView content, PartitionMap& partitions) {
+  ByteReader reader(content);
+  const auto checksum = reader.read<uint64_t>();
+  if (checksum != hash_bytes(reader.get_remaining())) {
+    return make_error(ErrorCode::kCorruptData, "checksum={:x} does not match", checksum);
+  }
+  if (const auto version = reader.read<uint32_t>(); version != kFileVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "version={} is not the supported {}", version,
+                      kFileVersion);
+  }
+  const ByteView header_bytes = reader.read_sized_bytes();
+  pb::PartitionFileHeader header;
+  if (!header.ParseFromArray(header_bytes.data(), static_cast<int>(header_bytes.size()))) {
+    return make_error(ErrorCode::kCorruptData, "the header is malformed");
+  }
+  if (const uint64_t index = header.snapshot().position().index();
+      header.has_snapshot() && (index == 0 || index > INT64_MAX)) {
+    return make_error(ErrorCode::kCorruptData, "the snapshot has the invalid index={}", index);
+  }
+  StoredPartition& partition = partitions[PartitionId{header.partition_id()}];
+  partition.file = {header.removal_count(), Term{header.term()}, decode(header.tombstone())};
+  if (header.has_snapshot()) {
+    partition.file.snapshot = std::make_shared<Snapshot>(
+        Snapshot{decode(header.snapshot()), Bytes(reader.get_remaining())});
+    partition.log = StoredLog{.term = partition.file.term};
+    partition.log->log.install_snapshot(partition.file.snapshot, 0);
+  }
+  return {};
+}
+
+Result<void> read_partition_files(FileSystem& file_system, PartitionMap& partitions) {
+  const auto names = file_system.list_directory(kDirectory);
+  TICKARENA_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (!name.starts_with(kFilePrefix) || name.ends_with(kTemporarySuffix)) {
+      continue;
+    }
+    const std::string path = fmt::format("{}/{}", kDirectory, name);
+    const auto content = read_file(file_system, path);
+    TICKARENA_RETURN_IF_ERROR(content);
+    if (const auto result = decode_partition_file(*content, partitions); !result) {
+      if (result.error().code != ErrorCode::kCorruptData) {
+        return make_error(result.error().code, "{}: {}", path, result.error().message);
+      }
+      mark_branch("log.damaged_partition_file");
+      spdlog::warn("{} is damaged ({}); peers supply whatever it held", path,
+                   result.error().message);
+    }
+  }
+  return {};
+}
+
+void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& partition) {
+  if (record.removal_count() < partition.file.removal_count) {
+    return;
+  }
+  if (record.removal_count() > partition.file.removal_count) {
+    // The file that recorded the removal is damaged.
+    partition = {.file = {.removal_count = record.removal_count()}};
+  }
+  if (!partition.log) {
+    partition.log = StoredLog{.term = partition.file.term};
+  }
+  StoredLog& stored = *partition.log;
+  // The log of a forced recovery may end before what earlier records report as committed.
+  const Term term{record.term()};
+  if (get_generation(term) >= get_generation(stored.term)) {
+    stored.committed = decode(record.committed());
+  }
+  stored.term = std::max(stored.term, term);
+  partition.pinned_sequence = partition.pinned_sequence.value_or(sequence);
+
+  const Position previous = decode(record.previous());
+  const LogIndex last_index{previous.index.value + record.entries_size()};
+  if (stored.log.merge(previous, *record.mutable_entries()) == RaftLog::MergeResult::kMerged &&
+      record.is_complete()) {
+    stored.log.truncate_after(std::max(last_index, stored.log.get_snapshot_index()));
+    partition.pinned_sequence = sequence;
+  }
+}
+
+void finish_replay(PartitionId partition_id, StoredLog& stored) {
+  RaftLog& log = stored.log;
+  log.mark_as_written();
+  if (log.contains(stored.committed)) {
+    log.commit_through(stored.committed.index);
+  } else if (stored.committed.index > log.get_snapshot_index()) {
+    mark_branch("log.committed_entries_damaged");
+    spdlog::warn("Partition {} lacks committed entries up to index {}; peers must supply them",
+                 partition_id, stored.committed.index);
+  }
+}
+
+void finish_replays(PartitionMap& partitions) {
+  for (auto& [partition_id, partition] : partitions) {
+    if (partition.log) {
+      finish_replay(partition_id, *partition.log);
+    }
+  }
+}
+
+Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions) {
+  return [&partitions, batch = pb::WalBatch()](uint64_t sequence, ByteView bytes) mutable {
+    if (!batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return;
+    }
+    for (pb::WalRecord& record : *batch.mutable_records()) {
+      replay_record(sequence, record, partitions[PartitionId{record.partition_id()}]);
+    }
+  };
+}
+
+}  // namespace
+
+Result<LogStore> open_log_store(Environment& environment, const LogOptions& options) {
+  LogStore store;
+  TICKARENA_RETURN_IF_ERROR(read_partition_files(environment.get_file_system(), store.partitions));
+  auto wal = Wal::open(environment,
+                       {.directory = kDirectory,
+                        .segment_bytes = options.segment_bytes,
+                        .recycled_bytes_max = options.wal_bytes_target + 4 * options.segment_bytes},
+                       make_batch_visitor(store.partitions));
+  TICKARENA_RETURN_IF_ERROR(wal);
+  store.wal = std::move(*wal);
+  finish_replays(store.partitions);
+  return store;
+}
+
+Result<PartitionMap> read_stored_partitions(FileSystem& file_system) {
+  PartitionMap partitions;
+  TICKARENA_RETURN_IF_ERROR(read_partition_files(file_system, partitions));
+  TICKARENA_RETURN_IF_ERROR(
+      Wal::read_batches(file_system, kDirectory, make_batch_visitor(partitions)));
+  finish_replays(partitions);
+  return partitions;
+}
+
+Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,
+                                  const PartitionFile& file) {
+  pb::PartitionFileHeader header;
+  header.set_partition_id(partition_id.value);
+  header.set_removal_count(file.removal_count);
+  header.set_term(file.term.value);
+  encode(file.tombstone, *header.mutable_tombstone());
+  if (file.snapshot) {
+    encode(file.snapshot->milestone, *header.mutable_snapshot());
+  }
+  Bytes content;
+  ByteWriter writer(content);
+  writer.write(uint64_t{0});
+  writer.write(kFileVersion);
+  writer.write_sized_bytes(header.SerializeAsString());
+  writer.write_bytes(file.snapshot ? ByteView(file.snapshot->state) : ByteView());
+  const uint64_t checksum = hash_bytes(ByteView(content).substr(sizeof(checksum)));
+  std::memcpy(content.data(), &checksum, sizeof(checksum));
+
+  const std::string path = fmt::format("{}/{}{:04}", kDirectory, kFilePrefix, partition_id);
+  TICKARENA_RETURN_IF_ERROR(replace_file(file_system, path, content));
+  return file_system.sync_directory(kDirectory);
+}
+
+}  // namespace tickarena::raft

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "log/consensus/member_state.hpp"
+#include "log/storage/wal.hpp"
+
+namespace tickarena::raft {
+
+/// What a node keeps about a partition outside the WAL, in one file that is replaced atomically.
+struct PartitionFile {
+  /// How often this node has left the partition. It tells current WAL records from void ones.
+  uint32_t removal_count = 0;
+  Term term;
+  /// Where this node last left the partition; position zero if unknown.
+  Milestone tombstone;
+  /// May be null.
+  SharedSnapshot snapshot;
+};
+
+struct StoredPartition {
+  PartitionFile file;
+  /// Empty if the node is not a member.
+  std::optional<StoredLog> log;
+  /// The first WAL batch that the log depends on.
+  std::optional<uint64_t> pinned_sequence;
+};
+
+struct LogStore {
+  std::unique_ptr<Wal> wal;
+  std::map<PartitionId, StoredPartition> partitions;
+};
+
+/// Reads the partition files and replays the WAL, blocking. Damage yields the longest log that the
+/// intact records connect to the snapshot, which is a state that the member once had.
+Result<LogStore> open_log_store(Environment& environment, const LogOptions& options);
+
+/// Returns the partitions as open_log_store() does, but changes no file.
+Result<std::map<PartitionId, StoredPartition>> read_stored_partitions(FileSystem& file_system);
+
+/// Replaces the file of `partition_id` durably, blocking.
+Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,
+                                  const PartitionFile& file);
+
+}  // namespace tickarena::raft

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "log/consensus/log_options.hpp"
+#include "log/consensus/partition_status.hpp"
+#include "log/consensus/raft_log.hpp"
+#include "log/consensus/response_rounds.hpp"
+#include "net/peer_network.hpp"
+
+namespace tickarena::raft {
+
+/// All that a Raft member may use of its node. No call performs I/O.
+class RaftContext {
+ public:
+  virtual ~RaftContext() = default;
+
+  /// Does not advance while the node is stalled, so that timeouts never blame a peer for that.
+  [[nodiscard]] virtual Instant get_time() const = 0;
+  virtual uint64_t generate_random() = 0;
+  /// True for the local node. Changes are reported to RaftMember::on_peer_changed().
+  virtual bool is_alive(NodeId node_id) = 0;
+  /// Returns true if the process of `node_id` has exited, or has reported that its disk fails, for
+  /// LogOptions::demotion_delay. Silence is not enough.
+  [[nodiscard]] virtual bool is_known_down(NodeId node_id) const = 0;
+  /// As last reported by `node_id`, which may be the local node.
+  [[nodiscard]] virtual LeadershipPenalty get_penalty(NodeId /*node_id*/) const {
+    return LeadershipPenalty::kNone;
+  }
+  [[nodiscard]] virtual bool has_send_capacity(NodeId node_id, Lane lane) const = 0;
+  /// Messages may be lost or reordered.
+  virtual void send(NodeId node_id, pb::RaftMessage&& message, Lane lane) = 0;
+};
+
+/// What a node reads from its disk about a partition. Any of it may be out of date.
+struct StoredLog {
+  Term term;
+  RaftLog log;
+  /// The best position known to be committed. After damage the log may not reach it.
+  Position committed;
+};
+
+/// The part of a member that its recovery, election and replication logic share.
+struct MemberState : StoredLog {
+  RaftContext& context;
+  const LogOptions& options;
+  PartitionId partition_id;
+  NodeId node_id;
+  ResponseRounds rounds;
+  /// The preferred leader first. Empty if unknown.
+  std::vector<NodeId> desired_ids;
+  LogIndex applied_index;
+  bool is_backfilled = false;
+
+  /// Returns a message of this member's partition, term and round, without a body.
+  [[nodiscard]] pb::RaftMessage make_message() const {
+    pb::RaftMessage message;
+    message.set_partition_id(partition_id.value);
+    message.set_term(term.value);
+    message.set_round(rounds.get_round());
+    return message;
+  }
+
+  /// Interval of a partition's own heartbeats. Failures are noticed per node, much sooner.
+  [[nodiscard]] Duration get_idle_interval() const { return 20 * options.heartbeat_interval; }
+  /// Silence after which a member on a live node counts as gone.
+  [[nodiscard]] Duration get_member_timeout() const { return 4 * get_idle_interval(); }
+};
+
+}  // namespace tickarena::raft

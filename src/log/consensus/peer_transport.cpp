@@ -1,0 +1,106 @@
+#include "log/consensus/peer_transport.hpp"
+
+namespace tickarena::raft {
+namespace {
+
+constexpr uint32_t kBatchVersion = 1;
+/// Entries and snapshot chunks wait in the log while a lane holds this much for their peer.
+constexpr size_t kQueuedBytesMax = size_t{2} << 20;
+
+}  // namespace
+
+PeerTransport::PeerTransport(Environment& environment, PeerNetwork& network,
+                             const LogOptions& options)
+    : environment_(environment),
+      network_(network),
+      options_(options),
+      clock_(environment.get_time(), 2 * options.heartbeat_interval),
+      detector_(options) {}
+
+PeerTransport::Outbox& PeerTransport::watch_peer(NodeId node_id) {
+  const auto [entry, is_new] = outboxes_.try_emplace(node_id);
+  if (is_new) {
+    detector_.watch(node_id, network_.is_connected(node_id), get_time());
+  }
+  return entry->second;
+}
+
+bool PeerTransport::is_alive(NodeId node_id) {
+  if (node_id == network_.get_node_id()) {
+    return true;
+  }
+  watch_peer(node_id);
+  return detector_.is_alive(node_id);
+}
+
+bool PeerTransport::is_known_down(NodeId node_id) const {
+  return detector_.is_known_down(node_id, get_time());
+}
+
+LeadershipPenalty PeerTransport::get_penalty(NodeId node_id) const {
+  if (node_id == network_.get_node_id()) {
+    return penalty_;
+  }
+  const auto outbox = outboxes_.find(node_id);
+  return outbox == outboxes_.end() ? LeadershipPenalty::kNone : outbox->second.peer_penalty;
+}
+
+bool PeerTransport::has_send_capacity(NodeId node_id, Lane lane) const {
+  const size_t batched_bytes = lane == Lane::kLive ? outboxes_.at(node_id).entry_bytes : 0;
+  return network_.get_queued_bytes(node_id, lane) + batched_bytes < kQueuedBytesMax;
+}
+
+void PeerTransport::send(NodeId node_id, pb::RaftMessage&& message, Lane lane) {
+  if (lane == Lane::kBulk) {
+    pb::RaftBatch batch;
+    *batch.add_messages() = std::move(message);
+    send_batch(node_id, batch, lane);
+    return;
+  }
+  Outbox& outbox = watch_peer(node_id);
+  for (const pb::LogEntry& entry : message.append_request().entries()) {
+    outbox.entry_bytes += entry.payload().size();
+  }
+  *outbox.batch.add_messages() = std::move(message);
+}
+
+void PeerTransport::send_batch(NodeId node_id, pb::RaftBatch& batch, Lane lane) {
+  batch.set_version(kBatchVersion);
+  batch.set_is_unavailable(!is_available_);
+  batch.set_leadership_penalty(static_cast<uint32_t>(penalty_));
+  network_.send(node_id, Channel::kConsensus, batch, lane);
+}
+
+Result<void> PeerTransport::receive_batch(NodeId node_id, ByteView bytes, pb::RaftBatch& batch) {
+  if (!batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::kMalformed, "node_id={} sent a malformed log batch of {} bytes",
+                      node_id, bytes.size());
+  }
+  if (batch.version() != kBatchVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "node_id={} sent log batch version={}, not the supported {}", node_id,
+                      batch.version(), kBatchVersion);
+  }
+  watch_peer(node_id).peer_penalty = static_cast<LeadershipPenalty>(batch.leadership_penalty());
+  detector_.record_message(node_id, !batch.is_unavailable(), get_time());
+  return {};
+}
+
+Instant PeerTransport::flush(bool is_available) {
+  const bool has_changed = is_available != std::exchange(is_available_, is_available);
+  const Instant now = get_time();
+  Instant deadline = now + options_.heartbeat_interval;
+  for (auto& [node_id, outbox] : outboxes_) {
+    if (has_changed || outbox.batch.messages_size() > 0 ||
+        now >= outbox.send_time + options_.heartbeat_interval) {
+      send_batch(node_id, outbox.batch, Lane::kLive);
+      outbox.batch.Clear();
+      outbox.entry_bytes = 0;
+      outbox.send_time = now;
+    }
+    deadline = std::min(deadline, outbox.send_time + options_.heartbeat_interval);
+  }
+  return deadline;
+}
+
+}  // namespace tickarena::raft

@@ -1,0 +1,150 @@
+#include "log/consensus/raft_log.hpp"
+
+#include "base/assert.hpp"
+#include "base/coverage.hpp"
+
+namespace tickarena::raft {
+namespace {
+
+/// Counted per entry on top of its payload, so that tiny entries are bounded too.
+constexpr size_t kEntryOverheadBytes = 64;
+
+}  // namespace
+
+Position RaftLog::get_position(LogIndex index) const {
+  return index == base_.index ? base_ : Position{Term{get_entry(index).term()}, index};
+}
+
+bool RaftLog::contains(Position position) const {
+  return position.index >= base_.index && position.index <= get_last_index() &&
+         get_position(position.index) == position;
+}
+
+const pb::LogEntry& RaftLog::get_entry(LogIndex index) const {
+  TICKARENA_ASSERT(index > base_.index && index <= get_last_index());
+  return slots_[index.value - base_.index.value - 1].entry;
+}
+
+uint64_t RaftLog::get_end_offset(LogIndex index) const {
+  index = std::min(index, get_last_index());
+  return index <= base_.index ? base_offset_
+                              : slots_[index.value - base_.index.value - 1].end_offset;
+}
+
+size_t RaftLog::count_bytes(LogIndex previous_index, LogIndex last_index) const {
+  return get_end_offset(std::max(previous_index, last_index)) - get_end_offset(previous_index);
+}
+
+void RaftLog::copy_entries(LogIndex previous_index, size_t bytes_max, EntryList& entries) const {
+  for (LogIndex index = previous_index;
+       index < get_last_index() && count_bytes(previous_index, index) < bytes_max;) {
+    index = index.next();
+    *entries.Add() = get_entry(index);
+  }
+}
+
+LogIndex RaftLog::get_snapshot_index() const {
+  return snapshot_ ? snapshot_->milestone.position.index : LogIndex{};
+}
+
+const Configuration& RaftLog::get_configuration() const {
+  return configurations_.rbegin()->second;
+}
+
+LogIndex RaftLog::get_configuration_index() const {
+  return configurations_.rbegin()->first;
+}
+
+Milestone RaftLog::get_milestone(LogIndex index) const {
+  TICKARENA_ASSERT(index >= get_snapshot_index() && index <= commit_index_);
+  return {get_position(index), std::prev(configurations_.upper_bound(index))->second};
+}
+
+bool RaftLog::is_member_since(LogIndex index, NodeId node_id) const {
+  const auto first = configurations_.upper_bound(index);
+  return std::any_of(first == configurations_.begin() ? first : std::prev(first),
+                     configurations_.end(),
+                     [&](const auto& pair) { return pair.second.is_member(node_id); });
+}
+
+void RaftLog::set_initial_configuration(const Configuration& configuration) {
+  if (!snapshot_) {
+    configurations_[LogIndex{0}] = configuration;
+  }
+}
+
+void RaftLog::append(pb::LogEntry&& entry) {
+  if (entry.has_configuration()) {
+    configurations_[get_last_index().next()] = decode(entry.configuration());
+  }
+  const uint64_t end_offset =
+      get_end_offset(get_last_index()) + entry.payload().size() + kEntryOverheadBytes;
+  slots_.push_back({std::move(entry), end_offset});
+}
+
+RaftLog::MergeResult RaftLog::merge(Position previous, EntryList& entries) {
+  if (previous.index >= base_.index && !contains(previous)) {
+    return previous.index <= commit_index_ ? MergeResult::kConflictsWithCommitted
+                                           : MergeResult::kDisconnected;
+  }
+  LogIndex index = previous.index;
+  for (pb::LogEntry& entry : entries) {
+    index = index.next();
+    if (index < base_.index || contains({Term{entry.term()}, index})) {
+      continue;
+    }
+    if (index <= commit_index_) {
+      return MergeResult::kConflictsWithCommitted;
+    }
+    if (index <= get_last_index()) {
+      mark_branch("log.conflict_truncated");
+      truncate_after(LogIndex{index.value - 1});
+    }
+    append(std::move(entry));
+  }
+  return MergeResult::kMerged;
+}
+
+void RaftLog::truncate_after(LogIndex index) {
+  TICKARENA_ASSERT(index >= commit_index_ && index <= get_last_index());
+  slots_.resize(index.value - base_.index.value);
+  configurations_.erase(configurations_.upper_bound(index), configurations_.end());
+  written_index_ = std::min(written_index_, index);
+  durable_index_ = std::min(durable_index_, index);
+}
+
+void RaftLog::install_snapshot(SharedSnapshot snapshot, size_t retained_bytes) {
+  const Position position = snapshot->milestone.position;
+  TICKARENA_ASSERT(position.index > get_snapshot_index());
+  if (contains(position)) {
+    while (count_bytes(base_.index, position.index) > retained_bytes) {
+      base_ = get_position(base_.index.next());
+      base_offset_ = slots_.front().end_offset;
+      slots_.pop_front();
+    }
+    configurations_.erase(configurations_.begin(), configurations_.upper_bound(position.index));
+    written_index_ = std::max(written_index_, position.index);
+  } else {
+    slots_.clear();
+    configurations_.clear();
+    base_ = position;
+    written_index_ = durable_index_ = position.index;
+  }
+  configurations_[position.index] = snapshot->milestone.configuration;
+  snapshot_ = std::move(snapshot);
+  commit_through(position.index);
+}
+
+bool RaftLog::has_unwritten_entries() const {
+  return needs_complete_record_ || written_index_ < get_last_index();
+}
+
+void RaftLog::begin_write(pb::WalRecord& record) {
+  const LogIndex previous_index = needs_complete_record_ ? get_snapshot_index() : written_index_;
+  record.set_is_complete(std::exchange(needs_complete_record_, false));
+  encode(get_position(previous_index), *record.mutable_previous());
+  copy_entries(previous_index, SIZE_MAX, *record.mutable_entries());
+  written_index_ = get_last_index();
+}
+
+}  // namespace tickarena::raft

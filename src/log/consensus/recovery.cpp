@@ -1,0 +1,194 @@
+#include "log/consensus/recovery.hpp"
+
+#include "base/coverage.hpp"
+
+namespace tickarena::raft {
+
+Recovery::Recovery(MemberState& state, Milestone tombstone)
+    : state_(state),
+      tombstone_(std::move(tombstone)),
+      nonce_(state.context.generate_random() | 1) {}
+
+Recovery::Answer Recovery::make_own_answer() const {
+  const RaftLog& log = state_.log;
+  const bool is_behind_tombstone = log.get_last() < tombstone_.position;
+  return {.term = state_.term,
+          .last = is_behind_tombstone ? tombstone_.position : log.get_last(),
+          .configuration = is_behind_tombstone ? tombstone_.configuration : log.get_configuration(),
+          .committed = std::max(
+              {state_.committed, tombstone_.position, log.get_position(log.get_commit_index())}),
+          .is_recovered = is_complete_,
+          .has_log = !is_behind_tombstone};
+}
+
+void Recovery::fill_response(pb::RecoveryResponse& response) const {
+  const Answer answer = make_own_answer();
+  encode(answer.last, *response.mutable_last());
+  encode(answer.configuration, *response.mutable_configuration());
+  encode(answer.committed, *response.mutable_committed());
+  response.set_is_recovered(answer.is_recovered);
+  response.set_has_log(answer.has_log);
+}
+
+void Recovery::add_contact(NodeId node_id) {
+  if (!floor_ && contact_ids_.insert(node_id).second && !answers_.contains(node_id)) {
+    expedite();
+  }
+}
+
+Recovery::Answer Recovery::select_best_answer(bool requires_countable) const {
+  Answer best = make_own_answer();
+  for (const auto& [node_id, answer] : answers_) {
+    const bool is_better =
+        answer.last > best.last || (answer.last == best.last && best.configuration.is_empty());
+    if (is_better && (!requires_countable || state_.rounds.is_countable(answer.round))) {
+      best = answer;
+    }
+  }
+  return best;
+}
+
+const Recovery::Answer* Recovery::find_countable_answer(NodeId node_id) const {
+  const auto entry = answers_.find(node_id);
+  return entry != answers_.end() && state_.rounds.is_countable(entry->second.round) ? &entry->second
+                                                                                    : nullptr;
+}
+
+NodeSet Recovery::find_missing_voters() const {
+  NodeSet node_ids = find_best_answer().configuration.get_all_voters();
+  std::erase_if(node_ids, [&](NodeId node_id) {
+    return node_id == state_.node_id ||
+           (find_countable_answer(node_id) != nullptr && state_.context.is_alive(node_id));
+  });
+  return node_ids;
+}
+
+bool Recovery::has_enough_answers(const NodeSet& voter_ids) const {
+  size_t recovered_count = 0;
+  bool is_any_missing = false;
+  for (const NodeId node_id : voter_ids) {
+    if (node_id != state_.node_id) {
+      const Answer* answer = find_countable_answer(node_id);
+      is_any_missing |= answer == nullptr;
+      recovered_count += answer != nullptr && answer->is_recovered ? 1 : 0;
+    }
+  }
+  // Either way, every majority of `voter_ids` includes a responder that has lost nothing.
+  return !is_any_missing ||
+         recovered_count + get_majority_size(voter_ids.size()) > voter_ids.size();
+}
+
+std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& message) {
+  const pb::RecoveryResponse& response = message.recovery_response();
+  if (answers_[node_id].round > message.round()) {
+    return std::nullopt;
+  }
+  const Configuration previous_configuration = find_best_answer().configuration;
+  answers_[node_id] = {.round = message.round(),
+                       .term = Term{message.term()},
+                       .last = decode(response.last()),
+                       .configuration = decode(response.configuration()),
+                       .committed = decode(response.committed()),
+                       .is_recovered = response.is_recovered(),
+                       .has_log = response.has_log()};
+  if (!floor_ && find_best_answer().configuration != previous_configuration) {
+    mark_branch("recovery.newer_configuration");
+    expedite();
+  }
+  return evaluate_answers();
+}
+
+std::optional<Term> Recovery::evaluate_answers() {
+  if (is_complete_) {
+    return std::nullopt;
+  }
+  const Answer best = select_best_answer(true);
+  const Configuration& configuration = best.configuration;
+  if (configuration.is_empty() || !has_enough_answers(configuration.voter_ids) ||
+      !has_enough_answers(configuration.old_voter_ids)) {
+    return std::nullopt;
+  }
+  // A configuration that ended long ago looks like a new one if its members have since lost their
+  // tombstones. The present members know better.
+  const auto has_answered = [&](NodeId node_id) {
+    return node_id == state_.node_id || find_countable_answer(node_id) != nullptr;
+  };
+  const auto has_entries = [&](NodeId node_id) {
+    const Answer* answer = find_countable_answer(node_id);
+    return node_id == state_.node_id ? state_.log.get_last() != Position{}
+                                     : answer == nullptr || answer->last != Position{};
+  };
+  if (2 * std::ranges::count_if(configuration.voter_ids, has_entries) <
+          std::ssize(configuration.voter_ids) &&
+      !std::ranges::all_of(state_.desired_ids, has_answered)) {
+    return std::nullopt;
+  }
+
+  Position floor = make_own_answer().committed;
+  Term term = state_.term;
+  for (const auto& [node_id, answer] : answers_) {
+    term = std::max(term, answer.term);
+    floor = std::max(floor, answer.committed);
+    // A learner cannot be elected, so its uncommitted entries must not become a requirement.
+    if (configuration.is_voter(node_id) && state_.rounds.is_countable(answer.round)) {
+      floor = std::max(floor, answer.last);
+    }
+  }
+  if (floor_) {
+    if (floor < *floor_) {
+      mark_branch("recovery.floor_lowered");
+      floor_ = floor;
+    }
+    return std::nullopt;
+  }
+  const bool is_cold_start =
+      std::ranges::none_of(answers_, [](const auto& pair) { return pair.second.is_recovered; });
+  mark_branch(is_cold_start ? "recovery.cold_start" : "recovery.from_running_peers");
+  floor_ = floor;
+  return term;
+}
+
+void Recovery::update_completion() {
+  if (!is_complete_ && floor_ && state_.log.get_last() >= *floor_) {
+    force_completion();
+  }
+}
+
+void Recovery::force_completion() {
+  floor_ = Position{};
+  is_complete_ = true;
+  contact_ids_.clear();
+}
+
+Instant Recovery::send_requests() {
+  const Instant now = state_.context.get_time();
+  if (now < next_request_time_) {
+    return next_request_time_;
+  }
+  if (floor_ && !is_complete_ && next_request_time_ != Instant{}) {
+    // The floor may only be lowered by answers that the present holders of the log give.
+    state_.rounds.void_responses();
+  }
+  next_request_time_ = now + (floor_ ? state_.get_idle_interval() : state_.get_idle_interval() / 5);
+
+  const Answer best = find_best_answer();
+  NodeSet recipient_ids = best.configuration.get_members();
+  recipient_ids.insert(contact_ids_.begin(), contact_ids_.end());
+  recipient_ids.insert(state_.desired_ids.begin(), state_.desired_ids.end());
+  recipient_ids.erase(state_.node_id);
+  for (const NodeId node_id : recipient_ids) {
+    if (!state_.context.is_alive(node_id)) {
+      continue;
+    }
+    pb::RaftMessage message = state_.make_message();
+    pb::RecoveryRequest& request = *message.mutable_recovery_request();
+    request.set_nonce(is_complete_ ? 0 : nonce_);
+    if (best.configuration.is_member(node_id)) {
+      encode(best.last, *request.mutable_membership_position());
+    }
+    state_.context.send(node_id, std::move(message), Lane::kLive);
+  }
+  return next_request_time_;
+}
+
+}  // namespace tickarena::raft

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "log/consensus/member_state.hpp"
+
+namespace tickarena::raft {
+
+/// Learns from peers what this member may have promised before it started, whatever its disk says.
+///
+/// The outcome is a term, in which the member must not vote, and a log floor: a position that
+/// covers every committed entry that it may have acknowledged. Until its own log reaches the floor
+/// it does not campaign and votes as if that log were its own. docs/log.md gives the argument.
+class Recovery {
+ public:
+  struct Answer {
+    uint64_t round = 0;
+    Term term;
+    Position last;
+    Configuration configuration;
+    Position committed;
+    bool is_recovered = false;
+    bool has_log = false;
+  };
+
+  /// `tombstone` is where this node last left the partition, if it ever did.
+  Recovery(MemberState& state, Milestone tombstone);
+
+  /// False until enough peers have answered. The member then neither votes nor acknowledges.
+  [[nodiscard]] bool has_floor() const { return floor_.has_value(); }
+  [[nodiscard]] Position get_floor() const { return *floor_; }
+  /// True once the log has reached the floor.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+  [[nodiscard]] const std::map<NodeId, Answer>& get_answers() const { return answers_; }
+  /// Returns the best answer so far, this member's own included.
+  [[nodiscard]] Answer find_best_answer() const { return select_best_answer(false); }
+  /// Returns the voters whose answers are missing.
+  [[nodiscard]] NodeSet find_missing_voters() const;
+
+  void fill_response(pb::RecoveryResponse& response) const;
+  /// Adds a node to ask: one that has contacted this member knows of its partition.
+  void add_contact(NodeId node_id);
+  /// Returns the term to adopt if this answer has established the floor.
+  std::optional<Term> add_answer(NodeId node_id, const pb::RaftMessage& message);
+  /// As add_answer(), for a member that may need no answer because it is the only voter.
+  std::optional<Term> evaluate_answers();
+  /// Checks whether the log has reached the floor.
+  void update_completion();
+  /// Gives up what unreachable members may hold.
+  void force_completion();
+
+  /// Asks the peers again at once.
+  void expedite() { next_request_time_ = {}; }
+  /// Sends the requests that are due, and returns the time of the next call. A member with a floor
+  /// also asks while it has no leader: that is how it learns that it was removed, or that the only
+  /// copy of the uncommitted entries up to its floor is gone.
+  Instant send_requests();
+
+ private:
+  [[nodiscard]] Answer make_own_answer() const;
+  [[nodiscard]] Answer select_best_answer(bool requires_countable) const;
+  [[nodiscard]] const Answer* find_countable_answer(NodeId node_id) const;
+  [[nodiscard]] bool has_enough_answers(const NodeSet& voter_ids) const;
+
+  MemberState& state_;
+  Milestone tombstone_;
+  uint64_t nonce_;
+  std::map<NodeId, Answer> answers_;
+  NodeSet contact_ids_;
+  std::optional<Position> floor_;
+  bool is_complete_ = false;
+  Instant next_request_time_{};
+};
+
+}  // namespace tickarena::raft

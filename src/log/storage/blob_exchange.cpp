@@ -1,0 +1,116 @@
+#include "log/storage/blob_exchange.hpp"
+
+#include <algorithm>
+
+#include "proto/blob.pb.h"
+
+namespace tickarena {
+namespace {
+
+/// Bounds the wait for a peer whose link is open and whose disk hangs.
+constexpr Duration kRequestTimeout = 3s;
+
+}  // namespace
+
+BlobExchange::BlobExchange(Environment& environment, PeerNetwork& network,
+                           LocalReader read_local_file)
+    : environment_(environment),
+      network_(network),
+      read_local_file_(std::move(read_local_file)),
+      // A peer may answer a request of an earlier process on the new link.
+      next_request_id_(environment.generate_random() >> 1) {
+  network_.add_handler(Channel::kBlob, *this);
+  environment_.add_poller(*this);
+}
+
+void BlobExchange::fetch_file(BlobKey key, std::vector<NodeId> node_ids, FileCallback callback) {
+  std::erase(node_ids, network_.get_node_id());
+  if (!node_ids.empty()) {
+    std::swap(node_ids.back(), node_ids[environment_.generate_random() % node_ids.size()]);
+  }
+  send_request({std::move(key), std::move(node_ids), std::move(callback)});
+}
+
+void BlobExchange::send_request(Fetch fetch) {
+  std::erase_if(fetch.node_ids, [&](NodeId node_id) { return !network_.is_connected(node_id); });
+  if (fetch.node_ids.empty()) {
+    environment_.post([fetch = std::move(fetch)] {
+      fetch.callback(make_error(ErrorCode::kUnavailable,
+                                "no reachable member of partition {} has the blob {}",
+                                fetch.key.partition_id, fetch.key.name));
+    });
+    return;
+  }
+  pb::BlobMessage message;
+  pb::BlobRequest& request = *message.mutable_request();
+  request.set_request_id(next_request_id_++);
+  request.set_partition_id(fetch.key.partition_id.value);
+  request.set_name(fetch.key.name);
+  network_.send(fetch.node_ids.back(), Channel::kBlob, message);
+  fetch.deadline = environment_.get_time() + kRequestTimeout;
+  fetches_.emplace(request.request_id(), std::move(fetch));
+}
+
+void BlobExchange::answer_request(NodeId node_id, uint64_t request_id, const BlobKey& key) {
+  read_local_file_(key, [this, node_id, request_id](Result<Bytes> file) {
+    pb::BlobMessage message;
+    message.mutable_response()->set_request_id(request_id);
+    if (file) {
+      message.mutable_response()->set_file(std::move(*file));
+    }
+    network_.send(node_id, Channel::kBlob, message, Lane::kBulk);
+  });
+}
+
+void BlobExchange::finish_request(uint64_t request_id, Bytes file) {
+  auto entry = fetches_.extract(request_id);
+  if (entry.empty()) {
+    return;
+  }
+  Fetch& fetch = entry.mapped();
+  if (decode_blob_file(fetch.key, file)) {
+    fetch.callback(std::move(file));
+  } else {
+    fetch.node_ids.pop_back();
+    send_request(std::move(fetch));
+  }
+}
+
+void BlobExchange::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
+  std::vector<uint64_t> request_ids;
+  for (const auto& [request_id, fetch] : fetches_) {
+    if (fetch.node_ids.back() == node_id) {
+      request_ids.push_back(request_id);
+    }
+  }
+  for (const uint64_t request_id : request_ids) {
+    finish_request(request_id, {});
+  }
+}
+
+void BlobExchange::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
+  pb::BlobMessage parsed;
+  if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    network_.reset_link(node_id);
+  } else if (parsed.has_request()) {
+    const pb::BlobRequest& request = parsed.request();
+    answer_request(node_id, request.request_id(),
+                   {PartitionId{request.partition_id()}, request.name()});
+  } else if (parsed.has_response()) {
+    finish_request(parsed.response().request_id(),
+                   std::move(*parsed.mutable_response()->mutable_file()));
+  }
+}
+
+Instant BlobExchange::poll() {
+  while (!fetches_.empty()) {
+    const auto& [request_id, fetch] = *fetches_.begin();
+    if (fetch.deadline > environment_.get_time()) {
+      return fetch.deadline;
+    }
+    finish_request(request_id, {});
+  }
+  return kNever;
+}
+
+}  // namespace tickarena

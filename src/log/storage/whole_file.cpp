@@ -1,0 +1,22 @@
+#include "log/storage/whole_file.hpp"
+
+namespace tickarena {
+
+Result<Bytes> read_file(FileSystem& file_system, const std::string& path) {
+  const auto file = file_system.open_file(path, OpenMode::kExisting);
+  TICKARENA_RETURN_IF_ERROR(file);
+  return (*file)->get_size().and_then([&](uint64_t size) { return (*file)->read(0, size); });
+}
+
+Result<void> replace_file(FileSystem& file_system, const std::string& path, ByteView content) {
+  const std::string temporary_path = path + std::string(kTemporarySuffix);
+  const auto file = file_system.open_file(temporary_path, OpenMode::kCreate);
+  TICKARENA_RETURN_IF_ERROR(file);
+  for (size_t offset = 0; offset < content.size(); offset += kBulkWriteBytes) {
+    TICKARENA_RETURN_IF_ERROR((*file)->write(offset, content.substr(offset, kBulkWriteBytes)));
+    TICKARENA_RETURN_IF_ERROR((*file)->sync());
+  }
+  return file_system.rename_file(temporary_path, path);
+}
+
+}  // namespace tickarena

@@ -1,1 +1,0 @@
-tickarena_add_library(metrics tickarena::base)

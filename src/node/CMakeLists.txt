@@ -1,3 +1,0 @@
-tickarena_add_library(node tickarena::config tickarena::controller tickarena::gateway
-                      tickarena::monitoring tickarena::router tickarena::sequencer
-                      tickarena::simulator)

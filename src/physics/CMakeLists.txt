@@ -1,4 +1,0 @@
-tickarena_add_library(physics tickarena::base)
-target_link_libraries(tickarena_physics PRIVATE hwy::hwy)
-# Shortens a replica's tick by 2 to 5% (journal/simulator-cost.md).
-target_compile_options(tickarena_physics PRIVATE $<$<CONFIG:Release>:-O3>)

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "cluster/cluster_client.hpp"
+#include "log/consensus/log_host.hpp"
+#include "proto/controller.pb.h"
+#include "roles/controller/partition_planner.hpp"
+
+namespace tickarena {
+
+struct ControllerOptions {
+  /// Members of each new partition.
+  uint32_t replication_factor = 3;
+  uint32_t partitions_per_sequencer = 4;
+  /// A sequencer that is down for this long is replaced in its partitions, if there is a spare.
+  Duration replacement_delay = 60s;
+  /// Shortest time between two moves whose only purpose is balance.
+  Duration rebalance_interval = 2s;
+};
+
+/// Node membership and the members of each partition: the state machine of partition 0.
+///
+/// Its leader collects node reports, plans partitions and publishes the cluster map. Liveness and
+/// loads are not replicated. Nothing on the tick path waits for it.
+class Controller final : private StateMachineProvider,
+                         private StateMachine,
+                         private PeerHandler,
+                         private Poller {
+ public:
+  /// For the nodes in ClusterClient::get_controllers().
+  Controller(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+             LogHost& log_host, const ControllerOptions& options = {});
+
+ private:
+  struct NodeStatus {
+    /// The last report, or the start of this leadership.
+    Instant last_seen_time;
+    bool is_alive = false;
+    pb::NodeLoad load;
+  };
+
+  struct QueuedRequest {
+    NodeId gateway_id;
+    pb::NodeRequest request;
+  };
+
+  /// What only the leader holds.
+  struct Leadership {
+    Term term;
+    uint64_t map_sequence = 0;
+    std::map<NodeId, NodeStatus> statuses;
+    std::map<PartitionId, pb::PartitionLoad> partition_loads;
+    /// Reported descriptions that differ from the replicated ones.
+    std::map<NodeId, pb::NodeDescription> unsaved_nodes;
+    std::map<std::string, int64_t> unsaved_revocations;
+    /// Plans are made on applied state only, so one proposal is in flight at a time.
+    bool has_unapplied_proposal = false;
+    std::deque<QueuedRequest> queued_requests;
+    /// Part of the last proposal. It is answered after the next map that shows its effect.
+    std::optional<QueuedRequest> proposed_request;
+    Instant next_update_time{};
+    Instant next_rebalance_time{};
+  };
+
+  StateMachine& create_state_machine(PartitionId partition_id) override;
+  void remove_state_machine(PartitionId partition_id) override;
+  [[nodiscard]] Result<void> check_entry(ByteView payload) const override;
+  void apply_entry(const CommittedEntry& entry) override;
+  void on_leadership_gained(Term term) override;
+  void on_leadership_lost() override;
+  void save_snapshot(SnapshotCallback callback) override;
+  Result<void> load_snapshot(ByteView snapshot) override;
+  void on_peer_disconnected(NodeId node_id, CloseReason reason) override;
+  void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
+  Instant poll() override;
+
+  Result<void> apply_update(ByteView bytes);
+  void record_report(NodeId node_id, const pb::NodeReport& report);
+  void queue_request(NodeId gateway_id, const pb::NodeRequest& request);
+  /// Adds the first valid queued request to `update`, and refuses the invalid ones before it.
+  void add_next_request(pb::ControllerUpdate& update);
+  void send_response(const QueuedRequest& queued, const Result<void>& result);
+  void schedule_update();
+  void propose_changes(Instant now);
+  [[nodiscard]] PlannerInput make_planner_input(Instant now) const;
+  [[nodiscard]] bool is_partition_member(NodeId node_id) const;
+  [[nodiscard]] pb::ClusterMap make_map() const;
+
+  Environment& environment_;
+  PeerNetwork& network_;
+  ClusterClient& cluster_;
+  LogHost& log_host_;
+  ControllerOptions options_;
+  std::map<NodeId, pb::NodeDescription> nodes_;
+  std::set<NodeId> drained_ids_;
+  /// The time of each revocation, by subject.
+  std::map<std::string, int64_t> revocations_;
+  std::map<PartitionId, pb::PartitionEntry> partitions_;
+  std::optional<Leadership> leadership_;
+};
+
+}  // namespace tickarena

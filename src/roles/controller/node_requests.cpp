@@ -1,0 +1,68 @@
+#include "roles/controller/node_requests.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "cluster/cluster_health.hpp"
+
+namespace tickarena {
+namespace {
+
+Result<void> validate_drain(const pb::ClusterMap& map, const pb::NodeEntry& node,
+                            size_t replication_factor) {
+  const NodeId node_id{node.description().node_id()};
+  const pb::NodeRole role = node.description().role();
+  const size_t required_count = role == pb::NODE_ROLE_SEQUENCER   ? replication_factor
+                                : role == pb::NODE_ROLE_SIMULATOR ? limits::kReplicaCount
+                                                                  : 1;
+  const size_t other_count = count_nodes_in_service(map, role, node_id);
+  if (node.is_alive() && !node.is_drain_requested() && other_count < required_count) {
+    return make_error(ErrorCode::kConflict,
+                      "draining node_id={} would leave {} nodes of its role in service, and {} are "
+                      "required; add a node first",
+                      node_id, other_count, required_count);
+  }
+  return {};
+}
+
+Result<void> validate_removal(const pb::ClusterMap& map, const pb::NodeEntry& node) {
+  const NodeId node_id{node.description().node_id()};
+  if (std::ranges::count(map.controller_node_ids(), node_id.value) > 0) {
+    return make_error(ErrorCode::kConflict,
+                      "node_id={} is in cluster.controllers; replace it under the same id instead",
+                      node_id);
+  }
+  if (!node.is_drain_requested() || count_remaining_work(map, node) > 0) {
+    return make_error(ErrorCode::kConflict, "node_id={} is not drained; drain it first", node_id);
+  }
+  if (node.is_alive()) {
+    return make_error(ErrorCode::kConflict,
+                      "node_id={} is running and would register again; stop it first", node_id);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> validate_node_request(const pb::ClusterMap& map, const pb::NodeRequest& request,
+                                   size_t replication_factor) {
+  const auto node =
+      std::ranges::find(map.nodes(), request.node_id(),
+                        [](const pb::NodeEntry& entry) { return entry.description().node_id(); });
+  if (node == map.nodes().end()) {
+    return make_error(ErrorCode::kNotFound, "node_id={} is not in the cluster", request.node_id());
+  }
+  switch (request.action()) {
+    case pb::NODE_ACTION_DRAIN:
+      return validate_drain(map, *node, replication_factor);
+    case pb::NODE_ACTION_CANCEL_DRAIN:
+      return {};
+    case pb::NODE_ACTION_REMOVE:
+      return validate_removal(map, *node);
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "action={} is unknown",
+                        static_cast<int>(request.action()));
+  }
+}
+
+}  // namespace tickarena

@@ -1,0 +1,197 @@
+#include "roles/controller/partition_planner.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+
+namespace tickarena {
+namespace {
+
+/// Returns what a move for balance must gain: the partition's cost, plus a share of its measured
+/// part, so that noise moves nothing.
+double get_move_threshold(const PlannedPartition& partition) {
+  constexpr double kNoiseShare = 0.5;
+  return partition.cost + kNoiseShare * (partition.cost - 1);
+}
+
+class Planner {
+ public:
+  explicit Planner(PlannerInput input) : input_(std::move(input)) {
+    for (const PlannedSequencer& sequencer : input_.sequencers) {
+      nodes_[sequencer.node_id] = {sequencer.zone, sequencer.state};
+    }
+    for (const PlannedPartition& partition : input_.partitions) {
+      count_partition(partition, 1);
+    }
+  }
+
+  std::vector<PlannedPartition> plan() {
+    replace_lost_members();
+    create_partitions();
+    const bool is_settled = std::ranges::none_of(nodes_, [](const auto& entry) {
+      return entry.second.state == SequencerState::kDegraded ||
+             entry.second.state == SequencerState::kDown;
+    });
+    if (changes_.empty() && is_settled && input_.allows_rebalancing && !move_member()) {
+      move_leader();
+    }
+    return std::move(changes_);
+  }
+
+ private:
+  struct Node {
+    std::string zone;
+    SequencerState state = SequencerState::kLost;
+    double member_cost = 0;
+    double leader_cost = 0;
+
+    [[nodiscard]] bool is_alive() const {
+      return state == SequencerState::kHealthy || state == SequencerState::kDegraded;
+    }
+  };
+
+  void count_partition(const PlannedPartition& partition, int increment) {
+    for (const NodeId node_id : partition.node_ids) {
+      nodes_[node_id].member_cost += increment * partition.cost;
+    }
+    nodes_[partition.node_ids.front()].leader_cost += increment * partition.cost;
+  }
+
+  void change_partition(const PlannedPartition& partition, std::vector<NodeId> node_ids) {
+    count_partition(partition, -1);
+    count_partition(changes_.emplace_back(PlannedPartition{partition.partition_id,
+                                                           std::move(node_ids), partition.cost}),
+                    1);
+  }
+
+  /// Returns how many of `node_ids` share the zone of `node_id`.
+  auto count_zone_peers(NodeId node_id, const std::vector<NodeId>& node_ids) {
+    return std::ranges::count_if(
+        node_ids, [&](NodeId other_id) { return nodes_[other_id].zone == nodes_[node_id].zone; });
+  }
+
+  /// Returns the best live node to join `node_ids`.
+  std::optional<NodeId> select_member(const std::vector<NodeId>& node_ids) {
+    const auto get_cost = [&](NodeId node_id) {
+      return std::tuple(count_zone_peers(node_id, node_ids), nodes_[node_id].member_cost);
+    };
+    std::optional<NodeId> best_id;
+    for (const auto& [node_id, node] : nodes_) {
+      if (node.is_alive() && std::ranges::count(node_ids, node_id) == 0 &&
+          (!best_id || get_cost(node_id) < get_cost(*best_id))) {
+        best_id = node_id;
+      }
+    }
+    return best_id;
+  }
+
+  /// Moves the live member with the lowest leader cost to the front.
+  void select_leader(std::vector<NodeId>& node_ids) {
+    std::iter_swap(node_ids.begin(), std::ranges::min_element(node_ids, {}, [&](NodeId node_id) {
+                     return std::pair(!nodes_[node_id].is_alive(), nodes_[node_id].leader_cost);
+                   }));
+  }
+
+  void replace_lost_members() {
+    for (const PlannedPartition& partition : input_.partitions) {
+      std::vector<NodeId> node_ids = partition.node_ids;
+      const auto lost_id = std::ranges::find(node_ids, SequencerState::kLost,
+                                             [&](NodeId node_id) { return nodes_[node_id].state; });
+      if (lost_id == node_ids.end()) {
+        continue;
+      }
+      node_ids.erase(lost_id);
+      if (const std::optional<NodeId> spare_id = select_member(node_ids)) {
+        node_ids.push_back(*spare_id);
+        change_partition(partition, std::move(node_ids));
+      }
+    }
+  }
+
+  void create_partitions() {
+    const size_t alive_count =
+        std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.is_alive(); });
+    if (alive_count < input_.replication_factor) {
+      return;
+    }
+    const size_t partition_count =
+        std::min<size_t>(alive_count * input_.partitions_per_sequencer, kPartitionIdLimit - 1);
+    for (size_t id = input_.partitions.size() + 1; id <= partition_count; ++id) {
+      std::vector<NodeId> node_ids;
+      while (node_ids.size() < input_.replication_factor) {
+        node_ids.push_back(*select_member(node_ids));
+      }
+      select_leader(node_ids);
+      const PartitionId partition_id{static_cast<uint32_t>(id)};
+      count_partition(changes_.emplace_back(PlannedPartition{partition_id, std::move(node_ids)}),
+                      1);
+    }
+  }
+
+  /// Makes one move that improves a partition's zone spread, or keeps it and evens member costs.
+  bool move_member() {
+    double lowest_cost = std::numeric_limits<double>::max();
+    std::set<std::string_view> zones;
+    for (const auto& [node_id, node] : nodes_) {
+      if (node.is_alive()) {
+        lowest_cost = std::min(lowest_cost, node.member_cost);
+        zones.insert(node.zone);
+      }
+    }
+    for (const PlannedPartition& partition : input_.partitions) {
+      for (const NodeId old_id : partition.node_ids) {
+        std::vector<NodeId> node_ids = partition.node_ids;
+        std::erase(node_ids, old_id);
+        const std::pair old_rank(count_zone_peers(old_id, node_ids), nodes_[old_id].member_cost);
+        const double threshold = get_move_threshold(partition);
+        // Spares a balanced cluster the search over all nodes.
+        if ((old_rank.first == 0 || zones.size() == 1) &&
+            lowest_cost + threshold >= old_rank.second) {
+          continue;
+        }
+        const std::optional<NodeId> new_id = select_member(node_ids);
+        if (new_id && std::pair(count_zone_peers(*new_id, node_ids),
+                                nodes_[*new_id].member_cost + threshold) < old_rank) {
+          node_ids.push_back(*new_id);
+          change_partition(partition, std::move(node_ids));
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  void move_leader() {
+    for (const PlannedPartition& partition : input_.partitions) {
+      std::vector<NodeId> node_ids = partition.node_ids;
+      select_leader(node_ids);
+      if (nodes_[node_ids.front()].leader_cost + get_move_threshold(partition) <
+          nodes_[partition.node_ids.front()].leader_cost) {
+        change_partition(partition, std::move(node_ids));
+        return;
+      }
+    }
+  }
+
+  PlannerInput input_;
+  std::map<NodeId, Node> nodes_;
+  std::vector<PlannedPartition> changes_;
+};
+
+}  // namespace
+
+double get_partition_cost(uint32_t live_arena_count, uint32_t commands_per_s) {
+  // The entry of each tick costs as much as this many arenas or commands in it.
+  constexpr double kLiveArenasPerUnit = 25;
+  constexpr double kCommandsPerSecondPerUnit = 2'500;
+  return 1 + live_arena_count / kLiveArenasPerUnit + commands_per_s / kCommandsPerSecondPerUnit;
+}
+
+std::vector<PlannedPartition> plan_partitions(PlannerInput input) {
+  return Planner(std::move(input)).plan();
+}
+
+}  // namespace tickarena

@@ -1,0 +1,176 @@
+// The members of HttpApi that serve an arena's links, roster and teacher actions.
+#include <algorithm>
+
+#include "roles/gateway/api_requests.hpp"
+#include "roles/gateway/api_responses.hpp"
+#include "roles/gateway/http_api.hpp"
+#include "simulation/world/world.hpp"
+
+namespace tickarena {
+namespace {
+
+HttpResponse make_empty_response(const pb::AccessChangeResult& /*result*/) {
+  return {.status = 204};
+}
+
+}  // namespace
+
+void HttpApi::submit_access_change(const CallPointer& call, pb::AccessChange change,
+                                   AccessFormatter format_result) {
+  commit_access_change(call, std::move(change),
+                       [call, format_result = std::move(format_result)](const auto& result) {
+                         call->respond(format_result(result));
+                       });
+}
+
+void HttpApi::commit_access_change(
+    const CallPointer& call, pb::AccessChange change,
+    std::function<void(const pb::AccessChangeResult&)> on_committed) {
+  change.set_idempotency_key(generate_identifier());
+  pb::ArenaRequest request;
+  request.mutable_change_access()->set_arena_id(call->arena_id.value);
+  *request.mutable_change_access()->mutable_change() = std::move(change);
+  requester_.send_request(
+      get_partition_id(call->arena_id), std::move(request),
+      [call, on_committed = std::move(on_committed)](const Result<pb::ArenaResponse>& response) {
+        response ? on_committed(response->access())
+                 : call->respond(tl::unexpected(response.error()));
+      });
+}
+
+Result<void> HttpApi::create_link(const CallPointer& call) {
+  const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
+  Result<api::LinkRequest> request = api::parse_link_request(call->request.body, wall_time);
+  TICKARENA_RETURN_IF_ERROR(request);
+  const TokenClaims& creator = call->claims;
+  TokenClaims& claims = request->claims;
+  claims.arena_id = call->arena_id;
+  claims.issued_at = creator.issued_at;
+  claims.grantor = creator.grantor.empty() ? creator.subject : creator.grantor;
+  if (creator.role != Role::kAdmin) {
+    claims.expires_at = std::min(claims.expires_at, creator.expires_at);
+  }
+  // Invalid claims must fail before the link is stored.
+  TICKARENA_RETURN_IF_ERROR(authority_.sign_token(claims));
+  pb::AccessChange change;
+  pb::ShareLink& link = *change.mutable_created_link();
+  link.set_role(std::string(get_role_name(claims.role)));
+  link.set_created_at_unix_s(wall_time.time_since_epoch().count());
+  link.set_expires_at_unix_s(claims.expires_at.time_since_epoch().count());
+  link.set_participant_limit(request->participant_limit);
+  link.set_parent_link_id(creator.link_id);
+  submit_access_change(call, std::move(change),
+                       [this, claims](const pb::AccessChangeResult& result) mutable {
+                         claims.link_id = result.link().link_id();
+                         return make_token_response(claims);
+                       });
+  return {};
+}
+
+Result<void> HttpApi::list_links(const CallPointer& call) {
+  pb::ArenaRequest request;
+  request.set_links_arena_id(call->arena_id.value);
+  requester_.send_request(get_partition_id(call->arena_id), std::move(request),
+                          [this, call](const Result<pb::ArenaResponse>& response) {
+                            call->respond(response.map([&](const pb::ArenaResponse& listed) {
+                              return api::make_link_list_response(listed.link_list(),
+                                                                  environment_.get_wall_time());
+                            }));
+                          });
+  return {};
+}
+
+Result<void> HttpApi::revoke_link(const CallPointer& call) {
+  const Result<bool> removes_objects = api::parse_query_flag(call->request, "remove_objects");
+  TICKARENA_RETURN_IF_ERROR(removes_objects);
+  pb::AccessChange change;
+  change.mutable_link_revocation()->set_link_id(call->item_id);
+  change.mutable_link_revocation()->set_removes_objects(*removes_objects);
+  submit_access_change(call, std::move(change), make_empty_response);
+  return {};
+}
+
+Result<void> HttpApi::inspect_roster(const CallPointer& call) {
+  pb::ArenaRequest request;
+  request.set_roster_arena_id(call->arena_id.value);
+  requester_.send_request(get_partition_id(call->arena_id), std::move(request),
+                          [call](const Result<pb::ArenaResponse>& response) {
+                            call->respond(response.map([](const pb::ArenaResponse& listed) {
+                              return api::make_roster_response(listed.roster());
+                            }));
+                          });
+  return {};
+}
+
+Result<void> HttpApi::remove_student(const CallPointer& call) {
+  if (call->item_id > UINT32_MAX) {
+    return make_error(ErrorCode::kNotFound, "arena_id={} has no participant_id={}", call->arena_id,
+                      call->item_id);
+  }
+  pb::AccessChange change;
+  change.set_removed_participant_id(call->item_id);
+  submit_access_change(call, std::move(change), make_empty_response);
+  return {};
+}
+
+Result<void> HttpApi::submit_action(const CallPointer& call) {
+  const Result<Bytes> command = api::parse_action_request(call->request.body);
+  TICKARENA_RETURN_IF_ERROR(command);
+  pb::AccessChange change;
+  change.set_command(*command);
+  const bool can_be_declined = *command == world::encode_command(world::SingleStepCommand{}) ||
+                               *command == world::encode_command(world::ResetCommand{});
+  commit_access_change(call, std::move(change), [=, this](const pb::AccessChangeResult& result) {
+    if (can_be_declined) {
+      resolve_action(call, result.action());
+    } else {
+      call->respond(api::make_action_response(result.action(), world::CommandStatus::kOk));
+    }
+  });
+  return {};
+}
+
+void HttpApi::resolve_action(const CallPointer& call, const pb::SavedAction& action) {
+  const auto read_status = [index = action.index()](const world::World& world) {
+    const auto& results = world.get_events().results;
+    const auto result = std::ranges::find(results, index, &world::CommandResult::index);
+    return Bytes(
+        1, static_cast<char>(result == results.end() ? world::CommandStatus::kOk : result->status));
+  };
+  const auto respond = [call, action](const Result<Bytes>& status) {
+    call->respond(api::make_action_response(
+        action,
+        status ? std::optional(static_cast<world::CommandStatus>(status->front())) : std::nullopt));
+  };
+  const Tick tick{action.tick()};
+  verification_waiter_.wait_for_tick(
+      call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
+        if (verified_tick.value_or(Tick{}) >= tick) {
+          jobs_.read_world({call->arena_id}, tick, /*needs_events=*/true, read_status, respond);
+        } else {
+          call->respond(api::make_action_response(action, std::nullopt));
+        }
+      });
+}
+
+Result<void> HttpApi::inspect_controls(const CallPointer& call) {
+  const auto respond = [call](Result<Bytes> body) {
+    call->respond(body.map([](Bytes& text) {
+      return api::make_binary_response("application/json", std::move(text));
+    }));
+  };
+  // Only the ticks of an arena that has replicas become verified.
+  const Tick tick{call->arena.replicas().empty() ? 0 : call->arena.committed_tick()};
+  verification_waiter_.wait_for_tick(
+      call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
+        if (verified_tick) {
+          jobs_.read_world({call->arena_id}, *verified_tick, /*needs_events=*/false,
+                           api::format_controls, respond);
+        } else {
+          respond(tl::unexpected(verified_tick.error()));
+        }
+      });
+  return {};
+}
+
+}  // namespace tickarena

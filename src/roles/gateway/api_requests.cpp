@@ -1,0 +1,358 @@
+#include "roles/gateway/api_requests.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "history/experiment/experiment_file.hpp"
+#include "net/base64.hpp"
+#include "simulation/formats/command.hpp"
+#include "simulation/physics/engine.hpp"
+#include "simulation/scene/scene_document.hpp"
+#include "simulation/world/world.hpp"
+
+namespace tickarena::api {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kNestingDepthMax = 32;
+constexpr size_t kNameBytesMax = 256;
+constexpr std::chrono::seconds kDefaultTimeToLive = std::chrono::days(7);
+constexpr std::chrono::seconds kTimeToLiveMax = std::chrono::days(400);
+constexpr uint64_t kDefaultParticipantLimit = 100;
+constexpr uint64_t kParticipantLimitMax = 1'000;
+
+/// Runs before parsing, because the JSON library serializes and copies recursively.
+Result<void> check_nesting_depth(ByteView text) {
+  int depth = 0;
+  bool is_in_string = false;
+  for (size_t index = 0; index < text.size() && depth <= kNestingDepthMax; ++index) {
+    const char character = text[index];
+    if (character == '"') {
+      is_in_string = !is_in_string;
+    } else if (is_in_string) {
+      index += character == '\\' ? 1 : 0;
+    } else if (character == '[' || character == '{') {
+      ++depth;
+    } else if (character == ']' || character == '}') {
+      --depth;
+    }
+  }
+  if (depth > kNestingDepthMax) {
+    return make_error(ErrorCode::kTooLarge, "the body is nested more than {} levels deep",
+                      kNestingDepthMax);
+  }
+  return {};
+}
+
+Result<json> parse_object(ByteView body, std::initializer_list<std::string_view> field_names) {
+  TICKARENA_RETURN_IF_ERROR(check_nesting_depth(body));
+  json object;
+  try {
+    object = json::parse(body);
+  } catch (const json::exception& error) {
+    const std::string_view message = error.what();
+    return make_error(ErrorCode::kMalformed, "the body is not JSON: {:.200}",
+                      message.substr(message.find(' ') + 1));
+  }
+  if (!object.is_object()) {
+    return make_error(ErrorCode::kMalformed, "the body is not a JSON object");
+  }
+  for (const auto& field : object.items()) {
+    if (std::ranges::find(field_names, field.key()) == field_names.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "field={:.40} is not one of {}", field.key(),
+                        fmt::join(field_names, ", "));
+    }
+  }
+  return object;
+}
+
+/// An absent field is empty.
+Result<std::string> read_string(const json& object, const char* name) {
+  const json value = object.value(name, json(""));
+  if (!value.is_string()) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={:.40} is not a string", name, value.dump());
+  }
+  return value.get<std::string>();
+}
+
+Result<uint64_t> read_integer(const json& object, const char* name, uint64_t default_value,
+                              uint64_t maximum) {
+  return parse_integer(name, object.value(name, json(default_value)).dump(), maximum);
+}
+
+Result<std::string> read_name(const json& object) {
+  Result<std::string> name = read_string(object, "name");
+  TICKARENA_RETURN_IF_ERROR(name);
+  if (name->empty() || name->size() > kNameBytesMax || has_control_character(*name)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "name must have 1 to {} bytes and no control characters", kNameBytesMax);
+  }
+  return name;
+}
+
+Result<Bytes> read_scene(const json& object) {
+  const json& document = object.at("scene");
+  return scene::compile_scene(document.is_string() ? document.get<std::string>() : document.dump());
+}
+
+Result<Bytes> read_checkpoint(const json& object) {
+  const Result<std::string> text = read_string(object, "checkpoint");
+  TICKARENA_RETURN_IF_ERROR(text);
+  std::optional<Bytes> checkpoint = decode_base64(*text);
+  if (!checkpoint) {
+    return make_error(ErrorCode::kInvalidArgument, "checkpoint is not base64");
+  }
+  if (checkpoint->size() > limits::kSceneBytesMax) {
+    return make_error(ErrorCode::kTooLarge, "checkpoint has {} bytes, more than the maximum of {}",
+                      checkpoint->size(), limits::kSceneBytesMax);
+  }
+  if (const Result<world::World> world = world::World::load(*checkpoint); !world) {
+    return make_error(ErrorCode::kInvalidArgument, "checkpoint is invalid: {}",
+                      world.error().message);
+  }
+  return std::move(*checkpoint);
+}
+
+Result<TokenClaims> read_claims(const json& object, std::chrono::sys_seconds wall_time) {
+  const Result<Role> role = read_string(object, "role").and_then(parse_role);
+  TICKARENA_RETURN_IF_ERROR(role);
+  const Result<std::string> subject = read_string(object, "subject");
+  TICKARENA_RETURN_IF_ERROR(subject);
+  const Result<uint64_t> time_to_live =
+      read_integer(object, "ttl_s", kDefaultTimeToLive.count(), kTimeToLiveMax.count());
+  TICKARENA_RETURN_IF_ERROR(time_to_live);
+  if (*time_to_live == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "ttl_s=0 must be positive");
+  }
+  const Result<uint64_t> arena_id = read_integer(object, "arena_id", 0, INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(arena_id);
+  return TokenClaims{
+      .role = *role,
+      .arena_id = object.contains("arena_id") ? std::optional(ArenaId{*arena_id}) : std::nullopt,
+      .subject = *subject,
+      .expires_at = wall_time + std::chrono::seconds(*time_to_live)};
+}
+
+/// Every field is required, so that a request never resets a permission by omission.
+Result<world::Permissions> read_permissions(const json& object) {
+  world::Permissions permissions;
+  for (const auto& [name, flag] :
+       {std::pair("can_move_unowned", &permissions.can_move_unowned),
+        std::pair("can_move_others", &permissions.can_move_others),
+        std::pair("can_remove_others", &permissions.can_remove_others)}) {
+    if (!object.value(name, json()).is_boolean()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} must be true or false", name);
+    }
+    *flag = object.at(name).get<bool>();
+  }
+  for (const auto& [name, quota] : {std::pair("body_quota", &permissions.body_quota),
+                                    std::pair("joint_quota", &permissions.joint_quota)}) {
+    const Result<uint64_t> value =
+        parse_integer(name, object.value(name, json()).dump(), UINT16_MAX);
+    TICKARENA_RETURN_IF_ERROR(value);
+    *quota = static_cast<uint16_t>(*value);
+  }
+  return permissions;
+}
+
+}  // namespace
+
+Result<uint64_t> parse_integer(std::string_view name, std::string_view text, uint64_t maximum) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end() || value > maximum) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} is not an integer from 0 to {}", name,
+                      text.substr(0, 40), maximum);
+  }
+  return value;
+}
+
+Result<uint64_t> parse_query_integer(const HttpRequest& request, std::string_view name,
+                                     uint64_t default_value, uint64_t maximum) {
+  const std::optional<std::string_view> text = request.find_query_parameter(name);
+  return text ? parse_integer(name, *text, maximum) : default_value;
+}
+
+Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
+  const Result<json> object = parse_object(body, {"name", "scene", "checkpoint"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<std::string> name = read_name(*object);
+  TICKARENA_RETURN_IF_ERROR(name);
+  if (object->contains("scene") == object->contains("checkpoint")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the body must have either the field scene or the field checkpoint");
+  }
+  Result<Bytes> scene = object->contains("scene") ? read_scene(*object) : read_checkpoint(*object);
+  TICKARENA_RETURN_IF_ERROR(scene);
+  pb::CreateArenaRequest request;
+  request.set_name(*name);
+  request.set_scene(std::move(*scene));
+  request.set_engine_version(physics::kEngineVersion);
+  return request;
+}
+
+Error blame_request(const Error& error) {
+  return {error.code == ErrorCode::kCorruptData ? ErrorCode::kMalformed : error.code,
+          error.message};
+}
+
+Result<void> validate_name(std::string name) {
+  return read_name({{"name", std::move(name)}}).map([](const std::string& /*name*/) {});
+}
+
+Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source) {
+  const Result<json> object = parse_object(body.empty() ? "{}" : body, {"name", "tick"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<std::string> name = object->contains("name") ? read_name(*object) : source.name();
+  TICKARENA_RETURN_IF_ERROR(name);
+  const Result<uint64_t> tick = read_integer(*object, "tick", source.verified_tick(), INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(tick);
+  TICKARENA_RETURN_IF_ERROR(check_fork_tick(source, {*tick}));
+  return ForkRequest{*name, {*tick}};
+}
+
+Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDescription& arena) {
+  const Result<json> object = parse_object(body, {"name", "first_tick", "last_tick"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<std::string> name = read_name(*object);
+  TICKARENA_RETURN_IF_ERROR(name);
+  const Result<uint64_t> first_tick =
+      read_integer(*object, "first_tick", arena.first_tick(), INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(first_tick);
+  const Result<uint64_t> last_tick =
+      read_integer(*object, "last_tick", arena.verified_tick(), INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(last_tick);
+  if (*first_tick < arena.first_tick() || *first_tick > *last_tick ||
+      *last_tick > arena.verified_tick()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "first_tick={} and last_tick={} are not a range within {} to verified_tick={}", *first_tick,
+        *last_tick, arena.first_tick(), arena.verified_tick());
+  }
+  pb::Experiment experiment;
+  experiment.set_name(*name);
+  experiment.set_first_tick(*first_tick);
+  experiment.set_last_tick(*last_tick);
+  return experiment;
+}
+
+Result<bool> parse_query_flag(const HttpRequest& request, std::string_view name) {
+  const std::string_view text = request.find_query_parameter(name).value_or("false");
+  if (text != "true" && text != "false") {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} is not true or false", name,
+                      text.substr(0, 40));
+  }
+  return text == "true";
+}
+
+Result<std::string> parse_join_request(ByteView body) {
+  if (body.empty()) {
+    return std::string();
+  }
+  return parse_object(body, {"name"}).and_then([](const json& object) {
+    return read_string(object, "name");
+  });
+}
+
+Result<Bytes> parse_action_request(ByteView body) {
+  const Result<json> object =
+      parse_object(body, {"action", "can_move_unowned", "can_move_others", "can_remove_others",
+                          "body_quota", "joint_quota"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<std::string> action = read_string(*object, "action");
+  TICKARENA_RETURN_IF_ERROR(action);
+  if (*action == "set_permissions") {
+    return read_permissions(*object).map([](const world::Permissions& permissions) {
+      return world::encode_command(world::SetPermissionsCommand{permissions});
+    });
+  }
+  TICKARENA_RETURN_IF_ERROR(parse_object(body, {"action"}));
+  using Entry = std::pair<std::string_view, world::Command>;
+  for (const auto& [name, command] :
+       std::initializer_list<Entry>{{"pause", world::SetPausedCommand{true}},
+                                    {"resume", world::SetPausedCommand{false}},
+                                    {"step", world::SingleStepCommand{}},
+                                    {"reset", world::ResetCommand{}},
+                                    {"lock_spawning", world::SetSpawnLockedCommand{true}},
+                                    {"unlock_spawning", world::SetSpawnLockedCommand{false}}}) {
+    if (name == *action) {
+      return world::encode_command(command);
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "action={:.40} is not one of pause, resume, step, reset, lock_spawning, "
+                    "unlock_spawning, set_permissions",
+                    *action);
+}
+
+Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
+                                                       const TokenAuthority& authority,
+                                                       std::chrono::sys_seconds wall_time) {
+  const Result<json> object = parse_object(body, {"subject", "token", "revoked_at"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const uint64_t unix_s = wall_time.time_since_epoch().count();
+  const Result<uint64_t> revoked_at_unix_s = read_integer(*object, "revoked_at", unix_s, INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(revoked_at_unix_s);
+  if (object->contains("subject") == object->contains("token")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the body must have either the field subject or the field token");
+  }
+  Result<std::string> subject = read_string(*object, "subject");
+  TICKARENA_RETURN_IF_ERROR(subject);
+  std::chrono::sys_seconds revoked_at{std::chrono::seconds(std::min(*revoked_at_unix_s, unix_s))};
+  if (object->contains("token")) {
+    const json& token = object->at("token");
+    const Result<TokenClaims> claims =
+        authority.verify_token(token.is_string() ? token.get<std::string>() : "", wall_time);
+    if (!claims) {
+      return make_error(ErrorCode::kInvalidArgument, "token needs no revocation: {}",
+                        claims.error().message);
+    }
+    if (claims->subject.empty() && claims->link_id != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "token is a share link; use DELETE /v1/arenas/{}/links/{}",
+                        claims->arena_id.value_or(ArenaId{}), claims->link_id);
+    }
+    subject = claims->subject.empty() ? claims->grantor : claims->subject;
+    revoked_at = std::max(revoked_at, claims->issued_at);
+  }
+  if (subject->empty() || subject->size() > kSubjectBytesMax) {
+    return make_error(ErrorCode::kInvalidArgument, "subject must have 1 to {} bytes",
+                      kSubjectBytesMax);
+  }
+  // Covers a token that was issued just after an earlier revocation of the subject.
+  if (!object->contains("revoked_at")) {
+    revoked_at = authority.get_revocations()->get_issue_time(*subject, revoked_at);
+  }
+  pb::SubjectRevocation revocation;
+  revocation.set_subject(*subject);
+  revocation.set_revoked_at_unix_s(revoked_at.time_since_epoch().count());
+  return revocation;
+}
+
+Result<LinkRequest> parse_link_request(ByteView body, std::chrono::sys_seconds wall_time) {
+  const Result<json> object = parse_object(body, {"role", "ttl_s", "participant_limit"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const Result<uint64_t> limit =
+      read_integer(*object, "participant_limit", kDefaultParticipantLimit, kParticipantLimitMax);
+  TICKARENA_RETURN_IF_ERROR(limit);
+  if (*limit == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "participant_limit=0 must be positive");
+  }
+  return read_claims(*object, wall_time).map([&](const TokenClaims& claims) {
+    return LinkRequest{claims, static_cast<uint32_t>(*limit)};
+  });
+}
+
+Result<TokenClaims> parse_token_request(ByteView body, std::chrono::sys_seconds wall_time) {
+  const Result<json> object = parse_object(body, {"role", "ttl_s", "subject", "arena_id"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  return read_claims(*object, wall_time);
+}
+
+}  // namespace tickarena::api

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "cluster/token.hpp"
+#include "net/http_message.hpp"
+#include "proto/arena.pb.h"
+#include "proto/history.pb.h"
+
+/// Parsers for the untrusted parts of API requests; see docs/http-api.md.
+namespace tickarena::api {
+
+/// Parses a decimal integer from 0 to `maximum`. `name` is for the error message.
+[[nodiscard]] Result<uint64_t> parse_integer(std::string_view name, std::string_view text,
+                                             uint64_t maximum);
+
+/// Returns `default_value` if `request` lacks the parameter.
+[[nodiscard]] Result<uint64_t> parse_query_integer(const HttpRequest& request,
+                                                   std::string_view name, uint64_t default_value,
+                                                   uint64_t maximum);
+
+/// Returns the name, and the compiled scene or validated checkpoint. Takes up to tens of
+/// milliseconds.
+[[nodiscard]] Result<pb::CreateArenaRequest> parse_create_request(ByteView body);
+
+/// The range is the arena's verified history by default, and at most.
+Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDescription& arena);
+
+struct ForkRequest {
+  std::string name;
+  Tick tick;
+};
+
+/// The defaults are the name and the last verified tick of `source`.
+Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source);
+
+/// Checks the name of an arena or experiment.
+Result<void> validate_name(std::string name);
+
+/// Turns kCorruptData, which is a server error, into kMalformed, for data that the client sent.
+[[nodiscard]] Error blame_request(const Error& error);
+
+/// Returns false if `request` lacks the parameter.
+[[nodiscard]] Result<bool> parse_query_flag(const HttpRequest& request, std::string_view name);
+
+/// Returns the display name, which is empty if the body is.
+[[nodiscard]] Result<std::string> parse_join_request(ByteView body);
+/// Returns an encoded teacher command.
+[[nodiscard]] Result<Bytes> parse_action_request(ByteView body);
+/// The body names a subject, or has a token that `authority` accepts.
+[[nodiscard]] Result<pb::SubjectRevocation> parse_revocation_request(
+    ByteView body, const TokenAuthority& authority, std::chrono::sys_seconds wall_time);
+
+struct LinkRequest {
+  TokenClaims claims;
+  uint32_t participant_limit = 0;
+};
+
+/// These return the claims that the body asks for.
+[[nodiscard]] Result<LinkRequest> parse_link_request(ByteView body,
+                                                     std::chrono::sys_seconds wall_time);
+[[nodiscard]] Result<TokenClaims> parse_token_request(ByteView body,
+                                                      std::chrono::sys_seconds wall_time);
+
+}  // namespace tickarena::api

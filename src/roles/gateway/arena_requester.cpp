@@ -1,0 +1,107 @@
+#include "roles/gateway/arena_requester.hpp"
+
+#include "base/coverage.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+/// A larger request takes the bulk lane, so that commands pass it.
+constexpr size_t kLiveRequestBytesMax = 4 << 10;
+
+}  // namespace
+
+ArenaRequester::ArenaRequester(Environment& environment, PeerNetwork& network,
+                               ClusterClient& cluster)
+    : environment_(environment), network_(network), cluster_(cluster) {
+  network_.add_handler(Channel::kArena, *this);
+  cluster_.add_observer(*this);
+  environment_.add_poller(*this);
+}
+
+void ArenaRequester::send_request(PartitionId partition_id, pb::ArenaRequest request,
+                                  Callback callback) {
+  if (pending_.size() >= kPendingCountMax) {
+    callback(make_error(ErrorCode::kOverloaded,
+                        "the gateway has its maximum of {} pending requests", kPendingCountMax));
+    return;
+  }
+  request.set_request_id(++last_request_id_);
+  request.set_partition_id(partition_id.value);
+  send_to_leader(pending_[last_request_id_] = {.request = std::move(request),
+                                               .callback = std::move(callback),
+                                               .deadline = environment_.get_time() + kTimeout});
+}
+
+void ArenaRequester::send_to_leader(Pending& pending) {
+  pending.node_id = cluster_.find_leader(PartitionId{pending.request.partition_id()});
+  if (pending.node_id) {
+    pending.was_sent = true;
+    network_.send(
+        *pending.node_id, Channel::kArena, pending.request,
+        pending.request.ByteSizeLong() > kLiveRequestBytesMax ? Lane::kBulk : Lane::kLive);
+  }
+}
+
+void ArenaRequester::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
+  pb::ArenaResponse response;
+  if (!response.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    network_.reset_link(node_id);
+    return;
+  }
+  const auto entry = pending_.find(response.request_id());
+  if (entry == pending_.end() || entry->second.node_id != node_id) {
+    return;
+  }
+  const auto code = static_cast<ErrorCode>(response.error_code());
+  if (code == ErrorCode::kUnavailable || code == ErrorCode::kNoQuorum) {
+    mark_branch("gateway.request_retried");
+    entry->second.node_id.reset();
+    next_retry_time_ = std::min(next_retry_time_, environment_.get_time() + kRetryDelay);
+    return;
+  }
+  const Callback callback = std::move(pending_.extract(entry).mapped().callback);
+  if (response.error_code() != 0) {
+    callback(make_error(code, "{}", response.error_message()));
+  } else {
+    callback(std::move(response));
+  }
+}
+
+void ArenaRequester::on_leader_changed(PartitionId partition_id) {
+  for (auto& [request_id, pending] : pending_) {
+    if (pending.request.partition_id() == partition_id.value) {
+      send_to_leader(pending);
+    }
+  }
+}
+
+Instant ArenaRequester::poll() {
+  const Instant now = environment_.get_time();
+  while (!pending_.empty() && pending_.begin()->second.deadline <= now) {
+    const Pending pending = std::move(pending_.extract(pending_.begin()).mapped());
+    const pb::ArenaRequest& request = pending.request;
+    if (pending.was_sent &&
+        (request.has_create() || request.has_deletion() || request.has_change_access() ||
+         request.has_restore() || request.has_upload_blob() || request.has_save_experiment() ||
+         request.has_delete_experiment())) {
+      pending.callback(make_error(
+          ErrorCode::kTimeout, "partition_id={} did not answer; the request may have taken effect",
+          request.partition_id()));
+    } else {
+      pending.callback(make_error(ErrorCode::kNoQuorum, "partition_id={} has no responsive leader",
+                                  request.partition_id()));
+    }
+  }
+  if (now >= next_retry_time_) {
+    next_retry_time_ = kNever;
+    for (auto& [request_id, pending] : pending_) {
+      if (!pending.node_id) {
+        send_to_leader(pending);
+      }
+    }
+  }
+  return pending_.empty() ? kNever : std::min(next_retry_time_, pending_.begin()->second.deadline);
+}
+
+}  // namespace tickarena

@@ -1,0 +1,135 @@
+// The members of HttpApi that serve `tickarena backup` and `tickarena restore`.
+#include "base/limits.hpp"
+#include "history/experiment/restore_validation.hpp"
+#include "roles/gateway/api_requests.hpp"
+#include "roles/gateway/api_responses.hpp"
+#include "roles/gateway/http_api.hpp"
+
+namespace tickarena {
+namespace {
+
+Result<PartitionId> check_partition(const ClusterClient& cluster, PartitionId partition_id) {
+  if (partition_id == kControllerPartitionId || cluster.find_partition(partition_id) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "partition_id={} has no arenas", partition_id);
+  }
+  return partition_id;
+}
+
+Result<PartitionId> parse_partition_id(const HttpRequest& request) {
+  return api::parse_query_integer(request, "partition_id", 0, kPartitionIdLimit - 1)
+      .map([](uint64_t id) { return PartitionId{static_cast<uint32_t>(id)}; });
+}
+
+/// Reads the blob name, which is empty if absent, and checks that it is one of the arena's.
+Result<std::pair<ArenaId, std::string>> parse_blob_query(const HttpRequest& request) {
+  const Result<uint64_t> arena_id = api::parse_query_integer(request, "arena_id", 0, INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(arena_id);
+  const std::string_view name = request.find_query_parameter("name").value_or("");
+  if (!name.empty() &&
+      (!name.starts_with(fmt::format("{}.", *arena_id)) || name.size() > 64 ||
+       name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.") != std::string_view::npos)) {
+    return make_error(ErrorCode::kInvalidArgument, "name={:.64} is not a blob of arena_id={}", name,
+                      *arena_id);
+  }
+  return std::pair(ArenaId{*arena_id}, std::string(name));
+}
+
+}  // namespace
+
+void HttpApi::submit_backup_request(const CallPointer& call, PartitionId partition_id,
+                                    Result<pb::ArenaRequest> request) {
+  if (!request) {
+    call->respond(tl::unexpected(api::blame_request(request.error())));
+    return;
+  }
+  if (const Result<PartitionId> checked = check_partition(cluster_, partition_id); !checked) {
+    call->respond(tl::unexpected(checked.error()));
+    return;
+  }
+  requester_.send_request(
+      partition_id, std::move(*request), [call](Result<pb::ArenaResponse> response) {
+        call->respond(response.map([](pb::ArenaResponse& answer) {
+          Bytes body = answer.has_data()   ? std::move(*answer.mutable_data())
+                       : answer.has_list() ? answer.list().SerializeAsString()
+                                           : answer.arena().SerializeAsString();
+          return api::make_binary_response("application/octet-stream", std::move(body));
+        }));
+      });
+}
+
+Result<void> HttpApi::list_stored_arenas(const CallPointer& call) {
+  const Result<PartitionId> partition_id = parse_partition_id(call->request);
+  TICKARENA_RETURN_IF_ERROR(partition_id);
+  const Result<uint64_t> after = api::parse_query_integer(call->request, "after", 0, INT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(after);
+  pb::ArenaRequest request;
+  request.mutable_list()->set_after_arena_id(*after);
+  submit_backup_request(call, *partition_id, std::move(request));
+  return {};
+}
+
+Result<void> HttpApi::read_stored_data(const CallPointer& call) {
+  const auto query = parse_blob_query(call->request);
+  TICKARENA_RETURN_IF_ERROR(query);
+  const Result<uint64_t> log_generation =
+      api::parse_query_integer(call->request, "log_generation", 0, UINT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(log_generation);
+  pb::ArenaRequest request;
+  request.mutable_read_stored_data()->set_log_generation(*log_generation);
+  request.mutable_read_stored_data()->set_arena_id(query->first.value);
+  request.mutable_read_stored_data()->set_name(query->second);
+  submit_backup_request(call, get_partition_id(query->first), std::move(request));
+  return {};
+}
+
+Result<void> HttpApi::reserve_ids(const CallPointer& call) {
+  const Result<PartitionId> partition_id = parse_partition_id(call->request);
+  TICKARENA_RETURN_IF_ERROR(partition_id);
+  const Result<uint64_t> serial_number = api::parse_query_integer(
+      call->request, "serial_number", 0, limits::kArenaIdMax / kPartitionIdLimit);
+  TICKARENA_RETURN_IF_ERROR(serial_number);
+  pb::ArenaRequest request;
+  request.mutable_reserve_ids()->set_serial_number(*serial_number);
+  submit_backup_request(call, *partition_id, std::move(request));
+  return {};
+}
+
+Result<void> HttpApi::restore_record(const CallPointer& call) {
+  const Result<PartitionId> partition_id = parse_partition_id(call->request);
+  TICKARENA_RETURN_IF_ERROR(partition_id);
+  jobs_.run_task<pb::ArenaRequest>(
+      [body = std::move(call->request.body),
+       unix_s = environment_.get_wall_time().time_since_epoch().count()] {
+        return parse_restored_record(body).map([&](pb::ArenaRecord arena) {
+          arena.set_used_at_unix_s(unix_s);
+          pb::ArenaRequest request;
+          request.mutable_restore()->set_record(arena.SerializeAsString());
+          return request;
+        });
+      },
+      [this, call, partition_id = *partition_id](Result<pb::ArenaRequest> request) {
+        submit_backup_request(call, partition_id, std::move(request));
+      });
+  return {};
+}
+
+Result<void> HttpApi::restore_blob(const CallPointer& call) {
+  const auto query = parse_blob_query(call->request);
+  TICKARENA_RETURN_IF_ERROR(query);
+  jobs_.run_task<pb::ArenaRequest>(
+      [query = *query, frame = std::move(call->request.body)] {
+        return validate_restored_blob(query.second, frame).map([&] {
+          pb::ArenaRequest request;
+          request.mutable_upload_blob()->set_arena_id(query.first.value);
+          request.mutable_upload_blob()->set_name(query.second);
+          request.mutable_upload_blob()->set_frame(frame);
+          return request;
+        });
+      },
+      [this, call, arena_id = query->first](Result<pb::ArenaRequest> request) {
+        submit_backup_request(call, get_partition_id(arena_id), std::move(request));
+      });
+  return {};
+}
+
+}  // namespace tickarena

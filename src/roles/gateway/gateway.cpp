@@ -1,0 +1,140 @@
+#include "roles/gateway/gateway.hpp"
+
+#include <algorithm>
+
+#include "net/http_server.hpp"
+#include "openapi_text.hpp"
+#include "roles/gateway/command_relay.hpp"
+#include "roles/gateway/http_api.hpp"
+
+namespace tickarena {
+namespace {
+
+/// The shares of the open file limit. The rest is for peer links and for streams that are closing.
+constexpr double kHttpFileShare = 0.2;
+constexpr double kWebSocketFileShare = 0.7;
+/// Bounds the input that one client can deliver in one iteration of the event loop.
+constexpr size_t kReceiveBufferBytes = 32 << 10;
+constexpr size_t kSendBufferBytes = 128 << 10;
+
+size_t get_file_share(const Environment& environment, double share) {
+  return static_cast<size_t>(environment.get_process_usage().open_file_limit * share);
+}
+
+HttpServerOptions make_server_options(const Environment& environment) {
+  // Any origin may call the API: it is authorized by a header that browsers never add themselves.
+  return {.connection_count_max = get_file_share(environment, kHttpFileShare),
+          .response_headers = {{"Access-Control-Allow-Origin", "*"},
+                               {"X-Content-Type-Options", "nosniff"}}};
+}
+
+HttpResponse make_preflight_response() {
+  return {.status = 204,
+          .headers = {{"Access-Control-Allow-Methods", "GET, POST, DELETE"},
+                      {"Access-Control-Allow-Headers", "Authorization, Content-Type"},
+                      {"Access-Control-Max-Age", "7200"}}};
+}
+
+HttpResponse make_health_response() {
+  return {.headers = {{"Content-Type", "text/plain"}, {"Cache-Control", "no-store"}},
+          .body = "ok\n"};
+}
+
+Result<void> check_readiness(const ClusterClient& cluster) {
+  const pb::ClusterMap& map = cluster.get_map();
+  if (cluster.is_draining()) {
+    return cluster.check_readiness();
+  }
+  if (map.partitions().empty()) {
+    return make_error(ErrorCode::kUnavailable, "the gateway knows no partition yet");
+  }
+  for (const pb::PartitionEntry& partition : map.partitions()) {
+    if (!cluster.find_leader(PartitionId{partition.partition_id()})) {
+      return make_error(ErrorCode::kNoQuorum, "partition_id={} has no leader",
+                        partition.partition_id());
+    }
+  }
+  const auto count_live_nodes = [&](pb::NodeRole role) {
+    return std::ranges::count_if(map.nodes(), [&](const pb::NodeEntry& node) {
+      return node.is_alive() && node.description().role() == role;
+    });
+  };
+  const auto simulator_count = count_live_nodes(pb::NODE_ROLE_SIMULATOR);
+  const auto router_count = count_live_nodes(pb::NODE_ROLE_ROUTER);
+  if (simulator_count < 2 || router_count < 1) {
+    return make_error(ErrorCode::kUnavailable,
+                      "simulator_count={} and router_count={} are alive; the minimums are 2 and 1",
+                      simulator_count, router_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+class Gateway::Implementation final : private HttpHandler {
+ public:
+  Implementation(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+                 TokenAuthority authority, GatewayOptions options)
+      : cluster_(cluster),
+        authority_(std::move(authority)),
+        options_(std::move(options)),
+        server_(environment, make_server_options(environment), *this),
+        api_(environment, network, cluster, authority_),
+        relay_(environment, network, cluster, authority_,
+               get_file_share(environment, kWebSocketFileShare)) {}
+
+  Result<void> listen() {
+    return server_.listen(options_.listen_address, {.uses_tls = options_.uses_tls,
+                                                    .send_buffer_bytes = kSendBufferBytes,
+                                                    .receive_buffer_bytes = kReceiveBufferBytes});
+  }
+
+ private:
+  Result<size_t> get_body_limit(const HttpRequest& request) override {
+    return api_.get_body_limit(request);
+  }
+
+  void on_http_request(StreamId stream_id, HttpRequest request) override {
+    const auto respond = [this, stream_id](Result<HttpResponse> response) {
+      server_.respond(stream_id,
+                      response ? std::move(*response) : make_error_response(response.error()));
+    };
+    const std::string_view path = request.get_path();
+    if (request.method == "OPTIONS") {
+      respond(make_preflight_response());
+    } else if (path == kCommandPath) {
+      server_.upgrade(stream_id, request, relay_.get_transport());
+    } else if (path == "/v1/openapi.json" && request.method == "GET") {
+      respond(
+          HttpResponse{.headers = {{"Content-Type", "application/json"}}, .body = kOpenApiText});
+    } else if (path.starts_with("/v1/") || (request.method != "GET" && request.method != "HEAD")) {
+      api_.handle_request(std::move(request), respond);
+    } else if (path == "/healthz") {
+      respond(make_health_response());
+    } else if (path == "/readyz") {
+      respond(check_readiness(cluster_).map(make_health_response));
+    } else {
+      respond(serve_static_file(options_.static_files, request));
+    }
+  }
+
+  const ClusterClient& cluster_;
+  const TokenAuthority authority_;
+  const GatewayOptions options_;
+  HttpServer server_;
+  HttpApi api_;
+  CommandRelay relay_;
+};
+
+Gateway::Gateway(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+                 TokenAuthority authority, GatewayOptions options)
+    : implementation_(std::make_unique<Implementation>(environment, network, cluster,
+                                                       std::move(authority), std::move(options))) {}
+
+Gateway::~Gateway() = default;
+
+Result<void> Gateway::listen() {
+  return implementation_->listen();
+}
+
+}  // namespace tickarena

@@ -1,0 +1,184 @@
+#include "roles/gateway/http_api.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "roles/gateway/api_requests.hpp"
+
+namespace tickarena {
+namespace {
+
+Result<TokenClaims> authenticate_request(const HttpRequest& request,
+                                         const TokenAuthority& authority,
+                                         std::chrono::sys_seconds wall_time) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view header = find_header(request.headers, "Authorization").value_or("");
+  if (!equals_ignoring_case(header.substr(0, kScheme.size()), kScheme)) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "the header Authorization: Bearer <token> is missing");
+  }
+  return authority.verify_token(header.substr(kScheme.size()), wall_time);
+}
+
+/// Removes the first segment of `path`, with its leading slash, and returns it.
+std::string_view take_segment(std::string_view& path) {
+  const std::string_view segment = path.substr(0, path.find('/', 1));
+  path.remove_prefix(segment.size());
+  return segment;
+}
+
+/// The text of each placeholder, by name.
+using PathParameters = std::map<std::string_view, std::string_view>;
+
+std::optional<PathParameters> match_path(std::string_view pattern, std::string_view path) {
+  PathParameters parameters;
+  while (!pattern.empty() && !path.empty()) {
+    const std::string_view expected = take_segment(pattern);
+    const std::string_view actual = take_segment(path);
+    if (expected.starts_with("/{")) {
+      parameters[expected.substr(2, expected.size() - 3)] = actual.substr(1);
+    } else if (expected != actual) {
+      return std::nullopt;
+    }
+  }
+  return pattern.empty() && path.empty() ? std::optional(parameters) : std::nullopt;
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_no_partition_error() {
+  return make_error(ErrorCode::kUnavailable, "the gateway knows no partition yet");
+}
+
+HttpApi::HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
+                 const TokenAuthority& authority)
+    : environment_(environment),
+      cluster_(cluster),
+      authority_(authority),
+      requester_(environment, network, cluster),
+      revoker_(environment, cluster),
+      router_selector_(environment.generate_random()),
+      partition_selector_(environment.generate_random()) {}
+
+Result<HttpApi::Call> HttpApi::authorize_request(const HttpRequest& request) const {
+  const std::span<const Route> routes = get_routes();
+  std::optional<PathParameters> parameters;
+  const auto route = std::ranges::find_if(routes, [&](const Route& candidate) {
+    return candidate.method == request.method &&
+           (parameters = match_path(candidate.path, request.get_path())).has_value();
+  });
+  if (!parameters) {
+    return make_error(ErrorCode::kNotFound, "there is no endpoint {} {}", request.method,
+                      request.get_path());
+  }
+  const Result<TokenClaims> claims =
+      authenticate_request(request, authority_, environment_.get_wall_time());
+  TICKARENA_RETURN_IF_ERROR(claims);
+  if (cluster_.get_map().term() == 0) {
+    // The token may be revoked; the first cluster map tells.
+    return make_no_partition_error();
+  }
+  if (claims->role < route->role) {
+    return make_error(ErrorCode::kPermissionDenied, "role={} cannot call {} {}",
+                      get_role_name(claims->role), route->method, route->path);
+  }
+  if (claims->arena_id && route->scope != Scope::kArena) {
+    return make_error(ErrorCode::kPermissionDenied, "a token for one arena cannot call {} {}",
+                      route->method, route->path);
+  }
+  Call call{.route = &*route, .claims = *claims, .arena_id = claims->arena_id.value_or(ArenaId{})};
+  for (const auto& [name, text] : *parameters) {
+    const Result<uint64_t> id = api::parse_integer(name, text, INT64_MAX);
+    TICKARENA_RETURN_IF_ERROR(id);
+    (name == "id" ? call.arena_id.value : call.item_id) = *id;
+  }
+  if (route->scope == Scope::kArena && !parameters->contains("id") && !claims->arena_id) {
+    return make_error(ErrorCode::kInvalidArgument, "{} needs a token that names an arena",
+                      route->path);
+  }
+  if (claims->arena_id) {
+    TICKARENA_RETURN_IF_ERROR(check_arena_access(*claims, call.arena_id));
+  }
+  return call;
+}
+
+Result<size_t> HttpApi::get_body_limit(const HttpRequest& request) const {
+  return authorize_request(request).map(
+      [](const Call& call) { return call.route->body_bytes_max; });
+}
+
+void HttpApi::handle_request(HttpRequest request, Responder respond) {
+  Result<Call> authorized = authorize_request(request);
+  if (!authorized) {
+    respond(tl::unexpected(authorized.error()));
+    return;
+  }
+  const auto call = std::make_shared<Call>(std::move(*authorized));
+  call->request = std::move(request);
+  call->respond = std::move(respond);
+  if (call->route->scope == Scope::kAccount) {
+    run_endpoint(call);
+  } else {
+    load_arena(call);
+  }
+}
+
+void HttpApi::load_arena(const CallPointer& call) {
+  const PartitionId partition_id = get_partition_id(call->arena_id);
+  if (cluster_.get_map().partitions().empty()) {
+    call->respond(make_no_partition_error());
+    return;
+  }
+  if (cluster_.find_partition(partition_id) == nullptr) {
+    call->respond(make_error(ErrorCode::kNotFound, "arena_id={} does not exist", call->arena_id));
+    return;
+  }
+  pb::ArenaRequest request;
+  request.mutable_inspect()->set_arena_id(call->arena_id.value);
+  if (call->claims.arena_id) {
+    pb::InspectArenaRequest& inspect = *request.mutable_inspect();
+    inspect.mutable_caller()->set_subject(call->claims.subject);
+    inspect.mutable_caller()->set_link_id(call->claims.link_id);
+    inspect.set_is_new_participant(call->claims.subject.empty() &&
+                                   call->route->endpoint == &HttpApi::join_arena);
+  }
+  requester_.send_request(
+      partition_id, std::move(request), [this, call](Result<pb::ArenaResponse> response) {
+        const TokenClaims& claims = call->claims;
+        if (!response) {
+          call->respond(tl::unexpected(response.error()));
+        } else if (!check_arena_access(claims, call->arena_id) &&
+                   claims.subject != response->arena().owner()) {
+          call->respond(make_error(ErrorCode::kPermissionDenied, "arena_id={} has another owner",
+                                   call->arena_id));
+        } else {
+          call->arena = std::move(*response->mutable_arena());
+          run_endpoint(call);
+        }
+      });
+}
+
+void HttpApi::run_endpoint(const CallPointer& call) {
+  const auto endpoint = call->route->endpoint;
+  const auto run = [this, call, endpoint] {
+    if (const Result<void> result = (this->*endpoint)(call); !result) {
+      call->respond(tl::unexpected(result.error()));
+    }
+  };
+  const bool creates_arena = endpoint == &HttpApi::create_arena ||
+                             endpoint == &HttpApi::fork_arena ||
+                             endpoint == &HttpApi::import_experiment;
+  if (creates_arena && call->claims.role != Role::kAdmin) {
+    check_arena_quota(call, run);
+  } else {
+    run();
+  }
+}
+
+std::string HttpApi::generate_identifier() {
+  const uint64_t high_bits = environment_.generate_random();
+  return fmt::format("{:016x}{:08x}", high_bits,
+                     static_cast<uint32_t>(environment_.generate_random()));
+}
+
+}  // namespace tickarena

@@ -1,0 +1,65 @@
+// The endpoints that drain and remove nodes.
+#include "cluster/cluster_health.hpp"
+#include "roles/gateway/api_responses.hpp"
+#include "roles/gateway/http_api.hpp"
+
+namespace tickarena {
+namespace {
+
+Result<NodeId> parse_node_id(uint64_t value) {
+  if (value > UINT32_MAX) {
+    return make_error(ErrorCode::kNotFound, "node_id={} is not in the cluster", value);
+  }
+  return NodeId{static_cast<uint32_t>(value)};
+}
+
+Result<HttpResponse> describe_drain(const ClusterClient& cluster, NodeId node_id) {
+  const pb::NodeEntry* node = cluster.find_node(node_id);
+  if (node == nullptr) {
+    return make_error(ErrorCode::kNotFound, "node_id={} is not in the cluster", node_id);
+  }
+  return api::make_drain_response(*node, count_remaining_work(cluster.get_map(), *node));
+}
+
+}  // namespace
+
+Result<void> HttpApi::inspect_redundancy(const CallPointer& call) {
+  // Without the controller, the map is out of date.
+  call->respond(api::make_redundancy_response(
+      cluster_.find_leader(kControllerPartitionId)
+          ? find_cluster_problems(cluster_.get_map())
+          : std::vector<std::string>{"the controller has no leader"}));
+  return {};
+}
+
+Result<void> HttpApi::inspect_drain(const CallPointer& call) {
+  return parse_node_id(call->item_id).map([&](NodeId node_id) {
+    call->respond(describe_drain(cluster_, node_id));
+  });
+}
+
+Result<void> HttpApi::start_drain(const CallPointer& call) {
+  return submit_node_request(call, pb::NODE_ACTION_DRAIN);
+}
+
+Result<void> HttpApi::cancel_drain(const CallPointer& call) {
+  return submit_node_request(call, pb::NODE_ACTION_CANCEL_DRAIN);
+}
+
+Result<void> HttpApi::remove_node(const CallPointer& call) {
+  return submit_node_request(call, pb::NODE_ACTION_REMOVE);
+}
+
+Result<void> HttpApi::submit_node_request(const CallPointer& call, pb::NodeAction action) {
+  const Result<NodeId> node_id = parse_node_id(call->item_id);
+  TICKARENA_RETURN_IF_ERROR(node_id);
+  cluster_.send_node_request(*node_id, action, [=, this](const Result<void>& result) {
+    call->respond(result.and_then([&]() -> Result<HttpResponse> {
+      return action == pb::NODE_ACTION_REMOVE ? HttpResponse{.status = 204}
+                                              : describe_drain(cluster_, *node_id);
+    }));
+  });
+  return {};
+}
+
+}  // namespace tickarena

@@ -1,0 +1,119 @@
+// The members of HttpApi that issue and revoke tokens.
+#include <algorithm>
+
+#include "cluster/sequencer_load.hpp"
+#include "cluster/simulator_load.hpp"
+#include "roles/gateway/api_requests.hpp"
+#include "roles/gateway/api_responses.hpp"
+#include "roles/gateway/http_api.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr std::string_view kViewPath = "/v1/view";
+constexpr size_t kCommandUrlCountMax = 4;
+/// Beyond this, a gateway no longer lists itself first.
+constexpr uint32_t kPreferredSessionCountMax = 200;
+
+}  // namespace
+
+Result<void> HttpApi::create_token(const CallPointer& call) {
+  const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
+  Result<TokenClaims> claims = api::parse_token_request(call->request.body, wall_time);
+  TICKARENA_RETURN_IF_ERROR(claims);
+  claims->issued_at = authority_.get_revocations()->get_issue_time(claims->subject, wall_time);
+  call->respond(make_token_response(*claims));
+  return {};
+}
+
+Result<HttpResponse> HttpApi::make_token_response(const TokenClaims& claims) const {
+  return authority_.sign_token(claims).map([&](const std::string& token) {
+    return api::make_token_response(token, claims, cluster_.get_description().client_url());
+  });
+}
+
+Result<void> HttpApi::revoke_subject(const CallPointer& call) {
+  const Result<pb::SubjectRevocation> revocation =
+      api::parse_revocation_request(call->request.body, authority_, environment_.get_wall_time());
+  TICKARENA_RETURN_IF_ERROR(revocation);
+  revoker_.revoke_subject(*revocation, [call, revocation](const Result<void>& result) {
+    call->respond(result.map([&] { return api::make_revocation_response(*revocation); }));
+  });
+  return {};
+}
+
+Result<void> HttpApi::list_revocations(const CallPointer& call) {
+  call->respond(api::make_revocation_list_response(cluster_.get_map()));
+  return {};
+}
+
+Result<void> HttpApi::join_arena(const CallPointer& call) {
+  if (call->arena.replicas().empty() && call->arena.state() != pb::ARENA_STATE_SUSPENDED) {
+    TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
+    TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, get_partition_id(call->arena_id)));
+  }
+  const Result<std::string> name = api::parse_join_request(call->request.body);
+  TICKARENA_RETURN_IF_ERROR(name);
+  // A name that a sign-in service vouches for cannot be replaced.
+  if (!name->empty() && (call->claims.name.empty() || call->claims.link_id != 0)) {
+    call->claims.name = *name;
+  }
+  api::JoinResult result{
+      .claims = call->claims,
+      .arena_name = call->arena.name(),
+      .gateway_urls = select_command_urls(call->arena_id),
+      .router_urls = router_selector_.select_routers(
+          cluster_.get_map(), cluster_.get_neighborhoods(pb::NODE_ROLE_ROUTER), call->arena_id,
+          call->claims.role == Role::kSpectator, environment_.get_time())};
+  if (result.router_urls.empty()) {
+    return make_error(ErrorCode::kUnavailable, "the cluster has no router");
+  }
+  for (std::string& url : result.router_urls) {
+    url += kViewPath;
+  }
+  result.claims.role = std::min(result.claims.role, Role::kTeacher);
+  result.claims.arena_id = call->arena_id;
+  if (result.claims.subject.empty()) {
+    result.claims.subject = "guest-" + generate_identifier();
+  }
+  const Result<std::string> token = authority_.sign_token(result.claims);
+  TICKARENA_RETURN_IF_ERROR(token);
+  result.token = *token;
+  call->respond(api::make_join_response(result));
+  return {};
+}
+
+std::vector<std::string> HttpApi::select_command_urls(ArenaId arena_id) {
+  // Live gateways in the arena's neighborhood are first. Among equals, this gateway precedes a
+  // random order, because the client has just reached it, unless it has many sessions: a
+  // published URL would otherwise bring every class to one event loop.
+  const auto get_rank = [&](const pb::NodeDescription& gateway) {
+    const Neighborhoods& neighborhoods = cluster_.get_neighborhoods(pb::NODE_ROLE_GATEWAY);
+    return neighborhoods.has_node(arena_id, {gateway.node_id()}) ? 0 : 1;
+  };
+  const pb::NodeDescription& own = cluster_.get_description();
+  const pb::NodeEntry* own_entry = cluster_.find_node({own.node_id()});
+  const bool is_busy =
+      own_entry != nullptr && own_entry->load().session_count() > kPreferredSessionCountMax;
+  std::vector<std::tuple<int, uint64_t, std::string_view>> gateways = {
+      {cluster_.is_draining() ? 2 : get_rank(own), is_busy ? environment_.generate_random() : 0,
+       own.client_url()}};
+  for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
+    const pb::NodeDescription& other = node.description();
+    if (other.role() == pb::NODE_ROLE_GATEWAY && other.node_id() != own.node_id()) {
+      gateways.emplace_back(node.is_alive() && !node.is_draining() ? get_rank(other) : 2,
+                            environment_.generate_random(), other.client_url());
+    }
+  }
+  std::ranges::sort(gateways);
+  gateways.resize(std::min(gateways.size(), kCommandUrlCountMax));
+  std::vector<std::string> urls;
+  for (auto [rank, tie_breaker, url] : gateways) {
+    constexpr std::string_view kHttpScheme = "http";
+    url.remove_prefix(std::min(url.size(), kHttpScheme.size()));
+    urls.push_back(fmt::format("ws{}{}", url, kCommandPath));
+  }
+  return urls;
+}
+
+}  // namespace tickarena

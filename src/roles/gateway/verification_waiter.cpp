@@ -1,0 +1,50 @@
+#include "roles/gateway/verification_waiter.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr Duration kVerificationInterval = 2 * kTickPeriod;
+/// Covers the wake-up of a hibernated arena.
+constexpr Duration kVerificationTimeout = 5s;
+
+}  // namespace
+
+VerificationWaiter::VerificationWaiter(Environment& environment, ArenaRequester& requester)
+    : environment_(environment), requester_(requester) {
+  environment.add_poller(*this);
+}
+
+void VerificationWaiter::wait_for_tick(ArenaId arena_id, Tick tick, Callback callback) {
+  check_tick({.arena_id = arena_id,
+              .tick = tick,
+              .callback = std::move(callback),
+              .deadline = environment_.get_time() + kVerificationTimeout});
+}
+
+Instant VerificationWaiter::poll() {
+  while (!waits_.empty() && environment_.get_time() >= waits_.front().next_check_time) {
+    const Wait wait = std::move(waits_.front());
+    waits_.pop_front();
+    check_tick(wait);
+  }
+  return waits_.empty() ? kNever : waits_.front().next_check_time;
+}
+
+void VerificationWaiter::check_tick(const Wait& wait) {
+  pb::ArenaRequest request;
+  request.mutable_inspect()->set_arena_id(wait.arena_id.value);
+  requester_.send_request(
+      get_partition_id(wait.arena_id), std::move(request),
+      [this, wait](const Result<pb::ArenaResponse>& response) {
+        const Result<Tick> verified_tick = response.map(
+            [](const auto& inspected) { return Tick{inspected.arena().verified_tick()}; });
+        const Instant now = environment_.get_time();
+        if (verified_tick && *verified_tick < wait.tick && now < wait.deadline) {
+          waits_.emplace_back(wait).next_check_time = now + kVerificationInterval;
+        } else {
+          wait.callback(verified_tick);
+        }
+      });
+}
+
+}  // namespace tickarena

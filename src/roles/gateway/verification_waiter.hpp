@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "roles/gateway/arena_requester.hpp"
+
+namespace tickarena {
+
+/// Waits until a tick of an arena is verified. A gateway must replay no other tick, because it may
+/// be one that crashes whatever runs it.
+class VerificationWaiter final : private Poller {
+ public:
+  /// Gets the newest verified tick, which is lower than the awaited one after a timeout.
+  using Callback = std::function<void(Result<Tick>)>;
+
+  VerificationWaiter(Environment& environment, ArenaRequester& requester);
+
+  void wait_for_tick(ArenaId arena_id, Tick tick, Callback callback);
+
+ private:
+  struct Wait {
+    ArenaId arena_id;
+    Tick tick;
+    Callback callback;
+    Instant deadline;
+    Instant next_check_time;
+  };
+
+  Instant poll() override;
+  void check_tick(const Wait& wait);
+
+  Environment& environment_;
+  ArenaRequester& requester_;
+  /// In order of next_check_time. Each one holds an HTTP request, which bounds their number.
+  std::deque<Wait> waits_;
+};
+
+}  // namespace tickarena

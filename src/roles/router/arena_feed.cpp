@@ -1,0 +1,292 @@
+#include "roles/router/arena_feed.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/coverage.hpp"
+#include "base/limits.hpp"
+#include "base/metrics.hpp"
+#include "cluster/router_affinity.hpp"
+
+namespace tickarena {
+namespace {
+
+/// Leaves time for the next advance() and for the write, within limits::kStaleAge.
+constexpr Duration kLiveAgeMax = limits::kStaleAge - kTickPeriod - ArenaFeed::kAdvanceInterval;
+/// Without a usable snapshot after this time, the feed asks another replica.
+constexpr Duration kSourceSnapshotTimeout = 400ms;
+/// A second-tier router whose newest tick is this old turns to the replicas, for kBypassDuration.
+constexpr Duration kRelayedAgeMax = 150ms;
+constexpr Duration kBypassDuration = 10s;
+
+}  // namespace
+
+ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
+    : context_(context),
+      arena_id_(arena_id),
+      closed_at_(context.environment.get_time()),
+      subscriptions_(arena_id, context.network, context.outbox),
+      relay_(arena_id, context.network, context.outbox) {}
+
+void ArenaFeed::add_loop(size_t loop_index) {
+  loop_indices_.push_back(loop_index);
+  std::vector<FeedUpdate>& updates = context_.pending_updates[loop_index];
+  if (revocations_) {
+    updates.push_back({arena_id_, revocations_});
+  }
+  for (Tick tick = ring_.get_first_tick(); tick < ring_.get_end_tick(); tick = tick.next()) {
+    updates.push_back({arena_id_, ring_.get_frame(tick)});
+  }
+  updates.push_back({arena_id_, published_state_});
+  if (arena_state_ == pb::ARENA_STATE_NOT_FOUND) {
+    updates.push_back({arena_id_, ArenaNotFound{}});
+  }
+}
+
+void ArenaFeed::remove_loop(size_t loop_index) {
+  loop_indices_.erase(std::remove(loop_indices_.begin(), loop_indices_.end(), loop_index),
+                      loop_indices_.end());
+}
+
+void ArenaFeed::add_student() {
+  has_had_student_ = true;
+  select_sources();
+}
+
+void ArenaFeed::request_snapshot_for_router(NodeId router_id) {
+  relay_.add_snapshot_request(router_id);
+  const uint64_t end_tick = ring_.get_end_tick().value;
+  request_snapshot({end_tick - std::min(end_tick, ViewKeeper::kBatchTickCount)});
+}
+
+void ArenaFeed::select_sources() {
+  std::vector<CountedReplica> sources = find_first_tier();
+  if (sources.empty()) {
+    sources = logged_replicas_;
+    relayed_since_ = kNever;
+  } else {
+    mark_branch("router.second_tier");
+    relayed_since_ = std::min(relayed_since_, context_.environment.get_time());
+  }
+  subscriptions_.set_replicas(sources);
+  sensors_.set_replicas(sources);
+  verifier_.set_replicas(sources);
+}
+
+void ArenaFeed::request_snapshot(Tick tick) {
+  if (snapshot_ && snapshot_->tick >= tick) {
+    publish_snapshot();
+  } else {
+    view_keeper_.request_snapshot();
+    advance_view(context_.environment.get_time());
+  }
+}
+
+void ArenaFeed::watch() {
+  leader_id_ = context_.cluster.find_leader(get_partition_id(arena_id_));
+  if (leader_id_) {
+    context_.outbox.get_watch_request(*leader_id_).add_watched_arena_ids(arena_id_.value);
+  }
+}
+
+void ArenaFeed::stop() {
+  // The leader processes cancellations first, so the watch must be in an earlier message.
+  context_.outbox.flush(context_.network);
+  if (leader_id_) {
+    context_.outbox.get_watch_request(*leader_id_).add_unwatched_arena_ids(arena_id_.value);
+  }
+  subscriptions_.set_replicas({});
+}
+
+void ArenaFeed::handle_status(const pb::WatchedArena& status) {
+  if (status.state() == pb::ARENA_STATE_NOT_FOUND) {
+    publish(ArenaNotFound{});
+  } else if (status.replica_set_version() < replica_set_version_) {
+    return;
+  }
+  arena_state_ = status.state();
+  replica_set_version_ = status.replica_set_version();
+  logged_replicas_.clear();
+  for (const pb::ReplicaPlacement& placement : status.replicas()) {
+    logged_replicas_.push_back(
+        {{placement.replica_id()}, {placement.first_tick()}, {placement.node_id()}});
+  }
+  select_sources();
+  advance(context_.environment.get_time());
+}
+
+void ArenaFeed::handle_revocations(const pb::ArenaRevocations& message) {
+  const auto revocations = std::make_shared<RevocationSet>();
+  revocations->restrict_links(message.last_link_id(),
+                              {message.valid_link_ids().begin(), message.valid_link_ids().end()});
+  for (const std::string& subject : message.removed_subjects()) {
+    revocations->revoke_subject(subject);
+  }
+  revocations_ = revocations;
+  publish(revocations_);
+}
+
+void ArenaFeed::handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now) {
+  const ReplicaId replica_id{frame.replica_id()};
+  if (!subscriptions_.record_frame(node_id, replica_id)) {
+    return;
+  }
+  const std::optional<Instant> closed_at =
+      frame.has_closed_at_ns()
+          ? context_.network.convert_peer_time(node_id, make_instant(frame.closed_at_ns()))
+          : std::nullopt;
+  // First, so that a client holds the reading of a tick when it gets the frame.
+  match_readings(frame);
+  verifier_.add_frame(replica_id, frame.frame(), closed_at, now);
+  if (verifier_.has_matched_frames()) {
+    advance(now);
+  }
+}
+
+void ArenaFeed::match_readings(const pb::ReplicaFrame& frame) {
+  const ReplicaId replica_id{frame.replica_id()};
+  for (const pb::ReplicaReading& reading : frame.readings()) {
+    if (!verifier_.is_counted(replica_id, {reading.tick()})) {
+      continue;
+    }
+    if (std::optional<SensorFeed::Match> match = sensors_.add_reading(replica_id, reading)) {
+      context_.pending_updates[match->loop_index].push_back({arena_id_, std::move(match->reading)});
+    }
+  }
+}
+
+void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
+  view_keeper_.add_source_snapshot(snapshot.snapshot());
+  advance_view(context_.environment.get_time());
+}
+
+void ArenaFeed::advance(Instant now) {
+  while (SharedFrame frame = verifier_.take_frame(now)) {
+    released_at_ = now;
+    record_tick_age(context_.environment.get_metrics().tick_verified, frame->get_closed_at(), now);
+    closed_at_ = frame->get_closed_at().value_or(Instant::min());
+    report_backlog(*frame, now);
+    publish(frame);
+    relay_.publish_frame(*frame);
+    ring_.add_frame(std::move(frame));
+  }
+  check_relayed_stream(now);
+  if (const protocol::StreamState state = compute_state(now); state != published_state_) {
+    published_state_ = state;
+    publish(state);
+  }
+  subscriptions_.subscribe(verifier_.get_next_tick(), now);
+  subscriptions_.send_sensors(sensors_);
+  if (leader_id_) {
+    sensors_.request_participants(arena_id_, *leader_id_, context_.outbox, now);
+  }
+  advance_view(now);
+}
+
+void ArenaFeed::report_backlog(const VerifiedFrame& frame, Instant now) {
+  const std::optional<Tick> tick = backlog_reporter_.add_released_frame(frame, now);
+  if (tick && leader_id_) {
+    mark_branch("router.backlog_reported");
+    pb::RouterBacklog& backlog = *context_.outbox.get_watch_request(*leader_id_).add_backlogs();
+    backlog.set_arena_id(arena_id_.value);
+    backlog.set_released_tick(tick->value);
+  }
+}
+
+void ArenaFeed::corrupt_view() {
+  view_keeper_.inject_corruption(context_.environment.generate_random());
+}
+
+void ArenaFeed::publish(const FeedUpdate::Event& event) {
+  for (const size_t loop_index : loop_indices_) {
+    context_.pending_updates[loop_index].push_back({arena_id_, event});
+  }
+}
+
+void ArenaFeed::publish_snapshot() {
+  publish(snapshot_);
+  relay_.publish_snapshot(*snapshot_);
+}
+
+void ArenaFeed::advance_view(Instant now) {
+  if (const std::shared_ptr<ViewJob> job = view_keeper_.start_job(ring_)) {
+    // Not kBackground: viewer loops may use every core, and joiners wait for this work.
+    context_.environment.run_task(
+        TaskQueue::kLive, job->builds_snapshot ? now : now + 1s, [job] { job->run(); },
+        [job, weak_feed = weak_from_this()] {
+          if (const std::shared_ptr<ArenaFeed> feed = weak_feed.lock()) {
+            feed->finish_view_job(*job);
+          }
+        });
+  } else if (view_keeper_.needs_source_snapshot() && !ring_.is_empty() &&
+             now >= next_source_request_at_ && subscriptions_.request_snapshot()) {
+    next_source_request_at_ = now + kSourceSnapshotTimeout;
+  }
+}
+
+void ArenaFeed::finish_view_job(ViewJob& job) {
+  view_keeper_.finish_job(job);
+  if (job.error) {
+    spdlog::warn("arena {}: rebuilding the router's view: {}", arena_id_, job.error->message);
+  }
+  if (job.snapshot) {
+    snapshot_ = job.snapshot;
+    publish_snapshot();
+  }
+  advance_view(context_.environment.get_time());
+}
+
+/// Returns nothing if this router takes frames from the replicas. A router only ever uses routers
+/// with lower keys. Maps with differing neighborhoods can form a cycle, which the bypass ends.
+std::vector<CountedReplica> ArenaFeed::find_first_tier() const {
+  if (has_had_student_ || direct_until_ != kNever || logged_replicas_.empty()) {
+    return {};
+  }
+  const auto get_key = [this](NodeId router_id) {
+    return get_affinity_key(context_.cluster.get_neighborhoods(pb::NODE_ROLE_ROUTER), arena_id_,
+                            router_id);
+  };
+  std::vector<NodeId> router_ids = context_.router_ids;
+  std::erase_if(router_ids, [&](NodeId router_id) {
+    return get_key(router_id) >= get_key(context_.network.get_node_id());
+  });
+  if (router_ids.size() < kFirstTierRouterCount) {
+    return {};
+  }
+  std::ranges::sort(router_ids, {}, get_key);
+  std::vector<CountedReplica> sources;
+  for (const NodeId router_id : std::span(router_ids).first(kFirstTierRouterCount)) {
+    sources.push_back({.id = {router_id.value}, .node_id = router_id});
+  }
+  return sources;
+}
+
+void ArenaFeed::check_relayed_stream(Instant now) {
+  if (now >= direct_until_) {
+    direct_until_ = kNever;
+    select_sources();
+  } else if (relayed_since_ < now - kRelayedAgeMax &&
+             (ring_.is_empty() || ring_.get_newest_frame().is_older_than(kRelayedAgeMax, now))) {
+    mark_branch("router.first_tier_bypassed");
+    direct_until_ = now + kBypassDuration;
+    select_sources();
+  }
+}
+
+protocol::StreamState ArenaFeed::compute_state(Instant now) const {
+  using protocol::StreamState;
+  const bool is_late = closed_at_ + kLiveAgeMax < now;
+  if (is_late && !leader_id_) {
+    return StreamState::kPaused;
+  }
+  if (arena_state_ == pb::ARENA_STATE_SUSPENDED) {
+    return StreamState::kSuspended;
+  }
+  if (arena_state_ == pb::ARENA_STATE_OVERLOADED) {
+    return StreamState::kOverloaded;
+  }
+  return is_late ? StreamState::kStale : StreamState::kLive;
+}
+
+}  // namespace tickarena

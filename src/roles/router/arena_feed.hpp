@@ -1,0 +1,125 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_client.hpp"
+#include "roles/router/backlog_reporter.hpp"
+#include "roles/router/frame_relay.hpp"
+#include "roles/router/source_subscriptions.hpp"
+#include "roles/router/view_keeper.hpp"
+
+namespace tickarena {
+
+/// What the feeds of a router share.
+struct FeedContext {
+  Environment& environment;
+  PeerNetwork& network;
+  ClusterClient& cluster;
+  PeerOutbox outbox;
+  /// The other routers that are alive and linked to this one.
+  std::vector<NodeId> router_ids;
+  /// By viewer loop: the updates to post at the end of the iteration.
+  std::vector<std::vector<FeedUpdate>> pending_updates;
+};
+
+/// The router's verified stream of one arena. Watches the arena at its leader, matches the frames
+/// of its sources, and publishes frames, snapshots and the stream state to the viewer loops.
+///
+/// The sources are the arena's replicas, or, on a second-tier router, its three first-tier routers.
+/// Either way two must agree, and one may fail unnoticed.
+class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
+ public:
+  /// advance_if_idle() must be called this often.
+  static constexpr Duration kAdvanceInterval = 10ms;
+
+  ArenaFeed(FeedContext& context, ArenaId arena_id);
+
+  /// Publishes the current state and ring to the viewer loop `loop_index`, then every change.
+  void add_loop(size_t loop_index);
+  void remove_loop(size_t loop_index);
+  /// Students get frames straight from the replicas, which saves them a hop.
+  void add_student();
+  [[nodiscard]] bool is_in_state(protocol::StreamState state) const {
+    return published_state_ == state;
+  }
+  [[nodiscard]] bool is_unused() const {
+    return loop_indices_.empty() && !relay_.has_subscribers();
+  }
+  /// Publishes a snapshot whose tick is at least `tick`, as soon as there is one.
+  void request_snapshot(Tick tick);
+
+  void add_router(NodeId router_id, Tick next_tick) {
+    relay_.subscribe(router_id, next_tick, ring_);
+  }
+  void remove_router(NodeId router_id) { relay_.unsubscribe(router_id); }
+  void request_snapshot_for_router(NodeId router_id);
+
+  /// Chooses between the replicas and the first tier. Call it when `router_ids` changes.
+  void select_sources();
+  /// Watches the arena at the current leader of its partition, if there is one.
+  void watch();
+  /// Ends the watch and the subscriptions.
+  void stop();
+
+  void handle_status(const pb::WatchedArena& status);
+  void handle_revocations(const pb::ArenaRevocations& message);
+  void handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now);
+  void handle_snapshot(const pb::ReplicaSnapshot& snapshot);
+  SourceSubscriptions& get_subscriptions() { return subscriptions_; }
+  SensorFeed& get_sensors() { return sensors_; }
+
+  /// Runs the timers of a feed that has released no frame for a tick period.
+  void advance_if_idle(Instant now) {
+    if (now > released_at_ + kTickPeriod) {
+      advance(now);
+    }
+  }
+
+  void corrupt_view();
+
+ private:
+  /// Releases matched frames and starts whatever else is due.
+  void advance(Instant now);
+  void report_backlog(const VerifiedFrame& frame, Instant now);
+  void publish(const FeedUpdate::Event& event);
+  void publish_snapshot();
+  void match_readings(const pb::ReplicaFrame& frame);
+  void advance_view(Instant now);
+  void finish_view_job(ViewJob& job);
+  [[nodiscard]] std::vector<CountedReplica> find_first_tier() const;
+  void check_relayed_stream(Instant now);
+  [[nodiscard]] protocol::StreamState compute_state(Instant now) const;
+
+  FeedContext& context_;
+  ArenaId arena_id_;
+  Instant released_at_ = Instant::min();
+  /// Of the newest frame, whose own memory has left the cache; Instant::min() if it has none.
+  /// Before the first frame, the time at which the feed was created.
+  Instant closed_at_;
+  boost::container::small_vector<size_t, 4> loop_indices_;
+  std::optional<NodeId> leader_id_;
+  pb::ArenaState arena_state_ = pb::ARENA_STATE_STARTING;
+  uint64_t replica_set_version_ = 0;
+  std::vector<CountedReplica> logged_replicas_;
+  bool has_had_student_ = false;
+  /// kNever while the sources are the replicas.
+  Instant relayed_since_ = kNever;
+  /// Set while the first tier is bypassed because it did not deliver in time.
+  Instant direct_until_ = kNever;
+  SourceSubscriptions subscriptions_;
+  FrameRelay relay_;
+  FrameVerifier verifier_;
+  BacklogReporter backlog_reporter_;
+  SensorFeed sensors_;
+  /// Longer than the rings of the viewer loops, so that the thread that allocated a frame frees it.
+  FrameRing ring_{FrameRing::kDefaultCapacity + 8};
+  ViewKeeper view_keeper_;
+  Instant next_source_request_at_ = Instant::min();
+  SharedSnapshot snapshot_;
+  SharedRevocations revocations_;
+  protocol::StreamState published_state_ = protocol::StreamState::kLive;
+};
+
+}  // namespace tickarena

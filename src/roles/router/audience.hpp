@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include "base/environment.hpp"
+#include "roles/router/feed_messages.hpp"
+#include "roles/router/frame_ring.hpp"
+#include "roles/router/presence.hpp"
+
+namespace tickarena {
+
+struct Audience;
+
+/// Teachers and admins count as students.
+enum Priority : uint8_t { kStudentPriority, kSpectatorPriority, kPriorityCount };
+
+/// One connection: a cursor into its audience's ring, with no queue of its own. It is in at most
+/// one ViewerList, which says what it waits for; a blocked viewer is in none.
+struct Viewer
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  StreamId stream_id;
+  /// Null until the viewer has subscribed.
+  Audience* audience = nullptr;
+  /// The viewer holds the tick before this one; no snapshot may be older.
+  Tick next_tick;
+  /// Set while the viewer needs a snapshot.
+  std::optional<protocol::SnapshotReason> snapshot_reason;
+  /// Set until the ring has confirmed the view that a resuming viewer holds.
+  std::optional<uint64_t> resume_view_hash;
+  protocol::StreamState sent_state = protocol::StreamState::kLive;
+  Priority priority = kSpectatorPriority;
+  /// The viewer can reach no other router, so it is not moved for balance.
+  bool is_pinned = false;
+  /// Probes and sensor changes since the last sweep.
+  uint16_t probe_count = 0;
+  Instant connected_at{};
+  Instant blocked_since = kNever;
+  /// When the viewer's next frame last left the ring.
+  Instant fell_behind_at = kNever;
+  /// Before this time the viewer gets periodic snapshots and no frames.
+  Instant snapshots_only_until = Instant::min();
+  /// Set between two periodic snapshots.
+  Instant next_snapshot_at = kNever;
+  std::chrono::sys_seconds token_expires_at{};
+  Credential credential;
+  /// When the last message arrived.
+  Instant heard_at{};
+  /// The token's subject; empty for a spectator.
+  std::string subject;
+  /// 0 without a sensor.
+  uint64_t sensor_serial_number = 0;
+};
+
+using ViewerList = boost::intrusive::list<Viewer, boost::intrusive::constant_time_size<false>>;
+using ViewerLists = std::array<ViewerList, kPriorityCount>;
+
+/// The viewers of one arena on one viewer loop, and that loop's references to the arena's stream.
+struct Audience {
+  ArenaId arena_id;
+  FrameRing ring;
+  protocol::StreamState state = protocol::StreamState::kLive;
+  bool is_arena_missing = false;
+  /// Null if the arena has revoked nothing.
+  SharedRevocations revocations;
+  ViewerPresence presence;
+  bool has_had_student = false;
+
+  SharedSnapshot snapshot;
+  /// The end of the ring when `snapshot` arrived.
+  Tick snapshot_received_at;
+  /// `snapshot` as a WebSocket frame, by SnapshotReason; built on first use.
+  std::array<Bytes, 4> snapshot_messages;
+  bool is_snapshot_requested = false;
+
+  /// Viewers that hold the newest tick.
+  ViewerLists current_viewers;
+  /// Viewers that wait for the ring to reach their resume tick.
+  ViewerLists viewers_awaiting_ring;
+  ViewerLists viewers_awaiting_snapshot;
+  uint32_t viewer_count = 0;
+  /// When the last viewer left.
+  Instant emptied_at{};
+};
+
+}  // namespace tickarena

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "net/websocket_transport.hpp"
+#include "roles/router/audience.hpp"
+#include "roles/router/spectator_pacer.hpp"
+
+namespace tickarena {
+
+/// Decides which viewer of a loop is written next, and what it gets.
+///
+/// A write costs the same whatever its size, and each one carries all the ticks that its viewer
+/// lacks. So spectators get one write per tick while there is CPU to spare, and otherwise several
+/// ticks per write, at evenly staggered times, without any setting.
+class FanOut {
+ public:
+  /// A spectator whose next frame has waited this long goes before joining spectators, which
+  /// therefore cannot push the others beyond four ticks per write.
+  static constexpr Duration kSpectatorDelayMax = 3 * kTickPeriod;
+  /// A loop is overloaded once every spectator that it wrote for this time had waited this long.
+  /// Their views are still live then, with a margin for those who are being admitted.
+  static constexpr Duration kOverloadDelay = 7 * kTickPeriod;
+  /// A viewer whose next frame leaves the ring twice within this time gets periodic snapshots for
+  /// this time. Then the stream is tried again.
+  static constexpr Duration kSlowViewerPeriod = 30s;
+  static constexpr Duration kPeriodicSnapshotInterval = 2s;
+
+  FanOut(WebSocketTransport& transport, Metrics& metrics,
+         std::function<void(const FeedRequest&)> send_request);
+
+  void add_frame(Audience& audience, SharedFrame frame);
+  void set_snapshot(Audience& audience, SharedSnapshot snapshot);
+  void set_state(Audience& audience, protocol::StreamState state);
+
+  /// Queues a viewer that has just subscribed, became writable or is due for a periodic snapshot.
+  void schedule_catch_up(Viewer& viewer);
+
+  /// Makes the most urgent writes, few enough that a new tick is not kept waiting. Returns the time
+  /// of the next slice. `spectator_count` is the number of spectators on this loop.
+  Instant write_slice(Instant now, uint32_t spectator_count);
+
+  /// Returns true if a spectator has waited longer than pacing explains.
+  [[nodiscard]] bool is_behind(Instant now) const;
+  /// Returns true if a further spectator would make the others late.
+  [[nodiscard]] bool is_overloaded(Instant now) const;
+
+  SpectatorPacer& get_pacer() { return pacer_; }
+
+ private:
+  /// One buffer of a write, and the state of the viewer once the transport has taken it.
+  struct WriteStep {
+    Tick next_tick;
+    protocol::StreamState state = protocol::StreamState::kLive;
+    bool needs_snapshot = false;
+  };
+
+  ViewerList* select_queue(Instant now);
+  /// Returns the number of bytes offered to the transport.
+  size_t serve_viewer(Viewer& viewer, Instant now);
+  void plan_write(Viewer& viewer, Instant now);
+  void add_buffer(ByteView buffer);
+  void add_state(protocol::StreamState state);
+  void enqueue_after_write(Viewer& viewer);
+  void request_snapshot(Audience& audience);
+
+  WebSocketTransport& transport_;
+  Metrics& metrics_;
+  std::function<void(const FeedRequest&)> send_request_;
+  /// StreamStatus messages as WebSocket frames, by StreamState.
+  std::array<Bytes, 5> state_messages_;
+  /// Viewers that were current when a frame or state arrived, in order of waiting time.
+  ViewerLists live_queues_;
+  ViewerLists catch_up_queues_;
+  uint32_t overdue_write_count_ = 0;
+  /// When a spectator was last written within kOverloadDelay, or none was waiting.
+  Instant kept_up_at_{};
+  SpectatorPacer pacer_;
+
+  /// The write being planned.
+  std::vector<ByteView> buffers_;
+  std::vector<WriteStep> steps_;
+  WriteStep planned_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "client/protocol/view_messages.hpp"
+#include "cluster/revocation.hpp"
+#include "roles/router/frame_verifier.hpp"
+
+/// What the router's main loop, which owns the arena feeds, and its viewer loops post to each
+/// other.
+namespace tickarena {
+
+/// A snapshot whose contents match the view hash of a verified frame.
+struct VerifiedSnapshot {
+  Tick tick;
+  Bytes payload;
+};
+
+using SharedSnapshot = std::shared_ptr<const VerifiedSnapshot>;
+
+struct ArenaNotFound {};
+
+using SharedRevocations = std::shared_ptr<const RevocationSet>;
+
+/// A sensor reading that two counted replicas produced identically.
+struct VerifiedReading {
+  /// See FeedRequest::sensor_serial_number.
+  uint64_t sensor_serial_number = 0;
+  /// A protocol::SensorReading.
+  Bytes message;
+};
+
+using SharedReading = std::shared_ptr<const VerifiedReading>;
+
+struct SensorRequest {
+  /// From the viewer's verified token. It alone selects the rover.
+  std::string subject;
+  protocol::SetSensor message;
+};
+
+/// Main loop to viewer loop. A snapshot follows the frame of its tick.
+struct FeedUpdate {
+  using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
+                             SharedRevocations, ArenaNotFound>;
+
+  ArenaId arena_id;
+  Event event;
+};
+
+/// Viewer loop to main loop.
+struct FeedRequest {
+  enum class Kind : uint8_t {
+    /// Asks for the arena's ring and state, and for all later updates.
+    kOpen,
+    kClose,
+    /// Reports that a student has joined.
+    kAddStudent,
+    /// Asks for a snapshot whose tick is at least `tick`.
+    kSnapshot,
+    kAddSensor,
+    kRemoveSensor,
+  };
+
+  Kind kind = Kind::kOpen;
+  ArenaId arena_id;
+  Tick tick;
+  /// Names a sensor within its viewer loop. Never reused.
+  uint64_t sensor_serial_number = 0;
+  /// Set for kAddSensor.
+  std::shared_ptr<const SensorRequest> sensor;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,49 @@
+#include "roles/router/frame_relay.hpp"
+
+#include <utility>
+
+namespace tickarena {
+
+void FrameRelay::subscribe(NodeId router_id, Tick next_tick, const FrameRing& ring) {
+  first_ticks_[router_id] = next_tick;
+  for (Tick tick = std::max(next_tick, ring.get_first_tick()); tick < ring.get_end_tick();
+       tick = tick.next()) {
+    send_frame(router_id, *ring.get_frame(tick));
+  }
+}
+
+void FrameRelay::unsubscribe(NodeId router_id) {
+  first_ticks_.erase(router_id);
+  snapshot_requester_ids_.erase(router_id);
+}
+
+void FrameRelay::publish_frame(const VerifiedFrame& frame) {
+  for (const auto& [router_id, first_tick] : first_ticks_) {
+    if (frame.get_tick() >= first_tick) {
+      send_frame(router_id, frame);
+    }
+  }
+}
+
+void FrameRelay::publish_snapshot(const VerifiedSnapshot& snapshot) {
+  for (const NodeId router_id : std::exchange(snapshot_requester_ids_, {})) {
+    pb::FrameMessage message;
+    pb::ReplicaSnapshot& entry = *message.mutable_deliveries()->add_snapshots();
+    entry.set_arena_id(arena_id_.value);
+    entry.set_replica_id(network_.get_node_id().value);
+    entry.set_snapshot(snapshot.payload);
+    network_.send(router_id, Channel::kFrame, message, Lane::kBulk);
+  }
+}
+
+void FrameRelay::send_frame(NodeId router_id, const VerifiedFrame& frame) {
+  pb::ReplicaFrame& entry = *outbox_.get_deliveries(router_id).add_frames();
+  entry.set_arena_id(arena_id_.value);
+  entry.set_replica_id(network_.get_node_id().value);
+  entry.mutable_frame()->assign(frame.get_payload());
+  if (const std::optional<Instant> closed_at = frame.get_closed_at()) {
+    entry.set_closed_at_ns(to_nanoseconds(*closed_at));
+  }
+}
+
+}  // namespace tickarena

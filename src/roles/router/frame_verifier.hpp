@@ -1,0 +1,108 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/time.hpp"
+#include "simulation/view/frame_header.hpp"
+
+namespace tickarena {
+
+/// A frame that two counted replicas produced identically. Immutable, and shared by all threads.
+class VerifiedFrame {
+ public:
+  /// Restricts construction to the verifier.
+  class Key {
+    friend class FrameVerifier;
+    Key() = default;
+  };
+
+  /// `message` ends with the `payload_size` bytes of the frame.
+  VerifiedFrame(Key /*key*/, const view::FrameHeader& header, Bytes message, size_t payload_size,
+                std::optional<Instant> closed_at, Instant verified_at)
+      : header_(header),
+        closed_at_(closed_at),
+        verified_at_(verified_at),
+        payload_size_(payload_size),
+        message_(std::move(message)) {}
+
+  [[nodiscard]] const view::FrameHeader& get_header() const { return header_; }
+  [[nodiscard]] Tick get_tick() const { return header_.tick; }
+  [[nodiscard]] std::optional<Instant> get_closed_at() const { return closed_at_; }
+  [[nodiscard]] Instant get_verified_at() const { return verified_at_; }
+  /// Returns true if the tick may have closed more than `age` before `now`.
+  [[nodiscard]] bool is_older_than(Duration age, Instant now) const {
+    return !closed_at_ || *closed_at_ + age < now;
+  }
+  /// The complete WebSocket frame that every viewer receives.
+  [[nodiscard]] ByteView get_message() const { return message_; }
+  /// The input of view::View::apply_frame().
+  [[nodiscard]] ByteView get_payload() const {
+    return get_message().substr(message_.size() - payload_size_);
+  }
+
+ private:
+  view::FrameHeader header_;
+  std::optional<Instant> closed_at_;
+  Instant verified_at_;
+  size_t payload_size_;
+  Bytes message_;
+};
+
+using SharedFrame = std::shared_ptr<const VerifiedFrame>;
+
+/// A replica that the log counts for `first_tick` and later ticks, or a first-tier router that
+/// relays frames which it has verified.
+struct CountedReplica {
+  ReplicaId id;
+  Tick first_tick;
+  NodeId node_id;
+};
+
+/// Matches the frames that an arena's replicas publish. Performs no I/O.
+class FrameVerifier {
+ public:
+  /// A matched tick waits this long for a match of the ticks before it.
+  static constexpr Duration kGapTimeout = 200ms;
+  /// Bounds the unmatched frames, of which the oldest is dropped, and the matched ones that wait.
+  static constexpr size_t kPendingFrameCountMax = 512;
+
+  /// Discards the unmatched frames of replicas that no longer count.
+  void set_replicas(const std::vector<CountedReplica>& replicas);
+
+  /// Ignores a malformed frame, one from a replica that does not count for its tick, and a second
+  /// one from the same replica. `closed_at` is a lower bound on the local clock.
+  void add_frame(ReplicaId replica_id, ByteView frame, std::optional<Instant> closed_at,
+                 Instant now);
+
+  [[nodiscard]] bool has_matched_frames() const { return !matched_frames_.empty(); }
+  /// Returns the next matched frame, or null. Ticks ascend, and are contiguous unless a tick stayed
+  /// unmatched for kGapTimeout after a later one matched.
+  [[nodiscard]] SharedFrame take_frame(Instant now);
+
+  /// Returns the tick after the newest released one; 0 before the first.
+  [[nodiscard]] Tick get_next_tick() const { return next_tick_; }
+  [[nodiscard]] bool is_counted(ReplicaId replica_id, Tick tick) const;
+
+ private:
+  struct Candidate {
+    Tick tick;
+    ReplicaId replica_id;
+    Bytes frame;
+    std::optional<Instant> closed_at;
+  };
+
+  template <typename Predicate>
+  void remove_candidates(Predicate should_remove);
+
+  Tick next_tick_;
+  /// The steady state fits in the inline storage, so a frame touches no other cache line.
+  boost::container::small_vector<CountedReplica, 3> replicas_;
+  boost::container::small_vector<Candidate, 1> candidates_;
+  /// In ascending order of tick.
+  boost::container::small_vector<SharedFrame, 1> matched_frames_;
+};
+
+}  // namespace tickarena

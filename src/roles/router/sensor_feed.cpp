@@ -1,0 +1,124 @@
+#include "roles/router/sensor_feed.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/coverage.hpp"
+
+namespace tickarena {
+
+void SensorFeed::add_sensor(uint64_t key, size_t loop_index, uint64_t serial_number,
+                            const SensorRequest& request) {
+  if (sensors_.try_emplace(key, Sensor{loop_index, serial_number, request}).second) {
+    keys_.push_back(key);
+    next_lookup_at_ = Instant::min();
+  }
+}
+
+void SensorFeed::remove_sensor(size_t loop_index, uint64_t serial_number) {
+  const auto found = std::ranges::find_if(sensors_, [&](const auto& entry) {
+    return entry.second.loop_index == loop_index && entry.second.serial_number == serial_number;
+  });
+  if (found != sensors_.end()) {
+    std::erase(keys_, found->first);
+    sensors_.erase(found);
+    ++version_;
+  }
+}
+
+void SensorFeed::request_participants(ArenaId arena_id, NodeId leader_id, PeerOutbox& outbox,
+                                      Instant now) {
+  if (now < next_lookup_at_) {
+    return;
+  }
+  std::set<std::string> subjects;
+  for (const auto& [key, sensor] : sensors_) {
+    if (sensor.participant_id == ParticipantId{}) {
+      subjects.insert(sensor.request.subject);
+    }
+  }
+  for (const std::string& subject : subjects) {
+    pb::ParticipantLookup& lookup = *outbox.get_watch_request(leader_id).add_participant_lookups();
+    lookup.set_arena_id(arena_id.value);
+    lookup.set_subject(subject);
+  }
+  next_lookup_at_ = subjects.empty() ? kNever : now + kLookupInterval;
+}
+
+void SensorFeed::set_participant(const std::string& subject, ParticipantId participant_id) {
+  for (auto& [key, sensor] : sensors_) {
+    if (sensor.participant_id == ParticipantId{} && sensor.request.subject == subject) {
+      sensor.participant_id = participant_id;
+      ++version_;
+    }
+  }
+}
+
+void SensorFeed::append_sensors(pb::SensorSet& output) const {
+  std::map<ParticipantId, size_t> sensor_counts;
+  size_t ray_count = 0;
+  for (auto key = keys_.rbegin();
+       key != keys_.rend() && static_cast<size_t>(output.sensors_size()) < kSensorCountMax; ++key) {
+    const Sensor& sensor = sensors_.at(*key);
+    if (sensor.participant_id == ParticipantId{} ||
+        ++sensor_counts[sensor.participant_id] > kSensorsPerSubjectMax) {
+      continue;
+    }
+    const protocol::SensorSettings& settings = sensor.request.message.settings;
+    if (ray_count + settings.ray_angles.size() > kRayCountMax) {
+      continue;
+    }
+    ray_count += settings.ray_angles.size();
+    pb::Sensor& entry = *output.add_sensors();
+    entry.set_key(*key);
+    entry.set_participant_id(sensor.participant_id.value);
+    entry.set_range_max(settings.range_max);
+    entry.mutable_ray_angles()->Add(settings.ray_angles.begin(), settings.ray_angles.end());
+  }
+}
+
+std::optional<SensorFeed::Match> SensorFeed::add_reading(ReplicaId replica_id,
+                                                         const pb::ReplicaReading& reading) {
+  const Tick tick{reading.tick()};
+  const auto found = sensors_.find(reading.key());
+  if (found == sensors_.end() || tick < found->second.next_tick) {
+    return std::nullopt;
+  }
+  Sensor& sensor = found->second;
+  bool is_matched = false;
+  for (const Candidate& candidate : sensor.candidates) {
+    if (candidate.tick != tick) {
+      continue;
+    }
+    if (candidate.replica_id == replica_id) {
+      return std::nullopt;
+    }
+    if (candidate.payload == reading.payload()) {
+      is_matched = true;
+    } else {
+      mark_branch("router.reading_mismatch");
+    }
+  }
+  if (!is_matched) {
+    sensor.candidates.push_back({tick, replica_id, reading.payload()});
+    if (sensor.candidates.size() > kCandidateCountMax) {
+      sensor.candidates.erase(std::ranges::min_element(sensor.candidates, {}, &Candidate::tick));
+    }
+    return std::nullopt;
+  }
+  sensor.next_tick = tick.next();
+  std::erase_if(sensor.candidates, [&](const Candidate& entry) { return entry.tick <= tick; });
+  const protocol::SensorReading message{sensor.request.message.sensor_id, reading.payload()};
+  return Match{sensor.loop_index, std::make_shared<const VerifiedReading>(VerifiedReading{
+                                      sensor.serial_number, protocol::encode(message)})};
+}
+
+void SensorFeed::set_replicas(const std::vector<CountedReplica>& replicas) {
+  for (auto& [key, sensor] : sensors_) {
+    std::erase_if(sensor.candidates, [&](const Candidate& candidate) {
+      return std::ranges::count(replicas, candidate.replica_id, &CountedReplica::id) == 0;
+    });
+  }
+}
+
+}  // namespace tickarena

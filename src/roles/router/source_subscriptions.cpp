@@ -1,0 +1,108 @@
+#include "roles/router/source_subscriptions.hpp"
+
+#include <algorithm>
+
+#include "base/coverage.hpp"
+
+namespace tickarena {
+
+void SourceSubscriptions::set_replicas(const std::vector<CountedReplica>& replicas) {
+  Subscriptions kept;
+  for (const CountedReplica& replica : replicas) {
+    kept.push_back({.replica_id = replica.id, .node_id = replica.node_id});
+    if (Subscription* old = find_subscription(replica.node_id, replica.id)) {
+      kept.back() = *old;
+      old->is_requested = false;
+    }
+  }
+  for (const Subscription& dropped : subscriptions_) {
+    if (dropped.is_requested) {
+      // A peer processes unsubscribes first, so the subscribe must be in an earlier message.
+      if (!outbox_.get_frame_requests(dropped.node_id).subscribes().empty()) {
+        outbox_.flush(network_);
+      }
+      describe_source(dropped, *outbox_.get_frame_requests(dropped.node_id).add_unsubscribes());
+    }
+  }
+  subscriptions_ = std::move(kept);
+}
+
+bool SourceSubscriptions::record_frame(NodeId node_id, ReplicaId replica_id) {
+  Subscription* subscription = find_subscription(node_id, replica_id);
+  if (subscription != nullptr) {
+    subscription->is_delivering = true;
+  }
+  return subscription != nullptr;
+}
+
+void SourceSubscriptions::record_ended_subscription(NodeId node_id, ReplicaId replica_id,
+                                                    Instant now) {
+  if (Subscription* subscription = find_subscription(node_id, replica_id)) {
+    mark_branch("router.subscription_ended");
+    subscription->is_requested = subscription->is_delivering = false;
+    subscription->retry_at = now + subscription->retry_delay;
+    subscription->retry_delay = std::min(2 * subscription->retry_delay, kRetryDelayMax);
+  }
+}
+
+void SourceSubscriptions::record_disconnection(NodeId node_id) {
+  for (Subscription& subscription : subscriptions_) {
+    if (subscription.node_id == node_id) {
+      subscription = {.replica_id = subscription.replica_id, .node_id = node_id};
+    }
+  }
+}
+
+void SourceSubscriptions::subscribe(Tick next_tick, Instant now) {
+  for (Subscription& subscription : subscriptions_) {
+    if (!subscription.is_requested && now >= subscription.retry_at &&
+        network_.is_connected(subscription.node_id)) {
+      pb::FrameSubscribe& request =
+          *outbox_.get_frame_requests(subscription.node_id).add_subscribes();
+      request.set_arena_id(arena_id_.value);
+      request.set_replica_id(subscription.replica_id.value);
+      request.set_next_tick(next_tick.value);
+      subscription.is_requested = true;
+      subscription.sensor_version = 0;
+    }
+  }
+}
+
+void SourceSubscriptions::send_sensors(const SensorFeed& sensors) {
+  for (Subscription& subscription : subscriptions_) {
+    if (subscription.is_requested && subscription.sensor_version != sensors.get_version()) {
+      subscription.sensor_version = sensors.get_version();
+      pb::SensorSet& request = *outbox_.get_frame_requests(subscription.node_id).add_sensor_sets();
+      describe_source(subscription, *request.mutable_source());
+      sensors.append_sensors(request);
+    }
+  }
+}
+
+bool SourceSubscriptions::request_snapshot() {
+  for (size_t attempt = 0; attempt < subscriptions_.size(); ++attempt) {
+    const Subscription& subscription = subscriptions_[snapshot_turn_++ % subscriptions_.size()];
+    if (subscription.is_delivering) {
+      describe_source(subscription,
+                      *outbox_.get_frame_requests(subscription.node_id).add_snapshot_requests());
+      return true;
+    }
+  }
+  return false;
+}
+
+SourceSubscriptions::Subscription* SourceSubscriptions::find_subscription(NodeId node_id,
+                                                                          ReplicaId replica_id) {
+  const auto found = std::ranges::find_if(subscriptions_, [&](const Subscription& subscription) {
+    return subscription.replica_id == replica_id && subscription.node_id == node_id;
+  });
+  return found == subscriptions_.end() ? nullptr : &*found;
+}
+
+void SourceSubscriptions::describe_source(const Subscription& subscription,
+                                          pb::FrameSource& source) const {
+  source.set_arena_id(arena_id_.value);
+  source.set_replica_id(subscription.replica_id.value);
+}
+
+}  // namespace tickarena

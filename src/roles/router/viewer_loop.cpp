@@ -1,0 +1,467 @@
+#include "roles/router/viewer_loop.hpp"
+
+#include "base/coverage.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr Duration kSweepInterval = 500ms;
+/// More probes between two sweeps close the connection, because each one costs a write.
+constexpr uint16_t kProbesPerSweepMax = 32;
+/// The unsent bytes that the kernel holds for one viewer.
+constexpr size_t kSendBufferBytes = 64 << 10;
+/// What the transport may hold for one viewer: the rest of the largest snapshot, and probe answers.
+constexpr size_t kQueuedBytesMax = 1 << 20;
+/// While spectators are behind, this limits admissions and refusals to a quarter of a loop's time.
+constexpr Duration kAcceptIntervalWhileBehind = 500us;
+/// The retry time grows with the duration of the refusals: a surge overloads a loop only briefly,
+/// but the retries of a crowd twice the capacity must fit into that quarter.
+constexpr Duration kRetryTimeMin = 250ms;
+constexpr Duration kRetryTimeMax = 3s;
+
+tl::unexpected<Error> make_missing_arena_error(ArenaId arena_id) {
+  return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
+}
+
+/// A client probes every 5 s, so a longer silence means a sleeping device or a broken path.
+constexpr Duration kLiveSilenceMax = 6500ms;
+
+/// `cluster_revocations` and those of the viewer's arena apply to a subscribed viewer.
+Result<void> check_revocations(const Viewer& viewer, const RevocationSet& cluster_revocations) {
+  if (viewer.audience == nullptr) {
+    return {};
+  }
+  if (const SharedRevocations& revocations = viewer.audience->revocations) {
+    TICKARENA_RETURN_IF_ERROR(revocations->check_credential(viewer.credential));
+  }
+  return cluster_revocations.check_credential(viewer.credential);
+}
+
+void record_presence(const Viewer& viewer, Instant now) {
+  if (viewer.audience == nullptr) {
+    return;
+  }
+  ViewerPresence& presence = viewer.audience->presence;
+  if (viewer.priority == kSpectatorPriority) {
+    ++presence.spectator_count;
+    return;
+  }
+  const bool is_live = viewer.audience->state == protocol::StreamState::kLive &&
+                       !viewer.snapshot_reason && viewer.blocked_since == kNever &&
+                       now >= viewer.snapshots_only_until &&
+                       now - viewer.heard_at <= kLiveSilenceMax;
+  (is_live ? presence.live_subject_hashes : presence.stale_subject_hashes)
+      .push_back(viewer.credential.subject_hash);
+}
+
+/// Returns true if the viewer is queued for a write of frames.
+bool awaits_frames(const Viewer& viewer) {
+  return viewer.is_linked() && !viewer.snapshot_reason && !viewer.resume_view_hash &&
+         viewer.audience->ring.contains(viewer.next_tick);
+}
+
+}  // namespace
+
+bool ViewerQuota::try_acquire(Priority priority) {
+  if (++count_ > get_capacity(priority)) {
+    --count_;
+    return false;
+  }
+  return true;
+}
+
+uint32_t ViewerQuota::get_capacity(Priority priority) const {
+  return priority == kStudentPriority ? capacity_ : capacity_ - capacity_ / 20;
+}
+
+ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_authority,
+                       ViewerQuota& quota, uint32_t loop_count, Callbacks callbacks)
+    : environment_(environment),
+      token_authority_(token_authority),
+      quota_(quota),
+      callbacks_(std::move(callbacks)),
+      transport_(environment,
+                 {.message_bytes_max = protocol::kClientMessageBytesMax,
+                  .queued_bytes_max = kQueuedBytesMax},
+                 *this),
+      http_server_(environment, {.transfer_timeout = kSubscribeTimeout}, *this),
+      fan_out_(transport_, environment.get_metrics(), callbacks_.send_request),
+      handover_(environment.generate_random(), loop_count) {
+  environment.add_poller(*this);
+}
+
+Result<void> ViewerLoop::listen(const RouterOptions& options, bool shares_address) {
+  return http_server_.listen(options.listen_address, {.uses_tls = options.uses_tls,
+                                                      .send_buffer_bytes = kSendBufferBytes,
+                                                      .shares_address = shares_address});
+}
+
+void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at) {
+  // Viewers are spread evenly over the loops, so this loop's share of spectators is the router's.
+  const auto router_spectator_count = static_cast<uint32_t>(
+      uint64_t{quota_.get_count()} * spectator_count_ / std::max<size_t>(viewers_.size(), 1));
+  fan_out_.get_pacer().record_delay(environment_.get_time() - posted_at, router_spectator_count);
+  apply_revocations(updates);
+  for (const auto& [arena_id, event] : updates) {
+    const auto found = audiences_.find(arena_id);
+    if (found == audiences_.end()) {
+      continue;
+    }
+    Audience& audience = found->second;
+    if (const auto* frame = std::get_if<SharedFrame>(&event)) {
+      fan_out_.add_frame(audience, *frame);
+    } else if (const auto* snapshot = std::get_if<SharedSnapshot>(&event)) {
+      fan_out_.set_snapshot(audience, *snapshot);
+    } else if (const auto* state = std::get_if<protocol::StreamState>(&event)) {
+      fan_out_.set_state(audience, *state);
+    } else if (const auto* reading = std::get_if<SharedReading>(&event)) {
+      send_reading(**reading);
+    } else if (std::holds_alternative<ArenaNotFound>(event)) {
+      audience.is_arena_missing = true;
+      next_sweep_at_ = Instant::min();
+    }
+  }
+}
+
+void ViewerLoop::apply_revocations(const std::vector<FeedUpdate>& updates) {
+  bool has_changed = false;
+  for (const auto& [arena_id, event] : updates) {
+    const auto* revocations = std::get_if<SharedRevocations>(&event);
+    if (revocations != nullptr && audiences_.contains(arena_id)) {
+      audiences_.at(arena_id).revocations = *revocations;
+      has_changed = true;
+    }
+  }
+  if (!has_changed) {
+    return;
+  }
+  const SharedRevocations cluster_revocations = token_authority_.get_revocations();
+  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
+    const Viewer& viewer = (entry++)->second;
+    if (const Result<void> checked = check_revocations(viewer, *cluster_revocations); !checked) {
+      fail_viewer(viewer.stream_id, checked.error());
+    }
+  }
+}
+
+void ViewerLoop::set_handover_plan(HandoverPlan plan) {
+  is_ready_ = true;
+  const bool was_draining = handover_.is_draining();
+  handover_.set_plan(std::move(plan), environment_.get_time());
+  if (handover_.is_draining() && !was_draining) {
+    next_sweep_at_ = Instant::min();
+  }
+}
+
+void ViewerLoop::on_http_request(StreamId stream_id, HttpRequest request) {
+  const std::string_view path = request.get_path();
+  if (path == "/v1/view") {
+    http_server_.upgrade(stream_id, request, transport_);
+    if (const auto found = viewers_.find(stream_id); found != viewers_.end()) {
+      found->second.is_pinned = request.find_query_parameter("pinned") == "true";
+    }
+  } else if (path == "/healthz" || (path == "/readyz" && is_ready_)) {
+    http_server_.respond(stream_id, {.headers = {{"Content-Type", "text/plain"}}, .body = "ok\n"});
+  } else {
+    const Error error =
+        path == "/readyz"
+            ? Error{ErrorCode::kUnavailable, "the router has no cluster map yet"}
+            : Error{ErrorCode::kNotFound, "a router serves only /v1/view, /healthz and /readyz"};
+    http_server_.respond(stream_id, make_error_response(error));
+  }
+}
+
+void ViewerLoop::on_websocket_opened(StreamId stream_id) {
+  Viewer& viewer = viewers_[stream_id];
+  viewer.stream_id = stream_id;
+  viewer.connected_at = environment_.get_time();
+}
+
+void ViewerLoop::on_websocket_message(StreamId stream_id, ByteView message) {
+  if (const Result<void> result = handle_request(viewers_.at(stream_id), message); !result) {
+    fail_viewer(stream_id, result.error());
+  }
+}
+
+void ViewerLoop::on_websocket_writable(StreamId stream_id) {
+  if (Viewer& viewer = viewers_.at(stream_id); viewer.audience != nullptr) {
+    viewer.blocked_since = kNever;
+    fan_out_.schedule_catch_up(viewer);
+  }
+}
+
+void ViewerLoop::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
+  remove_viewer(stream_id);
+}
+
+Instant ViewerLoop::poll() {
+  const Instant now = environment_.get_time();
+  if (environment_.has_handshake_backlog()) {
+    fan_out_.get_pacer().record_handshake_backlog(now);
+  }
+  Instant deadline = fan_out_.write_slice(now, spectator_count_);
+  environment_.set_accept_interval(fan_out_.is_behind(now) ? kAcceptIntervalWhileBehind : 0ms);
+  if (fan_out_.is_overloaded(now)) {
+    quota_.record_overload(now);
+  }
+  if (now >= next_sweep_at_) {
+    next_sweep_at_ = now + kSweepInterval;
+    sweep_viewers(now);
+    sweep_audiences(now);
+    // The sweep may have queued writes.
+    deadline = now;
+  }
+  move_due_viewers(now);
+  return std::min({deadline, next_sweep_at_, handover_.get_next_move_time()});
+}
+
+void ViewerLoop::move_due_viewers(Instant now) {
+  while (const std::optional<StreamId> stream_id = handover_.take_due_viewer(now)) {
+    const auto found = viewers_.find(*stream_id);
+    if (found == viewers_.end()) {
+      continue;
+    }
+    if (const std::string_view url = handover_.select_move_url(found->second); !url.empty()) {
+      mark_branch("router.handover");
+      redirect_viewer(*stream_id, {.url = url});
+      // One per iteration, like the other work that may delay a student's tick.
+      return;
+    }
+  }
+}
+
+bool ViewerLoop::admit_viewer(const Viewer& viewer, ArenaId arena_id) {
+  const bool lacks_cpu =
+      viewer.priority == kSpectatorPriority && fan_out_.is_overloaded(environment_.get_time());
+  if (!lacks_cpu && !handover_.is_draining() && quota_.try_acquire(viewer.priority)) {
+    return true;
+  }
+  mark_branch("router.full");
+  const auto audience = audiences_.find(arena_id);
+  const std::string_view url = handover_.select_refusal_url(
+      arena_id, audience == audiences_.end() ? 0 : audience->second.viewer_count, viewer.priority);
+  const Duration retry_time = url.empty() ? record_refusal(environment_.get_time()) : 0ms;
+  redirect_viewer(viewer.stream_id, {static_cast<uint32_t>(retry_time / 1ms), url});
+  return false;
+}
+
+Duration ViewerLoop::record_refusal(Instant now) {
+  if (now > std::exchange(last_refusal_at_, now) + 2 * kRetryTimeMax) {
+    first_refusal_at_ = now;
+  }
+  return std::clamp((now - first_refusal_at_) / 2, kRetryTimeMin, kRetryTimeMax);
+}
+
+Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
+  const Result<protocol::RouterRequest> request = protocol::decode_router_request(message);
+  TICKARENA_RETURN_IF_ERROR(request);
+  viewer.heard_at = environment_.get_time();
+  const auto* subscribe = std::get_if<protocol::Subscribe>(&*request);
+  if ((subscribe != nullptr) != (viewer.audience == nullptr)) {
+    return make_error(ErrorCode::kProtocolViolation,
+                      "Subscribe must be the first message and must not be repeated");
+  }
+  if (subscribe != nullptr) {
+    return subscribe_viewer(viewer, *subscribe);
+  }
+  if (++viewer.probe_count > kProbesPerSweepMax) {
+    return make_error(ErrorCode::kRateLimited,
+                      "more than {} probes and sensor changes arrived within {} ms",
+                      kProbesPerSweepMax, to_milliseconds(kSweepInterval));
+  }
+  if (const auto* sensor = std::get_if<protocol::SetSensor>(&*request)) {
+    return set_sensor(viewer, *sensor);
+  }
+  const protocol::ProbeAnswer answer{std::get<protocol::Probe>(*request).probe_id,
+                                     environment_.get_time()};
+  // Spectators probe more when they are late, and a write for each answer would make them later.
+  if (viewer.priority == kSpectatorPriority && awaits_frames(viewer)) {
+    transport_.send_with_next_write(viewer.stream_id, protocol::encode(answer));
+  } else {
+    transport_.send(viewer.stream_id, protocol::encode(answer));
+  }
+  return {};
+}
+
+Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe) {
+  const Result<TokenClaims> claims =
+      token_authority_.verify_token(subscribe.token, environment_.get_wall_time());
+  TICKARENA_RETURN_IF_ERROR(claims);
+  if (!claims->arena_id) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the token names no arena; exchange it at POST /v1/arenas/{{id}}/join");
+  }
+  viewer.priority = claims->role == Role::kSpectator ? kSpectatorPriority : kStudentPriority;
+  if (!admit_viewer(viewer, *claims->arena_id)) {
+    return {};
+  }
+  const auto [entry, is_new] = audiences_.try_emplace(*claims->arena_id);
+  Audience& audience = entry->second;
+  if (is_new) {
+    audience.arena_id = *claims->arena_id;
+    callbacks_.send_request({FeedRequest::Kind::kOpen, audience.arena_id});
+  }
+  if (viewer.priority == kStudentPriority && !std::exchange(audience.has_had_student, true)) {
+    callbacks_.send_request({FeedRequest::Kind::kAddStudent, audience.arena_id});
+  }
+  ++audience.viewer_count;
+  spectator_count_ += viewer.priority == kSpectatorPriority;
+  viewer.audience = &audience;
+  if (audience.is_arena_missing) {
+    return make_missing_arena_error(audience.arena_id);
+  }
+  viewer.token_expires_at = claims->expires_at;
+  viewer.credential = make_credential(*claims);
+  if (audience.revocations) {
+    TICKARENA_RETURN_IF_ERROR(audience.revocations->check_credential(viewer.credential));
+  }
+  if (viewer.priority == kStudentPriority) {
+    viewer.subject = claims->subject;
+  }
+  if (subscribe.resume_tick) {
+    viewer.next_tick = subscribe.resume_tick->next();
+    viewer.resume_view_hash = subscribe.resume_view_hash;
+  } else {
+    viewer.snapshot_reason = protocol::SnapshotReason::kJoin;
+  }
+  fan_out_.schedule_catch_up(viewer);
+  return {};
+}
+
+Result<void> ViewerLoop::set_sensor(Viewer& viewer, const protocol::SetSensor& message) {
+  if (viewer.subject.empty()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "SetSensor needs the identity token of a student or teacher");
+  }
+  TICKARENA_RETURN_IF_ERROR(protocol::validate_sensor_settings(message.settings));
+  remove_sensor(viewer);
+  if (message.sensor_id != 0) {
+    viewer.sensor_serial_number = ++last_sensor_serial_number_;
+    sensor_stream_ids_[viewer.sensor_serial_number] = viewer.stream_id;
+    callbacks_.send_request(
+        {.kind = FeedRequest::Kind::kAddSensor,
+         .arena_id = viewer.audience->arena_id,
+         .sensor_serial_number = viewer.sensor_serial_number,
+         .sensor = std::make_shared<const SensorRequest>(SensorRequest{viewer.subject, message})});
+  }
+  return {};
+}
+
+void ViewerLoop::remove_sensor(Viewer& viewer) {
+  if (const uint64_t serial_number = std::exchange(viewer.sensor_serial_number, 0)) {
+    sensor_stream_ids_.erase(serial_number);
+    callbacks_.send_request({.kind = FeedRequest::Kind::kRemoveSensor,
+                             .arena_id = viewer.audience->arena_id,
+                             .sensor_serial_number = serial_number});
+  }
+}
+
+/// Drops the reading of a blocked viewer, because the next one supersedes it.
+void ViewerLoop::send_reading(const VerifiedReading& reading) {
+  const auto found = sensor_stream_ids_.find(reading.sensor_serial_number);
+  if (found != sensor_stream_ids_.end() && !transport_.is_blocked(found->second)) {
+    transport_.send(found->second, reading.message);
+  }
+}
+
+Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
+                                        std::chrono::sys_seconds wall_time) {
+  if (viewer.audience == nullptr) {
+    if (now >= viewer.connected_at + kSubscribeTimeout) {
+      return make_error(ErrorCode::kTimeout, "no Subscribe message arrived within {} s",
+                        kSubscribeTimeout / 1s);
+    }
+    return {};
+  }
+  if (viewer.audience->is_arena_missing) {
+    return make_missing_arena_error(viewer.audience->arena_id);
+  }
+  if (wall_time >= viewer.token_expires_at) {
+    return make_error(ErrorCode::kTokenExpired, "the token expired at Unix time {}",
+                      viewer.token_expires_at.time_since_epoch().count());
+  }
+  if (viewer.blocked_since <= now - kBlockedTimeout) {
+    mark_branch("router.blocked_viewer_closed");
+    return make_error(ErrorCode::kTimeout, "the connection accepted no data for {} s",
+                      kBlockedTimeout / 1s);
+  }
+  return {};
+}
+
+ViewerPresence ViewerLoop::get_presence(ArenaId arena_id) const {
+  const auto found = audiences_.find(arena_id);
+  return found == audiences_.end() ? ViewerPresence{} : found->second.presence;
+}
+
+void ViewerLoop::sweep_viewers(Instant now) {
+  const SharedRevocations revocations = token_authority_.get_revocations();
+  for (auto& [arena_id, audience] : audiences_) {
+    audience.presence.clear();
+  }
+  const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
+  handover_.start_period(viewers_.size(), now, next_sweep_at_);
+  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
+    Viewer& viewer = (entry++)->second;
+    viewer.probe_count = 0;
+    record_presence(viewer, now);
+    handover_.consider_viewer(viewer, now);
+    if (const Result<void> result = check_timeouts(viewer, now, wall_time).and_then([&] {
+          return check_revocations(viewer, *revocations);
+        });
+        !result) {
+      fail_viewer(viewer.stream_id, result.error());
+    } else if (viewer.resume_view_hash && !viewer.audience->ring.is_empty() &&
+               now >= viewer.connected_at + kResumeTimeout) {
+      mark_branch("router.viewer_ahead");
+      redirect_viewer(viewer.stream_id, {});
+    } else if (now >= viewer.next_snapshot_at) {
+      viewer.next_snapshot_at = kNever;
+      fan_out_.schedule_catch_up(viewer);
+    }
+  }
+}
+
+void ViewerLoop::sweep_audiences(Instant now) {
+  std::map<ArenaId, uint32_t> viewer_counts;
+  for (auto entry = audiences_.begin(); entry != audiences_.end();) {
+    const Audience& audience = (entry++)->second;
+    const ArenaId arena_id = audience.arena_id;
+    if (audience.viewer_count > 0) {
+      viewer_counts[arena_id] = audience.viewer_count;
+    } else if (now >= audience.emptied_at + kAudienceLingerTime) {
+      callbacks_.send_request({FeedRequest::Kind::kClose, arena_id});
+      audiences_.erase(arena_id);
+    }
+  }
+  callbacks_.report_viewer_counts(std::move(viewer_counts));
+}
+
+void ViewerLoop::redirect_viewer(StreamId stream_id, const protocol::Redirect& redirect) {
+  transport_.send(stream_id, protocol::encode(redirect));
+  transport_.close(stream_id, close_code::kTryAgainLater);
+  remove_viewer(stream_id);
+}
+
+void ViewerLoop::fail_viewer(StreamId stream_id, const Error& error) {
+  transport_.send(stream_id,
+                  protocol::encode(protocol::ConnectionError{error.code, error.message}));
+  transport_.close(stream_id,
+                   protocol::is_retryable(error.code) ? close_code::kTryAgainLater
+                                                      : close_code::kPolicyViolation,
+                   get_error_name(error.code));
+  remove_viewer(stream_id);
+}
+
+void ViewerLoop::remove_viewer(StreamId stream_id) {
+  Viewer& viewer = viewers_.at(stream_id);
+  remove_sensor(viewer);
+  if (Audience* audience = viewer.audience) {
+    spectator_count_ -= viewer.priority == kSpectatorPriority;
+    quota_.release();
+    --audience->viewer_count;
+    audience->emptied_at = environment_.get_time();
+  }
+  viewers_.erase(stream_id);
+}
+
+}  // namespace tickarena

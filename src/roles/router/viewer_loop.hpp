@@ -1,0 +1,116 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <unordered_map>
+
+#include "cluster/token.hpp"
+#include "net/http_server.hpp"
+#include "roles/router/fan_out.hpp"
+#include "roles/router/handover.hpp"
+#include "roles/router/router_options.hpp"
+
+namespace tickarena {
+
+/// The number of viewers on all loops of a router, and whether any loop is overloaded. Thread-safe.
+class ViewerQuota {
+ public:
+  explicit ViewerQuota(uint32_t capacity) : capacity_(capacity) {}
+
+  /// Returns false if the router is full. Spectators leave a reserve for students.
+  bool try_acquire(Priority priority);
+  void release() { --count_; }
+
+  void record_overload(Instant now) { overloaded_until_ = now + 1s; }
+
+  [[nodiscard]] bool is_overloaded(Instant now) const { return now < overloaded_until_.load(); }
+  [[nodiscard]] uint32_t get_count() const { return count_; }
+  [[nodiscard]] uint32_t get_capacity(Priority priority) const;
+
+ private:
+  uint32_t capacity_;
+  std::atomic<uint32_t> count_ = 0;
+  std::atomic<Instant> overloaded_until_ = Instant::min();
+};
+
+/// One event loop's share of a router's viewers: admission, timeouts and delivery. Every member
+/// function runs on that loop.
+class ViewerLoop final : private HttpHandler, private WebSocketHandler, private Poller {
+ public:
+  /// Both pass their argument to the router's main loop.
+  struct Callbacks {
+    std::function<void(const FeedRequest&)> send_request;
+    std::function<void(std::map<ArenaId, uint32_t>)> report_viewer_counts;
+  };
+
+  /// A connection without a Subscribe message is closed after this time.
+  static constexpr Duration kSubscribeTimeout = 10s;
+  /// A viewer whose socket takes nothing for this time is closed.
+  static constexpr Duration kBlockedTimeout = 60s;
+  /// A viewer that is ahead of this router for this time is sent to another one.
+  static constexpr Duration kResumeTimeout = 3s;
+  /// An arena's stream stays open for this time after its last viewer left.
+  static constexpr Duration kAudienceLingerTime = 5s;
+
+  ViewerLoop(Environment& environment, const TokenAuthority& token_authority, ViewerQuota& quota,
+             uint32_t loop_count, Callbacks callbacks);
+
+  Result<void> listen(const RouterOptions& options, bool shares_address);
+  void apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at);
+  /// Called with every cluster map. The first call makes the router ready.
+  void set_handover_plan(HandoverPlan plan);
+  /// Returns who watched `arena_id` on this loop at the last sweep.
+  [[nodiscard]] ViewerPresence get_presence(ArenaId arena_id) const;
+
+ private:
+  void on_http_request(StreamId stream_id, HttpRequest request) override;
+  void on_websocket_opened(StreamId stream_id) override;
+  void on_websocket_message(StreamId stream_id, ByteView message) override;
+  void on_websocket_writable(StreamId stream_id) override;
+  void on_websocket_closed(StreamId stream_id, uint16_t code) override;
+  Instant poll() override;
+
+  /// Precedes the other updates, so that a revoked viewer gets none of their frames.
+  void apply_revocations(const std::vector<FeedUpdate>& updates);
+  Result<void> handle_request(Viewer& viewer, ByteView message);
+  Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);
+  /// Redirects or refuses the viewer, and returns false, if the router cannot take it.
+  bool admit_viewer(const Viewer& viewer, ArenaId arena_id);
+  /// Returns the time after which the refused viewer should try again.
+  Duration record_refusal(Instant now);
+  void move_due_viewers(Instant now);
+  Result<void> set_sensor(Viewer& viewer, const protocol::SetSensor& message);
+  void remove_sensor(Viewer& viewer);
+  void send_reading(const VerifiedReading& reading);
+  void sweep_viewers(Instant now);
+  void sweep_audiences(Instant now);
+  [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now,
+                                                   std::chrono::sys_seconds wall_time);
+  /// These three destroy the viewer.
+  void redirect_viewer(StreamId stream_id, const protocol::Redirect& redirect);
+  void fail_viewer(StreamId stream_id, const Error& error);
+  void remove_viewer(StreamId stream_id);
+
+  Environment& environment_;
+  const TokenAuthority& token_authority_;
+  ViewerQuota& quota_;
+  Callbacks callbacks_;
+  WebSocketTransport transport_;
+  HttpServer http_server_;
+  FanOut fan_out_;
+  Handover handover_;
+  std::unordered_map<ArenaId, Audience> audiences_;
+  std::unordered_map<StreamId, Viewer> viewers_;
+  /// By sensor serial number.
+  std::unordered_map<uint64_t, StreamId> sensor_stream_ids_;
+  uint64_t last_sensor_serial_number_ = 0;
+  uint32_t spectator_count_ = 0;
+  bool is_ready_ = false;
+  /// Of the current series of refusals.
+  Instant first_refusal_at_{};
+  Instant last_refusal_at_ = Instant::min();
+  Instant next_sweep_at_ = Instant::min();
+};
+
+}  // namespace tickarena

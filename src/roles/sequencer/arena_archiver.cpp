@@ -1,0 +1,192 @@
+#include "roles/sequencer/arena_archiver.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.hpp"
+#include "history/records/history_chunk.hpp"
+
+namespace tickarena {
+namespace {
+
+/// Per sweep, of the resident and of the archived arenas.
+constexpr int kExaminedArenaCountMax = 256;
+/// No archival is proposed while this many arenas are moving or blobs are being written.
+constexpr size_t kPendingWriteCountMax = 64;
+/// Per partition. A further request is refused.
+constexpr size_t kDeferredRequestCountMax = 65'536;
+/// An import or restore that has not uploaded all blobs after this time is deleted.
+constexpr std::chrono::seconds kIncompleteArenaRetention = 24h;
+
+}  // namespace
+
+ArenaArchiver::ArenaArchiver(LeaderContext& context, const LiveArenas& live_arenas)
+    : context_(context), live_arenas_(live_arenas) {}
+
+bool ArenaArchiver::use_arena(ArenaId arena_id) {
+  if (moving_arena_ids_.contains(arena_id) || context_.state.get_catalog().contains(arena_id)) {
+    return false;
+  }
+  // The next sweep that finds the arena unused starts its delay.
+  use_times_.erase(arena_id);
+  return true;
+}
+
+bool ArenaArchiver::defer_request(ArenaId arena_id, Task request) {
+  if (deferred_request_count_ >= kDeferredRequestCountMax) {
+    return false;
+  }
+  ++deferred_request_count_;
+  deferred_requests_[arena_id].push_back(std::move(request));
+  load_arena(arena_id);
+  return true;
+}
+
+void ArenaArchiver::load_arena(ArenaId arena_id) {
+  if (!moving_arena_ids_.insert(arena_id).second) {
+    return;
+  }
+  context_.blobs.read_record(
+      arena_id, context_.state.get_catalog().find_arena(arena_id).value().archival_count(),
+      [this, token = lifetime_.get_token(), arena_id](Result<pb::ArenaRecord> arena) {
+        if (token.expired()) {
+          return;
+        }
+        if (arena) {
+          mark_branch("sequencer.arena_loaded");
+          *context_.add_record(arena_id).mutable_loaded_record() = std::move(*arena);
+        } else {
+          spdlog::warn("arena {}: cannot load its record: {}", arena_id, arena.error().message);
+          moving_arena_ids_.erase(arena_id);
+        }
+      });
+}
+
+void ArenaArchiver::finish_change(ArenaId arena_id) {
+  moving_arena_ids_.erase(arena_id);
+  if (!deferred_requests_.contains(arena_id)) {
+    return;
+  }
+  if (context_.state.get_catalog().contains(arena_id)) {
+    mark_branch("sequencer.request_during_archival");
+    load_arena(arena_id);
+    return;
+  }
+  const std::vector<Task> requests = std::move(deferred_requests_.extract(arena_id).mapped());
+  deferred_request_count_ -= requests.size();
+  for (const Task& request : requests) {
+    request();
+  }
+}
+
+void ArenaArchiver::sweep_arenas() {
+  // Repeats the loads that failed.
+  for (const auto& [arena_id, requests] : deferred_requests_) {
+    load_arena(arena_id);
+  }
+  const Instant now = context_.node.environment.get_time();
+  const ArenaRecords& arenas = context_.state.get_arenas();
+  auto position = arenas.upper_bound(swept_resident_id_);
+  for (int count = 0;
+       count < kExaminedArenaCountMax && position != arenas.end() &&
+       moving_arena_ids_.size() + context_.blobs.get_pending_write_count() < kPendingWriteCountMax;
+       ++count, ++position) {
+    swept_resident_id_ = position->first;
+    sweep_resident_arena(position->second, now);
+  }
+  if (position == arenas.end()) {
+    swept_resident_id_ = {};
+  }
+  sweep_archived_arenas();
+}
+
+void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant now) {
+  const ArenaId arena_id{arena.arena_id()};
+  if (moving_arena_ids_.contains(arena_id)) {
+    return;
+  }
+  trim_history(arena);
+  if (live_arenas_.contains(arena_id)) {
+    use_times_.erase(arena_id);
+    return;
+  }
+  const Instant use_time = use_times_.try_emplace(arena_id, now).first->second;
+  if (now - use_time < context_.node.options.archival_delay ||
+      (arena.missing_blob_count() != 0 && !is_expired(arena))) {
+    return;
+  }
+  mark_branch("sequencer.archival");
+  use_times_.erase(arena_id);
+  moving_arena_ids_.insert(arena_id);
+  pb::ArenaArchival& archival = *context_.add_record(arena_id).mutable_archival();
+  archival.set_revision(get_revision(arena));
+  archival.set_unix_s(context_.node.environment.get_wall_time().time_since_epoch().count());
+  archival.set_is_expired(is_expired(arena));
+}
+
+void ArenaArchiver::sweep_archived_arenas() {
+  const std::chrono::seconds retention = context_.node.options.arena_retention;
+  if (retention == 0s) {
+    return;
+  }
+  int count = 0;
+  const ArenaId after_arena_id = std::exchange(swept_archived_id_, {});
+  context_.state.get_catalog().visit_arenas(after_arena_id, "", [&](const auto& arena) {
+    const ArenaId arena_id{arena.description().arena_id()};
+    if (arena.description().experiment_count() == 0 &&
+        has_outlived(arena.used_at_unix_s(), retention)) {
+      // Only the record names the blobs to delete.
+      load_arena(arena_id);
+    }
+    const bool continues =
+        ++count < kExaminedArenaCountMax && moving_arena_ids_.size() < kPendingWriteCountMax;
+    swept_archived_id_ = continues ? ArenaId{} : arena_id;
+    return continues;
+  });
+}
+
+bool ArenaArchiver::is_expired(const pb::ArenaRecord& arena) const {
+  if (arena.missing_blob_count() != 0) {
+    return has_outlived(arena.used_at_unix_s(), kIncompleteArenaRetention);
+  }
+  const std::chrono::seconds retention = context_.node.options.arena_retention;
+  return retention != 0s && arena.experiments().empty() &&
+         arena.used_revision() == get_revision(arena) &&
+         has_outlived(arena.used_at_unix_s(), retention);
+}
+
+bool ArenaArchiver::has_outlived(int64_t used_at_unix_s, std::chrono::seconds period) const {
+  return (context_.node.environment.get_wall_time() - period).time_since_epoch().count() >
+         used_at_unix_s;
+}
+
+void ArenaArchiver::trim_history(const pb::ArenaRecord& arena) {
+  const uint64_t tick_count = context_.node.options.history_retention_ticks;
+  if (tick_count == 0 || is_trimming_ || arena.missing_blob_count() != 0) {
+    return;
+  }
+  const auto& checkpoints = arena.kept_checkpoints();
+  const auto end = std::partition_point(checkpoints.begin(), checkpoints.end(), [&](const auto& c) {
+    return c.tick() + tick_count <= get_verified_tick(arena).value;
+  });
+  if (end == checkpoints.begin() || !can_trim_at(arena, {std::prev(end)->tick()})) {
+    return;
+  }
+  is_trimming_ = true;
+  const ArenaId arena_id{arena.arena_id()};
+  const pb::CheckpointRecord& checkpoint = *std::prev(end);
+  context_.blobs.read_frame(
+      get_checkpoint_name(arena_id, {checkpoint.tick()}),
+      [this, token = lifetime_.get_token(), arena_id, checkpoint](Result<Bytes> frame) {
+        if (token.expired()) {
+          return;
+        }
+        is_trimming_ = false;
+        if (frame) {
+          pb::HistoryTrim& trim = *context_.add_record(arena_id).mutable_history_trim();
+          *trim.mutable_checkpoint() = checkpoint;
+          trim.set_frame(std::move(*frame));
+        }
+      });
+}
+
+}  // namespace tickarena

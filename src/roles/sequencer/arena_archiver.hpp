@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "roles/sequencer/leader_context.hpp"
+#include "roles/sequencer/live_arena.hpp"
+
+namespace tickarena {
+
+/// The leader's part in keeping only used arenas in memory: it proposes to archive unused ones and
+/// to load those that a request needs, and applies the retention settings.
+class ArenaArchiver {
+ public:
+  ArenaArchiver(LeaderContext& context, const LiveArenas& live_arenas);
+
+  /// Marks the arena as used. Returns false if a request for it must be deferred, because it is
+  /// archived or about to be.
+  [[nodiscard]] bool use_arena(ArenaId arena_id);
+  /// Runs `request` once use_arena() would return true. Returns false, and drops `request`, if too
+  /// many are waiting.
+  [[nodiscard]] bool defer_request(ArenaId arena_id, Task request);
+  /// Follows an applied archival or load, whether or not it had an effect.
+  void finish_change(ArenaId arena_id);
+
+  /// Does a bounded part of the periodic work.
+  void sweep_arenas();
+
+ private:
+  void load_arena(ArenaId arena_id);
+  void sweep_resident_arena(const pb::ArenaRecord& arena, Instant now);
+  void sweep_archived_arenas();
+  [[nodiscard]] bool is_expired(const pb::ArenaRecord& arena) const;
+  [[nodiscard]] bool has_outlived(int64_t used_at_unix_s, std::chrono::seconds period) const;
+  void trim_history(const pb::ArenaRecord& arena);
+
+  LeaderContext& context_;
+  const LiveArenas& live_arenas_;
+  /// Of resident arenas.
+  std::map<ArenaId, Instant> use_times_;
+  /// The arenas whose archival or load is in progress.
+  std::set<ArenaId> moving_arena_ids_;
+  std::map<ArenaId, std::vector<Task>> deferred_requests_;
+  size_t deferred_request_count_ = 0;
+  /// The sweeps continue after these.
+  ArenaId swept_resident_id_;
+  ArenaId swept_archived_id_;
+  /// At most one checkpoint is read for a trim at a time.
+  bool is_trimming_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tickarena

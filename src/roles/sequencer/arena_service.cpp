@@ -1,0 +1,344 @@
+#include "roles/sequencer/arena_service.hpp"
+
+#include <algorithm>
+#include <string_view>
+
+#include "base/assert.hpp"
+#include "base/limits.hpp"
+#include "history/records/access_records.hpp"
+#include "log/consensus/configuration.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr size_t kNameBytesMax = 256;
+constexpr size_t kOwnerBytesMax = 128;
+constexpr size_t kIdempotencyKeyBytesMax = 128;
+constexpr uint32_t kListedArenaCountMax = 1000;
+/// Leaves the log room for ticks. Further requests are refused with kOverloaded.
+constexpr size_t kProposedBytesMax = size_t{8} << 20;
+
+Result<void> check_size(std::string_view parameter, ByteView value, size_t minimum,
+                        size_t maximum) {
+  if (value.size() < minimum || value.size() > maximum) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} bytes, expected {} to {}", parameter,
+                      value.size(), minimum, maximum);
+  }
+  return {};
+}
+
+Result<void> fill_creation(pb::CreateArenaRequest& request, const SequencerOptions& options,
+                           pb::ArenaCreation& creation) {
+  TICKARENA_RETURN_IF_ERROR(check_size("name", request.name(), 0, kNameBytesMax));
+  TICKARENA_RETURN_IF_ERROR(check_size("owner", request.owner(), 0, kOwnerBytesMax));
+  TICKARENA_RETURN_IF_ERROR(
+      check_size("idempotency_key", request.idempotency_key(), 1, kIdempotencyKeyBytesMax));
+  TICKARENA_RETURN_IF_ERROR(check_size("scene", request.scene(), 1, limits::kSceneBytesMax));
+  pb::ArenaProperties& properties = *creation.mutable_properties();
+  properties.set_name(request.name());
+  properties.set_owner(request.owner());
+  properties.set_idempotency_key(request.idempotency_key());
+  properties.set_engine_version(request.engine_version());
+  properties.set_created_at_unix_s(request.created_at_unix_s());
+  properties.set_segment_tick_count(options.segment_tick_count);
+  properties.set_segment_bytes(options.segment_bytes);
+  creation.set_scene(std::move(*request.mutable_scene()));
+  return {};
+}
+
+/// Returns the arena whose record `request` needs in memory, or 0.
+ArenaId get_arena_id(const pb::ArenaRequest& request) {
+  switch (request.body_case()) {
+    case pb::ArenaRequest::kInspect:
+      return {request.inspect().arena_id()};
+    case pb::ArenaRequest::kDeletion:
+      return {request.deletion().arena_id()};
+    case pb::ArenaRequest::kExportHistory:
+      return {request.export_history().arena_id()};
+    case pb::ArenaRequest::kSaveExperiment:
+      return {request.save_experiment().arena_id()};
+    case pb::ArenaRequest::kListExperiments:
+      return {request.list_experiments().arena_id()};
+    case pb::ArenaRequest::kDeleteExperiment:
+      return {request.delete_experiment().arena_id()};
+    case pb::ArenaRequest::kChangeAccess:
+      return {request.change_access().arena_id()};
+    case pb::ArenaRequest::kLinksArenaId:
+      return {request.links_arena_id()};
+    case pb::ArenaRequest::kRosterArenaId:
+      return {request.roster_arena_id()};
+    default:
+      return {};
+  }
+}
+
+/// Translates a request that changes the replicated state.
+Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::ControlRecord& record) {
+  record.set_arena_id(get_arena_id(request).value);
+  if (request.has_create()) {
+    pb::ArenaCreation& creation = *record.mutable_creation();
+    creation.mutable_properties()->set_history_id(node.environment.generate_random());
+    return fill_creation(*request.mutable_create(), node.options, creation);
+  }
+  if (request.has_restore()) {
+    if (!record.mutable_restored_record()->ParseFromString(request.restore().record())) {
+      return make_error(ErrorCode::kMalformed, "record is not an ArenaRecord");
+    }
+    pb::ArenaProperties& properties = *record.mutable_restored_record()->mutable_properties();
+    properties.set_history_id(node.environment.generate_random());
+    properties.set_segment_tick_count(node.options.segment_tick_count);
+    properties.set_segment_bytes(node.options.segment_bytes);
+  } else if (request.has_upload_blob()) {
+    record.mutable_uploaded_blob()->Swap(request.mutable_upload_blob());
+  } else if (request.has_reserve_ids()) {
+    record.set_reserved_serial_number(request.reserve_ids().serial_number());
+  } else if (request.has_save_experiment()) {
+    pb::SaveExperimentRequest& save = *record.mutable_saved_experiment();
+    save.Swap(request.mutable_save_experiment());
+    if (save.experiment().first_tick() > 1 && save.start_frame().empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "first_tick={} needs a start_frame",
+                        save.experiment().first_tick());
+    }
+    return check_size("name", save.experiment().name(), 1, kNameBytesMax);
+  } else if (request.has_change_access()) {
+    *record.mutable_access_change() = request.change_access().change();
+  } else if (request.has_delete_experiment()) {
+    record.set_deleted_experiment_id(request.delete_experiment().experiment_id());
+  } else {
+    record.mutable_deletion()->set_deletes_experiments(request.deletion().deletes_experiments());
+  }
+  return {};
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_not_leader_error(PartitionId partition_id) {
+  return make_error(ErrorCode::kUnavailable, "this node does not lead partition_id={}",
+                    partition_id);
+}
+
+ArenaResponder::ArenaResponder(PeerNetwork& network, NodeId gateway_id, uint64_t request_id)
+    : network_(&network),
+      gateway_id_(gateway_id),
+      incarnation_(network.get_incarnation(gateway_id)),
+      request_id_(request_id) {}
+
+void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
+  if (network_->get_incarnation(gateway_id_) != incarnation_) {
+    return;
+  }
+  pb::ArenaResponse message;
+  if (response) {
+    message = std::move(*response);
+  } else {
+    message.set_error_code(static_cast<uint32_t>(response.error().code));
+    message.set_error_message(response.error().message);
+  }
+  message.set_request_id(request_id_);
+  const bool is_large = message.has_history() || message.has_data() || message.has_list() ||
+                        message.has_experiment_list() || message.has_roster() ||
+                        message.has_link_list();
+  network_->send(gateway_id_, Channel::kArena, message, is_large ? Lane::kBulk : Lane::kLive);
+}
+
+ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas,
+                           ArenaArchiver& archiver)
+    : context_(context), live_arenas_(live_arenas), archiver_(archiver) {}
+
+void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
+  if (const ArenaId arena_id = get_arena_id(request); !archiver_.use_arena(arena_id)) {
+    if (!archiver_.defer_request(arena_id, [this, request, responder]() mutable {
+          handle_request(request, responder);
+        })) {
+      responder.send(make_error(ErrorCode::kOverloaded, "partition_id={} is loading other arenas",
+                                context_.partition_id));
+    }
+    return;
+  }
+  if (request.has_create() || request.has_deletion() || request.has_save_experiment() ||
+      request.has_delete_experiment() || request.has_restore() || request.has_upload_blob() ||
+      request.has_change_access() || request.has_reserve_ids()) {
+    if (const Result<void> proposed = propose_change(request, responder); !proposed) {
+      responder.send(tl::unexpected(proposed.error()));
+    }
+    return;
+  }
+  context_.node.log_host.confirm_leadership(
+      context_.partition_id, [this, token = lifetime_.get_token(), request, responder,
+                              partition_id = context_.partition_id](const Result<void>& confirmed) {
+        if (confirmed && !token.expired()) {
+          serve_read(request, responder);
+          context_.node.flush();
+        } else {
+          responder.send(make_not_leader_error(partition_id));
+        }
+      });
+}
+
+Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
+                                          const ArenaResponder& responder) {
+  pb::SequencerEntry entry;
+  entry.set_format_version(kPartitionFormatVersion);
+  TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
+  const size_t size_bytes = entry.ByteSizeLong();
+  if (!proposals_.empty() && proposed_bytes_ + size_bytes > kProposedBytesMax) {
+    return make_error(ErrorCode::kOverloaded,
+                      "partition_id={} has {} bytes of uncommitted requests", context_.partition_id,
+                      proposed_bytes_);
+  }
+  const Result<LogIndex> index =
+      context_.node.log_host.propose(context_.partition_id, entry.SerializeAsString());
+  if (!index) {
+    return index.error().code == ErrorCode::kOverloaded
+               ? tl::unexpected(index.error())
+               : make_not_leader_error(context_.partition_id);
+  }
+  proposals_.push_back({responder, size_bytes});
+  proposed_bytes_ += size_bytes;
+  return {};
+}
+
+void ArenaService::finish_creation(const Result<pb::ArenaDescription>& arena) {
+  finish_proposal(arena.map([&](const pb::ArenaDescription& created) {
+    pb::ArenaResponse response;
+    add_members(get_voter_ids(), *response.mutable_arena() = created);
+    return response;
+  }));
+}
+
+void ArenaService::finish_deletion(ArenaId arena_id, bool has_existed) {
+  finish_proposal(has_existed ? Result<pb::ArenaResponse>() : make_arena_not_found_error(arena_id));
+}
+
+void ArenaService::finish_experiment_change(const Result<pb::Experiment>& experiment) {
+  finish_proposal(experiment.map([](const pb::Experiment& changed) {
+    pb::ArenaResponse response;
+    *response.mutable_experiment() = changed;
+    return response;
+  }));
+}
+
+void ArenaService::finish_access_change(const Result<pb::AccessChangeResult>& result) {
+  finish_proposal(result.map([](const pb::AccessChangeResult& changed) {
+    pb::ArenaResponse response;
+    *response.mutable_access() = changed;
+    return response;
+  }));
+}
+
+void ArenaService::fail_proposals(const Error& error) {
+  while (!proposals_.empty()) {
+    finish_proposal(tl::unexpected(error));
+  }
+}
+
+void ArenaService::finish_proposal(Result<pb::ArenaResponse> response) {
+  TICKARENA_ASSERT(!proposals_.empty());
+  proposals_.front().responder.send(std::move(response));
+  proposed_bytes_ -= proposals_.front().size_bytes;
+  proposals_.pop_front();
+}
+
+void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder) {
+  if (request.has_list()) {
+    responder.send(list_arenas(request.list()));
+    return;
+  }
+  if (request.has_read_stored_data()) {
+    read_stored_data(request.read_stored_data(), responder);
+    return;
+  }
+  const ArenaId arena_id = get_arena_id(request);
+  const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
+  if (arena == nullptr) {
+    responder.send(context_.state.make_lookup_error(arena_id));
+  } else if (request.has_inspect()) {
+    const pb::InspectArenaRequest& inspect = request.inspect();
+    const uint64_t joined_link_id = inspect.is_new_participant() ? inspect.caller().link_id() : 0;
+    responder.send(check_caller(*arena, inspect.caller())
+                       .and_then([&] { return check_link_capacity(*arena, joined_link_id); })
+                       .map([&] { return inspect_arena(*arena); }));
+  } else if (request.has_roster_arena_id()) {
+    roster_service_.request_roster(arena_id, responder);
+  } else if (request.has_links_arena_id()) {
+    pb::ArenaResponse response;
+    *response.mutable_link_list()->mutable_links() = arena->access().links();
+    responder.send(std::move(response));
+  } else if (request.has_list_experiments()) {
+    pb::ArenaResponse response;
+    *response.mutable_experiment_list()->mutable_experiments() = arena->experiments();
+    responder.send(std::move(response));
+  } else {
+    export_history(request.export_history(), responder);
+  }
+}
+
+pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request) const {
+  const uint32_t count_max = request.arena_count_max() == 0
+                                 ? kListedArenaCountMax
+                                 : std::min(request.arena_count_max(), kListedArenaCountMax);
+  const std::vector<NodeId> voter_ids = get_voter_ids();
+  const auto& arenas = context_.state.get_arenas();
+  pb::ArenaResponse response;
+  pb::ArenaList& list = *response.mutable_list();
+  auto position = arenas.upper_bound({request.after_arena_id()});
+  const auto has_room = [&] {
+    list.set_has_more(static_cast<uint32_t>(list.arenas_size()) == count_max);
+    return !list.has_more();
+  };
+  const auto add_resident_arenas = [&](ArenaId end_id) {
+    for (; position != arenas.end() && position->first < end_id && !list.has_more(); ++position) {
+      const pb::ArenaRecord& arena = position->second;
+      if ((request.owner().empty() || arena.properties().owner() == request.owner()) &&
+          arena.missing_blob_count() == 0 && has_room()) {
+        describe_arena(arena, voter_ids, *list.add_arenas());
+      }
+    }
+  };
+  context_.state.get_catalog().visit_arenas(
+      {request.after_arena_id()}, request.owner(), [&](const pb::ArchivedArena& arena) {
+        add_resident_arenas({arena.description().arena_id()});
+        if (has_room()) {
+          add_members(voter_ids, *list.add_arenas() = arena.description());
+        }
+        return !list.has_more();
+      });
+  add_resident_arenas({UINT64_MAX});
+  return response;
+}
+
+pb::ArenaResponse ArenaService::inspect_arena(const pb::ArenaRecord& arena) const {
+  pb::ArenaResponse response;
+  describe_arena(arena, get_voter_ids(), *response.mutable_arena());
+  return response;
+}
+
+std::vector<NodeId> ArenaService::get_voter_ids() const {
+  return context_.node.log_host.get_status(context_.partition_id)
+      .value_or(PartitionStatus{})
+      .voter_ids;
+}
+
+void ArenaService::describe_arena(const pb::ArenaRecord& arena,
+                                  const std::vector<NodeId>& voter_ids,
+                                  pb::ArenaDescription& description) const {
+  description = summarize_arena(arena);
+  add_members(voter_ids, description);
+  add_placements(arena, *description.mutable_replicas());
+  *description.mutable_fences() = arena.fences();
+  if (const auto live = live_arenas_.find({arena.arena_id()}); live != live_arenas_.end()) {
+    description.set_state(live->second.get_state());
+    description.set_open_session_count(live->second.get_sessions().get_connection_count());
+  }
+}
+
+void ArenaService::add_members(const std::vector<NodeId>& voter_ids,
+                               pb::ArenaDescription& description) const {
+  description.set_log_generation(raft::get_generation(context_.term));
+  description.set_leader_node_id(context_.node.network.get_node_id().value);
+  for (const NodeId voter_id : voter_ids) {
+    description.add_member_node_ids(voter_id.value);
+  }
+}
+
+}  // namespace tickarena

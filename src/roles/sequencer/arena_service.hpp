@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "proto/arena.pb.h"
+#include "roles/sequencer/arena_archiver.hpp"
+#include "roles/sequencer/leader_context.hpp"
+#include "roles/sequencer/live_arena.hpp"
+#include "roles/sequencer/roster_service.hpp"
+
+namespace tickarena {
+
+/// The leader's service for creating, listing, inspecting and deleting arenas and experiments, and
+/// for exporting history. Reads are linearizable.
+class ArenaService {
+ public:
+  ArenaService(LeaderContext& context, const LiveArenas& live_arenas, ArenaArchiver& archiver);
+
+  /// Takes large fields out of `request`.
+  void handle_request(pb::ArenaRequest& request, const ArenaResponder& responder);
+
+  /// These answer the oldest proposed request, since entries are applied in order.
+  void finish_creation(const Result<pb::ArenaDescription>& arena);
+  void finish_deletion(ArenaId arena_id, bool has_existed);
+  void finish_experiment_change(const Result<pb::Experiment>& experiment);
+  void finish_access_change(const Result<pb::AccessChangeResult>& result);
+  /// Answers all proposed requests, whose outcome is unknown, with `error`.
+  void fail_proposals(const Error& error);
+
+  [[nodiscard]] RosterService& get_roster_service() { return roster_service_; }
+
+ private:
+  struct Proposal {
+    ArenaResponder responder;
+    size_t size_bytes = 0;
+  };
+
+  Result<void> propose_change(pb::ArenaRequest& request, const ArenaResponder& responder);
+  void finish_proposal(Result<pb::ArenaResponse> response);
+  void serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder);
+  [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request) const;
+  [[nodiscard]] pb::ArenaResponse inspect_arena(const pb::ArenaRecord& arena) const;
+  [[nodiscard]] std::vector<NodeId> get_voter_ids() const;
+  void describe_arena(const pb::ArenaRecord& arena, const std::vector<NodeId>& voter_ids,
+                      pb::ArenaDescription& description) const;
+  void add_members(const std::vector<NodeId>& voter_ids, pb::ArenaDescription& description) const;
+  /// These are in history_export.cpp.
+  void export_history(const pb::ExportHistoryRequest& request, const ArenaResponder& responder);
+  void read_stored_data(const pb::ReadStoredDataRequest& request, const ArenaResponder& responder);
+
+  LeaderContext& context_;
+  const LiveArenas& live_arenas_;
+  ArenaArchiver& archiver_;
+  RosterService roster_service_{context_, live_arenas_};
+  std::deque<Proposal> proposals_;
+  size_t proposed_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+[[nodiscard]] tl::unexpected<Error> make_not_leader_error(PartitionId partition_id);
+
+}  // namespace tickarena

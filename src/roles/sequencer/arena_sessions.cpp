@@ -1,0 +1,299 @@
+#include "roles/sequencer/arena_sessions.hpp"
+
+#include <algorithm>
+
+#include "base/coverage.hpp"
+#include "base/limits.hpp"
+#include "history/records/access_records.hpp"
+#include "history/records/history_chunk.hpp"
+#include "history/records/session_records.hpp"
+#include "roles/sequencer/history_reader.hpp"
+#include "roles/sequencer/tick_schedule.hpp"
+
+namespace tickarena {
+namespace {
+
+/// Holds a full burst from each of 300 students. Further commands are refused with kOverloaded.
+constexpr size_t kQueuedCommandCountMax = 32'768;
+/// Further queued commands wait for the next tick.
+constexpr size_t kTickCommandCountMax = 2048;
+/// Further commands for a future tick that has this many are refused with kOverloaded.
+constexpr int kScheduledCommandCountMax = 2048;
+/// A command for which no tick closes within this time is refused with kOverloaded.
+constexpr Duration kQueueTimeout = 2s;
+/// Concurrent outcome searches, which share the partition's history reads with replica rebuilds.
+/// An open that needs a further one is closed with kOverloaded.
+constexpr size_t kSearchesPerArenaMax = 64;
+constexpr size_t kSearchesPerParticipantMax = 2;
+
+}  // namespace
+
+ArenaSessions::ArenaSessions(LeaderContext& context, const pb::ArenaRecord& arena)
+    : context_(context), arena_(arena) {}
+
+void ArenaSessions::attach(Connection& connection, ParticipantId participant_id) {
+  const SessionKey key{participant_id, connection.session_id};
+  if (const auto previous = connections_.find(key); previous != connections_.end()) {
+    context_.node.connections.close(
+        *previous->second,
+        {ErrorCode::kUnavailable, fmt::format("the session opened epoch={}", connection.epoch)});
+  }
+  const pb::SessionRecord& session = *find_session(arena_, participant_id, connection.session_id);
+  connections_[key] = &connection;
+  connection.sessions = this;
+  connection.participant_id = participant_id;
+  connection.last_sequence = session.last_sequence();
+  if (connection.epoch > 1) {
+    rate_limiters_[participant_id].allow_resend(context_.node.environment.get_time());
+  }
+
+  if (connection.first_unresolved_sequence == 0) {
+    confirm_connection(connection, {});
+  } else if (const auto outcomes =
+                 find_recent_outcomes(session, connection.first_unresolved_sequence)) {
+    mark_branch("sequencer.outcome_in_table");
+    confirm_connection(connection, *outcomes);
+  } else {
+    resolve_from_history(connection, session);
+  }
+}
+
+void ArenaSessions::resolve_from_history(Connection& connection, const pb::SessionRecord& session) {
+  const size_t own_search_count = searching_participants_.count(connection.participant_id);
+  if (own_search_count >= kSearchesPerParticipantMax ||
+      searching_participants_.size() >= kSearchesPerArenaMax) {
+    context_.node.connections.close(
+        connection,
+        {ErrorCode::kOverloaded,
+         fmt::format("arena_id={} runs {} history searches, {} for this participant",
+                     arena_.arena_id(), searching_participants_.size(), own_search_count)});
+    return;
+  }
+  searching_participants_.insert(connection.participant_id);
+  const OutcomeQuery query{.participant_id = connection.participant_id,
+                           .session_id = connection.session_id,
+                           .first_sequence = connection.first_unresolved_sequence,
+                           .first_tick = connection.opened_tick,
+                           .last_tick = get_saved_tick_max(session)};
+  search_outcomes(
+      context_.blobs, arena_, query,
+      [this, token = lifetime_.get_token(), query,
+       epoch = connection.epoch](const Result<std::vector<pb::SavedCommand>>& outcomes) {
+        if (token.expired()) {
+          return;
+        }
+        searching_participants_.extract(query.participant_id);
+        Connection* waiting = find_connection({query.participant_id, query.session_id}, epoch);
+        if (waiting == nullptr || waiting->is_open) {
+          return;
+        }
+        if (outcomes && outcomes->size() > kSearchedOutcomeCountMax) {
+          context_.node.connections.close(
+              *waiting,
+              {ErrorCode::kLimitExceeded,
+               fmt::format("more than {} saved commands follow first_unresolved_sequence={}",
+                           kSearchedOutcomeCountMax, query.first_sequence)});
+        } else if (outcomes) {
+          confirm_connection(*waiting, *outcomes);
+        } else if (outcomes.error().code == ErrorCode::kOutcomeUnknown) {
+          context_.node.connections.close(*waiting, outcomes.error());
+        } else {
+          context_.node.connections.close(*waiting,
+                                          {ErrorCode::kUnavailable, outcomes.error().message});
+        }
+        context_.node.flush();
+      });
+}
+
+void ArenaSessions::confirm_connection(Connection& connection,
+                                       const std::vector<pb::SavedCommand>& outcomes) {
+  connection.is_open = true;
+  if (!outcomes.empty()) {
+    connection.last_sequence = std::max(connection.last_sequence, outcomes.back().sequence());
+  }
+  pb::SessionOpened& opened =
+      *context_.node.connections.get_responses(connection.gateway_id).add_opened();
+  opened.set_handle(connection.handle);
+  opened.set_participant_id(connection.participant_id.value);
+  opened.set_tick(get_committed_tick(arena_).value);
+  const Instant now = context_.node.environment.get_time();
+  opened.set_tick_deadline_ns(
+      to_nanoseconds(get_next_tick_deadline(context_.partition_id, now, now)));
+  opened.mutable_saved_commands()->Add(outcomes.begin(), outcomes.end());
+}
+
+void ArenaSessions::detach(const Connection& connection) {
+  connections_.erase({connection.participant_id, connection.session_id});
+}
+
+void ArenaSessions::close_all(const Error& error) {
+  while (!connections_.empty()) {
+    context_.node.connections.close(*connections_.rbegin()->second, error);
+  }
+  queue_.clear();
+}
+
+void ArenaSessions::close_revoked() {
+  // Backwards, because closing a connection removes its element.
+  for (size_t index = connections_.size(); index-- > 0;) {
+    Connection& connection = *connections_.nth(index)->second;
+    pb::CallerIdentity caller;
+    caller.set_subject(
+        arena_.participants(static_cast<int>(connection.participant_id.value - 1)).subject());
+    caller.set_link_id(connection.link_id);
+    if (const Result<void> checked = check_caller(arena_, caller); !checked) {
+      context_.node.connections.close(connection, checked.error());
+    }
+  }
+}
+
+bool ArenaSessions::is_connected(ParticipantId participant_id) const {
+  const auto position = connections_.lower_bound({participant_id, SessionId{}});
+  return position != connections_.end() && position->first.first == participant_id;
+}
+
+Connection* ArenaSessions::find_connection(SessionKey key, uint32_t epoch) const {
+  const auto position = connections_.find(key);
+  return position != connections_.end() && position->second->epoch == epoch ? position->second
+                                                                            : nullptr;
+}
+
+Connection* ArenaSessions::find_sender(const pb::ProposedCommand& command) const {
+  return find_connection({{command.participant_id()}, {command.session_id()}}, command.epoch());
+}
+
+void ArenaSessions::submit_command(Connection& connection, const pb::SubmitCommand& command,
+                                   Instant now) {
+  if (command.sequence() <= connection.last_sequence) {
+    mark_branch("sequencer.duplicate_sequence");
+    context_.node.connections.close(
+        connection, {ErrorCode::kProtocolViolation,
+                     fmt::format("sequence={} does not exceed the previous sequence {}",
+                                 command.sequence(), connection.last_sequence)});
+    return;
+  }
+  connection.last_sequence = command.sequence();
+  if (const Result<void> admitted = admit_command(connection, command, now); !admitted) {
+    context_.node.connections.refuse_command(connection, command.sequence(), admitted.error());
+    return;
+  }
+  queue_.push_back({.session_key = {connection.participant_id, connection.session_id},
+                    .epoch = connection.epoch,
+                    .is_teacher = connection.is_teacher,
+                    .sequence = command.sequence(),
+                    .target_tick = {command.target_tick()},
+                    .payload = command.payload(),
+                    .received_at = now});
+}
+
+Result<void> ArenaSessions::admit_command(const Connection& connection,
+                                          const pb::SubmitCommand& command, Instant now) {
+  if (arena_.is_suspended()) {
+    return make_error(ErrorCode::kSuspended, "arena_id={} is suspended", arena_.arena_id());
+  }
+  if (command.payload().size() > limits::kCommandBytesMax) {
+    return make_error(ErrorCode::kTooLarge, "command of {} bytes exceeds the maximum of {}",
+                      command.payload().size(), limits::kCommandBytesMax);
+  }
+  if (!rate_limiters_[connection.participant_id].try_consume(now)) {
+    mark_branch("sequencer.rate_limited");
+    return make_error(ErrorCode::kRateLimited, "the limit is {} commands per second",
+                      limits::kCommandsPerSecondMax);
+  }
+  if (queue_.size() == kQueuedCommandCountMax) {
+    return make_error(ErrorCode::kOverloaded, "arena_id={} has {} queued commands",
+                      arena_.arena_id(), kQueuedCommandCountMax);
+  }
+  return {};
+}
+
+Result<void> ArenaSessions::check_target_tick(Tick target_tick, Tick closing_tick) const {
+  if (target_tick.value == 0) {
+    return {};
+  }
+  if (target_tick < closing_tick) {
+    mark_branch("sequencer.tick_closed");
+    return make_error(ErrorCode::kTickClosed, "target_tick={} is closed; the next tick is {}",
+                      target_tick, closing_tick);
+  }
+  if (target_tick.value - closing_tick.value >= limits::kScheduleAheadTicksMax) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "target_tick={} is more than {} ticks after the newest tick {}", target_tick,
+                      limits::kScheduleAheadTicksMax, closing_tick.value - 1);
+  }
+  for (const pb::LoggedTick& tick : arena_.scheduled_ticks()) {
+    if (tick.tick() == target_tick.value && tick.commands_size() >= kScheduledCommandCountMax) {
+      return make_error(ErrorCode::kOverloaded, "target_tick={} has {} scheduled commands",
+                        target_tick, tick.commands_size());
+    }
+  }
+  return {};
+}
+
+void ArenaSessions::take_commands(Tick tick, ProposedCommands& commands) {
+  const auto end = queue_.begin() + static_cast<int>(std::min(queue_.size(), kTickCommandCountMax));
+  for (auto queued = queue_.begin(); queued != end; ++queued) {
+    if (const Result<void> checked = check_target_tick(queued->target_tick, tick); !checked) {
+      refuse_queued_command(*queued, checked.error());
+      continue;
+    }
+    pb::ProposedCommand& command = *commands.Add();
+    command.set_epoch(queued->epoch);
+    if (queued->target_tick > tick) {
+      command.set_target_tick(queued->target_tick.value);
+    }
+    command.set_participant_id(queued->session_key.first.value);
+    command.set_session_id(queued->session_key.second.value);
+    command.set_is_teacher(queued->is_teacher);
+    command.set_sequence(queued->sequence);
+    command.set_data(queued->payload);
+  }
+  queue_.erase(queue_.begin(), end);
+}
+
+void ArenaSessions::expire_commands(Instant now) {
+  auto queued = queue_.begin();
+  for (; queued != queue_.end() && now - queued->received_at >= kQueueTimeout; ++queued) {
+    mark_branch("sequencer.command_expired");
+    refuse_queued_command(
+        *queued,
+        {ErrorCode::kOverloaded, fmt::format("arena_id={} closed no tick for {} ms",
+                                             arena_.arena_id(), to_milliseconds(kQueueTimeout))});
+  }
+  queue_.erase(queue_.begin(), queued);
+}
+
+void ArenaSessions::refuse_queued_command(const QueuedCommand& command, const Error& error) {
+  if (const Connection* connection = find_connection(command.session_key, command.epoch)) {
+    context_.node.connections.refuse_command(*connection, command.sequence, error);
+  } else {
+    rate_limiters_[command.session_key.first].refund_command();
+  }
+}
+
+void ArenaSessions::acknowledge_command(const pb::ProposedCommand& command, Tick tick,
+                                        uint32_t index, Duration commit_latency) {
+  const Connection* connection = find_sender(command);
+  if (connection == nullptr) {
+    return;
+  }
+  pb::SessionResponseBatch& batch = context_.node.connections.get_responses(connection->gateway_id);
+  batch.set_closed_at_ns(to_nanoseconds(context_.applied_deadline));
+  pb::CommandOutcome& outcome = *batch.add_outcomes();
+  outcome.set_handle(connection->handle);
+  outcome.set_sequence(command.sequence());
+  outcome.set_tick(tick.value);
+  outcome.set_index(index);
+  outcome.set_commit_latency_us(commit_latency / 1us);
+}
+
+void ArenaSessions::fence_command(const pb::ProposedCommand& command) {
+  rate_limiters_[{command.participant_id()}].refund_command();
+  if (Connection* connection = find_sender(command)) {
+    context_.node.connections.close(
+        *connection, {ErrorCode::kUnavailable,
+                      fmt::format("epoch={} is no longer the session's epoch", command.epoch())});
+  }
+}
+
+}  // namespace tickarena

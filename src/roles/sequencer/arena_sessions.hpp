@@ -1,0 +1,83 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "proto/session.pb.h"
+#include "roles/sequencer/leader_context.hpp"
+#include "roles/sequencer/rate_limiter.hpp"
+
+namespace tickarena {
+
+/// The leader's side of one arena's sessions: admits or refuses commands, queues them for the next
+/// tick and reports their outcomes.
+///
+/// A refusal is final because it is given only for a command that was never proposed, and a command
+/// reaches one leader at most. Whenever an outcome is in doubt, the connection is closed instead.
+class ArenaSessions {
+ public:
+  ArenaSessions(LeaderContext& context, const pb::ArenaRecord& arena);
+
+  /// Takes over `connection`, whose epoch was just committed, and closes the previous epoch's.
+  /// Confirms it once the outcomes of its unresolved commands are known.
+  void attach(Connection& connection, ParticipantId participant_id);
+  /// Only for ConnectionTable. The connection's queued commands stay queued.
+  void detach(const Connection& connection);
+  void close_all(const Error& error);
+  /// Closes the connections of removed students and revoked links.
+  void close_revoked();
+
+  /// Queues or refuses `command`, or closes `connection`, which must be open.
+  void submit_command(Connection& connection, const pb::SubmitCommand& command, Instant now);
+  /// Appends the queued commands for `tick` to `commands`.
+  void take_commands(Tick tick, ProposedCommands& commands);
+  /// Refuses the commands that have waited too long for a tick.
+  void expire_commands(Instant now);
+
+  void acknowledge_command(const pb::ProposedCommand& command, Tick tick, uint32_t index,
+                           Duration commit_latency);
+  /// Closes the connection, if any, that sent the unsaved `command`.
+  void fence_command(const pb::ProposedCommand& command);
+
+  [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
+  [[nodiscard]] bool is_connected(ParticipantId participant_id) const;
+  [[nodiscard]] bool is_unused() const { return connections_.empty() && queue_.empty(); }
+
+ private:
+  using SessionKey = std::pair<ParticipantId, SessionId>;
+
+  struct QueuedCommand {
+    SessionKey session_key;
+    uint32_t epoch = 0;
+    bool is_teacher = false;
+    uint64_t sequence = 0;
+    Tick target_tick;
+    Bytes payload;
+    Instant received_at;
+  };
+
+  /// Returns null unless the session is connected in `epoch`.
+  [[nodiscard]] Connection* find_connection(SessionKey key, uint32_t epoch) const;
+  [[nodiscard]] Connection* find_sender(const pb::ProposedCommand& command) const;
+  void resolve_from_history(Connection& connection, const pb::SessionRecord& session);
+  void confirm_connection(Connection& connection, const std::vector<pb::SavedCommand>& outcomes);
+  Result<void> admit_command(const Connection& connection, const pb::SubmitCommand& command,
+                             Instant now);
+  [[nodiscard]] Result<void> check_target_tick(Tick target_tick, Tick closing_tick) const;
+  void refuse_queued_command(const QueuedCommand& command, const Error& error);
+
+  LeaderContext& context_;
+  const pb::ArenaRecord& arena_;
+  /// A sorted array: a lookup in a tree costs a cache miss per level.
+  boost::container::flat_map<SessionKey, Connection*> connections_;
+  boost::unordered_flat_map<ParticipantId, RateLimiter, std::hash<ParticipantId>> rate_limiters_;
+  std::vector<QueuedCommand> queue_;
+  /// One element per outcome search in progress.
+  std::multiset<ParticipantId> searching_participants_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tickarena

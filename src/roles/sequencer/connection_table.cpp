@@ -1,0 +1,77 @@
+#include "roles/sequencer/connection_table.hpp"
+
+#include "roles/sequencer/arena_sessions.hpp"
+
+namespace tickarena {
+
+Connection& ConnectionTable::add(NodeId gateway_id, const pb::OpenSession& request) {
+  std::unique_ptr<Connection>& connection = connections_[gateway_id][request.handle()];
+  connection = std::make_unique<Connection>(Connection{
+      .gateway_id = gateway_id,
+      .handle = request.handle(),
+      .arena_id = {request.arena_id()},
+      .session_id = {request.session_id()},
+      .epoch = request.epoch(),
+      .is_teacher = request.is_teacher(),
+      .link_id = request.link_id(),
+      .first_unresolved_sequence = request.first_unresolved_sequence(),
+      .opened_tick = {request.opened_tick()},
+  });
+  return *connection;
+}
+
+Connection* ConnectionTable::find(NodeId gateway_id, uint64_t handle) {
+  auto& connections = connections_[gateway_id];
+  const auto connection = connections.find(handle);
+  return connection == connections.end() ? nullptr : connection->second.get();
+}
+
+void ConnectionTable::remove(Connection& connection) {
+  if (connection.sessions != nullptr) {
+    connection.sessions->detach(connection);
+  }
+  const uint64_t handle = connection.handle;
+  connections_[connection.gateway_id].erase(handle);
+}
+
+void ConnectionTable::close(Connection& connection, const Error& error) {
+  reject_handle(connection.gateway_id, connection.handle, error);
+  remove(connection);
+}
+
+void ConnectionTable::remove_gateway(NodeId gateway_id) {
+  auto& connections = connections_[gateway_id];
+  for (auto position = connections.begin(); position != connections.end();) {
+    remove(*(position++)->second);
+  }
+  connections_.erase(gateway_id);
+}
+
+void ConnectionTable::close_partition(PartitionId partition_id, const Error& error) {
+  for (auto& [gateway_id, connections] : connections_) {
+    for (auto position = connections.begin(); position != connections.end();) {
+      Connection& connection = *(position++)->second;
+      if (get_partition_id(connection.arena_id) == partition_id) {
+        close(connection, error);
+      }
+    }
+  }
+}
+
+void ConnectionTable::reject_handle(NodeId gateway_id, uint64_t handle, const Error& error) {
+  pb::SessionClosed& closed = *get_responses(gateway_id).add_closed();
+  closed.set_handle(handle);
+  closed.set_error_code(static_cast<uint32_t>(error.code));
+  closed.set_error_message(error.message);
+}
+
+void ConnectionTable::refuse_command(const Connection& connection, uint64_t sequence,
+                                     const Error& error) {
+  pb::CommandOutcome& outcome = *get_responses(connection.gateway_id).add_outcomes();
+  outcome.set_handle(connection.handle);
+  outcome.set_sequence(sequence);
+  outcome.set_error_code(static_cast<uint32_t>(error.code));
+  outcome.set_error_message(error.message);
+}
+
+}  // namespace tickarena

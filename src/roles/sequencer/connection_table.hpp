@@ -1,0 +1,68 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "base/error.hpp"
+#include "base/ids.hpp"
+#include "proto/session.pb.h"
+#include "roles/sequencer/outbox.hpp"
+
+namespace tickarena {
+
+class ArenaSessions;
+
+/// One epoch of a session, as a gateway opened it on this node.
+struct Connection {
+  NodeId gateway_id;
+  uint64_t handle = 0;
+  ArenaId arena_id;
+  SessionId session_id;
+  uint32_t epoch = 0;
+  bool is_teacher = false;
+  uint64_t link_id = 0;
+  uint64_t first_unresolved_sequence = 0;
+  Tick opened_tick;
+
+  /// Both are set once the epoch is committed.
+  ArenaSessions* sessions = nullptr;
+  ParticipantId participant_id;
+  /// True once SessionOpened is sent.
+  bool is_open = false;
+  /// The highest sequence number received or saved.
+  uint64_t last_sequence = 0;
+};
+
+/// The connections of all gateways to this node's leaders, and the responses queued for them. The
+/// number of connections is limited by the sockets of the gateways.
+class ConnectionTable {
+ public:
+  explicit ConnectionTable(PeerNetwork& network) : responses_(network, Channel::kSession) {}
+
+  /// The handle must be unused. The address of the result is stable until it is removed.
+  Connection& add(NodeId gateway_id, const pb::OpenSession& request);
+  [[nodiscard]] Connection* find(NodeId gateway_id, uint64_t handle);
+
+  /// Removes `connection` from the table and from its arena.
+  void remove(Connection& connection);
+  /// As remove(), and tells the gateway.
+  void close(Connection& connection, const Error& error);
+  void remove_gateway(NodeId gateway_id);
+  void close_partition(PartitionId partition_id, const Error& error);
+
+  /// Sends SessionClosed for a handle that is not in the table.
+  void reject_handle(NodeId gateway_id, uint64_t handle, const Error& error);
+  void refuse_command(const Connection& connection, uint64_t sequence, const Error& error);
+  pb::SessionResponseBatch& get_responses(NodeId gateway_id) {
+    return responses_.get_message(gateway_id);
+  }
+  void flush() { responses_.flush(); }
+
+ private:
+  std::map<NodeId, boost::unordered_flat_map<uint64_t, std::unique_ptr<Connection>>> connections_;
+  Outbox<pb::SessionResponseBatch> responses_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+
+#include "base/environment.hpp"
+#include "log/consensus/log_host.hpp"
+#include "net/peer_network.hpp"
+#include "proto/partition.pb.h"
+#include "proto/watch.pb.h"
+#include "roles/sequencer/connection_table.hpp"
+#include "roles/sequencer/outbox.hpp"
+#include "roles/sequencer/partition_blobs.hpp"
+#include "roles/sequencer/partition_state.hpp"
+#include "roles/sequencer/sequencer_options.hpp"
+#include "roles/sequencer/simulator_directory.hpp"
+
+namespace tickarena {
+
+/// What the partitions of one sequencer share. It lives as long as the node.
+struct NodeContext {
+  Environment& environment;
+  PeerNetwork& network;
+  LogHost& log_host;
+  SequencerOptions options;
+  SimulatorDirectory simulators;
+  ConnectionTable connections{network};
+  Outbox<pb::WatchUpdate> watch_updates{network, Channel::kWatch};
+  /// No partition that this node leads closes a tick earlier.
+  Instant next_tick_deadline = kNever;
+  /// No arena that still has two replicas gets a replacement from this node earlier.
+  Instant next_repair_time{};
+  /// The entry that is being applied. Shared, so that its memory stays in the CPU cache.
+  pb::SequencerEntry parsed_entry;
+
+  /// Sends what was queued for gateways and routers. Every input ends with this call.
+  void flush() {
+    connections.flush();
+    watch_updates.flush();
+  }
+};
+
+/// What the parts of a partition leader share. It lives for one term.
+struct LeaderContext {
+  NodeContext& node;
+  PartitionId partition_id;
+  Term term;
+  const PartitionState& state;
+  PartitionBlobs& blobs;
+  /// Proposed at the next tick deadline. Each arena and connection adds a bounded number.
+  google::protobuf::RepeatedPtrField<pb::ControlRecord> pending_records;
+  /// The tick deadline of the entry that is being applied.
+  Instant applied_deadline;
+
+  pb::ControlRecord& add_record(ArenaId arena_id) {
+    pb::ControlRecord& record = *pending_records.Add();
+    record.set_arena_id(arena_id.value);
+    return record;
+  }
+};
+
+/// A member through which asynchronous callbacks learn that its owner was destroyed.
+class Lifetime {
+ public:
+  [[nodiscard]] std::weak_ptr<void> get_token() const { return token_; }
+
+ private:
+  std::shared_ptr<void> token_ = std::make_shared<bool>();
+};
+
+}  // namespace tickarena

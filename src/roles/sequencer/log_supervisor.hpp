@@ -1,0 +1,28 @@
+#pragma once
+
+#include "cluster/cluster_client.hpp"
+#include "log/consensus/log_host.hpp"
+
+namespace tickarena {
+
+/// Connects a sequencer's log to its place in the cluster: reports whether the members are ready,
+/// and gives up leadership while the node drains or does not reach the nodes that a leader serves.
+class LogSupervisor final : private ClusterObserver {
+ public:
+  LogSupervisor(Environment& environment, ClusterClient& cluster, LogHost& log_host);
+
+ private:
+  void add_load(pb::NodeReport& report) override;
+
+  void update_penalty();
+  /// Returns why this node's member is not ready, or an empty string.
+  [[nodiscard]] std::string find_member_problem(const PartitionStatus& status) const;
+
+  Environment& environment_;
+  const ClusterClient& cluster_;
+  LogHost& log_host_;
+  /// When the node last reached enough simulators, routers and gateways.
+  Instant linked_at_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,142 @@
+#include "roles/sequencer/partition.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/assert.hpp"
+
+namespace tickarena {
+namespace {
+
+/// A restart repeats the blob writes of the entries after the snapshot, however small those entries
+/// are, so this many writes cause a snapshot.
+constexpr uint64_t kSnapshotWriteCount = 256;
+
+/// Frees each piece once it is copied.
+Bytes concatenate(std::vector<Bytes> pieces) {
+  size_t size = 0;
+  for (const Bytes& piece : pieces) {
+    size += piece.size();
+  }
+  Bytes bytes;
+  bytes.reserve(size);
+  for (Bytes& piece : pieces) {
+    bytes += Bytes(std::move(piece));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_store,
+                     PartitionId partition_id)
+    : node_(node),
+      cluster_(cluster),
+      blob_store_(blob_store),
+      partition_id_(partition_id),
+      blobs_(std::make_shared<PartitionBlobs>(node.environment, blob_store, partition_id)),
+      state_(partition_id, *blobs_),
+      auditor_(std::in_place, state_, *blobs_, blob_store, partition_id) {}
+
+void Partition::apply_entry(const CommittedEntry& entry) {
+  pb::SequencerEntry& parsed = node_.parsed_entry;
+  TICKARENA_ASSERT(
+      parsed.ParseFromArray(entry.payload.data(), static_cast<int>(entry.payload.size())));
+  if (leader_ == nullptr) {
+    state_.apply_entry(parsed, nullptr);
+    return;
+  }
+  leader_->begin_entry(entry.index, parsed);
+  state_.apply_entry(parsed, leader_.get());
+  leader_->finish_entry();
+}
+
+void Partition::on_leadership_gained(Term term) {
+  leader_ = std::make_unique<PartitionLeader>(node_, partition_id_, term, state_, *blobs_);
+  cluster_.announce_leadership(partition_id_, term, true);
+  maintain_blobs();
+}
+
+void Partition::on_leadership_lost() {
+  const std::unique_ptr<PartitionLeader> leader = std::move(leader_);
+  // Announced first, so that a gateway does not reopen the closed sessions on this node.
+  cluster_.announce_leadership(partition_id_, leader->get_term(), false);
+  leader->resign();
+  node_.flush();
+}
+
+void Partition::save_snapshot(SnapshotCallback callback) {
+  snapshot_lifetime_ = {};
+  snapshot_write_count_ = blobs_->get_write_count();
+  state_.begin_snapshot();
+  continue_snapshot(std::move(callback));
+}
+
+void Partition::continue_snapshot(SnapshotCallback callback) {
+  if (std::optional<std::vector<Bytes>> pieces = state_.continue_snapshot()) {
+    finish_snapshot(std::move(*pieces), std::move(callback));
+    return;
+  }
+  node_.environment.post(
+      [this, token = snapshot_lifetime_.get_token(), callback = std::move(callback)] {
+        if (!token.expired()) {
+          continue_snapshot(callback);
+        }
+      });
+}
+
+void Partition::finish_snapshot(std::vector<Bytes> pieces, SnapshotCallback callback) {
+  auto snapshot = std::make_shared<Bytes>();
+  node_.environment.run_task(
+      TaskQueue::kBackground, node_.environment.get_time(),
+      [snapshot, pieces = std::move(pieces)]() mutable {
+        *snapshot = concatenate(std::move(pieces));
+      },
+      [this, token = snapshot_lifetime_.get_token(), snapshot, callback = std::move(callback)] {
+        if (!token.expired()) {
+          blobs_->wait_until_durable([snapshot, callback](const Result<void>& result) {
+            callback(result.map([&] { return std::move(*snapshot); }));
+          });
+        }
+      });
+}
+
+Result<void> Partition::load_snapshot(ByteView snapshot) {
+  TICKARENA_ASSERT(leader_ == nullptr);
+  auditor_.emplace(state_, *blobs_, blob_store_, partition_id_);
+  snapshot_lifetime_ = {};
+  return state_.load_snapshot(snapshot);
+}
+
+bool Partition::is_backfilled() const {
+  return auditor_->is_complete() && blob_store_.get_missing_count(partition_id_) == 0;
+}
+
+void Partition::maintain_blobs() {
+  blobs_->retry_failed_writes();
+  const std::optional<PartitionStatus> status = node_.log_host.get_status(partition_id_);
+  if (!status) {
+    return;
+  }
+  if (blobs_->get_write_count() - snapshot_write_count_ >=
+      std::max<uint64_t>(kSnapshotWriteCount, state_.get_arenas().size())) {
+    node_.log_host.request_snapshot(partition_id_);
+  }
+  std::vector<NodeId> peer_ids = status->voter_ids;
+  peer_ids.insert(peer_ids.end(), status->learner_ids.begin(), status->learner_ids.end());
+  blob_store_.set_peers(partition_id_, std::move(peer_ids));
+
+  auditor_->continue_audit(status->is_healthy && status->leader_id &&
+                           status->applied_index == status->commit_index &&
+                           status->applied_index > status->snapshot_index);
+  if (leader_ != nullptr) {
+    leader_->get_archiver().sweep_arenas();
+  }
+}
+
+void Partition::remove_data() {
+  blobs_->reset();
+  blob_store_.remove_partition(partition_id_);
+}
+
+}  // namespace tickarena

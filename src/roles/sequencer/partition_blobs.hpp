@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/environment.hpp"
+#include "base/ids.hpp"
+#include "history/records/arena_blobs.hpp"
+#include "log/storage/blob_store.hpp"
+#include "proto/partition.pb.h"
+
+namespace tickarena {
+
+/// The blobs of one partition on one member.
+///
+/// Every member derives all blobs but checkpoints from the log itself. They stay readable in memory
+/// from write() until they are durable, and a snapshot waits for that, because it lets the log go.
+/// Owned through shared_ptr, which operations in progress hold.
+class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
+ public:
+  using Callback = std::function<void(Result<void>)>;
+  /// Runs on a background thread.
+  using Consumer = std::function<Result<void>(ByteView content)>;
+
+  PartitionBlobs(Environment& environment, BlobStore& store, PartitionId partition_id);
+
+  /// Compresses, stores and requires a blob.
+  void write(const std::string& name, Bytes content);
+  /// As write(), for content that is a zstd frame already.
+  void write_frame(const std::string& name, Bytes frame);
+  /// Calls `callback`, possibly inline, once all earlier writes are durable or one has failed.
+  /// A later call replaces a callback that still waits.
+  void wait_until_durable(Callback callback);
+  /// Repeats some of the writes that failed. Call it periodically: if a write failed on every
+  /// member, the blob store has no peer from which to fetch the blob.
+  void retry_failed_writes();
+  /// Passes the content given to write() to `consume`, then its result to `on_finished`.
+  void read(const std::string& name, Consumer consume, Callback on_finished);
+  /// Produces a blob as it is stored.
+  void read_frame(const std::string& name, std::function<void(Result<Bytes>)> on_read);
+  void read_record(ArenaId arena_id, uint64_t archival_count,
+                   std::function<void(Result<pb::ArenaRecord>)> on_read);
+  /// Runs `work` in the background, as one active read, then passes its result to `on_finished`.
+  void run_read_task(std::function<Result<void>()> work, Callback on_finished);
+
+  /// Stores a checkpoint that the log does not refer to yet.
+  void store_checkpoint(const std::string& name, ByteView data, Callback on_stored);
+  /// Fetches the blob from a peer unless this member has it or is writing it.
+  void require(const std::string& name);
+
+  void remove(const std::string& name);
+  /// Removes a blob that the state does not refer to, unless store_checkpoint() has just stored it.
+  void remove_orphan(const std::string& name);
+  /// Abandons unfinished writes and withdraws all requirements. Deletes nothing.
+  void reset();
+
+  /// Returns the number of writes that were ever started.
+  [[nodiscard]] uint64_t get_write_count() const { return last_write_number_; }
+  [[nodiscard]] size_t get_pending_write_count() const { return writes_.size(); }
+  [[nodiscard]] size_t get_active_read_count() const { return active_read_count_; }
+
+ private:
+  struct Write {
+    /// Increases with each write().
+    uint64_t number = 0;
+    std::shared_ptr<const Bytes> content;
+    bool is_frame = false;
+    bool has_failed = false;
+  };
+
+  void start_write(const std::string& name, Write& write);
+  void finish_write(const std::string& name, uint64_t number, const Result<void>& result);
+  [[nodiscard]] bool is_writing(const std::string& name, uint64_t number) const;
+  void notify_if_durable();
+
+  Environment& environment_;
+  BlobStore& store_;
+  PartitionId partition_id_;
+  /// Limited by the WAL, which cannot be truncated while this is not empty.
+  std::map<std::string, Write> writes_;
+  /// From store_checkpoint() until the log refers to them or they are removed.
+  std::set<std::string> unlogged_checkpoints_;
+  uint64_t last_write_number_ = 0;
+  Callback on_durable_;
+  uint64_t awaited_write_number_ = 0;
+  size_t active_read_count_ = 0;
+};
+
+}  // namespace tickarena

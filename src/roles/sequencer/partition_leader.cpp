@@ -1,0 +1,313 @@
+#include "roles/sequencer/partition_leader.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.hpp"
+#include "base/metrics.hpp"
+#include "base/prefetch.hpp"
+#include "roles/sequencer/tick_schedule.hpp"
+
+namespace tickarena {
+namespace {
+
+/// No tick closes while this many entries are uncommitted. That bounds the burst of ticks that
+/// follows a stalled disk or link.
+constexpr size_t kUncommittedEntryCountMax = 8;
+
+}  // namespace
+
+PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
+                                 const PartitionState& state, PartitionBlobs& blobs)
+    : context_{node, partition_id, term, state, blobs},
+      deadline_(node.environment.get_time()),
+      load_measured_at_(deadline_) {
+  for (const auto& [arena_id, arena] : state.get_arenas()) {
+    // An incomplete restore ignores replica changes, so a LiveArena would wait for one forever.
+    if (arena.missing_blob_count() == 0 && (arena.is_awake() || !arena.scheduled_ticks().empty())) {
+      wake_arena(arena);
+      feed_.update_replicas(arena, {}, {});
+    }
+  }
+  synchronize_simulators();
+  // The first tick closes at once. The posted task makes the event loop poll again.
+  node.next_tick_deadline = std::min(node.next_tick_deadline, deadline_);
+  node.environment.post([] {});
+}
+
+void PartitionLeader::resign() {
+  const Error error = make_not_leader_error(context_.partition_id).value();
+  context_.node.connections.close_partition(context_.partition_id, error);
+  arena_service_.fail_proposals(error);
+}
+
+LiveArena& PartitionLeader::wake_arena(const pb::ArenaRecord& arena) {
+  LiveArena& live_arena =
+      live_arenas_.try_emplace({arena.arena_id()}, context_, arena).first->second;
+  live_arena_index_[arena.arena_id()] = &live_arena;
+  return live_arena;
+}
+
+LiveArenas::iterator PartitionLeader::remove_live_arena(LiveArenas::iterator position) {
+  live_arena_index_.erase(position->first.value);
+  return live_arenas_.erase(position);
+}
+
+LiveArena* PartitionLeader::find_live_arena(ArenaId arena_id) {
+  const auto position = live_arena_index_.find(arena_id.value);
+  return position == live_arena_index_.end() ? nullptr : position->second;
+}
+
+Instant PartitionLeader::poll(Instant now) {
+  if (now < deadline_) {
+    return deadline_;
+  }
+  get_roster_service().expire_queries(now);
+  if (!is_entry_unproposed_ && uncommitted_indexes_.size() < kUncommittedEntryCountMax) {
+    build_entry(now);
+  }
+  if (is_entry_unproposed_) {
+    propose_entry();
+  }
+  deadline_ = get_next_tick_deadline(context_.partition_id, deadline_, now);
+  return deadline_;
+}
+
+void PartitionLeader::build_entry(Instant now) {
+  entry_.Clear();
+  for (const auto& [arena_id, arena] : live_arena_index_) {
+    prefetch_object(arena);
+  }
+  for (const auto& [arena_id, arena] : live_arena_index_) {
+    prefetch_object(&arena->get_record());
+  }
+  for (const auto& [arena_id, arena] : live_arena_index_) {
+    prefetch_object(&arena->get_record().tail());
+  }
+  for (auto position = live_arenas_.begin(); position != live_arenas_.end();) {
+    if (position->second.is_dormant()) {
+      position = remove_live_arena(position);
+    } else {
+      (position++)->second.add_update(entry_, now);
+    }
+  }
+  entry_.mutable_records()->Swap(&context_.pending_records);
+  entry_.set_format_version(kPartitionFormatVersion);
+  entry_.set_deadline_ns(to_nanoseconds(deadline_));
+  is_entry_unproposed_ = !entry_.records().empty() || !entry_.updates().empty();
+}
+
+void PartitionLeader::propose_entry() {
+  const Result<LogIndex> index =
+      context_.node.log_host.propose(context_.partition_id, entry_.SerializeAsString());
+  if (!index) {
+    mark_branch("sequencer.proposal_refused");
+    return;
+  }
+  is_entry_unproposed_ = false;
+  uncommitted_indexes_.push_back(*index);
+  Environment& environment = context_.node.environment;
+  environment.get_metrics().tick_proposed.record(environment.get_time() -
+                                                 make_instant(entry_.deadline_ns()));
+}
+
+void PartitionLeader::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
+  if (!uncommitted_indexes_.empty() && uncommitted_indexes_.front() == index) {
+    uncommitted_indexes_.pop_front();
+  }
+  context_.applied_deadline = make_instant(entry.deadline_ns());
+  commit_latency_ = context_.node.environment.get_time() - context_.applied_deadline;
+  context_.node.environment.get_metrics().tick_committed.record(commit_latency_);
+}
+
+void PartitionLeader::finish_entry() {
+  feed_.flush(context_.applied_deadline);
+  context_.node.flush();
+}
+
+void PartitionLeader::open_session(NodeId gateway_id, const pb::OpenSession& request) {
+  context_.node.connections.add(gateway_id, request);
+  if (const ArenaId arena_id{request.arena_id()};
+      archiver_.use_arena(arena_id) ||
+      !archiver_.defer_request(arena_id, [=, this] { propose_opening(gateway_id, request); })) {
+    propose_opening(gateway_id, request);
+  }
+}
+
+void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& request) {
+  pb::SessionOpening& opening =
+      *context_.add_record({request.arena_id()}).mutable_session_opening();
+  opening.set_gateway_node_id(gateway_id.value);
+  opening.set_handle(request.handle());
+  opening.set_subject(request.subject());
+  opening.set_session_id(request.session_id());
+  opening.set_epoch(request.epoch());
+  opening.set_is_teacher(request.is_teacher());
+  opening.set_link_id(request.link_id());
+  opening.set_name(request.name());
+}
+
+bool PartitionLeader::defer_watch(NodeId router_id, ArenaId arena_id) {
+  if (archiver_.use_arena(arena_id)) {
+    return false;
+  }
+  deferred_watches_.emplace(router_id, arena_id);
+  const bool is_deferred = archiver_.defer_request(arena_id, [=, this] {
+    if (deferred_watches_.erase({router_id, arena_id}) != 0 &&
+        context_.node.network.is_connected(router_id)) {
+      watch_arena(router_id, arena_id);
+    }
+  });
+  if (!is_deferred) {
+    // A router repeats its watches on a new link.
+    context_.node.network.reset_link(router_id);
+  }
+  return true;
+}
+
+void PartitionLeader::unwatch_arena(NodeId router_id, ArenaId arena_id) {
+  deferred_watches_.erase({router_id, arena_id});
+  if (LiveArena* arena = find_live_arena(arena_id)) {
+    arena->remove_watcher(router_id);
+  }
+}
+
+void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
+  if (defer_watch(router_id, arena_id)) {
+    return;
+  }
+  if (const pb::ArenaRecord* arena = context_.state.find_arena(arena_id)) {
+    wake_arena(*arena).add_watcher(router_id);
+    return;
+  }
+  // A deposed leader does not know the arenas that its successor created.
+  context_.node.log_host.confirm_leadership(
+      context_.partition_id,
+      [this, token = lifetime_.get_token(), router_id, arena_id](const Result<void>& confirmed) {
+        if (!confirmed || token.expired() || !context_.node.network.is_connected(router_id) ||
+            defer_watch(router_id, arena_id)) {
+          return;
+        }
+        if (const pb::ArenaRecord* arena = context_.state.find_arena(arena_id)) {
+          wake_arena(*arena).add_watcher(router_id);
+        } else {
+          pb::WatchedArena& status =
+              *context_.node.watch_updates.get_message(router_id).add_arenas();
+          status.set_arena_id(arena_id.value);
+          status.set_state(pb::ARENA_STATE_NOT_FOUND);
+        }
+        context_.node.flush();
+      });
+}
+
+void PartitionLeader::answer_participant_lookup(NodeId router_id,
+                                                const pb::ParticipantLookup& lookup) {
+  if (const auto id = context_.state.find_participant({lookup.arena_id()}, lookup.subject())) {
+    pb::ParticipantLookup& answer =
+        *context_.node.watch_updates.get_message(router_id).add_participants();
+    answer = lookup;
+    answer.set_participant_id(id->value);
+  }
+}
+
+void PartitionLeader::synchronize_simulators() {
+  for (const NodeId node_id : context_.node.simulators.get_node_ids()) {
+    feed_.add_simulator(node_id);
+  }
+  feed_.flush();
+}
+
+void PartitionLeader::handle_disconnection(NodeId node_id, CloseReason reason) {
+  feed_.handle_disconnection(node_id);
+  for (auto& [arena_id, arena] : live_arenas_) {
+    arena.handle_disconnection(node_id, reason);
+  }
+}
+
+pb::PartitionLoad PartitionLeader::measure_load(Instant now) {
+  const Duration interval = std::max(now - std::exchange(load_measured_at_, now), kTickPeriod);
+  pb::PartitionLoad load;
+  load.set_partition_id(context_.partition_id.value);
+  load.set_arena_count(context_.state.get_arenas().size() +
+                       context_.state.get_catalog().get_size());
+  load.set_live_arena_count(live_arenas_.size());
+  load.set_commands_per_s(std::exchange(saved_command_count_, 0) * 1s / interval);
+  for (const auto& [arena_id, arena] : live_arenas_) {
+    arena.add_load(load);
+  }
+  return load;
+}
+
+void PartitionLeader::on_arena_created(const Result<pb::ArenaDescription>& arena) {
+  arena_service_.finish_creation(arena);
+}
+
+void PartitionLeader::on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) {
+  if (LiveArena* live_arena = find_live_arena(arena_id)) {
+    live_arena->close();
+    remove_live_arena(live_arenas_.find(arena_id));
+  }
+  if (arena != nullptr) {
+    feed_.remove_arena(*arena);
+  }
+  arena_service_.finish_deletion(arena_id, arena != nullptr);
+}
+
+void PartitionLeader::on_experiment_changed(const Result<pb::Experiment>& experiment) {
+  arena_service_.finish_experiment_change(experiment);
+}
+
+void PartitionLeader::on_access_changed(ArenaId arena_id, const pb::AccessChange& change,
+                                        const Result<pb::AccessChangeResult>& result) {
+  if (result && !change.has_created_link()) {
+    // An arena without scheduled commands, sessions or watchers is dormant, and is dropped again.
+    LiveArena& live_arena = wake_arena(*context_.state.find_arena(arena_id));
+    if (!change.has_command()) {
+      live_arena.enforce_revocations();
+    }
+  }
+  arena_service_.finish_access_change(result);
+}
+
+void PartitionLeader::on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
+                                        const Result<ParticipantId>& participant_id) {
+  Connection* connection =
+      context_.node.connections.find({opening.gateway_node_id()}, opening.handle());
+  // The client may have left, and a restarted gateway may have reused the handle.
+  if (connection == nullptr || connection->sessions != nullptr ||
+      connection->arena_id != arena_id || connection->session_id.value != opening.session_id() ||
+      connection->epoch != opening.epoch()) {
+    return;
+  }
+  if (participant_id) {
+    wake_arena(*context_.state.find_arena(arena_id))
+        .get_sessions()
+        .attach(*connection, *participant_id);
+  } else {
+    context_.node.connections.close(*connection, participant_id.error());
+  }
+}
+
+void PartitionLeader::on_replicas_changed(const pb::ArenaRecord& arena,
+                                          const pb::ControlRecord& record,
+                                          const ReplicaRecords& previous_replicas) {
+  feed_.update_replicas(arena, previous_replicas, record.replica_change());
+  get_live_arena({arena.arena_id()}).on_replicas_changed();
+}
+
+void PartitionLeader::on_command_saved(ArenaId arena_id, const pb::ProposedCommand& command,
+                                       Tick tick, uint32_t index) {
+  ++saved_command_count_;
+  get_live_arena(arena_id).get_sessions().acknowledge_command(command, tick, index,
+                                                              commit_latency_);
+}
+
+void PartitionLeader::on_command_fenced(ArenaId arena_id, const pb::ProposedCommand& command) {
+  get_live_arena(arena_id).get_sessions().fence_command(command);
+}
+
+void PartitionLeader::on_tick_committed(const pb::ArenaRecord& arena, const pb::LoggedTick& tick) {
+  feed_.add_tick(arena, tick, get_live_arena({arena.arena_id()}).should_checkpoint({tick.tick()}));
+}
+
+}  // namespace tickarena

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <set>
+
+#include "proto/cluster.pb.h"
+#include "roles/sequencer/arena_archiver.hpp"
+#include "roles/sequencer/arena_service.hpp"
+#include "roles/sequencer/leader_context.hpp"
+#include "roles/sequencer/live_arena.hpp"
+#include "roles/sequencer/replica_feed.hpp"
+
+namespace tickarena {
+
+/// Leads one partition for one term: proposes an entry at each tick deadline, and passes the
+/// effects of committed entries on to simulators, gateways and routers.
+///
+/// Every entry that is applied during its life is one that it proposed.
+class PartitionLeader final : public StateObserver {
+ public:
+  PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
+                  const PartitionState& state, PartitionBlobs& blobs);
+
+  /// Closes the partition's connections and fails its requests. Destruction must follow.
+  void resign();
+
+  /// Proposes the next entry if its deadline has passed. Returns the next deadline.
+  Instant poll(Instant now);
+  /// These bracket the observer calls for one committed entry.
+  void begin_entry(LogIndex index, const pb::SequencerEntry& entry);
+  void finish_entry();
+
+  void open_session(NodeId gateway_id, const pb::OpenSession& request);
+  void watch_arena(NodeId router_id, ArenaId arena_id);
+  void unwatch_arena(NodeId router_id, ArenaId arena_id);
+  void answer_participant_lookup(NodeId router_id, const pb::ParticipantLookup& lookup);
+  /// Sends a complete assignment update to each connected simulator that lacks one.
+  void synchronize_simulators();
+  void handle_disconnection(NodeId node_id, CloseReason reason);
+
+  [[nodiscard]] LiveArena* find_live_arena(ArenaId arena_id);
+  [[nodiscard]] ArenaService& get_arena_service() { return arena_service_; }
+  [[nodiscard]] ArenaArchiver& get_archiver() { return archiver_; }
+  [[nodiscard]] RosterService& get_roster_service() { return arena_service_.get_roster_service(); }
+  [[nodiscard]] Term get_term() const { return context_.term; }
+  /// The command rate is the mean since the previous call.
+  [[nodiscard]] pb::PartitionLoad measure_load(Instant now);
+
+ private:
+  void on_arena_created(const Result<pb::ArenaDescription>& arena) override;
+  void on_arena_moved(ArenaId arena_id) override { archiver_.finish_change(arena_id); }
+  void on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) override;
+  void on_experiment_changed(const Result<pb::Experiment>& experiment) override;
+  void on_access_changed(ArenaId arena_id, const pb::AccessChange& change,
+                         const Result<pb::AccessChangeResult>& result) override;
+  void on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
+                         const Result<ParticipantId>& participant_id) override;
+  void on_replicas_changed(const pb::ArenaRecord& arena, const pb::ControlRecord& record,
+                           const ReplicaRecords& previous_replicas) override;
+  void on_command_saved(ArenaId arena_id, const pb::ProposedCommand& command, Tick tick,
+                        uint32_t index) override;
+  void on_command_fenced(ArenaId arena_id, const pb::ProposedCommand& command) override;
+  void on_tick_committed(const pb::ArenaRecord& arena, const pb::LoggedTick& tick) override;
+
+  LiveArena& wake_arena(const pb::ArenaRecord& arena);
+  void propose_opening(NodeId gateway_id, const pb::OpenSession& request);
+  /// Returns true if the watch has to wait until the arena is loaded.
+  bool defer_watch(NodeId router_id, ArenaId arena_id);
+  LiveArenas::iterator remove_live_arena(LiveArenas::iterator position);
+  [[nodiscard]] LiveArena& get_live_arena(ArenaId arena_id) {
+    return *live_arena_index_.at(arena_id.value);
+  }
+  void build_entry(Instant now);
+  void propose_entry();
+
+  LeaderContext context_;
+  LiveArenas live_arenas_;
+  /// Finds an element of `live_arenas_` without a cache miss per tree level.
+  boost::unordered_flat_map<uint64_t, LiveArena*> live_arena_index_;
+  ReplicaFeed feed_{context_};
+  ArenaArchiver archiver_{context_, live_arenas_};
+  ArenaService arena_service_{context_, live_arenas_, archiver_};
+  /// The watches that wait for their arena to be loaded.
+  std::set<std::pair<NodeId, ArenaId>> deferred_watches_;
+
+  Instant deadline_;
+  pb::SequencerEntry entry_;
+  /// True if the log refused `entry_`. It is proposed again, since its ticks count as closed.
+  bool is_entry_unproposed_ = false;
+  std::deque<LogIndex> uncommitted_indexes_;
+
+  /// Of the entry that is being applied.
+  Duration commit_latency_{};
+
+  uint64_t saved_command_count_ = 0;
+  Instant load_measured_at_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,102 @@
+#include "roles/sequencer/roster_service.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+
+namespace tickarena {
+
+RosterService::RosterService(LeaderContext& context, const LiveArenas& live_arenas)
+    : context_(context),
+      live_arenas_(live_arenas),
+      // An answer to a query of an earlier term matches no query of this one.
+      last_query_id_(context.term.value << 32) {}
+
+void RosterService::request_roster(ArenaId arena_id, const ArenaResponder& responder) {
+  pb::Presence presence;
+  presence.set_arena_id(arena_id.value);
+  const auto live = live_arenas_.find(arena_id);
+  if (live == live_arenas_.end() || live->second.get_watcher_ids().empty()) {
+    responder.send(build_roster(presence));
+    return;
+  }
+  if (queries_.size() >= kQueryCountMax) {
+    responder.send(make_error(ErrorCode::kOverloaded, "partition_id={} has {} roster requests",
+                              context_.partition_id, kQueryCountMax));
+    return;
+  }
+  presence.set_query_id(++last_query_id_);
+  const std::vector<NodeId>& router_ids = live->second.get_watcher_ids();
+  for (const NodeId router_id : router_ids) {
+    *context_.node.watch_updates.get_message(router_id).add_presence_queries() = presence;
+  }
+  queries_.emplace(last_query_id_, Query{responder,
+                                         context_.node.environment.get_time() + kTimeout,
+                                         {router_ids.begin(), router_ids.end()},
+                                         presence});
+}
+
+void RosterService::add_presence(NodeId router_id, const pb::Presence& presence) {
+  const auto entry = queries_.find(presence.query_id());
+  if (entry == queries_.end() || entry->second.awaited_router_ids.erase(router_id) == 0) {
+    return;
+  }
+  Query& query = entry->second;
+  const uint32_t spectator_count = query.presence.spectator_count() + presence.spectator_count();
+  query.presence.MergeFrom(presence);
+  query.presence.set_spectator_count(spectator_count);
+  if (query.awaited_router_ids.empty()) {
+    query.responder.send(build_roster(query.presence));
+    queries_.erase(entry);
+  }
+}
+
+void RosterService::expire_queries(Instant now) {
+  while (!queries_.empty() && queries_.begin()->second.deadline <= now) {
+    const Query query = std::move(queries_.extract(queries_.begin()).mapped());
+    query.responder.send(build_roster(query.presence));
+  }
+}
+
+Result<pb::ArenaResponse> RosterService::build_roster(const pb::Presence& presence) const {
+  const ArenaId arena_id{presence.arena_id()};
+  const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
+  if (arena == nullptr) {
+    return make_arena_not_found_error(arena_id);
+  }
+  const auto live = live_arenas_.find(arena_id);
+  const std::set<uint64_t> live_hashes(presence.live_subject_hashes().begin(),
+                                       presence.live_subject_hashes().end());
+  const std::set<uint64_t> stale_hashes(presence.stale_subject_hashes().begin(),
+                                        presence.stale_subject_hashes().end());
+  pb::ArenaResponse response;
+  pb::Roster& roster = *response.mutable_roster();
+  roster.set_spectator_count(presence.spectator_count());
+  for (int index = arena->participants_size() - 1; index >= 0; --index) {
+    const pb::ParticipantRecord& participant = arena->participants(index);
+    const ParticipantId participant_id{static_cast<uint32_t>(index + 1)};
+    const uint64_t hash = hash_bytes(participant.subject());
+    pb::ParticipantStatus status = pb::PARTICIPANT_STATUS_OFFLINE;
+    if (live_hashes.contains(hash)) {
+      status = pb::PARTICIPANT_STATUS_LIVE;
+    } else if (stale_hashes.contains(hash) ||
+               (live != live_arenas_.end() &&
+                live->second.get_sessions().is_connected(participant_id))) {
+      status = pb::PARTICIPANT_STATUS_STALE;
+    } else if (roster.participants_size() >= kListedParticipantCountMax) {
+      continue;
+    }
+    pb::RosterEntry& entry = *roster.add_participants();
+    entry.set_participant_id(participant_id.value);
+    entry.set_name(participant.name());
+    entry.set_subject(participant.subject());
+    entry.set_is_teacher(participant.is_teacher());
+    entry.set_link_id(participant.link_id());
+    entry.set_status(participant.is_removed() ? pb::PARTICIPANT_STATUS_REMOVED : status);
+  }
+  std::reverse(roster.mutable_participants()->pointer_begin(),
+               roster.mutable_participants()->pointer_end());
+  return response;
+}
+
+}  // namespace tickarena

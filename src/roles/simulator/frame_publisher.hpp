@@ -1,0 +1,72 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "net/peer_network.hpp"
+#include "proto/frame.pb.h"
+#include "roles/simulator/output_ring.hpp"
+
+namespace tickarena {
+
+/// Collects what goes to each router, so that it leaves in few messages.
+class RouterOutbox {
+ public:
+  explicit RouterOutbox(PeerNetwork& network) : network_(network) {}
+
+  /// Returns the next message to `router_id`, for the caller to add to.
+  pb::FrameDeliveries& get_deliveries(NodeId router_id);
+  void add_ended_subscription(NodeId router_id, ArenaId arena_id, ReplicaId replica_id);
+  void send_snapshot(NodeId router_id, ArenaId arena_id, ReplicaId replica_id, ByteView snapshot);
+  void remove_router(NodeId router_id) { messages_.erase(router_id); }
+  /// Sends what has been collected. If `expects_frames`, it waits a little for those instead,
+  /// because a write costs both ends as much as dozens of frames. Returns the next deadline.
+  Instant poll(Instant now, bool expects_frames);
+
+ private:
+  PeerNetwork& network_;
+  std::map<NodeId, pb::FrameMessage> messages_;
+  bool has_deliveries_ = false;
+  Instant flush_deadline_ = kNever;
+};
+
+/// The newest frames of one replica, and the routers that subscribe to them.
+class FramePublisher {
+ public:
+  FramePublisher(RouterOutbox& outbox, ArenaId arena_id, ReplicaId replica_id)
+      : outbox_(outbox), arena_id_(arena_id), replica_id_(replica_id) {}
+
+  /// Sends the retained frames from `next_tick` on, and then each published one.
+  void subscribe(NodeId router_id, Tick next_tick);
+  void unsubscribe(NodeId router_id);
+  void end_subscriptions();
+  /// Replaces the sensors of the router's subscription, if it has one. Skips invalid settings.
+  void set_sensors(NodeId router_id, const pb::SensorSet& sensor_set);
+  /// Returns the sensors of all subscriptions, or null. The list never changes, so jobs share it.
+  [[nodiscard]] const std::shared_ptr<const std::vector<RoverSensor>>& get_sensors() const {
+    return sensors_;
+  }
+
+  /// `output` follows the previously published tick.
+  void publish_frame(const TickOutput& output);
+  [[nodiscard]] const OutputRing& get_ring() const { return ring_; }
+
+ private:
+  struct Subscription {
+    NodeId router_id;
+    Tick first_tick;
+  };
+
+  void send_frame(NodeId router_id, const TickOutput& output);
+
+  RouterOutbox& outbox_;
+  ArenaId arena_id_;
+  ReplicaId replica_id_;
+  boost::container::small_vector<Subscription, 2> subscriptions_;
+  std::shared_ptr<const std::vector<RoverSensor>> sensors_;
+  OutputRing ring_;
+};
+
+}  // namespace tickarena

@@ -1,0 +1,368 @@
+#include "roles/simulator/replica.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.hpp"
+#include "base/metrics.hpp"
+#include "base/random.hpp"
+#include "roles/simulator/base_state.hpp"
+
+namespace tickarena {
+namespace {
+
+/// A replica becomes live at the first lag, and returns to the background at the second.
+constexpr uint64_t kLiveLagTicks = 30;
+constexpr uint64_t kBackgroundLagTicks = 300;
+
+/// A job takes at least one tick, and further ones up to these estimated costs.
+constexpr Duration kLiveJobCostMax = 1ms;
+constexpr Duration kBackgroundJobCostMax = 20ms;
+constexpr size_t kJobTickCountMax = 64;
+
+/// Covers the handling of a job by the event loop, and bounds the replicas in one task.
+constexpr Duration kTickCostMin = 2us;
+/// A lower bound, which shows a heavy arena before its ticks have been timed.
+constexpr Duration kCostPerAwakeBody = 120ns;
+/// Of a state copy or a snapshot.
+constexpr Duration kCopyCost = 500us;
+constexpr Duration kResetCost = 2ms;
+constexpr Duration kLoadCostPerByte = 20ns;
+/// A job's duration includes any preemption of its thread, so one sample counts as at most this
+/// multiple of the previous one. A lasting increase still shows in full from its second tick.
+constexpr int kCostGrowthMax = 3;
+
+/// What a job has saved of the state after a tick.
+struct StateCopies {
+  std::shared_ptr<const FrameProducer> state;
+  Bytes snapshot;
+};
+
+bool has_reset_command(const TickInput& input) {
+  return input.commands && std::ranges::any_of(*input.commands, [](const auto& command) {
+           return command.is_teacher() && command.data().starts_with(world::ResetCommand::kType);
+         });
+}
+
+void apply_fault(SeededFault fault, FrameProducer& producer) {
+  if (fault.kind == ReplicaFault::kEncoderState) {
+    producer.get_view().inject_corruption(fault.seed);
+  } else {
+    producer.get_world().corrupt_body(fault.kind == ReplicaFault::kAwakeBody, fault.seed);
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<Replica> Replica::create(ReplicaServices& services,
+                                         const pb::ReplicaAssignment& assignment) {
+  auto replica = std::make_shared<Replica>(services, assignment);
+  // A newer checkpoint would skip ticks whose hashes the leader still needs.
+  replica->fetch_base_state(replica->verified_tick_);
+  return replica;
+}
+
+Replica::Replica(ReplicaServices& services, const pb::ReplicaAssignment& assignment)
+    : services_(services),
+      arena_id_{assignment.arena_id()},
+      replica_id_{assignment.replica_id()},
+      verified_tick_{assignment.verified_tick()},
+      trial_last_tick_(assignment.is_suspect() ? std::optional(Tick{assignment.committed_tick()})
+                                               : std::nullopt),
+      publisher_(services.routers, arena_id_, replica_id_) {
+  queue_.raise_committed_tick({assignment.committed_tick()});
+}
+
+bool Replica::renew_assignment(const pb::ReplicaAssignment& assignment) {
+  if (is_stopped_) {
+    report_divergence();
+    return true;
+  }
+  queue_.raise_committed_tick({assignment.committed_tick()});
+  advance();
+  const Tick first_tick{assignment.verified_tick() + 1};
+  const OutputRing& ring = publisher_.get_ring();
+  if (first_tick < (ring.is_empty() ? verified_tick_.next() : ring.get_oldest_tick())) {
+    return false;
+  }
+  pb::HashReport* report = nullptr;
+  ring.visit_outputs(first_tick, [&](const TickOutput& output) { report_hashes(output, report); });
+  return true;
+}
+
+void Replica::add_tick(TickInput input) {
+  if (!is_stopped_) {
+    queue_.add_pushed_tick(std::move(input));
+    advance();
+  }
+}
+
+void Replica::request_snapshot(NodeId router_id) {
+  if (std::ranges::find(snapshot_router_ids_, router_id) == snapshot_router_ids_.end()) {
+    snapshot_router_ids_.push_back(router_id);
+    advance();
+  }
+}
+
+void Replica::stop(std::optional<Tick> fence_tick) {
+  is_stopped_ = true;
+  fence_tick_ = fence_tick;
+  publisher_.end_subscriptions();
+  if (fetch_id_) {
+    services_.fetcher.cancel_fetch(*std::exchange(fetch_id_, std::nullopt));
+  }
+  if (job_state_ != JobState::kRunning) {
+    start_diagnosis();
+  }
+}
+
+void Replica::fetch_base_state(Tick last_tick) {
+  fetch_id_ = services_.fetcher.fetch_base_state(
+      arena_id_, last_tick, [this](const std::shared_ptr<const pb::BaseState>& base_state) {
+        fetch_id_.reset();
+        base_state_ = base_state;
+        advance();
+      });
+}
+
+bool Replica::can_save_snapshot() const {
+  // A router verifies a snapshot with the frame of the same tick.
+  return !snapshot_router_ids_.empty() && is_live_ && !publisher_.get_ring().is_empty();
+}
+
+void Replica::advance() {
+  if (is_stopped_) {
+    return;
+  }
+  if (job_state_ == JobState::kNone &&
+      (base_state_ || queue_.has_ready_tick() || is_checkpoint_due_ || can_save_snapshot())) {
+    job_state_ = JobState::kWaiting;
+    services_.scheduler.add_runnable_replica(shared_from_this());
+  }
+  const std::optional<TickRange> range = fetch_id_ ? std::nullopt : queue_.find_missing_range();
+  if (!range) {
+    return;
+  }
+  if (is_live_) {
+    mark_branch("simulator.live_gap");
+  }
+  const bool is_urgent = queue_.get_lag() <= kLiveLagTicks;
+  fetch_id_ = services_.fetcher.fetch_page(
+      arena_id_, *range, is_urgent, [this](const std::shared_ptr<const pb::HistoryPage>& page) {
+        fetch_id_.reset();
+        queue_.add_page(page);
+        advance();
+      });
+}
+
+void Replica::prefetch(PrefetchStage stage) const {
+  if (stage == PrefetchStage::kObject) {
+    prefetch_bytes(
+        this, reinterpret_cast<const char*>(&fence_tick_) - reinterpret_cast<const char*>(this));
+  } else if (stage == PrefetchStage::kElements) {
+    publisher_.get_ring().prefetch_end();
+  }
+}
+
+void Replica::start_job() {
+  job_state_ = JobState::kNone;
+  if (is_stopped_) {
+    return;
+  }
+  const bool copies_state =
+      std::exchange(is_checkpoint_due_, false) && services_.checkpoints.has_capacity();
+  if (base_state_) {
+    start_load();
+  } else if (copies_state || can_save_snapshot()) {
+    start_copies(copies_state, can_save_snapshot());
+  } else if (queue_.has_ready_tick()) {
+    start_ticks();
+  } else {
+    return;
+  }
+  job_state_ = JobState::kRunning;
+  advance();
+}
+
+bool Replica::end_job() {
+  job_state_ = JobState::kNone;
+  if (is_stopped_) {
+    start_diagnosis();
+  }
+  return !is_stopped_;
+}
+
+void Replica::start_load() {
+  // A scene that no replica has stepped may be what crashes them.
+  const bool is_trial = trial_last_tick_ && verified_tick_.value == 0;
+  const JobPlan plan{is_trial ? JobClass::kTrial : JobClass::kBackground,
+                     kLoadCostPerByte * static_cast<int64_t>(base_state_->data().size())};
+  const Tick tick{base_state_->tick()};
+  const auto loaded = std::make_shared<std::optional<Result<FrameProducer>>>();
+  services_.scheduler.submit_job(
+      plan, *this,
+      [loaded, base_state = std::exchange(base_state_, nullptr)] {
+        loaded->emplace(load_base_state(*base_state));
+      },
+      [self = shared_from_this(), tick, loaded] { self->finish_load(tick, std::move(**loaded)); });
+}
+
+void Replica::finish_load(Tick tick, Result<FrameProducer> loaded) {
+  if (loaded) {
+    producer_ = std::make_unique<FrameProducer>(std::move(*loaded));
+  }
+  if (!end_job()) {
+    return;
+  }
+  if (loaded) {
+    if (tick.value > 0) {
+      mark_branch("simulator.checkpoint_loaded");
+    }
+    awake_body_count_ = producer_->get_world().get_engine().get_statistics().awake_body_count;
+    queue_.start_after(tick);
+    advance();
+    return;
+  }
+  spdlog::error("arena={} replica={} cannot load its state at tick={}: {}", arena_id_, replica_id_,
+                tick, loaded.error().message);
+  if (tick.value == 0) {
+    stop();
+  } else {
+    mark_branch("simulator.older_base_state");
+    fetch_base_state({tick.value - 1});
+  }
+}
+
+void Replica::start_copies(bool copies_state, bool saves_snapshot) {
+  // This job follows the publication of a tick, so it normally delays none.
+  const auto copies = std::make_shared<StateCopies>();
+  services_.scheduler.submit_job(
+      {is_live_ ? JobClass::kLive : JobClass::kBackground, kCopyCost}, *this,
+      [producer = producer_.get(), copies, copies_state, saves_snapshot] {
+        if (copies_state) {
+          copies->state = std::make_shared<const FrameProducer>(*producer);
+        }
+        if (saves_snapshot) {
+          copies->snapshot = producer->get_view().save_snapshot();
+        }
+      },
+      [this, self = shared_from_this(), copies] {
+        if (!end_job()) {
+          return;
+        }
+        if (copies->state) {
+          services_.checkpoints.add_state(arena_id_, replica_id_, std::move(copies->state));
+        }
+        if (!copies->snapshot.empty()) {
+          for (const NodeId router_id : std::exchange(snapshot_router_ids_, {})) {
+            services_.routers.send_snapshot(router_id, arena_id_, replica_id_, copies->snapshot);
+          }
+        }
+        advance();
+      });
+}
+
+void Replica::update_liveness() {
+  is_live_ = queue_.get_lag() <= (is_live_ ? kBackgroundLagTicks : kLiveLagTicks);
+}
+
+void Replica::start_ticks() {
+  update_liveness();
+  const Duration cost_max = is_live_ ? kLiveJobCostMax : kBackgroundJobCostMax;
+  JobPlan plan{is_live_ ? JobClass::kLive : JobClass::kBackground};
+  const Duration tick_cost =
+      std::max({tick_cost_, kTickCostMin, awake_body_count_ * kCostPerAwakeBody});
+  std::vector<TickInput>& inputs = services_.input_buffer;
+  do {
+    const TickInput& input = inputs.emplace_back(queue_.pop_tick());
+    is_checkpoint_due_ = input.requests_checkpoint;
+    plan.estimated_cost += tick_cost + (has_reset_command(input) ? kResetCost : 0ms);
+  } while (queue_.has_ready_tick() && !is_checkpoint_due_ && inputs.size() < kJobTickCountMax &&
+           plan.estimated_cost + tick_cost <= cost_max);
+  if (trial_last_tick_ && inputs.back().tick > verified_tick_ &&
+      inputs.front().tick <= *trial_last_tick_) {
+    plan.job_class = JobClass::kTrial;
+  }
+  if (fault_) {
+    apply_fault(*std::exchange(fault_, std::nullopt), *producer_);
+  }
+  services_.scheduler.submit_ticks(
+      plan,
+      {.replica = shared_from_this(),
+       .producer = producer_.get(),
+       .view_check_phase = mix_bits(mix_bits(arena_id_.value) + replica_id_.value),
+       .sensors = is_live_ ? publisher_.get_sensors() : nullptr},
+      inputs);
+  inputs.clear();
+}
+
+void Replica::update_tick_cost(Duration sample) {
+  const Duration limit = kCostGrowthMax * std::exchange(last_cost_sample_, sample);
+  tick_cost_ += (std::min(sample, limit) - tick_cost_) / 4;
+}
+
+void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now) {
+  if (!end_job()) {
+    return;
+  }
+  update_tick_cost(job.duration / job.tick_count);
+  update_liveness();
+  is_idle_ = job.is_idle;
+  awake_body_count_ = job.awake_body_count;
+  pb::HashReport* report = nullptr;
+  for (uint32_t index = 0; index < job.output_count; ++index) {
+    const TickOutput output = task.get_output(job, index);
+    // Routers have no use for the old frames of a rebuild.
+    if (output.tick.value + OutputRing::kSize > verified_tick_.value) {
+      record_tick_age(services_.environment.get_metrics().tick_published, output.closed_at, now);
+      publisher_.publish_frame(output);
+    }
+    if (output.tick > verified_tick_) {
+      report_hashes(output, report);
+    }
+  }
+  if (job.divergence) {
+    mark_branch("simulator.self_detected_divergence");
+    divergence_ = *job.divergence;
+    spdlog::error("arena={} replica={} stopped at tick={}: {}", arena_id_, replica_id_,
+                  divergence_->tick, divergence_->description);
+    report_divergence();
+    stop();
+  }
+  advance();
+}
+
+void Replica::report_hashes(const TickOutput& output, pb::HashReport*& report) {
+  if (report == nullptr) {
+    report = services_.leaders.add_hash_report(arena_id_);
+    if (report == nullptr) {
+      return;
+    }
+    report->set_arena_id(arena_id_.value);
+    report->set_replica_id(replica_id_.value);
+    report->set_first_tick(output.tick.value);
+    report->set_is_idle(is_idle_);
+    report->set_tick_cost_us(static_cast<uint32_t>(tick_cost_ / 1us));
+  }
+  report->add_state_hashes(output.state_hash);
+  report->add_frame_hashes(output.frame_hash);
+}
+
+void Replica::report_divergence() {
+  if (divergence_) {
+    services_.leaders.send_divergence_report(arena_id_, replica_id_, divergence_->tick,
+                                             divergence_->description);
+  }
+}
+
+void Replica::start_diagnosis() {
+  if (fence_tick_ && producer_) {
+    services_.diagnoser.start_diagnosis(
+        {arena_id_, replica_id_, *fence_tick_, std::move(*producer_)});
+    producer_.reset();
+  }
+}
+
+}  // namespace tickarena

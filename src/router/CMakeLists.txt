@@ -1,2 +1,0 @@
-tickarena_add_library(router tickarena::auth tickarena::cluster tickarena::net tickarena::protocol
-                      tickarena::view Boost::headers spdlog::spdlog)

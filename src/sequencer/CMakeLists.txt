@@ -1,2 +1,0 @@
-tickarena_add_library(sequencer tickarena::cluster tickarena::consensus tickarena::storage
-                      tickarena::compression tickarena::records Boost::headers)

@@ -1,0 +1,189 @@
+#include "simulation/formats/command.hpp"
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "simulation/formats/field_codec.hpp"
+
+namespace tickarena::world {
+namespace {
+
+std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
+  switch (type) {
+    case ClaimRoverCommand::kType:
+      return ClaimRoverCommand{};
+    case ForceCommand::kType:
+      return ForceCommand{.body_id = {reader.read<uint32_t>()},
+                          .force = read_vector(reader),
+                          .torque = reader.read<physics::Force>(),
+                          .duration_ticks = reader.read<uint8_t>()};
+    case DriveCommand::kType:
+      return DriveCommand{.body_id = {reader.read<uint32_t>()},
+                          .left_speed = reader.read<physics::Fixed>(),
+                          .right_speed = reader.read<physics::Fixed>(),
+                          .duration_ticks = reader.read<uint8_t>()};
+    case SpawnCommand::kType:
+      return SpawnCommand{physics::read_body(reader)};
+    case JointCommand::kType:
+      return JointCommand{physics::read_joint(reader)};
+    case RemoveBodyCommand::kType:
+      return RemoveBodyCommand{{reader.read<uint32_t>()}};
+    case RemoveJointCommand::kType:
+      return RemoveJointCommand{{reader.read<uint32_t>()}};
+    case SetPausedCommand::kType:
+      return SetPausedCommand{read_bool(reader)};
+    case SingleStepCommand::kType:
+      return SingleStepCommand{};
+    case ResetCommand::kType:
+      return ResetCommand{};
+    case SetSpawnLockedCommand::kType:
+      return SetSpawnLockedCommand{read_bool(reader)};
+    case RemoveParticipantCommand::kType:
+      return RemoveParticipantCommand{{reader.read<uint32_t>()}, read_bool(reader)};
+    case SetPermissionsCommand::kType:
+      return SetPermissionsCommand{read_permissions(reader)};
+    default:
+      return std::nullopt;
+  }
+}
+
+void write_fields(const Command& command, ByteWriter& writer) {
+  std::visit(
+      Overloaded{
+          [](const ClaimRoverCommand&) {},
+          [&](const ForceCommand& force) {
+            writer.write(force.body_id.value);
+            write_vector(writer, force.force);
+            writer.write(force.torque);
+            writer.write(force.duration_ticks);
+          },
+          [&](const DriveCommand& drive) {
+            writer.write(drive.body_id.value);
+            writer.write(drive.left_speed);
+            writer.write(drive.right_speed);
+            writer.write(drive.duration_ticks);
+          },
+          [&](const SpawnCommand& spawn) { physics::write_body(writer, spawn.body); },
+          [&](const JointCommand& joint) { physics::write_joint(writer, joint.joint); },
+          [&](const RemoveBodyCommand& remove) { writer.write(remove.body_id.value); },
+          [&](const RemoveJointCommand& remove) { writer.write(remove.joint_id.value); },
+          [&](const SetPausedCommand& pause) { writer.write(pause.is_paused); },
+          [](const SingleStepCommand&) {},
+          [](const ResetCommand&) {},
+          [&](const SetSpawnLockedCommand& lock) { writer.write(lock.is_locked); },
+          [&](const RemoveParticipantCommand& remove) {
+            writer.write(remove.participant_id.value);
+            writer.write(remove.is_blocked);
+          },
+          [&](const SetPermissionsCommand& set) { write_permissions(writer, set.permissions); },
+      },
+      command);
+}
+
+uint8_t get_type(const Command& command) {
+  return std::visit([](const auto& fields) { return fields.kType; }, command);
+}
+
+Result<void> validate_duration(uint8_t duration_ticks) {
+  if (duration_ticks == 0 || duration_ticks > kHoldTicksMax) {
+    return make_error(ErrorCode::kInvalidArgument, "duration_ticks={} is outside the range [1, {}]",
+                      duration_ticks, kHoldTicksMax);
+  }
+  return {};
+}
+
+bool exceeds_student_size(const physics::Shape& shape) {
+  const auto is_too_large = [](physics::Vector2 point) {
+    return std::max(point.x, point.y) > kStudentHalfExtentMax ||
+           std::min(point.x, point.y) < -kStudentHalfExtentMax;
+  };
+  return is_too_large(shape.half_extents) ||
+         std::any_of(shape.vertices.begin(), shape.vertices.end(), is_too_large);
+}
+
+}  // namespace
+
+std::string_view get_status_name(CommandStatus status) {
+  static constexpr std::array<std::string_view, 13> kNames = {
+      "ok",           "invalid",       "body_not_found",      "joint_not_found",
+      "no_rover",     "not_permitted", "quota_exceeded",      "arena_full",
+      "spawn_locked", "out_of_bounds", "participant_blocked", "not_paused",
+      "too_frequent"};
+  const auto index = static_cast<size_t>(status);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+Bytes encode_command(const Command& command) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write(get_type(command));
+  write_fields(command, writer);
+  return bytes;
+}
+
+Result<Command> decode_command(ByteView bytes) {
+  ByteReader reader(bytes);
+  const auto type = reader.read<uint8_t>();
+  const std::optional<Command> command = read_fields(type, reader);
+  if (!command) {
+    return make_error(ErrorCode::kMalformed, "command type={} is unknown", type);
+  }
+  if (!reader.is_complete()) {
+    return make_error(ErrorCode::kMalformed,
+                      "command of type={} and size={} has a wrong size or an unknown enumerator",
+                      type, bytes.size());
+  }
+  TICKARENA_RETURN_IF_ERROR(validate_command(*command));
+  return *command;
+}
+
+Result<void> validate_command(const Command& command) {
+  return std::visit(
+      Overloaded{
+          [](const ForceCommand& force) -> Result<void> {
+            TICKARENA_RETURN_IF_ERROR(physics::validate_force(force.force, force.torque));
+            return validate_duration(force.duration_ticks);
+          },
+          [](const DriveCommand& drive) -> Result<void> {
+            TICKARENA_RETURN_IF_ERROR(physics::validate_drive(drive.left_speed, drive.right_speed));
+            return validate_duration(drive.duration_ticks);
+          },
+          [](const SpawnCommand& spawn) { return physics::validate_body(spawn.body); },
+          [](const JointCommand& joint) { return physics::validate_joint(joint.joint); },
+          [](const RemoveParticipantCommand& remove) -> Result<void> {
+            if (remove.participant_id.value == 0) {
+              return make_error(ErrorCode::kInvalidArgument, "participant_id=0 names nobody");
+            }
+            return {};
+          },
+          [](const auto&) { return Result<void>(); },
+      },
+      command);
+}
+
+bool requires_teacher(const Command& command) {
+  if (const auto* spawn = std::get_if<SpawnCommand>(&command)) {
+    return spawn->body.type != physics::BodyType::kDynamic ||
+           exceeds_student_size(spawn->body.shape);
+  }
+  return get_type(command) >= SetPausedCommand::kType;
+}
+
+void write_permissions(ByteWriter& writer, const Permissions& permissions) {
+  writer.write(permissions.can_move_unowned);
+  writer.write(permissions.can_move_others);
+  writer.write(permissions.can_remove_others);
+  writer.write(permissions.body_quota);
+  writer.write(permissions.joint_quota);
+}
+
+Permissions read_permissions(ByteReader& reader) {
+  return {.can_move_unowned = read_bool(reader),
+          .can_move_others = read_bool(reader),
+          .can_remove_others = read_bool(reader),
+          .body_quota = reader.read<uint16_t>(),
+          .joint_quota = reader.read<uint16_t>()};
+}
+
+}  // namespace tickarena::world

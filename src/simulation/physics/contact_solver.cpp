@@ -1,0 +1,493 @@
+#include "simulation/physics/contact_solver.hpp"
+
+#include <cstdlib>
+
+#include "simulation/physics/simd_targets.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "simulation/physics/contact_solver.cpp"
+#include <hwy/foreach_target.h>
+
+#include "simulation/physics/simd_math-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickarena::physics::HWY_NAMESPACE {
+namespace {
+
+// Within a constraint, velocities and impulses are in Q13.18, a separation is the velocity that
+// would close it in one substep, directions and arms are in Q3.28, and the entries of the
+// normalized inverse mass matrix, which are at most 10, are in Q5.26.
+constexpr int kCouplingFractionBits = 26;
+constexpr int kBodyToConstraintShift = kArmFractionBits + kFixedFractionBits - kImpulseFractionBits;
+constexpr int kConstraintToBodyShift = kArmFractionBits + kImpulseFractionBits - kFixedFractionBits;
+
+constexpr int32_t kPushSpeedMax = to_q<kImpulseFractionBits>(3);
+constexpr int32_t kGapSpeedMax = to_q<kImpulseFractionBits>(512);
+/// Slower impacts are inelastic. So are those slower than three steps of gravity, which lets a
+/// bouncing body come to rest.
+constexpr Fixed kBounceSpeedMin = to_fixed(0.05);
+/// Each pass carries an impact at least one body further along a row of touching bodies.
+constexpr int kBouncePassCountMax = 5;
+
+struct Arms {
+  IntVector a, b;
+};
+
+struct PointConstraint {
+  Arms arms;
+  IntVector mass;
+  IntVector tangent_coupling;
+  IntVector initial_separation;
+  IntVector separation;
+  IntVector impulse;
+};
+
+template <int kPointCount>
+struct ContactBatch {
+  alignas(kLaneCount * sizeof(int32_t)) uint16_t indices_a[kLaneCount];
+  uint16_t indices_b[kLaneCount];
+  PointVector normal;
+  IntVector share_a;
+  IntVector immovable_mask;
+  PointConstraint points[kPointCount];
+  /// The impulse at each point that cancels a unit impulse at the other; unused for one point.
+  IntVector point_couplings[kPointCount];
+  Arms tangent_arms;
+  IntVector tangent_mass;
+  IntVector friction;
+  IntVector tangent_impulse;
+  IntVector restitution;
+};
+
+struct TwistPair {
+  RowVectors a, b;
+};
+
+/// Visits the batches in the order of solving. `visit` receives a batch, the indices of the
+/// group's remaining contacts, and `arguments`. Contacts with one point fill the spare lanes of a
+/// group's last batch of two points.
+template <typename Visitor, typename... Arguments>
+HWY_INLINE void for_each_batch(Workspace& workspace, const Visitor& visit,
+                               Arguments&... arguments) {
+  auto* cursor = workspace.contact_batches.get_elements<std::byte>();
+  for (const ContactGraph::Group& group : workspace.graph.get_groups()) {
+    for (size_t first = 0; first < group.contact_indices.size(); first += kLaneCount) {
+      const std::span<const uint32_t> contact_indices = group.contact_indices.subspan(first);
+      if (first >= group.two_point_count) {
+        visit(*reinterpret_cast<ContactBatch<1>*>(cursor), contact_indices, arguments...);
+        cursor += sizeof(ContactBatch<1>);
+      } else {
+        visit(*reinterpret_cast<ContactBatch<2>*>(cursor), contact_indices, arguments...);
+        cursor += sizeof(ContactBatch<2>);
+      }
+    }
+  }
+}
+
+template <typename Batch, typename Record, typename Member>
+HWY_INLINE TwistPair load_twists(const Batch& batch, const Record* records, Member member) {
+  return {load_rows(locate_rows(records, member, batch.indices_a)),
+          load_rows(locate_rows(records, member, batch.indices_b))};
+}
+
+HWY_INLINE WideVector project_linear(const TwistPair& twists, PointVector direction) {
+  return (twists.b.x - twists.a.x) * direction.x + (twists.b.y - twists.a.y) * direction.y;
+}
+
+HWY_INLINE IntVector add_spin(WideVector linear, const TwistPair& twists, Arms arms) {
+  return round_shift<kBodyToConstraintShift>(linear + twists.b.z * arms.b - twists.a.z * arms.a);
+}
+
+HWY_INLINE IntVector apply_coupling(IntVector impulse, IntVector coupling) {
+  return round_shift<kCouplingFractionBits>(impulse * coupling);
+}
+
+HWY_INLINE IntVector limit_speed(IntVector velocity) {
+  return clamp_magnitude(velocity, kSolverSpeedMax);
+}
+
+/// Adds the impulses to `velocities` and stores the result.
+template <int kPointCount>
+HWY_INLINE void apply_impulses(const ContactBatch<kPointCount>& batch, const TwistPair& velocities,
+                               const IntVector (&normal_impulses)[kPointCount],
+                               IntVector tangent_impulse, SolverBody* bodies) {
+  IntVector normal_impulse = normal_impulses[0];
+  WideVector torque_a = normal_impulses[0] * batch.points[0].arms.a;
+  WideVector torque_b = normal_impulses[0] * batch.points[0].arms.b;
+  if constexpr (kPointCount == 2) {
+    normal_impulse = normal_impulse + normal_impulses[1];
+    torque_a = torque_a + normal_impulses[1] * batch.points[1].arms.a;
+    torque_b = torque_b + normal_impulses[1] * batch.points[1].arms.b;
+  }
+  const WideVector wide_x = normal_impulse * batch.normal.x - tangent_impulse * batch.normal.y;
+  const WideVector wide_y = normal_impulse * batch.normal.y + tangent_impulse * batch.normal.x;
+  torque_a = torque_a + tangent_impulse * batch.tangent_arms.a;
+  torque_b = torque_b + tangent_impulse * batch.tangent_arms.b;
+  const IntVector x = round_shift<kConstraintToBodyShift>(wide_x);
+  const IntVector y = round_shift<kConstraintToBodyShift>(wide_y);
+  const IntVector x_a = scale(x, batch.share_a);
+  const IntVector y_a = scale(y, batch.share_a);
+  const IntVector spin_a = scale(round_shift<kConstraintToBodyShift>(torque_a), batch.share_a);
+  const IntVector spin_b =
+      scale(round_shift<kConstraintToBodyShift>(torque_b), kUnitOne - batch.share_a);
+  const auto& [a, b] = velocities;
+  store_rows({limit_speed(a.x - x_a), limit_speed(a.y - y_a), limit_speed(a.z - spin_a), 0},
+             locate_rows(bodies, &SolverBody::velocity, batch.indices_a));
+  store_rows(
+      {limit_speed(b.x + (x - x_a)), limit_speed(b.y + (y - y_a)), limit_speed(b.z + spin_b), 0},
+      locate_rows(bodies, &SolverBody::velocity, batch.indices_b));
+}
+
+/// The contacts and pairs of one batch. Unused lanes repeat the last contact: they compute and
+/// store the same values as its own lane.
+template <typename StateType>
+struct BatchSources {
+  using PairType = std::conditional_t<std::is_const_v<StateType>, const Pair, Pair>;
+
+  HWY_INLINE BatchSources(StateType& state, const ContactGraph& graph,
+                          std::span<const uint32_t> remaining_indices) {
+    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      contact_indices[lane] =
+          remaining_indices[std::min<size_t>(lane, remaining_indices.size() - 1)];
+      const ContactGraph::Contact contact = graph.get_contacts()[contact_indices[lane]];
+      auto& list = state.pair_lists[contact.pair_kind];
+      pairs.rows[lane] = &list.pairs[contact.pair_index];
+      materials.rows[lane] = &list.materials[contact.pair_index];
+      point_counts[lane] = get_point_count(static_cast<PairKind>(contact.pair_kind));
+    }
+  }
+
+  template <typename Row>
+  struct Pointers {
+    HWY_INLINE Row* operator()(uint32_t lane) const { return rows[lane]; }
+    Row* rows[kLaneCount];
+  };
+
+  uint32_t contact_indices[kLaneCount];
+  int32_t point_counts[kLaneCount];
+  Pointers<PairType> pairs;
+  Pointers<const PairMaterial> materials;
+};
+
+/// Returns the spin term of an entry of the inverse mass matrix.
+HWY_INLINE IntVector compute_coupling(Arms weighted_arms, Arms arms) {
+  return round_shift<2 * kArmFractionBits - kCouplingFractionBits>(weighted_arms.a * arms.a +
+                                                                   weighted_arms.b * arms.b);
+}
+
+HWY_INLINE Arms weight_arms(Arms arms, IntVector share_a) {
+  return {scale(arms.a, share_a), scale(arms.b, kUnitOne - share_a)};
+}
+
+struct BatchPreparer {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch,
+                             std::span<const uint32_t> contact_indices, const State& state,
+                             Workspace& workspace) const {
+    constexpr int32_t kCouplingOne = 1 << kCouplingFractionBits;
+    const BatchSources sources(state, workspace.graph, contact_indices);
+    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      batch.indices_a[lane] = sources.pairs(lane)->index_a;
+      batch.indices_b[lane] = sources.pairs(lane)->index_b;
+    }
+    const Manifold* const manifolds = workspace.graph.get_manifolds().data();
+    const RowVectors pair = load_rows(sources.pairs);
+    const RowVectors material = load_rows(sources.materials);
+    const RowVectors frame =
+        load_rows(locate_rows(manifolds, &Manifold::frame, sources.contact_indices));
+    batch.normal = {shift_right<2>(frame.x + 2), shift_right<2>(frame.y + 2)};
+    batch.share_a = material.x;
+    batch.friction = material.y;
+    batch.restitution = material.z;
+    batch.immovable_mask = material.w;
+    batch.tangent_arms = {frame.z, frame.w};
+    batch.tangent_impulse = pair.y;
+    const Arms weighted_tangent_arms = weight_arms(batch.tangent_arms, batch.share_a);
+    batch.tangent_mass = compute_reciprocal(
+        kCouplingOne + compute_coupling(weighted_tangent_arms, batch.tangent_arms));
+    for (int index = 0; index < kPointCount; ++index) {
+      // An absent second point repeats the first without mass, so that it exerts no impulse.
+      const Mask is_present = load_lanes(sources.point_counts) > index;
+      const RowVectors row = load_rows([&, index](uint32_t lane) {
+        const Manifold& manifold = manifolds[sources.contact_indices[lane]];
+        return index == 1 && sources.point_counts[lane] == 2 ? &manifold.second_point
+                                                             : &manifold.first_point;
+      });
+      PointConstraint& point = batch.points[index];
+      point.arms = {row.y, row.z};
+      const Arms weighted_arms = weight_arms(point.arms, batch.share_a);
+      point.mass =
+          select(is_present,
+                 compute_reciprocal(kCouplingOne + compute_coupling(weighted_arms, point.arms)), 0);
+      point.tangent_coupling = compute_coupling(weighted_tangent_arms, point.arms);
+      point.separation = point.initial_separation =
+          round_shift<kFixedFractionBits - kImpulseFractionBits>(row.x * kSubstepsPerSecond);
+      point.impulse = index == 0 ? pair.z : select(is_present, pair.w, 0);
+      if (kPointCount == 2 && index == 1) {
+        const IntVector coupling =
+            kCouplingOne + compute_coupling(weighted_arms, batch.points[0].arms);
+        batch.point_couplings[0] = scale(coupling, batch.points[0].mass);
+        batch.point_couplings[index] = scale(coupling, point.mass);
+      }
+    }
+    workspace.has_restitution |= get_lane_bits(batch.restitution > 0) != 0;
+  }
+};
+
+struct BatchWarmStarter {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
+                             SolverBody* bodies) const {
+    IntVector impulses[kPointCount];
+    for (int index = 0; index < kPointCount; ++index) {
+      impulses[index] = batch.points[index].impulse;
+    }
+    apply_impulses(batch, load_twists(batch, bodies, &SolverBody::velocity), impulses,
+                   batch.tangent_impulse, bodies);
+  }
+};
+
+/// Returns the impulse that `point` needs if the other point's impulse does not change.
+template <SolverPass kPass>
+HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVector velocity) {
+  // A gap may close within this substep. An overlap acts as a stiff, overdamped spring.
+  IntVector bias = clamp(point.separation, 0, kGapSpeedMax);
+  if constexpr (kPass == SolverPass::kPush) {
+    bias = bias + clamp(shift_right<4>(point.separation), -kPushSpeedMax, 0);
+  }
+  return point.impulse - scale(velocity + bias, point.mass);
+}
+
+/// Returns the part of `needed_impulse` that `point` can exert.
+template <SolverPass kPass>
+HWY_INLINE IntVector limit_impulse(const PointConstraint& point, IntVector needed_impulse,
+                                   IntVector immovable_mask) {
+  const IntVector impulse = clamp(needed_impulse, 0, kContactImpulseMax);
+  if constexpr (kPass == SolverPass::kRelax) {
+    return impulse;
+  }
+  const IntVector compliance =
+      select(immovable_mask < 0, shift_right<6>(impulse), shift_right<4>(impulse));
+  return select(point.separation > 0, impulse, impulse - compliance);
+}
+
+/// Updates the accumulated normal impulses and writes their changes to `changes`. Two points are
+/// iterated against each other, because solving each once makes a flat impact spin the bodies.
+template <SolverPass kPass, int kPointCount>
+HWY_INLINE void solve_normals(ContactBatch<kPointCount>& batch,
+                              const IntVector (&velocities)[kPointCount],
+                              IntVector (&changes)[kPointCount]) {
+  IntVector needed_impulses[kPointCount];
+  for (int index = 0; index < kPointCount; ++index) {
+    needed_impulses[index] = compute_needed_impulse<kPass>(batch.points[index], velocities[index]);
+  }
+  const auto& first = batch.points[0];
+  changes[0] =
+      limit_impulse<kPass>(first, needed_impulses[0], batch.immovable_mask) - first.impulse;
+  if constexpr (kPointCount == 2) {
+    for (const int index : {1, 0, 1}) {
+      const PointConstraint& point = batch.points[index];
+      const IntVector needed_impulse =
+          needed_impulses[index] - apply_coupling(changes[1 - index], batch.point_couplings[index]);
+      changes[index] =
+          limit_impulse<kPass>(point, needed_impulse, batch.immovable_mask) - point.impulse;
+    }
+  }
+  for (int index = 0; index < kPointCount; ++index) {
+    batch.points[index].impulse = batch.points[index].impulse + changes[index];
+  }
+}
+
+template <int kPointCount>
+HWY_INLINE void update_separations(ContactBatch<kPointCount>& batch, const SolverBody* bodies) {
+  const TwistPair displacements = load_twists(batch, bodies, &SolverBody::displacement);
+  const WideVector linear = project_linear(displacements, batch.normal);
+  for (PointConstraint& point : batch.points) {
+    point.separation = point.initial_separation + add_spin(linear, displacements, point.arms);
+  }
+}
+
+/// Returns the tangent impulse, starting from `tangent_impulse`, that stops the sliding which
+/// remains after the normal impulses change by `changes`, as far as friction under `normal_impulse`
+/// can.
+template <int kPointCount>
+HWY_INLINE IntVector solve_friction(const ContactBatch<kPointCount>& batch, const TwistPair& twists,
+                                    const IntVector (&changes)[kPointCount],
+                                    IntVector normal_impulse, IntVector tangent_impulse) {
+  WideVector coupled = changes[0] * batch.points[0].tangent_coupling;
+  if constexpr (kPointCount == 2) {
+    coupled = coupled + changes[1] * batch.points[1].tangent_coupling;
+  }
+  const IntVector velocity = add_spin(project_linear(twists, {-batch.normal.y, batch.normal.x}),
+                                      twists, batch.tangent_arms) +
+                             round_shift<kCouplingFractionBits>(coupled);
+  const IntVector limit =
+      min(round_shift<kFixedFractionBits>(normal_impulse * batch.friction), kContactImpulseMax);
+  return clamp_magnitude(tangent_impulse - scale(velocity, batch.tangent_mass), limit);
+}
+
+template <SolverPass kPass>
+struct BatchSolver {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
+                             SolverBody* bodies) const {
+    if constexpr (kPass == SolverPass::kRelax) {
+      update_separations(batch, bodies);
+    }
+    const TwistPair twists = load_twists(batch, bodies, &SolverBody::velocity);
+    const WideVector linear = project_linear(twists, batch.normal);
+    IntVector velocities[kPointCount];
+    for (int index = 0; index < kPointCount; ++index) {
+      velocities[index] = add_spin(linear, twists, batch.points[index].arms);
+    }
+    IntVector changes[kPointCount];
+    solve_normals<kPass>(batch, velocities, changes);
+    const IntVector normal_impulse =
+        batch.points[0].impulse + (kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0);
+    const IntVector tangent_impulse =
+        solve_friction(batch, twists, changes, normal_impulse, batch.tangent_impulse);
+    apply_impulses(batch, twists, changes, tangent_impulse - batch.tangent_impulse, bodies);
+    batch.tangent_impulse = tangent_impulse;
+  }
+};
+
+struct BouncePass {
+  SolverBody* bodies;
+  /// In the format of a constraint's velocity.
+  int32_t speed_min;
+  bool has_bounced = false;
+};
+
+/// Resolves each impact that would happen within the next substep as a collision of two free
+/// bodies.
+struct BatchBouncer {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
+                             BouncePass& pass) const {
+    if (get_lane_bits(batch.restitution > 0) == 0) {
+      return;
+    }
+    update_separations(batch, pass.bodies);
+    const TwistPair twists = load_twists(batch, pass.bodies, &SolverBody::velocity);
+    const WideVector linear = project_linear(twists, batch.normal);
+    IntVector needed_impulses[kPointCount];
+    IntVector impulse_limits[kPointCount];
+    IntVector impulses[kPointCount];
+    for (int index = 0; index < kPointCount; ++index) {
+      const PointConstraint& point = batch.points[index];
+      const IntVector speed = -add_spin(linear, twists, point.arms);
+      const Mask is_hit =
+          mask_and(speed > max(point.separation, pass.speed_min), batch.restitution > 0);
+      needed_impulses[index] = scale(
+          round_shift<kFixedFractionBits>(speed * (batch.restitution + kFixedOne)), point.mass);
+      impulse_limits[index] = select(is_hit, kContactImpulseMax, 0);
+      impulses[index] = clamp(needed_impulses[index], 0, impulse_limits[index]);
+    }
+    if (get_lane_bits((impulse_limits[0] | impulse_limits[kPointCount - 1]) > 0) == 0) {
+      return;
+    }
+    pass.has_bounced = true;
+    if constexpr (kPointCount == 2) {
+      for (const int index : {1, 0, 1, 0, 1, 0, 1}) {
+        impulses[index] =
+            clamp(needed_impulses[index] -
+                      apply_coupling(impulses[1 - index], batch.point_couplings[index]),
+                  0, impulse_limits[index]);
+      }
+    }
+    const IntVector normal_impulse =
+        impulses[0] + (kPointCount == 2 ? impulses[kPointCount - 1] : 0);
+    apply_impulses(batch, twists, impulses,
+                   solve_friction(batch, twists, impulses, normal_impulse, 0), pass.bodies);
+  }
+};
+
+struct BatchFinisher {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch,
+                             std::span<const uint32_t> contact_indices, State& state,
+                             Workspace& workspace) const {
+    const BatchSources sources(state, workspace.graph, contact_indices);
+    store_rows({load_rows(sources.pairs).x, batch.tangent_impulse, batch.points[0].impulse,
+                kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0},
+               sources.pairs);
+  }
+};
+
+}  // namespace
+
+void prepare_batches(const State& state, Workspace& workspace) {
+  size_t batch_count = 0;
+  for (const ContactGraph::Group& group : workspace.graph.get_groups()) {
+    batch_count += (group.contact_indices.size() + kLaneCount - 1) / kLaneCount;
+  }
+  workspace.contact_batches.reserve_bytes(batch_count * sizeof(ContactBatch<2>));
+  workspace.has_restitution = false;
+  for_each_batch(workspace, BatchPreparer(), state, workspace);
+}
+
+void warm_start_batches(Workspace& workspace) {
+  SolverBody* const bodies = workspace.solver_bodies.data();
+  for_each_batch(workspace, BatchWarmStarter(), bodies);
+}
+
+void solve_batches(Workspace& workspace, SolverPass pass) {
+  SolverBody* const bodies = workspace.solver_bodies.data();
+  if (pass == SolverPass::kPush) {
+    for_each_batch(workspace, BatchSolver<SolverPass::kPush>(), bodies);
+  } else {
+    for_each_batch(workspace, BatchSolver<SolverPass::kRelax>(), bodies);
+  }
+}
+
+void bounce_batches(const Settings& settings, Workspace& workspace) {
+  const Fixed gravity = std::abs(settings.gravity.x) + std::abs(settings.gravity.y);
+  const Fixed speed_min = std::max(kBounceSpeedMin, 3 * gravity / kStepsPerSecond);
+  for (int count = 0; count < kBouncePassCountMax; ++count) {
+    BouncePass pass{workspace.solver_bodies.data(),
+                    speed_min >> (kFixedFractionBits - kImpulseFractionBits)};
+    for_each_batch(workspace, BatchBouncer(), pass);
+    if (!pass.has_bounced) {
+      break;
+    }
+  }
+}
+
+void finish_batches(State& state, Workspace& workspace) {
+  for_each_batch(workspace, BatchFinisher(), state, workspace);
+}
+
+}  // namespace tickarena::physics::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tickarena::physics {
+
+HWY_EXPORT(prepare_batches);
+HWY_EXPORT(warm_start_batches);
+HWY_EXPORT(solve_batches);
+HWY_EXPORT(bounce_batches);
+HWY_EXPORT(finish_batches);
+
+void prepare_contacts(const State& state, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(prepare_batches)(state, workspace);
+}
+
+void warm_start_contacts(Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(warm_start_batches)(workspace);
+}
+
+void solve_contacts(Workspace& workspace, SolverPass pass) {
+  HWY_DYNAMIC_DISPATCH(solve_batches)(workspace, pass);
+}
+
+void bounce_contacts(const Settings& settings, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(bounce_batches)(settings, workspace);
+}
+
+void finish_contacts(State& state, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(finish_batches)(state, workspace);
+}
+
+}  // namespace tickarena::physics
+#endif

@@ -1,0 +1,84 @@
+#include "simulation/physics/engine.hpp"
+
+#include "simulation/physics/memory.hpp"
+#include "simulation/physics/state.hpp"
+#include "simulation/physics/state_hash.hpp"
+
+namespace tickarena::physics {
+
+Engine::Engine(const Settings& settings) : state_(std::make_unique<State>()) {
+  TICKARENA_ASSERT(validate_settings(settings).has_value());
+  state_->settings = settings;
+}
+
+Engine::Engine(const Engine& other) : state_(std::make_unique<State>(*other.state_)) {}
+Engine::Engine(Engine&& other) noexcept = default;
+Engine& Engine::operator=(Engine&& other) noexcept = default;
+Engine::~Engine() = default;
+
+std::span<const BodyIndex> Engine::get_moved_bodies() const {
+  return std::span(state_->moved_bodies).first(state_->moved_body_count);
+}
+
+const Settings& Engine::get_settings() const {
+  return state_->settings;
+}
+
+Statistics Engine::get_statistics() const {
+  const State& state = *state_;
+  size_t memory_bytes =
+      sizeof(State) + state.body_ids.get_memory_bytes() + state.joint_ids.get_memory_bytes() +
+      state.tree.get_memory_bytes() + state.pair_keys.get_memory_bytes() +
+      sum_capacity_bytes(state.bodies, state.bounds, state.properties, state.polygons,
+                         state.free_polygon_indices, state.joints, state.moved_bodies);
+  for (const PairList& list : state.pair_lists) {
+    memory_bytes += sum_capacity_bytes(list.pairs, list.materials);
+  }
+  return {.body_count = static_cast<uint32_t>(state.body_ids.get_entries().size()),
+          .joint_count = static_cast<uint32_t>(state.joint_ids.get_entries().size()),
+          .awake_body_count = state.awake_bodies.count(),
+          .contact_count = state.contact_count,
+          .memory_bytes = memory_bytes};
+}
+
+bool Engine::has_awake_bodies() const {
+  return !state_->awake_bodies.is_empty();
+}
+
+std::optional<BodyIndex> Engine::find_body(BodyId body_id) const {
+  return state_->body_ids.find_index(body_id);
+}
+
+BodyIndex Engine::get_body_index_limit() const {
+  return state_->body_ids.get_index_limit();
+}
+
+BodyId Engine::get_body_id(BodyIndex index) const {
+  return state_->properties[index].id;
+}
+
+Pose Engine::get_pose(BodyIndex index) const {
+  const Body& body = state_->bodies[index];
+  return {body.transform.position, body.motion.angle};
+}
+
+BodyState Engine::get_body_state(BodyIndex index) const {
+  const Body& body = state_->bodies[index];
+  const Fixed angular_velocity =
+      multiply(body.motion.spin, body.extent.inverse_gyration_radius, kInverseRadiusFractionBits);
+  return {get_pose(index), body.motion.velocity,
+          clamp_magnitude(angular_velocity, kAngularSpeedMax),
+          state_->awake_bodies.contains(index)};
+}
+
+uint64_t Engine::compute_hash() const {
+  return hash_state(*state_);
+}
+
+void Engine::corrupt_body(BodyIndex index, uint32_t seed) {
+  Vector2& position = state_->bodies[index].transform.position;
+  position.x += (position.x > 0 ? -1 : 1) * (to_fixed(0.01) + static_cast<Fixed>(seed & 0xFFFF));
+  position.y += (position.y > 0 ? -1 : 1) * static_cast<Fixed>(seed >> 16);
+}
+
+}  // namespace tickarena::physics

@@ -1,0 +1,167 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "base/ids.hpp"
+#include "base/prefetch.hpp"
+#include "simulation/formats/definitions.hpp"
+
+namespace tickarena::physics {
+
+/// Changes whenever any result, hash or checkpoint byte of a released engine changes.
+inline constexpr uint32_t kEngineVersion = 1;
+
+/// A body's storage index, below Engine::get_body_index_limit(). It is fixed for the body's
+/// lifetime and equal on every replica, so callers can keep per-body data in arrays. A new body
+/// takes the lowest free index.
+using BodyIndex = uint32_t;
+
+struct Pose {
+  Vector2 position;
+  Angle angle = 0;
+
+  bool operator==(const Pose&) const = default;
+};
+
+struct BodyState {
+  Pose pose;
+  Vector2 velocity;
+  Fixed angular_velocity = 0;
+  bool is_awake = false;
+
+  bool operator==(const BodyState&) const = default;
+};
+
+struct RayHit {
+  BodyId body_id;
+  Fixed distance = 0;
+  /// The unit surface normal.
+  Vector2 normal;
+};
+
+struct Statistics {
+  uint32_t body_count = 0;
+  uint32_t joint_count = 0;
+  uint32_t awake_body_count = 0;
+  /// Contacts between awake bodies, or an awake and a static body, after the last step.
+  uint32_t contact_count = 0;
+  /// Heap memory owned by the engine, without the per-thread scratch memory.
+  size_t memory_bytes = 0;
+};
+
+struct State;
+
+/// A deterministic, integer-only 2D rigid-body world.
+///
+/// Its state is a function of kEngineVersion and the sequence of calls alone. One thread at a time
+/// may use an engine, and that thread may change between calls. A BodyIndex argument must name an
+/// existing body. A call that returns an error changes nothing.
+class Engine {
+ public:
+  /// `settings` must pass validate_settings().
+  explicit Engine(const Settings& settings);
+  /// A copy costs a few memcpy calls, so save() can run on a copy in another thread.
+  Engine(const Engine& other);
+  Engine(Engine&& other) noexcept;
+  Engine& operator=(Engine&& other) noexcept;
+  ~Engine();
+
+  /// Assigns ids in sequence from 1. Returns kInvalidArgument or kLimitExceeded.
+  /// With `is_asleep`, a dynamic body without velocity sleeps until something wakes it.
+  [[nodiscard]] Result<BodyId> create_body(const BodyDefinition& definition,
+                                           bool is_asleep = false);
+  /// Allocates for `count` bodies and a few more, so that creating them copies no array.
+  void reserve_bodies(uint32_t count);
+  /// Also removes the body's joints, and wakes the bodies that it touches.
+  void remove_body(BodyIndex index);
+
+  /// Assigns ids in sequence from 1. Returns kNotFound for an unknown body, kLimitExceeded, or
+  /// kInvalidArgument: neither body is dynamic, or an anchor is too far from its body or from the
+  /// other anchor.
+  [[nodiscard]] Result<JointId> create_joint(const JointDefinition& definition);
+  /// Returns false if the joint does not exist.
+  bool remove_joint(JointId joint_id);
+
+  /// Adds a force at the center of mass and a torque, for the next step only. Wakes the body unless
+  /// all are zero. Ignores a body that is not dynamic. The arguments must pass validate_force().
+  void apply_force(BodyIndex index, Vector2 force, Force torque);
+  /// Drives the body as a differential-drive rover for the next step only. The body faces its +x
+  /// axis and has a wheel on each side; the arguments are the wheels' ground speeds and must pass
+  /// validate_drive(). Ignores a body that is not dynamic.
+  void apply_drive(BodyIndex index, Fixed left_speed, Fixed right_speed);
+  /// Ignores a static body. The arguments must pass validate_velocity().
+  void set_velocity(BodyIndex index, Vector2 velocity, Fixed angular_velocity);
+
+  /// Advances the world by 1/60 s.
+  void step();
+  /// Prefetches what the next step() and compute_hash() will probably read.
+  void prefetch(PrefetchStage stage) const;
+  /// Prefetches what find_body() reads. Follows PrefetchStage::kHeaders.
+  void prefetch_lookup(BodyId body_id) const;
+
+  /// Returns the bodies that were awake during the last step, in ascending order, including those
+  /// that it put to sleep. No other pose changed in that step. Valid from step() until the next
+  /// call of a non-const method.
+  [[nodiscard]] std::span<const BodyIndex> get_moved_bodies() const;
+  /// Calls `visit(id, pose, is_awake)` for each of get_moved_bodies(). Defined in moved_poses.hpp,
+  /// so that the caller's loop has no function call per body.
+  template <typename Visitor>
+  void visit_moved_poses(Visitor visit) const;
+
+  [[nodiscard]] const Settings& get_settings() const;
+  [[nodiscard]] Statistics get_statistics() const;
+  /// Returns false if a step would move nothing.
+  [[nodiscard]] bool has_awake_bodies() const;
+
+  [[nodiscard]] std::optional<BodyIndex> find_body(BodyId body_id) const;
+  [[nodiscard]] BodyIndex get_body_index_limit() const;
+  /// Returns id 0 if `index`, which may be any value below get_body_index_limit(), is free.
+  [[nodiscard]] BodyId get_body_id(BodyIndex index) const;
+  [[nodiscard]] Pose get_pose(BodyIndex index) const;
+  [[nodiscard]] BodyState get_body_state(BodyIndex index) const;
+  /// Returns the definition with the current pose and velocity, and with centered vertices.
+  [[nodiscard]] BodyDefinition get_body_definition(BodyIndex index) const;
+
+  /// Returns the definition with its actual `length`.
+  [[nodiscard]] std::optional<JointDefinition> find_joint(JointId joint_id) const;
+  /// Both return ids in ascending order.
+  [[nodiscard]] std::vector<JointId> get_joint_ids() const;
+  [[nodiscard]] std::vector<JointId> get_joint_ids(BodyIndex index) const;
+
+  /// Returns the nearest surface within `length` (at most kRayLengthMax) of `origin` (within
+  /// kCoordinateMax). Bodies that
+  /// contain `origin` are ignored, so a sensor can start at its rover's center.
+  [[nodiscard]] std::optional<RayHit> cast_ray(Vector2 origin, Angle direction, Fixed length) const;
+
+  /// Returns true if the circle, whose `radius` is at most kMovingHalfExtentMax, overlaps any body.
+  /// May also return true for a circle that only comes close to a corner.
+  [[nodiscard]] bool overlaps_circle(Vector2 center, Fixed radius) const;
+
+  /// Hashes everything that affects a later step, in time proportional to the awake bodies. Memory
+  /// corruption in a sleeping or static body changes the hash within 512 steps.
+  [[nodiscard]] uint64_t compute_hash() const;
+
+  /// Appends a checkpoint to `output`. Equal states give equal bytes.
+  void save(Bytes& output) const;
+  /// Accepts untrusted bytes. Returns kUnsupportedVersion or kCorruptData.
+  [[nodiscard]] static Result<Engine> load(ByteView checkpoint);
+
+  /// Names the first body, joint or contact and the field in which the two states differ.
+  [[nodiscard]] std::optional<std::string> find_difference(const Engine& other) const;
+
+  /// Fault injection: displaces the body by 1 to 10 cm, as a memory error would. Different values
+  /// of `seed` give different displacements. The hash shows that at once if the body is awake.
+  void corrupt_body(BodyIndex index, uint32_t seed = 0);
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tickarena::physics

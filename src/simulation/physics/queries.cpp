@@ -1,0 +1,172 @@
+#include "simulation/physics/queries.hpp"
+
+#include <cstdlib>
+#include <utility>
+
+#include "simulation/physics/bodies.hpp"
+#include "simulation/physics/workspace.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+/// The farthest that a point of a body moves along one axis in a step, by translation and rotation.
+constexpr Fixed kStepTravelMax = 2 * kSpeedMax / kStepsPerSecond;
+
+struct Ray {
+  Vector2 origin;
+  /// Q1.30.
+  Vector2 direction;
+  Fixed length = 0;
+};
+
+struct Intersection {
+  Fixed distance = 0;
+  /// Q1.30.
+  Vector2 normal;
+};
+
+/// The circle's center is the origin of the ray's frame.
+std::optional<Intersection> intersect_circle(const Ray& ray, Fixed radius) {
+  const Vector2 center = rotate_inverse(-ray.origin, ray.direction);
+  if (std::abs(center.y) >= radius) {
+    return std::nullopt;
+  }
+  const Fixed half_chord =
+      narrow(compute_square_root(int64_t{radius} * radius - int64_t{center.y} * center.y));
+  const Fixed distance = center.x - half_chord;
+  if (distance < 0 || distance > ray.length) {
+    return std::nullopt;
+  }
+  return Intersection{distance, rotate(normalize({-half_chord, -center.y}), ray.direction)};
+}
+
+std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& polygon) {
+  std::optional<Intersection> entry;
+  int64_t exit_distance = ray.length;
+  for (const Polygon::Edge& edge : polygon.get_edges()) {
+    const Vector2 normal = edge.get_normal();
+    const int64_t height = dot(ray.origin - edge.get_start(), normal);
+    const int32_t descent = -project(ray.direction, normal);
+    if (height < 0) {
+      exit_distance = descent < 0 ? std::min(exit_distance, height / descent) : exit_distance;
+    } else if (descent <= 0 || height / descent > exit_distance) {
+      return std::nullopt;
+    } else if (!entry || height / descent > entry->distance) {
+      entry = {narrow(height / descent), normal};
+    }
+  }
+  return entry && entry->distance <= exit_distance ? entry : std::nullopt;
+}
+
+std::optional<Intersection> intersect_body(const State& state, BodyIndex index, const Ray& ray) {
+  const Body& body = state.bodies[index];
+  const Vector2 origin = ray.origin - body.transform.position;
+  const Vector2 half_extents = body.extent.half_extents;
+  if (std::abs(project(origin, rotate_quarter_turn(ray.direction))) >
+      half_extents.x + half_extents.y) {
+    return std::nullopt;
+  }
+  if (state.properties[index].shape_type == ShapeType::kCircle) {
+    return intersect_circle({origin, ray.direction, ray.length}, half_extents.x);
+  }
+  const Vector2 rotation = body.transform.rotation;
+  Polygon buffer;
+  std::optional<Intersection> intersection = intersect_polygon(
+      {rotate_inverse(origin, rotation), rotate_inverse(ray.direction, rotation), ray.length},
+      get_polygon(state, index, buffer));
+  if (intersection) {
+    intersection->normal = rotate(intersection->normal, rotation);
+  }
+  return intersection;
+}
+
+/// Ties go to the lowest id, because the order of `candidates` is not defined.
+std::optional<RayHit> find_nearest_hit(const State& state, std::span<const uint16_t> candidates,
+                                       const Ray& ray) {
+  std::optional<RayHit> nearest;
+  for (const BodyIndex index : candidates) {
+    const std::optional<Intersection> hit = intersect_body(state, index, ray);
+    const BodyId id = state.properties[index].id;
+    if (hit && (!nearest ||
+                std::pair(hit->distance, id) < std::pair(nearest->distance, nearest->body_id))) {
+      nearest = {id, hit->distance,
+                 scale({kFixedOne, 0}, hit->normal.x) + scale({0, kFixedOne}, hit->normal.y)};
+    }
+  }
+  return nearest;
+}
+
+Vector2 compute_point(const Ray& ray, Fixed distance) {
+  return ray.origin + rotate({distance, 0}, ray.direction);
+}
+
+bool overlaps_body(const State& state, BodyIndex index, Vector2 center, Fixed radius) {
+  const Body& body = state.bodies[index];
+  const Vector2 offset = rotate_inverse(center - body.transform.position, body.transform.rotation);
+  if (state.properties[index].shape_type == ShapeType::kCircle) {
+    return compute_length(offset) < radius + body.extent.half_extents.x;
+  }
+  Polygon buffer;
+  return std::ranges::all_of(
+      get_polygon(state, index, buffer).get_edges(), [&](const Polygon::Edge& edge) {
+        return project(offset - edge.get_start(), edge.get_normal()) < radius;
+      });
+}
+
+void stop_at_static_body(State& state, const Workspace::Sweep& sweep, QueryBudget& budget) {
+  const Vector2 start = sweep.start;
+  Vector2& position = state.bodies[sweep.index].transform.position;
+  const auto candidates =
+      budget.query(state, make_bounding_box(start, position), BoxTree::Filter::kStatic);
+  if (!candidates) {
+    position = start;
+  }
+  if (position == start || candidates->empty()) {
+    return;
+  }
+  // The ray runs a little farther, so that rounding cannot leave the center just inside.
+  const Fixed clearance = kContactDistance / 2;
+  const Vector2 direction = normalize(position - start);
+  const Ray ray{start, direction, project(position - start, direction) + clearance};
+  if (const auto hit = find_nearest_hit(state, *candidates, ray)) {
+    position = compute_point(ray, std::max(hit->distance - clearance, 0));
+    position = {clamp_magnitude(position.x, kCoordinateMax),
+                clamp_magnitude(position.y, kCoordinateMax)};
+  }
+}
+
+}  // namespace
+
+void stop_at_static_bodies(State& state, std::span<const Workspace::Sweep> sweeps) {
+  QueryBudget budget(/*allowance=*/4, /*shared_count=*/32'768);
+  for (const Workspace::Sweep& sweep : sweeps) {
+    stop_at_static_body(state, sweep, budget);
+  }
+}
+
+bool is_point_covered(const State& state, Vector2 point, uint32_t count) {
+  const std::span<const uint16_t> candidates = query_bodies(state, make_bounding_box(point, point));
+  return candidates.size() >= count && std::ranges::count_if(candidates, [&](BodyIndex index) {
+                                         return overlaps_body(state, index, point, 0);
+                                       }) >= static_cast<ptrdiff_t>(count);
+}
+
+std::optional<RayHit> Engine::cast_ray(Vector2 origin, Angle direction, Fixed length) const {
+  const Ray ray{origin, compute_rotation(direction), std::clamp(length, 0, kRayLengthMax)};
+  // A body's box is refitted at the start of a step, so the body may since have left it.
+  const Vector2 margin{kStepTravelMax, kStepTravelMax};
+  const Vector2 end = compute_point(ray, ray.length);
+  const Box box =
+      make_bounding_box(Vector2{std::min(origin.x, end.x), std::min(origin.y, end.y)} - margin,
+                        Vector2{std::max(origin.x, end.x), std::max(origin.y, end.y)} + margin);
+  return find_nearest_hit(*state_, query_bodies(*state_, box), ray);
+}
+
+bool Engine::overlaps_circle(Vector2 center, Fixed radius) const {
+  const Vector2 margin{radius + kStepTravelMax, radius + kStepTravelMax};
+  return std::ranges::any_of(
+      query_bodies(*state_, make_bounding_box(center - margin, center + margin)),
+      [&](BodyIndex index) { return overlaps_body(*state_, index, center, radius); });
+}
+
+}  // namespace tickarena::physics

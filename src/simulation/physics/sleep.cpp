@@ -1,0 +1,123 @@
+#include "simulation/physics/sleep.hpp"
+
+#include <utility>
+
+#include "simulation/physics/joints.hpp"
+#include "simulation/physics/state_hash.hpp"
+#include "simulation/physics/workspace.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+/// Union-find over the awake bodies, in which all bodies that have not rested start in one set.
+class IslandFinder {
+ public:
+  /// Returns false if no body has rested.
+  bool reset(const State& state, std::span<const BodyIndex> awake_bodies) {
+    bool has_rested_body = false;
+    parents_[kRestlessRoot] = kRestlessRoot;
+    for (const BodyIndex index : awake_bodies) {
+      const bool has_rested = state.bodies[index].activity.rest_step_count == kRestStepCount;
+      parents_[index] = has_rested ? index : kRestlessRoot;
+      has_rested_body |= has_rested;
+    }
+    return has_rested_body;
+  }
+
+  void unite(const State& state, BodyIndex index_a, BodyIndex index_b) {
+    if (parents_[index_a] != parents_[index_b] && state.awake_bodies.contains(index_a) &&
+        state.awake_bodies.contains(index_b)) {
+      const uint32_t root_a = find_root(index_a);
+      const uint32_t root_b = find_root(index_b);
+      parents_[std::min(root_a, root_b)] = std::max(root_a, root_b);
+    }
+  }
+
+  /// Returns the greatest index in the body's island, or kRestlessRoot.
+  uint32_t find_root(uint32_t index) {
+    while (parents_[index] != index) {
+      index = parents_[index] = parents_[parents_[index]];
+    }
+    return index;
+  }
+
+  static constexpr uint16_t kRestlessRoot = kBodyCountMax;
+
+ private:
+  std::array<uint16_t, kBodyCountMax + 1> parents_{};
+};
+
+}  // namespace
+
+void wake_island(State& state, BodyIndex index) {
+  while (state.sleeping_bodies.contains(index)) {
+    state.resting_hash -= hash_resting_body(state, index);
+    state.sleeping_bodies.erase(index);
+    state.awake_bodies.insert(index);
+    state.unpaired_bodies.insert(index);
+    state.bodies[index].activity.rest_step_count = 0;
+    for_each_joint(state, index, [&](uint32_t joint_index) {
+      if (!state.awake_joints.contains(joint_index)) {
+        state.awake_joints.insert(joint_index);
+        state.resting_hash -= hash_joint_variables(state, joint_index);
+      }
+    });
+    index = std::exchange(state.properties[index].next_in_island, kNoIndex);
+  }
+}
+
+void wake_region(State& state, const Box& box) {
+  for (const BodyIndex index : query_bodies(state, box)) {
+    if (state.properties[index].type != BodyType::kStatic) {
+      wake_island(state, index);
+      state.unpaired_bodies.insert(index);
+      state.bodies[index].activity.rest_step_count = 0;
+    }
+  }
+}
+
+void put_body_to_sleep(State& state, BodyIndex index, BodyIndex next_in_island) {
+  state.awake_bodies.erase(index);
+  state.unpaired_bodies.erase(index);
+  state.sleeping_bodies.insert(index);
+  state.bodies[index].motion.velocity = {};
+  state.bodies[index].motion.spin = 0;
+  state.properties[index].next_in_island = static_cast<uint16_t>(next_in_island);
+  state.resting_hash += hash_resting_body(state, index);
+  for_each_joint(state, index, [&](uint32_t joint_index) {
+    if (state.awake_joints.contains(joint_index)) {
+      state.awake_joints.erase(joint_index);
+      state.resting_hash += hash_joint_variables(state, joint_index);
+    }
+  });
+}
+
+bool put_islands_to_sleep(State& state, const ContactGraph& graph) {
+  thread_local IslandFinder finder;
+  thread_local std::array<uint16_t, kBodyCountMax> previous_members;
+  const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
+  if (!finder.reset(state, bodies)) {
+    return false;
+  }
+  for (const ContactGraph::Contact& contact : graph.get_contacts()) {
+    finder.unite(state, contact.index_a, contact.index_b);
+  }
+  state.awake_joints.for_each([&](uint32_t joint_index) {
+    const auto [index_a, index_b] = state.joints[joint_index].body_indices;
+    finder.unite(state, index_a, index_b);
+  });
+  // Each member links to the next lower one, and the lowest to the root.
+  for (const BodyIndex index : bodies) {
+    previous_members[index] = index;
+  }
+  bool has_sleeper = false;
+  for (const BodyIndex index : bodies) {
+    if (const uint32_t root = finder.find_root(index); root != IslandFinder::kRestlessRoot) {
+      put_body_to_sleep(state, index, std::exchange(previous_members[root], index));
+      has_sleeper = true;
+    }
+  }
+  return has_sleeper;
+}
+
+}  // namespace tickarena::physics

@@ -1,0 +1,109 @@
+#include "simulation/physics/contact_solver.hpp"
+#include "simulation/physics/engine.hpp"
+#include "simulation/physics/integrator.hpp"
+#include "simulation/physics/joint_solver.hpp"
+#include "simulation/physics/narrow_phase.hpp"
+#include "simulation/physics/pairs.hpp"
+#include "simulation/physics/queries.hpp"
+#include "simulation/physics/sleep.hpp"
+#include "simulation/physics/workspace.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+constexpr uint32_t kLaneCountMax = 16;
+/// Steps between two searches for islands that may sleep.
+constexpr uint32_t kSleepPeriod = 4;
+/// Steps between two deletions of pairs whose boxes have separated. A multiple of kSleepPeriod.
+constexpr uint32_t kPrunePeriod = 8;
+
+void list_awake_bodies(State& state) {
+  grow_to(state.moved_bodies, state.awake_bodies.count() + kLaneCountMax);
+  BodyIndex* end = state.moved_bodies.data();
+  state.awake_bodies.for_each([&](BodyIndex index) { *end++ = index; });
+  state.moved_body_count = static_cast<uint32_t>(end - state.moved_bodies.data());
+  std::fill_n(end, kLaneCountMax, end[-1]);
+}
+
+/// A contact wakes an island within the same step, and that island's contacts may wake others.
+void build_contact_graph(State& state, ContactGraph& graph) {
+  PairSearch search;
+  PairCursors cursors{};
+  uint32_t round_count = 0;
+  do {
+    find_pairs(state, search);
+    find_contacts(state, graph, cursors);
+    ++round_count;
+  } while (!state.unpaired_bodies.is_empty());
+  if (round_count > 1) {
+    list_awake_bodies(state);
+  }
+  state.unpaired_bodies = search.deferred_bodies;
+  state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
+  graph.build_groups();
+}
+
+void apply_restitution(const State& state, Workspace& workspace) {
+  if (workspace.has_restitution) {
+    toggle_warm_start_tracking(state, workspace);
+    bounce_contacts(state.settings, workspace);
+    toggle_warm_start_tracking(state, workspace);
+  }
+}
+
+void solve_constraints(State& state, Workspace& workspace) {
+  prepare_joints(state, workspace);
+  prepare_contacts(state, workspace);
+  begin_integration(state, workspace);
+  apply_restitution(state, workspace);
+  for (int substep = 0; substep < kSubstepCount; ++substep) {
+    begin_substep(state, workspace);
+    if (substep == 0) {
+      warm_start_contacts(workspace);
+    }
+    warm_start_joints(workspace);
+    solve_joints(workspace, SolverPass::kPush);
+    solve_contacts(workspace, SolverPass::kPush);
+    integrate_displacements(state, workspace);
+    if (const bool is_final = substep == kSubstepCount - 1;
+        is_final || workspace.joint_batch_count != 0) {
+      update_transforms(state, workspace, is_final);
+    }
+    apply_restitution(state, workspace);
+    update_joint_rows(state, workspace);
+    solve_joints(workspace, SolverPass::kRelax);
+    solve_contacts(workspace, SolverPass::kRelax);
+  }
+  finish_joints(workspace);
+  finish_contacts(state, workspace);
+  finish_integration(state, workspace);
+}
+
+}  // namespace
+
+void Engine::step() {
+  State& state = *state_;
+  ++state.step_count;
+  state.moved_body_count = 0;
+  state.contact_count = 0;
+  if (state.has_obsolete_pairs) {
+    prune_pairs(state);
+  }
+  if (state.awake_bodies.is_empty()) {
+    return;
+  }
+  Workspace& workspace = get_thread_workspace();
+  list_awake_bodies(state);
+  refit_boxes(state);
+  state.tree.rebuild_if_degraded(BoxTree::Usage::kStep);
+  build_contact_graph(state, workspace.graph);
+  solve_constraints(state, workspace);
+  stop_at_static_bodies(state, workspace.sweeps);
+  if (state.step_count % kSleepPeriod == 0 &&
+      (put_islands_to_sleep(state, workspace.graph) || state.step_count % kPrunePeriod == 0)) {
+    prune_pairs(state);
+  }
+  workspace.graph.clear(get_moved_bodies());
+}
+
+}  // namespace tickarena::physics

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "simulation/physics/contact_graph.hpp"
+#include "simulation/physics/joint_graph.hpp"
+#include "simulation/physics/memory.hpp"
+#include "simulation/physics/state.hpp"
+
+namespace tickarena::physics {
+
+/// A linear and a spin component.
+struct Twist {
+  Vector2 linear;
+  Fixed spin = 0;
+  int32_t padding = 0;
+};
+
+struct alignas(32) SolverBody {
+  Twist velocity;
+  /// The sum of the velocities of the completed substeps: the displacement per substep duration.
+  Twist displacement;
+};
+
+/// The memory of a step. One thread's engines share it; nothing in it outlives a step.
+struct Workspace {
+  /// By body index. All zero between steps, which is what a static body's entry must be.
+  std::vector<SolverBody> solver_bodies = std::vector<SolverBody>(kBodyCountMax);
+  ContactGraph graph;
+  JointGraph joint_graph;
+  AlignedBuffer body_batches;
+  AlignedBuffer contact_batches;
+  AlignedBuffer joint_batches;
+  uint32_t joint_batch_count = 0;
+  bool has_restitution = false;
+  /// Selects the vector width, and so the layout, of `joint_batches`.
+  bool has_few_joints = false;
+
+  struct Sweep {
+    BodyIndex index;
+    Vector2 start;
+  };
+  /// The bodies whose centers may have entered a static body.
+  std::vector<Sweep> sweeps;
+  /// The results of a BoxTree query.
+  std::vector<uint16_t> query_results = std::vector<uint16_t>(kBodyCountMax);
+};
+
+[[nodiscard]] Workspace& get_thread_workspace();
+
+/// Returns the bodies whose boxes overlap `box`, in no defined order. Valid until the next query.
+[[nodiscard]] std::span<const uint16_t> query_bodies(const State& state, const Box& box);
+
+/// Bounds the total number of results of a series of queries, however many boxes overlap. The
+/// outcome depends only on counts, never on the order in which the tree finds the results.
+class QueryBudget {
+ public:
+  /// Each query may return `allowance` results, and more while `shared_count` lasts.
+  QueryBudget(uint32_t allowance, uint32_t shared_count)
+      : allowance_(allowance), shared_count_(shared_count) {}
+
+  /// As query_bodies(), but returns nothing if the results exceed the budget.
+  [[nodiscard]] std::optional<std::span<uint16_t>> query(const State& state, const Box& box,
+                                                         BoxTree::Filter filter);
+
+ private:
+  uint32_t allowance_;
+  uint32_t shared_count_;
+};
+
+}  // namespace tickarena::physics

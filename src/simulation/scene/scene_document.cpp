@@ -1,0 +1,256 @@
+#include "simulation/scene/scene_document.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+
+#include "base/limits.hpp"
+#include "simulation/physics/engine.hpp"
+#include "simulation/scene/field_reader.hpp"
+#include "simulation/scene/generators.hpp"
+
+namespace tickarena::scene {
+namespace {
+
+constexpr uint64_t kDocumentVersion = 1;
+
+/// A document without a kind starts from nothing.
+world::Scene read_base_scene(const FieldReader& root) {
+  const FieldReader kind = root.get_member("kind");
+  const FieldReader bodies = root.get_member("bodies");
+  const bool has_body_list = bodies.has_type(JsonNode::Type::kArray);
+  if (!kind.is_present() && has_body_list) {
+    const world::Rectangle bounds{physics::to_fixed(-10, -10), physics::to_fixed(10, 10)};
+    return {.bounds = bounds, .rovers = {.area = bounds}};
+  }
+  const std::vector<std::string_view> kinds = get_generator_kinds();
+  const std::string_view default_kind = bodies.is_present() ? "field" : "empty";
+  GeneratorParameters parameters;
+  parameters.kind =
+      kinds[kind.read_choice(kinds, std::ranges::find(kinds, default_kind) - kinds.begin())];
+  if (bodies.is_present() && !has_body_list) {
+    parameters.body_count = bodies.read_integer(world::kDynamicBodyCountMax, 0);
+  }
+  parameters.rover_count =
+      root.get_member("rovers").read_integer(world::kRoverCountMax, parameters.rover_count);
+  parameters.seed =
+      root.get_member("seed").read_integer(std::numeric_limits<uint64_t>::max(), parameters.seed);
+  Result<world::Scene> scene = generate_scene(parameters);
+  root.check_result(scene);
+  return std::move(scene).value_or(world::Scene{});
+}
+
+world::Rectangle read_rectangle(const FieldReader& field, const world::Rectangle& default_value) {
+  if (!field.is_present()) {
+    return default_value;
+  }
+  field.expect_keys({"min", "max"});
+  const world::Rectangle rectangle{field.get_required_member("min").read_vector(),
+                                   field.get_required_member("max").read_vector()};
+  field.check_result(world::validate_rectangle("the rectangle", rectangle));
+  return rectangle;
+}
+
+void read_settings(const FieldReader& root, physics::Settings& settings) {
+  const FieldReader gravity = root.get_member("gravity");
+  settings.gravity = gravity.read_vector(settings.gravity);
+  gravity.check_result(physics::validate_settings(settings));
+  for (const auto& [key, value] : {std::pair("linear_damping", &settings.linear_damping),
+                                   std::pair("angular_damping", &settings.angular_damping)}) {
+    const FieldReader field = root.get_member(key);
+    *value = field.read_fixed(*value);
+    field.check_result(physics::validate_settings(settings));
+  }
+}
+
+world::Permissions read_permissions(const FieldReader& field) {
+  field.expect_keys(
+      {"can_move_unowned", "can_move_others", "can_remove_others", "body_quota", "joint_quota"});
+  constexpr world::Permissions kDefaults;
+  const auto read_quota = [&](std::string_view key, uint16_t default_value) {
+    return static_cast<uint16_t>(field.get_member(key).read_integer(UINT16_MAX, default_value));
+  };
+  return {field.get_member("can_move_unowned").read_bool(kDefaults.can_move_unowned),
+          field.get_member("can_move_others").read_bool(kDefaults.can_move_others),
+          field.get_member("can_remove_others").read_bool(kDefaults.can_remove_others),
+          read_quota("body_quota", kDefaults.body_quota),
+          read_quota("joint_quota", kDefaults.joint_quota)};
+}
+
+void read_rover_placement(const FieldReader& root, world::Scene& scene) {
+  const world::Rectangle default_area =
+      root.get_member("bounds").is_present() ? scene.bounds : scene.rovers.area;
+  scene.rovers.area = read_rectangle(root.get_member("rover_area"), default_area);
+  const FieldReader starts = root.get_member("rover_starts");
+  if (starts.is_present()) {
+    scene.rovers.start_poses.clear();
+  }
+  for (const FieldReader& start : starts.get_elements(world::kRoverCountMax)) {
+    start.expect_keys({"position", "angle"});
+    const FieldReader field = start.get_required_member("position");
+    const physics::Vector2 position = field.read_vector();
+    if (!scene.bounds.contains(position)) {
+      field.fail("the position is outside the bounds");
+    }
+    scene.rovers.start_poses.push_back({position, start.get_member("angle").read_angle()});
+  }
+}
+
+/// Returns the field that defines the shape.
+FieldReader read_shape(const FieldReader& body, physics::Shape& shape) {
+  FieldReader radius = body.get_member("radius");
+  FieldReader size = body.get_member("size");
+  FieldReader vertices = body.get_member("vertices");
+  if (int{radius.is_present()} + int{size.is_present()} + int{vertices.is_present()} != 1) {
+    body.fail("expected exactly one of radius, size and vertices");
+  }
+  if (radius.is_present()) {
+    shape = physics::make_circle(radius.read_fixed());
+    return radius;
+  }
+  if (size.is_present()) {
+    const physics::Vector2 extents = size.read_vector();
+    shape = physics::make_box((extents.x + 1) / 2, (extents.y + 1) / 2);
+    return size;
+  }
+  shape.type = physics::ShapeType::kPolygon;
+  for (const FieldReader& vertex : vertices.get_elements(physics::kPolygonVertexCountMax)) {
+    shape.vertices[shape.vertex_count++] = vertex.read_vector();
+  }
+  return vertices;
+}
+
+physics::BodyDefinition read_body(const FieldReader& field) {
+  field.expect_keys({"name", "type", "radius", "size", "vertices", "position", "angle", "velocity",
+                     "angular_velocity", "density", "friction", "restitution"});
+  physics::BodyDefinition body;
+  body.type = static_cast<physics::BodyType>(
+      field.get_member("type").read_choice({"static", "kinematic", "dynamic"}, 2));
+  // Validating after each field attributes an error to the field that caused it.
+  const FieldReader shape = read_shape(field, body.shape);
+  shape.check_result(physics::validate_body(body));
+  body.angle = field.get_member("angle").read_angle();
+  for (const auto& [key, value] :
+       {std::pair("position", &body.position), std::pair("velocity", &body.velocity)}) {
+    if (const FieldReader member = field.get_member(key); member.is_present()) {
+      *value = member.read_vector();
+      member.check_result(physics::validate_body(body));
+    }
+  }
+  for (const auto& [key, value] :
+       {std::pair("angular_velocity", &body.angular_velocity), std::pair("density", &body.density),
+        std::pair("friction", &body.friction), std::pair("restitution", &body.restitution)}) {
+    if (const FieldReader member = field.get_member(key); member.is_present()) {
+      *value = member.read_fixed();
+      member.check_result(physics::validate_body(body));
+    }
+  }
+  return body;
+}
+
+using BodyNames = std::map<std::string, BodyId>;
+
+BodyNames read_bodies(const FieldReader& bodies, world::Scene& scene) {
+  BodyNames names;
+  if (!bodies.has_type(JsonNode::Type::kArray)) {
+    return names;
+  }
+  for (const FieldReader& field : bodies.get_elements(physics::kBodyCountMax)) {
+    scene.bodies.push_back(read_body(field));
+    const BodyId id{static_cast<uint32_t>(scene.bodies.size())};
+    const FieldReader name = field.get_member("name");
+    if (name.is_present() && !names.emplace(name.read_string(), id).second) {
+      name.fail("an earlier body has the same name");
+    }
+  }
+  return names;
+}
+
+physics::JointDefinition read_joint(const FieldReader& field, const BodyNames& names) {
+  physics::JointDefinition joint;
+  joint.type = static_cast<physics::JointType>(field.get_required_member("type").read_choice(
+      {"distance", "spring", "revolute", "prismatic", "weld"}, 0));
+  field.expect_keys({"type", "body_a", "body_b", "anchor_a", "anchor_b", "length", "frequency",
+                     "damping_ratio", "axis_angle", "limits", "motor_speed", "motor_force_max"});
+  for (const auto& [key, body_id] :
+       {std::pair("body_a", &joint.body_a), std::pair("body_b", &joint.body_b)}) {
+    const FieldReader member = field.get_required_member(key);
+    if (const auto entry = names.find(member.read_string()); entry != names.end()) {
+      *body_id = entry->second;
+    } else {
+      member.fail(fmt::format("no body has the name \"{}\"", truncate_text(member.read_string())));
+    }
+  }
+  joint.anchor_a = field.get_member("anchor_a").read_vector();
+  joint.anchor_b = field.get_member("anchor_b").read_vector();
+  joint.length = field.get_member("length").read_fixed();
+  joint.frequency = field.get_member("frequency").read_fixed(joint.frequency);
+  joint.damping_ratio = field.get_member("damping_ratio").read_fixed(joint.damping_ratio);
+  joint.axis_angle = field.get_member("axis_angle").read_angle();
+  const physics::Vector2 limits = field.get_member("limits").read_vector();
+  joint.has_limits = field.get_member("limits").is_present();
+  joint.lower_limit = limits.x;
+  joint.upper_limit = limits.y;
+  joint.motor_speed = field.get_member("motor_speed").read_fixed();
+  joint.motor_force_max = field.get_member("motor_force_max").read_force();
+  field.check_result(physics::validate_joint(joint));
+  return joint;
+}
+
+/// Only an engine can tell whether a joint fits its bodies. `fields` are those of the last joints.
+void check_joints_fit(const world::Scene& scene, const std::vector<FieldReader>& fields) {
+  physics::Engine engine(scene.settings);
+  for (const physics::BodyDefinition& body : scene.bodies) {
+    fields.front().check_result(engine.create_body(body));
+  }
+  const size_t generated_count = scene.joints.size() - fields.size();
+  for (size_t index = 0; index < scene.joints.size(); ++index) {
+    const FieldReader& field = fields[std::max(index, generated_count) - generated_count];
+    field.check_result(engine.create_joint(scene.joints[index]));
+  }
+}
+
+}  // namespace
+
+Result<Bytes> compile_scene(std::string_view document) {
+  if (document.size() > limits::kSceneBytesMax) {
+    return make_error(ErrorCode::kTooLarge, "the scene's size={} exceeds the maximum of {} bytes",
+                      document.size(), limits::kSceneBytesMax);
+  }
+  const Result<JsonNode> tree = parse_json(document);
+  TICKARENA_RETURN_IF_ERROR(tree);
+  std::optional<Error> error;
+  const FieldReader root(*tree, error);
+  const FieldReader version = root.get_member("version");
+  if (const uint64_t value = version.read_integer(UINT32_MAX, kDocumentVersion);
+      value != kDocumentVersion) {
+    version.fail(fmt::format("{} is not the supported version {}", value, kDocumentVersion));
+  }
+  root.expect_keys({"version", "kind", "seed", "rovers", "bodies", "joints", "gravity",
+                    "linear_damping", "angular_damping", "bounds", "starts_asleep", "rover_starts",
+                    "rover_area", "permissions"});
+  world::Scene scene = read_base_scene(root);
+  read_settings(root, scene.settings);
+  scene.starts_asleep =
+      root.get_member("starts_asleep")
+          .read_bool(scene.starts_asleep && scene.settings.gravity == physics::Vector2{});
+  scene.bounds = read_rectangle(root.get_member("bounds"), scene.bounds);
+  scene.permissions = read_permissions(root.get_member("permissions"));
+  read_rover_placement(root, scene);
+  const BodyNames names = read_bodies(root.get_member("bodies"), scene);
+  const std::vector<FieldReader> joints =
+      root.get_member("joints").get_elements(physics::kJointCountMax);
+  for (const FieldReader& field : joints) {
+    scene.joints.push_back(read_joint(field, names));
+  }
+  root.check_result(world::validate_scene(scene));
+  if (!error && !joints.empty()) {
+    check_joints_fit(scene, joints);
+  }
+  if (error) {
+    return tl::unexpected(*error);
+  }
+  return world::encode_scene(scene);
+}
+
+}  // namespace tickarena::scene

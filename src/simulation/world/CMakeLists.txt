@@ -1,0 +1,1 @@
+tickarena_add_library(world tickarena::physics tickarena::view)

@@ -1,0 +1,177 @@
+// The members of World that save, load and compare whole states.
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "simulation/world/population.hpp"
+#include "simulation/world/world.hpp"
+
+namespace tickarena::world {
+namespace {
+
+constexpr ByteView kCheckpointMagic = "TACP";
+
+bool is_valid_hold(const HoldKey& key, const Hold& hold) {
+  const bool has_valid_values =
+      key.kind == HoldKind::kForce
+          ? physics::validate_force(hold.vector, hold.torque).has_value()
+          : key.kind == HoldKind::kDrive && physics::validate_drive(hold.vector.x, hold.vector.y);
+  return has_valid_values && hold.remaining_step_count >= 1 &&
+         hold.remaining_step_count <= kHoldTicksMax;
+}
+
+/// Checks the invariants on which the command rules rely.
+Result<void> validate_references(const WorldState& state) {
+  const Ownership& ownership = state.ownership;
+  for (const auto& [body_id, owner] : ownership.body_owners.get_entries()) {
+    if (!state.engine.find_body(body_id)) {
+      return make_error(ErrorCode::kCorruptData, "owned body={} does not exist", body_id);
+    }
+  }
+  for (const auto& [owner, body_id] : ownership.rovers.get_entries()) {
+    if (owner.value == 0 || ownership.body_owners.get_value(body_id) != owner) {
+      return make_error(ErrorCode::kCorruptData, "participant={} does not own its rover, body={}",
+                        owner, body_id);
+    }
+  }
+  for (const auto& [key, hold] : state.holds.get_entries()) {
+    if (!state.engine.find_body(key.body_id) || !is_valid_hold(key, hold)) {
+      return make_error(ErrorCode::kCorruptData, "the held command on body={} is invalid",
+                        key.body_id);
+    }
+  }
+  return {};
+}
+
+/// Returns the lowest key whose entry is missing from one map or differs.
+template <typename Key, typename Value>
+std::optional<Key> find_differing_key(const FlatMap<Key, Value>& left_map,
+                                      const FlatMap<Key, Value>& right_map) {
+  const auto left = left_map.get_entries();
+  const auto right = right_map.get_entries();
+  const auto [left_entry, right_entry] =
+      std::mismatch(left.begin(), left.end(), right.begin(), right.end());
+  if (left_entry == left.end()) {
+    return right_entry == right.end() ? std::nullopt : std::optional(right_entry->key);
+  }
+  return right_entry == right.end() ? left_entry->key : std::min(left_entry->key, right_entry->key);
+}
+
+std::optional<std::string> find_ownership_difference(const Ownership& left,
+                                                     const Ownership& right) {
+  if (const auto body_id = find_differing_key(left.body_owners, right.body_owners)) {
+    return fmt::format("body_id={}: owner differs", *body_id);
+  }
+  if (const auto joint_id = find_differing_key(left.joint_owners, right.joint_owners)) {
+    return fmt::format("joint_id={}: owner differs", *joint_id);
+  }
+  if (const auto owner = find_differing_key(left.rovers, right.rovers)) {
+    return fmt::format("participant_id={}: rover differs", *owner);
+  }
+  if (const auto participant_id =
+          find_differing_key(left.blocked_participants, right.blocked_participants)) {
+    return fmt::format("participant_id={}: is_blocked differs", *participant_id);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void World::save(Bytes& output) const {
+  ByteWriter writer(output);
+  write_format_header(writer, kCheckpointMagic);
+  writer.write_sized_bytes(state_.scene->bytes);
+  writer.write(state_.tick.value);
+  writer.write(state_.hash);
+  writer.write(state_.controls.is_paused);
+  writer.write(state_.controls.is_spawn_locked);
+  write_permissions(writer, state_.controls.permissions);
+  writer.write(state_.counters.non_dynamic_body_count);
+  writer.write(state_.counters.placement_count);
+  writer.write(state_.counters.next_reset_tick.value);
+  state_.ownership.body_owners.write(writer);
+  state_.ownership.joint_owners.write(writer);
+  state_.ownership.rovers.write(writer);
+  state_.ownership.blocked_participants.write(writer);
+  state_.holds.write(writer);
+  state_.engine.save(output);
+}
+
+Result<World> World::load(ByteView checkpoint) {
+  ByteReader reader(checkpoint);
+  TICKARENA_RETURN_IF_ERROR(read_format_header(reader, kCheckpointMagic));
+  const ByteView scene_bytes = reader.read_sized_bytes();
+  const Result<Scene> scene = decode_scene(scene_bytes);
+  TICKARENA_RETURN_IF_ERROR(scene);
+  WorldState state{.scene = store_scene(scene_bytes, *scene),
+                   .engine = physics::Engine(scene->settings),
+                   .tick = {reader.read<uint64_t>()},
+                   .hash = reader.read<uint64_t>(),
+                   .controls = {.is_paused = read_bool(reader),
+                                .is_spawn_locked = read_bool(reader),
+                                .permissions = read_permissions(reader)},
+                   .counters = {.non_dynamic_body_count = reader.read<uint32_t>(),
+                                .placement_count = reader.read<uint32_t>(),
+                                .next_reset_tick = {reader.read<uint64_t>()}}};
+  state.ownership.body_owners.read(reader);
+  state.ownership.joint_owners.read(reader);
+  state.ownership.rovers.read(reader);
+  state.ownership.blocked_participants.read(reader);
+  state.holds.read(reader);
+  if (reader.has_failed()) {
+    return make_error(ErrorCode::kCorruptData,
+                      "the checkpoint of size={} is truncated or malformed", checkpoint.size());
+  }
+  Result<physics::Engine> engine = physics::Engine::load(reader.get_remaining());
+  TICKARENA_RETURN_IF_ERROR(engine);
+  state.engine = std::move(*engine);
+  TICKARENA_RETURN_IF_ERROR(validate_references(state));
+  return World(std::move(state));
+}
+
+bool World::is_checkpoint(ByteView bytes) {
+  return bytes.starts_with(kCheckpointMagic);
+}
+
+Result<World> World::create_fork(ByteView checkpoint) {
+  Result<World> world = load(checkpoint);
+  TICKARENA_RETURN_IF_ERROR(world);
+  WorldState& state = world->state_;
+  state.tick = {};
+  state.hash = hash_bytes(checkpoint);
+  state.counters.next_reset_tick = {};
+  state.ownership = {};
+  state.holds = {};
+  return world;
+}
+
+std::optional<std::string> World::find_difference(const World& other_world) const {
+  const WorldState& other = other_world.state_;
+  if (state_.tick != other.tick) {
+    return fmt::format("tick is {} and {}", state_.tick, other.tick);
+  }
+  if (auto difference = state_.engine.find_difference(other.engine)) {
+    return difference;
+  }
+  if (auto difference = find_ownership_difference(state_.ownership, other.ownership)) {
+    return difference;
+  }
+  if (const auto key = find_differing_key(state_.holds, other.holds)) {
+    return fmt::format("body_id={}: the held command of participant_id={} differs", key->body_id,
+                       key->sender);
+  }
+  if (state_.controls != other.controls) {
+    return "controls differ";
+  }
+  if (state_.counters != other.counters) {
+    return "counters differ";
+  }
+  if (state_.scene->bytes != other.scene->bytes) {
+    return "scene differs";
+  }
+  if (state_.hash != other.hash) {
+    return "only the hash chain differs";
+  }
+  return std::nullopt;
+}
+
+}  // namespace tickarena::world

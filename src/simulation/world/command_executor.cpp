@@ -1,0 +1,329 @@
+#include "simulation/world/command_executor.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "simulation/world/population.hpp"
+
+namespace tickarena::world {
+namespace {
+
+using enum CommandStatus;
+using tl::unexpected;
+
+/// Bounds the state that teachers' commands can add.
+constexpr size_t kBlockedParticipantCountMax = 4096;
+
+CommandStatus convert_engine_error(const Error& error) {
+  return error.code == ErrorCode::kLimitExceeded ? kArenaFull : kInvalid;
+}
+
+template <typename Id>
+std::vector<Id> collect_owned_ids(const FlatMap<Id, ParticipantId>& owners, ParticipantId owner) {
+  std::vector<Id> ids;
+  for (const auto& [id, entry_owner] : owners.get_entries()) {
+    if (entry_owner == owner) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+}  // namespace
+
+void CommandExecutor::execute_command(const TickCommand& command) {
+  sender_ = command.sender;
+  is_teacher_ = command.is_teacher;
+  const uint32_t index = events_.command_count++;
+  const Outcome outcome = decode_and_apply(command.data);
+  if (!outcome) {
+    events_.results.push_back({.index = index, .status = outcome.error()});
+  } else if (*outcome != 0) {
+    events_.results.push_back({.index = index, .value = *outcome});
+  }
+}
+
+CommandExecutor::Outcome CommandExecutor::decode_and_apply(ByteView data) {
+  const Result<Command> command = decode_command(data);
+  if (!command || sender_.value == 0) {
+    return unexpected(kInvalid);
+  }
+  if (!is_teacher_ && state_.ownership.blocked_participants.contains(sender_)) {
+    return unexpected(kParticipantBlocked);
+  }
+  if (!is_teacher_ && requires_teacher(*command)) {
+    return unexpected(kNotPermitted);
+  }
+  return std::visit([this](const auto& fields) { return apply(fields); }, *command);
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const ClaimRoverCommand& /*command*/) {
+  if (const BodyId rover_id = state_.ownership.rovers.get_value(sender_); rover_id.value != 0) {
+    return rover_id.value;
+  }
+  if (state_.ownership.rovers.get_size() >= kRoverCountMax) {
+    return unexpected(kArenaFull);
+  }
+  return add_rover(sender_);
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const ForceCommand& command) {
+  return resolve_movable_body(command.body_id).and_then([&](BodyId body_id) -> Outcome {
+    const HoldKey key{sender_, body_id, HoldKind::kForce};
+    if (command.force == physics::Vector2{} && command.torque == 0) {
+      state_.holds.erase(key);
+      return 0;
+    }
+    return set_hold(key, {command.force, command.torque, command.duration_ticks});
+  });
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const DriveCommand& command) {
+  return resolve_movable_body(command.body_id).and_then([&](BodyId body_id) -> Outcome {
+    if (!state_.ownership.is_rover(body_id)) {
+      return unexpected(kInvalid);
+    }
+    return set_hold({sender_, body_id, HoldKind::kDrive},
+                    {{command.left_speed, command.right_speed}, 0, command.duration_ticks});
+  });
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const SpawnCommand& command) {
+  Ownership& ownership = state_.ownership;
+  const uint32_t quota =
+      state_.controls.permissions.body_quota + (ownership.rovers.contains(sender_) ? 1 : 0);
+  if (const CommandStatus status = check_creation(ownership.body_owners, quota); status != kOk) {
+    return unexpected(status);
+  }
+  if (!state_.scene->bounds.contains(command.body.position)) {
+    return unexpected(kOutOfBounds);
+  }
+  const bool is_dynamic = command.body.type == physics::BodyType::kDynamic;
+  uint32_t& non_dynamic_count = state_.counters.non_dynamic_body_count;
+  const uint32_t dynamic_count = state_.engine.get_statistics().body_count - non_dynamic_count;
+  if (is_dynamic ? dynamic_count >= kDynamicBodyCountMax
+                 : non_dynamic_count >= kNonDynamicBodyCountMax) {
+    return unexpected(kArenaFull);
+  }
+  const Result<BodyId> body_id = state_.engine.create_body(command.body);
+  if (!body_id) {
+    return unexpected(convert_engine_error(body_id.error()));
+  }
+  non_dynamic_count += is_dynamic ? 0 : 1;
+  ownership.body_owners.assign(*body_id, sender_);
+  events_.added_bodies.push_back(*body_id);
+  return body_id->value;
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const JointCommand& command) {
+  physics::JointDefinition joint = command.joint;
+  for (BodyId* body_id : {&joint.body_a, &joint.body_b}) {
+    const BodyLookup lookup = resolve_movable_body(*body_id);
+    if (!lookup) {
+      return unexpected(lookup.error());
+    }
+    *body_id = *lookup;
+  }
+  const CommandStatus status =
+      check_creation(state_.ownership.joint_owners, state_.controls.permissions.joint_quota);
+  if (status != kOk) {
+    return unexpected(status);
+  }
+  const Result<JointId> joint_id = state_.engine.create_joint(joint);
+  if (!joint_id) {
+    return unexpected(convert_engine_error(joint_id.error()));
+  }
+  state_.ownership.joint_owners.assign(*joint_id, sender_);
+  events_.added_joints.push_back(*joint_id);
+  return joint_id->value;
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const RemoveBodyCommand& command) {
+  return resolve_body(command.body_id).and_then([&](BodyId body_id) -> Outcome {
+    if (!may_remove(state_.ownership.body_owners.get_value(body_id)) ||
+        (!is_teacher_ && state_.ownership.is_rover(body_id))) {
+      return unexpected(kNotPermitted);
+    }
+    remove_body(body_id);
+    return 0;
+  });
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const RemoveJointCommand& command) {
+  const std::optional<physics::JointDefinition> joint = state_.engine.find_joint(command.joint_id);
+  if (!joint) {
+    return unexpected(kJointNotFound);
+  }
+  // A student can always free their rover from someone else's joint.
+  const BodyId rover_id = state_.ownership.rovers.get_value(sender_);
+  if (!may_remove(state_.ownership.joint_owners.get_value(command.joint_id)) &&
+      joint->body_a != rover_id && joint->body_b != rover_id) {
+    return unexpected(kNotPermitted);
+  }
+  remove_joint(command.joint_id);
+  return 0;
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const SetPausedCommand& command) {
+  state_.controls.is_paused = command.is_paused;
+  return 0;
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const SingleStepCommand& /*command*/) {
+  if (!state_.controls.is_paused) {
+    return unexpected(kNotPaused);
+  }
+  if (is_step_requested_) {
+    return unexpected(kTooFrequent);
+  }
+  is_step_requested_ = true;
+  return 0;
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/) {
+  if (state_.tick < state_.counters.next_reset_tick) {
+    return unexpected(kTooFrequent);
+  }
+  const Result<Scene> scene = decode_scene(state_.scene->bytes);
+  if (!scene) {
+    return unexpected(kInvalid);
+  }
+  physics::Engine& engine = state_.engine;
+  for (physics::BodyIndex index = engine.get_body_index_limit(); index-- > 0;) {
+    if (index < engine.get_body_index_limit() && engine.get_body_id(index).value != 0) {
+      engine.remove_body(index);
+    }
+  }
+  const Ownership previous = std::exchange(state_.ownership, {});
+  state_.ownership.blocked_participants = previous.blocked_participants;
+  state_.holds = {};
+  state_.counters = {.next_reset_tick = {state_.tick.value + kResetIntervalTicks}};
+  events_.is_reset = true;
+  // The scene fitted an empty engine before, so this fails only once the ids are exhausted.
+  bool is_complete = populate_scene(*scene, state_).has_value();
+  for (const auto& [owner, rover_id] : previous.rovers.get_entries()) {
+    is_complete = add_rover(owner).has_value() && is_complete;
+  }
+  return is_complete ? Outcome(0) : unexpected(kArenaFull);
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const SetSpawnLockedCommand& command) {
+  state_.controls.is_spawn_locked = command.is_locked;
+  return 0;
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const RemoveParticipantCommand& command) {
+  Ownership& ownership = state_.ownership;
+  const ParticipantId participant_id = command.participant_id;
+  if (!command.is_blocked) {
+    ownership.blocked_participants.erase(participant_id);
+  } else if (ownership.blocked_participants.contains(participant_id) ||
+             ownership.blocked_participants.get_size() < kBlockedParticipantCountMax) {
+    ownership.blocked_participants.assign(participant_id, sender_);
+  } else {
+    return unexpected(kArenaFull);
+  }
+  for (const JointId joint_id : collect_owned_ids(ownership.joint_owners, participant_id)) {
+    remove_joint(joint_id);
+  }
+  for (const BodyId body_id : collect_owned_ids(ownership.body_owners, participant_id)) {
+    remove_body(body_id);
+  }
+  state_.holds.erase_if([&](const auto& entry) { return entry.key.sender == participant_id; });
+  return 0;
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const SetPermissionsCommand& command) {
+  state_.controls.permissions = command.permissions;
+  return 0;
+}
+
+CommandExecutor::BodyLookup CommandExecutor::resolve_body(BodyId body_id) const {
+  if (body_id == kOwnRover) {
+    const BodyId rover_id = state_.ownership.rovers.get_value(sender_);
+    return rover_id.value != 0 ? BodyLookup(rover_id) : unexpected(kNoRover);
+  }
+  return state_.engine.find_body(body_id) ? BodyLookup(body_id) : unexpected(kBodyNotFound);
+}
+
+CommandExecutor::BodyLookup CommandExecutor::resolve_movable_body(BodyId body_id) const {
+  const BodyLookup lookup = resolve_body(body_id);
+  if (!lookup || is_teacher_ || body_id == kOwnRover) {
+    return lookup;
+  }
+  const Permissions& permissions = state_.controls.permissions;
+  const ParticipantId owner = state_.ownership.body_owners.get_value(body_id);
+  const bool is_permitted = owner == sender_ || (owner.value == 0 ? permissions.can_move_unowned
+                                                                  : permissions.can_move_others);
+  return is_permitted ? lookup : unexpected(kNotPermitted);
+}
+
+bool CommandExecutor::may_remove(ParticipantId owner) const {
+  return is_teacher_ || owner == sender_ || state_.controls.permissions.can_remove_others;
+}
+
+template <typename Id>
+CommandStatus CommandExecutor::check_creation(const FlatMap<Id, ParticipantId>& owners,
+                                              uint32_t quota) const {
+  if (is_teacher_) {
+    return kOk;
+  }
+  if (state_.controls.is_spawn_locked) {
+    return kSpawnLocked;
+  }
+  const auto entries = owners.get_entries();
+  const auto owned_count = static_cast<uint32_t>(std::count_if(
+      entries.begin(), entries.end(), [&](const auto& entry) { return entry.value == sender_; }));
+  return owned_count < quota ? kOk : kQuotaExceeded;
+}
+
+CommandExecutor::Outcome CommandExecutor::set_hold(const HoldKey& key, const Hold& hold) {
+  if (!state_.holds.contains(key)) {
+    const auto later_holds = state_.holds.get_entries_from({.sender = key.sender});
+    if (later_holds.size() >= kHoldsPerParticipantMax &&
+        later_holds[kHoldsPerParticipantMax - 1].key.sender == key.sender) {
+      return unexpected(kQuotaExceeded);
+    }
+    if (state_.holds.get_size() >= kHoldCountMax) {
+      return unexpected(kArenaFull);
+    }
+  }
+  state_.holds.assign(key, hold);
+  return 0;
+}
+
+CommandExecutor::Outcome CommandExecutor::add_rover(ParticipantId owner) {
+  const Result<BodyId> body_id = create_rover(owner, state_);
+  if (!body_id) {
+    return unexpected(convert_engine_error(body_id.error()));
+  }
+  events_.added_bodies.push_back(*body_id);
+  return body_id->value;
+}
+
+void CommandExecutor::remove_body(BodyId body_id) {
+  physics::Engine& engine = state_.engine;
+  Ownership& ownership = state_.ownership;
+  const physics::BodyIndex index = *engine.find_body(body_id);
+  for (const JointId joint_id : engine.get_joint_ids(index)) {
+    remove_joint(joint_id);
+  }
+  if (engine.get_body_definition(index).type != physics::BodyType::kDynamic) {
+    --state_.counters.non_dynamic_body_count;
+  }
+  engine.remove_body(index);
+  if (ownership.is_rover(body_id)) {
+    ownership.rovers.erase(ownership.body_owners.get_value(body_id));
+  }
+  ownership.body_owners.erase(body_id);
+  state_.holds.erase_if([&](const auto& entry) { return entry.key.body_id == body_id; });
+  events_.removed_bodies.push_back(body_id);
+}
+
+void CommandExecutor::remove_joint(JointId joint_id) {
+  state_.engine.remove_joint(joint_id);
+  state_.ownership.joint_owners.erase(joint_id);
+  events_.removed_joints.push_back(joint_id);
+}
+
+}  // namespace tickarena::world

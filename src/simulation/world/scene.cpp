@@ -1,0 +1,187 @@
+#include "simulation/world/scene.hpp"
+
+#include <algorithm>
+
+#include "simulation/formats/field_codec.hpp"
+#include "simulation/physics/engine.hpp"
+
+namespace tickarena::world {
+namespace {
+
+constexpr ByteView kSceneMagic = "TASC";
+
+void write_rectangle(ByteWriter& writer, const Rectangle& rectangle) {
+  write_vector(writer, rectangle.minimum);
+  write_vector(writer, rectangle.maximum);
+}
+
+Rectangle read_rectangle(ByteReader& reader) {
+  return {read_vector(reader), read_vector(reader)};
+}
+
+/// Consecutive bodies mostly end with the same velocity and material, so each one is stored as the
+/// size of the suffix that it shares with the previous one, and its remaining bytes.
+void write_bodies(ByteWriter& writer, const std::vector<physics::BodyDefinition>& bodies) {
+  writer.write(static_cast<uint32_t>(bodies.size()));
+  Bytes previous;
+  Bytes current;
+  for (const physics::BodyDefinition& body : bodies) {
+    current.clear();
+    ByteWriter body_writer(current);
+    physics::write_body(body_writer, body);
+    const size_t suffix_size =
+        std::mismatch(current.rbegin(), current.rend(), previous.rbegin(), previous.rend()).first -
+        current.rbegin();
+    writer.write_varint(suffix_size);
+    writer.write_sized_bytes(ByteView(current).substr(0, current.size() - suffix_size));
+    previous.swap(current);
+  }
+}
+
+std::vector<physics::BodyDefinition> read_bodies(ByteReader& reader) {
+  std::vector<physics::BodyDefinition> bodies(read_count(reader, physics::kBodyCountMax));
+  Bytes encoding;
+  for (physics::BodyDefinition& body : bodies) {
+    const uint64_t suffix_size = reader.read_varint();
+    if (suffix_size > encoding.size()) {
+      reader.fail();
+      break;
+    }
+    encoding.replace(0, encoding.size() - suffix_size, reader.read_sized_bytes());
+    ByteReader body_reader(encoding);
+    body = physics::read_body(body_reader);
+    if (!body_reader.is_complete()) {
+      reader.fail();
+      break;
+    }
+  }
+  return bodies;
+}
+
+Result<void> validate_count(std::string_view name, size_t count, size_t count_max) {
+  if (count > count_max) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} exceeds the maximum of {}", name, count,
+                      count_max);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> validate_rectangle(std::string_view name, const Rectangle& rectangle) {
+  constexpr Rectangle kRange{{-physics::kCoordinateMax, -physics::kCoordinateMax},
+                             {physics::kCoordinateMax, physics::kCoordinateMax}};
+  if (!kRange.contains(rectangle.minimum) || !kRange.contains(rectangle.maximum) ||
+      !rectangle.contains(rectangle.minimum)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} from ({:g}, {:g}) to ({:g}, {:g}) is inverted or more than {:g} m from the origin",
+        name, physics::to_double(rectangle.minimum.x), physics::to_double(rectangle.minimum.y),
+        physics::to_double(rectangle.maximum.x), physics::to_double(rectangle.maximum.y),
+        physics::to_double(physics::kCoordinateMax));
+  }
+  return {};
+}
+
+Result<void> validate_scene(const Scene& scene) {
+  TICKARENA_RETURN_IF_ERROR(physics::validate_settings(scene.settings));
+  TICKARENA_RETURN_IF_ERROR(validate_rectangle("bounds", scene.bounds));
+  TICKARENA_RETURN_IF_ERROR(validate_rectangle("rover_area", scene.rovers.area));
+  const size_t non_dynamic_count = std::count_if(
+      scene.bodies.begin(), scene.bodies.end(),
+      [](const physics::BodyDefinition& body) { return body.type != physics::BodyType::kDynamic; });
+  TICKARENA_RETURN_IF_ERROR(
+      validate_count("non_dynamic_body_count", non_dynamic_count, kNonDynamicBodyCountMax));
+  TICKARENA_RETURN_IF_ERROR(validate_count(
+      "dynamic_body_count", scene.bodies.size() - non_dynamic_count, kDynamicBodyCountMax));
+  TICKARENA_RETURN_IF_ERROR(
+      validate_count("joint_count", scene.joints.size(), physics::kJointCountMax));
+  TICKARENA_RETURN_IF_ERROR(
+      validate_count("rover_start_count", scene.rovers.start_poses.size(), kRoverCountMax));
+  for (const StartPose& pose : scene.rovers.start_poses) {
+    TICKARENA_RETURN_IF_ERROR(validate_rectangle("rover_start", {pose.position, pose.position}));
+  }
+  for (const physics::BodyDefinition& body : scene.bodies) {
+    TICKARENA_RETURN_IF_ERROR(physics::validate_body(body));
+  }
+  for (const physics::JointDefinition& joint : scene.joints) {
+    TICKARENA_RETURN_IF_ERROR(physics::validate_joint(joint));
+    for (const BodyId body_id : {joint.body_a, joint.body_b}) {
+      if (body_id.value == 0 || body_id.value > scene.bodies.size()) {
+        return make_error(ErrorCode::kInvalidArgument, "joint body={} is outside the range [1, {}]",
+                          body_id, scene.bodies.size());
+      }
+    }
+  }
+  return {};
+}
+
+void write_format_header(ByteWriter& writer, ByteView magic) {
+  writer.write_bytes(magic);
+  writer.write(kWorldVersion);
+  writer.write(physics::kEngineVersion);
+}
+
+Result<void> read_format_header(ByteReader& reader, ByteView magic) {
+  const ByteView actual_magic = reader.read_bytes(magic.size());
+  const auto world_version = reader.read<uint32_t>();
+  const auto engine_version = reader.read<uint32_t>();
+  if (actual_magic != magic || reader.has_failed()) {
+    return make_error(ErrorCode::kCorruptData, "the data does not start with a {} header", magic);
+  }
+  if (world_version != kWorldVersion || engine_version != physics::kEngineVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "world_version={} and engine_version={} are not the supported {} and {}",
+                      world_version, engine_version, kWorldVersion, physics::kEngineVersion);
+  }
+  return {};
+}
+
+Bytes encode_scene(const Scene& scene) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_format_header(writer, kSceneMagic);
+  physics::write_settings(writer, scene.settings);
+  write_rectangle(writer, scene.bounds);
+  write_permissions(writer, scene.permissions);
+  writer.write(scene.starts_asleep);
+  write_rectangle(writer, scene.rovers.area);
+  writer.write(static_cast<uint32_t>(scene.rovers.start_poses.size()));
+  for (const StartPose& pose : scene.rovers.start_poses) {
+    write_vector(writer, pose.position);
+    writer.write(pose.angle);
+  }
+  write_bodies(writer, scene.bodies);
+  writer.write(static_cast<uint32_t>(scene.joints.size()));
+  for (const physics::JointDefinition& joint : scene.joints) {
+    physics::write_joint(writer, joint);
+  }
+  return bytes;
+}
+
+Result<Scene> decode_scene(ByteView bytes) {
+  ByteReader reader(bytes);
+  TICKARENA_RETURN_IF_ERROR(read_format_header(reader, kSceneMagic));
+  Scene scene{.settings = physics::read_settings(reader),
+              .bounds = read_rectangle(reader),
+              .permissions = read_permissions(reader),
+              .starts_asleep = read_bool(reader),
+              .rovers = {.area = read_rectangle(reader)}};
+  scene.rovers.start_poses.resize(read_count(reader, kRoverCountMax));
+  for (StartPose& pose : scene.rovers.start_poses) {
+    pose = {read_vector(reader), reader.read<physics::Angle>()};
+  }
+  scene.bodies = read_bodies(reader);
+  scene.joints.resize(read_count(reader, physics::kJointCountMax));
+  for (physics::JointDefinition& joint : scene.joints) {
+    joint = physics::read_joint(reader);
+  }
+  if (!reader.is_complete()) {
+    return make_error(ErrorCode::kCorruptData, "the scene of size={} is truncated or malformed",
+                      bytes.size());
+  }
+  TICKARENA_RETURN_IF_ERROR(validate_scene(scene));
+  return scene;
+}
+
+}  // namespace tickarena::world

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "simulation/formats/command.hpp"
+#include "simulation/formats/definitions.hpp"
+
+namespace tickarena::world {
+
+/// Changes whenever a result of the world's rules or a byte of their formats changes. Scenes and
+/// checkpoints carry it beside physics::kEngineVersion.
+inline constexpr uint32_t kWorldVersion = 1;
+
+/// An axis-aligned rectangle, edges included.
+struct Rectangle {
+  physics::Vector2 minimum;
+  physics::Vector2 maximum;
+
+  [[nodiscard]] constexpr bool contains(physics::Vector2 point) const {
+    return minimum.x <= point.x && point.x <= maximum.x && minimum.y <= point.y &&
+           point.y <= maximum.y;
+  }
+  bool operator==(const Rectangle&) const = default;
+};
+
+struct StartPose {
+  physics::Vector2 position;
+  physics::Angle angle = 0;
+
+  bool operator==(const StartPose&) const = default;
+};
+
+/// Where new rovers appear: at the next free start pose, or else at a free point of `area`.
+struct RoverPlacement {
+  std::vector<StartPose> start_poses;
+  Rectangle area;
+
+  bool operator==(const RoverPlacement&) const = default;
+};
+
+/// The state of an arena at tick 0.
+struct Scene {
+  physics::Settings settings;
+  /// The region that viewers show and in which bodies may be spawned. It is not a wall.
+  Rectangle bounds;
+  Permissions permissions;
+  /// Bodies without velocity sleep until something touches them, so they cost nothing at first.
+  bool starts_asleep = false;
+  RoverPlacement rovers;
+  std::vector<physics::BodyDefinition> bodies;
+  /// Their body ids are positions in `bodies`, counted from 1.
+  std::vector<physics::JointDefinition> joints;
+
+  bool operator==(const Scene&) const = default;
+};
+
+/// The body of every rover: 0.9 m by 0.6 m and 10.8 kg. It faces its +x axis.
+inline constexpr physics::BodyDefinition kRoverDefinition{
+    .shape = physics::make_box(physics::to_fixed(0.45), physics::to_fixed(0.3)),
+    .density = physics::to_fixed(20)};
+
+/// Returns the binary scene, which is what the log stores. Does not validate.
+[[nodiscard]] Bytes encode_scene(const Scene& scene);
+
+/// Accepts untrusted bytes. Returns kUnsupportedVersion, kCorruptData or the error of
+/// validate_scene().
+[[nodiscard]] Result<Scene> decode_scene(ByteView bytes);
+
+/// Returns kInvalidArgument. Whether a joint fits its bodies is checked by World::create().
+[[nodiscard]] Result<void> validate_scene(const Scene& scene);
+[[nodiscard]] Result<void> validate_rectangle(std::string_view name, const Rectangle& rectangle);
+
+/// The prefix of scenes and checkpoints: `magic`, kWorldVersion and physics::kEngineVersion.
+void write_format_header(ByteWriter& writer, ByteView magic);
+[[nodiscard]] Result<void> read_format_header(ByteReader& reader, ByteView magic);
+
+}  // namespace tickarena::world

@@ -1,0 +1,134 @@
+#include "simulation/world/world.hpp"
+
+#include <array>
+
+#include "base/hash.hpp"
+#include "base/random.hpp"
+#include "simulation/world/command_executor.hpp"
+#include "simulation/world/population.hpp"
+
+namespace tickarena::world {
+namespace {
+
+/// Keeps the capacity of the lists, so that a steady tick does not allocate.
+void clear_events(TickEvents& events) {
+  events.command_count = 0;
+  events.results.clear();
+  events.is_reset = false;
+  events.has_stepped = false;
+  events.added_bodies.clear();
+  events.added_joints.clear();
+  events.removed_bodies.clear();
+  events.removed_joints.clear();
+}
+
+uint64_t pack_controls(const Controls& controls) {
+  const Permissions& permissions = controls.permissions;
+  return uint64_t{controls.is_paused} | uint64_t{controls.is_spawn_locked} << 1 |
+         uint64_t{permissions.can_move_unowned} << 2 | uint64_t{permissions.can_move_others} << 3 |
+         uint64_t{permissions.can_remove_others} << 4 | uint64_t{permissions.body_quota} << 16 |
+         uint64_t{permissions.joint_quota} << 32;
+}
+
+}  // namespace
+
+Result<World> World::create(ByteView scene_bytes) {
+  if (is_checkpoint(scene_bytes)) {
+    return create_fork(scene_bytes);
+  }
+  Result<Scene> scene = decode_scene(scene_bytes);
+  TICKARENA_RETURN_IF_ERROR(scene);
+  WorldState state{.scene = store_scene(scene_bytes, *scene),
+                   .engine = physics::Engine(scene->settings),
+                   .hash = hash_bytes(scene_bytes),
+                   .controls = {.permissions = scene->permissions}};
+  TICKARENA_RETURN_IF_ERROR(populate_scene(*scene, state));
+  return World(std::move(state));
+}
+
+void World::run_tick(std::span<const TickCommand> commands) {
+  clear_events(events_);
+  state_.tick = state_.tick.next();
+  CommandExecutor executor(state_, events_);
+  for (const TickCommand& command : commands) {
+    executor.execute_command(command);
+  }
+  if (!state_.controls.is_paused || executor.is_step_requested()) {
+    step();
+  }
+  state_.hash = compute_hash();
+}
+
+void World::prefetch(PrefetchStage stage) const {
+  state_.engine.prefetch(stage);
+  if (stage == PrefetchStage::kHeaders) {
+    prefetch_object(&state_.scene->bounds);
+    prefetch_elements(state_.ownership.body_owners.get_entries());
+    prefetch_elements(state_.ownership.joint_owners.get_entries());
+    prefetch_elements(state_.ownership.rovers.get_entries());
+    prefetch_elements(state_.holds.get_entries());
+  } else if (stage == PrefetchStage::kLists) {
+    for (const auto& entry : state_.holds.get_entries()) {
+      state_.engine.prefetch_lookup(entry.key.body_id);
+    }
+  }
+}
+
+void World::step() {
+  physics::Engine& engine = state_.engine;
+  for (auto& [key, hold] : state_.holds.get_mutable_entries()) {
+    const physics::BodyIndex index = *engine.find_body(key.body_id);
+    if (key.kind == HoldKind::kForce) {
+      engine.apply_force(index, hold.vector, hold.torque);
+    } else {
+      engine.apply_drive(index, hold.vector.x, hold.vector.y);
+    }
+    --hold.remaining_step_count;
+  }
+  state_.holds.erase_if([](const auto& entry) { return entry.value.remaining_step_count == 0; });
+  engine.step();
+  events_.has_stepped = true;
+}
+
+uint64_t World::compute_hash() const {
+  const Ownership& ownership = state_.ownership;
+  const Counters& counters = state_.counters;
+  const std::array<uint64_t, 11> words = {
+      state_.hash,
+      state_.tick.value,
+      state_.engine.compute_hash(),
+      pack_controls(state_.controls),
+      uint64_t{counters.non_dynamic_body_count} << 32 | counters.placement_count,
+      counters.next_reset_tick.value,
+      hash_bytes(ownership.body_owners.get_bytes()),
+      hash_bytes(ownership.joint_owners.get_bytes()),
+      hash_bytes(ownership.rovers.get_bytes()),
+      hash_bytes(ownership.blocked_participants.get_bytes()),
+      hash_bytes(state_.holds.get_bytes())};
+  return hash_bytes({reinterpret_cast<const char*>(words.data()), sizeof(words)});
+}
+
+bool World::is_idle() const {
+  return state_.controls.is_paused ||
+         (state_.holds.get_size() == 0 && !state_.engine.has_awake_bodies());
+}
+
+void World::corrupt_body(bool is_awake, uint64_t seed) {
+  physics::Engine& engine = state_.engine;
+  std::vector<physics::BodyIndex> candidates;
+  for (physics::BodyIndex index = 0; index < engine.get_body_index_limit(); ++index) {
+    if (engine.get_body_id(index).value != 0 && engine.get_body_state(index).is_awake == is_awake &&
+        engine.get_body_definition(index).type != physics::BodyType::kStatic) {
+      candidates.push_back(index);
+    }
+  }
+  Random random(seed);
+  if (candidates.empty()) {
+    state_.hash ^= random.draw();
+    return;
+  }
+  const physics::BodyIndex index = candidates[random.draw_below(candidates.size())];
+  engine.corrupt_body(index, static_cast<uint32_t>(random.draw()));
+}
+
+}  // namespace tickarena::world

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "simulation/formats/command.hpp"
+#include "simulation/physics/engine.hpp"
+#include "simulation/world/scene.hpp"
+#include "simulation/world/world_state.hpp"
+
+namespace tickarena::world {
+
+/// A command as the log holds it.
+struct TickCommand {
+  ParticipantId sender;
+  bool is_teacher = false;
+  /// Any bytes: those that do not decode give CommandStatus::kInvalid.
+  ByteView data;
+};
+
+/// The deterministic state machine of one arena. Its state is a function of the scene, the
+/// commands of each tick, kWorldVersion and physics::kEngineVersion alone.
+///
+/// One thread at a time may use a world. A copy is cheap, so save() can run on one elsewhere.
+class World {
+ public:
+  /// Returns the world at tick 0. `scene_bytes` is the untrusted output of encode_scene(), or of
+  /// save() for a fork. A fork keeps the physical state and the controls. It drops ownership and
+  /// held commands, because participant ids are per arena.
+  [[nodiscard]] static Result<World> create(ByteView scene_bytes);
+  /// Loads the untrusted output of save(). Returns kUnsupportedVersion or kCorruptData.
+  [[nodiscard]] static Result<World> load(ByteView checkpoint);
+  /// Appends a checkpoint to `output`. Equal states give equal bytes.
+  void save(Bytes& output) const;
+
+  /// Applies `commands` in order, steps unless the world is paused, and computes the next hash.
+  void run_tick(std::span<const TickCommand> commands);
+  /// Prefetches what the next run_tick() will probably read.
+  void prefetch(PrefetchStage stage) const;
+
+  [[nodiscard]] Tick get_tick() const { return state_.tick; }
+  /// Covers the state after get_tick() and the hash before it.
+  [[nodiscard]] uint64_t get_hash() const { return state_.hash; }
+  /// Returns what the last run_tick() did.
+  [[nodiscard]] const TickEvents& get_events() const { return events_; }
+  /// Returns true if no body can move without a further command.
+  [[nodiscard]] bool is_idle() const;
+
+  [[nodiscard]] const physics::Engine& get_engine() const { return state_.engine; }
+  [[nodiscard]] const Rectangle& get_bounds() const { return state_.scene->bounds; }
+  [[nodiscard]] const Controls& get_controls() const { return state_.controls; }
+  [[nodiscard]] const Ownership& get_ownership() const { return state_.ownership; }
+
+  /// Names the first body, joint or participant and the field in which the two states differ.
+  [[nodiscard]] std::optional<std::string> find_difference(const World& other_world) const;
+
+  /// Fault injection: displaces a body whose sleep state is `is_awake`. `seed` selects the body and
+  /// the distance. Corrupts the hash chain if there is no such body.
+  void corrupt_body(bool is_awake, uint64_t seed);
+
+ private:
+  explicit World(WorldState state) : state_(std::move(state)) {}
+
+  [[nodiscard]] static bool is_checkpoint(ByteView bytes);
+  [[nodiscard]] static Result<World> create_fork(ByteView checkpoint);
+
+  void step();
+  [[nodiscard]] uint64_t compute_hash() const;
+
+  WorldState state_;
+  TickEvents events_;
+};
+
+}  // namespace tickarena::world

@@ -1,1 +1,0 @@
-tickarena_add_library(world tickarena::base tickarena::physics)

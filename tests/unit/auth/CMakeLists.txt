@@ -1,1 +1,0 @@
-tickarena_add_test(auth tickarena::auth)

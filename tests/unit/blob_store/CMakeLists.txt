@@ -1,1 +1,0 @@
-tickarena_add_test(blob_store tickarena::storage tickarena::support)

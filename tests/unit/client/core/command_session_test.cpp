@@ -1,0 +1,241 @@
+#include "client/core/command_session.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "base/limits.hpp"
+#include "session_harness.hpp"
+
+namespace tickarena::client {
+namespace {
+
+using namespace protocol;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr ArenaId kArenaId{10001};
+
+class CommandSessionTest : public ::testing::Test, public SessionHarness, public CommandObserver {
+ protected:
+  CommandSessionTest() {
+    start_session(std::nullopt);
+    accept_connection();
+    confirm_epoch();
+  }
+
+  void start_session(std::optional<SessionCheckpoint> checkpoint, uint64_t seed = 1) {
+    is_connecting = false;
+    session = &commands.emplace(
+        *this,
+        CommandSessionOptions{.session = {.urls = {"a", "b"}, .token = "token", .seed = seed},
+                              .checkpoint = std::move(checkpoint)},
+        *this);
+  }
+
+  template <typename Message>
+  std::vector<Message> get_requests() const {
+    return get_sent_messages<Message>(decode_gateway_request);
+  }
+
+  OpenEpoch get_last_open() const { return get_requests<OpenEpoch>().back(); }
+
+  void confirm_epoch(std::vector<SavedCommand> saved_commands = {}) {
+    deliver_message(
+        EpochOpened{get_last_open().epoch, kArenaId, {1}, {9}, std::move(saved_commands)});
+  }
+
+  void submit_commands(const std::vector<Bytes>& payloads) {
+    for (const Bytes& payload : payloads) {
+      ASSERT_TRUE(commands->submit_command(now, payload));
+    }
+  }
+
+  /// Returns "sequence:payload" for each command on the current connection.
+  std::vector<std::string> get_sent_commands() const {
+    std::vector<std::string> sent;
+    for (const SubmitCommand& command : get_requests<SubmitCommand>()) {
+      sent.push_back(fmt::format("{}:{}", command.sequence, command.payload));
+    }
+    return sent;
+  }
+
+  void run_with_responsive_gateway(Duration duration) {
+    for (const Instant end = now + duration; now < end && !is_connecting; advance_time(10ms)) {
+      if (const auto probes = get_requests<Probe>(); !probes.empty() && commands->is_connected()) {
+        deliver_message(ProbeAnswer{probes.back().probe_id, now});
+      }
+    }
+  }
+
+  void on_command_pending(CommandId id) override {
+    events.push_back(fmt::format("{} pending", id));
+  }
+  void on_command_acknowledged(CommandId id, const Acknowledgement& acknowledgement) override {
+    events.push_back(fmt::format("{} at {}", id, acknowledgement.command.tick));
+  }
+  void on_command_refused(CommandId id, const Error& error) override {
+    events.push_back(fmt::format("{} {}", id, get_error_name(error.code)));
+  }
+  void on_command_session_failed(const Error& error) override {
+    events.push_back(fmt::format("failed {}", get_error_name(error.code)));
+  }
+
+  std::optional<CommandSession> commands;
+  std::vector<std::string> events;
+};
+
+TEST_F(CommandSessionTest, ReportsEachOutcomeOnce) {
+  submit_commands({"x", "y"});
+  deliver_message(Refusal{2, ErrorCode::kRateLimited, ""});
+  deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
+  deliver_message(Acknowledgement{kArenaId, {1, {11}, 0}});
+  deliver_message(Acknowledgement{kArenaId, {2, {11}, 1}});
+  EXPECT_THAT(events, ElementsAre("2 rate_limited", "1 at 10"));
+  EXPECT_EQ(commands->get_unresolved_count(), 0);
+}
+
+TEST_F(CommandSessionTest, ResendsOnlyUnsavedCommandsInOrderAfterGatewayLoss) {
+  submit_commands({"v", "w", "x", "y"});
+  deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
+  drop_connection();
+  submit_commands({"z"});
+  accept_connection();
+  EXPECT_THAT(connected_urls, ElementsAre("a", "b"));
+  EXPECT_EQ(get_last_open().epoch, 2);
+  EXPECT_EQ(get_last_open().first_unresolved_sequence, 2);
+  EXPECT_THAT(get_sent_commands(), IsEmpty());
+
+  confirm_epoch({{3, {11}, 0}});
+  EXPECT_THAT(events, ElementsAre("1 at 10", "2 pending", "3 pending", "4 pending", "3 at 11"));
+  EXPECT_THAT(get_sent_commands(), ElementsAre("5:w", "6:y", "7:z"));
+}
+
+TEST_F(CommandSessionTest, ReopensOnTheSameConnectionAfterLeaderChange) {
+  submit_commands({"x"});
+  deliver_message(EpochEnded{1, ErrorCode::kUnavailable, 0});
+  EXPECT_EQ(get_last_open().epoch, 2);
+  deliver_message(EpochEnded{1, ErrorCode::kUnavailable, 0});
+  deliver_message(Refusal{1, ErrorCode::kNoQuorum, ""});
+  deliver_message(EpochOpened{1, kArenaId, {1}, {9}, {}});
+  EXPECT_FALSE(commands->is_open());
+  confirm_epoch({{1, {10}, 0}});
+  EXPECT_THAT(events, ElementsAre("1 pending", "1 at 10"));
+  EXPECT_THAT(connected_urls, ElementsAre("a"));
+}
+
+TEST_F(CommandSessionTest, RepeatsOnlyTheFirstFailedOpenAtOnce) {
+  deliver_message(EpochEnded{1, ErrorCode::kUnavailable, 0});
+  deliver_message(EpochEnded{2, ErrorCode::kUnavailable, 0});
+  EXPECT_EQ(get_last_open().epoch, 3);
+  deliver_message(EpochEnded{3, ErrorCode::kUnavailable, 0});
+  EXPECT_EQ(get_last_open().epoch, 3);
+  advance_time(30ms);
+  EXPECT_EQ(get_last_open().epoch, 4);
+}
+
+TEST_F(CommandSessionTest, CommandWithAnUnknownOutcomeIsNeitherRefusedNorResent) {
+  deliver_message(EpochEnded{1, ErrorCode::kUnavailable, 0});
+  deliver_message(EpochOpened{2, kArenaId, {1}, {700}, {}});
+  submit_commands({"x"});
+  deliver_message(EpochEnded{2, ErrorCode::kUnavailable, 0});
+  EXPECT_EQ(get_last_open().opened_tick, Tick{700});
+  deliver_message(ConnectionError{ErrorCode::kOutcomeUnknown, ""});
+  advance_time(1min);
+  EXPECT_THAT(events, ElementsAre("1 pending", "failed outcome_unknown"));
+  EXPECT_THAT(connected_urls, ElementsAre("a"));
+}
+
+TEST_F(CommandSessionTest, PendingCommandOutlastsAnyOutageButUnsentOneIsRefused) {
+  submit_commands({"saved", "lost"});
+  deliver_message(EpochEnded{1, ErrorCode::kNoQuorum, 0});
+  submit_commands({"unsent"});
+  advance_time(10min);
+  EXPECT_THAT(events, ElementsAre("1 pending", "2 pending", "3 no_quorum"));
+
+  events.clear();
+  accept_connection();
+  confirm_epoch({{1, {10}, 0}});
+  EXPECT_THAT(events, ElementsAre("1 at 10", "2 unavailable"));
+  EXPECT_THAT(get_sent_commands(), IsEmpty());
+}
+
+TEST_F(CommandSessionTest, AbandonsFrozenGatewayWithinHalfASecond) {
+  advance_time(1min);
+  EXPECT_THAT(connected_urls, ElementsAre("a"));
+  submit_commands({"x"});
+  advance_time(500ms);
+  EXPECT_THAT(connected_urls, ElementsAre("a", "b"));
+  EXPECT_THAT(events, ElementsAre("1 pending"));
+}
+
+TEST_F(CommandSessionTest, AbandonsGatewayThatAnswersOnlyProbes) {
+  submit_commands({"x"});
+  run_with_responsive_gateway(1900ms);
+  EXPECT_THAT(connected_urls, ElementsAre("a"));
+  run_with_responsive_gateway(300ms);
+  EXPECT_THAT(connected_urls, ElementsAre("a", "b"));
+}
+
+TEST_F(CommandSessionTest, LocalStallIsNotBlamedOnTheGateway) {
+  submit_commands({"x"});
+  advance_time(160ms);
+  now += 1s;
+  advance_time({});
+  deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
+  advance_time(1s);
+  EXPECT_THAT(connected_urls, ElementsAre("a"));
+}
+
+TEST_F(CommandSessionTest, NewCredentialsResolveWhatAFatalErrorLeftPending) {
+  submit_commands({"x"});
+  deliver_message(EpochEnded{1, ErrorCode::kUnavailable, 0});
+  submit_commands({"y"});
+  deliver_message(ConnectionError{ErrorCode::kTokenExpired, ""});
+  advance_time(1min);
+  EXPECT_THAT(events, ElementsAre("1 pending", "2 token_expired", "failed token_expired"));
+  EXPECT_EQ(commands->submit_command(now, "z").error().code, ErrorCode::kTokenExpired);
+
+  commands->set_credentials("renewed", {"c"});
+  accept_connection();
+  EXPECT_THAT(connected_urls, ElementsAre("a", "c"));
+  EXPECT_EQ(get_last_open().token, "renewed");
+  confirm_epoch({{1, {10}, 0}});
+  EXPECT_EQ(events.back(), "1 at 10");
+}
+
+TEST_F(CommandSessionTest, CheckpointResolvesTheCommandsOfAClientThatEnded) {
+  submit_commands({"x", "y"});
+  const SessionId session_id = commands->get_session_id();
+  start_session(commands->save_checkpoint(), /*seed=*/2);
+  accept_connection();
+  EXPECT_EQ(get_last_open().session_id, session_id);
+  EXPECT_EQ(get_last_open().epoch, 2);
+  confirm_epoch({{2, {10}, 0}});
+  EXPECT_THAT(events, ElementsAre("2 at 10", "1 unavailable"));
+  EXPECT_EQ(commands->submit_command(now, "z"), CommandId{3});
+  EXPECT_THAT(get_sent_commands(), ElementsAre("3:z"));
+}
+
+TEST_F(CommandSessionTest, EnforcesSizeAndUnresolvedLimits) {
+  EXPECT_EQ(commands->submit_command(now, Bytes(limits::kCommandBytesMax + 1, 'x')).error().code,
+            ErrorCode::kTooLarge);
+  submit_commands(std::vector<Bytes>(limits::kUnresolvedCommandCountMax, "x"));
+  EXPECT_EQ(commands->submit_command(now, "x").error().code, ErrorCode::kLimitExceeded);
+}
+
+TEST_F(CommandSessionTest, BacksOffWithJitterWhileEveryGatewayIsDown) {
+  std::set<Duration> delays;
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    const Instant dropped_at = now;
+    drop_connection();
+    accept_connection();
+    delays.insert(now - dropped_at);
+  }
+  EXPECT_GT(delays.size(), 20);
+  EXPECT_GT(*delays.rbegin(), 1s);
+  EXPECT_LE(*delays.rbegin(), 2001ms);
+}
+
+}  // namespace
+}  // namespace tickarena::client

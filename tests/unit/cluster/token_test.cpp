@@ -1,0 +1,114 @@
+#include "cluster/token.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <jwt.h>
+
+namespace tickarena {
+namespace {
+
+using std::chrono::seconds;
+using std::chrono::sys_seconds;
+
+constexpr std::string_view kKey = "0123456789abcdef0123456789abcdef";
+constexpr sys_seconds kNow{seconds(1'000)};
+constexpr sys_seconds kExpiry{seconds(2'000)};
+constexpr const char* kValidClaims = R"({"aud":"test","exp":2000,"role":"student","arena":10001})";
+
+TokenAuthority make_authority(std::string_view key = kKey, const std::string& audience = "test") {
+  return TokenAuthority::create(std::string(key), audience).value();
+}
+
+/// Signs as an outside issuer would.
+std::string sign_claims(const char* claims_json, jwt_alg_t algorithm = JWT_ALG_HS256) {
+  jwt_t* jwt = nullptr;
+  jwt_new(&jwt);
+  jwt_add_grants_json(jwt, claims_json);
+  if (algorithm != JWT_ALG_NONE) {
+    jwt_set_alg(jwt, algorithm, reinterpret_cast<const unsigned char*>(kKey.data()), kKey.size());
+  }
+  const std::unique_ptr<char, void (*)(void*)> token(jwt_encode_str(jwt), std::free);
+  jwt_free(jwt);
+  return token.get();
+}
+
+void expect_unauthenticated(const std::string& token) {
+  const Result<TokenClaims> claims = make_authority().verify_token(token, kNow);
+  ASSERT_FALSE(claims) << token;
+  EXPECT_EQ(claims.error().code, ErrorCode::kUnauthenticated) << token;
+  EXPECT_THAT(claims.error().message, testing::Not(testing::HasSubstr("eyJ")));
+}
+
+TEST(Token, CarriesItsClaimsUntilExpiry) {
+  const TokenAuthority authority = make_authority();
+  const std::string subject(kSubjectBytesMax, '"');
+  const std::string token =
+      authority.sign_token({Role::kTeacher, ArenaId{10001}, subject, kExpiry}).value();
+  const TokenClaims claims = authority.verify_token(token, kExpiry - seconds(1)).value();
+  EXPECT_EQ(claims.role, Role::kTeacher);
+  EXPECT_EQ(claims.arena_id, ArenaId{10001});
+  EXPECT_EQ(claims.subject, subject);
+  EXPECT_EQ(claims.expires_at, kExpiry);
+  EXPECT_EQ(authority.verify_token(token, kExpiry).error().code, ErrorCode::kTokenExpired);
+}
+
+TEST(Token, AcceptsOnlyTheFixedAlgorithm) {
+  EXPECT_TRUE(make_authority().verify_token(sign_claims(kValidClaims), kNow));
+  expect_unauthenticated(sign_claims(kValidClaims, JWT_ALG_NONE));
+  expect_unauthenticated(sign_claims(kValidClaims, JWT_ALG_HS512));
+}
+
+TEST(Token, RejectsAnotherKeyOrAudience) {
+  const TokenClaims claims{Role::kAdmin, std::nullopt, "admin", kExpiry};
+  expect_unauthenticated(make_authority(generate_token_key()).sign_token(claims).value());
+  expect_unauthenticated(make_authority(kKey, "other").sign_token(claims).value());
+}
+
+TEST(Token, RejectsEveryTruncationAndChangedCharacter) {
+  const std::string token = sign_claims(kValidClaims);
+  for (size_t index = 0; index < token.size(); ++index) {
+    expect_unauthenticated(token.substr(0, index));
+    for (const char replacement : {'A', '.', '\0', '\xFF'}) {
+      if (std::string changed = token; std::exchange(changed[index], replacement) != replacement) {
+        expect_unauthenticated(changed);
+      }
+    }
+  }
+  expect_unauthenticated(token + std::string(1, '\0'));
+}
+
+TEST(Token, RejectsSignedButInvalidClaims) {
+  for (const char* claims : {
+           R"({"exp":2000,"role":"student","arena":1})",
+           R"({"aud":"test","role":"student","arena":1})",
+           R"({"aud":"test","exp":"2000","role":"student","arena":1})",
+           R"({"aud":"test","exp":9000000000000,"role":"student","arena":1})",
+           R"({"aud":"test","exp":2000,"role":"root","arena":1})",
+           R"({"aud":"test","exp":2000,"role":"student","sub":"ada"})",
+           R"({"aud":"test","exp":2000,"role":"teacher"})",
+           R"({"aud":"test","exp":2000,"role":"teacher","sub":"ada","arena":"1"})",
+           R"({"aud":"test","exp":2000,"role":"teacher","sub":"ada","arena":-1})",
+           R"({"aud":"test","exp":2000,"role":"admin","sub":"ada","arena":1})",
+           R"({"aud":"test","exp":2000,"role":"teacher","sub":"a\nb"})",
+       }) {
+    SCOPED_TRACE(claims);
+    expect_unauthenticated(sign_claims(claims));
+  }
+}
+
+TEST(Token, NeedsALongKey) {
+  EXPECT_FALSE(TokenAuthority::create("", "test"));
+  EXPECT_FALSE(TokenAuthority::create(std::string(31, 'k'), "test"));
+  EXPECT_EQ(generate_token_key().size(), 64);
+  EXPECT_NE(generate_token_key(), generate_token_key());
+}
+
+TEST(Token, OpensOnlyItsArena) {
+  EXPECT_TRUE(check_arena_access({Role::kSpectator, ArenaId{1}}, ArenaId{1}));
+  EXPECT_TRUE(check_arena_access({Role::kAdmin}, ArenaId{1}));
+  EXPECT_FALSE(check_arena_access({Role::kTeacher, ArenaId{2}}, ArenaId{1}));
+  EXPECT_FALSE(check_arena_access({Role::kTeacher}, ArenaId{1}));
+}
+
+}  // namespace
+}  // namespace tickarena

@@ -1,0 +1,1 @@
+tickarena_add_test(storage tickarena::storage tickarena::support)

@@ -1,0 +1,132 @@
+#include <gmock/gmock.h>
+
+#include "roles/router/sensor_feed.hpp"
+#include "router_fixture.hpp"
+
+namespace tickarena {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Sensors : public RouterFixture {
+ protected:
+  Sensors() {
+    start_router(kRouterA);
+    for (const auto& [node_id, sequencer] : sequencers_) {
+      sequencer->participant_ids = {{"first", 1}, {"second", 2}};
+    }
+  }
+
+  RecordingViewer& join_with_sensor(const std::string& subject, Role role = Role::kStudent) {
+    RecordingViewer& viewer = join_viewer({.role = role, .subject = subject});
+    viewer.send(protocol::encode(protocol::SetSensor{1, {100, {0}}}));
+    simulation_.run_for(300ms);
+    return viewer;
+  }
+
+  /// Expects a correct reading of each tick of the next second. See MockSimulator::add_readings().
+  void expect_readings(RecordingViewer& viewer, uint32_t participant_id) {
+    viewer.readings.clear();
+    simulation_.run_for(1s);
+    ASSERT_GE(viewer.readings.size(), 59);
+    Tick tick = viewer.readings.front().tick;
+    for (const protocol::RoverState& reading : viewer.readings) {
+      EXPECT_EQ(reading, (protocol::RoverState{.tick = tick, .rover_id = {participant_id}}));
+      tick = tick.next();
+    }
+  }
+
+  void expect_no_readings(RecordingViewer& viewer) {
+    simulation_.run_for(100ms);
+    viewer.readings.clear();
+    simulation_.run_for(1s);
+    EXPECT_THAT(viewer.readings, IsEmpty());
+  }
+
+  [[nodiscard]] int count_replica_sensors() {
+    return simulators_[kSimulatorA]->sensor_sets[kRouterA].sensors_size();
+  }
+};
+
+TEST_F(Sensors, EachStudentGetsOnlyTheReadingsOfTheirOwnRover) {
+  RecordingViewer& without_sensor = join_viewer({.role = Role::kStudent, .subject = "first"});
+  EXPECT_THAT(simulators_[kSimulatorA]->sensor_sets, IsEmpty());
+  RecordingViewer& first = join_with_sensor("first");
+  RecordingViewer& second = join_with_sensor("second");
+  expect_readings(first, 1);
+  expect_readings(second, 2);
+  EXPECT_THAT(without_sensor.readings, IsEmpty());
+
+  first.send(protocol::encode(protocol::SetSensor{}));
+  second.close();
+  expect_no_readings(first);
+  EXPECT_EQ(count_replica_sensors(), 0);
+}
+
+TEST_F(Sensors, SpectatorsAndInvalidSettingsAreRefused) {
+  EXPECT_EQ(join_with_sensor("first", Role::kSpectator).error_code, ErrorCode::kPermissionDenied);
+  for (const protocol::SensorSettings& settings : {protocol::SensorSettings{-1},
+                                                   {protocol::kSensorRangeMax + 1},
+                                                   {1, std::vector<uint32_t>(17)}}) {
+    RecordingViewer& viewer = join_viewer({.role = Role::kStudent});
+    viewer.send(protocol::encode(protocol::SetSensor{1, settings}));
+    simulation_.run_for(100ms);
+    EXPECT_EQ(viewer.error_code, ErrorCode::kInvalidArgument);
+  }
+  EXPECT_EQ(count_replica_sensors(), 0);
+}
+
+TEST_F(Sensors, ReadingNeedsTwoIdenticalCopiesAndSurvivesAReplicaChange) {
+  RecordingViewer& viewer = join_with_sensor("first");
+  simulators_[kSimulatorA]->reading_error = 1;
+  expect_readings(viewer, 1);
+  kill_node(kSimulatorB);
+  expect_no_readings(viewer);
+  EXPECT_TRUE(viewer.is_live());
+
+  const ReplicaId replica_id = replace_replica(kSimulatorB, kSpareSimulator);
+  expect_no_readings(viewer);
+  simulators_[kSpareSimulator]->replica_id = replica_id;
+  simulation_.run_for(500ms);
+  expect_readings(viewer, 1);
+}
+
+TEST_F(Sensors, LookupIsRepeatedAtANewLeaderUntilTheParticipantExists) {
+  RecordingViewer& viewer = join_with_sensor("third");
+  expect_no_readings(viewer);
+  kill_node(kLeaderId);
+  sequencers_[kFollowerId]->participant_ids["third"] = 3;
+  set_leader(kFollowerId, true);
+  simulation_.run_for(500ms);
+  expect_readings(viewer, 3);
+}
+
+TEST_F(Sensors, OnlyTheNewestSensorsOfASubjectAreServed) {
+  RecordingViewer& oldest = join_with_sensor("first");
+  join_with_sensor("first");
+  RecordingViewer& newest = join_with_sensor("first");
+  expect_readings(newest, 1);
+  expect_no_readings(oldest);
+  EXPECT_THAT(simulators_[kSimulatorA]->sensor_sets[kRouterA].sensors(), SizeIs(2));
+  newest.close();
+  simulation_.run_for(300ms);
+  expect_readings(oldest, 1);
+}
+
+TEST(SensorFeed, LimitsTheSensorsAndRaysOfAnArena) {
+  for (const auto& [ray_count, expected_sensor_count] : {std::pair{0, 512}, {16, 64}}) {
+    SensorFeed feed;
+    for (uint32_t id = 1; id <= 600; ++id) {
+      feed.add_sensor(id, 0, id, {std::to_string(id), {1, {1, std::vector<uint32_t>(ray_count)}}});
+      feed.set_participant(std::to_string(id), {id});
+    }
+    pb::SensorSet sensor_set;
+    feed.append_sensors(sensor_set);
+    ASSERT_EQ(sensor_set.sensors_size(), expected_sensor_count);
+    EXPECT_EQ(sensor_set.sensors(0).participant_id(), 600);
+  }
+}
+
+}  // namespace
+}  // namespace tickarena

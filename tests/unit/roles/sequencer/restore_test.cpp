@@ -1,0 +1,36 @@
+#include "base/compression.hpp"
+#include "proto/partition.pb.h"
+#include "sequencer_fixture.hpp"
+
+namespace tickarena {
+namespace {
+
+using Restore = SequencerFixture;
+
+TEST_F(Restore, ArenaWithScheduledCommandStartsAfterLeaderChangeDuringUpload) {
+  start_cluster();
+  pb::ArenaRecord record;
+  record.mutable_properties()->set_idempotency_key("restore");
+  record.set_first_tick(1);
+  record.mutable_tail()->set_first_tick(1);
+  record.add_scheduled_ticks()->set_tick(5);
+  record.mutable_scheduled_ticks(0)->add_commands()->set_data("command");
+  pb::ArenaRequest request;
+  request.mutable_restore()->set_record(record.SerializeAsString());
+  const pb::ArenaDescription restored = call_leader(request).arena();
+  arena_id = {restored.arena_id()};
+
+  get_machine(wait_for_leader()).kill_process();
+  simulation.run_for(3s);
+  request.mutable_upload_blob()->set_arena_id(arena_id.value);
+  request.mutable_upload_blob()->set_name(restored.next_blob_name());
+  request.mutable_upload_blob()->set_frame(compress_blob(kScene));
+  ASSERT_EQ(call_leader(request).arena().next_blob_name(), "");
+
+  watch_arena();
+  EXPECT_GT(count_verified_ticks(1s), 5);
+  EXPECT_EQ(inspect_arena().command_count(), 1);
+}
+
+}  // namespace
+}  // namespace tickarena

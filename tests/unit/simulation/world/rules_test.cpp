@@ -1,0 +1,272 @@
+#include <gtest/gtest.h>
+
+#include "simulation/scene/scene_document.hpp"
+#include "simulation/world/world.hpp"
+
+namespace tickarena::world {
+namespace {
+
+using enum CommandStatus;
+using physics::to_fixed;
+using physics::to_force;
+
+constexpr ParticipantId kTeacher{1};
+constexpr ParticipantId kAda{2};
+constexpr ParticipantId kBen{3};
+constexpr BodyId kCrate{1};
+
+constexpr std::string_view kScene = R"({
+  "linear_damping": 2, "angular_damping": 2, "starts_asleep": true,
+  "permissions": {"body_quota": 2, "joint_quota": 1},
+  "rover_starts": [{"position": [-5, 0]}, {"position": [-5, 3]}],
+  "bodies": [{"size": [1, 1], "position": [5, 5]}]
+})";
+
+SpawnCommand make_spawn(double x = 0, double y = -5) {
+  return {{.shape = physics::make_circle(to_fixed(0.3)), .position = to_fixed(x, y)}};
+}
+
+ForceCommand make_push(BodyId body_id, uint8_t duration_ticks = 1) {
+  return {body_id, {to_force(60), 0}, 0, duration_ticks};
+}
+
+JointCommand make_link(BodyId body_a, BodyId body_b) {
+  return {{.body_a = body_a, .body_b = body_b}};
+}
+
+class Rules : public testing::Test {
+ protected:
+  void load_scene(std::string_view document) {
+    world_ = World::create(scene::compile_scene(document).value()).value();
+  }
+
+  /// Runs one tick with one command.
+  CommandResult run_command(ParticipantId sender, const Command& command) {
+    const Bytes data = encode_command(command);
+    const TickCommand tick_command{sender, sender == kTeacher, data};
+    world_.run_tick({&tick_command, 1});
+    const std::vector<CommandResult>& results = world_.get_events().results;
+    return results.empty() ? CommandResult{} : results.front();
+  }
+
+  CommandStatus send_command(ParticipantId sender, const Command& command) {
+    return run_command(sender, command).status;
+  }
+
+  template <typename Id = BodyId>
+  Id create_object(ParticipantId sender, const Command& command) {
+    const CommandResult result = run_command(sender, command);
+    EXPECT_EQ(result.status, kOk);
+    return {result.value};
+  }
+
+  void run_ticks(int tick_count) {
+    for (int index = 0; index < tick_count; ++index) {
+      world_.run_tick({});
+    }
+  }
+
+  bool has_body(BodyId id) const { return world_.get_engine().find_body(id).has_value(); }
+
+  physics::BodyState get_state(BodyId id) const {
+    return world_.get_engine().get_body_state(world_.get_engine().find_body(id).value());
+  }
+
+  World world_ = World::create(scene::compile_scene(kScene).value()).value();
+};
+
+TEST_F(Rules, ClaimingRoverIsIdempotent) {
+  EXPECT_EQ(send_command(kAda, make_push(kOwnRover)), kNoRover);
+  const BodyId rover = create_object(kAda, ClaimRoverCommand{});
+  EXPECT_EQ(create_object(kAda, ClaimRoverCommand{}), rover);
+  EXPECT_EQ(get_state(rover).pose.position, to_fixed(-5, 0));
+  EXPECT_EQ(get_state(create_object(kBen, ClaimRoverCommand{})).pose.position, to_fixed(-5, 3));
+}
+
+TEST_F(Rules, ForceIsHeldForItsDuration) {
+  load_scene(R"({"bodies": [{"size": [1, 1], "density": 1}]})");
+  ASSERT_EQ(send_command(kAda, make_push(kCrate, 6)), kOk);
+  run_ticks(20);
+  EXPECT_NEAR(physics::to_double(get_state(kCrate).velocity.x), 6.0, 0.01);
+}
+
+TEST_F(Rules, LaterForceReplacesOwnButAddsToOthers) {
+  load_scene(R"({"bodies": [{"size": [1, 1], "density": 1}]})");
+  send_command(kAda, make_push(kCrate, 100));
+  send_command(kBen, make_push(kCrate, 3));
+  send_command(kAda, make_push(kCrate, 1));
+  run_ticks(20);
+  EXPECT_NEAR(physics::to_double(get_state(kCrate).velocity.x), 6.0, 0.01);
+}
+
+TEST_F(Rules, DriveMovesRoversOnly) {
+  const BodyId rover = create_object(kAda, ClaimRoverCommand{});
+  EXPECT_EQ(send_command(kAda, DriveCommand{kCrate, to_fixed(2), to_fixed(2), 60}), kInvalid);
+  EXPECT_EQ(send_command(kAda, DriveCommand{kOwnRover, to_fixed(2), to_fixed(2), 60}), kOk);
+  EXPECT_FALSE(world_.is_idle());
+  run_ticks(59);
+  EXPECT_NEAR(physics::to_double(get_state(rover).pose.position.x), -3, 0.3);
+  run_ticks(600);
+  EXPECT_TRUE(world_.is_idle());
+}
+
+TEST_F(Rules, StudentsMoveOwnAndUnownedBodiesByDefault) {
+  const BodyId rover = create_object(kAda, ClaimRoverCommand{});
+  const BodyId ball = create_object(kBen, make_spawn());
+  EXPECT_EQ(send_command(kBen, make_push(kCrate)), kOk);
+  EXPECT_EQ(send_command(kBen, make_push(ball)), kOk);
+  EXPECT_EQ(send_command(kBen, make_push(rover)), kNotPermitted);
+  EXPECT_EQ(send_command(kBen, DriveCommand{rover}), kNotPermitted);
+  EXPECT_EQ(send_command(kBen, make_link(ball, rover)), kNotPermitted);
+  EXPECT_EQ(send_command(kTeacher, DriveCommand{rover}), kOk);
+
+  send_command(kTeacher,
+               SetPermissionsCommand{{.can_move_unowned = false, .can_move_others = true}});
+  EXPECT_EQ(send_command(kBen, make_push(kCrate)), kNotPermitted);
+  EXPECT_EQ(send_command(kBen, make_push(rover)), kOk);
+}
+
+TEST_F(Rules, StudentsRemoveOnlyTheirOwnObjects) {
+  const BodyId rover = create_object(kAda, ClaimRoverCommand{});
+  const BodyId ball = create_object(kAda, make_spawn());
+  const auto joint = create_object<JointId>(kAda, make_link(ball, kCrate));
+  EXPECT_EQ(send_command(kBen, RemoveBodyCommand{ball}), kNotPermitted);
+  EXPECT_EQ(send_command(kBen, RemoveJointCommand{joint}), kNotPermitted);
+  EXPECT_EQ(send_command(kAda, RemoveBodyCommand{kCrate}), kNotPermitted);
+  EXPECT_EQ(send_command(kAda, RemoveBodyCommand{rover}), kNotPermitted);
+
+  EXPECT_EQ(send_command(kAda, RemoveBodyCommand{ball}), kOk);
+  EXPECT_EQ(world_.get_events().removed_joints, std::vector{joint});
+  EXPECT_EQ(send_command(kAda, RemoveBodyCommand{ball}), kBodyNotFound);
+  EXPECT_EQ(send_command(kAda, RemoveJointCommand{joint}), kJointNotFound);
+
+  send_command(kTeacher, SetPermissionsCommand{{.can_remove_others = true}});
+  EXPECT_EQ(send_command(kBen, RemoveBodyCommand{kCrate}), kOk);
+  EXPECT_EQ(send_command(kBen, RemoveBodyCommand{rover}), kNotPermitted);
+}
+
+TEST_F(Rules, StudentFreesOwnRoverFromAnothersJoint) {
+  const BodyId rover = create_object(kAda, ClaimRoverCommand{});
+  const auto joint = create_object<JointId>(kTeacher, make_link(rover, kCrate));
+  EXPECT_EQ(send_command(kAda, RemoveJointCommand{joint}), kOk);
+}
+
+TEST_F(Rules, RemovingBodyEndsItsHeldForce) {
+  send_command(kAda, make_push(kCrate, 100));
+  EXPECT_EQ(send_command(kTeacher, RemoveBodyCommand{kCrate}), kOk);
+  EXPECT_TRUE(world_.is_idle());
+}
+
+TEST_F(Rules, QuotasExcludeTheRoverAndFreeUpOnRemoval) {
+  create_object(kAda, ClaimRoverCommand{});
+  const BodyId ball = create_object(kAda, make_spawn(0));
+  create_object(kAda, make_spawn(2));
+  EXPECT_EQ(send_command(kAda, make_spawn(4)), kQuotaExceeded);
+  EXPECT_EQ(send_command(kAda, make_link(ball, kOwnRover)), kOk);
+  EXPECT_EQ(send_command(kAda, make_link(kCrate, kOwnRover)), kQuotaExceeded);
+  send_command(kAda, RemoveBodyCommand{ball});
+  EXPECT_EQ(send_command(kAda, make_spawn(4)), kOk);
+  EXPECT_EQ(send_command(kAda, make_link(kCrate, kOwnRover)), kOk);
+}
+
+TEST_F(Rules, HeldForcesOfOneParticipantAreBounded) {
+  load_scene(R"({"kind": "field", "bodies": 30})");
+  const auto push_object = [&](ParticipantId sender, uint32_t index) {
+    return send_command(sender, make_push(BodyId{5 + index}, kHoldTicksMax));
+  };
+  for (uint32_t index = 0; index < kHoldsPerParticipantMax; ++index) {
+    ASSERT_EQ(push_object(kAda, index), kOk);
+  }
+  EXPECT_EQ(push_object(kAda, kHoldsPerParticipantMax), kQuotaExceeded);
+  EXPECT_EQ(push_object(kAda, 0), kOk);
+  EXPECT_EQ(push_object(kBen, 0), kOk);
+}
+
+TEST_F(Rules, FullArenaRefusesSpawnsButAdmitsRovers) {
+  load_scene(R"({"kind": "field", "bodies": 4999})");
+  EXPECT_EQ(send_command(kAda, make_spawn()), kOk);
+  EXPECT_EQ(send_command(kTeacher, make_spawn()), kArenaFull);
+  EXPECT_EQ(send_command(kAda, ClaimRoverCommand{}), kOk);
+}
+
+TEST_F(Rules, InvalidCommandsHaveExplicitResults) {
+  create_object(kAda, ClaimRoverCommand{});
+  EXPECT_EQ(send_command(kAda, make_spawn(11)), kOutOfBounds);
+  EXPECT_EQ(send_command(kAda, make_link(BodyId{2}, kOwnRover)), kInvalid);
+  EXPECT_EQ(send_command(kAda, SpawnCommand{}), kInvalid);
+  EXPECT_EQ(send_command(ParticipantId{0}, ClaimRoverCommand{}), kInvalid);
+  EXPECT_EQ(send_command(kAda, ResetCommand{}), kNotPermitted);
+}
+
+TEST_F(Rules, ResultsAreListedByIndex) {
+  const Bytes push = encode_command(make_push(kCrate));
+  const Bytes claim = encode_command(ClaimRoverCommand{});
+  const std::vector<TickCommand> commands = {
+      {kAda, false, push}, {kAda, false, ""}, {kBen, false, claim}};
+  world_.run_tick(commands);
+  EXPECT_EQ(world_.get_events().command_count, 3);
+  EXPECT_EQ(world_.get_events().results,
+            (std::vector<CommandResult>{{1, kInvalid, 0}, {2, kOk, 2}}));
+}
+
+TEST_F(Rules, PausedWorldMovesOnlyBySingleSteps) {
+  EXPECT_EQ(send_command(kTeacher, SingleStepCommand{}), kNotPaused);
+  send_command(kAda, make_push(kCrate, 60));
+  send_command(kTeacher, SetPausedCommand{true});
+  const physics::BodyState paused_state = get_state(kCrate);
+  const uint64_t paused_hash = world_.get_hash();
+  run_ticks(100);
+  EXPECT_EQ(get_state(kCrate), paused_state);
+  EXPECT_NE(world_.get_hash(), paused_hash);
+  EXPECT_TRUE(world_.is_idle());
+
+  send_command(kTeacher, SingleStepCommand{});
+  const physics::BodyState stepped_state = get_state(kCrate);
+  EXPECT_GT(stepped_state.velocity.x, paused_state.velocity.x);
+  run_ticks(1);
+  EXPECT_EQ(get_state(kCrate), stepped_state);
+  send_command(kTeacher, SetPausedCommand{false});
+  EXPECT_NE(get_state(kCrate), stepped_state);
+}
+
+TEST_F(Rules, SpawnLockBindsStudentsOnly) {
+  send_command(kTeacher, SetSpawnLockedCommand{true});
+  EXPECT_EQ(send_command(kAda, make_spawn()), kSpawnLocked);
+  EXPECT_EQ(send_command(kAda, ClaimRoverCommand{}), kOk);
+  EXPECT_EQ(send_command(kAda, make_link(kOwnRover, kCrate)), kSpawnLocked);
+  EXPECT_EQ(send_command(kTeacher, make_spawn()), kOk);
+}
+
+TEST_F(Rules, ResetRestoresSceneAndRoversUnderNewIds) {
+  const BodyId old_rover = create_object(kAda, ClaimRoverCommand{});
+  const BodyId ball = create_object(kAda, make_spawn());
+  send_command(kAda, make_push(kCrate, 60));
+  send_command(kAda, make_push(kOwnRover, 60));
+  run_ticks(10);
+  EXPECT_EQ(send_command(kTeacher, ResetCommand{}), kOk);
+  EXPECT_FALSE(has_body(kCrate) || has_body(old_rover) || has_body(ball));
+  EXPECT_EQ(world_.get_engine().get_statistics().body_count, 2);
+  EXPECT_EQ(get_state(ball.next()).pose.position, to_fixed(5, 5));
+  EXPECT_EQ(get_state(world_.get_ownership().rovers.get_value(kAda)).pose.position,
+            to_fixed(-5, 0));
+  EXPECT_EQ(send_command(kTeacher, ResetCommand{}), kTooFrequent);
+  run_ticks(kResetIntervalTicks);
+  EXPECT_EQ(send_command(kTeacher, ResetCommand{}), kOk);
+}
+
+TEST_F(Rules, RemovedParticipantLosesObjectsAndStaysBlocked) {
+  const BodyId rover = create_object(kAda, ClaimRoverCommand{});
+  const BodyId ball = create_object(kAda, make_spawn());
+  const BodyId other_ball = create_object(kBen, make_spawn(3));
+  create_object<JointId>(kAda, make_link(ball, kCrate));
+  EXPECT_EQ(send_command(kTeacher, RemoveParticipantCommand{kAda, true}), kOk);
+  EXPECT_FALSE(has_body(rover) || has_body(ball));
+  EXPECT_TRUE(has_body(other_ball));
+  EXPECT_EQ(world_.get_engine().get_statistics().joint_count, 0);
+  EXPECT_EQ(send_command(kAda, ClaimRoverCommand{}), kParticipantBlocked);
+  send_command(kTeacher, RemoveParticipantCommand{kAda, false});
+  EXPECT_NE(create_object(kAda, ClaimRoverCommand{}), rover);
+}
+
+}  // namespace
+}  // namespace tickarena::world

@@ -1,1 +1,0 @@
-tickarena_add_test(wal tickarena::storage tickarena::support)
