@@ -11,7 +11,7 @@ std::atomic<void (*)(std::string_view)> process_observer = nullptr;
 
 }  // namespace
 
-void mark_branch(std::string_view name) {
+void record_coverage(std::string_view name) {
   if (branch_observer) {
     branch_observer(name);
   }
@@ -20,11 +20,11 @@ void mark_branch(std::string_view name) {
   }
 }
 
-void set_branch_observer(std::function<void(std::string_view)> observer) {
+void set_coverage_observer(std::function<void(std::string_view)> observer) {
   branch_observer = std::move(observer);
 }
 
-void set_process_branch_observer(void (*observer)(std::string_view)) {
+void set_process_coverage_observer(void (*observer)(std::string_view)) {
   process_observer = observer;
 }
 

@@ -128,7 +128,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     }
     const size_t queued_size = link->send_queue.get_size(lane);
     if (queued_size > (lane == Lane::kLive ? kLiveQueueBytesMax : kBulkQueueBytesMax)) {
-      mark_branch("peer.queue_overflow");
+      record_coverage("peer.queue_overflow");
       fail_link(*link, fmt::format("the send queue overflowed at queued_bytes={}", queued_size));
       return;
     }
@@ -222,7 +222,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     ++check_count_;
     for (auto& [stream_id, link] : links_) {
       if (++link.silent_check_count > kSilentCheckCountMax) {
-        mark_branch("peer.silence_timeout");
+        record_coverage("peer.silence_timeout");
         fail_link(link, "the peer is silent");
       } else if (link.state == Link::State::kOpen &&
                  (check_count_ + link.node_id.value) % kChecksPerProbe == 0) {
@@ -271,7 +271,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
 
   void open_link(Link& link) {
     if (Link* old_link = find_open_link(link.node_id)) {
-      mark_branch("peer.link_replaced");
+      record_coverage("peer.link_replaced");
       const bool has_restarted = old_link->incarnation != link.incarnation;
       fail_link(*old_link, "the peer opened a new link");
       remove_link(old_link->stream_id,

@@ -106,7 +106,7 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
       queue_frame(*connection, opcode, payload);
       return;
     }
-    mark_branch("websocket.queue_overflow");
+    record_coverage("websocket.queue_overflow");
     connection->state = State::kOverflowed;
     environment_.close(stream_id);
     environment_.post([this, stream_id] { remove_connection(stream_id); });

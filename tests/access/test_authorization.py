@@ -125,7 +125,9 @@ class AuthorizationTest(ClusterTest):
                         self.assertLess(status, 300, (caller, value))
 
     async def test_each_command_admits_exactly_the_listed_roles(self):
-        header = (Path(__file__).resolve().parents[2] / "src/simulation/formats/command.hpp").read_text()
+        header = (
+            Path(__file__).resolve().parents[2] / "src/simulation/formats/command.hpp"
+        ).read_text()
         commands = STUDENT_COMMANDS + TEACHER_COMMANDS
         self.assertEqual(
             [payload[0] for payload in commands],

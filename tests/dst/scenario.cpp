@@ -303,14 +303,14 @@ class Scenario {
 
 ScenarioResult run_scenario(uint64_t seed) {
   ScenarioResult result;
-  set_branch_observer([&](std::string_view name) {
+  set_coverage_observer([&](std::string_view name) {
     spdlog::debug("branch {}", name);
     if (!result.branches.contains(name)) {
       result.branches.emplace(name);
     }
   });
   Scenario(seed).run(result);
-  set_branch_observer({});
+  set_coverage_observer({});
   return result;
 }
 

@@ -10,7 +10,7 @@ namespace tickarena::dst {
 
 struct ScenarioResult {
   std::vector<Violation> violations;
-  /// The mark_branch() names that the run reached.
+  /// The record_coverage() names that the run reached.
   std::set<std::string, std::less<>> branches;
   /// Equal for equal seeds.
   uint64_t trace_hash = 0;

@@ -65,7 +65,7 @@ class MonitoringTest(DeploymentTest):
             self.assertTrue(f"`{rule['name'].removeprefix('Tickarena')}`" in manual, rule["name"])
         sources = "".join(path.read_text() for path in REPOSITORY.glob("src/**/*.cpp"))
         for event in {row["metric"]["event"] for row in self.query("tickarena_events_total")}:
-            self.assertTrue(f'mark_branch("{event}")' in sources, f"nothing counts {event}")
+            self.assertTrue(f'record_coverage("{event}")' in sources, f"nothing counts {event}")
         for node_id in (1, 101, 201, 301):
             text = self.fetch_from_node(node_id, "/metrics")
             subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)

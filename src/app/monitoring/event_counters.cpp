@@ -34,7 +34,7 @@ void count_event(std::string_view name) {
 }  // namespace
 
 void start_event_counting() {
-  set_process_branch_observer(count_event);
+  set_process_coverage_observer(count_event);
 }
 
 void write_event_counts(MetricWriter& writer) {

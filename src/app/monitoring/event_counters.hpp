@@ -4,7 +4,8 @@
 
 namespace tickarena {
 
-/// Starts counting the mark_branch() calls, on any thread of the process, that concern operators.
+/// Starts counting the record_coverage() calls, on any thread of the process, that concern
+/// operators.
 void start_event_counting();
 
 /// Adds every counted event, also those that have not occurred: increase() needs the zero.

@@ -58,7 +58,7 @@ Instant NodeLifecycle::poll() {
     if (now < exit_time_) {
       spdlog::warn("stopping with work left after {} ms", to_milliseconds(kStopTimeout));
     }
-    mark_branch("node.stopped");
+    record_coverage("node.stopped");
     next_check_time_ = kNever;
     on_stopped_();
   }

@@ -93,7 +93,7 @@ void CommandSession::handle_disconnected(Instant now) {
 
 Instant CommandSession::handle_timers(Instant now) {
   if (now >= get_progress_deadline()) {
-    mark_branch("client.gateway_without_progress");
+    record_coverage("client.gateway_without_progress");
     reconnect(now);
   }
   if (phase_ == Phase::kWaitingToOpen && now >= open_at_) {
@@ -120,11 +120,11 @@ void CommandSession::handle(Instant now, const protocol::EpochOpened& opened) {
   opened_tick_ = opened.tick;
   end_code_ = ErrorCode::kUnavailable;
   for (const protocol::SavedCommand& command : opened.saved_commands) {
-    mark_branch("client.pending_command_saved");
+    record_coverage("client.pending_command_saved");
     handle(now, protocol::Acknowledgement{.arena_id = opened.arena_id, .command = command});
   }
   while (!sent_.empty()) {
-    mark_branch("client.pending_command_not_saved");
+    record_coverage("client.pending_command_not_saved");
     unsent_.push_front(std::move(sent_.extract(std::prev(sent_.end())).mapped()));
   }
   refuse_expired_commands(now);
@@ -157,7 +157,7 @@ void CommandSession::handle(Instant now, const protocol::EpochEnded& ended) {
   if (ended.epoch != epoch_ || phase_ == Phase::kWaitingToOpen) {
     return;
   }
-  mark_branch("client.epoch_ended");
+  record_coverage("client.epoch_ended");
   Duration delay = std::chrono::milliseconds(ended.retry_after_ms);
   if (is_open()) {
     closed_since_ = now;
@@ -208,7 +208,7 @@ void CommandSession::report_pending_commands() {
 
 void CommandSession::refuse_expired_commands(Instant now) {
   while (!unsent_.empty() && (get_failure() || now >= unsent_.front().send_deadline)) {
-    mark_branch("client.command_expired");
+    record_coverage("client.command_expired");
     const CommandId id = unsent_.front().id;
     unsent_.pop_front();
     observer_.on_command_refused(

@@ -49,7 +49,7 @@ void Session::on_socket_message(Instant now, ByteView message) {
 }
 
 void Session::on_socket_closed(Instant now) {
-  mark_branch("client.connection_lost");
+  record_coverage("client.connection_lost");
   schedule_attempt(now, {});
 }
 
@@ -166,7 +166,7 @@ void Session::record_reachability(Instant now) {
 }
 
 void Session::handle_timeout(Instant now) {
-  mark_branch("client.server_timeout");
+  record_coverage("client.server_timeout");
   reconnect(now);
   timeout_count_ = std::min(timeout_count_ + 1, kTimeoutDoublingsMax);
 }

@@ -47,7 +47,7 @@ ViewSession::ViewSession(Socket& socket, ViewSessionOptions options, ViewObserve
       decodes_frames_(options.decodes_frames) {}
 
 void ViewSession::on_clock_suspended(Instant now) {
-  mark_branch("client.clock_suspended");
+  record_coverage("client.clock_suspended");
   clock_offset_ = {};
   closed_at_.reset();
   redirected_live_until_ = Instant::min();
@@ -107,7 +107,7 @@ void ViewSession::handle_connected(Instant now) {
   connected_at_ = now;
   protocol::Subscribe subscribe{.token = get_options().token};
   if (header_) {
-    mark_branch("client.view_resume");
+    record_coverage("client.view_resume");
     subscribe.resume_tick = header_->tick;
     // A hash that cannot match asks for a snapshot that is not older than the tick.
     subscribe.resume_view_hash = can_resume_ ? header_->view_hash : ~header_->view_hash;
@@ -134,7 +134,7 @@ void ViewSession::handle_message(Instant now, ByteView message) {
     handle_control_message(now, *response);
   }
   if (!result) {
-    mark_branch("client.view_error");
+    record_coverage("client.view_error");
     Error error = std::move(result.error());
     if (error.code != ErrorCode::kProtocolViolation) {
       error.code = ErrorCode::kCorruptData;
@@ -211,7 +211,7 @@ Result<void> ViewSession::handle_snapshot(Instant now, const protocol::Snapshot&
     view_.reset();
   }
   if (header_) {
-    mark_branch("client.view_resync");
+    record_coverage("client.view_resync");
   }
   can_resume_ = true;
   is_link_slow_ = snapshot.reason == protocol::SnapshotReason::kSlowViewer;
@@ -251,7 +251,7 @@ void ViewSession::handle_control_message(Instant now, const protocol::RouterResp
 }
 
 void ViewSession::handle_redirect(Instant now, const protocol::Redirect& redirect) {
-  mark_branch("client.view_redirect");
+  record_coverage("client.view_redirect");
   if (get_status(now) == ViewStatus::kLive) {
     redirected_live_until_ = get_live_until();
   }
@@ -309,7 +309,7 @@ Instant ViewSession::poll_progress(Instant now) {
     const Duration timeout = get_options().progress_timeout * (1 << abandoned_count_);
     progress_deadline_ = now + timeout + get_random().draw_duration(timeout / 2, timeout);
   } else if (now >= progress_deadline_) {
-    mark_branch("client.router_without_progress");
+    record_coverage("client.router_without_progress");
     abandoned_count_ = std::min(abandoned_count_ + 1, kProgressDoublingsMax);
     reconnect(now);
   }

@@ -30,7 +30,7 @@ void discard_oldest_session(pb::ParticipantRecord& participant) {
 
 void add_session(pb::ParticipantRecord& participant, const pb::SessionOpening& opening) {
   if (participant.sessions_size() == kSessionCountMax) {
-    mark_branch("sequencer.session_evicted");
+    record_coverage("sequencer.session_evicted");
     discard_oldest_session(participant);
   }
   pb::SessionRecord& session = *participant.add_sessions();
@@ -82,7 +82,7 @@ Result<ParticipantId> open_session(pb::ArenaRecord& arena, ParticipantIndex& par
     session->set_epoch(opening.epoch());
     std::rotate(session, session + 1, sessions.end());
   } else {
-    mark_branch("sequencer.stale_epoch");
+    record_coverage("sequencer.stale_epoch");
     return make_error(ErrorCode::kUnavailable, "epoch={} does not exceed the session's epoch {}",
                       opening.epoch(), session->epoch());
   }

@@ -63,7 +63,7 @@ Position decode(const pb::LogPosition& message) {
   return {Term{message.term()}, LogIndex{message.index()}};
 }
 
-Milestone decode(const pb::LogMilestone& message) {
+SnapshotMetadata decode(const pb::SnapshotMetadata& message) {
   return {decode(message.position()), decode(message.configuration())};
 }
 
@@ -78,9 +78,9 @@ void encode(Position position, pb::LogPosition& message) {
   message.set_index(position.index.value);
 }
 
-void encode(const Milestone& milestone, pb::LogMilestone& message) {
-  encode(milestone.position, *message.mutable_position());
-  encode(milestone.configuration, *message.mutable_configuration());
+void encode(const SnapshotMetadata& metadata, pb::SnapshotMetadata& message) {
+  encode(metadata.position, *message.mutable_position());
+  encode(metadata.configuration, *message.mutable_configuration());
 }
 
 }  // namespace tickarena::raft

@@ -49,7 +49,7 @@ struct Position {
 };
 
 /// A committed position and the configuration in effect there.
-struct Milestone {
+struct SnapshotMetadata {
   Position position;
   Configuration configuration;
 };
@@ -68,9 +68,9 @@ constexpr uint64_t get_generation(Term term) {
 
 [[nodiscard]] Configuration decode(const pb::LogConfiguration& message);
 [[nodiscard]] Position decode(const pb::LogPosition& message);
-[[nodiscard]] Milestone decode(const pb::LogMilestone& message);
+[[nodiscard]] SnapshotMetadata decode(const pb::SnapshotMetadata& message);
 void encode(const Configuration& configuration, pb::LogConfiguration& message);
 void encode(Position position, pb::LogPosition& message);
-void encode(const Milestone& milestone, pb::LogMilestone& message);
+void encode(const SnapshotMetadata& metadata, pb::SnapshotMetadata& message);
 
 }  // namespace tickarena::raft

@@ -86,7 +86,7 @@ void Election::add_response(NodeId node_id, const pb::RaftMessage& message) {
     return !refused_ids_.contains(voter_id) && state_.context.is_alive(voter_id);
   };
   if (phase_ == Phase::kVote && !state_.log.get_configuration().has_quorum(may_grant)) {
-    mark_branch("election.split_vote");
+    record_coverage("election.split_vote");
     wait({}, state_.options.heartbeat_interval);
   }
 }

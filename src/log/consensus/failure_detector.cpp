@@ -41,7 +41,7 @@ void FailureDetector::record_message(NodeId node_id, bool is_available, Instant 
   const Duration silence = now - std::exchange(peer.message_time, now);
   if (std::exchange(peer.has_timed_out, false) &&
       silence < kSlowPeerFactor * options_.failure_timeout) {
-    mark_branch("election.timeout_extended");
+    record_coverage("election.timeout_extended");
     peer.extended_timeout = 2 * silence;
     peer.extension_end = now + kExtensionDuration;
   }

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kSnapshotSpacing = 5ms;
-/// Further calls of confirm_leadership() fail with kOverloaded.
+/// Further calls of request_read_index() fail with kOverloaded.
 constexpr size_t kConfirmationCountMax = 100'000;
 
 tl::unexpected<Error> make_not_leader_error(NodeId node_id, PartitionId partition_id) {
@@ -73,7 +73,7 @@ Result<LogIndex> HostedPartition::propose(Bytes payload) {
   return member_->propose(std::move(payload));
 }
 
-void HostedPartition::confirm_leadership(LogHost::ConfirmationCallback callback) {
+void HostedPartition::request_read_index(LogHost::ReadIndexCallback callback) {
   if (is_serving() && confirmations_.size() < kConfirmationCountMax) {
     confirmations_.push_back({member_->start_confirmation(), member_->get_log().get_commit_index(),
                               std::move(callback)});
@@ -138,7 +138,7 @@ void HostedPartition::receive(NodeId sender_id, pb::RaftMessage& message) {
   // A new member's WAL records are valid only after the tombstone that voids the old ones.
   if (!member_ && provider_ != nullptr && !is_file_outdated_ && !is_writing_file_ &&
       is_invitation(message)) {
-    mark_branch("membership.member_joined");
+    record_coverage("membership.member_joined");
     create_member({.term = file_.term});
   }
   if (member_) {
@@ -153,9 +153,9 @@ void HostedPartition::receive(NodeId sender_id, pb::RaftMessage& message) {
 }
 
 void HostedPartition::answer_without_member(NodeId sender_id, const pb::RaftMessage& message) {
-  const Milestone& tombstone = file_.tombstone;
+  const SnapshotMetadata& tombstone = file_.tombstone;
   if (!tombstone.configuration.is_empty()) {
-    mark_branch("recovery.answered_from_tombstone");
+    record_coverage("recovery.answered_from_tombstone");
   }
   pb::RaftMessage answer;
   answer.set_partition_id(partition_id_.value);
@@ -190,7 +190,7 @@ void HostedPartition::mark_dirty() {
 }
 
 void HostedPartition::fail(std::string problem) {
-  mark_branch("log.member_failed");
+  record_coverage("log.member_failed");
   spdlog::critical("Partition {} is out of service on this node: {}", partition_id_, problem);
   failure_ = std::move(problem);
   on_disk_changed();
@@ -231,8 +231,8 @@ size_t HostedPartition::update_state_machine(size_t bytes_max) {
     start_state_machine();
   }
   if (auto snapshot = member_->take_received_snapshot();
-      failure_.empty() && snapshot && snapshot->milestone.position.index > applied_index_) {
-    mark_branch("log.snapshot_received");
+      failure_.empty() && snapshot && snapshot->metadata.position.index > applied_index_) {
+    record_coverage("log.snapshot_received");
     load_snapshot(*snapshot);
     if (failure_.empty()) {
       queue_file(std::move(snapshot));
@@ -274,7 +274,7 @@ void HostedPartition::start_state_machine() {
 void HostedPartition::load_snapshot(const Snapshot& snapshot) {
   ++save_number_;
   is_saving_ = false;
-  applied_index_ = snapshot.milestone.position.index;
+  applied_index_ = snapshot.metadata.position.index;
   if (const auto result = state_machine_->load_snapshot(snapshot.state); !result) {
     fail(fmt::format("cannot load the snapshot at index {}: {}", applied_index_,
                      result.error().message));
@@ -318,7 +318,7 @@ void HostedPartition::announce_leadership_lost() {
 void HostedPartition::complete_confirmations() {
   while (!confirmations_.empty() && confirmations_.front().commit_index <= applied_index_ &&
          confirmations_.front().round <= member_->find_confirmed_round()) {
-    const LogHost::ConfirmationCallback callback = std::move(confirmations_.front().callback);
+    const LogHost::ReadIndexCallback callback = std::move(confirmations_.front().callback);
     confirmations_.pop_front();
     callback({});
   }
@@ -359,22 +359,21 @@ void HostedPartition::save_snapshot_if_due() {
   host_.next_snapshot_time = now + kSnapshotSpacing;
   is_snapshot_requested_ = false;
   is_saving_ = true;
-  state_machine_->save_snapshot(
-      [this, number = ++save_number_,
-       milestone = log.get_milestone(applied_index_)](Result<Bytes> state) {
-        if (number == save_number_) {
-          finish_save(milestone, std::move(state));
-        }
-      });
+  state_machine_->save_snapshot([this, number = ++save_number_,
+                                 metadata = log.get_metadata(applied_index_)](Result<Bytes> state) {
+    if (number == save_number_) {
+      finish_save(metadata, std::move(state));
+    }
+  });
 }
 
-void HostedPartition::finish_save(Milestone milestone, Result<Bytes> state) {
+void HostedPartition::finish_save(SnapshotMetadata metadata, Result<Bytes> state) {
   is_saving_ = false;
   if (state) {
-    queue_file(std::make_shared<Snapshot>(Snapshot{std::move(milestone), std::move(*state)}));
+    queue_file(std::make_shared<Snapshot>(Snapshot{std::move(metadata), std::move(*state)}));
     return;
   }
-  mark_branch("log.snapshot_failed");
+  record_coverage("log.snapshot_failed");
   spdlog::warn("Partition {} cannot save a snapshot: {}", partition_id_, state.error().message);
   save_retry_time_ = host_.raft_context.get_time() + kRetryInterval;
   request_snapshot();
@@ -403,7 +402,7 @@ void HostedPartition::write_file_if_due() {
         is_writing_file_ = false;
         mark_dirty();
         if (!*result) {
-          mark_branch("log.partition_file_failed");
+          record_coverage("log.partition_file_failed");
           spdlog::warn("Partition {} cannot write its file: {}", partition_id_,
                        result->error().message);
           is_file_outdated_ = true;
@@ -450,7 +449,7 @@ void HostedPartition::release_wal(bool may_copy_entries) {
     return;
   }
   if (may_copy_entries || count_log_bytes() == 0) {
-    mark_branch("log.record_rewritten");
+    record_coverage("log.record_rewritten");
     member_->request_complete_record();
     mark_dirty();
   } else if (!is_saving_ && !is_file_outdated_ && !is_writing_file_) {

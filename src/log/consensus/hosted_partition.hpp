@@ -40,7 +40,7 @@ class HostedPartition {
   void create(const std::vector<NodeId>& initial_node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids);
   Result<LogIndex> propose(Bytes payload);
-  void confirm_leadership(LogHost::ConfirmationCallback callback);
+  void request_read_index(LogHost::ReadIndexCallback callback);
   void request_snapshot();
   Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
   [[nodiscard]] std::optional<PartitionStatus> get_status() const;
@@ -75,7 +75,7 @@ class HostedPartition {
   struct Confirmation {
     uint64_t round;
     LogIndex commit_index;
-    LogHost::ConfirmationCallback callback;
+    LogHost::ReadIndexCallback callback;
   };
 
   void create_member(StoredLog stored);
@@ -91,7 +91,7 @@ class HostedPartition {
   void announce_leadership_lost();
   void complete_confirmations();
   void save_snapshot_if_due();
-  void finish_save(Milestone milestone, Result<Bytes> state);
+  void finish_save(SnapshotMetadata metadata, Result<Bytes> state);
   void queue_file(SharedSnapshot snapshot);
   void write_file_if_due();
 

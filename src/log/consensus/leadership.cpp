@@ -32,7 +32,7 @@ Result<LogIndex> Leadership::propose(Bytes payload) {
   const size_t uncommitted_bytes = log.count_bytes(log.get_commit_index(), log.get_last_index());
   const size_t log_bytes = log.count_bytes(log.get_snapshot_index(), log.get_last_index());
   if (uncommitted_bytes > bytes_max || log_bytes > kLogBytesFactor * bytes_max) {
-    mark_branch("log.overloaded");
+    record_coverage("log.overloaded");
     return make_error(
         ErrorCode::kOverloaded,
         "partition_id={} has uncommitted_bytes={} and log_bytes={}; the limits are {} "
@@ -54,7 +54,7 @@ Leadership::Decision Leadership::poll() {
                          ? kNever
                          : std::min(quorum_deadline_, now + failure_timeout);
   if (now >= quorum_deadline_) {
-    mark_branch("log.quorum_lost");
+    record_coverage("log.quorum_lost");
     return {.must_resign = true};
   }
 
@@ -67,7 +67,7 @@ Leadership::Decision Leadership::poll() {
   // Between two ticks nothing is in flight, so a transfer rarely has to refuse a proposal.
   if (successor_id_ &&
       (state_.applied_index == log.get_last_index() || now >= drain_time_ + failure_timeout)) {
-    mark_branch("log.leadership_transferred");
+    record_coverage("log.leadership_transferred");
     return {.must_resign = true, .successor_id = *successor_id_};
   }
 
@@ -132,7 +132,7 @@ std::optional<NodeId> Leadership::choose_successor(const MemberConditions& condi
     return best_id;
   }
   if (get_penalty(best_id) < get_penalty(state_.node_id)) {
-    mark_branch("log.penalized_leader");
+    record_coverage("log.penalized_leader");
     return best_id;
   }
   const bool is_preferred = !desired_ids.empty() && best_id == desired_ids.front() &&

@@ -82,8 +82,8 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     return get_partition(partition_id).propose(std::move(payload));
   }
 
-  void confirm_leadership(PartitionId partition_id, ConfirmationCallback callback) override {
-    get_partition(partition_id).confirm_leadership(std::move(callback));
+  void request_read_index(PartitionId partition_id, ReadIndexCallback callback) override {
+    get_partition(partition_id).request_read_index(std::move(callback));
   }
 
   void request_snapshot(PartitionId partition_id) override {
@@ -289,7 +289,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     if (is_working) {
       spdlog::info("The WAL is being written again");
     } else {
-      mark_branch("log.disk_stalled");
+      record_coverage("log.disk_stalled");
       spdlog::error("The WAL cannot be written; this node's log members are out of service");
     }
     for (auto& [partition_id, partition] : partitions_) {

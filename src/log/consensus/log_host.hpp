@@ -20,7 +20,7 @@ namespace tickarena {
 /// open between all sequencers. See docs/log.md for the guarantees and fault assumptions.
 class LogHost {
  public:
-  using ConfirmationCallback = std::function<void(Result<void>)>;
+  using ReadIndexCallback = std::function<void(Result<void>)>;
 
   /// Reads the WAL and the snapshots in the directory "log", blocking. Damaged data is not an
   /// error, because peers repair it; an unknown format version or an unusable directory is.
@@ -60,7 +60,7 @@ class LogHost {
   /// For linearizable reads: calls `callback` with success once a majority has confirmed this
   /// leader after this call and the state machine has applied every entry committed before it, or
   /// else with kNoQuorum. Takes one round trip and no disk write. Never calls back inline.
-  virtual void confirm_leadership(PartitionId partition_id, ConfirmationCallback callback) = 0;
+  virtual void request_read_index(PartitionId partition_id, ReadIndexCallback callback) = 0;
   /// Asks for a snapshot soon, even if few entries were applied since the last one.
   virtual void request_snapshot(PartitionId partition_id) = 0;
 

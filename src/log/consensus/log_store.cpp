@@ -60,7 +60,7 @@ Result<void> read_partition_files(FileSystem& file_system, PartitionMap& partiti
       if (result.error().code != ErrorCode::kCorruptData) {
         return make_error(result.error().code, "{}: {}", path, result.error().message);
       }
-      mark_branch("log.damaged_partition_file");
+      record_coverage("log.damaged_partition_file");
       spdlog::warn("{} is damaged ({}); peers supply whatever it held", path,
                    result.error().message);
     }
@@ -103,7 +103,7 @@ void finish_replay(PartitionId partition_id, StoredLog& stored) {
   if (log.contains(stored.committed)) {
     log.commit_through(stored.committed.index);
   } else if (stored.committed.index > log.get_snapshot_index()) {
-    mark_branch("log.committed_entries_damaged");
+    record_coverage("log.committed_entries_damaged");
     spdlog::warn("Partition {} lacks committed entries up to index {}; peers must supply them",
                  partition_id, stored.committed.index);
   }
@@ -161,7 +161,7 @@ Result<void> write_partition_file(FileSystem& file_system, PartitionId partition
   header.set_term(file.term.value);
   encode(file.tombstone, *header.mutable_tombstone());
   if (file.snapshot) {
-    encode(file.snapshot->milestone, *header.mutable_snapshot());
+    encode(file.snapshot->metadata, *header.mutable_snapshot());
   }
   Bytes content;
   ByteWriter writer(content);

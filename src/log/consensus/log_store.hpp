@@ -15,7 +15,7 @@ struct PartitionFile {
   uint32_t removal_count = 0;
   Term term;
   /// Where this node last left the partition; position zero if unknown.
-  Milestone tombstone;
+  SnapshotMetadata tombstone;
   /// May be null.
   SharedSnapshot snapshot;
 };

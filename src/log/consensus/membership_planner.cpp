@@ -40,7 +40,7 @@ std::optional<Configuration> plan_configuration(const Configuration& current,
   const NodeSet running_ids = subtract(voter_ids, conditions.known_down_ids);
   if (running_ids != voter_ids && running_ids.size() >= kVoterCountMin &&
       std::ranges::includes(conditions.in_service_ids, running_ids)) {
-    mark_branch("membership.voter_demoted");
+    record_coverage("membership.voter_demoted");
     return make_joint(current, running_ids);
   }
 
@@ -48,22 +48,22 @@ std::optional<Configuration> plan_configuration(const Configuration& current,
   const bool is_target_usable = desired_ids.size() >= kVoterCountMin;
   const NodeSet target_ids = is_target_usable ? desired_ids : current.get_members();
   if (const NodeSet new_ids = subtract(target_ids, current.get_members()); !new_ids.empty()) {
-    mark_branch("membership.learner_added");
+    record_coverage("membership.learner_added");
     return Configuration{voter_ids, {}, unite(current.learner_ids, new_ids)};
   }
   if (target_ids != voter_ids && std::ranges::includes(conditions.ready_ids, target_ids)) {
-    mark_branch("membership.voters_changed");
+    record_coverage("membership.voters_changed");
     return make_joint(current, target_ids);
   }
   const NodeSet grown_ids = unite(voter_ids, intersect(target_ids, conditions.ready_ids));
   if (grown_ids != voter_ids && grown_ids.size() <= target_ids.size()) {
-    mark_branch("membership.voters_added");
+    record_coverage("membership.voters_added");
     return make_joint(current, grown_ids);
   }
   const NodeSet learner_ids = intersect(current.learner_ids, target_ids);
   if (learner_ids != current.learner_ids &&
       std::ranges::includes(conditions.ready_ids, voter_ids)) {
-    mark_branch("membership.learner_removed");
+    record_coverage("membership.learner_removed");
     return Configuration{voter_ids, {}, learner_ids};
   }
   return std::nullopt;

@@ -44,7 +44,7 @@ void RaftLog::copy_entries(LogIndex previous_index, size_t bytes_max, EntryList&
 }
 
 LogIndex RaftLog::get_snapshot_index() const {
-  return snapshot_ ? snapshot_->milestone.position.index : LogIndex{};
+  return snapshot_ ? snapshot_->metadata.position.index : LogIndex{};
 }
 
 const Configuration& RaftLog::get_configuration() const {
@@ -55,7 +55,7 @@ LogIndex RaftLog::get_configuration_index() const {
   return configurations_.rbegin()->first;
 }
 
-Milestone RaftLog::get_milestone(LogIndex index) const {
+SnapshotMetadata RaftLog::get_metadata(LogIndex index) const {
   TICKARENA_ASSERT(index >= get_snapshot_index() && index <= commit_index_);
   return {get_position(index), std::prev(configurations_.upper_bound(index))->second};
 }
@@ -97,7 +97,7 @@ RaftLog::MergeResult RaftLog::merge(Position previous, EntryList& entries) {
       return MergeResult::kConflictsWithCommitted;
     }
     if (index <= get_last_index()) {
-      mark_branch("log.conflict_truncated");
+      record_coverage("log.conflict_truncated");
       truncate_after(LogIndex{index.value - 1});
     }
     append(std::move(entry));
@@ -114,7 +114,7 @@ void RaftLog::truncate_after(LogIndex index) {
 }
 
 void RaftLog::install_snapshot(SharedSnapshot snapshot, size_t retained_bytes) {
-  const Position position = snapshot->milestone.position;
+  const Position position = snapshot->metadata.position;
   TICKARENA_ASSERT(position.index > get_snapshot_index());
   if (contains(position)) {
     while (count_bytes(base_.index, position.index) > retained_bytes) {
@@ -130,7 +130,7 @@ void RaftLog::install_snapshot(SharedSnapshot snapshot, size_t retained_bytes) {
     base_ = position;
     written_index_ = durable_index_ = position.index;
   }
-  configurations_[position.index] = snapshot->milestone.configuration;
+  configurations_[position.index] = snapshot->metadata.configuration;
   snapshot_ = std::move(snapshot);
   commit_through(position.index);
 }

@@ -12,7 +12,7 @@ namespace tickarena::raft {
 using EntryList = google::protobuf::RepeatedPtrField<pb::LogEntry>;
 
 struct Snapshot {
-  Milestone milestone;
+  SnapshotMetadata metadata;
   Bytes state;
 };
 
@@ -53,7 +53,7 @@ class RaftLog {
   [[nodiscard]] const Configuration& get_configuration() const;
   [[nodiscard]] LogIndex get_configuration_index() const;
   /// `index` must be from the snapshot to the commit index.
-  [[nodiscard]] Milestone get_milestone(LogIndex index) const;
+  [[nodiscard]] SnapshotMetadata get_metadata(LogIndex index) const;
   /// Returns true if `node_id` is a member at `index` or at any later one.
   [[nodiscard]] bool is_member_since(LogIndex index, NodeId node_id) const;
 

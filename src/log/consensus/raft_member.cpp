@@ -8,7 +8,7 @@
 namespace tickarena::raft {
 
 RaftMember::RaftMember(RaftContext& context, const LogOptions& options, PartitionId partition_id,
-                       NodeId node_id, StoredLog stored, const Milestone& tombstone)
+                       NodeId node_id, StoredLog stored, const SnapshotMetadata& tombstone)
     : state_{{std::move(stored)}, context, options,
              partition_id,        node_id, ResponseRounds(context.generate_random())},
       recovery_(state_, tombstone),
@@ -24,7 +24,7 @@ void RaftMember::on_peer_changed(NodeId node_id) {
   if (state_.context.is_alive(node_id)) {
     recovery_.expedite();
   } else if (leader_id_ == node_id) {
-    mark_branch("election.leader_failed");
+    record_coverage("election.leader_failed");
     forget_leader({});
   }
 }
@@ -37,7 +37,7 @@ Instant RaftMember::poll() {
       finish_recovery_round(recovery_.evaluate_answers());
     }
     if (leader_id_ && now >= leader_time_ + state_.get_member_timeout()) {
-      mark_branch("election.leader_silent");
+      record_coverage("election.leader_silent");
       forget_leader({});
     }
     if (!leadership_ && !leader_id_ && can_campaign()) {
@@ -110,7 +110,7 @@ void RaftMember::send_responses(std::vector<Response>& responses) {
 }
 
 void RaftMember::install_snapshot(SharedSnapshot snapshot) {
-  const LogIndex index = snapshot->milestone.position.index;
+  const LogIndex index = snapshot->metadata.position.index;
   const bool is_received = index > state_.log.get_commit_index();
   state_.log.install_snapshot(std::move(snapshot), state_.options.retained_entry_bytes);
   state_.log.request_complete_record();
@@ -137,7 +137,7 @@ void RaftMember::set_available(bool is_available) {
     return;
   }
   if (leadership_) {
-    mark_branch("log.resigned_unavailable");
+    record_coverage("log.resigned_unavailable");
     resign({});
   }
   forget_leader(state_.options.failure_timeout);
@@ -156,7 +156,7 @@ void RaftMember::adopt_term(Term term) {
     return;
   }
   if (leadership_) {
-    mark_branch("log.leader_deposed");
+    record_coverage("log.leader_deposed");
     resign({});
   }
   state_.term = term;
@@ -165,7 +165,7 @@ void RaftMember::adopt_term(Term term) {
 }
 
 void RaftMember::abandon_log(Term term) {
-  mark_branch("recovery.log_abandoned");
+  record_coverage("recovery.log_abandoned");
   spdlog::warn("Partition {} was recovered by force; discarding the local log at index {}",
                state_.partition_id, state_.log.get_last_index());
   if (leadership_) {

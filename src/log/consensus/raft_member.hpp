@@ -23,11 +23,11 @@ class RaftMember {
  public:
   struct Removal {
     Term term;
-    Milestone tombstone;
+    SnapshotMetadata tombstone;
   };
 
   RaftMember(RaftContext& context, const LogOptions& options, PartitionId partition_id,
-             NodeId node_id, StoredLog stored, const Milestone& tombstone);
+             NodeId node_id, StoredLog stored, const SnapshotMetadata& tombstone);
   RaftMember(const RaftMember&) = delete;
   RaftMember& operator=(const RaftMember&) = delete;
 

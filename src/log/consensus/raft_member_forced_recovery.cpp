@@ -67,14 +67,14 @@ void RaftMember::decide_forced_recovery(NodeId sender_id, const pb::RaftMessage&
   }
   forced_round_.reset();
   if (message.recovery_response().has_leader() || !check_best_log()) {
-    mark_branch("recovery.force_cancelled");
+    record_coverage("recovery.force_cancelled");
     spdlog::warn(
         "Partition {}: forced recovery is cancelled, because node {} has a leader or a "
         "member has a better log",
         state_.partition_id, sender_id);
     return;
   }
-  mark_branch("recovery.forced");
+  record_coverage("recovery.forced");
   Term term = state_.term;
   for (const auto& [node_id, answer] : recovery_.get_answers()) {
     term = std::max(term, answer.term);

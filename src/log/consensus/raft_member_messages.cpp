@@ -53,7 +53,7 @@ void RaftMember::receive(NodeId sender_id, pb::RaftMessage& message) {
 
 void RaftMember::handle_response(NodeId sender_id, const pb::RaftMessage& message) {
   if (!state_.rounds.is_own(message.round())) {
-    mark_branch("recovery.response_to_earlier_process");
+    record_coverage("recovery.response_to_earlier_process");
     return;
   }
   if (state_.rounds.record_stamp(sender_id, message.stamp())) {
@@ -109,7 +109,7 @@ void RaftMember::handle_leader_request(NodeId sender_id, pb::RaftMessage& messag
     return;
   }
   const pb::SnapshotRequest& request = message.snapshot_request();
-  if (LogIndex{request.milestone().position().index()} <= state_.log.get_commit_index()) {
+  if (LogIndex{request.metadata().position().index()} <= state_.log.get_commit_index()) {
     acknowledge(sender_id, message.round(), {});
     return;
   }
@@ -162,7 +162,7 @@ void RaftMember::handle_vote_request(NodeId sender_id, const pb::RaftMessage& me
   const Position candidate_last = decode(request.last());
   const Position last = state_.log.get_last();
   if (candidate_last >= last && candidate_last < recovery_.get_floor()) {
-    mark_branch("recovery.vote_refused_by_floor");
+    record_coverage("recovery.vote_refused_by_floor");
   }
   bool is_granted = term >= state_.term && candidate_last >= std::max(last, recovery_.get_floor());
   if (request.is_pre_vote()) {
@@ -211,7 +211,7 @@ void RaftMember::handle_recovery_request(NodeId sender_id, const pb::RaftMessage
   const RaftLog& log = state_.log;
   if (log.get_commit_index() > LogIndex{0} &&
       !log.is_member_since(log.get_commit_index(), sender_id)) {
-    encode(log.get_milestone(log.get_commit_index()),
+    encode(log.get_metadata(log.get_commit_index()),
            *add_response(sender_id, message.round()).mutable_removal());
   }
 }
@@ -231,18 +231,18 @@ void RaftMember::handle_resignation(NodeId sender_id, const pb::RaftMessage& mes
 void RaftMember::handle_removal(NodeId sender_id, const pb::RaftMessage& message) {
   const Term term{message.term()};
   const RaftLog& log = state_.log;
-  Milestone milestone = decode(message.removal());
+  SnapshotMetadata metadata = decode(message.removal());
   // The sender may lag. Leaving and being invited again would void every peer's rounds each time.
   if (leadership_ || leader_id_.value_or(sender_id) != sender_id ||
       get_generation(term) < get_generation(state_.term) ||
-      milestone.position < membership_position_) {
+      metadata.position < membership_position_) {
     return;
   }
-  if (log.get_last() <= milestone.position ||
-      (log.contains(milestone.position) &&
-       !log.is_member_since(milestone.position.index, state_.node_id))) {
-    mark_branch("membership.member_removed");
-    removal_ = {std::max(term, state_.term), std::move(milestone)};
+  if (log.get_last() <= metadata.position ||
+      (log.contains(metadata.position) &&
+       !log.is_member_since(metadata.position.index, state_.node_id))) {
+    record_coverage("membership.member_removed");
+    removal_ = {std::max(term, state_.term), std::move(metadata)};
   }
 }
 

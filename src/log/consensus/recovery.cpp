@@ -4,7 +4,7 @@
 
 namespace tickarena::raft {
 
-Recovery::Recovery(MemberState& state, Milestone tombstone)
+Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
     : state_(state),
       tombstone_(std::move(tombstone)),
       nonce_(state.context.generate_random() | 1) {}
@@ -92,7 +92,7 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .is_recovered = response.is_recovered(),
                        .has_log = response.has_log()};
   if (!floor_ && find_best_answer().configuration != previous_configuration) {
-    mark_branch("recovery.newer_configuration");
+    record_coverage("recovery.newer_configuration");
     expedite();
   }
   return evaluate_answers();
@@ -136,14 +136,14 @@ std::optional<Term> Recovery::evaluate_answers() {
   }
   if (floor_) {
     if (floor < *floor_) {
-      mark_branch("recovery.floor_lowered");
+      record_coverage("recovery.floor_lowered");
       floor_ = floor;
     }
     return std::nullopt;
   }
   const bool is_cold_start =
       std::ranges::none_of(answers_, [](const auto& pair) { return pair.second.is_recovered; });
-  mark_branch(is_cold_start ? "recovery.cold_start" : "recovery.from_running_peers");
+  record_coverage(is_cold_start ? "recovery.cold_start" : "recovery.from_running_peers");
   floor_ = floor;
   return term;
 }

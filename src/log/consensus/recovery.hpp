@@ -25,7 +25,7 @@ class Recovery {
   };
 
   /// `tombstone` is where this node last left the partition, if it ever did.
-  Recovery(MemberState& state, Milestone tombstone);
+  Recovery(MemberState& state, SnapshotMetadata tombstone);
 
   /// False until enough peers have answered. The member then neither votes nor acknowledges.
   [[nodiscard]] bool has_floor() const { return floor_.has_value(); }
@@ -64,7 +64,7 @@ class Recovery {
   [[nodiscard]] bool has_enough_answers(const NodeSet& voter_ids) const;
 
   MemberState& state_;
-  Milestone tombstone_;
+  SnapshotMetadata tombstone_;
   uint64_t nonce_;
   std::map<NodeId, Answer> answers_;
   NodeSet contact_ids_;

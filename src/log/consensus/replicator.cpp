@@ -116,7 +116,7 @@ void Replicator::handle_append_response(NodeId node_id, const pb::RaftMessage& m
   follower->is_backfilled = response.is_backfilled();
   follower->recovered_since =
       response.is_recovered() ? std::min(follower->recovered_since, now) : kNever;
-  if (follower->snapshot && follower->match_index >= follower->snapshot->milestone.position.index) {
+  if (follower->snapshot && follower->match_index >= follower->snapshot->metadata.position.index) {
     follower->snapshot.reset();
     follower->sent_index = follower->match_index;
   }
@@ -197,7 +197,7 @@ Instant Replicator::send_to_follower(NodeId node_id, Follower& follower, bool ne
   const LogOptions& options = state_.options;
   const Instant now = state_.context.get_time();
   if (!follower.snapshot && follower.sent_index < log.get_base().index) {
-    mark_branch("log.snapshot_sent");
+    record_coverage("log.snapshot_sent");
     follower.snapshot = log.get_snapshot();
     follower.snapshot_offset = 0;
     follower.chunk_time = {};
@@ -242,7 +242,7 @@ Instant Replicator::send_snapshot_chunk(NodeId node_id, Follower& follower) {
   }
   pb::RaftMessage message = state_.make_message();
   pb::SnapshotRequest& request = *message.mutable_snapshot_request();
-  encode(follower.snapshot->milestone, *request.mutable_milestone());
+  encode(follower.snapshot->metadata, *request.mutable_metadata());
   request.set_total_size(follower.snapshot->state.size());
   request.set_offset(follower.snapshot_offset);
   request.set_chunk(
@@ -272,7 +272,7 @@ void Replicator::send_append(NodeId node_id, Follower& follower, size_t bytes_ma
 void Replicator::send_removals() {
   for (const NodeId node_id : std::exchange(removed_ids_, {})) {
     pb::RaftMessage message = state_.make_message();
-    encode(state_.log.get_milestone(state_.log.get_commit_index()), *message.mutable_removal());
+    encode(state_.log.get_metadata(state_.log.get_commit_index()), *message.mutable_removal());
     state_.context.send(node_id, std::move(message), Lane::kLive);
   }
 }

@@ -10,7 +10,7 @@ class SnapshotReceiver {
   /// Returns how many bytes of the snapshot of `request`, from the leader of `term`, have arrived.
   uint64_t add_chunk(Term term, const pb::SnapshotRequest& request) {
     // Two leaders' snapshots of one position need not have the same bytes.
-    const std::pair source(term, decode(request.milestone().position()));
+    const std::pair source(term, decode(request.metadata().position()));
     if (source != source_) {
       *this = {};
       source_ = source;
@@ -20,7 +20,7 @@ class SnapshotReceiver {
       is_complete_ = state_.size() == request.total_size();
       if (is_complete_) {
         snapshot_ = std::make_shared<Snapshot>(
-            Snapshot{decode(request.milestone()), std::exchange(state_, {})});
+            Snapshot{decode(request.metadata()), std::exchange(state_, {})});
       }
     }
     return is_complete_ ? request.total_size() : state_.size();

@@ -235,7 +235,7 @@ class BlobStore::Implementation final : private Poller {
       forget_blob(key);
       return;
     }
-    mark_branch("blob.write_failed");
+    record_coverage("blob.write_failed");
     spdlog::error("cannot store a blob: {}", result.error().message);
     schedule_retry(key);
     update_blob(key, [](Blob& blob) {
@@ -271,7 +271,7 @@ class BlobStore::Implementation final : private Poller {
     }
     update_blob(key, [&](Blob& blob) {
       if (!std::exchange(blob.is_damaged, true)) {
-        mark_branch("blob.damage_detected");
+        record_coverage("blob.damage_detected");
         spdlog::error("repairing a blob from peers: {}", error.message);
       }
     });
@@ -327,7 +327,7 @@ class BlobStore::Implementation final : private Poller {
       schedule_retry(key);
       return;
     }
-    mark_branch("blob.backfilled");
+    record_coverage("blob.backfilled");
     // The repair counts until its write ends, which bounds the memory of a backfill.
     store_file(key, std::move(*file), [this](const Result<void>& /*result*/) { --repair_count_; });
   }

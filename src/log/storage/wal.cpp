@@ -57,7 +57,7 @@ Result<void> visit_blocks(const std::string& path, ByteView content,
     }
   }
   if (damaged_count > 0) {
-    mark_branch("wal.damaged_block");
+    record_coverage("wal.damaged_block");
     spdlog::warn("{} has {} torn or damaged blocks; peers supply whatever they held", path,
                  damaged_count);
   }
@@ -214,7 +214,7 @@ void Wal::write_pending_batch() {
 
 void Wal::finish_write() {
   if (!pending_batch_->result) {
-    mark_branch("wal.write_failed");
+    record_coverage("wal.write_failed");
     record_failure(pending_batch_->result.error());
     write_retry_time_ = environment_.get_time() + kRetryInterval;
     return;
@@ -263,7 +263,7 @@ void Wal::prepare_segment(TaskQueue queue, Preparation& preparation) {
       [this, file, &preparation] {
         preparation.is_running = false;
         if (!*file) {
-          mark_branch("wal.preparation_failed");
+          record_coverage("wal.preparation_failed");
           if (is_batch_waiting()) {
             record_failure(file->error());
           }
@@ -295,7 +295,7 @@ void Wal::release_before(uint64_t sequence) {
     live_segments_.pop_front();
     has_released = true;
     if (total_bytes_ <= options_.recycled_bytes_max || free_segments_.size() < 3) {
-      mark_branch("wal.segment_recycled");
+      record_coverage("wal.segment_recycled");
       free_segments_.push_back(std::move(segment));
       continue;
     }

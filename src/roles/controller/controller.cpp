@@ -220,7 +220,7 @@ void Controller::add_next_request(pb::ControllerUpdate& update) {
       send_response(queue.front(), valid);
       continue;
     }
-    mark_branch("controller.node_request");
+    record_coverage("controller.node_request");
     spdlog::info("applying {} to node_id={}", pb::NodeAction_Name(request.action()),
                  request.node_id());
     if (request.action() == pb::NODE_ACTION_DRAIN) {
@@ -323,7 +323,7 @@ void Controller::propose_changes(Instant now) {
       *partition.mutable_initial_node_ids() = partition.desired_node_ids();
     } else {
       *partition.mutable_initial_node_ids() = existing->second.initial_node_ids();
-      mark_branch("controller.move_partition");
+      record_coverage("controller.move_partition");
       spdlog::info("moving partition {} to nodes {}", planned.partition_id, planned.node_ids);
     }
     leadership_->next_rebalance_time = now + options_.rebalance_interval;

@@ -55,7 +55,7 @@ void ArenaRequester::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVi
   }
   const auto code = static_cast<ErrorCode>(response.error_code());
   if (code == ErrorCode::kUnavailable || code == ErrorCode::kNoQuorum) {
-    mark_branch("gateway.request_retried");
+    record_coverage("gateway.request_retried");
     entry->second.node_id.reset();
     next_retry_time_ = std::min(next_retry_time_, environment_.get_time() + kRetryDelay);
     return;

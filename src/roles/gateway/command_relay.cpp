@@ -200,7 +200,7 @@ bool CommandRelay::charge_messages(Client& client, double message_count) {
     return true;
   }
   if (!std::exchange(client.is_throttled, true)) {
-    mark_branch("gateway.client_throttled");
+    record_coverage("gateway.client_throttled");
     transport_.set_reading(client.stream_id, false);
   }
   return false;
@@ -315,7 +315,7 @@ void CommandRelay::on_leader_changed(PartitionId partition_id) {
     if (client.phase == Phase::kAwaitingLeader) {
       send_open_request(client);
     } else {
-      mark_branch("gateway.leader_lost");
+      record_coverage("gateway.leader_lost");
       end_epoch(client, has_leader ? ErrorCode::kUnavailable : ErrorCode::kNoQuorum);
     }
   }
@@ -346,7 +346,7 @@ void CommandRelay::hand_over_clients() {
   handover_batch_size_ =
       std::max(handover_batch_size_, 1 + clients_.size() / (kHandoverDuration / kHandoverInterval));
   for (size_t count = 0; count < handover_batch_size_ && !clients_.empty(); ++count) {
-    mark_branch("gateway.client_handed_over");
+    record_coverage("gateway.client_handed_over");
     disconnect_client(*clients_.begin()->second,
                       {ErrorCode::kUnavailable, "the gateway is draining"});
   }
@@ -368,7 +368,7 @@ void CommandRelay::check_clients(Instant now) {
     } else if (now >= client.deadline && client.phase == Phase::kUnauthenticated) {
       disconnect_client(client, {ErrorCode::kTimeout, "no OpenEpoch arrived"});
     } else if (now >= client.deadline) {
-      mark_branch("gateway.open_timeout");
+      record_coverage("gateway.open_timeout");
       end_epoch(client, ErrorCode::kNoQuorum);
     }
   }

@@ -57,7 +57,7 @@ void ArenaFeed::add_student() {
 void ArenaFeed::request_snapshot_for_router(NodeId router_id) {
   relay_.add_snapshot_request(router_id);
   const uint64_t end_tick = ring_.get_end_tick().value;
-  request_snapshot({end_tick - std::min(end_tick, ViewKeeper::kBatchTickCount)});
+  request_snapshot({end_tick - std::min(end_tick, SnapshotSource::kBatchTickCount)});
 }
 
 void ArenaFeed::select_sources() {
@@ -66,7 +66,7 @@ void ArenaFeed::select_sources() {
     sources = logged_replicas_;
     relayed_since_ = kNever;
   } else {
-    mark_branch("router.second_tier");
+    record_coverage("router.second_tier");
     relayed_since_ = std::min(relayed_since_, context_.environment.get_time());
   }
   subscriptions_.set_replicas(sources);
@@ -78,7 +78,7 @@ void ArenaFeed::request_snapshot(Tick tick) {
   if (snapshot_ && snapshot_->tick >= tick) {
     publish_snapshot();
   } else {
-    view_keeper_.request_snapshot();
+    snapshot_source_.request_snapshot();
     advance_view(context_.environment.get_time());
   }
 }
@@ -157,7 +157,7 @@ void ArenaFeed::match_readings(const pb::ReplicaFrame& frame) {
 }
 
 void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
-  view_keeper_.add_source_snapshot(snapshot.snapshot());
+  snapshot_source_.add_source_snapshot(snapshot.snapshot());
   advance_view(context_.environment.get_time());
 }
 
@@ -187,7 +187,7 @@ void ArenaFeed::advance(Instant now) {
 void ArenaFeed::report_backlog(const VerifiedFrame& frame, Instant now) {
   const std::optional<Tick> tick = backlog_reporter_.add_released_frame(frame, now);
   if (tick && leader_id_) {
-    mark_branch("router.backlog_reported");
+    record_coverage("router.backlog_reported");
     pb::RouterBacklog& backlog = *context_.outbox.get_watch_request(*leader_id_).add_backlogs();
     backlog.set_arena_id(arena_id_.value);
     backlog.set_released_tick(tick->value);
@@ -195,7 +195,7 @@ void ArenaFeed::report_backlog(const VerifiedFrame& frame, Instant now) {
 }
 
 void ArenaFeed::corrupt_view() {
-  view_keeper_.inject_corruption(context_.environment.generate_random());
+  snapshot_source_.inject_corruption(context_.environment.generate_random());
 }
 
 void ArenaFeed::publish(const FeedUpdate::Event& event) {
@@ -210,7 +210,7 @@ void ArenaFeed::publish_snapshot() {
 }
 
 void ArenaFeed::advance_view(Instant now) {
-  if (const std::shared_ptr<ViewJob> job = view_keeper_.start_job(ring_)) {
+  if (const std::shared_ptr<ViewJob> job = snapshot_source_.start_job(ring_)) {
     // Not kBackground: viewer loops may use every core, and joiners wait for this work.
     context_.environment.run_task(
         TaskQueue::kLive, job->builds_snapshot ? now : now + 1s, [job] { job->run(); },
@@ -219,14 +219,14 @@ void ArenaFeed::advance_view(Instant now) {
             feed->finish_view_job(*job);
           }
         });
-  } else if (view_keeper_.needs_source_snapshot() && !ring_.is_empty() &&
+  } else if (snapshot_source_.needs_source_snapshot() && !ring_.is_empty() &&
              now >= next_source_request_at_ && subscriptions_.request_snapshot()) {
     next_source_request_at_ = now + kSourceSnapshotTimeout;
   }
 }
 
 void ArenaFeed::finish_view_job(ViewJob& job) {
-  view_keeper_.finish_job(job);
+  snapshot_source_.finish_job(job);
   if (job.error) {
     spdlog::warn("arena {}: rebuilding the router's view: {}", arena_id_, job.error->message);
   }
@@ -268,7 +268,7 @@ void ArenaFeed::check_relayed_stream(Instant now) {
     select_sources();
   } else if (relayed_since_ < now - kRelayedAgeMax &&
              (ring_.is_empty() || ring_.get_newest_frame().is_older_than(kRelayedAgeMax, now))) {
-    mark_branch("router.first_tier_bypassed");
+    record_coverage("router.first_tier_bypassed");
     direct_until_ = now + kBypassDuration;
     select_sources();
   }

@@ -7,8 +7,8 @@
 #include "cluster/cluster_client.hpp"
 #include "roles/router/backlog_reporter.hpp"
 #include "roles/router/frame_relay.hpp"
+#include "roles/router/snapshot_source.hpp"
 #include "roles/router/source_subscriptions.hpp"
-#include "roles/router/view_keeper.hpp"
 
 namespace tickarena {
 
@@ -115,7 +115,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   SensorFeed sensors_;
   /// Longer than the rings of the viewer loops, so that the thread that allocated a frame frees it.
   FrameRing ring_{FrameRing::kDefaultCapacity + 8};
-  ViewKeeper view_keeper_;
+  SnapshotSource snapshot_source_;
   Instant next_source_request_at_ = Instant::min();
   SharedSnapshot snapshot_;
   SharedRevocations revocations_;

@@ -57,9 +57,9 @@ void check_resume(Viewer& viewer) {
   const Tick resume_tick{viewer.next_tick.value - 1};
   if (ring.contains(resume_tick) && !prefers_snapshot(viewer) &&
       ring.get_frame(resume_tick)->get_header().view_hash == viewer.resume_view_hash) {
-    mark_branch("router.resume");
+    record_coverage("router.resume");
   } else {
-    mark_branch("router.resume_unavailable");
+    record_coverage("router.resume_unavailable");
     viewer.snapshot_reason = SnapshotReason::kResumeUnavailable;
   }
   viewer.resume_view_hash.reset();
@@ -68,14 +68,14 @@ void check_resume(Viewer& viewer) {
 /// Handles a viewer whose next frame is no longer in the ring.
 void start_resync(Viewer& viewer, Instant now) {
   if (viewer.next_tick < viewer.audience->ring.get_contiguous_since()) {
-    mark_branch("router.resync");
+    record_coverage("router.resync");
     viewer.snapshot_reason = SnapshotReason::kRouterResync;
     return;
   }
-  mark_branch("router.slow_viewer_resync");
+  record_coverage("router.slow_viewer_resync");
   viewer.snapshot_reason = SnapshotReason::kSlowViewer;
   if (viewer.fell_behind_at != kNever && now < viewer.fell_behind_at + FanOut::kSlowViewerPeriod) {
-    mark_branch("router.periodic_snapshots");
+    record_coverage("router.periodic_snapshots");
     viewer.snapshots_only_until = now + FanOut::kSlowViewerPeriod;
   }
   viewer.fell_behind_at = std::max(now, viewer.snapshots_only_until);

@@ -61,7 +61,7 @@ void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
     if (candidate.frame == frame) {
       match = &candidate;
     } else {
-      mark_branch("router.frame_mismatch");
+      record_coverage("router.frame_mismatch");
     }
   }
   if (match != nullptr) {
@@ -90,7 +90,7 @@ SharedFrame FrameVerifier::take_frame(Instant now) {
         matched_frames_.size() <= kPendingFrameCountMax) {
       return nullptr;
     }
-    mark_branch("router.stream_gap");
+    record_coverage("router.stream_gap");
   }
   SharedFrame frame = std::move(matched_frames_.front());
   matched_frames_.erase(matched_frames_.begin());

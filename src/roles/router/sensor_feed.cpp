@@ -96,7 +96,7 @@ std::optional<SensorFeed::Match> SensorFeed::add_reading(ReplicaId replica_id,
     if (candidate.payload == reading.payload()) {
       is_matched = true;
     } else {
-      mark_branch("router.reading_mismatch");
+      record_coverage("router.reading_mismatch");
     }
   }
   if (!is_matched) {

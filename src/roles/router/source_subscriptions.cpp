@@ -38,7 +38,7 @@ bool SourceSubscriptions::record_frame(NodeId node_id, ReplicaId replica_id) {
 void SourceSubscriptions::record_ended_subscription(NodeId node_id, ReplicaId replica_id,
                                                     Instant now) {
   if (Subscription* subscription = find_subscription(node_id, replica_id)) {
-    mark_branch("router.subscription_ended");
+    record_coverage("router.subscription_ended");
     subscription->is_requested = subscription->is_delivering = false;
     subscription->retry_at = now + subscription->retry_delay;
     subscription->retry_delay = std::min(2 * subscription->retry_delay, kRetryDelayMax);

@@ -222,7 +222,7 @@ void ViewerLoop::move_due_viewers(Instant now) {
       continue;
     }
     if (const std::string_view url = handover_.select_move_url(found->second); !url.empty()) {
-      mark_branch("router.handover");
+      record_coverage("router.handover");
       redirect_viewer(*stream_id, {.url = url});
       // One per iteration, like the other work that may delay a student's tick.
       return;
@@ -236,7 +236,7 @@ bool ViewerLoop::admit_viewer(const Viewer& viewer, ArenaId arena_id) {
   if (!lacks_cpu && !handover_.is_draining() && quota_.try_acquire(viewer.priority)) {
     return true;
   }
-  mark_branch("router.full");
+  record_coverage("router.full");
   const auto audience = audiences_.find(arena_id);
   const std::string_view url = handover_.select_refusal_url(
       arena_id, audience == audiences_.end() ? 0 : audience->second.viewer_count, viewer.priority);
@@ -381,7 +381,7 @@ Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
                       viewer.token_expires_at.time_since_epoch().count());
   }
   if (viewer.blocked_since <= now - kBlockedTimeout) {
-    mark_branch("router.blocked_viewer_closed");
+    record_coverage("router.blocked_viewer_closed");
     return make_error(ErrorCode::kTimeout, "the connection accepted no data for {} s",
                       kBlockedTimeout / 1s);
   }
@@ -412,7 +412,7 @@ void ViewerLoop::sweep_viewers(Instant now) {
       fail_viewer(viewer.stream_id, result.error());
     } else if (viewer.resume_view_hash && !viewer.audience->ring.is_empty() &&
                now >= viewer.connected_at + kResumeTimeout) {
-      mark_branch("router.viewer_ahead");
+      record_coverage("router.viewer_ahead");
       redirect_viewer(viewer.stream_id, {});
     } else if (now >= viewer.next_snapshot_at) {
       viewer.next_snapshot_at = kNever;

@@ -52,7 +52,7 @@ void ArenaArchiver::load_arena(ArenaId arena_id) {
           return;
         }
         if (arena) {
-          mark_branch("sequencer.arena_loaded");
+          record_coverage("sequencer.arena_loaded");
           *context_.add_record(arena_id).mutable_loaded_record() = std::move(*arena);
         } else {
           spdlog::warn("arena {}: cannot load its record: {}", arena_id, arena.error().message);
@@ -67,7 +67,7 @@ void ArenaArchiver::finish_change(ArenaId arena_id) {
     return;
   }
   if (context_.state.get_catalog().contains(arena_id)) {
-    mark_branch("sequencer.request_during_archival");
+    record_coverage("sequencer.request_during_archival");
     load_arena(arena_id);
     return;
   }
@@ -114,7 +114,7 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
       (arena.missing_blob_count() != 0 && !is_expired(arena))) {
     return;
   }
-  mark_branch("sequencer.archival");
+  record_coverage("sequencer.archival");
   use_times_.erase(arena_id);
   moving_arena_ids_.insert(arena_id);
   pb::ArenaArchival& archival = *context_.add_record(arena_id).mutable_archival();

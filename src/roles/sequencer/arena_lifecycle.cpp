@@ -28,7 +28,7 @@ bool PartitionState::apply_lifecycle_record(pb::ControlRecord& record, StateObse
     return false;
   }
   if (observer != nullptr && (record.has_archival() || record.has_loaded_record())) {
-    observer->on_arena_moved(arena_id);
+    observer->on_archival_change(arena_id);
   } else if (observer != nullptr) {
     observer->on_arena_created(description);
   }
@@ -39,7 +39,7 @@ std::optional<pb::ArenaDescription> PartitionState::find_creation(
     const pb::ArenaProperties& properties) const {
   if (const auto created = created_arenas_.find(get_creation_key(properties));
       created != created_arenas_.end()) {
-    mark_branch("sequencer.duplicate_creation");
+    record_coverage("sequencer.duplicate_creation");
     return summarize_arena(arenas_.at(created->second));
   }
   const auto archived = catalog_.find_creation(properties.owner(), properties.idempotency_key());
@@ -133,7 +133,7 @@ void PartitionState::archive_arena(ArenaId arena_id, const pb::ArenaArchival& ar
     return;
   }
   if (archival.is_expired()) {
-    mark_branch("sequencer.arena_expired");
+    record_coverage("sequencer.arena_expired");
     delete_arena(*arena);
     return;
   }
@@ -175,7 +175,7 @@ void PartitionState::trim_history(pb::ArenaRecord& arena, pb::HistoryTrim& trim)
   if (position == checkpoints.end() || !can_trim_at(arena, {position->tick()})) {
     return;
   }
-  mark_branch("sequencer.history_trimmed");
+  record_coverage("sequencer.history_trimmed");
   const std::vector<std::string> previous_names = list_arena_blobs(arena);
   checkpoints.erase(checkpoints.begin(), position + 1);
   arena.set_first_tick(trim.checkpoint().tick() + 1);

@@ -163,7 +163,7 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
     }
     return;
   }
-  context_.node.log_host.confirm_leadership(
+  context_.node.log_host.request_read_index(
       context_.partition_id, [this, token = lifetime_.get_token(), request, responder,
                               partition_id = context_.partition_id](const Result<void>& confirmed) {
         if (confirmed && !token.expired()) {

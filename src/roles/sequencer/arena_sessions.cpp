@@ -51,7 +51,7 @@ void ArenaSessions::attach(Connection& connection, ParticipantId participant_id)
     confirm_connection(connection, {});
   } else if (const auto outcomes =
                  find_recent_outcomes(session, connection.first_unresolved_sequence)) {
-    mark_branch("sequencer.outcome_in_table");
+    record_coverage("sequencer.outcome_in_table");
     confirm_connection(connection, *outcomes);
   } else {
     resolve_from_history(connection, session);
@@ -165,7 +165,7 @@ Connection* ArenaSessions::find_sender(const pb::ProposedCommand& command) const
 void ArenaSessions::submit_command(Connection& connection, const pb::SubmitCommand& command,
                                    Instant now) {
   if (command.sequence() <= connection.last_sequence) {
-    mark_branch("sequencer.duplicate_sequence");
+    record_coverage("sequencer.duplicate_sequence");
     context_.node.connections.close(
         connection, {ErrorCode::kProtocolViolation,
                      fmt::format("sequence={} does not exceed the previous sequence {}",
@@ -196,7 +196,7 @@ Result<void> ArenaSessions::admit_command(const Connection& connection,
                       command.payload().size(), limits::kCommandBytesMax);
   }
   if (!rate_limiters_[connection.participant_id].try_consume(now)) {
-    mark_branch("sequencer.rate_limited");
+    record_coverage("sequencer.rate_limited");
     return make_error(ErrorCode::kRateLimited, "the limit is {} commands per second",
                       limits::kCommandsPerSecondMax);
   }
@@ -212,7 +212,7 @@ Result<void> ArenaSessions::check_target_tick(Tick target_tick, Tick closing_tic
     return {};
   }
   if (target_tick < closing_tick) {
-    mark_branch("sequencer.tick_closed");
+    record_coverage("sequencer.tick_closed");
     return make_error(ErrorCode::kTickClosed, "target_tick={} is closed; the next tick is {}",
                       target_tick, closing_tick);
   }
@@ -254,7 +254,7 @@ void ArenaSessions::take_commands(Tick tick, ProposedCommands& commands) {
 void ArenaSessions::expire_commands(Instant now) {
   auto queued = queue_.begin();
   for (; queued != queue_.end() && now - queued->received_at >= kQueueTimeout; ++queued) {
-    mark_branch("sequencer.command_expired");
+    record_coverage("sequencer.command_expired");
     refuse_queued_command(
         *queued,
         {ErrorCode::kOverloaded, fmt::format("arena_id={} closed no tick for {} ms",

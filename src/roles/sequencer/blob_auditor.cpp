@@ -115,7 +115,7 @@ bool BlobAuditor::check_arena(ArenaId arena_id) {
   if (digest == archived->blob_name_digest()) {
     return false;
   }
-  mark_branch("sequencer.archived_arena_audited");
+  record_coverage("sequencer.archived_arena_audited");
   blobs_.read_record(
       arena_id, archived->archival_count(),
       [this, token = lifetime_.get_token(), arena_id,

@@ -45,7 +45,7 @@ bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimu
     if (tick.value - round_.tick.value < round_timeout_tick_count_) {
       return false;
     }
-    mark_branch("sequencer.checkpoint_retry");
+    record_coverage("sequencer.checkpoint_retry");
     round_timeout_tick_count_ = std::min(2 * round_timeout_tick_count_, kRoundTimeoutTickCountMax);
   } else if ((checkpoint_tick >= minimum_tick || tick < minimum_tick) &&
              tick.value - checkpoint_tick.value < get_interval_tick_count(tick_cost)) {
@@ -74,7 +74,7 @@ void Checkpointer::add_digest(NodeId node_id, const pb::CheckpointDigest& digest
   round_.digests.push_back(digest);
   for (const pb::CheckpointDigest& reported : round_.digests) {
     if (round_.verified_digest && reported.digest() != *round_.verified_digest) {
-      mark_branch("sequencer.checkpoint_digest_differs");
+      record_coverage("sequencer.checkpoint_digest_differs");
       verifier_.mark_diverged({reported.replica_id()}, round_.tick);
     }
   }
@@ -104,7 +104,7 @@ void Checkpointer::add_upload(pb::CheckpointUpload& upload) {
         if (*is_valid) {
           store_checkpoint(checkpoint, *data);
         } else {
-          mark_branch("sequencer.checkpoint_upload_invalid");
+          record_coverage("sequencer.checkpoint_upload_invalid");
           spdlog::warn("arena {}: the uploaded checkpoint of tick {} lacks the verified digest",
                        arena_.arena_id(), checkpoint.tick());
         }

@@ -50,7 +50,7 @@ void load_base_state(const std::shared_ptr<PartitionBlobs>& blobs,
     } else if (candidates.empty()) {
       on_read(tl::unexpected(data.error()));
     } else {
-      mark_branch("sequencer.checkpoint_unavailable");
+      record_coverage("sequencer.checkpoint_unavailable");
       load_base_state(blobs, candidates, on_read);
     }
   });
@@ -105,7 +105,7 @@ void search_ticks(OutcomeSearch& search,
 Result<std::vector<pb::SavedCommand>> take_outcomes(OutcomeSearch& search) {
   if (search.outcomes.size() <= kSearchedOutcomeCountMax &&
       search.first_tick < search.retained_tick && search.first_tick <= search.query.last_tick) {
-    mark_branch("sequencer.outcome_trimmed");
+    record_coverage("sequencer.outcome_trimmed");
     return make_error(ErrorCode::kOutcomeUnknown,
                       "the commands from sequence={} on may have been saved before tick={}, where "
                       "the retained history begins; do not resend them, and start a new session",
@@ -121,7 +121,7 @@ void continue_search(const std::shared_ptr<OutcomeSearch>& search) {
     search->on_finished(take_outcomes(*search));
     return;
   }
-  mark_branch("sequencer.outcome_in_segment");
+  record_coverage("sequencer.outcome_in_segment");
   search->searched_tick = {search->segment_first_ticks.back()};
   search->segment_first_ticks.pop_back();
   search->blobs->read(
@@ -235,7 +235,7 @@ void read_base_state(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Tick l
 
 void search_outcomes(PartitionBlobs& blobs, const pb::ArenaRecord& arena, const OutcomeQuery& query,
                      std::function<void(Result<std::vector<pb::SavedCommand>>)> on_finished) {
-  mark_branch("sequencer.outcome_in_history");
+  record_coverage("sequencer.outcome_in_history");
   const auto& first_ticks = arena.segment_first_ticks();
   const auto& participant = arena.participants(static_cast<int>(query.participant_id.value - 1));
   auto search = std::make_shared<OutcomeSearch>(OutcomeSearch{

@@ -91,14 +91,14 @@ void LiveArena::supervise(Instant now) {
     return;
   }
   if (is_waiting_for_capacity()) {
-    mark_branch("sequencer.wake_refused");
+    record_coverage("sequencer.wake_refused");
   } else if (const std::optional<std::string> reason = supervisor_.find_suspension_reason()) {
-    mark_branch("sequencer.suspension");
+    record_coverage("sequencer.suspension");
     spdlog::error("arena {} is suspended: {}", arena_id, *reason);
     context_.add_record(arena_id).mutable_suspension()->set_reason(*reason);
     pending_change_ = PendingChange::kStop;
   } else if (is_ready_to_hibernate() && get_verified_tick(arena_) == closed_tick_) {
-    mark_branch("sequencer.hibernation");
+    record_coverage("sequencer.hibernation");
     context_.add_record(arena_id).mutable_hibernation();
     pending_change_ = PendingChange::kStop;
   } else if (std::optional<pb::ReplicaChange> change = supervisor_.plan_change(tick_cost_, now)) {
@@ -145,7 +145,7 @@ void LiveArena::update_overload(bool was_held) {
   overload_score_ = std::clamp(overload_score_ + (was_held && has_started_ ? kHeldTickScore : -1),
                                0, kOverloadScore);
   if (overload_score_ == kOverloadScore && !is_overloaded_) {
-    mark_branch("sequencer.overloaded");
+    record_coverage("sequencer.overloaded");
     is_overloaded_ = true;
   } else if (overload_score_ == 0) {
     is_overloaded_ = false;

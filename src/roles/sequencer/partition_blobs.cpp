@@ -62,7 +62,7 @@ void PartitionBlobs::finish_write(const std::string& name, uint64_t number,
   if (result) {
     writes_.erase(name);
   } else {
-    mark_branch("sequencer.blob_write_failed");
+    record_coverage("sequencer.blob_write_failed");
     spdlog::warn("partition {}: cannot store {}: {}", partition_id_, name, result.error().message);
     writes_.at(name).has_failed = true;
   }
@@ -189,7 +189,7 @@ void PartitionBlobs::remove(const std::string& name) {
 
 void PartitionBlobs::remove_orphan(const std::string& name) {
   if (!unlogged_checkpoints_.contains(name)) {
-    mark_branch("sequencer.orphan_removed");
+    record_coverage("sequencer.orphan_removed");
     remove(name);
   }
 }

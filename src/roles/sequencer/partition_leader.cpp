@@ -101,7 +101,7 @@ void PartitionLeader::propose_entry() {
   const Result<LogIndex> index =
       context_.node.log_host.propose(context_.partition_id, entry_.SerializeAsString());
   if (!index) {
-    mark_branch("sequencer.proposal_refused");
+    record_coverage("sequencer.proposal_refused");
     return;
   }
   is_entry_unproposed_ = false;
@@ -181,7 +181,7 @@ void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
     return;
   }
   // A deposed leader does not know the arenas that its successor created.
-  context_.node.log_host.confirm_leadership(
+  context_.node.log_host.request_read_index(
       context_.partition_id,
       [this, token = lifetime_.get_token(), router_id, arena_id](const Result<void>& confirmed) {
         if (!confirmed || token.expired() || !context_.node.network.is_connected(router_id) ||

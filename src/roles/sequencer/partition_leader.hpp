@@ -49,7 +49,7 @@ class PartitionLeader final : public StateObserver {
 
  private:
   void on_arena_created(const Result<pb::ArenaDescription>& arena) override;
-  void on_arena_moved(ArenaId arena_id) override { archiver_.finish_change(arena_id); }
+  void on_archival_change(ArenaId arena_id) override { archiver_.finish_change(arena_id); }
   void on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) override;
   void on_experiment_changed(const Result<pb::Experiment>& experiment) override;
   void on_access_changed(ArenaId arena_id, const pb::AccessChange& change,

@@ -267,7 +267,7 @@ void PartitionState::apply_update(pb::ArenaRecord& arena, const pb::ArenaUpdate&
   closing_tick_.Clear();
   closing_tick_.set_tick(get_last_tick(tail).next().value);
   if (!arena.scheduled_ticks().empty() && arena.scheduled_ticks(0).tick() == closing_tick_.tick()) {
-    mark_branch("sequencer.scheduled_tick");
+    record_coverage("sequencer.scheduled_tick");
     closing_tick_.Swap(arena.mutable_scheduled_ticks(0));
     arena.mutable_scheduled_ticks()->DeleteSubrange(0, 1);
   }
@@ -288,7 +288,7 @@ void PartitionState::save_command(pb::ArenaRecord& arena, const pb::ProposedComm
       find_session(arena, {command.participant_id()}, {command.session_id()});
   if (session == nullptr || session->epoch() != command.epoch() ||
       command.sequence() <= session->last_sequence()) {
-    mark_branch("sequencer.command_fenced");
+    record_coverage("sequencer.command_fenced");
     if (observer != nullptr) {
       observer->on_command_fenced(arena_id, command);
     }

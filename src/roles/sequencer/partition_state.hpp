@@ -30,7 +30,7 @@ class StateObserver {
   /// The description is empty for a reservation of ids.
   virtual void on_arena_created(const Result<pb::ArenaDescription>& arena) = 0;
   /// Follows an archival or a load, whether or not it had an effect.
-  virtual void on_arena_moved(ArenaId arena_id) = 0;
+  virtual void on_archival_change(ArenaId arena_id) = 0;
   /// Precedes the deletion. `arena` is null if it does not exist.
   virtual void on_arena_deleting(ArenaId arena_id, const pb::ArenaRecord* arena) = 0;
   /// Follows the saving or deletion of an experiment. Also reports, as an error, an arena deletion

@@ -38,11 +38,11 @@ void ReplicaSupervisor::handle_learner(const Replica& learner, Health health, Pl
     next_balance_time_ = now + kSettlingDelay;
     return;
   }
-  mark_branch("sequencer.move_abandoned");
+  record_coverage("sequencer.move_abandoned");
   next_move_time_ = now + kFailedMoveDelay;
   if (health == Health::kDiverged) {
-    mark_branch("sequencer.fence");
-    blame_simulator(learner, now);
+    record_coverage("sequencer.fence");
+    record_divergence(learner, now);
     fence_replica(learner, /*is_tie=*/false, plan, now);
   } else {
     remove_replica(learner, plan);
@@ -77,7 +77,7 @@ void ReplicaSupervisor::start_move(Plan& plan, Instant now) {
       is_drain ? simulators.find_simulator(request, now)
                : simulators.draw_move_target(request, source->node_id, now);
   if (target_id) {
-    mark_branch(is_drain ? "sequencer.move_for_drain" : "sequencer.move_for_balance");
+    record_coverage(is_drain ? "sequencer.move_for_drain" : "sequencer.move_for_balance");
     add_record(plan, *target_id).set_predecessor_id(source->replica_id.value);
     move_slot_ = std::move(slot);
   }
@@ -89,7 +89,7 @@ void ReplicaSupervisor::finish_move(Plan& plan) {
   if (std::ranges::all_of(replicas_, [&](const Replica& replica) {
         return replica.replica_id == predecessor_id || is_current(replica);
       })) {
-    mark_branch("sequencer.move_finished");
+    record_coverage("sequencer.move_finished");
     remove_replica(*std::ranges::find(replicas_, predecessor_id, &Replica::replica_id), plan);
     plan.change.set_promoted_replica_id(plan.learner->replica_id.value);
   }

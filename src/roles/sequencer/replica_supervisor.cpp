@@ -170,7 +170,7 @@ std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_change(Duration tick_co
     node_.next_repair_time = now + kRepairInterval;
   }
   if (lost_count >= kQuorumSize) {
-    mark_branch("sequencer.replica_majority_lost");
+    record_coverage("sequencer.replica_majority_lost");
     plan.change.set_has_lost_majority(true);
   }
   return std::move(plan.change);
@@ -187,15 +187,15 @@ void ReplicaSupervisor::handle_replica(const Replica& replica, Health health, Pl
       // The replica may recover, which is cheaper than a rebuild on the same simulator.
       if (plan.may_replace_lost &&
           add_replica(plan, verifier_.is_tied() || is_quorum_disconnected(), now)) {
-        mark_branch(health == Health::kLagging ? "sequencer.replica_lagging"
-                                               : "sequencer.replica_disconnected");
+        record_coverage(health == Health::kLagging ? "sequencer.replica_lagging"
+                                                   : "sequencer.replica_disconnected");
         remove_replica(replica, plan);
       } else if (health == Health::kLagging) {
         ++plan.usable_count;
       }
       break;
     case Health::kSilent:
-      mark_branch("sequencer.replica_silent");
+      record_coverage("sequencer.replica_silent");
       spdlog::warn("arena {}: replica {} on simulator {} is silent after tick {}",
                    arena_.arena_id(), replica.replica_id, replica.node_id, replica.reported_tick);
       if (!replica.has_caught_up) {
@@ -205,19 +205,19 @@ void ReplicaSupervisor::handle_replica(const Replica& replica, Health health, Pl
       break;
     case Health::kRestarted:
       if (plan.may_replace_lost) {
-        mark_branch("sequencer.replica_restarted");
+        record_coverage("sequencer.replica_restarted");
         remove_replica(replica, plan);
       }
       break;
     case Health::kDiverged:
-      mark_branch("sequencer.fence");
-      blame_simulator(replica, now);
+      record_coverage("sequencer.fence");
+      record_divergence(replica, now);
       fence_replica(replica, /*is_tie=*/false, plan, now);
       break;
   }
 }
 
-void ReplicaSupervisor::blame_simulator(const Replica& replica, Instant now) {
+void ReplicaSupervisor::record_divergence(const Replica& replica, Instant now) {
   const Tick tick = *verifier_.find_replica(replica.replica_id)->diverged_tick;
   if (tick > replica.start_tick) {
     node_.simulators.add_divergence(replica.node_id, now);
@@ -274,7 +274,7 @@ void ReplicaSupervisor::fence_replica(const Replica& replica, bool is_tie, Plan&
 bool ReplicaSupervisor::add_replica(Plan& plan, bool allows_excluded, Instant now) {
   std::optional<NodeId> node_id;
   if (const Replica* learner = std::exchange(plan.learner, nullptr)) {
-    mark_branch("sequencer.learner_replaces_lost_replica");
+    record_coverage("sequencer.learner_replaces_lost_replica");
     plan.change.set_promoted_replica_id(learner->replica_id.value);
     node_id = learner->node_id;
   } else {
@@ -319,7 +319,7 @@ void ReplicaSupervisor::break_tie(Plan& plan, Instant now) {
     return;
   }
   // The fresh replay is the newest replica, so a further tie replaces the other side.
-  mark_branch("sequencer.tie");
+  record_coverage("sequencer.tie");
   fence_replica(*oldest_reporter, /*is_tie=*/true, plan, now);
 }
 
@@ -342,7 +342,7 @@ void ReplicaSupervisor::record_disconnection(NodeId node_id, CloseReason reason)
 
 std::optional<std::string> ReplicaSupervisor::find_suspension_reason() const {
   if (unreproducible_tick_) {
-    mark_branch("sequencer.unreproducible_hash");
+    record_coverage("sequencer.unreproducible_hash");
     return fmt::format(
         "rebuilds on two simulators did not reproduce the logged hash of tick {}; "
         "fork the arena at an earlier tick",

@@ -98,7 +98,7 @@ class ReplicaSupervisor {
   bool add_replica(Plan& plan, bool allows_excluded, Instant now);
   pb::ReplicaRecord& add_record(Plan& plan, NodeId node_id);
   void break_tie(Plan& plan, Instant now);
-  void blame_simulator(const Replica& replica, Instant now);
+  void record_divergence(const Replica& replica, Instant now);
 
   /// These are in replica_moves.cpp.
   void handle_learner(const Replica& learner, Health health, Plan& plan, Instant now);

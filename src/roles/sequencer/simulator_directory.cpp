@@ -203,7 +203,7 @@ void SimulatorDirectory::add_divergence(NodeId node_id, Instant now) {
   }
   simulator.divergence_expires_at = now + kQuarantineDuration;
   if (++simulator.divergence_count == kQuarantineDivergenceCount) {
-    mark_branch("sequencer.quarantine");
+    record_coverage("sequencer.quarantine");
     spdlog::warn("simulator {} is quarantined after {} divergences", node_id,
                  kQuarantineDivergenceCount);
   }

@@ -90,7 +90,7 @@ void DivergenceDiagnoser::continue_diagnosis(const DiagnosisPointer& diagnosis) 
     return;
   }
   if (diagnosis->description) {
-    mark_branch("simulator.diagnosis");
+    record_coverage("simulator.diagnosis");
     finish_diagnosis(diagnosis, *diagnosis->description);
     return;
   }

@@ -81,7 +81,7 @@ void HistoryFetcher::handle_response(const Response& response, Instant now) {
   erase_sent_fetch(fetch_id);
   auto node = fetches_.extract(fetch_id);
   if (!node.mapped().deliver(response)) {
-    mark_branch("simulator.fetch_retry");
+    record_coverage("simulator.fetch_retry");
     fetches_.insert(std::move(node));
     retry_queue_.emplace_back(now + kRetryDelay, fetch_id);
   }
@@ -102,7 +102,7 @@ void HistoryFetcher::resend_fetches_if(
     }
   }
   for (const FetchId fetch_id : fetch_ids) {
-    mark_branch("simulator.fetch_resend");
+    record_coverage("simulator.fetch_resend");
     erase_sent_fetch(fetch_id);
     enqueue_fetch(fetch_id);
   }

@@ -107,7 +107,7 @@ void JobScheduler::submit_job(JobPlan plan, const Replica& replica, Task work, T
 }
 
 void JobScheduler::start_next_trial() {
-  mark_branch("simulator.trial");
+  record_coverage("simulator.trial");
   Trial& trial = trial_queue_.front();
   leaders_.send_trial_notice(trial.arena_id, trial.replica_id, false);
   environment_.run_task(TaskQueue::kHeavy, environment_.get_time(), std::move(trial.work), [this] {

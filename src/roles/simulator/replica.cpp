@@ -146,7 +146,7 @@ void Replica::advance() {
     return;
   }
   if (is_live_) {
-    mark_branch("simulator.live_gap");
+    record_coverage("simulator.live_gap");
   }
   const bool is_urgent = queue_.get_lag() <= kLiveLagTicks;
   fetch_id_ = services_.fetcher.fetch_page(
@@ -218,7 +218,7 @@ void Replica::finish_load(Tick tick, Result<FrameProducer> loaded) {
   }
   if (loaded) {
     if (tick.value > 0) {
-      mark_branch("simulator.checkpoint_loaded");
+      record_coverage("simulator.checkpoint_loaded");
     }
     awake_body_count_ = producer_->get_world().get_engine().get_statistics().awake_body_count;
     queue_.start_after(tick);
@@ -230,7 +230,7 @@ void Replica::finish_load(Tick tick, Result<FrameProducer> loaded) {
   if (tick.value == 0) {
     stop();
   } else {
-    mark_branch("simulator.older_base_state");
+    record_coverage("simulator.older_base_state");
     fetch_base_state({tick.value - 1});
   }
 }
@@ -324,7 +324,7 @@ void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now
     }
   }
   if (job.divergence) {
-    mark_branch("simulator.self_detected_divergence");
+    record_coverage("simulator.self_detected_divergence");
     divergence_ = *job.divergence;
     spdlog::error("arena={} replica={} stopped at tick={}: {}", arena_id_, replica_id_,
                   divergence_->tick, divergence_->description);

@@ -158,12 +158,12 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
   void handle_assignment_update(NodeId node_id, const pb::AssignmentUpdate& update) {
     const PartitionId partition_id{update.partition_id()};
     if (!services_.leaders.set_leader(partition_id, {update.term()}, node_id)) {
-      mark_branch("simulator.outdated_leader");
+      record_coverage("simulator.outdated_leader");
       return;
     }
     for (const pb::ReplicaFence& fence : update.fences()) {
       if (find_replica({fence.arena_id()}, {fence.replica_id()}) != nullptr) {
-        mark_branch("simulator.fence");
+        record_coverage("simulator.fence");
         release_replica({fence.arena_id()}, Tick{fence.tick()});
       }
     }
@@ -191,7 +191,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
       if (replica->renew_assignment(assignment)) {
         return;
       }
-      mark_branch("simulator.rebuild_for_old_hashes");
+      record_coverage("simulator.rebuild_for_old_hashes");
     }
     release_replica(arena_id);
     replicas_[arena_id] = Replica::create(services_, assignment);

@@ -17,7 +17,7 @@ void TickQueue::add_pushed_tick(TickInput input) {
   raise_committed_tick(input.tick);
   if ((next_tick_ && input.tick < *next_tick_) || (page_ && input.tick <= page_last_tick_) ||
       (!pushed_ticks_.empty() && input.tick <= pushed_ticks_.back().tick)) {
-    mark_branch("simulator.duplicate_tick");
+    record_coverage("simulator.duplicate_tick");
     return;
   }
   if (!pushed_ticks_.empty() && input.tick != pushed_ticks_.back().tick.next()) {

@@ -53,9 +53,9 @@ TEST(MetricCatalog, SumsEventLoopsAndOmitsOtherRoles) {
 
 TEST(EventCounters, CountOnlyListedBranches) {
   start_event_counting();
-  mark_branch("sequencer.fence");
-  mark_branch("sequencer.hibernation");
-  mark_branch("zzz");
+  record_coverage("sequencer.fence");
+  record_coverage("sequencer.hibernation");
+  record_coverage("zzz");
   MetricWriter writer;
   write_event_counts(writer);
   const std::string text = writer.format_text();

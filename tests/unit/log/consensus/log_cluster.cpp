@@ -237,7 +237,7 @@ std::shared_ptr<std::optional<bool>> LogCluster::start_read(NodeId node_id,
                                                             PartitionId partition_id) {
   auto outcome = std::make_shared<std::optional<bool>>();
   LogChecker& checker = get_checker(partition_id);
-  get_log(node_id).confirm_leadership(
+  get_log(node_id).request_read_index(
       partition_id,
       [=, this, &checker, required_index = checker.get_last_index()](const Result<void>& result) {
         *outcome = result.has_value();

@@ -315,12 +315,12 @@ TEST(RandomFaults, SweepKeepsGuaranteesAndReachesRareBranches) {
   const uint64_t first_seed = read_setting("TICKARENA_FIRST_SEED", 1);
   const uint64_t seed_count = read_setting("TICKARENA_SEED_COUNT", 60);
   std::set<std::string, std::less<>> branches;
-  set_branch_observer([&](std::string_view name) { branches.emplace(name); });
+  set_coverage_observer([&](std::string_view name) { branches.emplace(name); });
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     const std::string failure = RandomRun(seed).run();
     EXPECT_TRUE(failure.empty()) << "seed=" << seed << "\n" << failure;
   }
-  set_branch_observer({});
+  set_coverage_observer({});
   if (seed_count < 60) {
     return;
   }

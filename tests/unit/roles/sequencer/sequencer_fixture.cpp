@@ -21,11 +21,11 @@ std::string get_address(NodeId node_id) {
 
 SequencerFixture::SequencerFixture() {
   spdlog::set_level(spdlog::level::off);
-  set_branch_observer([this](std::string_view name) { branches.emplace(name); });
+  set_coverage_observer([this](std::string_view name) { branches.emplace(name); });
 }
 
 SequencerFixture::~SequencerFixture() {
-  set_branch_observer({});
+  set_coverage_observer({});
 }
 
 void SequencerFixture::start_cluster(uint32_t simulator_count) {

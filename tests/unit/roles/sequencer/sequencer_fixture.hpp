@@ -85,7 +85,7 @@ class SequencerFixture : public testing::Test {
   /// An entry is valid while its process runs.
   std::map<NodeId, FakeSimulator*> simulators;
   std::map<NodeId, ClusterClient*> clusters;
-  /// The names passed to mark_branch().
+  /// The names passed to record_coverage().
   std::set<std::string, std::less<>> branches;
 
  private:

@@ -27,7 +27,7 @@ struct ViewJob {
 
 /// Keeps the router's decoded view of an arena while viewers need snapshots. Frames reach the
 /// viewers without it, so it decodes in batches and off the event loop. Performs no I/O.
-class ViewKeeper {
+class SnapshotSource {
  public:
   /// Frames are decoded once this many are pending, or when a snapshot is requested.
   static constexpr uint64_t kBatchTickCount = 30;

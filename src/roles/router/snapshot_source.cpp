@@ -1,4 +1,4 @@
-#include "roles/router/view_keeper.hpp"
+#include "roles/router/snapshot_source.hpp"
 
 #include <utility>
 
@@ -37,17 +37,17 @@ void ViewJob::run() {
   }
 }
 
-bool ViewKeeper::needs_source_snapshot() const {
+bool SnapshotSource::needs_source_snapshot() const {
   return is_snapshot_requested_ && !view_ && !is_job_running_ && source_snapshot_.empty();
 }
 
-void ViewKeeper::add_source_snapshot(Bytes snapshot) {
+void SnapshotSource::add_source_snapshot(Bytes snapshot) {
   if (!view_ && !is_job_running_) {
     source_snapshot_ = std::move(snapshot);
   }
 }
 
-std::shared_ptr<ViewJob> ViewKeeper::start_job(const FrameRing& ring) {
+std::shared_ptr<ViewJob> SnapshotSource::start_job(const FrameRing& ring) {
   if (is_job_running_ ||
       (view_ && !is_snapshot_requested_ && ring.get_end_tick() <= batch_end_tick_)) {
     return nullptr;
@@ -79,22 +79,22 @@ std::shared_ptr<ViewJob> ViewKeeper::start_job(const FrameRing& ring) {
   return job;
 }
 
-void ViewKeeper::finish_job(ViewJob& job) {
+void SnapshotSource::finish_job(ViewJob& job) {
   is_job_running_ = false;
   view_ = std::move(job.view);
   if (job.error) {
-    mark_branch("router.view_corrupt");
+    record_coverage("router.view_corrupt");
     is_snapshot_requested_ |= job.builds_snapshot;
   }
 }
 
-std::optional<Tick> ViewKeeper::find_base_tick(const FrameRing& ring) {
+std::optional<Tick> SnapshotSource::find_base_tick(const FrameRing& ring) {
   if (view_) {
     const Tick tick = view_->get_header().tick;
     if (ring.contains(tick)) {
       return tick;
     }
-    mark_branch("router.view_behind_ring");
+    record_coverage("router.view_behind_ring");
     view_.reset();
   }
   if (source_snapshot_.empty()) {
@@ -110,7 +110,7 @@ std::optional<Tick> ViewKeeper::find_base_tick(const FrameRing& ring) {
       header && header->tick >= ring.get_end_tick() &&
       header->tick.value - ring.get_end_tick().value < FrameVerifier::kPendingFrameCountMax;
   if (!awaits_frame) {
-    mark_branch("router.source_snapshot_rejected");
+    record_coverage("router.source_snapshot_rejected");
     source_snapshot_.clear();
   }
   return std::nullopt;
