@@ -55,7 +55,7 @@ bool is_command_due(size_t tick, size_t rover_index) {
 }
 
 Result<void> measure_stepper(BenchmarkScene scene, Json& report) {
-  physics::Engine engine(scene.get_settings());
+  physics::Engine engine(scene.get_settings(), physics::kNewestEngineVersion);
   for (const physics::BodyDefinition& body : scene.get_bodies()) {
     TICKARENA_RETURN_IF_ERROR(engine.create_body(body));
   }
@@ -187,7 +187,7 @@ Result<void> run_physics_benchmark(const PhysicsOptions& options) {
     TICKARENA_RETURN_IF_ERROR(physics::select_instruction_set(options.instruction_set));
   }
   Json report = {{"scene", options.scene_name},
-                 {"engine_version", physics::kEngineVersion},
+                 {"engine_version", physics::kNewestEngineVersion},
                  {"instruction_set", physics::get_instruction_set()}};
   const BenchmarkScene scene(options.scene_name);
   TICKARENA_RETURN_IF_ERROR(measure_stepper(scene, report));

@@ -33,7 +33,7 @@ Engine reload_engine(const Engine& engine) {
 
 uint64_t compute_run_hash(const PinnedRun& run) {
   CommandStream stream(run.profile, run.seed);
-  Engine engine = stream.create_engine(run.body_count);
+  Engine engine = stream.create_engine(run.body_count, kOldestEngineVersion);
   uint64_t hash = 0;
   for (uint32_t tick = 0; tick < run.tick_count; ++tick) {
     stream.issue_commands(engine);

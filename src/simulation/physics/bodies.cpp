@@ -114,6 +114,14 @@ void reserve_body_arrays(State& state, uint32_t count) {
   state.tree.reserve(capacity);
 }
 
+/// Makes the next step delete the pairs of body `index`.
+void vacate_index(State& state, BodyIndex index) {
+  if (state.properties[index].pair_count != 0) {
+    state.vacated_indices.insert(index);
+    state.has_obsolete_pairs = true;
+  }
+}
+
 }  // namespace
 
 void resize_body_arrays(State& state) {
@@ -257,10 +265,7 @@ void Engine::remove_body(BodyIndex index) {
   if (properties.shape_type == ShapeType::kPolygon) {
     state.free_polygon_indices.push_back(properties.polygon_index);
   }
-  if (properties.pair_count != 0) {
-    state.vacated_indices.insert(index);
-    state.has_obsolete_pairs = true;
-  }
+  vacate_index(state, index);
   state.awake_bodies.erase(index);
   state.unpaired_bodies.erase(index);
   state.tree.erase(index);
@@ -268,6 +273,30 @@ void Engine::remove_body(BodyIndex index) {
   properties = {.pair_count = properties.pair_count};
   state.bodies[index] = {};
   state.bounds[index] = {};
+}
+
+Result<void> Engine::set_pose(BodyIndex index, const Pose& pose) {
+  State& state = *state_;
+  const BodyProperties& properties = state.properties[index];
+  if (properties.type == BodyType::kStatic || properties.joint_count != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "body_id={} cannot be moved: it {}",
+                      properties.id,
+                      properties.type == BodyType::kStatic ? "is static" : "has joints");
+  }
+  BodyDefinition definition = get_body_definition(index);
+  definition.position = pose.position;
+  TICKARENA_RETURN_IF_ERROR(validate_body(definition));
+  TICKARENA_RETURN_IF_ERROR(check_room(state, pose.position));
+  Box& box = state.bounds[index].box;
+  wake_region(state, box);
+  Body& body = state.bodies[index];
+  body.transform = {pose.position, compute_rotation(pose.angle)};
+  body.motion = {.angle = pose.angle};
+  box = compute_resting_box(body);
+  state.tree.update(index, box);
+  wake_region(state, box);
+  vacate_index(state, index);
+  return {};
 }
 
 BodyDefinition Engine::get_body_definition(BodyIndex index) const {

@@ -236,7 +236,7 @@ void Engine::save(Bytes& output) const {
   output.reserve(output.size() + 96 * (state.bodies.size() + state.joints.size() + 1) +
                  sizeof(Pair) * state.pair_keys.get_size());
   ByteWriter writer(output);
-  writer.write(kEngineVersion);
+  writer.write(state.version);
   write_settings(writer, state.settings);
   write_fields(writer, state.step_count, state.contact_count,
                static_cast<uint8_t>(state.has_obsolete_pairs));
@@ -272,12 +272,11 @@ void Engine::save(Bytes& output) const {
 
 Result<Engine> Engine::load(ByteView checkpoint) {
   ByteReader reader(checkpoint);
-  if (const auto version = reader.read<uint32_t>();
-      !reader.has_failed() && version != kEngineVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "engine_version={} is not the supported version {}", version, kEngineVersion);
-  }
   Engine engine{Settings{}};
+  engine.state_->version = reader.read<EngineVersion>();
+  if (!reader.has_failed()) {
+    TICKARENA_RETURN_IF_ERROR(validate_engine_version(engine.state_->version));
+  }
   const Result<void> result = read_state(reader, *engine.state_);
   if (reader.has_failed() || (result && !reader.is_complete())) {
     return make_error(ErrorCode::kCorruptData,

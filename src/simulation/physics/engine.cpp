@@ -6,8 +6,11 @@
 
 namespace tickarena::physics {
 
-Engine::Engine(const Settings& settings) : state_(std::make_unique<State>()) {
+Engine::Engine(const Settings& settings, EngineVersion version)
+    : state_(std::make_unique<State>()) {
   TICKARENA_ASSERT(validate_settings(settings).has_value());
+  TICKARENA_ASSERT(validate_engine_version(version).has_value());
+  state_->version = version;
   state_->settings = settings;
 }
 
@@ -15,6 +18,15 @@ Engine::Engine(const Engine& other) : state_(std::make_unique<State>(*other.stat
 Engine::Engine(Engine&& other) noexcept = default;
 Engine& Engine::operator=(Engine&& other) noexcept = default;
 Engine::~Engine() = default;
+
+EngineVersion Engine::get_version() const {
+  return state_->version;
+}
+
+void Engine::upgrade_to(EngineVersion version) {
+  TICKARENA_ASSERT(version >= state_->version && validate_engine_version(version).has_value());
+  state_->version = version;
+}
 
 std::span<const BodyIndex> Engine::get_moved_bodies() const {
   return std::span(state_->moved_bodies).first(state_->moved_body_count);
@@ -69,6 +81,10 @@ BodyState Engine::get_body_state(BodyIndex index) const {
   return {get_pose(index), body.motion.velocity,
           clamp_magnitude(angular_velocity, kAngularSpeedMax),
           state_->awake_bodies.contains(index)};
+}
+
+int64_t Engine::get_mass(BodyIndex index) const {
+  return state_->properties[index].mass;
 }
 
 uint64_t Engine::compute_hash() const {

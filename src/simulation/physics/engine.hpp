@@ -12,16 +12,16 @@
 #include "base/ids.hpp"
 #include "base/prefetch.hpp"
 #include "simulation/formats/definitions.hpp"
+#include "simulation/formats/engine_version.hpp"
 
 namespace tickarena::physics {
-
-/// Changes whenever any result, hash or checkpoint byte of a released engine changes.
-inline constexpr uint32_t kEngineVersion = 1;
 
 /// A body's storage index, below Engine::get_body_index_limit(). It is fixed for the body's
 /// lifetime and equal on every replica, so callers can keep per-body data in arrays. A new body
 /// takes the lowest free index.
 using BodyIndex = uint32_t;
+
+inline constexpr int kMassFractionBits = 28;
 
 struct Pose {
   Vector2 position;
@@ -60,18 +60,23 @@ struct State;
 
 /// A deterministic, integer-only 2D rigid-body world.
 ///
-/// Its state is a function of kEngineVersion and the sequence of calls alone. One thread at a time
+/// Its state is a function of its version and the sequence of calls alone. One thread at a time
 /// may use an engine, and that thread may change between calls. A BodyIndex argument must name an
 /// existing body. A call that returns an error changes nothing.
 class Engine {
  public:
-  /// `settings` must pass validate_settings().
-  explicit Engine(const Settings& settings);
+  /// The arguments must pass validate_settings() and validate_engine_version().
+  explicit Engine(const Settings& settings, EngineVersion version = kEngineVersion);
   /// A copy costs a few memcpy calls, so save() can run on a copy in another thread.
   Engine(const Engine& other);
   Engine(Engine&& other) noexcept;
   Engine& operator=(Engine&& other) noexcept;
   ~Engine();
+
+  [[nodiscard]] EngineVersion get_version() const;
+  /// Continues under the rules of `version`, which must be supported and at least get_version().
+  /// The result depends only on the state. Poses, velocities and sleeping bodies stay as they are.
+  void upgrade_to(EngineVersion version);
 
   /// Assigns ids in sequence from 1. Returns kInvalidArgument or kLimitExceeded.
   /// With `is_asleep`, a dynamic body without velocity sleeps until something wakes it.
@@ -88,6 +93,9 @@ class Engine {
   [[nodiscard]] Result<JointId> create_joint(const JointDefinition& definition);
   /// Returns false if the joint does not exist.
   bool remove_joint(JointId joint_id);
+  /// Replaces `motor_speed` and `motor_force_max` of a revolute or prismatic joint, and wakes its
+  /// bodies if either changes. Returns kNotFound or kInvalidArgument.
+  [[nodiscard]] Result<void> set_motor(JointId joint_id, Fixed speed, Force force_max);
 
   /// Adds a force at the center of mass and a torque, for the next step only. Wakes the body unless
   /// all are zero. Ignores a body that is not dynamic. The arguments must pass validate_force().
@@ -98,6 +106,10 @@ class Engine {
   void apply_drive(BodyIndex index, Fixed left_speed, Fixed right_speed);
   /// Ignores a static body. The arguments must pass validate_velocity().
   void set_velocity(BodyIndex index, Vector2 velocity, Fixed angular_velocity);
+  /// Moves the body, stops it, and wakes it and the bodies near its old and new position. Returns
+  /// kInvalidArgument for a static body, a body with joints or a position beyond kCoordinateMax,
+  /// and kLimitExceeded if too many bodies cover the position.
+  [[nodiscard]] Result<void> set_pose(BodyIndex index, const Pose& pose);
 
   /// Advances the world by 1/60 s.
   void step();
@@ -126,11 +138,16 @@ class Engine {
   [[nodiscard]] BodyId get_body_id(BodyIndex index) const;
   [[nodiscard]] Pose get_pose(BodyIndex index) const;
   [[nodiscard]] BodyState get_body_state(BodyIndex index) const;
+  /// Returns kg with kMassFractionBits fraction bits; zero unless the body is dynamic.
+  [[nodiscard]] int64_t get_mass(BodyIndex index) const;
   /// Returns the definition with the current pose and velocity, and with centered vertices.
   [[nodiscard]] BodyDefinition get_body_definition(BodyIndex index) const;
 
   /// Returns the definition with its actual `length`.
   [[nodiscard]] std::optional<JointDefinition> find_joint(JointId joint_id) const;
+  /// Returns the angle of a revolute or weld joint, in [-pi, pi] rad; the travel of a prismatic
+  /// joint; or the distance between the anchors of another joint.
+  [[nodiscard]] std::optional<Fixed> find_joint_position(JointId joint_id) const;
   /// Both return ids in ascending order.
   [[nodiscard]] std::vector<JointId> get_joint_ids() const;
   [[nodiscard]] std::vector<JointId> get_joint_ids(BodyIndex index) const;

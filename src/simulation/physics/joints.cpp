@@ -234,6 +234,53 @@ bool Engine::remove_joint(JointId joint_id) {
   return true;
 }
 
+Result<void> Engine::set_motor(JointId joint_id, Fixed speed, Force force_max) {
+  State& state = *state_;
+  const std::optional<uint32_t> joint_index = state.joint_ids.find_index(joint_id);
+  if (!joint_index) {
+    return make_error(ErrorCode::kNotFound, "joint_id={} does not exist", joint_id);
+  }
+  Joint& joint = state.joints[*joint_index];
+  JointDefinition definition = joint.definition;
+  if (definition.type != JointType::kRevolute && definition.type != JointType::kPrismatic) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "joint_id={} has no motor: it is neither revolute nor prismatic", joint_id);
+  }
+  definition.motor_speed = speed;
+  definition.motor_force_max = force_max;
+  TICKARENA_RETURN_IF_ERROR(validate_joint(definition));
+  if (definition != joint.definition) {
+    disturb_bodies(state, joint);
+    state.resting_hash -= hash_joint_constants(state, *joint_index);
+    joint.definition = definition;
+    compute_motor_and_limits(state, joint, joint.constants);
+    state.resting_hash += hash_joint_constants(state, *joint_index);
+  }
+  return {};
+}
+
+std::optional<Fixed> Engine::find_joint_position(JointId joint_id) const {
+  const State& state = *state_;
+  const std::optional<uint32_t> joint_index = state.joint_ids.find_index(joint_id);
+  if (!joint_index) {
+    return std::nullopt;
+  }
+  const Joint& joint = state.joints[*joint_index];
+  const auto [index_a, index_b] = joint.body_indices;
+  const JointType type = joint.definition.type;
+  if (type == JointType::kRevolute || type == JointType::kWeld) {
+    const Angle angle = state.bodies[index_b].motion.angle - state.bodies[index_a].motion.angle -
+                        joint.reference_angle;
+    return multiply(static_cast<int32_t>(angle), to_fixed(kRadiansPerTurn), 32);
+  }
+  const Vector2 offset = locate_anchor(state, index_b, joint.definition.anchor_b) -
+                         locate_anchor(state, index_a, joint.definition.anchor_a);
+  return type == JointType::kPrismatic
+             ? project(offset,
+                       rotate(joint.constants.axis, state.bodies[index_a].transform.rotation))
+             : compute_length(offset);
+}
+
 std::optional<JointDefinition> Engine::find_joint(JointId joint_id) const {
   const std::optional<uint32_t> joint_index = state_->joint_ids.find_index(joint_id);
   return joint_index ? std::optional(state_->joints[*joint_index].definition) : std::nullopt;

@@ -17,7 +17,6 @@ namespace tickarena::physics {
 
 inline constexpr uint16_t kNoIndex = UINT16_MAX;
 inline constexpr int kInverseRadiusFractionBits = 24;
-inline constexpr int kMassFractionBits = 28;
 
 struct Transform {
   Vector2 position;
@@ -199,6 +198,7 @@ using BodySet = BitSet<kBodyCountMax>;
 /// The fields that every step reads come first, ahead of the bit sets, so that they share a few
 /// cache lines.
 struct alignas(64) State {
+  EngineVersion version = 0;
   Settings settings;
   uint64_t step_count = 0;
   uint32_t contact_count = 0;
@@ -230,7 +230,7 @@ struct alignas(64) State {
   BodySet sleeping_bodies;
   /// Awake bodies that may lack pairs.
   BodySet unpaired_bodies;
-  /// Indices whose pairs belong to a removed body. The next step deletes those pairs.
+  /// Indices whose pairs belong to a removed or relocated body. The next step deletes those pairs.
   BodySet vacated_indices;
   /// Derived.
   BitSet<kJointCountMax> awake_joints;

@@ -94,8 +94,10 @@ std::optional<std::string> Engine::find_difference(const Engine& other) const {
   const State& left = *state_;
   const State& right = *other.state_;
   // The engine fields come first because they include the array sizes.
-  auto difference = compare_fields(
-      left, right, [](const State& state, FieldList& list) { visit_engine_fields(state, list); });
+  auto difference = compare_fields(left, right, [](const State& state, FieldList& list) {
+    list("engine_version", state.version);
+    visit_engine_fields(state, list);
+  });
   if (!difference) {
     difference = compare_bodies(left, right);
   }

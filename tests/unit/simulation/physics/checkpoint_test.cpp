@@ -135,6 +135,71 @@ TEST(Checkpoint, RecordingOfEngineVersionOneStillLoadsAndContinues) {
   EXPECT_EQ(engine.compute_hash(), 0x74eee5ae6b7c3438U);
 }
 
+TEST(Checkpoint, UpgradeDependsOnlyOnTheState) {
+  CommandStream stream(Profile::kHeap, 3);
+  Engine engine = stream.create_engine(100, 1);
+  for (int tick = 0; tick < 100; ++tick) {
+    engine.step();
+    stream.issue_commands(engine);
+  }
+  Engine loaded = Engine::load(save_engine(engine)).value();
+  EXPECT_EQ(loaded.get_version(), 1);
+  engine.upgrade_to(2);
+  EXPECT_NE(engine.compute_hash(), loaded.compute_hash());
+  EXPECT_EQ(engine.find_difference(loaded), "engine_version is 2 and 1");
+  loaded.upgrade_to(2);
+  loaded = Engine::load(save_engine(loaded)).value();
+  EXPECT_EQ(loaded.get_version(), 2);
+  for (int step = 0; step < 100; ++step) {
+    engine.step();
+    loaded.step();
+  }
+  expect_equal_engines(engine, loaded);
+}
+
+TEST(Checkpoint, RelocatedBodyStopsReleasesItsLoadAndReloads) {
+  TestWorld world(kSideView);
+  const BodyIndex floor = world.add_floor();
+  const BodyIndex lower =
+      world.add_body({.shape = make_crate(0.5, 0.5), .position = to_fixed(0, 0.5)});
+  const BodyIndex upper =
+      world.add_body({.shape = make_crate(0.5, 0.5), .position = to_fixed(0, 1.5)});
+  EXPECT_EQ(world.engine.get_mass(lower), int64_t{5} << kMassFractionBits);
+  world.run_for(0.2);
+  EXPECT_FALSE(world.engine.set_pose(floor, {}));
+  EXPECT_FALSE(world.engine.set_pose(lower, {to_fixed(501, 0)}));
+  ASSERT_TRUE(world.engine.set_pose(lower, {to_fixed(490, 5), kQuarterTurn}));
+  Engine loaded = Engine::load(save_engine(world.engine)).value();
+  for (int step = 0; step < 60; ++step) {
+    world.engine.step();
+    loaded.step();
+  }
+  expect_equal_engines(world.engine, loaded);
+  EXPECT_NEAR(world.get_sample(lower).y, 0, 1e-3);
+  EXPECT_EQ(world.engine.get_pose(lower).angle, kQuarterTurn);
+  EXPECT_NEAR(world.get_sample(upper).y, 0.5, 0.01);
+}
+
+TEST(Checkpoint, ChangedMotorWakesItsJointAndReloads) {
+  for (const JointType type : {JointType::kRevolute, JointType::kPrismatic}) {
+    TestWorld world(kTopDown);
+    const BodyIndex pivot = world.add_pivot();
+    const JointId joint_id =
+        world.add_joint(pivot, world.add_body({.shape = make_ball(0.5)}), {.type = type});
+    world.run_for(1);
+    EXPECT_FALSE(world.engine.set_motor(JointId{9}, 0, 0));
+    EXPECT_FALSE(world.engine.set_motor(joint_id, to_fixed(200), to_force(1)));
+    ASSERT_TRUE(world.engine.set_motor(joint_id, to_fixed(-0.5), to_force(1000)));
+    Engine loaded = Engine::load(save_engine(world.engine)).value();
+    for (int step = 0; step < 120; ++step) {
+      world.engine.step();
+      loaded.step();
+    }
+    expect_equal_engines(world.engine, loaded);
+    EXPECT_NEAR(to_double(world.engine.find_joint_position(joint_id).value()), -1, 0.01);
+  }
+}
+
 TEST(Checkpoint, OtherEngineVersionIsRefused) {
   Bytes checkpoint = save_engine(Engine(kSideView));
   checkpoint[0] = 99;

@@ -119,8 +119,13 @@ TEST(Limits, CoincidentBodiesSeparate) {
   }
 }
 
-TEST(Limits, CrowdPulledIntoOneSpotHasBoundedContactsAndStaysEnclosed) {
-  TestWorld world(kEmptySpace);
+class VersionLimits : public testing::TestWithParam<EngineVersion> {};
+
+INSTANTIATE_TEST_SUITE_P(Versions, VersionLimits,
+                         testing::Range(kOldestEngineVersion, kNewestEngineVersion + 1));
+
+TEST_P(VersionLimits, CrowdPulledIntoOneSpotHasBoundedContactsAndStaysEnclosed) {
+  TestWorld world(kEmptySpace, GetParam());
   add_thin_enclosure(world, 8);
   for (int index = 0; index < 2500; ++index) {
     const int row = index / 50;
@@ -142,7 +147,9 @@ TEST(Limits, CrowdPulledIntoOneSpotHasBoundedContactsAndStaysEnclosed) {
   }
   EXPECT_EQ(count_escaped_bodies(world, 8), 0);
   // The result of engine version 1; the pinned command streams do not reach these limits.
-  EXPECT_EQ(world.engine.compute_hash(), 0xff3c6643b64dac2aU);
+  if (GetParam() == 1) {
+    EXPECT_EQ(world.engine.compute_hash(), 0xff3c6643b64dac2aU);
+  }
 }
 
 TEST(Limits, NothingPassesThroughAThinWallAtTheMaximumSpeed) {

@@ -38,7 +38,8 @@ inline Shape make_polygon_crate(double half_width, double half_height) {
 /// An engine whose operations are expected to succeed.
 class TestWorld {
  public:
-  explicit TestWorld(const Settings& settings) : engine(settings) {}
+  explicit TestWorld(const Settings& settings, EngineVersion version = kNewestEngineVersion)
+      : engine(settings, version) {}
 
   BodyIndex add_body(const BodyDefinition& definition, bool is_asleep = false) {
     return engine.find_body(engine.create_body(definition, is_asleep).value()).value();
