@@ -73,6 +73,25 @@ Result<LogIndex> HostedPartition::propose(Bytes payload) {
   return member_->propose(std::move(payload));
 }
 
+Result<void> HostedPartition::check_disk_space() const {
+  if (!is_serving()) {
+    return {};
+  }
+  bool has_full_voter = false;
+  const bool has_quorum = member_->get_log().get_configuration().has_quorum([&](NodeId node_id) {
+    const bool is_full = host_.raft_context.get_penalty(node_id) == LeadershipPenalty::kDiskFull;
+    has_full_voter |= is_full;
+    return !is_full && host_.raft_context.is_alive(node_id);
+  });
+  if (has_full_voter && !has_quorum) {
+    return make_error(
+        ErrorCode::kOverloaded,
+        "partition_id={} has no majority with free disk space; delete arenas or add space",
+        partition_id_);
+  }
+  return {};
+}
+
 void HostedPartition::request_read_index(LogHost::ReadIndexCallback callback) {
   if (is_serving() && confirmations_.size() < kConfirmationCountMax) {
     confirmations_.push_back({member_->start_confirmation(), member_->get_log().get_commit_index(),
@@ -111,8 +130,10 @@ std::optional<PartitionStatus> HostedPartition::get_status() const {
     status.problem = failure_;
   } else if (!host_.is_disk_working) {
     status.problem = "the WAL cannot be written";
+  } else if (host_.is_disk_full) {
+    status.problem = "the disk is full or refuses new files";
   } else if (status.problem.empty() && !(has_caught_up_ && state_machine_->is_backfilled())) {
-    status.problem = "stored data is being backfilled";
+    status.problem = "stored data is being verified or backfilled";
   }
   status.is_healthy = status.problem.empty();
   return status;
@@ -178,7 +199,7 @@ void HostedPartition::on_peer_changed(NodeId node_id) {
 
 void HostedPartition::on_disk_changed() {
   if (member_) {
-    member_->set_available(host_.is_disk_working && failure_.empty());
+    member_->set_available(host_.is_disk_working && failure_.empty() && !is_log_oversized_);
     mark_dirty();
   }
 }
@@ -203,8 +224,9 @@ void HostedPartition::poll_member() {
 }
 
 Instant HostedPartition::get_deadline() const {
-  return std::min({member_deadline_, save_deadline_,
-                   is_file_outdated_ && !is_writing_file_ ? file_retry_time_ : kNever});
+  return std::min(
+      {member_deadline_, save_deadline_,
+       is_file_outdated_ && !is_writing_file_ && !is_quarantining_ ? file_retry_time_ : kNever});
 }
 
 size_t HostedPartition::update_state_machine(size_t bytes_max) {
@@ -230,13 +252,8 @@ size_t HostedPartition::update_state_machine(size_t bytes_max) {
   if (failure_.empty() && state_machine_ == nullptr) {
     start_state_machine();
   }
-  if (auto snapshot = member_->take_received_snapshot();
-      failure_.empty() && snapshot && snapshot->metadata.position.index > applied_index_) {
-    record_coverage("log.snapshot_received");
-    load_snapshot(*snapshot);
-    if (failure_.empty()) {
-      queue_file(std::move(snapshot));
-    }
+  if (failure_.empty()) {
+    prepare_received_snapshot();
   }
   if (!failure_.empty()) {
     return 0;
@@ -256,7 +273,9 @@ size_t HostedPartition::update_state_machine(size_t bytes_max) {
     mark_dirty();
   }
   complete_confirmations();
+  complete_deletions();
   save_snapshot_if_due();
+  check_log_size();
   return applied_bytes;
 }
 
@@ -268,6 +287,85 @@ void HostedPartition::start_state_machine() {
   state_machine_ = &provider_->create_state_machine(partition_id_);
   if (const SharedSnapshot& snapshot = member_->get_log().get_snapshot()) {
     load_snapshot(*snapshot);
+  }
+}
+
+void HostedPartition::prepare_received_snapshot() {
+  if (staged_ && staged_->applied_index != applied_index_) {
+    staged_.reset();
+    state_machine_->cancel_preparation();
+    member_->reject_received_snapshot();
+  }
+  // The committed entries come first: they may be the only source of some stored data.
+  if (applied_index_ < member_->get_log().get_commit_index()) {
+    return;
+  }
+  if (SharedSnapshot snapshot = member_->take_received_snapshot();
+      snapshot && snapshot->metadata.position.index > applied_index_) {
+    staged_ = std::make_shared<StagedSnapshot>(StagedSnapshot{snapshot, applied_index_});
+    state_machine_->prepare_snapshot(snapshot->state,
+                                     [this, staged = std::weak_ptr(staged_)](bool holds_data) {
+                                       if (staged.expired()) {
+                                         return;
+                                       }
+                                       staged_->is_prepared = holds_data;
+                                       if (!holds_data) {
+                                         record_coverage("log.snapshot_rejected");
+                                         member_->reject_received_snapshot();
+                                       }
+                                       mark_dirty();
+                                     });
+  }
+  if (staged_ && staged_->is_prepared) {
+    record_coverage("log.snapshot_received");
+    SharedSnapshot snapshot = std::exchange(staged_, nullptr)->snapshot;
+    load_snapshot(*snapshot);
+    if (failure_.empty()) {
+      queue_file(std::move(snapshot));
+    }
+  }
+}
+
+void HostedPartition::complete_deletions() {
+  if (!state_machine_->has_pending_deletions()) {
+    return;
+  }
+  state_machine_->complete_deletions(durable_commit_index_);
+  if (state_machine_->has_pending_deletions() && !is_writing_record_ &&
+      !std::exchange(needs_commit_record_, true)) {
+    mark_dirty();
+  }
+}
+
+size_t HostedPartition::count_applied_bytes() const {
+  const RaftLog& log = member_->get_log();
+  return log.count_bytes(log.get_snapshot_index(), applied_index_);
+}
+
+bool HostedPartition::has_overdue_snapshot() const {
+  return member_ && has_failed_snapshot_ &&
+         count_applied_bytes() > host_.options.get_log_bytes_max() / 2;
+}
+
+void HostedPartition::check_log_size() {
+  const bool is_oversized = count_applied_bytes() > host_.options.get_log_bytes_max();
+  if (is_oversized == std::exchange(is_log_oversized_, is_oversized)) {
+    return;
+  }
+  if (is_oversized) {
+    record_coverage("log.oversized");
+    spdlog::error(
+        "Partition {} is out of service on this node until a snapshot covers its log_bytes={}",
+        partition_id_, count_applied_bytes());
+    request_snapshot();
+  }
+  on_disk_changed();
+}
+
+void HostedPartition::record_snapshot_failure(const Error& error) {
+  if (!std::exchange(has_failed_snapshot_, true)) {
+    spdlog::warn("Partition {} cannot write its snapshot or tombstone, retrying: {}", partition_id_,
+                 error.message);
   }
 }
 
@@ -328,15 +426,31 @@ void HostedPartition::remove_member() {
   spdlog::info("Partition {}: this node is no longer a member", partition_id_);
   const RaftMember::Removal& removal = *member_->get_removal();
   file_ = {file_.removal_count + 1, removal.term, removal.tombstone};
+  const uint64_t generation = get_generation(member_->get_term());
   member_.reset();
+  staged_.reset();
+  needs_commit_record_ = is_log_oversized_ = false;
+  durable_commit_index_ = {};
   is_writing_record_ = is_saving_ = is_snapshot_requested_ = has_caught_up_ = false;
   applied_index_ = {};
   ++save_number_;
   is_file_outdated_ = true;
   mark_dirty();
-  if (std::exchange(state_machine_, nullptr) != nullptr) {
-    provider_->remove_state_machine(partition_id_);
+  if (provider_ == nullptr) {
+    return;
   }
+  if (std::exchange(state_machine_, nullptr) == nullptr) {
+    provider_->create_state_machine(partition_id_);
+  }
+  if (get_generation(file_.term) == generation) {
+    provider_->remove_state_machine(partition_id_);
+    return;
+  }
+  is_quarantining_ = true;
+  provider_->abandon_state_machine(partition_id_, generation, [this] {
+    is_quarantining_ = false;
+    mark_dirty();
+  });
 }
 
 void HostedPartition::save_snapshot_if_due() {
@@ -374,7 +488,7 @@ void HostedPartition::finish_save(SnapshotMetadata metadata, Result<Bytes> state
     return;
   }
   record_coverage("log.snapshot_failed");
-  spdlog::warn("Partition {} cannot save a snapshot: {}", partition_id_, state.error().message);
+  record_snapshot_failure(state.error());
   save_retry_time_ = host_.raft_context.get_time() + kRetryInterval;
   request_snapshot();
 }
@@ -387,7 +501,8 @@ void HostedPartition::queue_file(SharedSnapshot snapshot) {
 }
 
 void HostedPartition::write_file_if_due() {
-  if (!is_file_outdated_ || is_writing_file_ || host_.raft_context.get_time() < file_retry_time_) {
+  if (!is_file_outdated_ || is_writing_file_ || is_quarantining_ ||
+      host_.raft_context.get_time() < file_retry_time_) {
     return;
   }
   is_file_outdated_ = false;
@@ -403,11 +518,11 @@ void HostedPartition::write_file_if_due() {
         mark_dirty();
         if (!*result) {
           record_coverage("log.partition_file_failed");
-          spdlog::warn("Partition {} cannot write its file: {}", partition_id_,
-                       result->error().message);
+          record_snapshot_failure(result->error());
           is_file_outdated_ = true;
           file_retry_time_ = host_.raft_context.get_time() + kRetryInterval;
         } else if (removal_count == file_.removal_count && snapshot) {
+          has_failed_snapshot_ = false;
           member_->install_snapshot(snapshot);
         } else if (removal_count == file_.removal_count) {
           pinned_sequence_.reset();

@@ -22,6 +22,7 @@ struct HostContext {
   /// The stamp of answers given without a member.
   uint64_t stamp;
   bool is_disk_working = true;
+  bool is_disk_full = false;
   /// Snapshots are spaced out, because each one occupies the event loop.
   Instant next_snapshot_time{};
   /// Partitions that have had an input since their last poll.
@@ -40,6 +41,8 @@ class HostedPartition {
   void create(const std::vector<NodeId>& initial_node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids);
   Result<LogIndex> propose(Bytes payload);
+  /// Fails if a commit would need a voter whose disk is full.
+  [[nodiscard]] Result<void> check_disk_space() const;
   void request_read_index(LogHost::ReadIndexCallback callback);
   void request_snapshot();
   Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
@@ -60,13 +63,17 @@ class HostedPartition {
   /// Returns the observed time at which the partition must be polled without an input.
   [[nodiscard]] Instant get_deadline() const;
 
-  [[nodiscard]] bool needs_write() const { return member_ && member_->needs_write(); }
+  [[nodiscard]] bool needs_write() const {
+    return member_ && (member_->needs_write() || needs_commit_record_);
+  }
   void begin_write(uint64_t sequence, pb::WalRecord& record);
   void finish_write();
   /// Returns the first WAL batch that this partition needs.
   [[nodiscard]] std::optional<uint64_t> get_pinned_sequence() const { return pinned_sequence_; }
   /// Returns the size of the entries that no snapshot covers.
   [[nodiscard]] size_t count_log_bytes() const;
+  /// Returns true if snapshots have failed for half of LogOptions::get_log_bytes_max().
+  [[nodiscard]] bool has_overdue_snapshot() const;
   /// Moves get_pinned_sequence() forward by a snapshot or, if nothing remains to be covered or
   /// `may_copy_entries`, by writing the log again.
   void release_wal(bool may_copy_entries);
@@ -86,6 +93,11 @@ class HostedPartition {
   void fail(std::string problem);
 
   void start_state_machine();
+  void prepare_received_snapshot();
+  void complete_deletions();
+  void check_log_size();
+  [[nodiscard]] size_t count_applied_bytes() const;
+  void record_snapshot_failure(const Error& error);
   void load_snapshot(const Snapshot& snapshot);
   size_t apply_entries(size_t bytes_max);
   void announce_leadership_lost();
@@ -113,6 +125,19 @@ class HostedPartition {
   std::optional<Term> announced_term_;
   std::deque<Confirmation> confirmations_;
 
+  /// A received snapshot whose stored data the state machine is obtaining, or failed to obtain.
+  struct StagedSnapshot {
+    SharedSnapshot snapshot;
+    /// Any further entry ends the preparation.
+    LogIndex applied_index;
+    bool is_prepared = false;
+  };
+  std::shared_ptr<StagedSnapshot> staged_;
+
+  /// True from a failed save or write of a snapshot until one is durable.
+  bool has_failed_snapshot_ = false;
+  /// The member is out of service until a snapshot succeeds, which bounds its memory and WAL.
+  bool is_log_oversized_ = false;
   bool is_snapshot_requested_ = false;
   bool is_saving_ = false;
   /// Increases to void the callback of a save.
@@ -124,10 +149,16 @@ class HostedPartition {
   PartitionFile file_;
   bool is_file_outdated_ = false;
   bool is_writing_file_ = false;
+  /// Delays the tombstone of an abandoned log, after which its stored data would look current.
+  bool is_quarantining_ = false;
   Instant file_retry_time_{};
 
   std::optional<uint64_t> pinned_sequence_;
   bool is_writing_record_ = false;
+  /// The commit index in the record in progress, and in the last durable one.
+  LogIndex writing_commit_index_;
+  LogIndex durable_commit_index_;
+  bool needs_commit_record_ = false;
   /// The pinned sequence once the record in progress is durable.
   std::optional<uint64_t> complete_record_sequence_;
 };

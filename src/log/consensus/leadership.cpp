@@ -5,12 +5,6 @@
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
-namespace {
-
-/// Entries without a snapshot may take this many times LogOptions::uncommitted_bytes_max.
-constexpr size_t kLogBytesFactor = 16;
-
-}  // namespace
 
 Leadership::Leadership(MemberState& state, const Configuration& configuration)
     : state_(state), replicator_(state, configuration) {}
@@ -31,13 +25,14 @@ Result<LogIndex> Leadership::propose(Bytes payload) {
   const size_t bytes_max = state_.options.uncommitted_bytes_max;
   const size_t uncommitted_bytes = log.count_bytes(log.get_commit_index(), log.get_last_index());
   const size_t log_bytes = log.count_bytes(log.get_snapshot_index(), log.get_last_index());
-  if (uncommitted_bytes > bytes_max || log_bytes > kLogBytesFactor * bytes_max) {
+  if (uncommitted_bytes > bytes_max || log_bytes > state_.options.get_log_bytes_max()) {
     record_coverage("log.overloaded");
     return make_error(
         ErrorCode::kOverloaded,
         "partition_id={} has uncommitted_bytes={} and log_bytes={}; the limits are {} "
         "and {}",
-        state_.partition_id, uncommitted_bytes, log_bytes, bytes_max, kLogBytesFactor * bytes_max);
+        state_.partition_id, uncommitted_bytes, log_bytes, bytes_max,
+        state_.options.get_log_bytes_max());
   }
   pb::LogEntry entry;
   entry.set_term(state_.term.value);

@@ -59,12 +59,8 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   }
 
   void set_leadership_penalty(LeadershipPenalty penalty) override {
-    if (penalty != transport_.get_penalty(context_.node_id)) {
-      transport_.set_penalty(penalty);
-      for (auto& [partition_id, partition] : partitions_) {
-        partition.mark_dirty();
-      }
-    }
+    requested_penalty_ = penalty;
+    update_penalty();
   }
 
   [[nodiscard]] bool has_pending_handover() override {
@@ -79,6 +75,15 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   }
 
   Result<LogIndex> propose(PartitionId partition_id, Bytes payload) override {
+    HostedPartition& partition = get_partition(partition_id);
+    // The controller's entries are small and rare, and a deletion needs the cluster map.
+    if (partition_id != kControllerPartitionId) {
+      TICKARENA_RETURN_IF_ERROR(partition.check_disk_space());
+    }
+    return partition.propose(std::move(payload));
+  }
+
+  Result<LogIndex> propose_deletion(PartitionId partition_id, Bytes payload) override {
     return get_partition(partition_id).propose(std::move(payload));
   }
 
@@ -196,6 +201,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     check_disk();
     if (now >= next_wal_review_time_) {
       review_wal();
+      check_free_space();
     }
     if (now >= partition_deadline_) {
       mark_due_partitions();
@@ -297,6 +303,34 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     }
   }
 
+  void update_penalty() {
+    const LeadershipPenalty penalty =
+        context_.is_disk_full ? LeadershipPenalty::kDiskFull : requested_penalty_;
+    if (penalty != transport_.get_penalty(context_.node_id)) {
+      transport_.set_penalty(penalty);
+      for (auto& [partition_id, partition] : partitions_) {
+        partition.mark_dirty();
+      }
+    }
+  }
+
+  void check_free_space() {
+    const bool is_full =
+        wal_->is_using_reserve() || std::ranges::any_of(partitions_, [](const auto& pair) {
+          return pair.second.has_overdue_snapshot();
+        });
+    if (is_full == std::exchange(context_.is_disk_full, is_full)) {
+      return;
+    }
+    if (is_full) {
+      record_coverage("log.disk_full");
+      spdlog::error("The disk is full or refuses new files; delete arenas or add space");
+    } else {
+      spdlog::info("The disk has space again");
+    }
+    update_penalty();
+  }
+
   /// Releases what no partition needs, and makes the partitions that hold the excess move on.
   void review_wal() {
     next_wal_review_time_ = transport_.get_time() + kWalReviewInterval;
@@ -336,6 +370,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   pb::RaftBatch received_batch_;
   /// No partition's deadline is earlier.
   Instant partition_deadline_ = kNever;
+  LeadershipPenalty requested_penalty_ = LeadershipPenalty::kNone;
   Instant write_start_time_;
   Instant leader_write_time_ = kNever;
   Instant next_wal_review_time_{};

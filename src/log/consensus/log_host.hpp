@@ -55,8 +55,11 @@ class LogHost {
   /// Appends `payload` and returns its index. It is either applied at that index, or
   /// on_leadership_lost() comes first. Fails with kNoQuorum if this node is not the leader or is
   /// handing leadership over (on_leadership_lost() then follows), and with kOverloaded above
-  /// LogOptions::uncommitted_bytes_max. A failed proposal is never applied.
+  /// LogOptions::uncommitted_bytes_max or while no majority has disk space. A failed proposal is
+  /// never applied.
   virtual Result<LogIndex> propose(PartitionId partition_id, Bytes payload) = 0;
+  /// As propose(), for a small entry that frees disk space. It may use the WAL's reserve.
+  virtual Result<LogIndex> propose_deletion(PartitionId partition_id, Bytes payload) = 0;
   /// For linearizable reads: calls `callback` with success once a majority has confirmed this
   /// leader after this call and the state machine has applied every entry committed before it, or
   /// else with kNoQuorum. Takes one round trip and no disk write. Never calls back inline.

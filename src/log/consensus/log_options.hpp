@@ -32,6 +32,9 @@ struct LogOptions {
   Duration demotion_delay = 2s;
   /// Time for which a member must be in service before leadership is transferred to it.
   Duration transfer_delay = 3s;
+
+  /// Limits a partition's entries that no snapshot covers.
+  [[nodiscard]] size_t get_log_bytes_max() const { return 16 * uncommitted_bytes_max; }
 };
 
 }  // namespace tickarena

@@ -26,6 +26,8 @@ enum class LeadershipPenalty : uint8_t {
   kDraining,
   /// The node does not reach the nodes that a leader has to serve.
   kIsolated,
+  /// The WAL is using its reserve, or snapshots keep failing.
+  kDiskFull,
 };
 
 /// Returns the snake_case name of `role`.

@@ -45,6 +45,8 @@ class RaftMember {
 
   /// Returns a snapshot that the leader has sent, once, and otherwise null.
   SharedSnapshot take_received_snapshot() { return snapshot_receiver_.take_snapshot(); }
+  /// Makes the leader start its transfer again, with its newest snapshot.
+  void reject_received_snapshot() { snapshot_receiver_ = {}; }
   /// Adopts a local or received `snapshot` once it is durable.
   void install_snapshot(SharedSnapshot snapshot);
 

@@ -16,11 +16,9 @@ void RaftMember::receive(NodeId sender_id, pb::RaftMessage& message) {
     if (has_rival_generation_) {
       return;
     }
-    if (state_.term != Term{0}) {
-      abandon_log(term);
-      return;
-    }
-    adopt_term(term);
+    // Even without a log, the disk may hold stored data of an earlier generation.
+    abandon_log(term);
+    return;
   }
   recovery_.add_contact(sender_id);
   switch (message.body_case()) {
@@ -109,7 +107,12 @@ void RaftMember::handle_leader_request(NodeId sender_id, pb::RaftMessage& messag
     return;
   }
   const pb::SnapshotRequest& request = message.snapshot_request();
-  if (LogIndex{request.metadata().position().index()} <= state_.log.get_commit_index()) {
+  const Position position = decode(request.metadata().position());
+  if (state_.log.contains(position)) {
+    // Applying the entries yields the snapshot's stored data without a transfer.
+    state_.log.commit_through(position.index);
+  }
+  if (position.index <= state_.log.get_commit_index()) {
     acknowledge(sender_id, message.round(), {});
     return;
   }

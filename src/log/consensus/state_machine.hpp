@@ -35,6 +35,7 @@ inline Result<void> check_entry_version(ByteView payload, uint64_t expected_vers
 class StateMachine {
  public:
   using SnapshotCallback = std::function<void(Result<Bytes> snapshot)>;
+  using PreparationCallback = std::function<void(bool holds_data)>;
 
   virtual ~StateMachine() = default;
 
@@ -57,9 +58,24 @@ class StateMachine {
   /// then deleted. Entries are applied meanwhile; at most one save is in progress. An error is
   /// retried later. After load_snapshot() or removal, `callback` is ignored and may be dropped.
   virtual void save_snapshot(SnapshotCallback callback) = 0;
+  /// Obtains the stored data that a received `snapshot` refers to, without changing the state, and
+  /// calls `callback` during the call or later. Only with `holds_data` is the snapshot loaded and
+  /// acknowledged, and the log discarded; otherwise the leader sends its newest one. The next call,
+  /// load_snapshot() or cancel_preparation() ends the preparation and may drop `callback`.
+  virtual void prepare_snapshot(ByteView /*snapshot*/, const PreparationCallback& callback) {
+    callback(true);
+  }
+  /// Entries were applied instead of the snapshot that was being prepared.
+  virtual void cancel_preparation() {}
   /// Replaces the state with one that any member saved, at start-up or when this member lags. An
   /// error, such as an unknown version, takes this member out of service and changes no file.
   virtual Result<void> load_snapshot(ByteView snapshot) = 0;
+
+  /// Returns true if applied entries have deleted stored data that is still on disk.
+  [[nodiscard]] virtual bool has_pending_deletions() const { return false; }
+  /// The WAL records that the entries through `index` are committed, so no restart ends in a state
+  /// that refers to the data that they deleted.
+  virtual void complete_deletions(LogIndex /*index*/) {}
 
   /// Returns false while this member lacks stored data that its state refers to. That delays its
   /// promotion to voter, the removal of other voters and planned transfers of leadership to it.
@@ -78,6 +94,14 @@ class StateMachineProvider {
   /// This node left the partition. Its state machine is not the leader and gets no further calls;
   /// the remaining members are backfilled, so its stored data may be deleted.
   virtual void remove_state_machine(PartitionId partition_id) = 0;
+  /// As remove_state_machine(), when a forced recovery has ended the log's `generation`. The stored
+  /// data may be the only copy, so it must be quarantined. Calls `on_quarantined`, during the call
+  /// or later, once a new state machine cannot mistake that data for its own.
+  virtual void abandon_state_machine(PartitionId partition_id, uint64_t /*generation*/,
+                                     const std::function<void()>& on_quarantined) {
+    remove_state_machine(partition_id);
+    on_quarantined();
+  }
 };
 
 }  // namespace tickarena

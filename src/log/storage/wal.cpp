@@ -172,6 +172,11 @@ size_t Wal::get_free_bytes() const {
   return free_bytes;
 }
 
+size_t Wal::get_reserve_bytes() const {
+  // A node that has filled no segment yet may be idle, so it keeps a smaller reserve.
+  return live_segments_.size() > 1 ? 2 * options_.segment_bytes : options_.segment_bytes / 4 * 3;
+}
+
 void Wal::allocate_and_write() {
   if (is_batch_waiting()) {
     size_t remaining_bytes = count_wal_blocks(pending_batch_->batch.size()) * kWalBlockSize;
@@ -237,13 +242,10 @@ void Wal::prepare_segment_if_needed() {
   if (preparation_retry_time_ != kNever || urgent_preparation_.is_running) {
     return;
   }
-  // A node that has filled no segment yet may be idle, so it keeps a smaller reserve.
-  const size_t reserve_bytes =
-      live_segments_.size() > 1 ? 2 * options_.segment_bytes : options_.segment_bytes / 4 * 3;
   if (is_batch_waiting()) {
     // TaskQueue::kDisk may have a long backlog, and kLog has nothing else to do.
     prepare_segment(TaskQueue::kLog, urgent_preparation_);
-  } else if (!spare_preparation_.is_running && get_free_bytes() < reserve_bytes) {
+  } else if (!spare_preparation_.is_running && get_free_bytes() < get_reserve_bytes()) {
     prepare_segment(TaskQueue::kDisk, spare_preparation_);
   }
 }
@@ -259,9 +261,14 @@ void Wal::prepare_segment(TaskQueue queue, Preparation& preparation) {
       [this, file, path = get_segment_path(preparation.number)] {
         *file = create_zeroed_file(environment_.get_file_system(), options_.directory, path,
                                    options_.segment_bytes);
+        if (!*file) {
+          // On a full disk the partial file would take the space that a deletion frees.
+          static_cast<void>(environment_.get_file_system().remove_file(path));
+        }
       },
       [this, file, &preparation] {
         preparation.is_running = false;
+        has_failed_preparation_ = !*file;
         if (!*file) {
           record_coverage("wal.preparation_failed");
           if (is_batch_waiting()) {

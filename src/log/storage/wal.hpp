@@ -52,6 +52,10 @@ class Wal {
   [[nodiscard]] uint64_t get_next_sequence() const { return next_sequence_; }
   /// Returns the lowest argument of release_before() that leaves at most `bytes` in full segments.
   [[nodiscard]] uint64_t find_release_sequence(size_t bytes) const;
+  /// Returns true if less than the reserve is free and no further segment can be created.
+  [[nodiscard]] bool is_using_reserve() const {
+    return has_failed_preparation_ && get_free_bytes() < get_reserve_bytes();
+  }
   /// Returns the failure that delays the current batch, if any.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
@@ -93,6 +97,7 @@ class Wal {
   Result<void> load_segment(uint64_t number, WalBatchAssembler& assembler);
   [[nodiscard]] std::string get_segment_path(uint64_t number) const;
   [[nodiscard]] size_t get_free_bytes() const;
+  [[nodiscard]] size_t get_reserve_bytes() const;
   void allocate_and_write();
   void write_pending_batch();
   void finish_write();
@@ -112,6 +117,7 @@ class Wal {
   std::shared_ptr<PendingBatch> pending_batch_;
   Preparation spare_preparation_;
   Preparation urgent_preparation_;
+  bool has_failed_preparation_ = false;
   Instant write_retry_time_ = kNever;
   Instant preparation_retry_time_ = kNever;
   std::optional<Error> error_;
