@@ -12,6 +12,7 @@ describes the product as it is.
 - [heap](heap.md): jemalloc on prefaulted huge pages.
 - [sequencer-memory](sequencer-memory.md): no leak, but fragmentation that khugepaged made resident.
 - [peer-links](peer-links.md): the links between nodes.
+- [name-resolution](name-resolution.md): lookups that outlive a dial, and racing a name's addresses.
 - [directory-and-discovery](directory-and-discovery.md): no arena directory, and leaders that announce themselves.
 - [unity-build](unity-build.md): compiling each library as one unit.
 

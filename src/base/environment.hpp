@@ -40,6 +40,8 @@ struct StreamOptions {
   size_t receive_buffer_bytes = 0;
   /// For listen(): lets several event loops of the process accept on the same address.
   bool shares_address = false;
+  /// For connect(): if not empty, the local IP address instead of the process's.
+  std::string source_ip_address;
 };
 
 class StreamHandler {
@@ -120,6 +122,9 @@ class Environment {
                               StreamHandler& handler) = 0;
   virtual StreamId connect(const std::string& address, const StreamOptions& options,
                            StreamHandler& handler) = 0;
+  /// Says what a pending connect() waits for or, during on_stream_closed(), why it failed. Empty if
+  /// the stream has opened or the cause is unknown.
+  [[nodiscard]] virtual std::string get_connect_problem(StreamId /*stream_id*/) { return {}; }
   /// Writes a prefix of `buffers` with one system call, without blocking, and returns its size.
   /// After a short write the caller continues with the remaining bytes. Returns 0 on a stream
   /// that has ended.
@@ -148,7 +153,7 @@ class Environment {
   virtual void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) = 0;
 
   virtual FileSystem& get_file_system() = 0;
-  /// See metrics/metrics.hpp. Only this loop's thread may record into the result.
+  /// See base/metrics.hpp. Only this loop's thread may record into the result.
   virtual Metrics& get_metrics() = 0;
 };
 

@@ -77,9 +77,10 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
     if (exchange.parser.parse_end_of_stream()) {
       finish_exchange(stream_id, std::move(exchange.parser.get_message()));
     } else {
-      finish_exchange(stream_id, make_error(ErrorCode::kUnavailable,
-                                            "the connection to address={} failed before a response",
-                                            exchange.address));
+      finish_exchange(stream_id,
+                      make_error(ErrorCode::kUnavailable,
+                                 "the connection to address={} failed before a response{}",
+                                 exchange.address, format_cause(stream_id)));
     }
   }
 
@@ -89,12 +90,18 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
     }
     const auto [deadline, stream_id] = *deadlines_.begin();
     if (deadline <= environment_.get_time()) {
+      const std::string cause = format_cause(stream_id);
       environment_.close(stream_id);
       finish_exchange(stream_id,
-                      make_error(ErrorCode::kTimeout, "the request to address={} timed out",
-                                 exchanges_.at(stream_id).address));
+                      make_error(ErrorCode::kTimeout, "the request to address={} timed out{}",
+                                 exchanges_.at(stream_id).address, cause));
     }
     return deadline;
+  }
+
+  std::string format_cause(StreamId stream_id) {
+    const std::string problem = environment_.get_connect_problem(stream_id);
+    return problem.empty() ? "" : ": " + problem;
   }
 
   void finish_exchange(StreamId stream_id, Result<HttpResponse> response) {

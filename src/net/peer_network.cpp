@@ -29,6 +29,9 @@ constexpr int kChecksPerProbe = 5;
 constexpr Duration kRetryDelayMin = 10ms;
 constexpr Duration kRetryDelayMax = 200ms;
 constexpr Duration kWarningInterval = 1s;
+/// Nodes start in any order, so a peer is reported only after it has been unreachable for a while.
+constexpr Duration kDialWarningDelay = 1s;
+constexpr Duration kDialWarningInterval = 30s;
 
 constexpr size_t kHandshakePayloadBytesMax = 1024;
 constexpr size_t kMessageBytesMax = size_t{256} << 20;
@@ -65,6 +68,8 @@ struct Dialer {
   /// kNever while a stream exists.
   Instant next_attempt_time;
   Duration retry_delay = kRetryDelayMin;
+  /// kNever unless the last attempt failed.
+  Instant next_warning_time = kNever;
 };
 
 }  // namespace
@@ -158,7 +163,9 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       return;
     }
     const Instant now = environment_.get_time();
-    if (link.state == Link::State::kOpen || now >= next_warning_time_) {
+    if (link.state == Link::State::kConnecting) {
+      report_dial_problem(link);
+    } else if (link.state == Link::State::kOpen || now >= next_warning_time_) {
       next_warning_time_ = now + kWarningInterval;
       spdlog::warn("closing the link to node_id={}: {}", link.node_id, cause);
     }
@@ -202,6 +209,9 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   void on_stream_closed(StreamId stream_id, CloseReason reason) override {
+    if (const auto entry = links_.find(stream_id); entry != links_.end()) {
+      report_dial_problem(entry->second);
+    }
     remove_link(stream_id, reason);
   }
 
@@ -246,6 +256,24 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     }
   }
 
+  void report_dial_problem(const Link& link) {
+    if (link.state != Link::State::kConnecting) {
+      return;
+    }
+    Dialer& dialer = dialers_.at(link.node_id);
+    const Instant now = environment_.get_time();
+    const Instant dial_time = now - link.silent_check_count * kLinkCheckInterval;
+    if (dialer.next_warning_time == kNever) {
+      dialer.next_warning_time = dial_time + kDialWarningDelay;
+    }
+    if (now >= dialer.next_warning_time) {
+      dialer.next_warning_time = now + kDialWarningInterval;
+      const std::string problem = environment_.get_connect_problem(link.stream_id);
+      spdlog::warn("cannot connect to node_id={} at address={}: {}", link.node_id, dialer.address,
+                   problem.empty() ? "the connection ended during its handshake" : problem);
+    }
+  }
+
   void remove_link(StreamId stream_id, CloseReason reason) {
     auto entry = links_.extract(stream_id);
     if (entry.empty()) {
@@ -279,6 +307,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     }
     if (link.is_dialed) {
       dialers_.at(link.node_id).retry_delay = kRetryDelayMin;
+      dialers_.at(link.node_id).next_warning_time = kNever;
     }
     spdlog::debug("the link to node_id={} opened", link.node_id);
     link.state = Link::State::kOpen;

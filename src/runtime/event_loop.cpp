@@ -12,11 +12,12 @@
 namespace tickarena {
 
 EventLoop::EventLoop(const RuntimeOptions& options, const TlsContext& tls_context,
-                     TaskQueues& task_queues, FileSystem* file_system)
+                     NameResolver& resolver, TaskQueues& task_queues, FileSystem* file_system)
     : input_poll_interval_(options.input_poll_interval),
       task_queues_(task_queues),
       file_system_(file_system),
-      streams_(context_, tls_context, options.source_ip_address, [this] { schedule_poll(); }) {}
+      streams_(context_, tls_context, resolver, options.source_ip_address,
+               [this] { schedule_poll(); }) {}
 
 bool EventLoop::run(const std::function<bool()>& is_done, Instant deadline) {
   is_done_ = is_done;

@@ -16,8 +16,8 @@ namespace tickarena {
 class EventLoop final : public Environment {
  public:
   /// `file_system` may be null.
-  EventLoop(const RuntimeOptions& options, const TlsContext& tls_context, TaskQueues& task_queues,
-            FileSystem* file_system);
+  EventLoop(const RuntimeOptions& options, const TlsContext& tls_context, NameResolver& resolver,
+            TaskQueues& task_queues, FileSystem* file_system);
 
   /// Runs on the calling thread until stop() or `deadline`, or until `is_done` (if not empty)
   /// returns true, in which case the result is true.
@@ -53,6 +53,9 @@ class EventLoop final : public Environment {
   }
   std::string get_peer_name(StreamId stream_id) override {
     return streams_.get_peer_name(stream_id);
+  }
+  std::string get_connect_problem(StreamId stream_id) override {
+    return streams_.get_connect_problem(stream_id);
   }
   [[nodiscard]] bool has_handshake_backlog() const override {
     return streams_.has_handshake_backlog();

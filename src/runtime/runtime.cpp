@@ -30,8 +30,8 @@ class Runtime::Implementation {
       task_queues_.start_compute_threads();
     }
     while (loops_.size() < options.event_loop_count) {
-      loops_.push_back(
-          std::make_unique<EventLoop>(options, *tls_context_, task_queues_, file_system_.get()));
+      loops_.push_back(std::make_unique<EventLoop>(options, *tls_context_, resolver_, task_queues_,
+                                                   file_system_.get()));
     }
   }
 
@@ -57,15 +57,18 @@ class Runtime::Implementation {
     stop();
     threads_.clear();
     task_queues_.stop();
+    resolver_.stop();
     tls_context_->stop_handshakes();
   }
 
   [[nodiscard]] const std::vector<std::unique_ptr<EventLoop>>& get_loops() const { return loops_; }
   [[nodiscard]] TlsContext& get_tls_context() { return *tls_context_; }
+  [[nodiscard]] NameResolver& get_resolver() { return resolver_; }
 
  private:
   std::unique_ptr<TlsContext> tls_context_;
   std::unique_ptr<FileSystem> file_system_;
+  NameResolver resolver_;
   TaskQueues task_queues_;
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::vector<std::jthread> threads_;
@@ -117,6 +120,11 @@ void Runtime::stop() {
 
 Result<void> Runtime::reload_certificates() {
   return implementation_->get_tls_context().load_files();
+}
+
+Result<void> Runtime::resolve_host(const std::string& host) {
+  TICKARENA_RETURN_IF_ERROR(implementation_->get_resolver().resolve_blocking(host));
+  return {};
 }
 
 void Runtime::stop_on_signals() {

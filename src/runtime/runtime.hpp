@@ -45,7 +45,7 @@ struct RuntimeOptions {
   /// Input is then seen up to this much later, but senders on the same machine no longer pay for
   /// waking the loop. For load generators.
   Duration input_poll_interval{};
-  /// The local IP address of outgoing connections. If empty, the system chooses.
+  /// The local IP address of outgoing connections in its family. If empty, the system chooses.
   std::string source_ip_address;
   TlsOptions tls;
 };
@@ -75,6 +75,8 @@ class Runtime {
   /// Reads the files of RuntimeOptions::tls again, for later handshakes. Open streams are not
   /// affected, and a failure changes nothing. Thread-safe.
   Result<void> reload_certificates();
+  /// Blocks until `host` is resolved, so that later connections to it wait for no name server.
+  Result<void> resolve_host(const std::string& host);
   /// Makes SIGINT and SIGTERM call stop().
   void stop_on_signals();
   /// Waits for the other loops and for running tasks, and discards queued tasks. No callback runs

@@ -57,12 +57,12 @@ size_t count_bytes(std::span<const ByteView> buffers) {
 }  // namespace
 
 SocketStreams::SocketStreams(asio::io_context& context, const TlsContext& tls_context,
-                             std::string source_ip_address, Task on_input)
+                             NameResolver& resolver, std::string source_ip_address, Task on_input)
     : context_(context),
       tls_context_(tls_context),
       source_ip_address_(std::move(source_ip_address)),
       on_input_(std::move(on_input)),
-      resolver_(context),
+      resolver_(resolver),
       sockets_(context, std::bind_front(&SocketStreams::handle_events, this)),
       input_buffer_(kInputBufferSize) {}
 
@@ -81,10 +81,9 @@ SocketStreams::Stream* SocketStreams::find_stream(StreamId stream_id) {
   return entry == streams_.end() ? nullptr : entry->second.get();
 }
 
-SocketStreams::Stream& SocketStreams::add_stream(Socket socket, StreamHandler& handler) {
+SocketStreams::Stream& SocketStreams::add_stream(StreamHandler& handler) {
   const StreamId stream_id = last_stream_id_ = last_stream_id_.next();
-  return *(streams_[stream_id.value] =
-               std::make_unique<Stream>(stream_id, std::move(socket), &handler));
+  return *(streams_[stream_id.value] = std::make_unique<Stream>(stream_id, &handler));
 }
 
 void SocketStreams::end_stream(Stream& stream, const SystemError& error) {
@@ -102,7 +101,7 @@ void SocketStreams::end_stream(Stream& stream, const SystemError& error) {
 
 Result<void> SocketStreams::listen(const std::string& address, const StreamOptions& options,
                                    StreamHandler& handler) {
-  const std::optional<HostAndPort> parts = split_address(address);
+  const std::optional<HostAndPort> parts = parse_host_and_port(address);
   if (!parts) {
     return make_error(ErrorCode::kInvalidArgument, "address={} is not host:port", address);
   }
@@ -111,14 +110,41 @@ Result<void> SocketStreams::listen(const std::string& address, const StreamOptio
     return make_error(ErrorCode::kInvalidArgument, "TLS on address={} needs a certificate",
                       address);
   }
+  const Result<IpAddresses> ip_addresses = resolver_.resolve_blocking(parts->host);
+  TICKARENA_RETURN_IF_ERROR(ip_addresses);
+  // A name may also have addresses of other hosts, or of a family that this host lacks.
+  SystemError error = make_error_code(boost::system::errc::address_not_available);
+  for (const asio::ip::address& ip_address : *ip_addresses) {
+    const SystemError result = listen_on_endpoint({ip_address, parts->port}, options, handler);
+    if (result.value() != EADDRNOTAVAIL && result.value() != EAFNOSUPPORT) {
+      error = result;
+      if (error) {
+        break;
+      }
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
+                      error.message());
+  }
+  if (!parts->is_loopback() &&
+      std::ranges::all_of(*ip_addresses, &asio::ip::address::is_loopback)) {
+    spdlog::warn("address={} resolves to {}, which other hosts cannot reach; check /etc/hosts",
+                 address, ip_addresses->front().to_string());
+  }
+  return {};
+}
+
+SocketStreams::SystemError SocketStreams::listen_on_endpoint(const tcp::endpoint& endpoint,
+                                                             const StreamOptions& options,
+                                                             StreamHandler& handler) {
   Listener listener{decltype(Listener::acceptor)(context_), options, handler};
   try {
-    const tcp::endpoint endpoint = choose_endpoint(resolver_.resolve(
-        parts->host, std::to_string(parts->port), tcp::resolver::numeric_service));
     listener.acceptor.open(endpoint.protocol());
     const int socket = listener.acceptor.native_handle();
     set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
     set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, options.shares_address ? 1 : 0);
+    set_socket_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     apply_stream_options(socket, options);
     listener.acceptor.bind(endpoint);
     listener.acceptor.listen(kListenBacklog);
@@ -126,8 +152,7 @@ Result<void> SocketStreams::listen(const std::string& address, const StreamOptio
     // Otherwise Asio answers an aborted connection by blocking until the next one arrives.
     listener.acceptor.set_option(asio::socket_base::enable_connection_aborted(true));
   } catch (const boost::system::system_error& error) {
-    return make_error(ErrorCode::kIoError, "cannot listen on address={}: {}", address,
-                      error.code().message());
+    return error.code();
   }
   wait_for_connection(listeners_.emplace_back(std::move(listener)));
   return {};
@@ -135,7 +160,7 @@ Result<void> SocketStreams::listen(const std::string& address, const StreamOptio
 
 void SocketStreams::wait_for_connection(Listener& listener) {
   listener.next_accept_time = kNever;
-  listener.acceptor.async_wait(Socket::wait_read, [this, &listener](const SystemError&) {
+  listener.acceptor.async_wait(TcpSocket::wait_read, [this, &listener](const SystemError&) {
     listener.next_accept_time = {};
     on_input_();
   });
@@ -155,7 +180,7 @@ bool SocketStreams::has_handshake_backlog() const {
 
 void SocketStreams::accept_connection(Listener& listener) {
   SystemError error;
-  Socket socket(context_);
+  TcpSocket socket(context_);
   error = listener.acceptor.accept(socket, error);
   if (error == asio::error::would_block) {
     wait_for_connection(listener);
@@ -180,7 +205,7 @@ void SocketStreams::accept_connection(Listener& listener) {
   if (is_throttled) {
     listener.next_accept_time = get_time() + accept_interval_;
   }
-  Stream& stream = add_stream(std::move(socket), listener.handler);
+  Stream& stream = add_stream(listener.handler);
   stream.is_accepted = true;
   stream.uses_mutual_tls = listener.options.uses_mutual_tls;
   if (listener.options.uses_tls || stream.uses_mutual_tls) {
@@ -189,16 +214,19 @@ void SocketStreams::accept_connection(Listener& listener) {
     ++server_handshake_count_;
     handshake_timeouts_.push_back({get_time() + kHandshakeTimeout, stream.id});
   }
-  start_stream(stream);
+  start_stream(stream, socket.release());
 }
 
 StreamId SocketStreams::connect(const std::string& address, const StreamOptions& options,
                                 StreamHandler& handler) {
-  Stream& stream = add_stream(Socket(context_), handler);
-  const std::optional<HostAndPort> parts = split_address(address);
+  Stream& stream = add_stream(handler);
+  const std::optional<HostAndPort> parts = parse_host_and_port(address);
   if (!parts || (options.uses_mutual_tls && !tls_context_.has_node_certificate())) {
-    asio::post(context_, bind_stream(stream, [this](Stream& failed) {
-                 end_stream(failed, asio::error::invalid_argument);
+    asio::post(context_, bind_stream(stream, [this, is_valid = parts.has_value()](Stream& failed) {
+                 fail_connect(
+                     failed,
+                     is_valid ? "mutual TLS needs a certificate" : "the address is not host:port",
+                     asio::error::invalid_argument);
                }));
     return stream.id;
   }
@@ -208,52 +236,37 @@ StreamId SocketStreams::connect(const std::string& address, const StreamOptions&
   } else if (options.uses_tls) {
     stream.tls = tls_context_.make_client_session(parts->host);
   }
-  SystemError parse_error;
-  if (const auto ip_address = asio::ip::make_address(parts->host, parse_error); !parse_error) {
-    connect_to_endpoint(stream, {ip_address, parts->port}, options);
-    return stream.id;
+  const auto on_finished = [this](Stream& dialed, int descriptor, const SystemError& error) {
+    const std::shared_ptr<TcpDial> dial = std::move(dialed.dial);
+    if (error) {
+      fail_connect(dialed, dial->describe_problem(), error);
+    } else {
+      start_stream(dialed, descriptor);
+    }
+  };
+  TcpDial::Request request{*parts, options, bind_stream(stream, on_finished)};
+  if (options.source_ip_address.empty()) {
+    request.options.source_ip_address = source_ip_address_;
   }
-  resolver_.async_resolve(
-      parts->host, std::to_string(parts->port), tcp::resolver::numeric_service,
-      bind_stream(stream, [this, options](Stream& resolved, const SystemError& error,
-                                          const tcp::resolver::results_type& results) {
-        if (error) {
-          end_stream(resolved, error);
-        } else {
-          connect_to_endpoint(resolved, choose_endpoint(results), options);
-        }
-      }));
+  stream.dial = std::make_shared<TcpDial>(context_, std::move(request));
+  stream.dial->start(resolver_);
   return stream.id;
 }
 
-void SocketStreams::connect_to_endpoint(Stream& stream, const tcp::endpoint& endpoint,
-                                        const StreamOptions& options) {
-  try {
-    stream.pending_socket.open(endpoint.protocol());
-    apply_stream_options(stream.pending_socket.native_handle(), options);
-    if (!source_ip_address_.empty()) {
-      set_socket_option(stream.pending_socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT,
-                        1);
-      stream.pending_socket.bind({asio::ip::make_address(source_ip_address_), 0});
-    }
-  } catch (const boost::system::system_error& error) {
-    asio::post(context_, bind_stream(stream, [this, code = error.code()](Stream& failed) {
-                 end_stream(failed, code);
-               }));
-    return;
-  }
-  const auto on_connected = [this](Stream& connected, const SystemError& error) {
-    if (error) {
-      end_stream(connected, error);
-    } else {
-      start_stream(connected);
-    }
-  };
-  stream.pending_socket.async_connect(endpoint, bind_stream(stream, on_connected));
+void SocketStreams::fail_connect(Stream& stream, std::string problem, const SystemError& error) {
+  connect_failure_ = {stream.id, std::move(problem)};
+  end_stream(stream, error);
 }
 
-void SocketStreams::start_stream(Stream& stream) {
-  stream.socket.emplace(sockets_, stream.pending_socket.release(), stream.id);
+std::string SocketStreams::get_connect_problem(StreamId stream_id) {
+  if (const Stream* stream = find_stream(stream_id); stream != nullptr && !stream->is_open) {
+    return stream->dial ? stream->dial->describe_problem() : "the TLS handshake has no answer";
+  }
+  return connect_failure_.first == stream_id ? connect_failure_.second : "";
+}
+
+void SocketStreams::start_stream(Stream& stream, int descriptor) {
+  stream.socket.emplace(sockets_, descriptor, stream.id);
   if (stream.tls && stream.is_accepted) {
     read_input(stream);
   } else if (stream.tls) {
@@ -400,6 +413,7 @@ void SocketStreams::handle_tls_result(Stream& stream, const Result<bool>& has_mo
   send_ciphertext(stream);
   if (!has_more && (!stream.is_accepted || stream.uses_mutual_tls)) {
     log_tls_failure(stream, has_more.error());
+    connect_failure_ = {stream_id, has_more.error().message};
   }
   // A peer could otherwise request key updates without reading the replies.
   const bool has_failed = !has_more || stream.unsent_ciphertext.size() > 2 * kTlsChunkSize;

@@ -9,6 +9,7 @@
 
 #include "base/environment.hpp"
 #include "runtime/socket_set.hpp"
+#include "runtime/tcp_dial.hpp"
 #include "runtime/tls.hpp"
 
 namespace tickarena {
@@ -20,7 +21,7 @@ class SocketStreams final : public Poller {
  public:
   /// `on_input` is called after each event, so that the loop can schedule its pollers.
   SocketStreams(boost::asio::io_context& context, const TlsContext& tls_context,
-                std::string source_ip_address, Task on_input);
+                NameResolver& resolver, std::string source_ip_address, Task on_input);
 
   Result<void> listen(const std::string& address, const StreamOptions& options,
                       StreamHandler& handler);
@@ -31,6 +32,7 @@ class SocketStreams final : public Poller {
   void set_handler(StreamId stream_id, StreamHandler& handler);
   void set_reading(StreamId stream_id, bool is_reading);
   [[nodiscard]] std::string get_peer_name(StreamId stream_id);
+  [[nodiscard]] std::string get_connect_problem(StreamId stream_id);
   [[nodiscard]] bool has_handshake_backlog() const;
   void set_accept_interval(Duration interval) { accept_interval_ = interval; }
 
@@ -40,16 +42,10 @@ class SocketStreams final : public Poller {
  private:
   using Tcp = boost::asio::ip::tcp;
   using Executor = boost::asio::io_context::executor_type;
-  using Socket = boost::asio::basic_stream_socket<Tcp, Executor>;
   using SystemError = boost::system::error_code;
 
   struct Stream {
-    Stream(StreamId stream_id, Socket new_socket, StreamHandler* stream_handler)
-        : id(stream_id), pending_socket(std::move(new_socket)), handler(stream_handler) {}
-
     StreamId id;
-    /// Holds the descriptor until start_stream() moves it to `socket`.
-    Socket pending_socket;
     /// Null after close(), while the remaining output drains.
     StreamHandler* handler;
     bool is_accepted = false;
@@ -61,6 +57,8 @@ class SocketStreams final : public Poller {
     /// A write() fell short, so the handler expects on_stream_writable().
     bool is_writer_blocked = false;
     bool has_sent_handshake = false;
+    /// Until a connect() has its `socket`.
+    std::shared_ptr<TcpDial> dial;
     std::optional<SocketSet::Socket> socket;
     /// Shared with the handshake thread that advances it, during which the stream is not read.
     std::shared_ptr<TlsSession> tls;
@@ -81,15 +79,16 @@ class SocketStreams final : public Poller {
   };
 
   Stream* find_stream(StreamId stream_id);
-  Stream& add_stream(Socket socket, StreamHandler& handler);
+  Stream& add_stream(StreamHandler& handler);
   void end_stream(Stream& stream, const SystemError& error);
 
+  SystemError listen_on_endpoint(const Tcp::endpoint& endpoint, const StreamOptions& options,
+                                 StreamHandler& handler);
   void wait_for_connection(Listener& listener);
   [[nodiscard]] bool can_accept(const Listener& listener) const;
   void accept_connection(Listener& listener);
-  void connect_to_endpoint(Stream& stream, const Tcp::endpoint& endpoint,
-                           const StreamOptions& options);
-  void start_stream(Stream& stream);
+  void fail_connect(Stream& stream, std::string problem, const SystemError& error);
+  void start_stream(Stream& stream, int descriptor);
   void start_handshake_step(Stream& stream, ByteView ciphertext);
   /// Ends the streams in `timeouts` that are due and still in the state `is_open`. Returns the next
   /// deadline.
@@ -118,11 +117,13 @@ class SocketStreams final : public Poller {
   const TlsContext& tls_context_;
   const std::string source_ip_address_;
   const Task on_input_;
-  Tcp::resolver resolver_;
+  NameResolver& resolver_;
   SocketSet sockets_;
   std::list<Listener> listeners_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Stream>> streams_;
   StreamId last_stream_id_;
+  /// The last connect() that failed, and why.
+  std::pair<StreamId, std::string> connect_failure_;
   /// Steps of accepted client streams that are queued or running on the handshake threads.
   size_t handshake_step_count_ = 0;
   /// Of TLS handshakes and of closed streams, in order of deadline.

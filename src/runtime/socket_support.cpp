@@ -4,36 +4,10 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
 namespace tickarena {
 
 namespace asio = boost::asio;
-using asio::ip::tcp;
-
-std::optional<HostAndPort> split_address(std::string_view address) {
-  const size_t separator = address.rfind(':');
-  if (separator == std::string_view::npos || separator == 0) {
-    return std::nullopt;
-  }
-  std::string_view host = address.substr(0, separator);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  }
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(address.begin() + separator + 1, address.end(), port);
-  if (error != std::errc() || end != address.end()) {
-    return std::nullopt;
-  }
-  return HostAndPort{std::string(host), port};
-}
-
-tcp::endpoint choose_endpoint(const tcp::resolver::results_type& results) {
-  const auto entry = std::find_if(results.begin(), results.end(), [](const auto& result) {
-    return result.endpoint().address().is_v4();
-  });
-  return entry != results.end() ? *entry : *results.begin();
-}
 
 void set_socket_option(int socket, int level, int name, size_t value) {
   const int integer = static_cast<int>(value);

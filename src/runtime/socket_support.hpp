@@ -1,23 +1,14 @@
 #pragma once
 
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <optional>
 
 #include "base/environment.hpp"
 
 namespace tickarena {
 
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-/// Parses "host:port" or "[IPv6 address]:port".
-[[nodiscard]] std::optional<HostAndPort> split_address(std::string_view address);
-
-/// Prefers IPv4, so that a listener and a client agree on a name such as "localhost".
-[[nodiscard]] boost::asio::ip::tcp::endpoint choose_endpoint(
-    const boost::asio::ip::tcp::resolver::results_type& results);
+using TcpSocket =
+    boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
 
 void set_socket_option(int socket, int level, int name, size_t value);
 

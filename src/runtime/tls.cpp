@@ -100,6 +100,10 @@ Result<Context> load_client_context(const TlsOptions& options) {
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   if (options.trusted_certificate_file.empty()) {
     SSL_CTX_set_default_verify_dir(context.get());
+    // The system's own bundle repeats that directory, and parsing it would delay every start.
+    if (std::getenv(X509_get_default_cert_file_env()) != nullptr) {
+      SSL_CTX_set_default_verify_file(context.get());
+    }
     return context;
   }
   if (SSL_CTX_load_verify_file(context.get(), options.trusted_certificate_file.c_str()) != 1) {

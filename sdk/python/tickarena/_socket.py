@@ -12,7 +12,7 @@ from typing import cast
 from wsproto import ConnectionType, WSConnection, events
 from wsproto.utilities import ProtocolError
 
-# Receives the socket, the name of a function of src/client/binding/binding.hpp, and its last parameters.
+# Receives the socket, the name of a function of src/client/binding, and its last parameters.
 Listener = Callable[["Socket", str, tuple[object, ...]], None]
 
 # An asyncio.Protocol allocates 256 KiB for each read, which costs three system calls.

@@ -5,6 +5,7 @@
 #include "app/cli/table.hpp"
 #include "app/local_cluster/cluster_directory.hpp"
 #include "app/node/node.hpp"
+#include "base/address.hpp"
 #include "base/config_file.hpp"
 #include "base/node_identity.hpp"
 #include "proto/operator.pb.h"
@@ -26,6 +27,8 @@ class SequencerLink final : private PeerHandler {
     }
     auto runtime = Runtime::create({.tls = {.mutual = get_mutual_tls_options(*config)}});
     TICKARENA_RETURN_IF_ERROR(runtime);
+    TICKARENA_RETURN_IF_ERROR(
+        (*runtime)->resolve_host(parse_host_and_port(config->peer_address)->host));
     // Link events would mix with the command's output.
     spdlog::set_level(spdlog::level::off);
     return std::make_unique<SequencerLink>(std::move(*runtime), std::move(*config));

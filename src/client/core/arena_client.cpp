@@ -68,6 +68,10 @@ void ArenaClient::on_command_refused(CommandId id, const Error& error) {
   observer_.on_command_refused(id, error);
 }
 
+void ArenaClient::on_outcome_repeated(uint64_t sequence, std::optional<Tick> tick) {
+  observer_.on_outcome_repeated(sequence, tick);
+}
+
 void ArenaClient::on_command_session_failed(const Error& error) {
   observer_.on_command_session_failed(error);
 }

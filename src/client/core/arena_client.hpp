@@ -54,6 +54,7 @@ class ArenaClient final : private CommandObserver, private ViewObserver {
   void on_command_acknowledged(CommandId id,
                                const protocol::Acknowledgement& acknowledgement) override;
   void on_command_refused(CommandId id, const Error& error) override;
+  void on_outcome_repeated(uint64_t sequence, std::optional<Tick> tick) override;
   void on_command_session_failed(const Error& error) override;
   void on_view_update(const ViewUpdate& update) override;
   void on_view_status(ViewStatus status) override;

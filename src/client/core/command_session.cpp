@@ -140,6 +140,8 @@ void CommandSession::handle(Instant now, const protocol::EpochOpened& opened) {
 void CommandSession::handle(Instant /*now*/, const protocol::Acknowledgement& acknowledgement) {
   if (const auto node = sent_.extract(acknowledgement.command.sequence)) {
     observer_.on_command_acknowledged(node.mapped().id, acknowledgement);
+  } else {
+    observer_.on_outcome_repeated(acknowledgement.command.sequence, acknowledgement.command.tick);
   }
 }
 
@@ -150,6 +152,8 @@ void CommandSession::handle(Instant /*now*/, const protocol::Refusal& refusal) {
   }
   if (const auto node = sent_.extract(refusal.sequence)) {
     observer_.on_command_refused(node.mapped().id, {refusal.code, std::string(refusal.message)});
+  } else {
+    observer_.on_outcome_repeated(refusal.sequence, std::nullopt);
   }
 }
 

@@ -27,6 +27,9 @@ class CommandObserver {
   virtual void on_command_acknowledged(CommandId /*id*/,
                                        const protocol::Acknowledgement& /*acknowledgement*/) {}
   virtual void on_command_refused(CommandId /*id*/, const Error& /*error*/) {}
+  /// The server sent an outcome for a `sequence` that already had one. `tick` is absent for a
+  /// refusal. For checkers: the two must agree.
+  virtual void on_outcome_repeated(uint64_t /*sequence*/, std::optional<Tick> /*tick*/) {}
   /// Pending commands stay unresolved until set_credentials() restarts the session.
   virtual void on_command_session_failed(const Error& /*error*/) {}
 };

@@ -59,6 +59,9 @@ ArenaDetails parse_arena_details(const json& body) {
   for (const json& replica : body.at("replicas")) {
     details.replica_node_ids.push_back(parse_node_id(replica.at("node_id")));
   }
+  for (const json& fence : body.at("fences")) {
+    details.fenced_node_ids.push_back(parse_node_id(fence.at("node_id")));
+  }
   return details;
 }
 

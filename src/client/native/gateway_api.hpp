@@ -27,6 +27,8 @@ struct ArenaDetails {
   NodeId leader_node_id;
   std::vector<NodeId> member_node_ids;
   std::vector<NodeId> replica_node_ids;
+  /// One entry for each recent fence.
+  std::vector<NodeId> fenced_node_ids;
 };
 
 struct NodeStatus {
