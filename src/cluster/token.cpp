@@ -1,23 +1,23 @@
 #include "cluster/token.hpp"
 
 #include <fmt/format.h>
-#include <jwt.h>
-#include <openssl/err.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <cerrno>
-#include <cstdlib>
+#include <cmath>
 #include <limits>
 #include <memory>
 #include <mutex>
+#include <nlohmann/json.hpp>
 
 #include "base/assert.hpp"
 #include "base/hash.hpp"
 #include "base/text.hpp"
 #include "cluster/token_keys.hpp"
+#include "net/base64.hpp"
+#include "net/http_message.hpp"
 
 namespace tickarena {
 namespace {
@@ -28,12 +28,7 @@ constexpr std::chrono::seconds kClockSkewMax{60};
 constexpr long kExpiryMax = 7'258'118'399;
 constexpr std::array<std::string_view, 4> kRoleNames = {"spectator", "student", "teacher", "admin"};
 
-using JwtPointer = std::unique_ptr<jwt_t, decltype(&jwt_free)>;
-using JwtString = std::unique_ptr<char, void (*)(void*)>;
-
-const unsigned char* get_key_bytes(const std::string& key) {
-  return reinterpret_cast<const unsigned char*>(key.data());
-}
+using Json = nlohmann::json;
 
 Result<void> validate_claims(const TokenClaims& claims) {
   const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
@@ -68,58 +63,129 @@ Result<void> validate_claims(const TokenClaims& claims) {
   return {};
 }
 
-std::string_view get_string_claim(jwt_t* jwt, const char* name) {
-  const char* value = jwt_get_grant(jwt, name);
-  return value != nullptr ? value : "";
-}
+/// Reads claims by type, and remembers one that has another type. A null claim is absent.
+class ClaimReader {
+ public:
+  explicit ClaimReader(const Json& payload) : payload_(payload) {}
 
-/// A claim of another type reads as 0, which no claim allows.
-std::optional<long> find_integer_claim(jwt_t* jwt, const char* name) {
-  errno = 0;
-  const long value = jwt_get_grant_int(jwt, name);
-  return errno == ENOENT ? std::nullopt : std::optional(value);
-}
-
-std::chrono::sys_seconds get_time_claim(jwt_t* jwt, const char* name) {
-  return std::chrono::sys_seconds(std::chrono::seconds(find_integer_claim(jwt, name).value_or(0)));
-}
-
-/// Returns null unless `key` signed `token` with the key's own algorithm.
-JwtPointer decode_token(const std::string& token, const TokenKey& key) {
-  jwt_t* jwt = nullptr;
-  const int status =
-      jwt_decode(&jwt, token.c_str(), get_key_bytes(key.text), static_cast<int>(key.text.size()));
-  // A stale entry in this thread's error queue would be blamed on the next TLS connection.
-  ERR_clear_error();
-  JwtPointer owner(jwt, jwt_free);
-  if (status != 0 || jwt_get_alg(jwt) != key.algorithm) {
-    owner.reset();
+  std::string read_string(const char* name) {
+    return find_claim<std::string>(name, &Json::is_string, "a string").value_or("");
   }
-  return owner;
+
+  std::optional<uint64_t> read_integer(const char* name) {
+    return find_claim<uint64_t>(name, &Json::is_number_unsigned, "an unsigned integer");
+  }
+
+  /// Reads a NumericDate, which may have a fraction, and rounds it down.
+  std::chrono::sys_seconds read_time(const char* name) {
+    const double unix_s = find_claim<double>(name, &Json::is_number, "a number").value_or(0);
+    return std::chrono::sys_seconds(
+        std::chrono::seconds(static_cast<int64_t>(std::clamp(unix_s, 0.0, 1e18))));
+  }
+
+  [[nodiscard]] const Result<void>& get_status() const { return status_; }
+
+ private:
+  template <typename Value>
+  std::optional<Value> find_claim(const char* name, bool (Json::*has_type)() const noexcept,
+                                  const char* type_name) {
+    const auto claim = payload_.find(name);
+    if (claim == payload_.end() || claim->is_null()) {
+      return std::nullopt;
+    }
+    if (!std::invoke(has_type, *claim)) {
+      status_ = make_error(ErrorCode::kInvalidArgument, "{} is not {}", name, type_name);
+      return std::nullopt;
+    }
+    return claim->template get<Value>();
+  }
+
+  const Json& payload_;
+  Result<void> status_;
+};
+
+/// Returns an empty object unless `part` encodes an object.
+Json decode_part(std::string_view part) {
+  Json object = Json::parse(decode_base64_url(std::string(part)).value_or(""), nullptr,
+                            /*allow_exceptions=*/false);
+  return object.is_object() ? std::move(object) : Json::object();
 }
 
-Result<TokenClaims> read_claims(jwt_t* jwt, std::string_view token,
+std::string encode_part(const Json& object) {
+  return encode_base64_url(object.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+struct SignedPayload {
+  Json payload;
+  const TokenKey* key;
+};
+
+/// Checks the compact serialization of RFC 7515: its signature, then its header.
+Result<SignedPayload> decode_token(std::string_view token, const std::vector<TokenKey>& keys) {
+  const auto signature_error =
+      make_error(ErrorCode::kUnauthenticated,
+                 "the token is malformed or was not signed with this cluster's key");
+  if (token.size() > kTokenBytesMax || std::ranges::count(token, '.') != 2) {
+    return signature_error;
+  }
+  const std::string_view input = token.substr(0, token.rfind('.'));
+  const Bytes signature =
+      decode_base64_url(std::string(token.substr(input.size() + 1))).value_or("");
+  const Json header = decode_part(input.substr(0, input.find('.')));
+  ClaimReader reader(header);
+  const std::string algorithm = reader.read_string("alg");
+  const auto key = std::ranges::find_if(keys, [&](const TokenKey& candidate) {
+    return candidate.algorithm == algorithm && verify_signature(candidate, input, signature);
+  });
+  if (key == keys.end()) {
+    return signature_error;
+  }
+  // Another type, such as logout+jwt, marks a token that was signed for another purpose.
+  const std::string type = reader.read_string("typ");
+  if (std::ranges::none_of(
+          std::array{"", "jwt", "at+jwt", "application/jwt", "application/at+jwt"},
+          [&](const char* expected) { return equals_ignoring_case(type, expected); })) {
+    return make_error(ErrorCode::kUnauthenticated, "the token has typ={:.40}, not JWT or at+jwt",
+                      type);
+  }
+  if (header.contains("crit")) {
+    return make_error(ErrorCode::kUnauthenticated, "the token needs the extensions in crit");
+  }
+  return SignedPayload{decode_part(input.substr(input.find('.') + 1)), &*key};
+}
+
+bool has_audience(const Json& payload, const std::string& audience) {
+  const auto claim = payload.find("aud");
+  // A string iterates as a list of itself.
+  return claim != payload.end() && !claim->is_object() &&
+         std::find(claim->begin(), claim->end(), Json(audience)) != claim->end();
+}
+
+Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view token,
                                 std::chrono::sys_seconds wall_time) {
-  const Result<Role> role = parse_role(get_string_claim(jwt, "role"));
+  ClaimReader reader(decoded.payload);
+  const Result<Role> role = parse_role(reader.read_string("role"));
   TICKARENA_RETURN_IF_ERROR(role);
   TokenClaims claims{.role = *role,
-                     .subject = std::string(get_string_claim(jwt, "sub")),
-                     .expires_at = get_time_claim(jwt, "exp"),
-                     .issued_at = get_time_claim(jwt, "iat"),
-                     .name = std::string(get_string_claim(jwt, "name"))};
-  if (const std::optional<long> arena = find_integer_claim(jwt, "arena")) {
-    claims.arena_id = ArenaId{static_cast<uint64_t>(*arena)};
+                     .subject = reader.read_string("sub"),
+                     .expires_at = reader.read_time("exp"),
+                     .issued_at = reader.read_time("iat"),
+                     .name = reader.read_string("name"),
+                     .key_hash = hash_bytes(decoded.key->text)};
+  if (const std::optional<uint64_t> arena = reader.read_integer("arena")) {
+    claims.arena_id = ArenaId{*arena};
   }
-  if (std::max(claims.issued_at, get_time_claim(jwt, "nbf")) > wall_time + kClockSkewMax) {
+  if (std::max(claims.issued_at, reader.read_time("nbf")) > wall_time + kClockSkewMax) {
     return make_error(ErrorCode::kInvalidArgument, "iat or nbf is in the future");
   }
-  if (jwt_get_alg(jwt) == JWT_ALG_HS256) {
-    claims.grantor = get_string_claim(jwt, "grantor");
-    claims.link_id = find_integer_claim(jwt, "link").value_or(0);
+  if (decoded.key->algorithm == kSecretKeyAlgorithm) {
+    claims.grantor = reader.read_string("grantor");
+    claims.link_id = reader.read_integer("link").value_or(0);
   } else if (claims.role == Role::kAdmin || claims.subject.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a sign-in service's token needs a subject and cannot have role=admin");
   }
+  TICKARENA_RETURN_IF_ERROR(reader.get_status());
   if (claims.subject.empty() && claims.grantor.empty()) {
     // A link that no leader stores gets a name by which an admin can revoke it and its identities.
     claims.grantor = fmt::format("link-{:016x}", hash_bytes(token.substr(0, token.rfind('.'))));
@@ -128,12 +194,12 @@ Result<TokenClaims> read_claims(jwt_t* jwt, std::string_view token,
   return claims;
 }
 
-bool add_string_claim(jwt_t* jwt, const char* name, const std::string& value) {
-  return value.empty() || jwt_add_grant(jwt, name, value.c_str()) == 0;
-}
-
-bool add_integer_claim(jwt_t* jwt, const char* name, uint64_t value) {
-  return value == 0 || jwt_add_grant_int(jwt, name, static_cast<long>(value)) == 0;
+/// Omits an empty or zero `value`.
+template <typename Value>
+void add_claim(Json& payload, const char* name, const Value& value) {
+  if (value != Value{}) {
+    payload[name] = value;
+  }
 }
 
 }  // namespace
@@ -227,30 +293,17 @@ std::shared_ptr<const RevocationSet> TokenAuthority::get_revocations() const {
 
 Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const {
   TICKARENA_RETURN_IF_ERROR(validate_claims(claims));
-  const auto keys = state_->get_keys();
-  const TokenKey& key = keys->front();
-  jwt_t* jwt = nullptr;
-  const int status = jwt_new(&jwt);
-  TICKARENA_ASSERT_EQ(status, 0);
-  const JwtPointer owner(jwt, jwt_free);
-  const bool has_claims =
-      jwt_set_alg(jwt, key.algorithm, get_key_bytes(key.text), static_cast<int>(key.text.size())) ==
-          0 &&
-      add_string_claim(jwt, "aud", audience_) &&
-      add_string_claim(jwt, "role", std::string(get_role_name(claims.role))) &&
-      add_integer_claim(jwt, "exp", claims.expires_at.time_since_epoch().count()) &&
-      add_integer_claim(jwt, "iat", claims.issued_at.time_since_epoch().count()) &&
-      add_string_claim(jwt, "sub", claims.subject) &&
-      add_string_claim(jwt, "grantor", claims.grantor) &&
-      add_string_claim(jwt, "name", claims.name) &&
-      add_integer_claim(jwt, "link", claims.link_id) &&
-      add_integer_claim(jwt, "arena", claims.arena_id.value_or(ArenaId{}).value);
-  const JwtString token(has_claims ? jwt_encode_str(jwt) : nullptr, std::free);
-  if (token == nullptr) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot encode a token for audience={}",
-                      audience_);
-  }
-  return token.get();
+  Json payload = {{"aud", audience_}, {"role", get_role_name(claims.role)}};
+  add_claim(payload, "exp", claims.expires_at.time_since_epoch().count());
+  add_claim(payload, "iat", claims.issued_at.time_since_epoch().count());
+  add_claim(payload, "sub", claims.subject);
+  add_claim(payload, "grantor", claims.grantor);
+  add_claim(payload, "name", claims.name);
+  add_claim(payload, "link", claims.link_id);
+  add_claim(payload, "arena", claims.arena_id.value_or(ArenaId{}).value);
+  const std::string input =
+      encode_part({{"alg", kSecretKeyAlgorithm}, {"typ", "JWT"}}) + '.' + encode_part(payload);
+  return input + '.' + encode_base64_url(compute_signature(state_->get_keys()->front(), input));
 }
 
 Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,
@@ -259,29 +312,17 @@ Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,
     return make_error(ErrorCode::kUnavailable,
                       "the node has no cluster map yet, so it cannot check for revoked tokens");
   }
-  JwtPointer owner(nullptr, jwt_free);
-  uint64_t key_hash = 0;
-  if (token.size() <= kTokenBytesMax && token.find('\0') == token.npos) {
-    const auto keys = state_->get_keys();
-    for (auto key = keys->begin(); key != keys->end() && owner == nullptr; ++key) {
-      owner = decode_token(std::string(token), *key);
-      key_hash = hash_bytes(key->text);
-    }
-  }
-  jwt_t* jwt = owner.get();
-  if (jwt == nullptr) {
-    return make_error(ErrorCode::kUnauthenticated,
-                      "the token is malformed or was not signed with this cluster's key");
-  }
-  if (get_string_claim(jwt, "aud") != audience_) {
+  const auto keys = state_->get_keys();
+  const Result<SignedPayload> decoded = decode_token(token, *keys);
+  TICKARENA_RETURN_IF_ERROR(decoded);
+  if (!has_audience(decoded->payload, audience_)) {
     return make_error(ErrorCode::kUnauthenticated, "the token's audience is not this cluster");
   }
-  Result<TokenClaims> claims = read_claims(jwt, token, wall_time);
+  Result<TokenClaims> claims = read_claims(*decoded, token, wall_time);
   if (!claims) {
     return make_error(ErrorCode::kUnauthenticated, "the token is invalid: {}",
                       claims.error().message);
   }
-  claims->key_hash = key_hash;
   if (claims->expires_at <= wall_time) {
     return make_error(ErrorCode::kTokenExpired, "the token expired at exp={}",
                       claims->expires_at.time_since_epoch().count());

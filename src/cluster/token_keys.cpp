@@ -1,10 +1,14 @@
 #include "cluster/token_keys.hpp"
 
+#include <openssl/ec.h>
 #include <openssl/err.h>
+#include <openssl/hmac.h>
 #include <openssl/pem.h>
 
 #include <array>
 #include <memory>
+
+#include "base/assert.hpp"
 
 namespace tickarena {
 namespace {
@@ -14,11 +18,32 @@ constexpr size_t kKeyCountMax = 8;
 constexpr int kRsaBitCountMin = 2048;
 constexpr std::string_view kWhitespace = " \t\r\n";
 constexpr std::string_view kPemPrefix = "-----BEGIN ";
+constexpr std::string_view kEcdsaAlgorithm = "ES256";
+
+const unsigned char* get_unsigned_data(ByteView bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+/// Converts the two concatenated integers of RFC 7518 to DER. Returns nothing for another size.
+Bytes encode_ecdsa_signature(ByteView signature) {
+  constexpr size_t kIntegerBytes = 32;
+  if (signature.size() != 2 * kIntegerBytes) {
+    return {};
+  }
+  const std::unique_ptr<ECDSA_SIG, decltype(&ECDSA_SIG_free)> integers(ECDSA_SIG_new(),
+                                                                       ECDSA_SIG_free);
+  ECDSA_SIG_set0(integers.get(), BN_bin2bn(get_unsigned_data(signature), kIntegerBytes, nullptr),
+                 BN_bin2bn(get_unsigned_data(signature) + kIntegerBytes, kIntegerBytes, nullptr));
+  Bytes encoded(i2d_ECDSA_SIG(integers.get(), nullptr), '\0');
+  auto* output = reinterpret_cast<unsigned char*>(encoded.data());
+  i2d_ECDSA_SIG(integers.get(), &output);
+  return encoded;
+}
 
 Result<TokenKey> parse_public_key(std::string_view text) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> input(
       BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+  const std::shared_ptr<EVP_PKEY> key(
       text.starts_with("-----BEGIN PUBLIC KEY-----")
           ? PEM_read_bio_PUBKEY(input.get(), nullptr, nullptr, nullptr)
           : nullptr,
@@ -29,11 +54,11 @@ Result<TokenKey> parse_public_key(std::string_view text) {
   }
   ERR_clear_error();
   if (std::string_view(group.data()) == "prime256v1") {
-    return TokenKey{JWT_ALG_ES256, std::string(text)};
+    return TokenKey{kEcdsaAlgorithm, std::string(text), key};
   }
   if (key != nullptr && EVP_PKEY_is_a(key.get(), "RSA") == 1 &&
       EVP_PKEY_get_bits(key.get()) >= kRsaBitCountMin) {
-    return TokenKey{JWT_ALG_RS256, std::string(text)};
+    return TokenKey{"RS256", std::string(text), key};
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "a token public key is not a PEM \"PUBLIC KEY\" of type P-256, or RSA with at "
@@ -64,7 +89,7 @@ Result<std::vector<TokenKey>> parse_token_keys(std::string_view secret_keys,
                         "the token key has size={}; the minimum is {} bytes", line.size(),
                         kSecretKeyBytesMin);
     }
-    keys.push_back({JWT_ALG_HS256, std::string(line)});
+    keys.push_back({kSecretKeyAlgorithm, std::string(line)});
   }
   while (skip_whitespace(public_keys)) {
     const std::string_view block = public_keys.substr(0, public_keys.find(kPemPrefix, 1));
@@ -78,6 +103,35 @@ Result<std::vector<TokenKey>> parse_token_keys(std::string_view secret_keys,
                       keys.size(), kKeyCountMax);
   }
   return keys;
+}
+
+Bytes compute_signature(const TokenKey& secret_key, ByteView input) {
+  Bytes signature(SHA256_DIGEST_LENGTH, '\0');
+  const unsigned char* result =
+      HMAC(EVP_sha256(), secret_key.text.data(), static_cast<int>(secret_key.text.size()),
+           get_unsigned_data(input), input.size(),
+           reinterpret_cast<unsigned char*>(signature.data()), nullptr);
+  TICKARENA_ASSERT(result != nullptr);
+  return signature;
+}
+
+bool verify_signature(const TokenKey& key, ByteView input, ByteView signature) {
+  if (key.public_key == nullptr) {
+    const Bytes expected = compute_signature(key, input);
+    return signature.size() == expected.size() &&
+           CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
+  }
+  const Bytes encoded =
+      key.algorithm == kEcdsaAlgorithm ? encode_ecdsa_signature(signature) : Bytes(signature);
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
+                                                                        EVP_MD_CTX_free);
+  const bool is_valid = EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
+                                             key.public_key.get()) == 1 &&
+                        EVP_DigestVerify(context.get(), get_unsigned_data(encoded), encoded.size(),
+                                         get_unsigned_data(input), input.size()) == 1;
+  // A stale entry in this thread's error queue would be blamed on the next TLS connection.
+  ERR_clear_error();
+  return is_valid;
 }
 
 }  // namespace tickarena

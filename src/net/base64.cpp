@@ -2,6 +2,8 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
+
 namespace tickarena {
 
 std::string encode_base64(ByteView bytes) {
@@ -25,6 +27,21 @@ std::optional<Bytes> decode_base64(std::string_view text) {
   // OpenSSL decodes padding as zero bytes, and tolerates white space and misplaced padding.
   bytes.resize(bytes.size() - (text.ends_with('=') ? 1 : 0) - (text.ends_with("==") ? 1 : 0));
   return encode_base64(bytes) == text ? std::optional(std::move(bytes)) : std::nullopt;
+}
+
+std::string encode_base64_url(ByteView bytes) {
+  std::string text = encode_base64(bytes);
+  std::ranges::replace(text, '+', '-');
+  std::ranges::replace(text, '/', '_');
+  std::erase(text, '=');
+  return text;
+}
+
+std::optional<Bytes> decode_base64_url(std::string text) {
+  std::ranges::replace(text, '-', '+');
+  std::ranges::replace(text, '_', '/');
+  text.resize((text.size() + 3) / 4 * 4, '=');
+  return decode_base64(text);
 }
 
 }  // namespace tickarena

@@ -4,6 +4,9 @@
 #include <gtest/gtest.h>
 #include <jwt.h>
 
+#include "cluster/token_keys.hpp"
+#include "net/base64.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -20,7 +23,8 @@ TokenAuthority make_authority(std::string_view key = kKey, const std::string& au
 }
 
 /// Signs as an outside issuer would.
-std::string sign_claims(const char* claims_json, jwt_alg_t algorithm = JWT_ALG_HS256) {
+std::string sign_claims(const char* claims_json, jwt_alg_t algorithm = JWT_ALG_HS256,
+                        const char* header_json = nullptr) {
   jwt_t* jwt = nullptr;
   jwt_new(&jwt);
   jwt_add_grants_json(jwt, claims_json);
@@ -29,7 +33,11 @@ std::string sign_claims(const char* claims_json, jwt_alg_t algorithm = JWT_ALG_H
   }
   const std::unique_ptr<char, void (*)(void*)> token(jwt_encode_str(jwt), std::free);
   jwt_free(jwt);
-  return token.get();
+  if (header_json == nullptr) {
+    return token.get();
+  }
+  const std::string input = encode_base64_url(header_json) + '.' + encode_base64_url(claims_json);
+  return input + '.' + encode_base64_url(compute_signature({.text = std::string(kKey)}, input));
 }
 
 void expect_unauthenticated(const std::string& token) {
@@ -79,6 +87,13 @@ TEST(Token, RejectsEveryTruncationAndChangedCharacter) {
 
 TEST(Token, RejectsSignedButInvalidClaims) {
   for (const char* claims : {
+           R"({"aud":"test","exp":2000,"nbf":1500.5,"role":"student","arena":1})",
+           R"({"aud":"test","exp":2000,"nbf":1e300,"role":"student","arena":1})",
+           R"({"aud":"test","exp":2000,"nbf":"1500","role":"student","arena":1})",
+           R"({"aud":"test","exp":2000,"iat":1500.5,"role":"student","arena":1})",
+           R"({"aud":"test","exp":2000,"sub":7,"role":"student","arena":1})",
+           R"({"aud":["a","b"],"exp":2000,"role":"student","arena":1})",
+           R"({"aud":{"a":"test"},"exp":2000,"role":"student","arena":1})",
            R"({"exp":2000,"role":"student","arena":1})",
            R"({"aud":"test","role":"student","arena":1})",
            R"({"aud":"test","exp":"2000","role":"student","arena":1})",
@@ -108,6 +123,27 @@ TEST(Token, OpensOnlyItsArena) {
   EXPECT_TRUE(check_arena_access({Role::kAdmin}, ArenaId{1}));
   EXPECT_FALSE(check_arena_access({Role::kTeacher, ArenaId{2}}, ArenaId{1}));
   EXPECT_FALSE(check_arena_access({Role::kTeacher}, ArenaId{1}));
+}
+
+TEST(Token, AcceptsFractionalTimesAndAnAudienceList) {
+  const std::string token = sign_claims(R"({"aud":["mail","test"],"exp":2000.5,"iat":900.25,
+      "nbf":9e2,"role":"student","arena":1,"name":null})");
+  const TokenClaims claims = make_authority().verify_token(token, kNow).value();
+  EXPECT_EQ(claims.expires_at, kExpiry);
+  EXPECT_EQ(claims.issued_at, sys_seconds(seconds(900)));
+}
+
+TEST(Token, ChecksTheTypeAndExtensionsInItsHeader) {
+  for (const char* header : {R"({"alg":"HS256"})", R"({"alg":"HS256","typ":"at+jwt","kid":"1"})",
+                             R"({"alg":"HS256","typ":"application/AT+JWT"})"}) {
+    EXPECT_TRUE(
+        make_authority().verify_token(sign_claims(kValidClaims, JWT_ALG_HS256, header), kNow))
+        << header;
+  }
+  for (const char* header : {R"({"alg":"HS256","typ":"logout+jwt"})",
+                             R"({"alg":"HS256","crit":["b64"]})", R"({"alg":"none"})", "[]"}) {
+    expect_unauthenticated(sign_claims(kValidClaims, JWT_ALG_HS256, header));
+  }
 }
 
 }  // namespace
