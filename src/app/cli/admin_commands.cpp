@@ -19,6 +19,9 @@ Result<Json> request_links(ApiClient& client, uint64_t arena_id, uint32_t ttl_s)
     const auto link = request_json(client, "POST", get_arena_path(arena_id) + "/links",
                                    {{"role", role}, {"ttl_s", ttl_s}});
     TICKARENA_RETURN_IF_ERROR(link);
+    if (link->contains("notice")) {
+      fmt::print(stderr, "Note: {}\n", link->at("notice").get<std::string>());
+    }
     links[role] = link->at("url");
   }
   return links;

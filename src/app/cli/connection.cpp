@@ -6,8 +6,7 @@
 namespace tickarena::cli {
 namespace {
 
-/// A link never outlives the token that creates it. This token does not leave the process except
-/// toward the gateway.
+/// This token does not leave the process except toward the gateway.
 constexpr std::chrono::days kAdminTokenLifetime{366};
 
 Result<ApiEndpoint> select_endpoint(const ConnectionOptions& options) {

@@ -47,8 +47,15 @@ Result<void> HttpApi::create_link(const CallPointer& call) {
   claims.arena_id = call->arena_id;
   claims.issued_at = creator.issued_at;
   claims.grantor = creator.grantor.empty() ? creator.subject : creator.grantor;
-  if (creator.role != Role::kAdmin) {
-    claims.expires_at = std::min(claims.expires_at, creator.expires_at);
+  std::string notice;
+  // Otherwise a guest teacher could extend their own access without end.
+  if (claims.role == Role::kTeacher && creator.arena_id && creator.subject != call->arena.owner() &&
+      claims.expires_at > creator.expires_at) {
+    notice = fmt::format(
+        "the teacher link lasts {} s instead of ttl_s={}, because only the arena's "
+        "owner can create one that outlives their own token",
+        (creator.expires_at - wall_time).count(), (claims.expires_at - wall_time).count());
+    claims.expires_at = creator.expires_at;
   }
   // Invalid claims must fail before the link is stored.
   TICKARENA_RETURN_IF_ERROR(authority_.sign_token(claims));
@@ -60,9 +67,12 @@ Result<void> HttpApi::create_link(const CallPointer& call) {
   link.set_participant_limit(request->participant_limit);
   link.set_parent_link_id(creator.link_id);
   submit_access_change(call, std::move(change),
-                       [this, claims](const pb::AccessChangeResult& result) mutable {
+                       [this, claims, notice](const pb::AccessChangeResult& result) mutable {
                          claims.link_id = result.link().link_id();
-                         return make_token_response(claims);
+                         return authority_.sign_token(claims).map([&](const std::string& token) {
+                           return api::make_token_response(
+                               token, claims, cluster_.get_description().client_url(), notice);
+                         });
                        });
   return {};
 }

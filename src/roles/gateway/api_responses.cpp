@@ -166,10 +166,13 @@ HttpResponse make_experiment_list_response(const pb::ArenaDescription& arena,
 }
 
 HttpResponse make_token_response(const std::string& token, const TokenClaims& claims,
-                                 std::string_view gateway_url) {
+                                 std::string_view gateway_url, std::string_view notice) {
   Json body = {{"token", token},
                {"role", get_role_name(claims.role)},
                {"expires_at", claims.expires_at.time_since_epoch().count()}};
+  if (!notice.empty()) {
+    body["notice"] = notice;
+  }
   if (claims.link_id != 0) {
     body["id"] = claims.link_id;
   }

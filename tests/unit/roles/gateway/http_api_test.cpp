@@ -186,12 +186,11 @@ TEST_F(HttpApiTest, ListsOwnArenasAcrossPartitionsInPages) {
   EXPECT_EQ(call_api(admin_token, "GET", "/v1/arenas").json.at("arenas").size(), 6);
 }
 
-TEST_F(HttpApiTest, LinkYieldsANewIdentityPerJoinAndNeverOutlivesItsCreator) {
+TEST_F(HttpApiTest, LinkYieldsANewIdentityPerJoin) {
   const json link =
       call_api(owner_token, "POST", "/v1/arenas/10001/links", R"({"role": "student"})").json;
   const std::string link_token = link.at("token");
   EXPECT_EQ(link.at("url"), "http://gateway:80/#token=" + link_token);
-  EXPECT_EQ(verify_token(link_token).expires_at, verify_token(owner_token).expires_at);
 
   const json first = call_api(link_token, "POST", "/v1/join").json;
   EXPECT_EQ(first.at("arena_name"), "Period 1");
@@ -340,6 +339,20 @@ TEST_F(HttpApiTest, AllowsCrossOriginCallsIncludingFailedOnes) {
   EXPECT_EQ(find_header(send_request({.target = "/v1/cluster"}).raw.headers,
                         "Access-Control-Allow-Origin"),
             "*");
+}
+
+TEST_F(HttpApiTest, LinkGetsTheRequestedLifetimeOrANotice) {
+  const std::string guest_token = sign_token(Role::kTeacher, kArena, "guest", 300s);
+  for (const auto& [token, role, is_shortened] :
+       {std::tuple(owner_token, "teacher", false), std::tuple(guest_token, "student", false),
+        std::tuple(guest_token, "teacher", true)}) {
+    const json body = {{"role", role}, {"ttl_s", 90 * 86'400}};
+    const json link = call_api(token, "POST", "/v1/arenas/10001/links", body.dump()).json;
+    const auto lifetime =
+        verify_token(link.at("token")).expires_at - client_environment.get_wall_time();
+    EXPECT_NEAR(lifetime.count(), is_shortened ? 300 : 90 * 86'400, 2);
+    EXPECT_EQ(link.contains("notice"), is_shortened);
+  }
 }
 
 }  // namespace
