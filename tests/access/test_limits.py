@@ -88,16 +88,14 @@ class LimitTest(ClusterTest):
 
 
 class ConnectionLimitTest(ClusterTest):
-    async def test_websockets_beyond_the_share_of_open_files_get_503(self):
+    async def test_websockets_without_a_token_cannot_fill_a_gateway(self):
         gateway_id = self.cluster.gateways[0]
         self.cluster.kill_nodes([gateway_id])
         self.cluster.start_nodes([gateway_id], ["prlimit", "--nofile=200"])
         await self.wait_for_cluster()
         cap_memory(self.cluster.processes[gateway_id].pid)
-        sockets = [await self.connect(gateway_id, "/v1/commands") for _ in range(140)]
-        with self.assertRaisesRegex(websockets.InvalidHandshake, "503"):
-            await self.connect(gateway_id, "/v1/commands")
+        sockets = [await self.connect(gateway_id, "/v1/commands") for _ in range(250)]
+        self.assertEqual(await receive_error(sockets[0]), "overloaded")
         await self.call(self.admin, "GET", "/v1/arenas")
-        await asyncio.gather(*(socket.close() for socket in sockets))
         arena = await self.create_arena(self.admin)
         await self.connect_student(await self.create_link(self.admin, arena, "student"))

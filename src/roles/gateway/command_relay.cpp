@@ -59,6 +59,9 @@ CommandRelay::CommandRelay(Environment& environment, PeerNetwork& network, Clust
       network_(network),
       cluster_(cluster),
       authority_(authority),
+      connection_count_max_(connection_count_max),
+      // The rest is for connections that have not sent their token yet.
+      connection_limiter_(make_connection_limits(connection_count_max - connection_count_max / 20)),
       transport_(environment,
                  {.message_bytes_max = protocol::kClientMessageBytesMax,
                   .connection_count_max = connection_count_max},
@@ -86,7 +89,12 @@ void CommandRelay::send_message(const Client& client, const Message& message) {
 void CommandRelay::on_websocket_opened(StreamId stream_id) {
   const Instant now = environment_.get_time();
   clients_[stream_id] = std::make_unique<Client>(Client{
-      .stream_id = stream_id, .deadline = now + kAuthenticationTimeout, .allowance_time = now});
+      .stream_id = stream_id, .deadline = now + kAuthenticationTimeout, .connected_at = now});
+  unauthenticated_clients_.emplace(now, stream_id);
+  if (clients_.size() >= connection_count_max_) {
+    disconnect_client(*clients_.at(unauthenticated_clients_.begin()->second),
+                      {ErrorCode::kOverloaded, "the gateway is full and no OpenEpoch arrived"});
+  }
 }
 
 void CommandRelay::on_websocket_message(StreamId stream_id, ByteView message) {
@@ -106,7 +114,9 @@ void CommandRelay::on_websocket_message(StreamId stream_id, ByteView message) {
 }
 
 void CommandRelay::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
-  release_handle(*clients_.at(stream_id));
+  Client& client = *clients_.at(stream_id);
+  release_handle(client);
+  unauthenticated_clients_.erase({client.connected_at, stream_id});
   clients_.erase(stream_id);
 }
 
@@ -119,6 +129,11 @@ Result<void> CommandRelay::authenticate_client(Client& client, std::string_view 
   const Result<TokenClaims> claims =
       authorize_session(authority_, token, environment_.get_wall_time());
   TICKARENA_RETURN_IF_ERROR(claims);
+  client.lease.reset();
+  Result<UsageLease> lease = connection_limiter_.acquire(*claims);
+  TICKARENA_RETURN_IF_ERROR(lease);
+  client.lease = std::move(*lease);
+  unauthenticated_clients_.erase({client.connected_at, client.stream_id});
   client.expires_at = claims->expires_at;
   client.credential = make_credential(*claims);
   client.open_request.set_link_id(claims->link_id);
@@ -191,12 +206,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Probe&
 }
 
 bool CommandRelay::charge_messages(Client& client, double message_count) {
-  const Instant now = environment_.get_time();
-  const std::chrono::duration<double> elapsed = now - std::exchange(client.allowance_time, now);
-  client.message_allowance = std::min(
-      kMessageBurstMax, client.message_allowance + elapsed.count() * kMessagesPerSecondMax);
-  if (client.message_allowance >= message_count) {
-    client.message_allowance -= message_count;
+  if (client.message_bucket.try_consume(environment_.get_time(), message_count)) {
     return true;
   }
   if (!std::exchange(client.is_throttled, true)) {

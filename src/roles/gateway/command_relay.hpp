@@ -2,10 +2,13 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <set>
 
+#include "base/token_bucket.hpp"
 #include "client/protocol/command_messages.hpp"
 #include "cluster/cluster_client.hpp"
 #include "cluster/token.hpp"
+#include "cluster/usage_limiter.hpp"
 #include "net/websocket_transport.hpp"
 #include "roles/gateway/session_batcher.hpp"
 
@@ -42,6 +45,8 @@ class CommandRelay final : private WebSocketHandler,
     /// The verified token, or empty.
     std::string token;
     Credential credential;
+    UsageLease lease;
+    Instant connected_at;
     /// Describes the current or last epoch.
     pb::OpenSession open_request;
     /// The node that knows the handle of `open_request`, in kOpening and kOpen.
@@ -49,8 +54,7 @@ class CommandRelay final : private WebSocketHandler,
     /// In kOpen, a tick deadline on the leader's clock.
     Instant tick_deadline;
     uint64_t last_sequence = 0;
-    double message_allowance = kMessageBurstMax;
-    Instant allowance_time;
+    TokenBucket message_bucket{kMessagesPerSecondMax, kMessageBurstMax};
     bool is_throttled = false;
 
     [[nodiscard]] ArenaId get_arena_id() const { return {open_request.arena_id()}; }
@@ -90,6 +94,10 @@ class CommandRelay final : private WebSocketHandler,
   PeerNetwork& network_;
   ClusterClient& cluster_;
   const TokenAuthority& authority_;
+  size_t connection_count_max_;
+  UsageLimiter connection_limiter_;
+  /// By time of connection. The oldest makes room when the transport is full.
+  std::set<std::pair<Instant, StreamId>> unauthenticated_clients_;
   WebSocketTransport transport_;
   boost::unordered_flat_map<StreamId, std::unique_ptr<Client>, std::hash<StreamId>> clients_;
   boost::unordered_flat_map<uint64_t, Client*> clients_by_handle_;

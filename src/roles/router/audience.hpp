@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/environment.hpp"
+#include "cluster/usage_limiter.hpp"
 #include "roles/router/feed_messages.hpp"
 #include "roles/router/frame_ring.hpp"
 #include "roles/router/presence.hpp"
@@ -47,6 +48,7 @@ struct Viewer
   Instant next_snapshot_at = kNever;
   std::chrono::sys_seconds token_expires_at{};
   Credential credential;
+  UsageLease lease;
   /// When the last message arrived.
   Instant heard_at{};
   /// The token's subject; empty for a spectator.

@@ -86,7 +86,8 @@ ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_aut
                  *this),
       http_server_(environment, {.transfer_timeout = kSubscribeTimeout}, *this),
       fan_out_(transport_, environment.get_metrics(), callbacks_.send_request),
-      handover_(environment.generate_random(), loop_count) {
+      handover_(environment.generate_random(), loop_count),
+      unsubscribed_count_max_(environment.get_process_usage().open_file_limit / 2 / loop_count) {
   environment.add_poller(*this);
 }
 
@@ -175,6 +176,11 @@ void ViewerLoop::on_websocket_opened(StreamId stream_id) {
   Viewer& viewer = viewers_[stream_id];
   viewer.stream_id = stream_id;
   viewer.connected_at = environment_.get_time();
+  unsubscribed_viewers_.emplace(viewer.connected_at, stream_id);
+  if (unsubscribed_viewers_.size() > unsubscribed_count_max_) {
+    fail_viewer(unsubscribed_viewers_.begin()->second,
+                {ErrorCode::kOverloaded, "the router is full and no Subscribe message arrived"});
+  }
 }
 
 void ViewerLoop::on_websocket_message(StreamId stream_id, ByteView message) {
@@ -233,7 +239,8 @@ void ViewerLoop::move_due_viewers(Instant now) {
 bool ViewerLoop::admit_viewer(const Viewer& viewer, ArenaId arena_id) {
   const bool lacks_cpu =
       viewer.priority == kSpectatorPriority && fan_out_.is_overloaded(environment_.get_time());
-  if (!lacks_cpu && !handover_.is_draining() && quota_.try_acquire(viewer.priority)) {
+  if (viewer.lease && !lacks_cpu && !handover_.is_draining() &&
+      quota_.try_acquire(viewer.priority)) {
     return true;
   }
   record_coverage("router.full");
@@ -292,6 +299,12 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
                       "the token names no arena; exchange it at POST /v1/arenas/{{id}}/join");
   }
   viewer.priority = claims->role == Role::kSpectator ? kSpectatorPriority : kStudentPriority;
+  Result<UsageLease> lease = quota_.get_limiter().acquire(*claims);
+  if (!lease && lease.error().code != ErrorCode::kOverloaded) {
+    return tl::unexpected(lease.error());
+  }
+  viewer.lease = std::move(lease).value_or(nullptr);
+  unsubscribed_viewers_.erase({viewer.connected_at, viewer.stream_id});
   if (!admit_viewer(viewer, *claims->arena_id)) {
     return {};
   }
@@ -461,6 +474,7 @@ void ViewerLoop::remove_viewer(StreamId stream_id) {
     --audience->viewer_count;
     audience->emptied_at = environment_.get_time();
   }
+  unsubscribed_viewers_.erase({viewer.connected_at, stream_id});
   viewers_.erase(stream_id);
 }
 

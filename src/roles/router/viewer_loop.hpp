@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "cluster/token.hpp"
@@ -16,11 +17,13 @@ namespace tickarena {
 /// The number of viewers on all loops of a router, and whether any loop is overloaded. Thread-safe.
 class ViewerQuota {
  public:
-  explicit ViewerQuota(uint32_t capacity) : capacity_(capacity) {}
+  explicit ViewerQuota(uint32_t capacity)
+      : capacity_(capacity), limiter_(make_connection_limits(capacity)) {}
 
   /// Returns false if the router is full. Spectators leave a reserve for students.
   bool try_acquire(Priority priority);
   void release() { --count_; }
+  [[nodiscard]] UsageLimiter& get_limiter() { return limiter_; }
 
   void record_overload(Instant now) { overloaded_until_ = now + 1s; }
 
@@ -30,6 +33,7 @@ class ViewerQuota {
 
  private:
   uint32_t capacity_;
+  UsageLimiter limiter_;
   std::atomic<uint32_t> count_ = 0;
   std::atomic<Instant> overloaded_until_ = Instant::min();
 };
@@ -102,6 +106,9 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   Handover handover_;
   std::unordered_map<ArenaId, Audience> audiences_;
   std::unordered_map<StreamId, Viewer> viewers_;
+  /// By time of connection. Beyond the limit, the oldest is closed.
+  std::set<std::pair<Instant, StreamId>> unsubscribed_viewers_;
+  size_t unsubscribed_count_max_;
   /// By sensor serial number.
   std::unordered_map<uint64_t, StreamId> sensor_stream_ids_;
   uint64_t last_sensor_serial_number_ = 0;

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <optional>
-
 #include "base/limits.hpp"
-#include "base/time.hpp"
+#include "base/token_bucket.hpp"
 
 namespace tickarena {
 
@@ -24,12 +22,14 @@ class RateLimiter {
   static constexpr double kReserveCapacity =
       limits::kCommandBurstMax + limits::kUnresolvedCommandCountMax;
 
-  void refill(Instant now);
+  /// A bucket that refills at exactly the mean rate of Poisson arrivals is a random walk without
+  /// drift and empties sooner or later. With this margin the probability is about e^-32 per
+  /// command.
+  static constexpr double kTokensPerSecond = 1.2 * limits::kCommandsPerSecondMax;
 
-  /// Two buckets with the same rate and different capacities. Each command takes a token from both.
-  double token_count_ = limits::kCommandBurstMax;
-  double reserve_token_count_ = kReserveCapacity;
-  std::optional<Instant> refilled_at_;
+  /// Each command takes a token from both.
+  TokenBucket burst_{kTokensPerSecond, limits::kCommandBurstMax};
+  TokenBucket reserve_{kTokensPerSecond, kReserveCapacity};
 };
 
 }  // namespace tickarena

@@ -269,5 +269,18 @@ TEST_F(CommandRelayTest, ReportsASessionThatTheLeaderCloses) {
   EXPECT_THAT(collect_events(client), ElementsAre("error not_found", "closed 1008"));
 }
 
+TEST_F(CommandRelayTest, LimitsTheConnectionsOfOneIdentity) {
+  TestClient& first_client = open_session(student_token);
+  for (int i = 1; i < 32; ++i) {
+    open_session(student_token);
+  }
+  TestClient& refused_client = connect_client();
+  refused_client.open_epoch(1, student_token);
+  EXPECT_THAT(collect_events(refused_client), ElementsAre("error rate_limited", "closed 1013"));
+  open_session(sign_token(Role::kStudent, kArena, "zoe"));
+  first_client.close();
+  open_session(student_token);
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -207,5 +207,26 @@ TEST_F(Resume, ViewerAheadOfTheRouterWaitsAndNeverGetsAnOlderTick) {
   EXPECT_EQ(far_ahead.redirect_url, "");
 }
 
+TEST_F(Admission, OneIdentityCannotFillTheRouter) {
+  start_router(kRouterA, {.viewer_capacity = 40});
+  int live_count = 0;
+  for (int i = 0; i < 40; ++i) {
+    const RecordingViewer& viewer = connect_viewer({.role = Role::kStudent, .subject = "eve"});
+    simulation_.run_for(100ms);
+    live_count += viewer.is_closed ? 0 : 1;
+  }
+  EXPECT_EQ(live_count, 32);
+  EXPECT_TRUE(join_viewer({.role = Role::kStudent}).is_live());
+}
+
+TEST_F(Admission, OneLinkGetsMostButNotAllOfTheRouter) {
+  start_router(kRouterA, {.viewer_capacity = 180});
+  std::vector<const RecordingViewer*> viewers(180);
+  std::ranges::generate(viewers, [&] { return &connect_viewer({.link_id = 1}); });
+  simulation_.run_for(1s);
+  EXPECT_EQ(std::ranges::count(viewers, false, &RecordingViewer::is_closed), 160);
+  EXPECT_TRUE(join_viewer({.link_id = 2}).is_live());
+}
+
 }  // namespace
 }  // namespace tickarena

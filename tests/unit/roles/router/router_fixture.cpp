@@ -88,9 +88,12 @@ pb::NodeEntry& RouterFixture::get_map_entry(NodeId node_id) {
 
 RecordingViewer& RouterFixture::connect_viewer(const ViewerOptions& options) {
   const std::string token =
-      sign_token({options.role, kArenaId, options.subject,
-                  viewer_environment_->get_wall_time() +
-                      std::chrono::floor<std::chrono::seconds>(options.token_lifetime)});
+      sign_token({.role = options.role,
+                  .arena_id = kArenaId,
+                  .subject = options.subject.value_or(fmt::format("viewer-{}", ++identity_count_)),
+                  .expires_at = viewer_environment_->get_wall_time() +
+                                std::chrono::floor<std::chrono::seconds>(options.token_lifetime),
+                  .link_id = options.link_id});
   protocol::Subscribe subscribe{.token = token};
   if (options.resume_from) {
     subscribe.resume_tick = options.resume_from->tick;

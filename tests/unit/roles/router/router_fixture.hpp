@@ -15,7 +15,9 @@ struct ViewerOptions {
   NodeId router_id{21};
   std::optional<view::FrameHeader> resume_from;
   Duration token_lifetime = 1h;
-  std::string subject = "subject";
+  /// By default, each viewer is a new identity.
+  std::optional<std::string> subject;
+  uint64_t link_id = 0;
   bool is_pinned = false;
 };
 
@@ -71,6 +73,7 @@ class RouterFixture : public testing::Test {
   void run_tick();
 
   TokenAuthority authority_;
+  int identity_count_ = 0;
   SimulatedMachine& viewer_machine_;
   Term term_;
   uint32_t last_replica_id_ = 0;
