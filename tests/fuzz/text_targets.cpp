@@ -7,7 +7,7 @@
 #include "client/binding/command_parser.hpp"
 #include "fuzz/fuzz_target.hpp"
 #include "net/base64.hpp"
-#include "roles/gateway/api_requests.hpp"
+#include "roles/gateway/api/api_requests.hpp"
 #include "simulation/scene/scene_document.hpp"
 #include "simulation/world/world.hpp"
 

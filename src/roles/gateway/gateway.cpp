@@ -4,8 +4,8 @@
 
 #include "net/http_server.hpp"
 #include "openapi_text.hpp"
-#include "roles/gateway/command_relay.hpp"
-#include "roles/gateway/http_api.hpp"
+#include "roles/gateway/api/http_api.hpp"
+#include "roles/gateway/relay/command_relay.hpp"
 
 namespace tickarena {
 namespace {

@@ -1,4 +1,4 @@
-#include "roles/gateway/experiment_jobs.hpp"
+#include "roles/gateway/jobs/experiment_jobs.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 #include <set>
 
 #include "gateway_fixture.hpp"
-#include "roles/gateway/http_api.hpp"
+#include "roles/gateway/api/http_routes.hpp"
 
 namespace tickarena {
 namespace {
@@ -23,7 +23,7 @@ TEST_F(OpenApiTest, DescribesExactlyTheRouteTable) {
     }
   }
   std::set<std::string> routed;
-  for (const HttpApi::Route& route : HttpApi::get_routes()) {
+  for (const ApiRoute& route : get_api_routes()) {
     routed.insert(fmt::format("{} {}", route.method, route.path));
   }
   EXPECT_EQ(described, routed);

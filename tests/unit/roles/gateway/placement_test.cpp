@@ -1,4 +1,4 @@
-#include "roles/gateway/placement.hpp"
+#include "roles/gateway/api/placement.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

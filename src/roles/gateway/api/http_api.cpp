@@ -1,9 +1,9 @@
-#include "roles/gateway/http_api.hpp"
+#include "roles/gateway/api/http_api.hpp"
 
 #include <algorithm>
 #include <map>
 
-#include "roles/gateway/api_requests.hpp"
+#include "roles/gateway/api/api_requests.hpp"
 
 namespace tickarena {
 namespace {
@@ -46,24 +46,17 @@ std::optional<PathParameters> match_path(std::string_view pattern, std::string_v
 
 }  // namespace
 
-tl::unexpected<Error> make_no_partition_error() {
-  return make_error(ErrorCode::kUnavailable, "the gateway knows no partition yet");
-}
-
 HttpApi::HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
                  const TokenAuthority& authority)
     : environment_(environment),
       cluster_(cluster),
       authority_(authority),
-      requester_(environment, network, cluster),
-      revoker_(environment, cluster),
-      router_selector_(environment.generate_random()),
-      partition_selector_(environment.generate_random()) {}
+      endpoints_(environment, network, cluster, authority) {}
 
 Result<HttpApi::Call> HttpApi::authorize_request(const HttpRequest& request) const {
-  const std::span<const Route> routes = get_routes();
+  const std::span<const ApiRoute> routes = get_api_routes();
   std::optional<PathParameters> parameters;
-  const auto route = std::ranges::find_if(routes, [&](const Route& candidate) {
+  const auto route = std::ranges::find_if(routes, [&](const ApiRoute& candidate) {
     return candidate.method == request.method &&
            (parameters = match_path(candidate.path, request.get_path())).has_value();
   });
@@ -82,17 +75,18 @@ Result<HttpApi::Call> HttpApi::authorize_request(const HttpRequest& request) con
     return make_error(ErrorCode::kPermissionDenied, "role={} cannot call {} {}",
                       get_role_name(claims->role), route->method, route->path);
   }
-  if (claims->arena_id && route->scope != Scope::kArena) {
+  if (claims->arena_id && route->scope != ApiRoute::Scope::kArena) {
     return make_error(ErrorCode::kPermissionDenied, "a token for one arena cannot call {} {}",
                       route->method, route->path);
   }
-  Call call{.route = &*route, .claims = *claims, .arena_id = claims->arena_id.value_or(ArenaId{})};
+  Call call{{.claims = *claims, .arena_id = claims->arena_id.value_or(ArenaId{})}, &*route};
   for (const auto& [name, text] : *parameters) {
     const Result<uint64_t> id = api::parse_integer(name, text, INT64_MAX);
     TICKARENA_RETURN_IF_ERROR(id);
     (name == "id" ? call.arena_id.value : call.item_id) = *id;
+    call.has_item |= name != "id";
   }
-  if (route->scope == Scope::kArena && !parameters->contains("id") && !claims->arena_id) {
+  if (route->scope == ApiRoute::Scope::kArena && !parameters->contains("id") && !claims->arena_id) {
     return make_error(ErrorCode::kInvalidArgument, "{} needs a token that names an arena",
                       route->path);
   }
@@ -107,7 +101,7 @@ Result<size_t> HttpApi::get_body_limit(const HttpRequest& request) const {
       [](const Call& call) { return call.route->body_bytes_max; });
 }
 
-void HttpApi::handle_request(HttpRequest request, Responder respond) {
+void HttpApi::handle_request(HttpRequest request, ApiCall::Responder respond) {
   Result<Call> authorized = authorize_request(request);
   if (!authorized) {
     respond(tl::unexpected(authorized.error()));
@@ -116,14 +110,14 @@ void HttpApi::handle_request(HttpRequest request, Responder respond) {
   const auto call = std::make_shared<Call>(std::move(*authorized));
   call->request = std::move(request);
   call->respond = std::move(respond);
-  if (call->route->scope == Scope::kAccount) {
+  if (call->route->scope == ApiRoute::Scope::kAccount) {
     run_endpoint(call);
   } else {
     load_arena(call);
   }
 }
 
-void HttpApi::load_arena(const CallPointer& call) {
+void HttpApi::load_arena(const std::shared_ptr<Call>& call) {
   const PartitionId partition_id = get_partition_id(call->arena_id);
   if (cluster_.get_map().partitions().empty()) {
     call->respond(make_no_partition_error());
@@ -140,9 +134,9 @@ void HttpApi::load_arena(const CallPointer& call) {
     inspect.mutable_caller()->set_subject(call->claims.subject);
     inspect.mutable_caller()->set_link_id(call->claims.link_id);
     inspect.set_is_new_participant(call->claims.subject.empty() &&
-                                   call->route->endpoint == &HttpApi::join_arena);
+                                   call->route->effect == ApiRoute::Effect::kAddsParticipant);
   }
-  requester_.send_request(
+  endpoints_.requester.send_request(
       partition_id, std::move(request), [this, call](Result<pb::ArenaResponse> response) {
         const TokenClaims& claims = call->claims;
         if (!response) {
@@ -158,27 +152,17 @@ void HttpApi::load_arena(const CallPointer& call) {
       });
 }
 
-void HttpApi::run_endpoint(const CallPointer& call) {
-  const auto endpoint = call->route->endpoint;
-  const auto run = [this, call, endpoint] {
-    if (const Result<void> result = (this->*endpoint)(call); !result) {
+void HttpApi::run_endpoint(const std::shared_ptr<Call>& call) {
+  const auto run = [this, call] {
+    if (const Result<void> result = call->route->endpoint(endpoints_, call); !result) {
       call->respond(tl::unexpected(result.error()));
     }
   };
-  const bool creates_arena = endpoint == &HttpApi::create_arena ||
-                             endpoint == &HttpApi::fork_arena ||
-                             endpoint == &HttpApi::import_experiment;
-  if (creates_arena && call->claims.role != Role::kAdmin) {
-    check_arena_quota(call, run);
+  if (call->route->effect == ApiRoute::Effect::kAddsArena && call->claims.role != Role::kAdmin) {
+    endpoints_.creator.check_arena_quota(call, run);
   } else {
     run();
   }
-}
-
-std::string HttpApi::generate_identifier() {
-  const uint64_t high_bits = environment_.generate_random();
-  return fmt::format("{:016x}{:08x}", high_bits,
-                     static_cast<uint32_t>(environment_.generate_random()));
 }
 
 }  // namespace tickarena

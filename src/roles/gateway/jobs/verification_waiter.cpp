@@ -1,4 +1,4 @@
-#include "roles/gateway/verification_waiter.hpp"
+#include "roles/gateway/jobs/verification_waiter.hpp"
 
 namespace tickarena {
 namespace {

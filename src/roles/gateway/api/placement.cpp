@@ -1,4 +1,4 @@
-#include "roles/gateway/placement.hpp"
+#include "roles/gateway/api/placement.hpp"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "roles/gateway/subject_revoker.hpp"
+#include "roles/gateway/api/subject_revoker.hpp"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "roles/gateway/experiment_jobs.hpp"
+#include "roles/gateway/jobs/experiment_jobs.hpp"
 
 #include "base/compression.hpp"
 #include "history/experiment/experiment_importer.hpp"

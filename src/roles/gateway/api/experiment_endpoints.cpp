@@ -1,8 +1,9 @@
-// The members of HttpApi that serve experiments, histories, files and forks.
+#include "roles/gateway/api/experiment_endpoints.hpp"
+
 #include "history/experiment/experiment_importer.hpp"
-#include "roles/gateway/api_requests.hpp"
-#include "roles/gateway/api_responses.hpp"
-#include "roles/gateway/http_api.hpp"
+#include "roles/gateway/api/api_requests.hpp"
+#include "roles/gateway/api/api_responses.hpp"
+#include "roles/gateway/api/arena_endpoints.hpp"
 
 namespace tickarena {
 namespace {
@@ -11,10 +12,6 @@ pb::ArenaRequest make_list_request(ArenaId arena_id) {
   pb::ArenaRequest request;
   request.mutable_list_experiments()->set_arena_id(arena_id.value);
   return request;
-}
-
-bool names_experiment(const HttpApi::Route& route) {
-  return route.path.find("{experiment_id}") != std::string_view::npos;
 }
 
 pb::ExperimentHeader make_header(const pb::ArenaDescription& arena) {
@@ -30,7 +27,7 @@ pb::ExperimentHeader make_header(const pb::ArenaDescription& arena) {
 
 }  // namespace
 
-Result<void> HttpApi::save_experiment(const CallPointer& call) {
+Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
   Result<pb::Experiment> experiment =
       api::parse_experiment_request(call->request.body, call->arena);
   TICKARENA_RETURN_IF_ERROR(experiment);
@@ -61,7 +58,7 @@ Result<void> HttpApi::save_experiment(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::list_experiments(const CallPointer& call) {
+Result<void> ExperimentEndpoints::list_experiments(const CallPointer& call) {
   requester_.send_request(get_partition_id(call->arena_id), make_list_request(call->arena_id),
                           [call](const Result<pb::ArenaResponse>& response) {
                             call->respond(response.map([&](const pb::ArenaResponse& listed) {
@@ -72,24 +69,24 @@ Result<void> HttpApi::list_experiments(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::inspect_experiment(const CallPointer& call) {
+Result<void> ExperimentEndpoints::inspect_experiment(const CallPointer& call) {
   find_experiment(call, [call](const pb::Experiment& experiment) {
     call->respond(api::make_experiment_response(200, call->arena, experiment));
   });
   return {};
 }
 
-Result<void> HttpApi::delete_experiment(const CallPointer& call) {
+Result<void> ExperimentEndpoints::delete_experiment(const CallPointer& call) {
   find_experiment(call, [this, call](const pb::Experiment& experiment) {
     pb::ArenaRequest request;
     request.mutable_delete_experiment()->set_arena_id(call->arena_id.value);
     request.mutable_delete_experiment()->set_experiment_id(experiment.experiment_id());
-    submit_deletion(call, std::move(request));
+    submit_deletion(requester_, call, std::move(request));
   });
   return {};
 }
 
-Result<void> HttpApi::import_experiment(const CallPointer& call) {
+Result<void> ExperimentEndpoints::import_experiment(const CallPointer& call) {
   jobs_.import_file(
       call->claims.subject, std::move(call->request.body), [this, call](const auto& imported) {
         const Result<PartitionId> partition_id =
@@ -97,7 +94,7 @@ Result<void> HttpApi::import_experiment(const CallPointer& call) {
                 .and_then([](const auto& arena) {
                   return api::validate_name(arena->record.properties().name());
                 })
-                .and_then([this] { return select_partition(); });
+                .and_then([this] { return creator_.select_partition(); });
         if (!partition_id) {
           call->respond(tl::unexpected(partition_id.error()));
           return;
@@ -105,7 +102,7 @@ Result<void> HttpApi::import_experiment(const CallPointer& call) {
         const int64_t unix_s = environment_.get_wall_time().time_since_epoch().count();
         pb::ArenaRecord& record = (*imported)->record;
         record.mutable_properties()->set_owner(call->claims.subject);
-        record.mutable_properties()->set_idempotency_key(generate_identifier());
+        record.mutable_properties()->set_idempotency_key(generate_identifier(environment_));
         record.mutable_properties()->set_created_at_unix_s(unix_s);
         record.mutable_experiments(0)->set_created_at_unix_s(unix_s);
         record.set_used_at_unix_s(unix_s);
@@ -119,7 +116,7 @@ Result<void> HttpApi::import_experiment(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::export_history(const CallPointer& call) {
+Result<void> ExperimentEndpoints::export_history(const CallPointer& call) {
   const Result<uint64_t> first_tick =
       api::parse_query_integer(call->request, "from_tick", 0, INT64_MAX);
   TICKARENA_RETURN_IF_ERROR(first_tick);
@@ -129,7 +126,7 @@ Result<void> HttpApi::export_history(const CallPointer& call) {
   const Result<bool> is_from_checkpoint = api::parse_query_flag(call->request, "from_checkpoint");
   TICKARENA_RETURN_IF_ERROR(is_from_checkpoint);
   // The id 0 would select the whole arena, which the route's role may not read.
-  if (names_experiment(*call->route) && call->item_id == 0) {
+  if (call->has_item && call->item_id == 0) {
     return make_error(ErrorCode::kNotFound, "arena_id={} has no experiment_id=0", call->arena_id);
   }
   pb::ArenaRequest request;
@@ -149,7 +146,7 @@ Result<void> HttpApi::export_history(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::export_file(const CallPointer& call) {
+Result<void> ExperimentEndpoints::export_file(const CallPointer& call) {
   find_range(call, [this, call](const pb::ExperimentHeader& header) {
     jobs_.export_file({call->arena_id, call->item_id}, header, [call](Result<Bytes> file) {
       call->respond(file.map([&](Bytes& bytes) {
@@ -165,7 +162,7 @@ Result<void> HttpApi::export_file(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::fork_arena(const CallPointer& call) {
+Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
   find_range(call, [this, call](const pb::ExperimentHeader& header) {
     const Result<api::ForkRequest> fork = api::parse_fork_request(call->request.body, header);
     if (!fork) {
@@ -179,7 +176,7 @@ Result<void> HttpApi::fork_arena(const CallPointer& call) {
                                  creation.set_name(name);
                                  creation.set_scene(std::move(scene));
                                  creation.set_engine_version(physics::kEngineVersion);
-                                 return submit_creation(call, std::move(creation));
+                                 return creator_.submit_creation(call, std::move(creation));
                                });
                                if (!result) {
                                  call->respond(tl::unexpected(result.error()));
@@ -189,9 +186,9 @@ Result<void> HttpApi::fork_arena(const CallPointer& call) {
   return {};
 }
 
-void HttpApi::find_range(const CallPointer& call,
-                         std::function<void(const pb::ExperimentHeader&)> on_found) {
-  if (!names_experiment(*call->route)) {
+void ExperimentEndpoints::find_range(const CallPointer& call,
+                                     std::function<void(const pb::ExperimentHeader&)> on_found) {
+  if (!call->has_item) {
     on_found(make_header(call->arena));
     return;
   }
@@ -205,8 +202,8 @@ void HttpApi::find_range(const CallPointer& call,
   });
 }
 
-void HttpApi::find_experiment(const CallPointer& call,
-                              std::function<void(const pb::Experiment&)> on_found) {
+void ExperimentEndpoints::find_experiment(const CallPointer& call,
+                                          std::function<void(const pb::Experiment&)> on_found) {
   requester_.send_request(
       get_partition_id(call->arena_id), make_list_request(call->arena_id),
       [call, on_found = std::move(on_found)](const Result<pb::ArenaResponse>& response) {

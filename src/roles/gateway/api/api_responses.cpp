@@ -1,4 +1,4 @@
-#include "roles/gateway/api_responses.hpp"
+#include "roles/gateway/api/api_responses.hpp"
 
 #include <cctype>
 #include <nlohmann/json.hpp>

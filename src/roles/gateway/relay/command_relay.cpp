@@ -1,4 +1,4 @@
-#include "roles/gateway/command_relay.hpp"
+#include "roles/gateway/relay/command_relay.hpp"
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"

@@ -1,11 +1,10 @@
-// The members of HttpApi that create, list, inspect and delete arenas.
+#include "roles/gateway/api/arena_endpoints.hpp"
+
 #include <algorithm>
 
-#include "cluster/sequencer_load.hpp"
 #include "cluster/simulator_load.hpp"
-#include "roles/gateway/api_requests.hpp"
-#include "roles/gateway/api_responses.hpp"
-#include "roles/gateway/http_api.hpp"
+#include "roles/gateway/api/api_requests.hpp"
+#include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
 namespace {
@@ -18,7 +17,7 @@ constexpr uint64_t kListSizeMax = 1'000;
 /// Merges the pages of all partitions into one.
 class ArenaListMerger {
  public:
-  ArenaListMerger(int partition_count, size_t limit, HttpApi::Responder respond)
+  ArenaListMerger(int partition_count, size_t limit, ApiCall::Responder respond)
       : remaining_count_(partition_count), limit_(limit), respond_(std::move(respond)) {}
 
   void add_page(const Result<pb::ArenaResponse>& response) {
@@ -39,7 +38,7 @@ class ArenaListMerger {
  private:
   int remaining_count_;
   size_t limit_;
-  HttpApi::Responder respond_;
+  ApiCall::Responder respond_;
   std::vector<pb::ArenaDescription> arenas_;
   bool has_more_ = false;
   std::optional<Error> error_;
@@ -47,7 +46,7 @@ class ArenaListMerger {
 
 }  // namespace
 
-Result<void> HttpApi::create_arena(const CallPointer& call) {
+Result<void> ArenaEndpoints::create_arena(const CallPointer& call) {
   TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
   if (creation_count_ >= kCreationCountMax) {
     return make_error(ErrorCode::kOverloaded, "the gateway is creating its maximum of {} arenas",
@@ -66,7 +65,7 @@ Result<void> HttpApi::create_arena(const CallPointer& call) {
       },
       [this, call, creation] {
         const Result<void> result = creation->and_then([&](pb::CreateArenaRequest& parsed) {
-          return submit_creation(call, std::move(parsed));
+          return creator_.submit_creation(call, std::move(parsed));
         });
         if (!result) {
           call->respond(tl::unexpected(result.error()));
@@ -75,35 +74,7 @@ Result<void> HttpApi::create_arena(const CallPointer& call) {
   return {};
 }
 
-Result<PartitionId> HttpApi::select_partition() {
-  const std::optional<PartitionId> partition_id =
-      partition_selector_.select_partition(cluster_.get_map(), [this](PartitionId id) {
-        return cluster_.find_leader(id) && check_sequencer_capacity(cluster_, id);
-      });
-  if (!partition_id) {
-    return make_no_partition_error();
-  }
-  return *partition_id;
-}
-
-Result<void> HttpApi::submit_creation(const CallPointer& call, pb::CreateArenaRequest creation) {
-  const Result<PartitionId> partition_id = select_partition();
-  TICKARENA_RETURN_IF_ERROR(partition_id);
-  TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, *partition_id));
-  creation.set_idempotency_key(generate_identifier());
-  creation.set_owner(call->claims.subject);
-  creation.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
-  pb::ArenaRequest request;
-  *request.mutable_create() = std::move(creation);
-  requester_.send_request(
-      *partition_id, std::move(request), [call](const Result<pb::ArenaResponse>& response) {
-        call->respond(response.map(
-            [](const auto& created) { return api::make_arena_response(201, created.arena()); }));
-      });
-  return {};
-}
-
-Result<void> HttpApi::list_arenas(const CallPointer& call) {
+Result<void> ArenaEndpoints::list_arenas(const CallPointer& call) {
   const Result<uint64_t> limit =
       api::parse_query_integer(call->request, "limit", kDefaultListSize, kListSizeMax);
   TICKARENA_RETURN_IF_ERROR(limit);
@@ -130,37 +101,32 @@ Result<void> HttpApi::list_arenas(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::inspect_arena(const CallPointer& call) {
+Result<void> ArenaEndpoints::inspect_arena(const CallPointer& call) {
   call->respond(api::make_arena_response(200, call->arena));
   return {};
 }
 
-Result<void> HttpApi::delete_arena(const CallPointer& call) {
+Result<void> ArenaEndpoints::delete_arena(const CallPointer& call) {
   const Result<bool> deletes_experiments =
       api::parse_query_flag(call->request, "delete_experiments");
   TICKARENA_RETURN_IF_ERROR(deletes_experiments);
   pb::ArenaRequest request;
   request.mutable_deletion()->set_arena_id(call->arena_id.value);
   request.mutable_deletion()->set_deletes_experiments(*deletes_experiments);
-  submit_deletion(call, std::move(request));
+  submit_deletion(requester_, call, std::move(request));
   return {};
 }
 
-void HttpApi::submit_deletion(const CallPointer& call, pb::ArenaRequest request) {
-  requester_.send_request(get_partition_id(call->arena_id), std::move(request),
-                          [call](const Result<pb::ArenaResponse>& response) {
-                            // The object existed a moment ago, so kNotFound answers a repetition of
-                            // this request.
-                            const bool is_deleted =
-                                response || response.error().code == ErrorCode::kNotFound;
-                            call->respond(is_deleted ? HttpResponse{.status = 204}
-                                                     : make_error_response(response.error()));
-                          });
-}
-
-Result<void> HttpApi::inspect_cluster(const CallPointer& call) {
-  call->respond(api::make_cluster_response(cluster_));
-  return {};
+void submit_deletion(ArenaRequester& requester, const CallPointer& call, pb::ArenaRequest request) {
+  requester.send_request(get_partition_id(call->arena_id), std::move(request),
+                         [call](const Result<pb::ArenaResponse>& response) {
+                           // The object existed a moment ago, so kNotFound answers a repetition of
+                           // this request.
+                           const bool is_deleted =
+                               response || response.error().code == ErrorCode::kNotFound;
+                           call->respond(is_deleted ? HttpResponse{.status = 204}
+                                                    : make_error_response(response.error()));
+                         });
 }
 
 }  // namespace tickarena

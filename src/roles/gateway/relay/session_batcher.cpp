@@ -1,4 +1,4 @@
-#include "roles/gateway/session_batcher.hpp"
+#include "roles/gateway/relay/session_batcher.hpp"
 
 #include "base/metrics.hpp"
 

@@ -1,4 +1,4 @@
-#include "roles/gateway/api_requests.hpp"
+#include "roles/gateway/api/api_requests.hpp"
 
 #include <fmt/format.h>
 

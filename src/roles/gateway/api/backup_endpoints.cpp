@@ -1,9 +1,10 @@
-// The members of HttpApi that serve `tickarena backup` and `tickarena restore`.
+#include "roles/gateway/api/backup_endpoints.hpp"
+
 #include "base/limits.hpp"
 #include "history/experiment/restore_validation.hpp"
-#include "roles/gateway/api_requests.hpp"
-#include "roles/gateway/api_responses.hpp"
-#include "roles/gateway/http_api.hpp"
+#include "roles/gateway/api/api_requests.hpp"
+#include "roles/gateway/api/api_responses.hpp"
+#include "roles/gateway/jobs/background_task.hpp"
 
 namespace tickarena {
 namespace {
@@ -36,8 +37,8 @@ Result<std::pair<ArenaId, std::string>> parse_blob_query(const HttpRequest& requ
 
 }  // namespace
 
-void HttpApi::submit_backup_request(const CallPointer& call, PartitionId partition_id,
-                                    Result<pb::ArenaRequest> request) {
+void BackupEndpoints::submit_backup_request(const CallPointer& call, PartitionId partition_id,
+                                            Result<pb::ArenaRequest> request) {
   if (!request) {
     call->respond(tl::unexpected(api::blame_request(request.error())));
     return;
@@ -57,7 +58,7 @@ void HttpApi::submit_backup_request(const CallPointer& call, PartitionId partiti
       });
 }
 
-Result<void> HttpApi::list_stored_arenas(const CallPointer& call) {
+Result<void> BackupEndpoints::list_stored_arenas(const CallPointer& call) {
   const Result<PartitionId> partition_id = parse_partition_id(call->request);
   TICKARENA_RETURN_IF_ERROR(partition_id);
   const Result<uint64_t> after = api::parse_query_integer(call->request, "after", 0, INT64_MAX);
@@ -68,7 +69,7 @@ Result<void> HttpApi::list_stored_arenas(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::read_stored_data(const CallPointer& call) {
+Result<void> BackupEndpoints::read_stored_data(const CallPointer& call) {
   const auto query = parse_blob_query(call->request);
   TICKARENA_RETURN_IF_ERROR(query);
   const Result<uint64_t> log_generation =
@@ -82,7 +83,7 @@ Result<void> HttpApi::read_stored_data(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::reserve_ids(const CallPointer& call) {
+Result<void> BackupEndpoints::reserve_ids(const CallPointer& call) {
   const Result<PartitionId> partition_id = parse_partition_id(call->request);
   TICKARENA_RETURN_IF_ERROR(partition_id);
   const Result<uint64_t> serial_number = api::parse_query_integer(
@@ -94,10 +95,11 @@ Result<void> HttpApi::reserve_ids(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::restore_record(const CallPointer& call) {
+Result<void> BackupEndpoints::restore_record(const CallPointer& call) {
   const Result<PartitionId> partition_id = parse_partition_id(call->request);
   TICKARENA_RETURN_IF_ERROR(partition_id);
-  jobs_.run_task<pb::ArenaRequest>(
+  run_in_background<pb::ArenaRequest>(
+      environment_,
       [body = std::move(call->request.body),
        unix_s = environment_.get_wall_time().time_since_epoch().count()] {
         return parse_restored_record(body).map([&](pb::ArenaRecord arena) {
@@ -113,10 +115,11 @@ Result<void> HttpApi::restore_record(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::restore_blob(const CallPointer& call) {
+Result<void> BackupEndpoints::restore_blob(const CallPointer& call) {
   const auto query = parse_blob_query(call->request);
   TICKARENA_RETURN_IF_ERROR(query);
-  jobs_.run_task<pb::ArenaRequest>(
+  run_in_background<pb::ArenaRequest>(
+      environment_,
       [query = *query, frame = std::move(call->request.body)] {
         return validate_restored_blob(query.second, frame).map([&] {
           pb::ArenaRequest request;

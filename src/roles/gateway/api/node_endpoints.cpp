@@ -1,7 +1,7 @@
-// The endpoints that drain and remove nodes.
+#include "roles/gateway/api/node_endpoints.hpp"
+
 #include "cluster/cluster_health.hpp"
-#include "roles/gateway/api_responses.hpp"
-#include "roles/gateway/http_api.hpp"
+#include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
 namespace {
@@ -23,7 +23,12 @@ Result<HttpResponse> describe_drain(const ClusterClient& cluster, NodeId node_id
 
 }  // namespace
 
-Result<void> HttpApi::inspect_redundancy(const CallPointer& call) {
+Result<void> NodeEndpoints::inspect_cluster(const CallPointer& call) {
+  call->respond(api::make_cluster_response(cluster_));
+  return {};
+}
+
+Result<void> NodeEndpoints::inspect_redundancy(const CallPointer& call) {
   // Without the controller, the map is out of date.
   call->respond(api::make_redundancy_response(
       cluster_.find_leader(kControllerPartitionId)
@@ -32,25 +37,25 @@ Result<void> HttpApi::inspect_redundancy(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::inspect_drain(const CallPointer& call) {
+Result<void> NodeEndpoints::inspect_drain(const CallPointer& call) {
   return parse_node_id(call->item_id).map([&](NodeId node_id) {
     call->respond(describe_drain(cluster_, node_id));
   });
 }
 
-Result<void> HttpApi::start_drain(const CallPointer& call) {
+Result<void> NodeEndpoints::start_drain(const CallPointer& call) {
   return submit_node_request(call, pb::NODE_ACTION_DRAIN);
 }
 
-Result<void> HttpApi::cancel_drain(const CallPointer& call) {
+Result<void> NodeEndpoints::cancel_drain(const CallPointer& call) {
   return submit_node_request(call, pb::NODE_ACTION_CANCEL_DRAIN);
 }
 
-Result<void> HttpApi::remove_node(const CallPointer& call) {
+Result<void> NodeEndpoints::remove_node(const CallPointer& call) {
   return submit_node_request(call, pb::NODE_ACTION_REMOVE);
 }
 
-Result<void> HttpApi::submit_node_request(const CallPointer& call, pb::NodeAction action) {
+Result<void> NodeEndpoints::submit_node_request(const CallPointer& call, pb::NodeAction action) {
   const Result<NodeId> node_id = parse_node_id(call->item_id);
   TICKARENA_RETURN_IF_ERROR(node_id);
   cluster_.send_node_request(*node_id, action, [=, this](const Result<void>& result) {

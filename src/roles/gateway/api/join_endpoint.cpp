@@ -1,11 +1,11 @@
-// The members of HttpApi that issue and revoke tokens.
+#include "roles/gateway/api/join_endpoint.hpp"
+
 #include <algorithm>
 
 #include "cluster/sequencer_load.hpp"
 #include "cluster/simulator_load.hpp"
-#include "roles/gateway/api_requests.hpp"
-#include "roles/gateway/api_responses.hpp"
-#include "roles/gateway/http_api.hpp"
+#include "roles/gateway/api/api_requests.hpp"
+#include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
 namespace {
@@ -17,37 +17,7 @@ constexpr uint32_t kPreferredSessionCountMax = 200;
 
 }  // namespace
 
-Result<void> HttpApi::create_token(const CallPointer& call) {
-  const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
-  Result<TokenClaims> claims = api::parse_token_request(call->request.body, wall_time);
-  TICKARENA_RETURN_IF_ERROR(claims);
-  claims->issued_at = authority_.get_revocations()->get_issue_time(claims->subject, wall_time);
-  call->respond(make_token_response(*claims));
-  return {};
-}
-
-Result<HttpResponse> HttpApi::make_token_response(const TokenClaims& claims) const {
-  return authority_.sign_token(claims).map([&](const std::string& token) {
-    return api::make_token_response(token, claims, cluster_.get_description().client_url());
-  });
-}
-
-Result<void> HttpApi::revoke_subject(const CallPointer& call) {
-  const Result<pb::SubjectRevocation> revocation =
-      api::parse_revocation_request(call->request.body, authority_, environment_.get_wall_time());
-  TICKARENA_RETURN_IF_ERROR(revocation);
-  revoker_.revoke_subject(*revocation, [call, revocation](const Result<void>& result) {
-    call->respond(result.map([&] { return api::make_revocation_response(*revocation); }));
-  });
-  return {};
-}
-
-Result<void> HttpApi::list_revocations(const CallPointer& call) {
-  call->respond(api::make_revocation_list_response(cluster_.get_map()));
-  return {};
-}
-
-Result<void> HttpApi::join_arena(const CallPointer& call) {
+Result<void> JoinEndpoint::join_arena(const CallPointer& call) {
   if (call->arena.replicas().empty() && call->arena.state() != pb::ARENA_STATE_SUSPENDED) {
     TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
     TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, get_partition_id(call->arena_id)));
@@ -74,7 +44,7 @@ Result<void> HttpApi::join_arena(const CallPointer& call) {
   result.claims.role = std::min(result.claims.role, Role::kTeacher);
   result.claims.arena_id = call->arena_id;
   if (result.claims.subject.empty()) {
-    result.claims.subject = "guest-" + generate_identifier();
+    result.claims.subject = "guest-" + generate_identifier(environment_);
   }
   const Result<std::string> token = authority_.sign_token(result.claims);
   TICKARENA_RETURN_IF_ERROR(token);
@@ -83,7 +53,7 @@ Result<void> HttpApi::join_arena(const CallPointer& call) {
   return {};
 }
 
-std::vector<std::string> HttpApi::select_command_urls(ArenaId arena_id) {
+std::vector<std::string> JoinEndpoint::select_command_urls(ArenaId arena_id) {
   // Live gateways in the arena's neighborhood are first. Among equals, this gateway precedes a
   // random order, because the client has just reached it, unless it has many sessions: a
   // published URL would otherwise bring every class to one event loop.

@@ -1,4 +1,4 @@
-#include "roles/gateway/arena_requester.hpp"
+#include "roles/gateway/jobs/arena_requester.hpp"
 
 #include "base/coverage.hpp"
 

@@ -10,7 +10,7 @@
 #include "cluster/token.hpp"
 #include "cluster/usage_limiter.hpp"
 #include "net/websocket_transport.hpp"
-#include "roles/gateway/session_batcher.hpp"
+#include "roles/gateway/relay/session_batcher.hpp"
 
 namespace tickarena {
 

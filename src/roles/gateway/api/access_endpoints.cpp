@@ -1,9 +1,9 @@
-// The members of HttpApi that serve an arena's links, roster and teacher actions.
+#include "roles/gateway/api/access_endpoints.hpp"
+
 #include <algorithm>
 
-#include "roles/gateway/api_requests.hpp"
-#include "roles/gateway/api_responses.hpp"
-#include "roles/gateway/http_api.hpp"
+#include "roles/gateway/api/api_requests.hpp"
+#include "roles/gateway/api/api_responses.hpp"
 #include "simulation/world/world.hpp"
 
 namespace tickarena {
@@ -15,18 +15,18 @@ HttpResponse make_empty_response(const pb::AccessChangeResult& /*result*/) {
 
 }  // namespace
 
-void HttpApi::submit_access_change(const CallPointer& call, pb::AccessChange change,
-                                   AccessFormatter format_result) {
+void AccessEndpoints::submit_access_change(const CallPointer& call, pb::AccessChange change,
+                                           AccessFormatter format_result) {
   commit_access_change(call, std::move(change),
                        [call, format_result = std::move(format_result)](const auto& result) {
                          call->respond(format_result(result));
                        });
 }
 
-void HttpApi::commit_access_change(
+void AccessEndpoints::commit_access_change(
     const CallPointer& call, pb::AccessChange change,
     std::function<void(const pb::AccessChangeResult&)> on_committed) {
-  change.set_idempotency_key(generate_identifier());
+  change.set_idempotency_key(generate_identifier(environment_));
   pb::ArenaRequest request;
   request.mutable_change_access()->set_arena_id(call->arena_id.value);
   *request.mutable_change_access()->mutable_change() = std::move(change);
@@ -38,7 +38,7 @@ void HttpApi::commit_access_change(
       });
 }
 
-Result<void> HttpApi::create_link(const CallPointer& call) {
+Result<void> AccessEndpoints::create_link(const CallPointer& call) {
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
   Result<api::LinkRequest> request = api::parse_link_request(call->request.body, wall_time);
   TICKARENA_RETURN_IF_ERROR(request);
@@ -77,7 +77,7 @@ Result<void> HttpApi::create_link(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::list_links(const CallPointer& call) {
+Result<void> AccessEndpoints::list_links(const CallPointer& call) {
   pb::ArenaRequest request;
   request.set_links_arena_id(call->arena_id.value);
   requester_.send_request(get_partition_id(call->arena_id), std::move(request),
@@ -90,7 +90,7 @@ Result<void> HttpApi::list_links(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::revoke_link(const CallPointer& call) {
+Result<void> AccessEndpoints::revoke_link(const CallPointer& call) {
   const Result<bool> removes_objects = api::parse_query_flag(call->request, "remove_objects");
   TICKARENA_RETURN_IF_ERROR(removes_objects);
   pb::AccessChange change;
@@ -100,7 +100,7 @@ Result<void> HttpApi::revoke_link(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::inspect_roster(const CallPointer& call) {
+Result<void> AccessEndpoints::inspect_roster(const CallPointer& call) {
   pb::ArenaRequest request;
   request.set_roster_arena_id(call->arena_id.value);
   requester_.send_request(get_partition_id(call->arena_id), std::move(request),
@@ -112,7 +112,7 @@ Result<void> HttpApi::inspect_roster(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::remove_student(const CallPointer& call) {
+Result<void> AccessEndpoints::remove_student(const CallPointer& call) {
   if (call->item_id > UINT32_MAX) {
     return make_error(ErrorCode::kNotFound, "arena_id={} has no participant_id={}", call->arena_id,
                       call->item_id);
@@ -123,7 +123,7 @@ Result<void> HttpApi::remove_student(const CallPointer& call) {
   return {};
 }
 
-Result<void> HttpApi::submit_action(const CallPointer& call) {
+Result<void> AccessEndpoints::submit_action(const CallPointer& call) {
   const Result<Bytes> command = api::parse_action_request(call->request.body);
   TICKARENA_RETURN_IF_ERROR(command);
   pb::AccessChange change;
@@ -140,7 +140,7 @@ Result<void> HttpApi::submit_action(const CallPointer& call) {
   return {};
 }
 
-void HttpApi::resolve_action(const CallPointer& call, const pb::SavedAction& action) {
+void AccessEndpoints::resolve_action(const CallPointer& call, const pb::SavedAction& action) {
   const auto read_status = [index = action.index()](const world::World& world) {
     const auto& results = world.get_events().results;
     const auto result = std::ranges::find(results, index, &world::CommandResult::index);
@@ -163,7 +163,7 @@ void HttpApi::resolve_action(const CallPointer& call, const pb::SavedAction& act
       });
 }
 
-Result<void> HttpApi::inspect_controls(const CallPointer& call) {
+Result<void> AccessEndpoints::inspect_controls(const CallPointer& call) {
   const auto respond = [call](Result<Bytes> body) {
     call->respond(body.map([](Bytes& text) {
       return api::make_binary_response("application/json", std::move(text));

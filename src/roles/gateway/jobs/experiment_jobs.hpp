@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "proto/history.pb.h"
-#include "roles/gateway/arena_requester.hpp"
+#include "roles/gateway/jobs/arena_requester.hpp"
 
 namespace tickarena {
 

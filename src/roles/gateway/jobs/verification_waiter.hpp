@@ -3,7 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "roles/gateway/arena_requester.hpp"
+#include "roles/gateway/jobs/arena_requester.hpp"
 
 namespace tickarena {
 

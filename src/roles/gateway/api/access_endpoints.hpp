@@ -1,0 +1,49 @@
+#pragma once
+
+#include "roles/gateway/api/api_call.hpp"
+#include "roles/gateway/jobs/experiment_jobs.hpp"
+#include "roles/gateway/jobs/verification_waiter.hpp"
+
+namespace tickarena {
+
+/// Serves an arena's links, roster and teacher actions.
+class AccessEndpoints {
+ public:
+  AccessEndpoints(Environment& environment, ClusterClient& cluster, const TokenAuthority& authority,
+                  ArenaRequester& requester, ExperimentJobs& jobs,
+                  VerificationWaiter& verification_waiter)
+      : environment_(environment),
+        cluster_(cluster),
+        authority_(authority),
+        requester_(requester),
+        jobs_(jobs),
+        verification_waiter_(verification_waiter) {}
+
+  Result<void> create_link(const CallPointer& call);
+  Result<void> list_links(const CallPointer& call);
+  Result<void> revoke_link(const CallPointer& call);
+  Result<void> inspect_roster(const CallPointer& call);
+  Result<void> remove_student(const CallPointer& call);
+  Result<void> submit_action(const CallPointer& call);
+  Result<void> inspect_controls(const CallPointer& call);
+
+ private:
+  using AccessFormatter = std::function<Result<HttpResponse>(const pb::AccessChangeResult&)>;
+  /// Responds with the error, or calls `on_committed`.
+  void commit_access_change(const CallPointer& call, pb::AccessChange change,
+                            std::function<void(const pb::AccessChangeResult&)> on_committed);
+  /// Responds with the error, or with the formatted result once `change` is committed.
+  void submit_access_change(const CallPointer& call, pb::AccessChange change,
+                            AccessFormatter format_result);
+  /// Responds with what the world did with `action`. A gateway gets no frames, so it replays.
+  void resolve_action(const CallPointer& call, const pb::SavedAction& action);
+
+  Environment& environment_;
+  ClusterClient& cluster_;
+  const TokenAuthority& authority_;
+  ArenaRequester& requester_;
+  ExperimentJobs& jobs_;
+  VerificationWaiter& verification_waiter_;
+};
+
+}  // namespace tickarena

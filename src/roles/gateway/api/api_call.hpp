@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/environment.hpp"
+#include "cluster/token.hpp"
+#include "net/http_message.hpp"
+#include "proto/arena.pb.h"
+
+namespace tickarena {
+
+/// A request that HttpApi has authorized. Its endpoint either returns an error or responds, now or
+/// later.
+struct ApiCall {
+  using Responder = std::function<void(Result<HttpResponse> response)>;
+
+  TokenClaims claims;
+  /// These two are set unless the route's scope is kAccount.
+  ArenaId arena_id;
+  pb::ArenaDescription arena;
+  /// The experiment, link or other item that the path names, if `has_item`.
+  uint64_t item_id = 0;
+  bool has_item = false;
+  HttpRequest request;
+  Responder respond;
+};
+
+using CallPointer = std::shared_ptr<ApiCall>;
+
+[[nodiscard]] inline tl::unexpected<Error> make_no_partition_error() {
+  return make_error(ErrorCode::kUnavailable, "the gateway knows no partition yet");
+}
+
+/// Returns 96 random bits as text.
+[[nodiscard]] inline std::string generate_identifier(Environment& environment) {
+  const uint64_t high_bits = environment.generate_random();
+  return fmt::format("{:016x}{:08x}", high_bits,
+                     static_cast<uint32_t>(environment.generate_random()));
+}
+
+}  // namespace tickarena

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "roles/gateway/api/api_call.hpp"
+#include "roles/gateway/jobs/arena_requester.hpp"
+
+namespace tickarena {
+
+/// Serves `tickarena backup` and `tickarena restore`.
+class BackupEndpoints {
+ public:
+  BackupEndpoints(Environment& environment, ClusterClient& cluster, ArenaRequester& requester)
+      : environment_(environment), cluster_(cluster), requester_(requester) {}
+
+  Result<void> list_stored_arenas(const CallPointer& call);
+  Result<void> read_stored_data(const CallPointer& call);
+  Result<void> reserve_ids(const CallPointer& call);
+  Result<void> restore_record(const CallPointer& call);
+  Result<void> restore_blob(const CallPointer& call);
+
+ private:
+  /// Responds with the leader's data, arena list or arena description as Protobuf.
+  void submit_backup_request(const CallPointer& call, PartitionId partition_id,
+                             Result<pb::ArenaRequest> request);
+
+  Environment& environment_;
+  ClusterClient& cluster_;
+  ArenaRequester& requester_;
+};
+
+}  // namespace tickarena

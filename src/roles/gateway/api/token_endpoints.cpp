@@ -1,0 +1,34 @@
+#include "roles/gateway/api/token_endpoints.hpp"
+
+#include "roles/gateway/api/api_requests.hpp"
+#include "roles/gateway/api/api_responses.hpp"
+
+namespace tickarena {
+
+Result<void> TokenEndpoints::create_token(const CallPointer& call) {
+  const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
+  Result<TokenClaims> claims = api::parse_token_request(call->request.body, wall_time);
+  TICKARENA_RETURN_IF_ERROR(claims);
+  claims->issued_at = authority_.get_revocations()->get_issue_time(claims->subject, wall_time);
+  call->respond(authority_.sign_token(*claims).map([&](const std::string& token) {
+    return api::make_token_response(token, *claims, cluster_.get_description().client_url());
+  }));
+  return {};
+}
+
+Result<void> TokenEndpoints::revoke_subject(const CallPointer& call) {
+  const Result<pb::SubjectRevocation> revocation =
+      api::parse_revocation_request(call->request.body, authority_, environment_.get_wall_time());
+  TICKARENA_RETURN_IF_ERROR(revocation);
+  revoker_.revoke_subject(*revocation, [call, revocation](const Result<void>& result) {
+    call->respond(result.map([&] { return api::make_revocation_response(*revocation); }));
+  });
+  return {};
+}
+
+Result<void> TokenEndpoints::list_revocations(const CallPointer& call) {
+  call->respond(api::make_revocation_list_response(cluster_.get_map()));
+  return {};
+}
+
+}  // namespace tickarena

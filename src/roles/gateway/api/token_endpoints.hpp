@@ -1,0 +1,25 @@
+#pragma once
+
+#include "roles/gateway/api/api_call.hpp"
+#include "roles/gateway/api/subject_revoker.hpp"
+
+namespace tickarena {
+
+/// Issues tokens and revokes subjects, for an admin.
+class TokenEndpoints {
+ public:
+  TokenEndpoints(Environment& environment, ClusterClient& cluster, const TokenAuthority& authority)
+      : environment_(environment), cluster_(cluster), authority_(authority) {}
+
+  Result<void> create_token(const CallPointer& call);
+  Result<void> revoke_subject(const CallPointer& call);
+  Result<void> list_revocations(const CallPointer& call);
+
+ private:
+  Environment& environment_;
+  ClusterClient& cluster_;
+  const TokenAuthority& authority_;
+  SubjectRevoker revoker_{environment_, cluster_};
+};
+
+}  // namespace tickarena
