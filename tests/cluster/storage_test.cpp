@@ -297,5 +297,31 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
   }
 }
 
+/// Release 0.1.0 wrote this data with replication_factor = 5. Sequencers 5, 4 and 3 were killed in
+/// turn, which left two voters, and the experiment was saved afterwards.
+TEST(Storage, VotersThatTheFirstReleaseDemotedAreRestored) {
+  const fs::path release = fs::path(RELEASE_DIRECTORY) / "0.1.0";
+  const Json expected_replays = Json::parse(read_file(release / "demoted-replays.json"));
+  StorageCluster cluster(
+      {.sequencer_count = 5,
+       .customize_config = [](NodeConfig& config) { config.cluster.replication_factor = 5; }},
+      release / "demoted.tar.xz");
+  const std::vector<NodeId> node_ids = cluster.nodes->get_node_ids(NodeRole::kSequencer);
+  for (const Json& member : run_json_command(
+           {"log", "status", "--config", cluster.nodes->get_node(node_ids[0]).config_file})) {
+    EXPECT_EQ(member.at("voter_ids").size(), member.at("partition_id") == 0 ? 3 : 5);
+  }
+
+  for (const NodeId node_id : {node_ids[0], node_ids[1]}) {
+    cluster.nodes->kill_node(node_id);
+    fs::remove_all(cluster.nodes->get_node(node_id).config.data_directory);
+  }
+  for (const LocalNode& node : cluster.nodes->get_nodes()) {
+    get_value(cluster.nodes->restart_node(node.config.node_id));
+  }
+  get_value(cluster.nodes->wait_until_ready(kTestTimeout));
+  EXPECT_EQ(cluster.replay_experiments(), expected_replays);
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -55,8 +55,10 @@ bool Configuration::has_quorum(const NodePredicate& predicate) const {
 }
 
 Configuration decode(const pb::LogConfiguration& message) {
+  const bool may_lack_voters = message.voter_ids_size() == 1 || !message.old_voter_ids().empty() ||
+                               !message.learner_ids().empty();
   return {decode_nodes(message.voter_ids()), decode_nodes(message.old_voter_ids()),
-          decode_nodes(message.learner_ids())};
+          decode_nodes(message.learner_ids()), may_lack_voters && !message.has_all_voters()};
 }
 
 Position decode(const pb::LogPosition& message) {
@@ -71,6 +73,7 @@ void encode(const Configuration& configuration, pb::LogConfiguration& message) {
   encode_nodes(configuration.voter_ids, *message.mutable_voter_ids());
   encode_nodes(configuration.old_voter_ids, *message.mutable_old_voter_ids());
   encode_nodes(configuration.learner_ids, *message.mutable_learner_ids());
+  message.set_has_all_voters(!configuration.is_reduced);
 }
 
 void encode(Position position, pb::LogPosition& message) {

@@ -19,6 +19,9 @@ struct Configuration {
   /// Not empty during a membership change (joint consensus).
   NodeSet old_voter_ids;
   NodeSet learner_ids;
+  /// True if the voters may be fewer than the replication factor: a forced recovery leaves one, and
+  /// release 0.1.0 stored stopped voters as learners. No leader serves under such a configuration.
+  bool is_reduced = false;
 
   [[nodiscard]] bool is_empty() const { return voter_ids.empty(); }
   [[nodiscard]] bool is_joint() const { return !old_voter_ids.empty(); }

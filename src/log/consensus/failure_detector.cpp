@@ -13,11 +13,6 @@ constexpr Duration kExtensionDuration = 20s;
 
 }  // namespace
 
-bool FailureDetector::is_known_down(NodeId node_id, Instant now) const {
-  const auto entry = peers_.find(node_id);
-  return entry != peers_.end() && entry->second.down_time <= now - options_.demotion_delay;
-}
-
 void FailureDetector::watch(NodeId node_id, bool is_connected, Instant now) {
   peers_.try_emplace(node_id, Peer{.is_alive = is_connected, .message_time = now});
 }
@@ -28,10 +23,9 @@ void FailureDetector::record_connection(NodeId node_id, Instant now) {
   }
 }
 
-void FailureDetector::record_disconnection(NodeId node_id, bool is_closed_by_peer, Instant now) {
+void FailureDetector::record_disconnection(NodeId node_id) {
   if (const auto entry = peers_.find(node_id); entry != peers_.end()) {
     entry->second.has_timed_out = false;
-    entry->second.down_time = is_closed_by_peer ? now : kNever;
     set_alive(node_id, entry->second, false);
   }
 }
@@ -45,7 +39,6 @@ void FailureDetector::record_message(NodeId node_id, bool is_available, Instant 
     peer.extended_timeout = 2 * silence;
     peer.extension_end = now + kExtensionDuration;
   }
-  peer.down_time = is_available ? kNever : std::min(peer.down_time, now);
   set_alive(node_id, peer, is_available);
 }
 

@@ -40,12 +40,11 @@ class FailureDetector {
   explicit FailureDetector(const LogOptions& options) : options_(options) {}
 
   [[nodiscard]] bool is_alive(NodeId node_id) const { return peers_.at(node_id).is_alive; }
-  [[nodiscard]] bool is_known_down(NodeId node_id, Instant now) const;
 
   /// Starts watching `node_id`, without reporting a change.
   void watch(NodeId node_id, bool is_connected, Instant now);
   void record_connection(NodeId node_id, Instant now);
-  void record_disconnection(NodeId node_id, bool is_closed_by_peer, Instant now);
+  void record_disconnection(NodeId node_id);
   void record_message(NodeId node_id, bool is_available, Instant now);
   /// Marks silent peers as failed, and returns the time of the next call.
   Instant check_timeouts(Instant now);
@@ -57,7 +56,6 @@ class FailureDetector {
     bool is_alive = false;
     bool has_timed_out = false;
     Instant message_time{};
-    Instant down_time = kNever;
     /// Replaces the failure timeout until `extension_end`, after a timeout proved wrong.
     Duration extended_timeout{};
     Instant extension_end{};

@@ -7,13 +7,18 @@
 namespace tickarena::raft {
 
 Leadership::Leadership(MemberState& state, const Configuration& configuration)
-    : state_(state), replicator_(state, configuration) {}
+    : state_(state), replicator_(state, configuration) {
+  update_serving_index();
+}
+
+void Leadership::update_serving_index() {
+  if (!serving_index_ && !state_.log.get_configuration().is_reduced) {
+    serving_index_ = state_.log.get_configuration_index();
+  }
+}
 
 bool Leadership::is_established() const {
-  // The sole survivor of a forced recovery serves once its commits reach a second machine.
-  const bool is_sole_survivor =
-      get_generation(state_.term) > 0 && state_.log.get_configuration().voter_ids.size() == 1;
-  return state_.applied_index >= replicator_.get_first_index() && !is_sole_survivor;
+  return serving_index_ && state_.applied_index >= *serving_index_;
 }
 
 Result<LogIndex> Leadership::propose(Bytes payload) {
@@ -98,6 +103,7 @@ void Leadership::review_membership() {
                    state_.partition_id, fmt::join(next->voter_ids, ", "),
                    fmt::join(next->old_voter_ids, ", "), fmt::join(next->learner_ids, ", "));
       replicator_.append_configuration(*next);
+      update_serving_index();
       return;
     }
   }

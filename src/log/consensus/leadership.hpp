@@ -28,10 +28,14 @@ class Leadership {
  private:
   [[nodiscard]] bool is_change_desired() const;
   void review_membership();
+  void update_serving_index();
   [[nodiscard]] std::optional<NodeId> choose_successor(const MemberConditions& conditions) const;
 
   MemberState& state_;
   Replicator replicator_;
+  /// The term's first configuration that is not reduced. Once it is committed, a majority of the
+  /// replication factor holds every earlier entry.
+  std::optional<LogIndex> serving_index_;
   Instant next_review_time_{};
   LogIndex reviewed_configuration_index_;
   bool needs_conditions_ = false;

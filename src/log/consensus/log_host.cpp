@@ -152,10 +152,9 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     report_peer_changes();
   }
 
-  void on_peer_disconnected(NodeId node_id, CloseReason reason) override {
+  void on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) override {
     transport_.update_clock();
-    transport_.get_detector().record_disconnection(node_id, reason == CloseReason::kClosedByPeer,
-                                                   transport_.get_time());
+    transport_.get_detector().record_disconnection(node_id);
     report_peer_changes();
   }
 

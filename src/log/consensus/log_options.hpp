@@ -27,9 +27,6 @@ struct LogOptions {
   Duration failure_timeout = 175ms;
   /// A WAL write that takes longer costs this node its leaderships.
   Duration disk_timeout = 1s;
-  /// Time after which a voter whose process has exited, or whose disk fails, becomes a learner
-  /// until it returns.
-  Duration demotion_delay = 2s;
   /// Time for which a member must be in service before leadership is transferred to it.
   Duration transfer_delay = 3s;
 

@@ -21,9 +21,6 @@ class RaftContext {
   virtual uint64_t generate_random() = 0;
   /// True for the local node. Changes are reported to RaftMember::on_peer_changed().
   virtual bool is_alive(NodeId node_id) = 0;
-  /// Returns true if the process of `node_id` has exited, or has reported that its disk fails, for
-  /// LogOptions::demotion_delay. Silence is not enough.
-  [[nodiscard]] virtual bool is_known_down(NodeId node_id) const = 0;
   /// As last reported by `node_id`, which may be the local node.
   [[nodiscard]] virtual LeadershipPenalty get_penalty(NodeId /*node_id*/) const {
     return LeadershipPenalty::kNone;

@@ -28,6 +28,28 @@ Configuration make_joint(const Configuration& current, const NodeSet& voter_ids)
   return {voter_ids, current.voter_ids, subtract(current.learner_ids, voter_ids)};
 }
 
+/// Adds learners to the voters of the reduced configuration `current` until they are as many as
+/// `desired_ids`, all of which are members. Only a majority of the result has to be in service.
+std::optional<Configuration> plan_restoration(const Configuration& current,
+                                              const NodeSet& desired_ids,
+                                              const NodeSet& in_service_ids) {
+  if (current.voter_ids.size() >= desired_ids.size()) {
+    return Configuration{current.voter_ids, {}, current.learner_ids};
+  }
+  std::vector<NodeId> learner_ids(current.learner_ids.begin(), current.learner_ids.end());
+  std::ranges::stable_sort(learner_ids, std::greater{}, [&](NodeId node_id) {
+    return std::pair(in_service_ids.contains(node_id), desired_ids.contains(node_id));
+  });
+  learner_ids.resize(desired_ids.size() - current.voter_ids.size());
+  Configuration joint =
+      make_joint(current, unite(current.voter_ids, {learner_ids.begin(), learner_ids.end()}));
+  if (!joint.has_quorum([&](NodeId node_id) { return in_service_ids.contains(node_id); })) {
+    return std::nullopt;
+  }
+  record_coverage("membership.voters_restored");
+  return joint;
+}
+
 }  // namespace
 
 std::optional<Configuration> plan_configuration(const Configuration& current,
@@ -35,32 +57,25 @@ std::optional<Configuration> plan_configuration(const Configuration& current,
                                                 const MemberConditions& conditions) {
   const NodeSet& voter_ids = current.voter_ids;
   if (current.is_joint()) {
-    return Configuration{voter_ids, {}, subtract(current.get_members(), voter_ids)};
+    return Configuration{
+        voter_ids, {}, subtract(current.get_members(), voter_ids), current.is_reduced};
   }
-  const NodeSet running_ids = subtract(voter_ids, conditions.known_down_ids);
-  if (running_ids != voter_ids && running_ids.size() >= kVoterCountMin &&
-      std::ranges::includes(conditions.in_service_ids, running_ids)) {
-    record_coverage("membership.voter_demoted");
-    return make_joint(current, running_ids);
+  const bool is_target_usable = desired_ids.size() >= (current.is_reduced ? 1 : kVoterCountMin);
+  if (!is_target_usable) {
+    return std::nullopt;
   }
-
-  // Without a usable target, the members stay and demoted voters return.
-  const bool is_target_usable = desired_ids.size() >= kVoterCountMin;
-  const NodeSet target_ids = is_target_usable ? desired_ids : current.get_members();
-  if (const NodeSet new_ids = subtract(target_ids, current.get_members()); !new_ids.empty()) {
+  if (const NodeSet new_ids = subtract(desired_ids, current.get_members()); !new_ids.empty()) {
     record_coverage("membership.learner_added");
-    return Configuration{voter_ids, {}, unite(current.learner_ids, new_ids)};
+    return Configuration{voter_ids, {}, unite(current.learner_ids, new_ids), current.is_reduced};
   }
-  if (target_ids != voter_ids && std::ranges::includes(conditions.ready_ids, target_ids)) {
+  if (current.is_reduced) {
+    return plan_restoration(current, desired_ids, conditions.in_service_ids);
+  }
+  if (desired_ids != voter_ids && std::ranges::includes(conditions.ready_ids, desired_ids)) {
     record_coverage("membership.voters_changed");
-    return make_joint(current, target_ids);
+    return make_joint(current, desired_ids);
   }
-  const NodeSet grown_ids = unite(voter_ids, intersect(target_ids, conditions.ready_ids));
-  if (grown_ids != voter_ids && grown_ids.size() <= target_ids.size()) {
-    record_coverage("membership.voters_added");
-    return make_joint(current, grown_ids);
-  }
-  const NodeSet learner_ids = intersect(current.learner_ids, target_ids);
+  const NodeSet learner_ids = intersect(current.learner_ids, desired_ids);
   if (learner_ids != current.learner_ids &&
       std::ranges::includes(conditions.ready_ids, voter_ids)) {
     record_coverage("membership.learner_removed");

@@ -33,10 +33,6 @@ bool PeerTransport::is_alive(NodeId node_id) {
   return detector_.is_alive(node_id);
 }
 
-bool PeerTransport::is_known_down(NodeId node_id) const {
-  return detector_.is_known_down(node_id, get_time());
-}
-
 LeadershipPenalty PeerTransport::get_penalty(NodeId node_id) const {
   if (node_id == network_.get_node_id()) {
     return penalty_;

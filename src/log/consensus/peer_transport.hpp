@@ -16,7 +16,6 @@ class PeerTransport final : public RaftContext {
   [[nodiscard]] Instant get_time() const override { return clock_.get_time(); }
   uint64_t generate_random() override { return environment_.generate_random(); }
   bool is_alive(NodeId node_id) override;
-  [[nodiscard]] bool is_known_down(NodeId node_id) const override;
   [[nodiscard]] LeadershipPenalty get_penalty(NodeId node_id) const override;
   void set_penalty(LeadershipPenalty penalty) { penalty_ = penalty; }
   [[nodiscard]] bool has_send_capacity(NodeId node_id, Lane lane) const override;

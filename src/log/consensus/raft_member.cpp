@@ -272,6 +272,9 @@ PartitionStatus RaftMember::get_status() const {
   } else if (!recovery_.is_complete()) {
     status.problem =
         fmt::format("recovery waits for the log up to index {}", recovery_.get_floor().index);
+  } else if (log.get_configuration().is_reduced) {
+    status.problem = fmt::format("too few voters; waits for a majority of nodes [{}]",
+                                 fmt::join(log.get_configuration().get_members(), ", "));
   }
   return status;
 }

@@ -83,7 +83,7 @@ void RaftMember::decide_forced_recovery(NodeId sender_id, const pb::RaftMessage&
   state_.term = Term{(get_generation(term) + 1) << kGenerationShift};
   state_.committed = {};
   voted_id_ = state_.node_id;
-  become_leader({.voter_ids = {state_.node_id}});
+  become_leader({.voter_ids = {state_.node_id}, .is_reduced = true});
 }
 
 }  // namespace tickarena::raft

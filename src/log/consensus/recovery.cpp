@@ -3,6 +3,20 @@
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
+namespace {
+
+/// Returns all members if so few of them vote that a majority of the voters may be damaged within
+/// the fault assumptions, and otherwise none.
+NodeSet get_members_if_voters_are_too_few(const Configuration& configuration) {
+  NodeSet member_ids = configuration.get_members();
+  // The sole voter after a forced recovery has abandoned whatever the other members hold.
+  const size_t voter_count = configuration.voter_ids.size();
+  const bool are_too_few = configuration.is_reduced && voter_count > 1 &&
+                           2 * get_majority_size(voter_count) < member_ids.size();
+  return are_too_few ? member_ids : NodeSet{};
+}
+
+}  // namespace
 
 Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
     : state_(state),
@@ -55,7 +69,9 @@ const Recovery::Answer* Recovery::find_countable_answer(NodeId node_id) const {
 }
 
 NodeSet Recovery::find_missing_voters() const {
-  NodeSet node_ids = find_best_answer().configuration.get_all_voters();
+  const Configuration configuration = find_best_answer().configuration;
+  NodeSet node_ids = configuration.get_all_voters();
+  node_ids.merge(get_members_if_voters_are_too_few(configuration));
   std::erase_if(node_ids, [&](NodeId node_id) {
     return node_id == state_.node_id ||
            (find_countable_answer(node_id) != nullptr && state_.context.is_alive(node_id));
@@ -105,7 +121,8 @@ std::optional<Term> Recovery::evaluate_answers() {
   const Answer best = select_best_answer(true);
   const Configuration& configuration = best.configuration;
   if (configuration.is_empty() || !has_enough_answers(configuration.voter_ids) ||
-      !has_enough_answers(configuration.old_voter_ids)) {
+      !has_enough_answers(configuration.old_voter_ids) ||
+      !has_enough_answers(get_members_if_voters_are_too_few(configuration))) {
     return std::nullopt;
   }
   // A configuration that ended long ago looks like a new one if its members have since lost their

@@ -71,10 +71,8 @@ MemberConditions Replicator::get_conditions() const {
   }
   const LogIndex required_index = std::max(caught_up_index_, state_.log.get_configuration_index());
   for (const auto& [node_id, follower] : followers_) {
-    if (state_.context.is_known_down(node_id)) {
-      conditions.known_down_ids.insert(node_id);
-    } else if (is_responsive(node_id) && follower.recovered_since != kNever &&
-               follower.applied_index >= required_index) {
+    if (is_responsive(node_id) && follower.recovered_since != kNever &&
+        follower.applied_index >= required_index) {
       conditions.in_service_ids.insert(node_id);
       if (follower.is_backfilled) {
         conditions.ready_ids.insert(node_id);
@@ -182,7 +180,7 @@ Instant Replicator::send_messages(bool needs_conditions) {
   }
   Instant deadline = now + state_.get_idle_interval();
   for (auto& [node_id, follower] : followers_) {
-    // A demoted voter that held its uncommitted demotion could have the best log, refuse every
+    // A former voter that held its uncommitted removal could have the best log, refuse every
     // candidate and never campaign.
     if (state_.context.is_alive(node_id) &&
         (is_configuration_committed || log.get_configuration().is_voter(node_id))) {

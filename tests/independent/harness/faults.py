@@ -68,7 +68,6 @@ class Faults:
     async def kill_node(self, role):
         self.cluster.kill_nodes(self.select_nodes(role))
         await self.observer.wait_for_progress()
-        # May exceed the 2 s after which an exited voter is demoted.
         await self.sleep_randomly(3 if role == "leader" else 0.5)
 
     async def stop_node(self, role):

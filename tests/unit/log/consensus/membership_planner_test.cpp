@@ -51,11 +51,13 @@ TEST(MembershipPlanner, KeepsAFormerVoterUntilAllVotersAreBackfilled) {
             std::nullopt);
 }
 
-TEST(MembershipPlanner, AddsTheReadyLearnersWhileOthersAreDown) {
-  const Configuration expected{make_nodes({1, 2}), make_nodes({1}), make_nodes({3})};
-  EXPECT_EQ(plan_configuration({make_nodes({1}), {}, make_nodes({2, 3})}, make_nodes({1, 2, 3}),
-                               make_ready(make_nodes({1, 2}))),
-            expected);
+TEST(MembershipPlanner, RestoresAllVotersOnceAMajorityOfThemIsInService) {
+  const NodeSet all_ids = make_nodes({1, 2, 3, 4, 5});
+  const Configuration reduced{make_nodes({1, 2}), {}, make_nodes({3, 4, 5}), true};
+  EXPECT_EQ(plan_configuration(reduced, all_ids, make_ready(make_nodes({1, 2}))), std::nullopt);
+  EXPECT_EQ(plan_configuration(reduced, {}, make_ready(all_ids)), std::nullopt);
+  EXPECT_EQ(plan_configuration(reduced, all_ids, make_ready(make_nodes({1, 2, 5}))),
+            (Configuration{all_ids, make_nodes({1, 2})}));
 }
 
 TEST(MembershipPlanner, IgnoresATargetOfOneVoter) {

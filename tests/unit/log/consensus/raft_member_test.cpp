@@ -87,7 +87,6 @@ class ScriptedMember final : private RaftContext {
   [[nodiscard]] Instant get_time() const override { return now_; }
   uint64_t generate_random() override { return random_.draw(); }
   bool is_alive(NodeId /*node_id*/) override { return true; }
-  [[nodiscard]] bool is_known_down(NodeId /*node_id*/) const override { return false; }
   [[nodiscard]] bool has_send_capacity(NodeId /*node_id*/, Lane /*lane*/) const override {
     return true;
   }

@@ -22,7 +22,7 @@ class RandomRun {
   explicit RandomRun(uint64_t seed)
       : random_(seed),
         voter_count_(random_.draw_below(3) == 0 ? 5 : 3),
-        // Two lost disks are tolerated only while all five members vote.
+        // A run with two lost disks never changes the number of voters.
         damaged_count_max_(voter_count_ == 5 && random_.draw_below(2) == 0 ? 2 : 1),
         fault_interval_(random_.draw_duration(30ms, 800ms)),
         cluster_(make_options(seed)) {
@@ -66,7 +66,6 @@ class RandomRun {
     options.simulation.disk_task_latency.maximum = random_.draw_below(3) == 0 ? 30ms : 2ms;
     options.log.snapshot_interval_bytes = size_t{1} << random_.draw_between(10, 18);
     options.log.wal_bytes_target = size_t{1} << random_.draw_between(15, 20);
-    options.log.demotion_delay = damaged_count_max_ > 1 ? 1h : random_.draw_duration(50ms, 2s);
     return options;
   }
 
@@ -336,7 +335,6 @@ TEST(RandomFaults, SweepKeepsGuaranteesAndReachesRareBranches) {
                              "log.record_rewritten",
                              "log.snapshot_received",
                              "membership.member_removed",
-                             "membership.voter_demoted",
                              "membership.voters_changed",
                              "recovery.answered_from_tombstone",
                              "recovery.cold_start",

@@ -207,33 +207,52 @@ TEST(Membership, MemberThatMissedItsRemovalLeavesWhenItReturns) {
   EXPECT_EQ(cluster.get_checker().get_leader_count(), 1);
 }
 
-TEST(Membership, DemotingAnExitedVoterLetsAnotherRestart) {
-  CheckedCluster cluster;
-  cluster.kill_node(kNodeC);
-  cluster.run_for(3s);
-  EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, (NodeList{kNodeA, kNodeB}));
+TEST(Membership, TwoOfFiveDoNotCommitAfterTheOthersExitInTurn) {
+  CheckedCluster cluster(make_five_voters(), {.node_count = 5});
+  for (const NodeId node_id : {kNodeE, kNodeD, kNodeC}) {
+    ASSERT_TRUE(cluster.commit_entries(5));
+    cluster.kill_node(node_id);
+    cluster.run_for(5s);
+  }
+  EXPECT_FALSE(cluster.commit_entries(1));
+  EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, make_five_voters());
+
   cluster.restart_node(kNodeA, DiskImage{});
-  ASSERT_TRUE(cluster.commit_entries(1));
-  ASSERT_TRUE(cluster.start_node(kNodeC));
+  cluster.restart_node(kNodeB, DiskImage{});
+  for (const NodeId node_id : {kNodeC, kNodeD, kNodeE}) {
+    ASSERT_TRUE(cluster.start_node(node_id));
+  }
   EXPECT_TRUE(cluster.converge());
 }
 
-TEST(Membership, DemotesAVoterWhoseDiskHangsButNotASilentOne) {
+TEST(Membership, TwoOfFiveDoNotCommitWhileTheThirdIsCutOff) {
   CheckedCluster cluster(make_five_voters(), {.node_count = 5});
-  cluster.get_machine(kNodeE).set_disk_hung(true);
-  ASSERT_TRUE(cluster.commit_entries(1));
-  cluster.run_for(4s);
-  cluster.isolate_node(kNodeD);
-  cluster.run_for(10s);
-  EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, (NodeList{kNodeA, kNodeB, kNodeC, kNodeD}));
+  for (const NodeId node_id : {kNodeE, kNodeD}) {
+    cluster.kill_node(node_id);
+    cluster.run_for(5s);
+  }
+  cluster.isolate_node(kNodeC);
+  EXPECT_FALSE(cluster.commit_entries(1, kPartition, 1s));
+
+  cluster.restart_node(kNodeA, DiskImage{});
+  cluster.restart_node(kNodeB, DiskImage{});
+  cluster.reconnect_node(kNodeC);
+  ASSERT_TRUE(cluster.start_node(kNodeD) && cluster.start_node(kNodeE));
+  EXPECT_TRUE(cluster.converge());
 }
 
-TEST(Membership, NeverDemotesBelowTwoVoters) {
-  CheckedCluster cluster({kNodeA, kNodeB});
-  cluster.kill_node(kNodeB);
-  cluster.run_for(10s);
-  EXPECT_THAT(cluster.find_leaders(), IsEmpty());
-  EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, (NodeList{kNodeA, kNodeB}));
+TEST(Membership, ForcedRecoveryOfFiveServesOnlyWithThreeMembers) {
+  CheckedCluster cluster(make_five_voters(), {.node_count = 5});
+  for (const NodeId node_id : {kNodeC, kNodeD, kNodeE}) {
+    cluster.get_machine(node_id).cut_power();
+  }
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  EXPECT_FALSE(cluster.commit_entries(1));
+  EXPECT_THAT(cluster.get_status(kNodeA)->problem, HasSubstr("too few voters"));
+  cluster.restart_node(kNodeC, DiskImage{});
+  EXPECT_TRUE(cluster.commit_entries(1));
+  EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, make_five_voters());
 }
 
 /// Returns the largest size that the disk of node A reaches while `kPartition` takes 3,000 writes.

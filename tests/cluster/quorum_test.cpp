@@ -1,0 +1,63 @@
+// Several overlapping failures of the members of one partition.
+
+#include "loaded_cluster.hpp"
+
+namespace tickarena {
+namespace {
+
+LocalClusterOptions make_options(uint32_t member_count) {
+  return {.sequencer_count = member_count,
+          .gateway_count = 1,
+          .router_count = 1,
+          .zone_count = member_count,
+          .customize_config = [=](NodeConfig& config) {
+            config.cluster.replication_factor = member_count;
+          }};
+}
+
+Json get_log_status(LoadedCluster& test, NodeId node_id) {
+  return run_json_command(
+      {"log", "status", "--config", test.cluster->get_node(node_id).config_file});
+}
+
+void wait_until_arena_has_no_leader(LoadedCluster& test, NodeId node_id) {
+  wait_until("the loss of the leaders", [&] {
+    test.students->run_until_sent();
+    return std::ranges::all_of(get_log_status(test, node_id), [](const Json& member) {
+      return member.at("partition_id") == 0 || member.at("leader_id").is_null();
+    });
+  });
+}
+
+/// The parameter is true if the third member is killed, and false if it is only unreachable.
+class FiveMembers : public testing::TestWithParam<bool> {};
+
+TEST_P(FiveMembers, LoseNoAcknowledgedCommandWithTheDisksOfTheLastTwo) {
+  LoadedCluster test(make_options(5));
+  const std::vector<NodeId> node_ids = test.cluster->get_node_ids(NodeRole::kSequencer);
+  test.kill_nodes({node_ids[4], node_ids[3]});
+  test.students->run_until_acknowledged(3 * kCommandCount);
+  if (GetParam()) {
+    test.kill_nodes({node_ids[2]});
+  } else {
+    test.cluster->pause_node(node_ids[2]);
+  }
+  wait_until_arena_has_no_leader(test, node_ids[0]);
+
+  for (const NodeId node_id : {node_ids[0], node_ids[1]}) {
+    test.cluster->kill_node(node_id);
+    std::filesystem::remove_all(test.cluster->get_node(node_id).config.data_directory);
+  }
+  test.cluster->resume_node(node_ids[2]);
+  for (const NodeId node_id : node_ids) {
+    if (test.cluster->has_exited(node_id)) {
+      get_value(test.cluster->restart_node(node_id));
+    }
+  }
+  test.check_promises();
+}
+
+INSTANTIATE_TEST_SUITE_P(Quorum, FiveMembers, testing::Bool());
+
+}  // namespace
+}  // namespace tickarena
