@@ -48,6 +48,12 @@ ClientBlock::ClientBlock(ShardContext& shard, const Plan& plan, const pb::Planne
   shard.clock.schedule_task(
       context_.group.start + context_.random.draw_duration({}, kInspectionInterval),
       [this] { inspect_clients(); });
+  // Tasks run in order, so this one follows the last command however late the generator is. Faults
+  // end with the load, and an outcome may have to wait for that.
+  shard.clock.schedule_task(shard.workload.duration, [this] {
+    drain_deadline_ = context_.shard.clock.get_elapsed() + kDrainTimeout;
+  });
+  shard.clock.schedule_task(context_.group.stop, [this] { has_load_ended_ = true; });
 }
 
 void ClientBlock::add_initial_client(const ArenaLoad& arena, uint32_t client_index,
@@ -120,10 +126,8 @@ void ClientBlock::inspect_clients() {
   for (const std::unique_ptr<Viewer>& viewer : viewers_) {
     viewer->sample_status(now);
   }
-  const Duration stop = context_.group.stop;
-  // Faults end with the load, and an outcome may have to wait for that.
-  const bool has_timed_out = now >= context_.shard.workload.duration + kDrainTimeout;
-  if (now < stop || (!has_timed_out && !std::ranges::all_of(viewers_, &Viewer::is_drained))) {
+  if (!has_load_ended_ ||
+      (now < drain_deadline_ && !std::ranges::all_of(viewers_, &Viewer::is_drained))) {
     clock.schedule_task(now + kInspectionInterval, [this] { inspect_clients(); });
     return;
   }

@@ -8,7 +8,7 @@
 
 namespace tickarena::bench {
 
-/// After the load ends, clients wait this long for outstanding outcomes and ticks.
+/// After the last command is sent, clients wait this long for outstanding outcomes and ticks.
 inline constexpr Duration kDrainTimeout = 20s;
 
 /// Runs the clients of a pb::PlannedBlock from their join to their end. One of them decodes every
@@ -34,6 +34,8 @@ class ClientBlock {
   std::vector<std::unique_ptr<Viewer>> departed_viewers_;
   const Viewer* decoder_ = nullptr;
   bool has_slow_viewer_ = false;
+  bool has_load_ended_ = false;
+  Duration drain_deadline_ = Duration::max();
 };
 
 }  // namespace tickarena::bench

@@ -74,6 +74,12 @@ Result<pb::PlannedArena> ClusterAccess::create_arena(const std::string& admin_to
   return arena;
 }
 
+Result<ArenaDetails> ClusterAccess::get_arena(const pb::PlannedArena& arena) {
+  return call_api<ArenaDetails>([&](auto callback) {
+    api_.get_arena(arena.teacher_token(), {arena.arena_id()}, std::move(callback));
+  });
+}
+
 Result<void> ClusterAccess::read_history(
     const pb::PlannedArena& arena,
     const std::function<void(const pb::HistoryPage&)>& consume_page) {

@@ -18,6 +18,7 @@ class ClusterAccess {
   /// Creates arena `arena_index` of `workload`, and its share links.
   Result<pb::PlannedArena> create_arena(const std::string& admin_token, const Workload& workload,
                                         size_t arena_index);
+  Result<ArenaDetails> get_arena(const pb::PlannedArena& arena);
   /// Passes `consume_page` the history of `arena`, up to at least the tick that was committed at
   /// the start of the call.
   Result<void> read_history(const pb::PlannedArena& arena,

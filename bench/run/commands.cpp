@@ -10,7 +10,10 @@
 #include "bench/cluster_access.hpp"
 #include "bench/cluster_sizing.hpp"
 #include "bench/fault_injector.hpp"
+#include "bench/fence_check.hpp"
 #include "bench/host_record.hpp"
+#include "bench/link_emulator.hpp"
+#include "bench/network_namespace.hpp"
 #include "bench/resource_trend.hpp"
 #include "bench/stage_monitor.hpp"
 
@@ -37,6 +40,9 @@ Result<WorkloadFile> load_workload(const fs::path& path, bool is_cluster_local) 
   TICKARENA_RETURN_IF_ERROR(text);
   Result<Workload> workload = parse_workload(*text);
   TICKARENA_RETURN_IF_ERROR(workload);
+  if (!is_cluster_local && workload->has_links()) {
+    return make_error(ErrorCode::kInvalidArgument, "a group with link needs a local cluster");
+  }
   if (!is_cluster_local && !workload->faults.empty()) {
     spdlog::warn("faults are not injected into an existing cluster; cause them on schedule");
   }
@@ -125,10 +131,14 @@ class BenchmarkRun {
         choose_cluster_layout(workload, machine, options_.router_core_count);
     TICKARENA_RETURN_IF_ERROR(layout);
     generator_cpus_ = layout->generator_cpus;
-    if (std::ranges::count(workload.faults, FaultAction::kPartition, &Fault::action) != 0) {
-      Result<PacketFilter> filter = PacketFilter::enter_network_namespace(directory_);
-      TICKARENA_RETURN_IF_ERROR(filter);
-      packet_filter_ = std::move(*filter);
+    if (workload.has_links() ||
+        std::ranges::count(workload.faults, FaultAction::kPartition, &Fault::action) != 0) {
+      TICKARENA_RETURN_IF_ERROR(enter_network_namespace());
+      // A missing tool or kernel module is reported before the run instead of during it.
+      TICKARENA_RETURN_IF_ERROR(set_isolated_addresses({}, directory_));
+    }
+    if (workload.has_links()) {
+      TICKARENA_RETURN_IF_ERROR(LinkEmulator::prepare_namespace(directory_));
     }
     layout->cluster.data_directory = directory_;
     layout->cluster.uses_tls = options_.uses_tls;
@@ -157,8 +167,7 @@ class BenchmarkRun {
     const ResourceMonitor monitor(plan.workload, *cluster_, clock);
     StageMonitor stages(environment, plan.workload, *cluster_, clock);
     const ResourceTrend trend(plan.workload, *cluster_, clock);
-    const FaultInjector injector(plan, *cluster_, packet_filter_ ? &*packet_filter_ : nullptr,
-                                 monitor, api, clock);
+    const FaultInjector injector(plan, *cluster_, directory_, monitor, api, clock);
     TICKARENA_RETURN_IF_ERROR(await_generators(**runtime, *generators));
     // The generators can finish before the timers at the end of the load have run.
     bool has_load_ended = false;
@@ -170,6 +179,9 @@ class BenchmarkRun {
     observations_.stages = stages.get_histograms();
     observations_.resource_peaks = trend.get_peaks();
     injector.add_observations(observations_);
+    if (const Result<void> result = check_fences(plan, observations_.faults); !result) {
+      observations_.failures.push_back(result.error().message);
+    }
     for (const NodeExit& exit : cluster_->collect_exits()) {
       const LocalNode& node = cluster_->get_node(exit.node_id);
       observations_.failures.push_back(
@@ -181,7 +193,6 @@ class BenchmarkRun {
   const RunOptions& options_;
   WorkloadFile file_;
   fs::path directory_;
-  std::optional<PacketFilter> packet_filter_;
   std::unique_ptr<LocalCluster> cluster_;
   std::vector<int> generator_cpus_;
   ClusterObservations observations_;

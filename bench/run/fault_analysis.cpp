@@ -186,4 +186,14 @@ bool overlaps_fault(const pb::CommandRecord& command, std::span<const FaultEffec
   });
 }
 
+bool overlaps_fault_period(const pb::CommandRecord& command, std::span<const FaultEffects> faults) {
+  const Interval lifetime = get_lifetime(command);
+  return std::ranges::any_of(faults, [&](const FaultEffects& effects) {
+    // Refusals are outages, so without a bound they would extend the period that excuses them.
+    const Duration ended_at = effects.injected.ended_at;
+    return lifetime.start <= std::clamp(effects.recovered_at, ended_at, ended_at + kSettleTime) &&
+           lifetime.end >= effects.injected.started_at;
+  });
+}
+
 }  // namespace tickarena::bench

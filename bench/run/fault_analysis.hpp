@@ -16,6 +16,8 @@ struct InjectedFault {
   std::vector<std::string> node_names;
   Duration started_at{};
   Duration ended_at{};
+  /// The simulators of a `diverge`.
+  std::vector<NodeId> corrupted_node_ids;
 };
 
 /// What clients noticed of a fault. docs/benchmark.md defines the fields.
@@ -43,5 +45,9 @@ void add_view_latency(const pb::CommandRecord& command, Histogram& histogram_us)
 /// Returns true if `command` was under way between the start of a fault and its recovery.
 [[nodiscard]] bool overlaps_fault(const pb::CommandRecord& command,
                                   std::span<const FaultEffects> faults);
+
+/// As overlaps_fault(), but the period lasts at least until the fault has ended.
+[[nodiscard]] bool overlaps_fault_period(const pb::CommandRecord& command,
+                                         std::span<const FaultEffects> faults);
 
 }  // namespace tickarena::bench

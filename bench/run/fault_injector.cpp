@@ -13,6 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kLoadPollInterval = 100ms;
 constexpr Duration kExitPollInterval = 20ms;
+constexpr Duration kThrottlePeriod = 50ms;
 
 fs::path get_copy_directory(const LocalNode& node, size_t fault_index) {
   return fmt::format("{}.stale-{}", node.config.data_directory, fault_index);
@@ -37,12 +38,11 @@ std::string get_ip_address(const LocalNode& node) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(const Plan& plan, LocalCluster& cluster,
-                             const PacketFilter* packet_filter, const ResourceMonitor& monitor,
-                             GatewayApi& api, RunClock& clock)
+FaultInjector::FaultInjector(const Plan& plan, LocalCluster& cluster, fs::path work_directory,
+                             const ResourceMonitor& monitor, GatewayApi& api, RunClock& clock)
     : plan_(plan),
       cluster_(cluster),
-      packet_filter_(packet_filter),
+      work_directory_(std::move(work_directory)),
       monitor_(monitor),
       api_(api),
       clock_(clock),
@@ -154,6 +154,10 @@ void FaultInjector::end_fault(size_t fault_index, const std::vector<NodeId>& tar
 
 Result<void> FaultInjector::start_action(size_t fault_index, const std::vector<NodeId>& targets) {
   const FaultAction action = plan_.workload.faults[fault_index].action;
+  if (action == FaultAction::kSlow) {
+    throttle_nodes(fault_index, targets, clock_.get_elapsed());
+    return {};
+  }
   if (action == FaultAction::kRestart) {
     for (const NodeId target : targets) {
       cluster_.terminate_node(target);
@@ -170,10 +174,11 @@ Result<void> FaultInjector::start_action(size_t fault_index, const std::vector<N
     } else if (const auto process_id = cluster_.get_process_id(target);
                process_id && node.config.role == NodeRole::kSimulator) {
       kill(*process_id, SIGUSR1);
+      faults_.at(fault_index).corrupted_node_ids.push_back(target);
     }
   }
   if (action == FaultAction::kPartition) {
-    return packet_filter_->set_isolated_addresses(isolated_addresses_);
+    return set_isolated_addresses(isolated_addresses_, work_directory_);
   }
   if (action != FaultAction::kPause && action != FaultAction::kDiverge) {
     for (const NodeId target : targets) {
@@ -192,15 +197,30 @@ Result<void> FaultInjector::end_action(FaultAction action, const std::vector<Nod
   for (const NodeId target : targets) {
     if (action == FaultAction::kPartition) {
       isolated_addresses_.erase(get_ip_address(cluster_.get_node(target)));
-    } else if (action == FaultAction::kPause) {
+    } else if (action == FaultAction::kPause || action == FaultAction::kSlow) {
       cluster_.resume_node(target);
     } else if (action != FaultAction::kDiverge) {
       TICKARENA_RETURN_IF_ERROR(cluster_.restart_node(target));
     }
   }
   return action == FaultAction::kPartition
-             ? packet_filter_->set_isolated_addresses(isolated_addresses_)
+             ? set_isolated_addresses(isolated_addresses_, work_directory_)
              : Result<void>();
+}
+
+void FaultInjector::throttle_nodes(size_t fault_index, const std::vector<NodeId>& targets,
+                                   Duration start) {
+  const InjectedFault& injected = faults_.at(fault_index);
+  if (injected.ended_at != Duration::zero()) {
+    return;
+  }
+  std::ranges::for_each(targets, std::bind_front(&LocalCluster::pause_node, &cluster_));
+  const Duration pause = to_duration(to_seconds(kThrottlePeriod) * (1 - injected.fault.cpu_share));
+  clock_.schedule_task(start + pause, [this, targets] {
+    std::ranges::for_each(targets, std::bind_front(&LocalCluster::resume_node, &cluster_));
+  });
+  const Duration end = start + kThrottlePeriod;
+  clock_.schedule_task(end, [=, this] { throttle_nodes(fault_index, targets, end); });
 }
 
 Result<void> FaultInjector::replace_disk(const LocalNode& node, size_t fault_index) {

@@ -14,8 +14,7 @@ namespace tickarena::bench {
 /// Timers refer to it, so it must live until the event loop stops.
 class FaultInjector {
  public:
-  /// `packet_filter` may be null if the workload has no `partition`.
-  FaultInjector(const Plan& plan, LocalCluster& cluster, const PacketFilter* packet_filter,
+  FaultInjector(const Plan& plan, LocalCluster& cluster, std::filesystem::path work_directory,
                 const ResourceMonitor& monitor, GatewayApi& api, RunClock& clock);
 
   /// Adds the faults in the workload's order, and a failure for each that could not be carried out.
@@ -28,12 +27,14 @@ class FaultInjector {
   void end_fault(size_t fault_index, const std::vector<NodeId>& targets);
   Result<void> start_action(size_t fault_index, const std::vector<NodeId>& targets);
   Result<void> end_action(FaultAction action, const std::vector<NodeId>& targets);
+  /// Stops `targets` for the first part of the period at `start`, and schedules the next period.
+  void throttle_nodes(size_t fault_index, const std::vector<NodeId>& targets, Duration start);
   Result<void> replace_disk(const LocalNode& node, size_t fault_index);
   void record_result(size_t fault_index, const Result<void>& result);
 
   const Plan& plan_;
   LocalCluster& cluster_;
-  const PacketFilter* packet_filter_;
+  std::filesystem::path work_directory_;
   const ResourceMonitor& monitor_;
   GatewayApi& api_;
   RunClock& clock_;

@@ -55,9 +55,17 @@ void sample_timer_lateness(ShardContext& shard, Duration due) {
   }
 }
 
-Result<void> run_clients(const Plan& plan, size_t shard_index, const NodeUrls& pinned_urls,
+Result<void> run_clients(const Plan& plan, size_t shard_index, const GeneratorOptions& options,
                          Instant start, pb::ShardRecord& record) {
-  if (!plan.message.shards(static_cast<int>(shard_index)).blocks(0).has_students()) {
+  const auto& planned_blocks = plan.message.shards(static_cast<int>(shard_index)).blocks();
+  Result<std::unique_ptr<LinkEmulator>> links;
+  if (std::ranges::any_of(planned_blocks, [&](const pb::PlannedBlock& block) {
+        return plan.workload.get_group(block.arena_index()).link.has_value();
+      })) {
+    links = LinkEmulator::create(shard_index, options.record_directory);
+    TICKARENA_RETURN_IF_ERROR(links);
+  }
+  if (!planned_blocks[0].has_students()) {
     setpriority(PRIO_PROCESS, 0, kSpectatorNiceValue);
   }
   const auto runtime = Runtime::create(make_runtime_options(plan, shard_index));
@@ -67,12 +75,11 @@ Result<void> run_clients(const Plan& plan, size_t shard_index, const NodeUrls& p
   const auto& urls = plan.message.gateway_urls();
   GatewayApi api(environment, {urls.begin(), urls.end()}, kJoinTimeout);
   RunClock clock(environment, start);
-  ShardContext shard{plan.workload, host, api, clock, record, pinned_urls};
+  ShardContext shard{plan.workload, host, api, clock, record, options.pinned_urls, links->get()};
 
   size_t finished_count = 0;
   std::vector<std::unique_ptr<ClientBlock>> blocks;
-  for (const pb::PlannedBlock& block :
-       plan.message.shards(static_cast<int>(shard_index)).blocks()) {
+  for (const pb::PlannedBlock& block : planned_blocks) {
     blocks.push_back(std::make_unique<ClientBlock>(shard, plan, block, [&] { ++finished_count; }));
   }
   sample_timer_lateness(shard, plan.workload.warmup);
@@ -161,10 +168,9 @@ Result<void> run_shard(const GeneratorOptions& options, size_t shard_index) {
   std::future<ResourceUse> own_use =
       std::async(std::launch::async, measure_own_use, std::cref(plan->workload), start);
   pb::ShardRecord record;
-  TICKARENA_RETURN_IF_ERROR(
-      plan->message.shards(static_cast<int>(shard_index)).runs_replays()
-          ? run_replays(*plan, start, record)
-          : run_clients(*plan, shard_index, options.pinned_urls, start, record));
+  TICKARENA_RETURN_IF_ERROR(plan->message.shards(static_cast<int>(shard_index)).runs_replays()
+                                ? run_replays(*plan, start, record)
+                                : run_clients(*plan, shard_index, options, start, record));
   const ResourceUse use = own_use.get();
   record.set_cpu_cores(use.cpu_cores);
   record.set_rss_mib(use.rss_mib);

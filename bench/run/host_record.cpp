@@ -25,8 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupStatistics, student_latency, student_ste
                                    spectator_latency, ack_latency, join_latency,
                                    warmup_join_latency, replay_latency, wait_and_transit, commit,
                                    ack_to_view, frame_bytes, offered_count, acknowledged_count,
-                                   unresolved_count, resync_count, refusal_counts, result_counts,
-                                   tick_rates_hz)
+                                   unresolved_count, resync_count, steady_refusal_count,
+                                   refusal_counts, result_counts, tick_rates_hz)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatistics, groups, tick_commit, generator_lateness,
                                    stalled_arena_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultEffects, recovered_at, student_gap_max, spectator_gap_max,

@@ -71,6 +71,29 @@ std::optional<Violation> judge_command(const pb::CommandRecord& command, ArenaId
   return std::nullopt;
 }
 
+void check_repeated_outcomes(const pb::StudentRecord& student, ArenaId arena_id,
+                             CheckResults& results) {
+  if (student.repeated_outcomes().empty()) {
+    return;
+  }
+  // Only a command's last sequence number can have been acknowledged.
+  std::map<uint64_t, uint64_t> ticks_by_sequence;
+  for (const pb::CommandRecord& command : student.commands()) {
+    if (!command.sequences().empty()) {
+      ticks_by_sequence[*command.sequences().rbegin()] = command.tick();
+    }
+  }
+  for (const pb::RepeatedOutcome& outcome : student.repeated_outcomes()) {
+    if (const uint64_t first_tick = ticks_by_sequence[outcome.sequence()];
+        first_tick != outcome.tick()) {
+      results.add_violation(
+          Violation::kConflictingOutcome, arena_id,
+          fmt::format("session={:x} sequence={} got tick={} and then tick={} (0: not saved)",
+                      student.session_id(), outcome.sequence(), first_tick, outcome.tick()));
+    }
+  }
+}
+
 /// Returns, by tick, the first time at which any client knew of that tick or a later one. The last
 /// element is for the tick after the last one that a viewer received.
 std::vector<int64_t> find_first_known_times(const ArenaRecords& records) {
@@ -159,6 +182,11 @@ void check_commands(const ArenaRecords& records, const ArenaLog& log, CheckResul
                       copies.empty() ? Tick{} : copies[0].tick));
     }
   });
+  for (const pb::BlockRecord* block : records.blocks) {
+    for (const pb::StudentRecord& student : block->students()) {
+      check_repeated_outcomes(student, records.arena_id, results);
+    }
+  }
   // A command that no client sent under that number was applied more often than it was sent.
   results.add_violation(Violation::kDuplicateCommand, records.arena_id,
                         "the log has commands that no client sent",

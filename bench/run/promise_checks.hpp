@@ -24,13 +24,14 @@ enum class Violation : uint8_t {
   kTickOrder,
   kMissedStale,
   kReplayMismatch,
+  kConflictingOutcome,
 };
 
 /// Indexed by Violation.
-inline constexpr std::array<const char*, 9> kViolationNames = {
-    "lost_command",        "duplicate_command",  "wrong_tick",
-    "refused_but_applied", "unresolved_command", "view_mismatch",
-    "tick_order",          "missed_stale",       "replay_mismatch"};
+inline constexpr std::array<const char*, 10> kViolationNames = {
+    "lost_command",       "duplicate_command",  "wrong_tick", "refused_but_applied",
+    "unresolved_command", "view_mismatch",      "tick_order", "missed_stale",
+    "replay_mismatch",    "conflicting_outcome"};
 
 /// What the checks examined and found.
 struct CheckResults {

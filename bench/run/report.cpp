@@ -68,6 +68,7 @@ Json format_group(const GroupStatistics& statistics) {
   group["commands"] = {{"offered", statistics.offered_count},
                        {"acknowledged", statistics.acknowledged_count},
                        {"refused", statistics.refusal_counts},
+                       {"refused_outside_faults", statistics.steady_refusal_count},
                        {"unresolved", statistics.unresolved_count}};
   group["command_results"] = statistics.result_counts;
   group["resync_count"] = statistics.resync_count;
@@ -167,6 +168,14 @@ Result<bool> write_report(const Workload& workload, const RunSummary& summary,
     failures.push_back(fmt::format("{} arenas did not tick after the load ended, such as arena={}",
                                    statistics.stalled_arena_ids.size(),
                                    statistics.stalled_arena_ids.front()));
+  }
+  for (size_t index = 0; index < statistics.groups.size(); ++index) {
+    const uint64_t refusal_count = statistics.groups[index].steady_refusal_count;
+    if (refusal_count > 0 && !workload.groups[index].may_be_refused) {
+      failures.push_back(
+          fmt::format("{} in-limit commands of group={} were refused outside the fault periods",
+                      refusal_count, workload.groups[index].name));
+    }
   }
   failures.insert(failures.end(), summary.failures.begin(), summary.failures.end());
   const bool has_passed = add_check_results(report, summary.checks) && failures.empty();

@@ -63,6 +63,10 @@ class ArenaAnalysis {
     for (const pb::StudentRecord& student : block.students()) {
       for (const pb::CommandRecord& command : student.commands()) {
         count_outcome(command);
+        if (command.refusal_code() != 0 && !student.is_over_limit() &&
+            !overlaps_fault_period(command, faults_)) {
+          ++statistics_.steady_refusal_count;
+        }
         if (command.due_us() >= warmup_us_) {
           add_server_timing(command);
         }
@@ -199,8 +203,9 @@ void GroupStatistics::merge_statistics(const GroupStatistics& other) {
         &Group::frame_bytes}) {
     (this->*member).merge_samples(other.*member);
   }
-  for (const auto member : {&Group::offered_count, &Group::acknowledged_count,
-                            &Group::unresolved_count, &Group::resync_count}) {
+  for (const auto member :
+       {&Group::offered_count, &Group::acknowledged_count, &Group::unresolved_count,
+        &Group::resync_count, &Group::steady_refusal_count}) {
     this->*member += other.*member;
   }
   for (const auto member : {&Group::refusal_counts, &Group::result_counts}) {

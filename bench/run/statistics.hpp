@@ -29,6 +29,8 @@ struct GroupStatistics {
   uint64_t acknowledged_count = 0;
   uint64_t unresolved_count = 0;
   uint64_t resync_count = 0;
+  /// In-limit commands that were refused outside all fault periods.
+  uint64_t steady_refusal_count = 0;
   /// By name of the error code, and of the world's status.
   std::map<std::string, uint64_t> refusal_counts;
   std::map<std::string, uint64_t> result_counts;

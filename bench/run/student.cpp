@@ -100,6 +100,12 @@ void Student::on_command_refused(client::CommandId id, const Error& error) {
   --outstanding_count_;
 }
 
+void Student::on_outcome_repeated(uint64_t sequence, std::optional<Tick> tick) {
+  pb::RepeatedOutcome& outcome = *record_.add_repeated_outcomes();
+  outcome.set_sequence(sequence);
+  outcome.set_tick(tick.value_or(Tick{}).value);
+}
+
 void Student::on_command_applied(const client::AppliedCommand& command) {
   pb::CommandRecord& record = get_command_record(command.id);
   --outstanding_count_;

@@ -31,6 +31,7 @@ class Student final : public Viewer {
   void on_command_acknowledged(client::CommandId id,
                                const protocol::Acknowledgement& acknowledgement) override;
   void on_command_refused(client::CommandId id, const Error& error) override;
+  void on_outcome_repeated(uint64_t sequence, std::optional<Tick> tick) override;
   void on_command_applied(const client::AppliedCommand& command) override;
   void on_command_session_failed(const Error& error) override;
 

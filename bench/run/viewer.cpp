@@ -85,6 +85,7 @@ void Viewer::on_view_update(const client::ViewUpdate& update) {
   }
   record_gap(now);
   last_update_at_ = now;
+  has_update_on_connection_ = true;
   if (is_now_live) {
     record_outage(now);
     if (!last_live_at_) {
@@ -98,9 +99,9 @@ void Viewer::on_view_status(client::ViewStatus status) {
   if (status == client::ViewStatus::kFailed) {
     spdlog::error("a view session failed: {}", client_->get_view_session().get_failure()->message);
   }
-  if (status == client::ViewStatus::kConnecting && last_update_at_) {
+  if (status == client::ViewStatus::kConnecting &&
+      std::exchange(has_update_on_connection_, false)) {
     const Duration now = get_elapsed();
-    last_update_at_.reset();
     pb::Displacement& displacement = *context_.record.add_displacements();
     displacement.set_viewer_index(options_.index);
     displacement.set_time_us(to_record_time(now));
@@ -150,6 +151,10 @@ void Viewer::create_client(JoinResponse join) {
       make_client_options(join, host.get_environment().generate_random());
   options.view.decodes_frames = options_.decodes_frames;
   StreamOptions stream_options;
+  if (const auto& link = context_.group.link) {
+    stream_options.source_ip_address =
+        context_.shard.links->add_client(*link, context_.random.draw());
+  }
   if (options_.is_slow) {
     // The viewer must stay on its connection instead of blaming the router for the silence.
     options.view.session.silence_timeout = options.view.session.progress_timeout = 24h;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/random.hpp"
+#include "bench/link_emulator.hpp"
 #include "bench/node_urls.hpp"
 #include "bench/run_clock.hpp"
 #include "bench/view_recorder.hpp"
@@ -19,6 +20,8 @@ struct ShardContext {
   RunClock& clock;
   pb::ShardRecord& record;
   const NodeUrls& pinned_urls;
+  /// Null unless one of the blocks has a link.
+  LinkEmulator* links;
 };
 
 /// What the clients of one block share.
@@ -89,8 +92,8 @@ class Viewer : protected client::ArenaObserver {
   pb::JoinRecord* join_record_ = nullptr;
   bool has_left_ = false;
   std::optional<Tick> tick_;
-  /// The last update on the current connection.
   std::optional<Duration> last_update_at_;
+  bool has_update_on_connection_ = false;
   /// The last update that left the view live.
   std::optional<Duration> last_live_at_;
   /// A slow viewer's read budget is used up until this time.

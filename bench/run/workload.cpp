@@ -98,6 +98,13 @@ class Field {
     return to_duration(get_number(to_seconds(maximum), to_seconds(minimum)));
   }
 
+  [[nodiscard]] bool get_boolean() const {
+    if (!value_.is_boolean()) {
+      reject("true or false");
+    }
+    return value_;
+  }
+
   [[nodiscard]] std::string get_string() const {
     if (!value_.is_string()) {
       reject("a string");
@@ -194,11 +201,35 @@ void parse_audience(const Field& field, const Workload& workload, ArenaGroup& gr
   group.replays_per_s = field.get_number_or_zero("replays_per_s", kRateMax);
 }
 
+ClientLink parse_link(const Field& link) {
+  link.check_keys({"round_trip_ms", "loss_percent", "bits_per_s", "burst_ms"});
+  return {.round_trip = to_duration(link["round_trip_ms"].get_number(10'000) / 1000),
+          .loss_fraction = link["loss_percent"].get_number(100) / 100,
+          .bits_per_s = link["bits_per_s"].get_number(1e12, 1000),
+          .mean_burst = to_duration(link.get_number_or_zero("burst_ms", 60'000) / 1000)};
+}
+
 void add_group(const Field& field, Workload& workload, Random& random) {
-  field.check_keys({"name", "count", "scene", "students", "spectators", "commands_per_s",
-                    "command_mix", "steering", "arrival", "start_s", "stop_s", "ramp_s",
-                    "slow_viewers", "churn_per_s", "over_limit_students", "spectator_surge",
-                    "replays_per_s", "reconnect"});
+  field.check_keys({"name",
+                    "count",
+                    "scene",
+                    "students",
+                    "spectators",
+                    "commands_per_s",
+                    "command_mix",
+                    "steering",
+                    "arrival",
+                    "start_s",
+                    "stop_s",
+                    "ramp_s",
+                    "slow_viewers",
+                    "churn_per_s",
+                    "over_limit_students",
+                    "spectator_surge",
+                    "replays_per_s",
+                    "reconnect",
+                    "link",
+                    "may_be_refused"});
   ArenaGroup group{.name = field["name"].get_string()};
   if (std::ranges::count(workload.groups, group.name, &ArenaGroup::name) != 0) {
     field["name"].reject("unique");
@@ -209,6 +240,12 @@ void add_group(const Field& field, Workload& workload, Random& random) {
   group.scene_kind = std::data(kinds)[scene["kind"].get_choice(kinds)];
   parse_commands(field, group);
   parse_audience(field, workload, group);
+  if (const auto link = field.find_field("link")) {
+    group.link = parse_link(*link);
+  }
+  if (const auto may_be_refused = field.find_field("may_be_refused")) {
+    group.may_be_refused = may_be_refused->get_boolean();
+  }
 
   const auto surge = field.find_field("spectator_surge");
   const auto surge_size = surge ? std::optional((*surge)["add"]) : std::nullopt;
@@ -239,7 +276,7 @@ void parse_scope(const Field& scope, Fault& fault) {
 }
 
 Fault parse_fault(const Field& field, const Workload& workload) {
-  field.check_keys({"at_s", "duration_s", "action", "role", "target", "scope"});
+  field.check_keys({"at_s", "duration_s", "action", "role", "target", "scope", "cpu_share"});
   Fault fault{
       .at = field["at_s"].get_duration(workload.duration),
       .action = FaultAction{field["action"].get_choice(kFaultActionNames)},
@@ -252,6 +289,11 @@ Fault parse_fault(const Field& field, const Workload& workload) {
   }
   if (fault.action == FaultAction::kDiverge && fault.role != NodeRole::kSimulator) {
     field["role"].reject("\"simulator\" for action=diverge");
+  }
+  if (fault.action == FaultAction::kSlow) {
+    fault.cpu_share = field["cpu_share"].get_number(1);
+  } else if (const auto cpu_share = field.find_field("cpu_share")) {
+    cpu_share->reject("absent unless action=slow");
   }
   if (const auto scope = field.find_field("scope")) {
     parse_scope(*scope, fault);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -16,6 +17,15 @@ namespace tickarena::bench {
 enum class Steering : uint8_t { kWander, kConverge, kIdle };
 enum class Arrival : uint8_t { kPeriodic, kPoisson, kSynchronized };
 enum class CommandKind : uint8_t { kForce, kSpawn, kJoint, kRemove };
+
+struct ClientLink {
+  Duration round_trip{};
+  /// Of IP packets, in each direction.
+  double loss_fraction = 0;
+  double bits_per_s = 0;
+  /// The mean length of an outage; zero if packets are lost independently.
+  Duration mean_burst{};
+};
 
 /// Times are measured from the start of the run.
 struct ArenaGroup {
@@ -40,6 +50,9 @@ struct ArenaGroup {
   Duration surge_at{};
   Duration surge_over{};
   double replays_per_s = 0;
+  std::optional<ClientLink> link;
+  /// The group exceeds the cluster's capacity on purpose, so refusals do not fail the run.
+  bool may_be_refused = false;
 };
 
 /// One arena, with its group's distributions evaluated.
@@ -56,6 +69,7 @@ enum class FaultAction : uint8_t {
   kKill,
   kPause,
   kPartition,
+  kSlow,
   kWipeDisk,
   kStaleDisk,
   kDiverge,
@@ -64,8 +78,8 @@ enum class FaultAction : uint8_t {
 enum class FaultScope : uint8_t { kProcess, kMachine, kQuorum, kViewers };
 
 /// Indexed by FaultAction.
-inline constexpr std::array<std::string_view, 7> kFaultActionNames = {
-    "kill", "pause", "partition", "wipe_disk", "stale_disk", "diverge", "restart"};
+inline constexpr std::array<std::string_view, 8> kFaultActionNames = {
+    "kill", "pause", "partition", "slow", "wipe_disk", "stale_disk", "diverge", "restart"};
 
 struct Fault {
   Duration at{};
@@ -77,6 +91,8 @@ struct Fault {
   FaultScope scope = FaultScope::kProcess;
   /// For FaultScope::kViewers.
   uint32_t viewer_count = 0;
+  /// For FaultAction::kSlow.
+  double cpu_share = 1;
 
   [[nodiscard]] bool can_hit_role(NodeRole node_role) const {
     return role == node_role || scope == FaultScope::kMachine;
@@ -94,6 +110,10 @@ struct Workload {
 
   [[nodiscard]] const ArenaGroup& get_group(size_t arena_index) const {
     return groups[arenas[arena_index].group_index];
+  }
+  [[nodiscard]] bool has_links() const {
+    return std::ranges::any_of(groups,
+                               [](const ArenaGroup& group) { return group.link.has_value(); });
   }
 };
 

@@ -82,6 +82,22 @@ TEST_F(Benchmark, InjectsFaultsOverTlsAndChecksEveryCommand) {
   EXPECT_FALSE(std::filesystem::is_empty(get_path("history")));
 }
 
+TEST_F(Benchmark, ReportsGapsAcrossReconnectsOnLossyLinksAndFindsTheFence) {
+  const std::string path = write_workload(6, Json::parse(R"([
+      {"at_s": 2, "duration_s": 0.1, "action": "diverge", "role": "simulator", "target": "busiest"},
+      {"at_s": 2, "duration_s": 0.5, "action": "slow", "cpu_share": 0.5, "role": "sequencer", "target": "busiest"},
+      {"at_s": 3, "duration_s": 1.5, "action": "kill", "role": "router", "target": "busiest", "scope": {"viewers": 100}}])"));
+  Json workload = Json::parse(std::ifstream(path));
+  workload["warmup_s"] = 2;
+  workload["arena_groups"][0]["link"] = {
+      {"round_trip_ms", 40}, {"loss_percent", 1}, {"bits_per_s", 1e6}};
+  std::ofstream(path) << workload;
+  expect_success(CommandProcess(make_run_arguments(path), kExecutable));
+  const Json report = read_report();
+  EXPECT_GE(report["groups"]["g"]["ack_latency_ms"]["p50"], 40);
+  EXPECT_GE(report["faults"][2]["student_tick_gap_ms_max"], 1000);
+}
+
 TEST_F(Benchmark, NodeThatDiesByItselfFailsTheRun) {
   CommandProcess benchmark(make_run_arguments(write_workload(5)), kExecutable);
   wait_until("a generator runs", [&] { return !find_processes("--start-at").empty(); });

@@ -9,10 +9,10 @@ client::ArenaClientOptions make_client_options(const JoinResponse& join, uint64_
 }
 
 NativeClient::NativeClient(ClientHost& host, client::ArenaClientOptions options,
-                           client::ArenaObserver& observer, StreamOptions view_stream_options)
+                           client::ArenaObserver& observer, const StreamOptions& stream_options)
     : environment_(host.get_environment()),
-      command_driver_(host, {}),
-      view_driver_(host, view_stream_options),
+      command_driver_(host, stream_options),
+      view_driver_(host, stream_options),
       core_(command_driver_, view_driver_, std::move(options), observer) {
   view_driver_.start(core_.get_view_session(), &core_.get_view_session());
   if (client::CommandSession* commands = core_.get_command_session()) {

@@ -22,7 +22,7 @@ namespace tickarena {
 class NativeClient {
  public:
   NativeClient(ClientHost& host, client::ArenaClientOptions options,
-               client::ArenaObserver& observer, StreamOptions view_stream_options = {});
+               client::ArenaObserver& observer, const StreamOptions& stream_options = {});
 
   /// See client::CommandSession::submit_command(). Returns kPermissionDenied for a spectator.
   Result<client::CommandId> submit_command(ByteView payload, Tick target_tick = {});

@@ -151,6 +151,15 @@ TEST_F(PromiseChecksTest, RefusedCommandInTheLog) {
   EXPECT_THAT(find_violations(), ElementsAre("refused_but_applied"));
 }
 
+TEST_F(PromiseChecksTest, RefusalAfterAcknowledgement) {
+  pb::RepeatedOutcome& outcome = *blocks[0].mutable_students(0)->add_repeated_outcomes();
+  outcome.set_sequence(*command->sequences().rbegin());
+  outcome.set_tick(command->tick());
+  EXPECT_THAT(find_violations(), ElementsAre());
+  outcome.clear_tick();
+  EXPECT_THAT(find_violations(), ElementsAre("conflicting_outcome"));
+}
+
 TEST_F(PromiseChecksTest, CommandWithoutOutcome) {
   command->clear_tick();
   command->clear_resolved_us();

@@ -68,6 +68,17 @@ class StatisticsTest : public ::testing::Test {
   pb::BlockRecord& block = *shard.add_blocks();
 };
 
+TEST_F(StatisticsTest, CountsInLimitRefusalsOutsideFaultPeriods) {
+  for (const Duration due : {1500ms, 2500ms, 9000ms}) {
+    add_refused_command(due, 0);
+    add_refused_command(due, 1);
+  }
+  block.mutable_students(1)->set_is_over_limit(true);
+  const FaultEffects fault{.injected = {.started_at = 2s, .ended_at = 3s}, .recovered_at = 10s};
+  EXPECT_EQ(compute().groups[0].steady_refusal_count, 3);
+  EXPECT_EQ(compute({&fault, 1}).groups[0].steady_refusal_count, 2);
+}
+
 TEST_F(StatisticsTest, LatencyRunsFromTheDueTimeAndOmitsWarmupAndOverLimitStudents) {
   add_command(500ms, 900ms);
   add_command(2s, 30ms);
