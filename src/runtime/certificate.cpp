@@ -104,10 +104,13 @@ OpenSslPointer<BIO, BIO_free> open_text(const std::string& text) {
 
 Result<CertificateAndKey> generate_certificate(const std::vector<std::string>& hosts) {
   const std::string alternative_names = format_alternative_names(hosts);
-  auto certificate = sign_certificate(
-      {"tickarena",
-       kServerValidityDayCount,
-       {{NID_subject_alt_name, alternative_names}, {NID_ext_key_usage, "serverAuth"}}});
+  // Key identifiers let a proxy trust several such certificates, which all have the same name.
+  auto certificate = sign_certificate({"tickarena",
+                                       kServerValidityDayCount,
+                                       {{NID_subject_alt_name, alternative_names},
+                                        {NID_ext_key_usage, "serverAuth"},
+                                        {NID_subject_key_identifier, "hash"},
+                                        {NID_authority_key_identifier, "keyid:always"}}});
   if (!certificate) {
     return make_error(certificate.error().code, "hosts=[{}]: {}", alternative_names,
                       certificate.error().message);

@@ -73,6 +73,11 @@ class DeploymentTest(unittest.TestCase):
         for node_id in SIMULATORS + ROUTERS:
             self.edit_config(node_id, "thread_count = 0", "thread_count = 1")
 
+    def add_nodes(self, *options: str) -> None:
+        command = [EXECUTABLE, "init", "--add", "--output-directory", self.output_directory]
+        for node in json.loads(subprocess.check_output([*command, "--json", *options])):
+            self.config_files[node["id"]] = Path(node["config_file"])
+
     def edit_config(self, node_id: int, old_text: str, new_text: str) -> None:
         text = self.config_files[node_id].read_text()
         self.assertIn(old_text, text)

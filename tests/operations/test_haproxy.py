@@ -7,7 +7,7 @@ import socket
 import subprocess
 import time
 
-from deployment import BENCHMARK, GATEWAYS, REPOSITORY, ROUTERS, DeploymentTest, wait_until
+from deployment import BENCHMARK, GATEWAYS, ROUTERS, DeploymentTest, wait_until
 
 
 class HaproxyTest(DeploymentTest):
@@ -20,19 +20,20 @@ class HaproxyTest(DeploymentTest):
             check=True,
             capture_output=True,
         )
-        config = (REPOSITORY / "deploy/haproxy/haproxy.cfg").read_text()
+        config = (self.output_directory / "proxy/haproxy.cfg").read_text()
         replacements = {
-            "bind :443": f"bind {host}:9443",
+            "bind :9443": f"bind {host}:9443",
             "/etc/haproxy/tickarena.pem": self.proxy_certificate,
-            "/etc/haproxy/tickarena-nodes.crt": self.node_certificate,
+            "/etc/haproxy/tickarena-nodes.crt": self.output_directory / "proxy/tickarena-nodes.crt",
             "user haproxy\n    group haproxy": f"stats socket {self.directory}/stats",
-            **{f"{name}.example.org": node_host for name, node_host in zip("abc", self.hosts)},
         }
         for old_text, new_text in replacements.items():
             self.assertIn(old_text, config)
             config = config.replace(old_text, str(new_text))
         (self.directory / "haproxy.cfg").write_text(re.sub(r"maxconn \d+", "maxconn 500", config))
-        self.start_process("haproxy", ["/usr/sbin/haproxy", "-f", self.directory / "haproxy.cfg"])
+        self.proxy = self.start_process(
+            "haproxy", ["/usr/sbin/haproxy", "-f", self.directory / "haproxy.cfg"]
+        )
 
     def count_proxied_connections(self) -> dict[str, int]:
         """Returns the open connections by server name."""
@@ -95,6 +96,18 @@ class HaproxyTest(DeploymentTest):
 
         expected_count = count_acknowledgements() + 100
         wait_until("acknowledgements", lambda: count_acknowledgements() > expected_count)
+
+    def test_added_host_serves_class_through_proxy(self) -> None:
+        self.add_nodes(f"{self.subnet}.4")
+        self.assertEqual(len(self.config_files), 16)
+        self.proxy.kill()
+        self.proxy.wait()
+        self.start_proxy(f"{self.subnet}.9")
+        self.start_cluster()
+        self.start_class(duration_s=600)
+        self.signal_nodes(ROUTERS + GATEWAYS, signal.SIGKILL)
+        wait_until("viewers", lambda: self.get_metric(204, "viewers") == 66)
+        wait_until("commands", lambda: self.get_metric(304, "commands_acknowledged_total") > 10)
 
     def test_full_router_redirects_through_proxy(self) -> None:
         self.start_node(201, prefix=["prlimit", "--nofile=200"])

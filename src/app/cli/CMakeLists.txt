@@ -2,6 +2,12 @@ tickarena_add_library(cli tickarena::local_cluster tickarena::native_client tick
                       tickarena::backup tickarena::experiment tickarena::heap tickarena::scene
                       nlohmann_json::nlohmann_json)
 
+set(haproxy_file ${PROJECT_SOURCE_DIR}/deploy/haproxy/haproxy.cfg)
+file(READ ${haproxy_file} haproxy_text)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${haproxy_file})
+configure_file(haproxy_text.hpp.in haproxy_text.hpp @ONLY)
+target_include_directories(tickarena_cli PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+
 add_executable(tickarena main.cpp)
 target_link_libraries(tickarena PRIVATE tickarena::cli CLI11::CLI11)
 target_compile_definitions(tickarena PRIVATE TICKARENA_VERSION="${PROJECT_VERSION}")

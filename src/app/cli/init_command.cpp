@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "app/cli/haproxy_config.hpp"
 #include "app/cli/table.hpp"
 #include "app/local_cluster/node_numbering.hpp"
 #include "base/address.hpp"
@@ -28,6 +29,8 @@ using FileSet = std::map<fs::path, std::string>;
 struct PlannedNode {
   std::string host;
   NodeConfig config;
+  /// False if its files exist.
+  bool is_new = true;
 };
 
 /// A host also becomes a directory name and a name in a certificate.
@@ -47,6 +50,26 @@ Result<void> validate_host(const std::string& host) {
 std::string format_address(const std::string& host, int port) {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
                                              : fmt::format("[{}]:{}", host, port);
+}
+
+std::string format_public_url(const std::string& proxy_address, const NodeConfig& config) {
+  if (proxy_address.empty() || !serves_clients(config.role)) {
+    return {};
+  }
+  return config.role == NodeRole::kGateway
+             ? "https://" + proxy_address
+             : fmt::format("wss://{}/router-{}", proxy_address, config.node_id);
+}
+
+/// Returns the InitOptions::proxy_address with which `nodes` were generated.
+std::string find_proxy_address(const std::vector<PlannedNode>& nodes) {
+  for (const PlannedNode& node : nodes) {
+    const std::string& url = node.config.client.public_url;
+    if (url.ends_with(fmt::format("/router-{}", node.config.node_id))) {
+      return url.substr(0, url.rfind('/')).substr(url.find("//") + 2);
+    }
+  }
+  return {};
 }
 
 NodeConfig make_node_config(const InitOptions& options, NodeRole role, uint32_t number,
@@ -72,22 +95,17 @@ NodeConfig make_node_config(const InitOptions& options, NodeRole role, uint32_t 
                      .token_key_file = "token.key",
                      .tls_certificate_file = "tls.crt",
                      .tls_private_key_file = "tls.key"};
-    if (!options.proxy_address.empty()) {
-      config.client.public_url =
-          role == NodeRole::kGateway
-              ? "https://" + options.proxy_address
-              : fmt::format("wss://{}/router-{}", options.proxy_address, config.node_id);
-    }
+    config.client.public_url = format_public_url(options.proxy_address, config);
   }
   return config;
 }
 
 Result<void> validate_nodes(const std::vector<PlannedNode>& nodes) {
   std::set<std::string> addresses;
-  for (const auto& [host, config] : nodes) {
-    for (const std::string& address :
-         {config.peer_address, config.client.listen_address,
-          format_address(host, parse_host_and_port(config.metrics.listen_address)->port)}) {
+  for (const auto& [host, config, is_new] : nodes) {
+    const auto metrics = parse_host_and_port(config.metrics.listen_address);
+    for (const std::string& address : {config.peer_address, config.client.listen_address,
+                                       metrics ? format_address(host, metrics->port) : ""}) {
       if (!address.empty() && !addresses.insert(address).second) {
         return make_error(ErrorCode::kInvalidArgument,
                           "address={} would be used twice; hosts and ports must be distinct",
@@ -101,6 +119,11 @@ Result<void> validate_nodes(const std::vector<PlannedNode>& nodes) {
   return {};
 }
 
+const std::vector<std::string>& get_role_hosts(const InitOptions& options, NodeRole role) {
+  const auto entry = options.role_hosts.find(role);
+  return entry == options.role_hosts.end() || entry->second.empty() ? options.hosts : entry->second;
+}
+
 /// Returns sequencers, simulators, routers, then gateways.
 Result<std::vector<PlannedNode>> plan_nodes(const InitOptions& options) {
   if (const std::string& proxy = options.proxy_address; !proxy.empty()) {
@@ -109,9 +132,7 @@ Result<std::vector<PlannedNode>> plan_nodes(const InitOptions& options) {
   }
   std::vector<PlannedNode> nodes;
   for (const NodeRole role : kNodeRoles) {
-    const auto entry = options.role_hosts.find(role);
-    const std::vector<std::string>& hosts =
-        entry == options.role_hosts.end() || entry->second.empty() ? options.hosts : entry->second;
+    const std::vector<std::string>& hosts = get_role_hosts(options, role);
     TICKARENA_RETURN_IF_ERROR(validate_node_count(role, hosts.size()));
     for (uint32_t number = 1; const std::string& host : hosts) {
       TICKARENA_RETURN_IF_ERROR(validate_host(host));
@@ -139,11 +160,83 @@ fs::path get_config_path(const fs::path& root, const PlannedNode& node) {
   return root / "hosts" / node.host / fmt::format("{}.toml", get_role_name(node.config.role));
 }
 
+Result<std::vector<PlannedNode>> load_existing_nodes(const fs::path& root) {
+  std::vector<PlannedNode> nodes;
+  std::error_code error;
+  for (const fs::path& path : fs::recursive_directory_iterator(root / "hosts", error)) {
+    if (path.extension() == ".toml") {
+      const auto config = read_text_file(path, kPemBytesMax).and_then(parse_node_config);
+      if (!config) {
+        return make_error(config.error().code, "{}: {}", path.string(), config.error().message);
+      }
+      nodes.push_back({path.parent_path().filename(), *config, false});
+    }
+  }
+  std::ranges::sort(nodes, {}, [](const PlannedNode& node) { return node.config.node_id; });
+  return nodes;
+}
+
+/// Adds a copy of the newest node of `role`, with the next id.
+Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std::string& host) {
+  TICKARENA_RETURN_IF_ERROR(validate_host(host));
+  const auto model = std::find_if(nodes.rbegin(), nodes.rend(), [&](const PlannedNode& node) {
+    return node.config.role == role;
+  });
+  if (model == nodes.rend()) {
+    return make_error(ErrorCode::kNotFound, "--output-directory has no hosts/HOST/{}.toml to copy",
+                      get_role_name(role));
+  }
+  NodeConfig config = model->config;
+  uint32_t number = 1;
+  while (make_node_id(role, number) <= config.node_id) {
+    TICKARENA_RETURN_IF_ERROR(validate_node_count(role, std::max(++number, kControllerCount)));
+  }
+  config.node_id = make_node_id(role, number);
+  config.zone.clear();
+  for (std::string* address :
+       {&config.peer_address, &config.client.listen_address, &config.metrics.listen_address}) {
+    if (const auto parts = parse_host_and_port(*address); parts && parts->host == model->host) {
+      *address = format_address(host, parts->port);
+    }
+  }
+  if (role == NodeRole::kSequencer) {
+    config.data_directory =
+        fs::path(config.data_directory).replace_filename(fmt::format("sequencer-{}", number));
+  }
+  config.client.public_url = format_public_url(find_proxy_address(nodes), config);
+  nodes.push_back({host, std::move(config)});
+  return {};
+}
+
+/// Returns the existing nodes, then the new ones.
+Result<std::vector<PlannedNode>> plan_added_nodes(const InitOptions& options) {
+  auto nodes = load_existing_nodes(options.output_directory);
+  TICKARENA_RETURN_IF_ERROR(nodes);
+  for (const NodeRole role : kNodeRoles) {
+    for (const std::string& host : get_role_hosts(options, role)) {
+      TICKARENA_RETURN_IF_ERROR(add_node(*nodes, role, host));
+    }
+  }
+  if (std::ranges::none_of(*nodes, &PlannedNode::is_new)) {
+    return make_error(ErrorCode::kInvalidArgument, "--add needs at least one host");
+  }
+  TICKARENA_RETURN_IF_ERROR(validate_nodes(*nodes));
+  return nodes;
+}
+
+Result<CertificateAndKey> load_authority(const fs::path& directory) {
+  const auto certificate = read_text_file(directory / "ca.crt", kPemBytesMax);
+  TICKARENA_RETURN_IF_ERROR(certificate);
+  const auto key = read_text_file(directory / "ca.key", kPemBytesMax);
+  TICKARENA_RETURN_IF_ERROR(key);
+  return CertificateAndKey{*certificate, *key};
+}
+
 /// Returns a file for Prometheus's file-based service discovery.
 std::string format_prometheus_targets(const std::vector<PlannedNode>& nodes) {
   Json groups = Json::array();
   std::set<std::string> addresses;
-  for (const auto& [host, config] : nodes) {
+  for (const auto& [host, config, is_new] : nodes) {
     // On loopback, the nodes of one role have the same address on every host.
     if (addresses.insert(config.metrics.listen_address).second) {
       groups.push_back({{"targets", Json::array({config.metrics.listen_address})},
@@ -154,30 +247,44 @@ std::string format_prometheus_targets(const std::vector<PlannedNode>& nodes) {
 }
 
 Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNode>& nodes) {
-  const auto authority = generate_authority();
+  const auto authority = nodes.front().is_new ? generate_authority() : load_authority(root);
   TICKARENA_RETURN_IF_ERROR(authority);
   FileSet files;
-  add_certificate(files, root / "ca", *authority);
-  files[root / "prometheus-targets.json"] = format_prometheus_targets(nodes);
+  if (nodes.front().is_new) {
+    add_certificate(files, root / "ca", *authority);
+  }
+  // With a line end, so that a second key can be appended.
+  Result<std::string> token_key = generate_token_key() + "\n";
   std::set<std::string> client_hosts;
   for (const PlannedNode& node : nodes) {
+    const fs::path directory = root / "hosts" / node.host;
+    if (!node.is_new) {
+      if (serves_clients(node.config.role)) {
+        token_key = read_text_file(directory / "token.key", kPemBytesMax);
+        TICKARENA_RETURN_IF_ERROR(token_key);
+      }
+      continue;
+    }
     const auto certificate = issue_node_certificate(*authority, node.config.node_id);
     TICKARENA_RETURN_IF_ERROR(certificate);
     const fs::path config_path = get_config_path(root, node);
     files[config_path] = format_node_config(node.config);
-    files[config_path.parent_path() / "ca.crt"] = authority->certificate_pem;
+    if (!fs::exists(directory / "ca.crt")) {
+      files[directory / "ca.crt"] = authority->certificate_pem;
+    }
     add_certificate(files, fs::path(config_path).replace_extension(), *certificate);
-    if (serves_clients(node.config.role)) {
+    if (serves_clients(node.config.role) && !fs::exists(directory / "token.key")) {
       client_hosts.insert(node.host);
     }
+  }
+  if (client_hosts.empty()) {
+    return files;
   }
   // Not from the cluster's CA: a browser that trusted the CA would trust it for every site.
   const auto client_certificate = generate_certificate({client_hosts.begin(), client_hosts.end()});
   TICKARENA_RETURN_IF_ERROR(client_certificate);
-  // With a line end, so that a second key can be appended.
-  const std::string token_key = generate_token_key() + "\n";
   for (const std::string& host : client_hosts) {
-    files[root / "hosts" / host / "token.key"] = token_key;
+    files[root / "hosts" / host / "token.key"] = *token_key;
     add_certificate(files, root / "hosts" / host / "tls", *client_certificate);
   }
   return files;
@@ -203,11 +310,36 @@ Result<void> write_new_files(const FileSet& files) {
   return {};
 }
 
+/// Replaces the files that list all nodes.
+Result<void> write_node_lists(const fs::path& root, const std::vector<PlannedNode>& nodes) {
+  TICKARENA_RETURN_IF_ERROR(
+      write_private_file(root / "prometheus-targets.json", format_prometheus_targets(nodes)));
+  const std::string proxy_address = find_proxy_address(nodes);
+  if (proxy_address.empty()) {
+    return {};
+  }
+  std::vector<NodeConfig> configs;
+  std::set<std::string> certificates;
+  for (const PlannedNode& node : nodes) {
+    if (serves_clients(node.config.role)) {
+      std::string& address = configs.emplace_back(node.config).client.listen_address;
+      address = format_address(node.host, parse_host_and_port(address)->port);
+      const auto certificate = read_text_file(root / "hosts" / node.host / "tls.crt", kPemBytesMax);
+      TICKARENA_RETURN_IF_ERROR(certificate);
+      certificates.insert(*certificate);
+    }
+  }
+  TICKARENA_RETURN_IF_ERROR(write_private_file(root / "proxy/tickarena-nodes.crt",
+                                               fmt::to_string(fmt::join(certificates, ""))));
+  const uint16_t port = parse_host_and_port(proxy_address).value_or(HostAndPort{.port = 443}).port;
+  return write_private_file(root / "proxy/haproxy.cfg", format_haproxy_config(configs, port));
+}
+
 }  // namespace
 
 Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
   const fs::path& root = options.output_directory;
-  const auto nodes = plan_nodes(options);
+  const auto nodes = options.adds_nodes ? plan_added_nodes(options) : plan_nodes(options);
   TICKARENA_RETURN_IF_ERROR(nodes);
   const auto files = generate_files(root, *nodes);
   TICKARENA_RETURN_IF_ERROR(files);
@@ -216,13 +348,19 @@ Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
   for (const PlannedNode& node : *nodes) {
     directories.insert({root / "hosts", root / "hosts" / node.host});
   }
+  if (!find_proxy_address(*nodes).empty()) {
+    directories.insert(root / "proxy");
+  }
   for (const fs::path& directory : directories) {
-    TICKARENA_RETURN_IF_ERROR(create_private_directory(directory));
+    if (!options.adds_nodes || !fs::exists(directory)) {
+      TICKARENA_RETURN_IF_ERROR(create_private_directory(directory));
+    }
   }
   TICKARENA_RETURN_IF_ERROR(write_new_files(*files));
+  TICKARENA_RETURN_IF_ERROR(write_node_lists(root, *nodes));
 
   Json rows = Json::array();
-  for (const PlannedNode& node : *nodes) {
+  for (const PlannedNode& node : *nodes | std::views::filter(&PlannedNode::is_new)) {
     rows.push_back({{"id", node.config.node_id.value},
                     {"role", get_role_name(node.config.role)},
                     {"peer_address", node.config.peer_address},
@@ -244,12 +382,9 @@ Result<void> issue_certificate(const CertificateOptions& options, bool prints_js
     return make_error(ErrorCode::kInvalidArgument, "--node={} must be from 1 to {}",
                       options.node_id, kOperatorNodeIdBit - 1);
   }
-  const auto authority_certificate = read_text_file(options.ca_directory / "ca.crt", kPemBytesMax);
-  TICKARENA_RETURN_IF_ERROR(authority_certificate);
-  const auto authority_key = read_text_file(options.ca_directory / "ca.key", kPemBytesMax);
-  TICKARENA_RETURN_IF_ERROR(authority_key);
-  const auto certificate =
-      issue_node_certificate({*authority_certificate, *authority_key}, options.node_id);
+  const auto authority = load_authority(options.ca_directory);
+  TICKARENA_RETURN_IF_ERROR(authority);
+  const auto certificate = issue_node_certificate(*authority, options.node_id);
   TICKARENA_RETURN_IF_ERROR(certificate);
   FileSet files;
   add_certificate(files, options.output_prefix, *certificate);

@@ -11,6 +11,8 @@ namespace tickarena::cli {
 
 struct InitOptions {
   std::filesystem::path output_directory;
+  /// Adds the nodes to the cluster that `output_directory` holds.
+  bool adds_nodes = false;
   /// The hosts of every role whose list in `role_hosts` is missing or empty.
   std::vector<std::string> hosts;
   std::map<NodeRole, std::vector<std::string>> role_hosts;
@@ -26,11 +28,12 @@ struct InitOptions {
   std::string proxy_address;
 };
 
-/// Creates `output_directory`, which must not exist, with files that only their owner can read:
+/// Creates or extends `output_directory` with files that only their owner can read:
 ///
 ///     ca.crt, ca.key, prometheus-targets.json
 ///     hosts/<host>/ca.crt, <role>.toml, <role>.crt, <role>.key
 ///     hosts/<host>/token.key, tls.crt, tls.key    (hosts of a gateway or router)
+///     proxy/haproxy.cfg, tickarena-nodes.crt      (with a proxy)
 Result<void> initialize_cluster(const InitOptions& options, bool prints_json);
 
 struct CertificateOptions {

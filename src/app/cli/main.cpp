@@ -444,7 +444,10 @@ class CommandLine {
         app_, "init", "Generate keys, certificates and configurations for a list of hosts",
         [this] { return initialize_cluster(init_, prints_json_); });
     command.add_option("hosts", init_.hosts, "Names or IP addresses; each runs all four roles");
-    command.add_option("--output-directory", init_.output_directory, "Must not exist")->required();
+    command
+        .add_option("--output-directory", init_.output_directory,
+                    "Must not exist, unless with --add")
+        ->required();
     for (const NodeRole role : kNodeRoles) {
       command
           .add_option(fmt::format("--{}s", get_role_name(role)), init_.role_hosts[role],
@@ -467,6 +470,14 @@ class CommandLine {
     command.add_option("--proxy-address", init_.proxy_address,
                        "HOST[:PORT] of a proxy through which all clients connect");
     command.add_option("--router-port", init_.router_port, "Port of the view WebSocket");
+    CLI::Option* adds_nodes =
+        command.add_flag("--add", init_.adds_nodes,
+                         "Add the nodes to the cluster in --output-directory, with its settings");
+    for (const char* name :
+         {"--state-directory", "--peer-port", "--metrics-port", "--metrics-trusted-network",
+          "--gateway-port", "--router-port", "--proxy-address"}) {
+      adds_nodes->excludes(name);
+    }
     add_json_flag(command);
   }
 

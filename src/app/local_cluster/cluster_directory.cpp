@@ -114,9 +114,10 @@ class DirectoryBuilder {
     node.config_file = root_ / node.name / "node.toml";
     node.log_file = root_ / node.name / "node.log";
     const NodeConfig previous = load_node_config(node.config_file).value_or(NodeConfig{});
-    const std::string host = options_.uses_distinct_addresses
-                                 ? fmt::format("127.0.{}.{}", role_index + 1, number)
-                                 : "127.0.0.1";
+    const std::string host =
+        options_.uses_distinct_addresses
+            ? fmt::format("127.{}.{}.{}", number / 256, role_index + 1, number % 256)
+            : "127.0.0.1";
     NodeConfig& config = node.config;
     config.node_id = make_node_id(role, number);
     config.role = role;

@@ -6,13 +6,15 @@
 
 namespace tickarena {
 
-inline constexpr uint32_t kNodeCountPerRoleMax = 99;
+inline constexpr uint32_t kNodeCountPerRoleMax = 9'999;
 /// The first sequencers of a generated cluster host the controller.
 inline constexpr uint32_t kControllerCount = 3;
 
-/// Returns `100 * (role - 1) + number`, which does not depend on the other roles' counts.
+/// Returns `100 * (role - 1) + number` for a role's first 99 nodes, and 1,000 more for each further
+/// 99. An id does not depend on any role's count.
 [[nodiscard]] constexpr NodeId make_node_id(NodeRole role, uint32_t number) {
-  return {(static_cast<uint32_t>(role) - 1) * (kNodeCountPerRoleMax + 1) + number};
+  const uint32_t index = number - 1;
+  return {index / 99 * 1000 + (static_cast<uint32_t>(role) - 1) * 100 + index % 99 + 1};
 }
 
 inline Result<void> validate_node_count(NodeRole role, size_t count) {
