@@ -19,8 +19,6 @@ inline constexpr Fixed kEdgeOverlapMin = to_fixed(0.005);
 /// Body B supplies the reference edge only if it is better by this much, which keeps the choice
 /// from alternating.
 inline constexpr Fixed kReferenceEdgeTolerance = to_fixed(0.0005);
-/// Separations are limited to this; it exceeds the distance by which two bodies approach in a step.
-inline constexpr Fixed kSeparationMax = to_fixed(6);
 
 struct ShapeBatch {
   PointVector position;
@@ -39,6 +37,8 @@ struct ManifoldBatch {
   PointVector normal;
   IntVector tangent_arm_a, tangent_arm_b;
   PointBatch first_point, second_point;
+  /// The gap between the whole shapes along the normal, which no point's separation is below.
+  IntVector distance;
 };
 
 HWY_INLINE ShapeBatch load_shapes(const Body* bodies, const uint16_t* indices) {
@@ -51,11 +51,19 @@ HWY_INLINE ShapeBatch load_shapes(const Body* bodies, const uint16_t* indices) {
           extent.w};
 }
 
+/// Returns the margin by which an edge of body B must be better to become the reference edge. With
+/// `prefers_static_edge`, a floor's normal does not tilt with the body that slides on it.
+HWY_INLINE IntVector get_flip_margin(const ShapeBatch& b, bool prefers_static_edge) {
+  return select(is_equal(b.inverse_gyration_radius, 0),
+                prefers_static_edge ? -kReferenceEdgeTolerance : kReferenceEdgeTolerance,
+                kReferenceEdgeTolerance);
+}
+
 HWY_INLINE ManifoldBatch collide_circles(const ShapeBatch& a, const ShapeBatch& b) {
   const PointVector offset = b.position - a.position;
   const PointVector normal = normalize(offset);
   const PointBatch point{project(offset, normal) - a.half_extents.x - b.half_extents.x, 0, 0};
-  return {normal, a.half_extents.x, -b.half_extents.x, point, point};
+  return {normal, a.half_extents.x, -b.half_extents.x, point, point, point.separation};
 }
 
 HWY_INLINE ManifoldBatch collide_box_and_circle(const ShapeBatch& box, const ShapeBatch& circle) {
@@ -70,8 +78,12 @@ HWY_INLINE ManifoldBatch collide_box_and_circle(const ShapeBatch& box, const Sha
                            negate_if(center.y < 0, unsigned_normal.y)};
   const PointBatch point{project(gaps, unsigned_normal) - circle.half_extents.x,
                          cross(center, normal), 0};
-  return {rotate(normal, box.rotation), project(box.half_extents, unsigned_normal),
-          -circle.half_extents.x, point, point};
+  return {rotate(normal, box.rotation),
+          project(box.half_extents, unsigned_normal),
+          -circle.half_extents.x,
+          point,
+          point,
+          point.separation};
 }
 
 /// Two boxes seen from the reference edge of one: x is that edge's normal and y is its tangent.
@@ -85,6 +97,7 @@ struct EdgeFrame {
   PointVector world_normal;
   /// Set where body B supplies the reference edge.
   Mask is_flipped;
+  IntVector distance;
 };
 
 HWY_INLINE PointVector swap_if(Mask mask, PointVector vector) {
@@ -96,7 +109,8 @@ HWY_INLINE PointVector rotate_clockwise_if(Mask mask, PointVector vector) {
 }
 
 /// Selects the edge of greatest separation by the separating axis test.
-HWY_INLINE EdgeFrame find_reference_edge(const ShapeBatch& a, const ShapeBatch& b) {
+HWY_INLINE EdgeFrame find_reference_edge(const ShapeBatch& a, const ShapeBatch& b,
+                                         IntVector flip_margin) {
   const PointVector b_in_a = rotate_inverse(b.position - a.position, a.rotation);
   const PointVector a_in_b = rotate_inverse(a.position - b.position, b.rotation);
   const PointVector rotation = rotate_inverse(b.rotation, a.rotation);
@@ -104,8 +118,7 @@ HWY_INLINE EdgeFrame find_reference_edge(const ShapeBatch& a, const ShapeBatch& 
                              rotate_extents(b.half_extents, rotation);
   const PointVector gaps_b = PointVector{abs(a_in_b.x), abs(a_in_b.y)} - b.half_extents -
                              rotate_extents(a.half_extents, rotation);
-  const Mask is_flipped =
-      max(gaps_b.x, gaps_b.y) > max(gaps_a.x, gaps_a.y) + kReferenceEdgeTolerance;
+  const Mask is_flipped = max(gaps_b.x, gaps_b.y) > max(gaps_a.x, gaps_a.y) + flip_margin;
   const PointVector gaps = select(is_flipped, gaps_b, gaps_a);
   const Mask is_y_edge = gaps.y > gaps.x;
 
@@ -121,7 +134,8 @@ HWY_INLINE EdgeFrame find_reference_edge(const ShapeBatch& a, const ShapeBatch& 
           negate_if(incident_axis.x < 0, incident_axis),
           swap_if(is_incident_y_edge, select(is_flipped, a.half_extents, b.half_extents)),
           negate_if(is_behind, select(is_y_edge, PointVector{-x_axis.y, x_axis.x}, x_axis)),
-          is_flipped};
+          is_flipped,
+          max(gaps.x, gaps.y)};
 }
 
 /// Returns the height of the incident edge above the reference edge at `tangent_offset`.
@@ -138,7 +152,7 @@ HWY_INLINE IntVector measure_height(const EdgeFrame& frame, IntVector tangent_of
 /// tangent offset).
 HWY_INLINE ManifoldBatch make_edge_manifold(Mask is_flipped, PointVector normal,
                                             IntVector edge_distance, PointVector incident_center,
-                                            PointVector low, PointVector high) {
+                                            PointVector low, PointVector high, IntVector distance) {
   const IntVector separation = min(low.x, high.x);
   const Mask is_grazing = mask_and(high.y - low.y<kEdgeOverlapMin, separation> - kEdgeOverlapMin);
   const auto make_point = [&](PointVector point) HWY_ATTR {
@@ -148,13 +162,17 @@ HWY_INLINE ManifoldBatch make_edge_manifold(Mask is_flipped, PointVector normal,
                       select(is_flipped, point.y, incident_arm)};
   };
   const IntVector incident_arm = edge_distance + separation - incident_center.x;
-  return {negate_if(is_flipped, normal), select(is_flipped, -incident_arm, edge_distance),
+  return {negate_if(is_flipped, normal),
+          select(is_flipped, -incident_arm, edge_distance),
           select(is_flipped, -edge_distance, incident_arm),
-          make_point(select(is_flipped, high, low)), make_point(select(is_flipped, low, high))};
+          make_point(select(is_flipped, high, low)),
+          make_point(select(is_flipped, low, high)),
+          distance};
 }
 
-HWY_INLINE ManifoldBatch collide_boxes(const ShapeBatch& a, const ShapeBatch& b) {
-  const EdgeFrame frame = find_reference_edge(a, b);
+HWY_INLINE ManifoldBatch collide_boxes(const ShapeBatch& a, const ShapeBatch& b,
+                                       IntVector flip_margin) {
+  const EdgeFrame frame = find_reference_edge(a, b, flip_margin);
   const IntVector middle =
       frame.incident_center.y - scale(frame.incident_extents.x, frame.incident_normal.y);
   const IntVector half_span = scale(frame.incident_extents.y, frame.incident_normal.x);
@@ -164,7 +182,8 @@ HWY_INLINE ManifoldBatch collide_boxes(const ShapeBatch& a, const ShapeBatch& b)
   const IntVector low_height = measure_height(frame, low, half_inverse_cosine);
   const IntVector high_height = measure_height(frame, high, half_inverse_cosine);
   return make_edge_manifold(frame.is_flipped, frame.world_normal, frame.reference_extents.x,
-                            frame.incident_center, {low_height, low}, {high_height, high});
+                            frame.incident_center, {low_height, low}, {high_height, high},
+                            frame.distance);
 }
 
 }  // namespace tickarena::physics::HWY_NAMESPACE

@@ -78,6 +78,9 @@ void write_body_variables(ByteWriter& writer, const State& state, BodyIndex inde
                static_cast<int16_t>(box.min_y), static_cast<int16_t>(box.max_x),
                static_cast<int16_t>(box.max_y), state.properties[index].next_in_island,
                static_cast<uint8_t>(state.unpaired_bodies.contains(index)));
+  if (get_rules(state.version).has_exact_rest) {
+    write_fields(writer, activity.strict_rest_step_count, activity.negligible_speed);
+  }
 }
 
 bool is_interval_near(int32_t minimum, int32_t maximum, Fixed position) {
@@ -98,6 +101,9 @@ Result<void> read_body_variables(ByteReader& reader, State& state, BodyIndex ind
   state.properties[index].next_in_island = reader.read<uint16_t>();
   if (reader.read<uint8_t>() != 0) {
     state.unpaired_bodies.insert(index);
+  }
+  if (get_rules(state.version).has_exact_rest) {
+    read_fields(reader, activity.strict_rest_step_count, activity.negligible_speed);
   }
   TICKARENA_RETURN_IF_ERROR(
       require(is_bounded(body.motion.spin, state.bounds[index].traits.spin_max) &&

@@ -13,6 +13,12 @@ namespace tickarena::physics {
 /// Lever arms are divided by the body's radius of gyration and are in Q3.28.
 inline constexpr int kArmFractionBits = 28;
 
+/// Separations are limited to this; it exceeds the distance by which two bodies approach in a step.
+inline constexpr Fixed kSeparationMax = to_fixed(6);
+
+/// The initial capacity of each list that selects some contacts of a step.
+inline constexpr size_t kContactListCapacity = 1024;
+
 /// The geometry of a contact. The tangent is the normal rotated by a quarter turn. Both points lie
 /// on one line, so one friction constraint serves them; they are ordered along the tangent, so an
 /// impulse carries over to the next step without feature ids.
@@ -29,7 +35,10 @@ struct Manifold {
     Fixed separation = 0;
     int32_t arm_a = 0;
     int32_t arm_b = 0;
-    int32_t padding = 0;
+    /// The substep from which a contact of one point no longer exists, or zero.
+    int16_t release_substep = 0;
+    /// 1 in the first point if ImpactSolver handles the contact even without restitution.
+    int16_t is_exact_impact = 0;
   };
 
   Frame frame;
@@ -41,6 +50,9 @@ struct Manifold {
 /// one color commute, so the result does not depend on how many are solved at once.
 class ContactGraph {
  public:
+  /// The colors that contacts between two dynamic bodies take first.
+  static constexpr int32_t kDynamicColors = 0xFF;
+
   struct Contact {
     uint16_t index_a;
     uint16_t index_b;
@@ -94,6 +106,9 @@ class ContactGraph {
   /// Returns a non-zero value if the body has a contact. It is negative, as an int32_t, if the body
   /// touches an immovable body.
   [[nodiscard]] uint32_t get_used_colors(BodyIndex index) const { return used_colors_[index]; }
+  [[nodiscard]] bool has_two_immovable_contacts(BodyIndex index) const {
+    return (used_colors_[index] & (1U << 30)) != 0;
+  }
   [[nodiscard]] std::span<const Contact> get_contacts() const {
     return std::span(contacts_).first(contact_count_);
   }

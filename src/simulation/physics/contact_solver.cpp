@@ -23,11 +23,17 @@ constexpr int kConstraintToBodyShift = kArmFractionBits + kImpulseFractionBits -
 
 constexpr int32_t kPushSpeedMax = to_q<kImpulseFractionBits>(3);
 constexpr int32_t kGapSpeedMax = to_q<kImpulseFractionBits>(512);
-/// Slower impacts are inelastic. So are those slower than three steps of gravity, which lets a
-/// bouncing body come to rest.
-constexpr Fixed kBounceSpeedMin = to_fixed(0.05);
+/// An approach below this speed is rounding noise, not an impact.
+constexpr int32_t kImpactSpeedMin = to_q<kImpulseFractionBits>(0.0002);
 /// Each pass carries an impact at least one body further along a row of touching bodies.
 constexpr int kBouncePassCountMax = 5;
+
+/// Returns the speed above which every impact bounces: three steps of gravity, or 0.05 m/s.
+int32_t compute_bounce_speed(const Settings& settings) {
+  const Fixed gravity = std::abs(settings.gravity.x) + std::abs(settings.gravity.y);
+  return std::max(to_fixed(0.05), 3 * gravity / kStepsPerSecond) >>
+         (kFixedFractionBits - kImpulseFractionBits);
+}
 
 struct Arms {
   IntVector a, b;
@@ -215,6 +221,7 @@ struct BatchPreparer {
       });
       PointConstraint& point = batch.points[index];
       point.arms = {row.y, row.z};
+      batch.restitution = max(batch.restitution, shift_right<16>(row.w));
       const Arms weighted_arms = weight_arms(point.arms, batch.share_a);
       point.mass =
           select(is_present,
@@ -313,7 +320,8 @@ HWY_INLINE void update_separations(ContactBatch<kPointCount>& batch, const Solve
 template <int kPointCount>
 HWY_INLINE IntVector solve_friction(const ContactBatch<kPointCount>& batch, const TwistPair& twists,
                                     const IntVector (&changes)[kPointCount],
-                                    IntVector normal_impulse, IntVector tangent_impulse) {
+                                    IntVector normal_impulse, IntVector tangent_impulse,
+                                    WideVector dither) {
   WideVector coupled = changes[0] * batch.points[0].tangent_coupling;
   if constexpr (kPointCount == 2) {
     coupled = coupled + changes[1] * batch.points[1].tangent_coupling;
@@ -322,11 +330,19 @@ HWY_INLINE IntVector solve_friction(const ContactBatch<kPointCount>& batch, cons
                                       twists, batch.tangent_arms) +
                              round_shift<kCouplingFractionBits>(coupled);
   const IntVector limit =
-      min(round_shift<kFixedFractionBits>(normal_impulse * batch.friction), kContactImpulseMax);
+      min(round_shift<kFixedFractionBits>(normal_impulse * batch.friction + dither),
+          kContactImpulseMax);
   return clamp_magnitude(tangent_impulse - scale(velocity, batch.tangent_mass), limit);
 }
 
-template <SolverPass kPass>
+template <int kPointCount>
+HWY_INLINE IntVector sum_normal_impulses(const ContactBatch<kPointCount>& batch) {
+  return batch.points[0].impulse + (kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0);
+}
+
+/// With `kDefersImpacts`, shapes that are apart exert no impulse: the next substep's impact needs
+/// the full speed.
+template <SolverPass kPass, bool kDefersImpacts = false>
 struct BatchSolver {
   template <int kPointCount>
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
@@ -338,17 +354,23 @@ struct BatchSolver {
     const WideVector linear = project_linear(twists, batch.normal);
     IntVector velocities[kPointCount];
     for (int index = 0; index < kPointCount; ++index) {
-      velocities[index] = add_spin(linear, twists, batch.points[index].arms);
+      const PointConstraint& point = batch.points[index];
+      velocities[index] = add_spin(linear, twists, point.arms);
+      if constexpr (kDefersImpacts) {
+        const Mask is_deferred = mask_and(point.separation > 0, is_equal(point.impulse, 0));
+        velocities[index] = select(is_deferred, 0, velocities[index]);
+      }
     }
     IntVector changes[kPointCount];
     solve_normals<kPass>(batch, velocities, changes);
-    const IntVector normal_impulse =
-        batch.points[0].impulse + (kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0);
-    const IntVector tangent_impulse =
-        solve_friction(batch, twists, changes, normal_impulse, batch.tangent_impulse);
+    const IntVector tangent_impulse = solve_friction(
+        batch, twists, changes, sum_normal_impulses(batch), batch.tangent_impulse, dither);
     apply_impulses(batch, twists, changes, tangent_impulse - batch.tangent_impulse, bodies);
     batch.tangent_impulse = tangent_impulse;
   }
+
+  /// compute_dither() in Q11.20.
+  WideVector dither;
 };
 
 struct BouncePass {
@@ -398,8 +420,98 @@ struct BatchBouncer {
     const IntVector normal_impulse =
         impulses[0] + (kPointCount == 2 ? impulses[kPointCount - 1] : 0);
     apply_impulses(batch, twists, impulses,
-                   solve_friction(batch, twists, impulses, normal_impulse, 0), pass.bodies);
+                   solve_friction(batch, twists, impulses, normal_impulse, 0, IntVector(0) * 0),
+                   pass.bodies);
   }
+};
+
+/// Adds the contacts with restitution that close within this substep to Workspace::impact_solver.
+struct BatchImpactFinder {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch,
+                             std::span<const uint32_t> contact_indices, const State& state,
+                             Workspace& workspace) const {
+    const Mask is_elastic = batch.restitution > 0;
+    if (get_lane_bits(is_elastic) == 0) {
+      return;
+    }
+    const TwistPair start =
+        load_twists(batch, workspace.impact_bodies.data(), &ImpactBody::velocity);
+    const WideVector start_linear = project_linear(start, batch.normal);
+    IntVector speeds[kPointCount];
+    for (int index = 0; index < kPointCount; ++index) {
+      const PointConstraint& point = batch.points[index];
+      speeds[index] = select(mask_and(is_elastic, point.mass > 0),
+                             -add_spin(start_linear, start, point.arms), 0);
+    }
+    if (get_lane_bits(max(speeds[0], speeds[kPointCount - 1]) > kImpactSpeedMin) == 0) {
+      return;
+    }
+    const TwistPair end = load_twists(batch, workspace.solver_bodies.data(), &SolverBody::velocity);
+    const WideVector end_linear = project_linear(end, batch.normal);
+    const IntVector load = sum_normal_impulses(batch);
+    IntVector accelerations[kPointCount];
+    for (int index = 0; index < kPointCount; ++index) {
+      const PointConstraint& point = batch.points[index];
+      const IntVector speed = speeds[index];
+      accelerations[index] = -add_spin(end_linear, end, point.arms) - speed;
+      // A rebound would chatter if what presses the bodies together reverses it within a step.
+      const IntVector pressure = clamp(max(accelerations[index], 0) + load, 0, kContactImpulseMax);
+      const IntVector speed_min =
+          clamp(shift_left<2>(pressure), kImpactSpeedMin, compute_bounce_speed(state.settings));
+      // The margin keeps the contact solver from absorbing an impact that rounding would hide.
+      const IntVector reach =
+          speed +
+          min(max(accelerations[index], 0) + shift_right<5>(speed) + kImpactSpeedMin, speed);
+      speeds[index] = select(mask_and(speed > speed_min, point.separation < reach), speed, 0);
+    }
+    for (uint32_t bits = get_lane_bits((speeds[0] | speeds[kPointCount - 1]) > 0); bits != 0;
+         bits &= bits - 1) {
+      const uint32_t lane = std::countr_zero(bits);
+      if (lane >= contact_indices.size()) {
+        break;
+      }
+      const auto read_speed = [lane](IntVector vector) HWY_ATTR {
+        return get_lane(clamp_magnitude(vector, kGapSpeedMax), lane)
+               << (kFixedFractionBits - kImpulseFractionBits);
+      };
+      std::array<ImpactPoint, 2> points;
+      for (int index = 0; index < kPointCount; ++index) {
+        points[index] = {read_speed(speeds[index]), read_speed(accelerations[index]),
+                         read_speed(batch.points[index].separation)};
+      }
+      workspace.impact_solver.add_impact(state, workspace, contact_indices[lane], points);
+    }
+  }
+};
+
+struct BatchSeparationUpdater {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
+                             Workspace& workspace) const {
+    update_separations(batch, workspace.solver_bodies.data());
+  }
+};
+
+struct BatchReleaser {
+  template <int kPointCount>
+  HWY_INLINE void operator()(ContactBatch<kPointCount>& batch,
+                             std::span<const uint32_t> contact_indices,
+                             Workspace& workspace) const {
+    constexpr int32_t kReleasedSeparation = to_q<kImpulseFractionBits>(2000);
+    const RowVectors row = load_rows([&](uint32_t lane) {
+      return &workspace.graph
+                  .get_manifolds()[contact_indices[std::min<size_t>(lane,
+                                                                    contact_indices.size() - 1)]]
+                  .first_point;
+    });
+    PointConstraint& point = batch.points[0];
+    const Mask is_released = is_equal(row.w & UINT16_MAX, substep);
+    point.separation = select(is_released, kReleasedSeparation, point.separation);
+    point.initial_separation = select(is_released, kReleasedSeparation, point.initial_separation);
+  }
+
+  int substep;
 };
 
 struct BatchFinisher {
@@ -424,6 +536,7 @@ void prepare_batches(const State& state, Workspace& workspace) {
   workspace.contact_batches.reserve_bytes(batch_count * sizeof(ContactBatch<2>));
   workspace.has_restitution = false;
   for_each_batch(workspace, BatchPreparer(), state, workspace);
+  workspace.has_impacts = workspace.has_restitution && get_rules(state.version).has_impact_solver;
 }
 
 void warm_start_batches(Workspace& workspace) {
@@ -431,26 +544,47 @@ void warm_start_batches(Workspace& workspace) {
   for_each_batch(workspace, BatchWarmStarter(), bodies);
 }
 
-void solve_batches(Workspace& workspace, SolverPass pass) {
+void solve_batches(const State& state, Workspace& workspace, SolverPass pass) {
+  const WideVector dither =
+      IntVector(compute_dither(state) >> (kUnitFractionBits - kFixedFractionBits)) * 1;
   SolverBody* const bodies = workspace.solver_bodies.data();
   if (pass == SolverPass::kPush) {
-    for_each_batch(workspace, BatchSolver<SolverPass::kPush>(), bodies);
+    for_each_batch(workspace, BatchSolver<SolverPass::kPush>{dither}, bodies);
+  } else if (workspace.has_impacts ||
+             (pass == SolverPass::kFinalRelax && get_rules(state.version).has_swept_contacts)) {
+    for_each_batch(workspace, BatchSolver<SolverPass::kRelax, true>{dither}, bodies);
   } else {
-    for_each_batch(workspace, BatchSolver<SolverPass::kRelax>(), bodies);
+    for_each_batch(workspace, BatchSolver<SolverPass::kRelax>{dither}, bodies);
   }
 }
 
 void bounce_batches(const Settings& settings, Workspace& workspace) {
-  const Fixed gravity = std::abs(settings.gravity.x) + std::abs(settings.gravity.y);
-  const Fixed speed_min = std::max(kBounceSpeedMin, 3 * gravity / kStepsPerSecond);
   for (int count = 0; count < kBouncePassCountMax; ++count) {
-    BouncePass pass{workspace.solver_bodies.data(),
-                    speed_min >> (kFixedFractionBits - kImpulseFractionBits)};
+    BouncePass pass{workspace.solver_bodies.data(), compute_bounce_speed(settings)};
     for_each_batch(workspace, BatchBouncer(), pass);
     if (!pass.has_bounced) {
       break;
     }
   }
+}
+
+bool solve_impact_batches(const State& state, Workspace& workspace) {
+  ImpactSolver& solver = workspace.impact_solver;
+  solver.begin_substep();
+  bool has_impact = false;
+  while (solver.has_budget()) {
+    for_each_batch(workspace, BatchImpactFinder(), state, workspace);
+    if (!solver.solve_round(state, workspace)) {
+      break;
+    }
+    has_impact = true;
+    for_each_batch(workspace, BatchSeparationUpdater(), workspace);
+  }
+  return has_impact;
+}
+
+void release_batches(Workspace& workspace, int substep) {
+  for_each_batch(workspace, BatchReleaser{substep}, workspace);
 }
 
 void finish_batches(State& state, Workspace& workspace) {
@@ -467,6 +601,8 @@ HWY_EXPORT(prepare_batches);
 HWY_EXPORT(warm_start_batches);
 HWY_EXPORT(solve_batches);
 HWY_EXPORT(bounce_batches);
+HWY_EXPORT(solve_impact_batches);
+HWY_EXPORT(release_batches);
 HWY_EXPORT(finish_batches);
 
 void prepare_contacts(const State& state, Workspace& workspace) {
@@ -477,12 +613,22 @@ void warm_start_contacts(Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(warm_start_batches)(workspace);
 }
 
-void solve_contacts(Workspace& workspace, SolverPass pass) {
-  HWY_DYNAMIC_DISPATCH(solve_batches)(workspace, pass);
+void solve_contacts(const State& state, Workspace& workspace, SolverPass pass) {
+  HWY_DYNAMIC_DISPATCH(solve_batches)(state, workspace, pass);
 }
 
 void bounce_contacts(const Settings& settings, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(bounce_batches)(settings, workspace);
+}
+
+bool solve_impacts(const State& state, Workspace& workspace) {
+  return HWY_DYNAMIC_DISPATCH(solve_impact_batches)(state, workspace);
+}
+
+void release_contacts(Workspace& workspace, int substep) {
+  if (workspace.release_substeps[substep]) {
+    HWY_DYNAMIC_DISPATCH(release_batches)(workspace, substep);
+  }
 }
 
 void finish_contacts(State& state, Workspace& workspace) {

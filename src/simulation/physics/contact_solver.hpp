@@ -6,7 +6,7 @@
 /// and then relaxes, which removes the velocity that the push-out added.
 namespace tickarena::physics {
 
-enum class SolverPass : uint8_t { kPush, kRelax };
+enum class SolverPass : uint8_t { kPush, kRelax, kFinalRelax };
 
 /// Builds the constraints of `workspace.graph`.
 void prepare_contacts(const State& state, Workspace& workspace);
@@ -14,11 +14,18 @@ void prepare_contacts(const State& state, Workspace& workspace);
 /// Applies the impulses of the previous step. Only the first substep needs it; see begin_substep().
 void warm_start_contacts(Workspace& workspace);
 
-void solve_contacts(Workspace& workspace, SolverPass pass);
+void solve_contacts(const State& state, Workspace& workspace, SolverPass pass);
 
-/// Applies restitution to the impacts of the next substep, one contact at a time. That cannot add
-/// energy, and it passes an impact along a row of bodies as Newton's cradle does.
+/// Applies restitution to the impacts of this substep, whose warm start must be complete. Returns
+/// true if there was one.
+bool solve_impacts(const State& state, Workspace& workspace);
+
+/// Without Rules::has_impact_solver: applies restitution to the impacts of the next substep that
+/// exceed a fixed speed, one contact at a time.
 void bounce_contacts(const Settings& settings, Workspace& workspace);
+
+/// Disables the contacts whose Manifold::Point::release_substep is `substep`.
+void release_contacts(Workspace& workspace, int substep);
 
 /// Stores the impulses in the pairs.
 void finish_contacts(State& state, Workspace& workspace);

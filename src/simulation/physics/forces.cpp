@@ -8,7 +8,7 @@ namespace {
 
 void disturb_body(State& state, BodyIndex index) {
   wake_island(state, index);
-  state.bodies[index].activity.rest_step_count = 0;
+  state.bodies[index].activity.reset_rest_counts();
 }
 
 void add_velocity_change(Activity& activity, int64_t x, int64_t y, int64_t spin) {
@@ -76,6 +76,7 @@ void Engine::apply_drive(BodyIndex index, Fixed left_speed, Fixed right_speed) {
 void Engine::set_velocity(BodyIndex index, Vector2 velocity, Fixed angular_velocity) {
   if (state_->properties[index].type != BodyType::kStatic) {
     disturb_body(*state_, index);
+    state_->bodies[index].activity.negligible_speed = 0;
     state_->bodies[index].motion.velocity = velocity;
     state_->bodies[index].motion.spin = to_spin(*state_, index, angular_velocity);
   }

@@ -1,5 +1,7 @@
 #include "simulation/physics/integrator.hpp"
 
+#include <cstdlib>
+
 #include "simulation/physics/simd_targets.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -19,10 +21,22 @@ constexpr Fixed kBoxPredictionMax = to_fixed(0.3);
 /// A box is replaced if its width plus height exceeds that of a new one by this many cells.
 constexpr int32_t kBoxExcessMax = 12;
 
-/// The speed of its fastest point below which a body is slow.
+/// Without Rules::has_exact_rest, the speed of its fastest point below which a body is slow.
 constexpr Fixed kRestSpeed = to_fixed(0.05);
 /// The same for a body that neither damping nor a contact slows down, such as a pendulum.
 constexpr Fixed kFrictionlessRestSpeed = to_fixed(0.002);
+/// Twice the speed that rounding leaves in a pile at rest.
+constexpr Fixed kNoiseSpeed = to_fixed(0.0001);
+/// The speed below which any body of a pile is slow.
+constexpr Fixed kCreepSpeed = to_fixed(0.005);
+/// A body that damping alone slows down may sleep this far before its final position.
+constexpr Fixed kRemainingTravelMax = to_fixed(0.01);
+/// Such a body has no turning point to wait for, so each slow step counts this many times.
+constexpr int32_t kCoastingRestIncrement = 8;
+
+/// The bits of BodyBatch::joint_flags.
+constexpr int32_t kHasJoint = 1;
+constexpr int32_t kHasSpringOrMotor = 2;
 
 struct TwistVector {
   IntVector x, y, spin;
@@ -33,6 +47,8 @@ struct BodyBatch {
   TwistVector acceleration;
   /// The velocity that this substep would have without constraints.
   TwistVector free_velocity;
+  /// The velocity at the start of this substep.
+  TwistVector start_velocity;
   TwistVector displacement;
   IntVector dynamic_mask;
   IntVector spin_max;
@@ -41,20 +57,26 @@ struct BodyBatch {
   IntVector inverse_gyration_radius;
   IntVector spin_leverage;
   IntVector inner_radius;
-  IntVector rest_step_count;
+  /// Activity::rest_step_count in the low half and Activity::negligible_speed in the high half.
+  IntVector rest_state;
+  /// ContactGraph::get_used_colors().
+  IntVector used_colors;
+  IntVector joint_flags;
   bool has_jointed_body;
 };
 
 /// The settings per substep.
 struct Field {
-  explicit Field(const Settings& settings)
-      : gravity(physics::scale(settings.gravity, kSubstepDuration)),
-        linear_loss(compute_damping_loss(settings.linear_damping)),
-        angular_loss(compute_damping_loss(settings.angular_damping)) {}
+  explicit Field(const State& state)
+      : gravity(physics::scale(state.settings.gravity, kSubstepDuration)),
+        linear_loss(compute_damping_loss(state.settings.linear_damping)),
+        angular_loss(compute_damping_loss(state.settings.angular_damping)),
+        dither(compute_dither(state)) {}
 
   Vector2 gravity;
   int32_t linear_loss;
   int32_t angular_loss;
+  int32_t dither;
 };
 
 HWY_INLINE RowVectors to_box(PointVector low, PointVector high) {
@@ -78,24 +100,100 @@ HWY_INLINE IntVector measure_box(const RowVectors& box) {
 
 /// The trapezoidal rule, under which the terminal velocity is exactly acceleration / damping.
 HWY_INLINE IntVector accelerate(IntVector velocity, IntVector acceleration, IntVector loss,
-                                IntVector speed_max) {
-  return clamp_magnitude(
-      velocity + acceleration - scale(velocity + shift_right<1>(acceleration), loss), speed_max);
+                                int32_t dither, IntVector speed_max) {
+  const IntVector mean = velocity + shift_right<1>(acceleration);
+  const IntVector decay =
+      round_shift<kUnitFractionBits>(mean * loss + select(mean < 0, -dither, dither) * 1);
+  return clamp_magnitude(velocity + acceleration - decay, speed_max);
 }
 
 HWY_INLINE TwistVector compute_free_velocity(const BodyBatch& batch, const RowVectors& velocity,
                                              const Field& field) {
   const IntVector linear_loss = batch.dynamic_mask & field.linear_loss;
-  return {accelerate(velocity.x, batch.acceleration.x, linear_loss, kSpeedMax),
-          accelerate(velocity.y, batch.acceleration.y, linear_loss, kSpeedMax),
+  return {accelerate(velocity.x, batch.acceleration.x, linear_loss, field.dither, kSpeedMax),
+          accelerate(velocity.y, batch.acceleration.y, linear_loss, field.dither, kSpeedMax),
           accelerate(velocity.z, batch.acceleration.spin, batch.dynamic_mask & field.angular_loss,
-                     batch.spin_max)};
+                     field.dither, batch.spin_max)};
 }
 
-/// Returns an estimate of the speed of the fastest point that is at most 12% too high.
-HWY_INLINE IntVector estimate_speed(IntVector x, IntVector y, IntVector spin, IntVector leverage) {
-  return max(abs(x), abs(y)) + shift_right<1>(min(abs(x), abs(y))) +
-         round_shift<kFixedFractionBits>(abs(spin) * leverage);
+/// Returns an estimate of the length that is at most 12% too high.
+HWY_INLINE IntVector estimate_length(IntVector x, IntVector y) {
+  return max(abs(x), abs(y)) + shift_right<1>(min(abs(x), abs(y)));
+}
+
+/// Returns the velocity at which a body moves during a substep that it ends with `velocity`.
+HWY_INLINE TwistVector compute_travel_velocity(const BodyBatch& batch, const RowVectors& velocity,
+                                               const Field& field, bool has_mean_velocity) {
+  const TwistVector end{clamp_magnitude(velocity.x, kSpeedMax),
+                        clamp_magnitude(velocity.y, kSpeedMax),
+                        clamp_magnitude(velocity.z, batch.spin_max)};
+  const IntVector constraint_change =
+      max(abs(velocity.x - batch.free_velocity.x), abs(velocity.y - batch.free_velocity.y));
+  const IntVector fall_mask = select(is_equal(constraint_change, 0), batch.dynamic_mask, 0);
+  const TwistVector fall{end.x - (fall_mask & (field.gravity.x / 2)),
+                         end.y - (fall_mask & (field.gravity.y / 2)), end.spin};
+  if (!has_mean_velocity) {
+    return fall;
+  }
+  // An impact is instantaneous, and joints and contacts between dynamic bodies are stable only at
+  // the final velocity.
+  const int32_t steady_change_max = 3 * (std::abs(field.gravity.x) + std::abs(field.gravity.y));
+  const Mask is_steady =
+      mask_and(is_equal((batch.used_colors & ContactGraph::kDynamicColors) | batch.joint_flags, 0),
+               constraint_change < steady_change_max + 1);
+  const TwistVector& start = batch.start_velocity;
+  return {select(is_steady, shift_right<1>(end.x + start.x), fall.x),
+          select(is_steady, shift_right<1>(end.y + start.y), fall.y),
+          select(is_steady, clamp_magnitude(shift_right<1>(end.spin + start.spin), batch.spin_max),
+                 end.spin)};
+}
+
+/// Returns the next BodyBatch::rest_state without Rules::has_exact_rest.
+HWY_INLINE IntVector count_slow_steps(const BodyBatch& batch, const Settings& settings,
+                                      IntVector speed) {
+  const int32_t is_damped = settings.linear_damping > 0 ? 1 : 0;
+  const IntVector rest_speed =
+      select(is_equal(batch.used_colors | is_damped, 0), kFrictionlessRestSpeed, kRestSpeed);
+  return select(speed < max(rest_speed & batch.dynamic_mask, 1),
+                min(batch.rest_state + 1, kRestStepCount), 0);
+}
+
+/// Returns the next BodyBatch::rest_state with Rules::has_exact_rest. `spin_speed` is that of the
+/// farthest point.
+HWY_INLINE IntVector count_resting_steps(const BodyBatch& batch, const Settings& settings,
+                                         IntVector linear_speed, IntVector spin_speed) {
+  const bool has_gravity = settings.gravity != Vector2{};
+  const IntVector speed = max(linear_speed, spin_speed);
+  const IntVector negligible_speed =
+      clamp(shift_right<6>(has_gravity ? speed : linear_speed),
+            shift_right<16>(batch.rest_state) & UINT16_MAX, UINT16_MAX);
+  const auto is_below = [&](IntVector value, IntVector limit) HWY_ATTR {
+    return value < max(max(limit, kNoiseSpeed) & batch.dynamic_mask, 1);
+  };
+  IntVector rest_increment = select(is_below(speed, 0), 1, 0);
+  IntVector creep_increment = 0;
+  if (has_gravity) {
+    rest_increment = select(is_below(speed, shift_right<4>(negligible_speed)), 1, 0);
+    creep_increment = select(is_below(speed, max(negligible_speed, kCreepSpeed)), 1, 0);
+  } else if (settings.linear_damping > 0) {
+    // The remaining travel is speed / damping.
+    const IntVector limit =
+        min(negligible_speed,
+            multiply(kRemainingTravelMax, settings.linear_damping, kFixedFractionBits));
+    const Mask has_coasted = mask_and(
+        is_below(linear_speed, limit),
+        is_below(spin_speed, settings.angular_damping < settings.linear_damping ? 0 : limit));
+    rest_increment = select(mask_and(has_coasted, batch.joint_flags < kHasSpringOrMotor),
+                            kCoastingRestIncrement, rest_increment);
+  }
+  const auto count_steps = [](IntVector count, IntVector increment) HWY_ATTR {
+    return select(increment > 0, min((count & UINT8_MAX) + increment, kRestStepCount), 0);
+  };
+  creep_increment =
+      max(select(batch.joint_flags < kHasSpringOrMotor, creep_increment, 0), rest_increment);
+  return count_steps(batch.rest_state, creep_increment) |
+         shift_left<8>(count_steps(shift_right<8>(batch.rest_state), rest_increment)) |
+         shift_left_wrapping<16>(negligible_speed);
 }
 
 }  // namespace
@@ -144,7 +242,7 @@ void refit_box_batches(State& state) {
 void load_body_batches(const State& state, Workspace& workspace) {
   workspace.body_batches.reserve_bytes((state.moved_body_count / kLaneCount + 1) *
                                        sizeof(BodyBatch));
-  const Vector2 gravity = Field(state.settings).gravity;
+  const Vector2 gravity = Field(state).gravity;
   const Body* const bodies = state.bodies.data();
   auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
@@ -160,11 +258,21 @@ void load_body_batches(const State& state, Workspace& workspace) {
     batch->dynamic_mask = traits.z;
     batch->acceleration = {(activity.x + gravity.x) & traits.z, (activity.y + gravity.y) & traits.z,
                            activity.z & traits.z};
-    batch->rest_step_count = activity.w;
-    batch->has_jointed_body = workspace.joint_batch_count != 0 &&
-                              std::any_of(indices, indices + kLaneCount, [&](BodyIndex index) {
-                                return state.properties[index].joint_count != 0;
-                              });
+    batch->rest_state = activity.w;
+    int32_t lanes[kLaneCount];
+    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      lanes[lane] = static_cast<int32_t>(workspace.graph.get_used_colors(indices[lane]));
+    }
+    batch->used_colors = load_lanes(lanes);
+    batch->joint_flags = 0;
+    if (workspace.joint_batch_count != 0) {
+      for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+        lanes[lane] = (state.properties[indices[lane]].joint_count != 0 ? kHasJoint : 0) |
+                      (workspace.powered_bodies.contains(indices[lane]) ? kHasSpringOrMotor : 0);
+      }
+      batch->joint_flags = load_lanes(lanes);
+    }
+    batch->has_jointed_body = get_lane_bits(batch->joint_flags > 0) != 0;
     batch->displacement = {0, 0, 0};
     batch->start_position = {transform.x, transform.y};
     batch->start_angle = motion.w;
@@ -177,12 +285,17 @@ void load_body_batches(const State& state, Workspace& workspace) {
 }
 
 void accelerate_body_batches(const State& state, Workspace& workspace) {
-  const Field field(state.settings);
+  const Field field(state);
   auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
     const auto rows = locate_rows(workspace.solver_bodies.data(), &SolverBody::velocity,
                                   &state.moved_bodies[first]);
     const RowVectors velocity = load_rows(rows);
+    batch->start_velocity = {velocity.x, velocity.y, velocity.z};
+    if (workspace.has_impacts) {
+      store_rows(velocity, locate_rows(workspace.impact_bodies.data(), &ImpactBody::velocity,
+                                       &state.moved_bodies[first]));
+    }
     const TwistVector previous = batch->free_velocity;
     const TwistVector next = batch->free_velocity = compute_free_velocity(*batch, velocity, field);
     store_rows({clamp_magnitude(next.x + velocity.x - previous.x, kSolverSpeedMax),
@@ -203,21 +316,34 @@ void toggle_body_batches(const State& state, Workspace& workspace) {
   }
 }
 
+void absorb_impact_batches(const State& state, Workspace& workspace) {
+  auto* batch = workspace.body_batches.get_elements<BodyBatch>();
+  for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
+    const BodyIndex* const indices = &state.moved_bodies[first];
+    const RowVectors velocity =
+        load_rows(locate_rows(workspace.impact_bodies.data(), &ImpactBody::velocity, indices));
+    const RowVectors displacement =
+        load_rows(locate_rows(workspace.solver_bodies.data(), &SolverBody::displacement, indices));
+    TwistVector& start = batch->start_velocity;
+    TwistVector& free = batch->free_velocity;
+    free = {free.x + velocity.x - start.x, free.y + velocity.y - start.y,
+            free.spin + velocity.z - start.spin};
+    start = {velocity.x, velocity.y, velocity.z};
+    batch->displacement = {displacement.x, displacement.y, displacement.z};
+  }
+}
+
 void displace_body_batches(const State& state, Workspace& workspace) {
-  const Field field(state.settings);
+  const Field field(state);
   SolverBody* const bodies = workspace.solver_bodies.data();
   auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
     const BodyIndex* const indices = &state.moved_bodies[first];
     const RowVectors velocity = load_rows(locate_rows(bodies, &SolverBody::velocity, indices));
-    // A body in free fall moves at its mean velocity, so that it follows the exact parabola.
-    const Mask is_free = mask_and(is_equal(velocity.x, batch->free_velocity.x),
-                                  is_equal(velocity.y, batch->free_velocity.y));
-    const IntVector fall_mask = select(is_free, batch->dynamic_mask, 0);
+    const TwistVector travel = compute_travel_velocity(*batch, velocity, field,
+                                                       get_rules(state.version).has_mean_velocity);
     TwistVector& sum = batch->displacement;
-    sum.x = sum.x + clamp_magnitude(velocity.x, kSpeedMax) - (fall_mask & (field.gravity.x / 2));
-    sum.y = sum.y + clamp_magnitude(velocity.y, kSpeedMax) - (fall_mask & (field.gravity.y / 2));
-    sum.spin = sum.spin + clamp_magnitude(velocity.z, batch->spin_max);
+    sum = {sum.x + travel.x, sum.y + travel.y, sum.spin + travel.spin};
     store_rows({sum.x, sum.y, sum.spin, 0},
                locate_rows(bodies, &SolverBody::displacement, indices));
   }
@@ -255,7 +381,6 @@ void move_body_batches(State& state, Workspace& workspace, bool is_final) {
 void store_body_batches(State& state, Workspace& workspace) {
   Body* const bodies = state.bodies.data();
   SolverBody* const solver_bodies = workspace.solver_bodies.data();
-  const int32_t is_damped = state.settings.linear_damping > 0 ? 1 : 0;
   const auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
     const BodyIndex* const indices = &state.moved_bodies[first];
@@ -263,12 +388,9 @@ void store_body_batches(State& state, Workspace& workspace) {
         load_rows(locate_rows(solver_bodies, &SolverBody::velocity, indices));
     const RowVectors transform = load_rows(locate_rows(bodies, &Body::transform, indices));
     const IntVector angle = load_rows(locate_rows(bodies, &Body::motion, indices)).w;
-    int32_t used_colors[kLaneCount];
     for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-      used_colors[lane] = static_cast<int32_t>(workspace.graph.get_used_colors(indices[lane]));
       solver_bodies[indices[lane]] = {};
     }
-    const IntVector colors = load_lanes(used_colors);
     const IntVector x =
         select(abs(transform.x) < kCoordinateMax, clamp_magnitude(velocity.x, kSpeedMax), 0);
     const IntVector y =
@@ -280,15 +402,19 @@ void store_body_batches(State& state, Workspace& workspace) {
     // moves although its relaxed velocity is zero.
     const PointVector travel = PointVector{transform.x, transform.y} - batch->start_position;
     const IntVector distance = max(abs(travel.x), abs(travel.y));
-    const IntVector speed =
-        max(estimate_speed(x, y, spin, batch->spin_leverage), shift_left<5>(distance));
-    const IntVector rest_speed =
-        select(is_equal(colors | is_damped, 0), kFrictionlessRestSpeed, kRestSpeed);
-    const Mask is_slow = speed < max(rest_speed & batch->dynamic_mask, 1);
-    store_rows({0, 0, 0, select(is_slow, min(batch->rest_step_count + 1, kRestStepCount), 0)},
-               locate_rows(bodies, &Body::activity, indices));
+    const IntVector linear_speed = estimate_length(x, y);
+    const IntVector spin_speed = round_shift<kFixedFractionBits>(abs(spin) * batch->spin_leverage);
+    const IntVector travel_speed = shift_left<5>(distance);
+    const IntVector rest_state =
+        get_rules(state.version).has_exact_rest
+            ? count_resting_steps(*batch, state.settings, max(linear_speed, travel_speed),
+                                  spin_speed)
+            : count_slow_steps(*batch, state.settings,
+                               max(linear_speed + spin_speed, travel_speed));
+    store_rows({0, 0, 0, rest_state}, locate_rows(bodies, &Body::activity, indices));
 
-    const Mask may_tunnel = mask_or(distance > shift_right<1>(batch->inner_radius), colors < 0);
+    const Mask may_tunnel =
+        mask_or(distance > shift_right<1>(batch->inner_radius), batch->used_colors < 0);
     int32_t start_x[kLaneCount];
     int32_t start_y[kLaneCount];
     store_lanes(batch->start_position.x, start_x);
@@ -320,6 +446,7 @@ HWY_EXPORT(refit_box_batches);
 HWY_EXPORT(load_body_batches);
 HWY_EXPORT(accelerate_body_batches);
 HWY_EXPORT(toggle_body_batches);
+HWY_EXPORT(absorb_impact_batches);
 HWY_EXPORT(displace_body_batches);
 HWY_EXPORT(move_body_batches);
 HWY_EXPORT(store_body_batches);
@@ -341,6 +468,10 @@ void toggle_warm_start_tracking(const State& state, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(toggle_body_batches)(state, workspace);
 }
 
+void absorb_impacts(const State& state, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(absorb_impact_batches)(state, workspace);
+}
+
 void integrate_displacements(const State& state, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(displace_body_batches)(state, workspace);
 }
@@ -351,6 +482,11 @@ void update_transforms(State& state, Workspace& workspace, bool is_final) {
 
 void finish_integration(State& state, Workspace& workspace) {
   workspace.sweeps.clear();
+  if (workspace.has_impacts) {
+    for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+      workspace.impact_bodies[index] = {};
+    }
+  }
   HWY_DYNAMIC_DISPATCH(store_body_batches)(state, workspace);
 }
 

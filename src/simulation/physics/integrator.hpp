@@ -19,6 +19,9 @@ void begin_substep(const State& state, Workspace& workspace);
 /// repeat them.
 void toggle_warm_start_tracking(const State& state, Workspace& workspace);
 
+/// Adopts the velocities and displacements that an ImpactSolver changed as part of the free motion.
+void absorb_impacts(const State& state, Workspace& workspace);
+
 /// Adds the present velocities to the displacements.
 void integrate_displacements(const State& state, Workspace& workspace);
 

@@ -31,7 +31,20 @@ HWY_INLINE IntVector gather_field(const JointBatch& batch, const Getter& get_fie
   return load_lanes(values);
 }
 
-void load_constants(JointBatch& batch, const Body* bodies) {
+const Softness& select_softness(const State& state, const Joint& joint) {
+  const auto is_stable = [&](BodyIndex index) {
+    const BodyProperties& properties = state.properties[index];
+    return properties.type != BodyType::kDynamic ||
+           properties.joint_count <= joint.constants.exact_joint_count_max;
+  };
+  const bool is_exact = joint.definition.type == JointType::kSpring &&
+                        get_rules(state.version).has_exact_damping &&
+                        is_stable(joint.body_indices[0]) && is_stable(joint.body_indices[1]);
+  return is_exact ? joint.constants.exact_softness : joint.constants.softness;
+}
+
+void load_constants(JointBatch& batch, const State& state) {
+  const Body* const bodies = state.bodies.data();
 #define TICKARENA_GATHER(expression) \
   gather_field(batch, [&](const Joint& joint) { return expression; })
   batch.anchor_a = {TICKARENA_GATHER(joint.definition.anchor_a.x),
@@ -47,8 +60,8 @@ void load_constants(JointBatch& batch, const Body* bodies) {
   batch.share_root_a = TICKARENA_GATHER(joint.constants.share_roots[0]);
   batch.share_root_b = TICKARENA_GATHER(joint.constants.share_roots[1]);
   batch.is_axis_on_b = TICKARENA_GATHER(joint.constants.is_axis_on_b);
-  batch.retention = TICKARENA_GATHER(joint.constants.softness.retention);
-  batch.stiffness = TICKARENA_GATHER(joint.constants.softness.stiffness);
+  batch.retention = TICKARENA_GATHER(select_softness(state, joint).retention);
+  batch.stiffness = TICKARENA_GATHER(select_softness(state, joint).stiffness);
   batch.is_spring = batch.length = 0;
   if (batch.layout.type == JointType::kDistance) {
     batch.is_spring = TICKARENA_GATHER(joint.definition.type == JointType::kSpring);
@@ -137,12 +150,20 @@ void prepare_joint_batches(State& state, Workspace& workspace) {
   }
   workspace.joint_batches.reserve_bytes(workspace.joint_batch_count * sizeof(JointBatch));
   JointBatch* batch = get_batches(workspace).data();
+  workspace.powered_bodies = {};
+  uint32_t lane_count = 0;
   for (const auto& [layout, joint_indices] : groups) {
     for (size_t first = 0; first < joint_indices.size(); first += kLaneCount, ++batch) {
       // Unused lanes repeat the last joint: they compute and store the same values as its own lane.
       for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-        Joint& joint =
-            state.joints[joint_indices[std::min(first + lane, joint_indices.size() - 1)]];
+        const uint32_t joint_index =
+            joint_indices[std::min(first + lane, joint_indices.size() - 1)];
+        Joint& joint = state.joints[joint_index];
+        workspace.joint_lanes[joint_index] = lane_count++;
+        if (joint.definition.type == JointType::kSpring || joint.constants.motor_speed != 0) {
+          workspace.powered_bodies.insert(joint.body_indices[0]);
+          workspace.powered_bodies.insert(joint.body_indices[1]);
+        }
         batch->joints[lane] = &joint;
         batch->indices_a[lane] = joint.body_indices[0];
         batch->indices_b[lane] = joint.body_indices[1];
@@ -152,7 +173,7 @@ void prepare_joint_batches(State& state, Workspace& workspace) {
                                : layout.type == JointType::kWeld   ? 3
                                                                    : 2;
       batch->row_count = batch->rigid_row_count + (layout.has_motor_or_limits ? 3 : 0);
-      load_constants(*batch, state.bodies.data());
+      load_constants(*batch, state);
       build_joint_rows(*batch, state.bodies.data());
       batch->pending_wrench = sum_wrenches(*batch);
     }
@@ -204,6 +225,18 @@ void solve_joint_batches(Workspace& workspace, SolverPass pass) {
   }
 }
 
+void export_joint_rows(Workspace& workspace, uint32_t joint_index, std::vector<ImpactRow>& rows) {
+  const JointBatch& batch = get_batches(workspace)[workspace.joint_lanes[joint_index] / kLaneCount];
+  const uint32_t lane = workspace.joint_lanes[joint_index] % kLaneCount;
+  for (uint32_t index = 0; index < batch.rigid_row_count; ++index) {
+    const JointRow& row = batch.rows[index];
+    rows.push_back({.body_indices = {batch.indices_a[lane], batch.indices_b[lane]},
+                    .share_a = get_lane(batch.share_a, lane),
+                    .direction = {get_lane(row.direction.x, lane), get_lane(row.direction.y, lane)},
+                    .arms = {get_lane(row.arm_a, lane), get_lane(row.arm_b, lane)}});
+  }
+}
+
 void finish_joint_batches(Workspace& workspace) {
   for (const JointBatch& batch : get_batches(workspace)) {
     for (uint32_t index = 0; index < batch.row_count; ++index) {
@@ -226,6 +259,7 @@ HWY_EXPORT(prepare_joint_batches);
 HWY_EXPORT(update_joint_batches);
 HWY_EXPORT(warm_start_joint_batches);
 HWY_EXPORT(solve_joint_batches);
+HWY_EXPORT(export_joint_rows);
 HWY_EXPORT(finish_joint_batches);
 
 // The baseline target is scalar on x86, which is fastest while most lanes would be unused.
@@ -252,6 +286,10 @@ void warm_start_joints(Workspace& workspace) {
 
 void solve_joints(Workspace& workspace, SolverPass pass) {
   TICKARENA_DISPATCH_JOINTS(solve_joint_batches)(workspace, pass);
+}
+
+void append_rigid_rows(Workspace& workspace, uint32_t joint_index, std::vector<ImpactRow>& rows) {
+  TICKARENA_DISPATCH_JOINTS(export_joint_rows)(workspace, joint_index, rows);
 }
 
 void finish_joints(Workspace& workspace) {

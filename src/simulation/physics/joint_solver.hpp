@@ -20,4 +20,7 @@ void solve_joints(Workspace& workspace, SolverPass pass);
 /// Stores the impulses in the joints.
 void finish_joints(Workspace& workspace);
 
+/// Appends the rows of an awake joint, other than its motor and limits, to `rows`.
+void append_rigid_rows(Workspace& workspace, uint32_t joint_index, std::vector<ImpactRow>& rows);
+
 }  // namespace tickarena::physics

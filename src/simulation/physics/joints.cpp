@@ -48,23 +48,37 @@ Result<uint16_t> resolve_body(const State& state, BodyId body_id, Vector2 anchor
   return static_cast<uint16_t>(*index);
 }
 
+/// Returns the Q1.30 radians that an oscillation advances in one substep.
+int64_t compute_phase(Fixed frequency) {
+  return shift_rounded(int64_t{frequency} * to_q<30>(kRadiansPerTurn / kSubstepsPerSecond),
+                       kFixedFractionBits);
+}
+
+/// Returns twice the `damping_ratio` in Q1.30.
+int64_t convert_damping_ratio(Fixed damping_ratio) {
+  return (int64_t{2} * damping_ratio) << (kUnitFractionBits - kFixedFractionBits);
+}
+
 /// The spring force uses the position at the start of the substep, which adds no numerical damping.
-/// A stiff spring gets the least damping under which any network of them is stable.
-Softness compute_softness(Fixed frequency, Fixed damping_ratio, bool is_implicit) {
-  constexpr int kShift = kUnitFractionBits - kFixedFractionBits;
-  const int64_t phase = shift_rounded(
-      int64_t{frequency} * to_q<30>(kRadiansPerTurn / kSubstepsPerSecond), kFixedFractionBits);
-  int64_t damping = (int64_t{2} * damping_ratio) << kShift;
-  if (is_implicit) {
-    damping += phase;
-  } else if (phase > kUnitOne / 4) {
-    damping = std::max(damping, phase / 2);
-  }
+Softness compute_softness(int64_t phase, int64_t damping) {
   const Int128 viscosity = (Int128{phase} * damping) >> kUnitFractionBits;
   const Int128 divisor = kUnitOne + viscosity;
   return {
       narrow(static_cast<int64_t>((viscosity << kUnitFractionBits) / divisor)),
       narrow(static_cast<int64_t>((Int128{phase} * phase * kSubstepsPerSecond / divisor) >> 7))};
+}
+
+/// Undamped springs are stable while the sum of their squared phases at each body is at most 1.
+/// Beyond that they get the least damping under which any network of them is stable.
+void compute_spring(const JointDefinition& definition, JointConstants& constants) {
+  const int64_t phase = compute_phase(definition.frequency);
+  const int64_t damping = convert_damping_ratio(definition.damping_ratio);
+  constants.softness =
+      compute_softness(phase, phase > kUnitOne / 4 ? std::max(damping, phase / 2) : damping);
+  // 2 sin(phase / 2) cancels the error that the substep's length causes in the frequency.
+  const int64_t square = phase * phase / kUnitOne;
+  constants.exact_softness = compute_softness(phase - phase * square / kUnitOne / 24, damping);
+  constants.exact_joint_count_max = static_cast<uint32_t>(kUnitOne / square);
 }
 
 void compute_motor_and_limits(const State& state, const Joint& joint, JointConstants& constants) {
@@ -112,9 +126,13 @@ JointConstants compute_constants(const State& state, const Joint& joint) {
   if (definition.type == JointType::kRevolute || definition.type == JointType::kPrismatic) {
     compute_motor_and_limits(state, joint, constants);
   }
-  constants.softness = definition.type == JointType::kSpring
-                           ? compute_softness(definition.frequency, definition.damping_ratio, false)
-                           : compute_softness(kRigidFrequency, kRigidDampingRatio, true);
+  if (definition.type == JointType::kSpring) {
+    compute_spring(definition, constants);
+  } else {
+    // The additional damping makes the integration implicit.
+    const int64_t phase = compute_phase(kRigidFrequency);
+    constants.softness = compute_softness(phase, convert_damping_ratio(kRigidDampingRatio) + phase);
+  }
   return constants;
 }
 
@@ -123,7 +141,7 @@ void disturb_bodies(State& state, const Joint& joint) {
   for (const BodyIndex index : joint.body_indices) {
     if (state.properties[index].type != BodyType::kStatic) {
       wake_island(state, index);
-      state.bodies[index].activity.rest_step_count = 0;
+      state.bodies[index].activity.reset_rest_counts();
       state.unpaired_bodies.insert(index);
     }
   }

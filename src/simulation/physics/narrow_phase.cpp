@@ -15,21 +15,96 @@ HWY_BEFORE_NAMESPACE();
 namespace tickarena::physics::HWY_NAMESPACE {
 namespace {
 
-/// Returns the lanes whose shapes may touch during this step.
+/// A sweep covers more than a step, because forces may speed up the approach.
+constexpr double kSweepDuration = 1.25 / kStepsPerSecond;
+/// A shorter approach during a sweep changes the geometry too little to matter.
+constexpr Fixed kSweepApproachMin = to_fixed(0.0005);
+/// A sweep ends at this distance.
+constexpr Fixed kSweepTolerance = to_fixed(0.0001);
+constexpr int kSweepAdvanceCountMax = 8;
+/// The least speed of approach at which a corner of a body that is not static may be a seam.
+constexpr Fixed kMovableSeamSpeedMin = to_fixed(0.1);
+
+/// Gravity alone may close a smaller gap within a step.
+constexpr Fixed kTouchDistance = to_fixed(0.002);
+/// A slower ball does not fly off a corner under the gravity of the Moon or more.
+constexpr Fixed kDepartureSpeedMin = to_fixed(0.25);
+
+/// One body of each lane's pair.
+struct SideBatch {
+  HWY_INLINE SideBatch(const Body* bodies, const uint16_t* body_indices)
+      : shape(load_shapes(bodies, body_indices)),
+        motion(load_rows(locate_rows(bodies, &Body::motion, body_indices))),
+        indices(body_indices) {}
+
+  ShapeBatch shape;
+  RowVectors motion;
+  const uint16_t* indices;
+};
+
 template <PairKind kKind>
-HWY_INLINE Mask test_contact(const ManifoldBatch& manifold, const ShapeBatch& a,
-                             const ShapeBatch& b, const RowVectors& motion_a,
-                             const RowVectors& motion_b) {
-  IntVector approach_speed =
-      max(project({motion_a.x - motion_b.x, motion_a.y - motion_b.y}, manifold.normal), 0);
+HWY_INLINE ManifoldBatch collide_shapes(const State& state, const SideBatch& a,
+                                        const SideBatch& b) {
+  [[maybe_unused]] const IntVector flip_margin =
+      get_flip_margin(b.shape, get_rules(state.version).has_swept_contacts);
+  if constexpr (kKind == PairKind::kCircles) {
+    return collide_circles(a.shape, b.shape);
+  } else if constexpr (kKind == PairKind::kBoxAndCircle) {
+    return collide_box_and_circle(a.shape, b.shape);
+  } else if constexpr (kKind == PairKind::kBoxes) {
+    return collide_boxes(a.shape, b.shape, flip_margin);
+  } else if constexpr (kKind == PairKind::kPolygonAndCircle) {
+    return collide_polygon_and_circle(a.shape, OutlineBatch(state, a.indices), b.shape);
+  } else {
+    return collide_polygons(a.shape, OutlineBatch(state, a.indices), b.shape,
+                            OutlineBatch(state, b.indices), flip_margin);
+  }
+}
+
+/// One bit per lane.
+struct ContactBits {
+  /// The shapes may touch during this step.
+  uint32_t contact = 0;
+  /// Subsets of `contact`, for `closing_contacts`, `seam_filter` and `rolling_contacts` of
+  /// Workspace.
+  uint32_t closing = 0;
+  uint32_t seam = 0;
+  uint32_t rolling = 0;
+};
+
+template <PairKind kKind>
+HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideBatch& a,
+                                      const SideBatch& b, bool has_swept_contacts) {
+  const IntVector linear_speed =
+      project({a.motion.x - b.motion.x, a.motion.y - b.motion.y}, manifold.normal);
+  IntVector approach_speed = max(linear_speed, 0);
   if constexpr (kKind != PairKind::kCircles) {
-    approach_speed = approach_speed + round_shift<20>(abs(motion_a.z) * a.spin_leverage);
+    approach_speed = approach_speed + round_shift<20>(abs(a.motion.z) * a.shape.spin_leverage);
   }
   if constexpr (get_point_count(kKind) == 2) {
-    approach_speed = approach_speed + round_shift<20>(abs(motion_b.z) * b.spin_leverage);
+    approach_speed = approach_speed + round_shift<20>(abs(b.motion.z) * b.shape.spin_leverage);
   }
-  return min(manifold.first_point.separation, manifold.second_point.separation) <
-         scale(approach_speed, kStepDuration) + kContactDistance;
+  const IntVector step_approach = scale(approach_speed, kStepDuration);
+  ContactBits bits{
+      get_lane_bits(min(manifold.first_point.separation, manifold.second_point.separation) <
+                    step_approach + kContactDistance)};
+  if (has_swept_contacts) {
+    const IntVector approach = step_approach + shift_right<2>(step_approach);
+    bits.closing = get_lane_bits(mask_and(manifold.distance > kSweepTolerance,
+                                          approach > max(manifold.distance, kSweepApproachMin)));
+    bits.contact |= bits.closing;
+    const Mask has_static_body =
+        is_equal(min(a.shape.inverse_gyration_radius, b.shape.inverse_gyration_radius), 0);
+    const Mask may_be_seam = mask_or(has_static_body, linear_speed > kMovableSeamSpeedMin);
+    bits.seam = bits.contact &
+                get_lane_bits(mask_and(may_be_seam, approach + kTouchDistance > manifold.distance));
+    if constexpr (kKind == PairKind::kBoxAndCircle || kKind == PairKind::kPolygonAndCircle) {
+      bits.rolling =
+          get_lane_bits(mask_and(mask_and(has_static_body, manifold.distance < kTouchDistance),
+                                 abs(b.motion.x) + abs(b.motion.y) > kDepartureSpeedMin));
+    }
+  }
+  return bits;
 }
 
 /// No point of a convex shape is farther from its centroid than 3 radii of gyration.
@@ -73,7 +148,22 @@ HWY_INLINE void record_contacts(State& state, ContactGraph& graph, uint32_t firs
 }
 
 template <PairKind kKind>
-void collide_pairs(State& state, ContactGraph& graph, PairCursors& cursors) {
+HWY_INLINE void store_manifolds(const ManifoldBatch& manifold, const ShapeBatch& a,
+                                const ShapeBatch& b, Manifold* manifolds, const uint32_t* targets) {
+  store_rows({manifold.normal.x, manifold.normal.y, normalize_arm(manifold.tangent_arm_a, a),
+              normalize_arm(manifold.tangent_arm_b, b)},
+             locate_rows(manifolds, &Manifold::frame, targets));
+  store_rows(normalize_point(manifold.first_point, a, b),
+             locate_rows(manifolds, &Manifold::first_point, targets));
+  if constexpr (get_point_count(kKind) == 2) {
+    store_rows(normalize_point(manifold.second_point, a, b),
+               locate_rows(manifolds, &Manifold::second_point, targets));
+  }
+}
+
+template <PairKind kKind>
+void collide_pairs(State& state, Workspace& workspace, PairCursors& cursors) {
+  ContactGraph& graph = workspace.graph;
   const std::vector<Pair>& pairs = state.pair_lists[static_cast<size_t>(kKind)].pairs;
   const auto pair_count = static_cast<uint32_t>(pairs.size());
   const uint32_t cursor = std::exchange(cursors[static_cast<size_t>(kKind)], pair_count);
@@ -89,48 +179,166 @@ void collide_pairs(State& state, ContactGraph& graph, PairCursors& cursors) {
       indices_a[lane] = pair.index_a;
       indices_b[lane] = pair.index_b;
     }
-    const ShapeBatch a = load_shapes(bodies, indices_a);
-    const ShapeBatch b = load_shapes(bodies, indices_b);
-    ManifoldBatch manifold;
-    if constexpr (kKind == PairKind::kCircles) {
-      manifold = collide_circles(a, b);
-    } else if constexpr (kKind == PairKind::kBoxAndCircle) {
-      manifold = collide_box_and_circle(a, b);
-    } else if constexpr (kKind == PairKind::kBoxes) {
-      manifold = collide_boxes(a, b);
-    } else if constexpr (kKind == PairKind::kPolygonAndCircle) {
-      manifold = collide_polygon_and_circle(a, OutlineBatch(state, indices_a), b);
-    } else {
-      manifold =
-          collide_polygons(a, OutlineBatch(state, indices_a), b, OutlineBatch(state, indices_b));
-    }
-    const Mask is_contact = test_contact<kKind>(
-        manifold, a, b, load_rows(locate_rows(bodies, &Body::motion, indices_a)),
-        load_rows(locate_rows(bodies, &Body::motion, indices_b)));
-
+    const SideBatch a(bodies, indices_a);
+    const SideBatch b(bodies, indices_b);
+    const ManifoldBatch manifold = collide_shapes<kKind>(state, a, b);
+    const ContactBits found =
+        classify_pairs<kKind>(manifold, a, b, get_rules(state.version).has_swept_contacts);
+    const uint32_t lane_bits = (1U << lane_count) - 1;
     uint32_t targets[kLaneCount];
-    record_contacts<kKind>(state, graph, first, (1U << lane_count) - 1, get_lane_bits(is_contact),
-                           targets);
-    store_rows({manifold.normal.x, manifold.normal.y, normalize_arm(manifold.tangent_arm_a, a),
-                normalize_arm(manifold.tangent_arm_b, b)},
-               locate_rows(manifolds, &Manifold::frame, targets));
-    store_rows(normalize_point(manifold.first_point, a, b),
-               locate_rows(manifolds, &Manifold::first_point, targets));
-    if constexpr (get_point_count(kKind) == 2) {
-      store_rows(normalize_point(manifold.second_point, a, b),
-                 locate_rows(manifolds, &Manifold::second_point, targets));
+    record_contacts<kKind>(state, graph, first, lane_bits, found.contact, targets);
+    store_manifolds<kKind>(manifold, a.shape, b.shape, manifolds, targets);
+    for (uint32_t bits = found.closing & lane_bits; bits != 0; bits &= bits - 1) {
+      workspace.closing_contacts[static_cast<size_t>(kKind)].push_back(
+          targets[std::countr_zero(bits)]);
+    }
+    for (uint32_t bits = found.rolling & lane_bits; bits != 0; bits &= bits - 1) {
+      workspace.rolling_contacts.push_back(targets[std::countr_zero(bits)]);
+    }
+    for (uint32_t bits = found.seam & lane_bits; bits != 0; bits &= bits - 1) {
+      workspace.seam_filter.add_candidate(state, graph, targets[std::countr_zero(bits)]);
     }
   }
 }
 
+/// The motion of a SideBatch during a sweep, at its present velocity.
+struct SweptPath {
+  HWY_INLINE explicit SweptPath(const SideBatch& side)
+      : start(side.shape.position),
+        travel{scale(side.motion.x, to_q<30>(kSweepDuration)),
+               scale(side.motion.y, to_q<30>(kSweepDuration))},
+        turn(scale(round_shift<kInverseRadiusFractionBits>(side.motion.z *
+                                                           side.shape.inverse_gyration_radius),
+                   to_q<30>(kSweepDuration))) {}
+
+  /// Moves `side` to the Q1.30 `fraction` of the path.
+  template <bool kIsCircle>
+  HWY_INLINE void move_side(IntVector fraction, SideBatch& side) const {
+    side.shape.position = start + PointVector{scale(travel.x, fraction), scale(travel.y, fraction)};
+    if constexpr (!kIsCircle) {
+      const IntVector angle =
+          round_shift<20>(scale(turn, fraction) * to_q<20>(4096 / kRadiansPerTurn));
+      side.shape.rotation = compute_rotation(add_wrapping(side.motion.w, angle));
+    }
+  }
+
+  /// Returns the distance that the rotation moves a point with the lever `arm` along the normal.
+  [[nodiscard]] HWY_INLINE IntVector compute_arc(IntVector arm) const {
+    return round_shift<kFixedFractionBits>(turn * clamp_magnitude(arm, 2 * kMovingHalfExtentMax));
+  }
+
+  PointVector start;
+  PointVector travel;
+  /// In radians.
+  IntVector turn;
+};
+
+/// Finds the time of impact by Newton's method on the distance. That function is convex under
+/// translation, so no iteration passes the impact. Returns the manifold of that time, with its
+/// separations extrapolated back to the start of the step.
+template <PairKind kKind>
+HWY_INLINE ManifoldBatch sweep_shapes(const State& state, SideBatch& a, SideBatch& b) {
+  constexpr int kPointCount = get_point_count(kKind);
+  const SweptPath path_a(a);
+  const SweptPath path_b(b);
+  IntVector fraction = 0;
+  ManifoldBatch manifold;
+  PointBatch* const points[] = {&manifold.first_point, &manifold.second_point};
+  IntVector approaches[kPointCount];
+  for (int count = 0;; ++count) {
+    manifold = collide_shapes<kKind>(state, a, b);
+    const IntVector linear_approach = project(path_a.travel - path_b.travel, manifold.normal);
+    const IntVector clipped_distance =
+        min(points[0]->separation, points[1]->separation) - manifold.distance;
+    IntVector advance = kUnitOne;
+    for (int index = 0; index < kPointCount; ++index) {
+      const PointBatch& point = *points[index];
+      approaches[index] =
+          linear_approach + path_a.compute_arc(point.arm_a) - path_b.compute_arc(point.arm_b);
+      advance = min(advance, compute_fraction(max(point.separation - clipped_distance, 0),
+                                              approaches[index]));
+    }
+    // A lane that has stopped computes the same values again, so other lanes do not affect it.
+    const Mask is_advancing =
+        mask_and(manifold.distance > kSweepTolerance, advance < kUnitOne - fraction);
+    if (count == kSweepAdvanceCountMax || get_lane_bits(is_advancing) == 0) {
+      break;
+    }
+    fraction = fraction + select(is_advancing, advance, 0);
+    path_a.move_side<kKind == PairKind::kCircles>(fraction, a);
+    path_b.move_side<kPointCount == 1>(fraction, b);
+  }
+  const Mask has_passed = mask_and(min(fraction, manifold.distance) > 0,
+                                   max(approaches[0], approaches[kPointCount - 1]) < 0);
+  for (int index = 0; index < kPointCount; ++index) {
+    IntVector& separation = points[index]->separation;
+    separation = select(has_passed, kSeparationMax,
+                        max(separation + scale(max(approaches[index], 0), fraction), 0));
+  }
+  return manifold;
+}
+
+/// The contact solver's few iterations leave a spin or rebound after an inelastic impact at two
+/// points or on a mechanism. That goes unnoticed in a crowd, where ImpactSolver would cost most.
+bool is_exact_impact(const State& state, const ContactGraph& graph, ContactGraph::Contact contact) {
+  constexpr uint32_t kAwakeJointCountMax = 16;
+  const auto has_joint = [&](BodyIndex index) {
+    return state.properties[index].type == BodyType::kDynamic &&
+           state.properties[index].joint_count != 0;
+  };
+  if (!state.awake_joints.is_empty() &&
+      (has_joint(contact.index_a) || has_joint(contact.index_b))) {
+    return state.awake_joints.count() <= kAwakeJointCountMax;
+  }
+  const uint32_t colors =
+      graph.get_used_colors(contact.index_a) | graph.get_used_colors(contact.index_b);
+  return (colors & ContactGraph::kDynamicColors) == 0 &&
+         get_point_count(static_cast<PairKind>(contact.pair_kind)) == 2;
+}
+
+template <PairKind kKind>
+void sweep_pairs(const State& state, Workspace& workspace) {
+  std::vector<uint32_t>& contact_indices = workspace.closing_contacts[static_cast<size_t>(kKind)];
+  for (size_t first = 0; first < contact_indices.size(); first += kLaneCount) {
+    uint32_t targets[kLaneCount];
+    uint16_t indices_a[kLaneCount];
+    uint16_t indices_b[kLaneCount];
+    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      targets[lane] = contact_indices[std::min(first + lane, contact_indices.size() - 1)];
+      const ContactGraph::Contact contact = workspace.graph.get_contacts()[targets[lane]];
+      indices_a[lane] = contact.index_a;
+      indices_b[lane] = contact.index_b;
+    }
+    SideBatch a(state.bodies.data(), indices_a);
+    SideBatch b(state.bodies.data(), indices_b);
+    const ManifoldBatch manifold = sweep_shapes<kKind>(state, a, b);
+    store_manifolds<kKind>(manifold, a.shape, b.shape, workspace.graph.get_manifolds().data(),
+                           targets);
+  }
+  ContactGraph& graph = workspace.graph;
+  for (const uint32_t index : contact_indices) {
+    graph.get_manifolds()[index].first_point.is_exact_impact =
+        is_exact_impact(state, graph, graph.get_contacts()[index]) ? 1 : 0;
+  }
+  contact_indices.clear();
+}
+
 }  // namespace
 
-void collide_all_pairs(State& state, ContactGraph& graph, PairCursors& cursors) {
-  collide_pairs<PairKind::kBoxes>(state, graph, cursors);
-  collide_pairs<PairKind::kPolygons>(state, graph, cursors);
-  collide_pairs<PairKind::kCircles>(state, graph, cursors);
-  collide_pairs<PairKind::kBoxAndCircle>(state, graph, cursors);
-  collide_pairs<PairKind::kPolygonAndCircle>(state, graph, cursors);
+void collide_all_pairs(State& state, Workspace& workspace, PairCursors& cursors) {
+  collide_pairs<PairKind::kBoxes>(state, workspace, cursors);
+  collide_pairs<PairKind::kPolygons>(state, workspace, cursors);
+  collide_pairs<PairKind::kCircles>(state, workspace, cursors);
+  collide_pairs<PairKind::kBoxAndCircle>(state, workspace, cursors);
+  collide_pairs<PairKind::kPolygonAndCircle>(state, workspace, cursors);
+}
+
+void sweep_all_pairs(const State& state, Workspace& workspace) {
+  sweep_pairs<PairKind::kBoxes>(state, workspace);
+  sweep_pairs<PairKind::kPolygons>(state, workspace);
+  sweep_pairs<PairKind::kCircles>(state, workspace);
+  sweep_pairs<PairKind::kBoxAndCircle>(state, workspace);
+  sweep_pairs<PairKind::kPolygonAndCircle>(state, workspace);
 }
 
 }  // namespace tickarena::physics::HWY_NAMESPACE
@@ -140,9 +348,14 @@ HWY_AFTER_NAMESPACE();
 namespace tickarena::physics {
 
 HWY_EXPORT(collide_all_pairs);
+HWY_EXPORT(sweep_all_pairs);
 
-void find_contacts(State& state, ContactGraph& graph, PairCursors& cursors) {
-  HWY_DYNAMIC_DISPATCH(collide_all_pairs)(state, graph, cursors);
+void sweep_contacts(const State& state, Workspace& workspace) {
+  HWY_DYNAMIC_DISPATCH(sweep_all_pairs)(state, workspace);
+}
+
+void find_contacts(State& state, Workspace& workspace, PairCursors& cursors) {
+  HWY_DYNAMIC_DISPATCH(collide_all_pairs)(state, workspace, cursors);
 }
 
 }  // namespace tickarena::physics

@@ -95,8 +95,12 @@ HWY_INLINE ManifoldBatch collide_polygon_and_circle(const ShapeBatch& polygon,
   const PointVector normal = select(is_at_vertex, normalize(center - vertex), edge.normal);
   const PointBatch point{project(center - vertex, normal) - circle.half_extents.x,
                          cross(center, normal), 0};
-  return {rotate(normal, polygon.rotation), project(vertex, normal), -circle.half_extents.x, point,
-          point};
+  return {rotate(normal, polygon.rotation),
+          project(vertex, normal),
+          -circle.half_extents.x,
+          point,
+          point,
+          point.separation};
 }
 
 /// Returns the point of the edge from `vertex` to `other_vertex` at `tangent_offset`. The x axis is
@@ -115,7 +119,8 @@ HWY_INLINE PointVector clip_edge(PointVector vertex, PointVector other_vertex, P
 }
 
 HWY_INLINE ManifoldBatch collide_polygons(const ShapeBatch& a, const OutlineBatch& outline_a,
-                                          const ShapeBatch& b, OutlineBatch&& outline_b) {
+                                          const ShapeBatch& b, OutlineBatch&& outline_b,
+                                          IntVector flip_margin) {
   const PointVector center_b = rotate_inverse(b.position - a.position, a.rotation);
   const PointVector rotation_b = rotate_inverse(b.rotation, a.rotation);
   for (uint32_t index = 0; index < outline_b.edge_count; ++index) {
@@ -125,7 +130,7 @@ HWY_INLINE ManifoldBatch collide_polygons(const ShapeBatch& a, const OutlineBatc
   outline_b.starts[outline_b.edge_count] = outline_b.starts[0];
   const EdgeChoice edge_a = find_separating_edge(outline_a, outline_b.starts, outline_b.edge_count);
   const EdgeChoice edge_b = find_separating_edge(outline_b, outline_a.starts, outline_a.edge_count);
-  const Mask is_flipped = edge_b.score > edge_a.score + kReferenceEdgeTolerance;
+  const Mask is_flipped = edge_b.score > edge_a.score + flip_margin;
   const EdgeChoice reference = select(is_flipped, edge_b, edge_a);
   const PointVector normal = reference.normal;
   const EdgeChoice incident = select(is_flipped, find_opposed_edge(outline_a, normal),
@@ -142,7 +147,7 @@ HWY_INLINE ManifoldBatch collide_polygons(const ShapeBatch& a, const OutlineBatc
       is_flipped, rotate(normal, a.rotation), start.x,
       rotate_inverse(negate_if(is_flipped, center_b), normal),
       clip_edge(low, high, incident_normal, clamp(low.y, start.y, end_offset)),
-      clip_edge(high, low, incident_normal, clamp(high.y, start.y, end_offset)));
+      clip_edge(high, low, incident_normal, clamp(high.y, start.y, end_offset)), reference.score);
 }
 
 }  // namespace tickarena::physics::HWY_NAMESPACE

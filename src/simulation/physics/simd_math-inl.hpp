@@ -39,6 +39,12 @@ HWY_INLINE IntVector clamp(IntVector a, IntVector low, IntVector high) { return 
 HWY_INLINE IntVector clamp_magnitude(IntVector a, IntVector limit) { return clamp(a, -limit, limit); }
 // clang-format on
 
+HWY_INLINE int32_t get_lane(IntVector vector, uint32_t lane) {
+  int32_t lanes[kLaneCount];
+  store_lanes(vector, lanes);
+  return lanes[lane];
+}
+
 /// Multiplies by a Q1.30 factor.
 HWY_INLINE IntVector scale(IntVector value, IntVector factor) {
   return round_shift<kUnitFractionBits>(value * factor);
@@ -131,6 +137,16 @@ HWY_INLINE IntVector compute_reciprocal(IntVector value) {
     inverse = inverse + scale(inverse, kUnitOne - round_shift<26>(value * inverse));
   }
   return inverse;
+}
+
+/// Returns `numerator` / `denominator` in Q1.30, at most 0.03% too small, or 1 if `numerator`,
+/// which must not be negative, is not below `denominator`.
+HWY_INLINE IntVector compute_fraction(IntVector numerator, IntVector denominator) {
+  const IntVector divisor = clamp(denominator, 1, kUnitOne - 1);
+  const IntVector factor = find_normalizing_factor(divisor);
+  const IntVector fraction = round_shift<29>(multiply_narrow(min(numerator, divisor), factor) *
+                                             compute_reciprocal(round_shift<3>(divisor * factor)));
+  return select(numerator < denominator, min(fraction, kUnitOne), kUnitOne);
 }
 
 /// Returns the Q1.30 cosine and sine of `angle`, exact at multiples of a quarter turn.

@@ -41,11 +41,60 @@ class IslandFinder {
     return index;
   }
 
+  void keep_awake(BodyIndex index) { parents_[find_root(index)] = kRestlessRoot; }
+
   static constexpr uint16_t kRestlessRoot = kBodyCountMax;
 
  private:
   std::array<uint16_t, kBodyCountMax + 1> parents_{};
 };
+
+/// Keeps an island awake if a body fails the strict bound on its speed, unless it is a pile or lies
+/// in one. Nothing resists rolling, so in a pile some ball creeps through a cavity for minutes.
+void keep_moving_islands_awake(const State& state, std::span<const BodyIndex> bodies,
+                               IslandFinder& finder) {
+  // A pile has this many neighbors with friction per body, or the second number in all.
+  constexpr uint32_t kNeighborsPerBodyMin = 2;
+  constexpr uint32_t kPileNeighborCount = 12;
+  const auto is_moving = [&](BodyIndex index) {
+    return state.bodies[index].activity.strict_rest_step_count < kRestStepCount &&
+           finder.find_root(index) != IslandFinder::kRestlessRoot;
+  };
+  if (std::ranges::none_of(bodies, is_moving)) {
+    return;
+  }
+  struct IslandCounts {
+    uint32_t body_count;
+    uint32_t neighbor_count;
+  };
+  thread_local std::vector<IslandCounts> counts(kBodyCountMax + 1);
+  for (const BodyIndex index : bodies) {
+    counts[index] = {};
+  }
+  for (const BodyIndex index : bodies) {
+    ++counts[finder.find_root(index)].body_count;
+  }
+  for (const PairList& list : state.pair_lists) {
+    for (size_t pair_index = 0; pair_index < list.pairs.size(); ++pair_index) {
+      const PairMaterial& material = list.materials[pair_index];
+      for (const BodyIndex index :
+           {list.pairs[pair_index].index_a, list.pairs[pair_index].index_b}) {
+        if (material.friction > 0 && material.immovable_mask == 0 &&
+            state.awake_bodies.contains(index)) {
+          ++counts[finder.find_root(index)].neighbor_count;
+        }
+      }
+    }
+  }
+  for (const BodyIndex index : bodies) {
+    const IslandCounts island = counts[finder.find_root(index)];
+    if (is_moving(index) &&
+        island.neighbor_count <
+            std::min(kNeighborsPerBodyMin * island.body_count, kPileNeighborCount)) {
+      finder.keep_awake(index);
+    }
+  }
+}
 
 }  // namespace
 
@@ -55,7 +104,8 @@ void wake_island(State& state, BodyIndex index) {
     state.sleeping_bodies.erase(index);
     state.awake_bodies.insert(index);
     state.unpaired_bodies.insert(index);
-    state.bodies[index].activity.rest_step_count = 0;
+    state.bodies[index].activity.reset_rest_counts();
+    state.bodies[index].activity.negligible_speed = 0;
     for_each_joint(state, index, [&](uint32_t joint_index) {
       if (!state.awake_joints.contains(joint_index)) {
         state.awake_joints.insert(joint_index);
@@ -71,7 +121,7 @@ void wake_region(State& state, const Box& box) {
     if (state.properties[index].type != BodyType::kStatic) {
       wake_island(state, index);
       state.unpaired_bodies.insert(index);
-      state.bodies[index].activity.rest_step_count = 0;
+      state.bodies[index].activity.reset_rest_counts();
     }
   }
 }
@@ -106,6 +156,10 @@ bool put_islands_to_sleep(State& state, const ContactGraph& graph) {
     const auto [index_a, index_b] = state.joints[joint_index].body_indices;
     finder.unite(state, index_a, index_b);
   });
+  // Without gravity the two bounds are equal.
+  if (get_rules(state.version).has_exact_rest && state.settings.gravity != Vector2{}) {
+    keep_moving_islands_awake(state, bodies, finder);
+  }
   // Each member links to the next lower one, and the lowest to the root.
   for (const BodyIndex index : bodies) {
     previous_members[index] = index;

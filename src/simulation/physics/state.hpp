@@ -10,6 +10,7 @@
 #include "simulation/physics/id_table.hpp"
 #include "simulation/physics/key_set.hpp"
 #include "simulation/physics/parameters.hpp"
+#include "simulation/physics/rules.hpp"
 
 /// The data of an engine. Fields marked "derived" are recomputed on load; all others are saved and
 /// hashed. The kernels load each struct of four 32-bit fields as one row.
@@ -32,6 +33,13 @@ struct Motion {
   Angle angle = 0;
 };
 
+/// A linear and a spin component.
+struct Twist {
+  Vector2 linear;
+  Fixed spin = 0;
+  int32_t padding = 0;
+};
+
 struct Extent {
   /// (radius, 0) for a circle. For a polygon, derived: the greatest coordinate magnitudes.
   Vector2 half_extents;
@@ -46,7 +54,15 @@ struct Activity {
   Vector2 velocity_change;
   Fixed spin_change = 0;
   /// Consecutive slow steps, at most kRestStepCount.
-  int32_t rest_step_count = 0;
+  uint8_t rest_step_count = 0;
+  /// The same by the stricter bound that applies outside piles. Like the next field, it is zero
+  /// without Rules::has_exact_rest.
+  uint8_t strict_rest_step_count = 0;
+  /// 1/64 of the greatest speed since the body woke or its velocity was set, as a Fixed that
+  /// saturates.
+  uint16_t negligible_speed = 0;
+
+  void reset_rest_counts() { rest_step_count = strict_rest_step_count = 0; }
 };
 
 struct alignas(64) Body {
@@ -176,7 +192,11 @@ struct JointConstants {
   Fixed motor_speed = 0;
   Fixed lower_limit = 0;
   Fixed upper_limit = 0;
+  /// Stable in any network of joints.
   Softness softness;
+  /// Accurate, but stable only while neither body has more than `exact_joint_count_max` joints.
+  Softness exact_softness;
+  uint32_t exact_joint_count_max = 0;
 };
 
 struct Joint {
@@ -235,5 +255,14 @@ struct alignas(64) State {
   /// Derived.
   BitSet<kJointCountMax> awake_joints;
 };
+
+/// Returns a Q1.30 value that is evenly distributed over (-1/2, 1/2) from step to step. Added
+/// before rounding, it makes a fraction of a unit count on average.
+inline int32_t compute_dither(const State& state) {
+  constexpr uint32_t kGoldenRatio = 0x9E3779B9;
+  return get_rules(state.version).has_exact_damping
+             ? (static_cast<int32_t>(state.step_count * kGoldenRatio) / 4) | 1
+             : 0;
+}
 
 }  // namespace tickarena::physics

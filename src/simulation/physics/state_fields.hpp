@@ -36,7 +36,10 @@ template <typename Visitor>
   visit("velocity_change.x", body.activity.velocity_change.x);
   visit("velocity_change.y", body.activity.velocity_change.y);
   visit("spin_change", body.activity.spin_change);
-  visit("rest_step_count", body.activity.rest_step_count);
+  // One field, because the position of each later field is part of the hash of version 1.
+  visit("rest_state", body.activity.rest_step_count |
+                          uint32_t{body.activity.strict_rest_step_count} << 8 |
+                          uint32_t{body.activity.negligible_speed} << 16);
   visit("box.min_x", box.min_x);
   visit("box.min_y", box.min_y);
   visit("box.max_x", box.max_x);

@@ -1,4 +1,5 @@
 #include "simulation/physics/contact_solver.hpp"
+#include "simulation/physics/departures.hpp"
 #include "simulation/physics/engine.hpp"
 #include "simulation/physics/integrator.hpp"
 #include "simulation/physics/joint_solver.hpp"
@@ -26,13 +27,14 @@ void list_awake_bodies(State& state) {
 }
 
 /// A contact wakes an island within the same step, and that island's contacts may wake others.
-void build_contact_graph(State& state, ContactGraph& graph) {
+void build_contact_graph(State& state, Workspace& workspace) {
+  ContactGraph& graph = workspace.graph;
   PairSearch search;
   PairCursors cursors{};
   uint32_t round_count = 0;
   do {
     find_pairs(state, search);
-    find_contacts(state, graph, cursors);
+    find_contacts(state, workspace, cursors);
     ++round_count;
   } while (!state.unpaired_bodies.is_empty());
   if (round_count > 1) {
@@ -40,14 +42,23 @@ void build_contact_graph(State& state, ContactGraph& graph) {
   }
   state.unpaired_bodies = search.deferred_bodies;
   state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
+  sweep_contacts(state, workspace);
+  workspace.seam_filter.disable_covered_contacts(state, graph);
+  find_departures(state, workspace);
   graph.build_groups();
 }
 
-void apply_restitution(const State& state, Workspace& workspace) {
-  if (workspace.has_restitution) {
+void apply_bounces(const State& state, Workspace& workspace) {
+  if (workspace.has_restitution && !get_rules(state.version).has_impact_solver) {
     toggle_warm_start_tracking(state, workspace);
     bounce_contacts(state.settings, workspace);
     toggle_warm_start_tracking(state, workspace);
+  }
+}
+
+void apply_impacts(const State& state, Workspace& workspace) {
+  if (workspace.has_impacts && solve_impacts(state, workspace)) {
+    absorb_impacts(state, workspace);
   }
 }
 
@@ -55,24 +66,26 @@ void solve_constraints(State& state, Workspace& workspace) {
   prepare_joints(state, workspace);
   prepare_contacts(state, workspace);
   begin_integration(state, workspace);
-  apply_restitution(state, workspace);
+  apply_bounces(state, workspace);
   for (int substep = 0; substep < kSubstepCount; ++substep) {
     begin_substep(state, workspace);
     if (substep == 0) {
       warm_start_contacts(workspace);
     }
     warm_start_joints(workspace);
+    release_contacts(workspace, substep);
+    apply_impacts(state, workspace);
     solve_joints(workspace, SolverPass::kPush);
-    solve_contacts(workspace, SolverPass::kPush);
+    solve_contacts(state, workspace, SolverPass::kPush);
     integrate_displacements(state, workspace);
-    if (const bool is_final = substep == kSubstepCount - 1;
-        is_final || workspace.joint_batch_count != 0) {
+    const bool is_final = substep == kSubstepCount - 1;
+    if (is_final || workspace.joint_batch_count != 0) {
       update_transforms(state, workspace, is_final);
     }
-    apply_restitution(state, workspace);
+    apply_bounces(state, workspace);
     update_joint_rows(state, workspace);
     solve_joints(workspace, SolverPass::kRelax);
-    solve_contacts(workspace, SolverPass::kRelax);
+    solve_contacts(state, workspace, is_final ? SolverPass::kFinalRelax : SolverPass::kRelax);
   }
   finish_joints(workspace);
   finish_contacts(state, workspace);
@@ -96,7 +109,7 @@ void Engine::step() {
   list_awake_bodies(state);
   refit_boxes(state);
   state.tree.rebuild_if_degraded(BoxTree::Usage::kStep);
-  build_contact_graph(state, workspace.graph);
+  build_contact_graph(state, workspace);
   solve_constraints(state, workspace);
   stop_at_static_bodies(state, workspace.sweeps);
   if (state.step_count % kSleepPeriod == 0 &&

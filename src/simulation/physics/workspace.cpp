@@ -2,6 +2,13 @@
 
 namespace tickarena::physics {
 
+Workspace::Workspace() {
+  for (std::vector<uint32_t>& contact_indices : closing_contacts) {
+    contact_indices.reserve(kContactListCapacity);
+  }
+  rolling_contacts.reserve(kContactListCapacity);
+}
+
 Workspace& get_thread_workspace() {
   thread_local Workspace workspace;
   return workspace;

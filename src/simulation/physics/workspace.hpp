@@ -1,24 +1,20 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "simulation/physics/contact_graph.hpp"
+#include "simulation/physics/impact_solver.hpp"
 #include "simulation/physics/joint_graph.hpp"
 #include "simulation/physics/memory.hpp"
+#include "simulation/physics/seam_filter.hpp"
 #include "simulation/physics/state.hpp"
 
 namespace tickarena::physics {
-
-/// A linear and a spin component.
-struct Twist {
-  Vector2 linear;
-  Fixed spin = 0;
-  int32_t padding = 0;
-};
 
 struct alignas(32) SolverBody {
   Twist velocity;
@@ -26,17 +22,40 @@ struct alignas(32) SolverBody {
   Twist displacement;
 };
 
+struct ImpactBody {
+  /// At the start of the substep, before forces and warm starting.
+  Twist velocity;
+};
+
 /// The memory of a step. One thread's engines share it; nothing in it outlives a step.
 struct Workspace {
+  Workspace();
+
   /// By body index. All zero between steps, which is what a static body's entry must be.
   std::vector<SolverBody> solver_bodies = std::vector<SolverBody>(kBodyCountMax);
+  /// Like `solver_bodies`, but used only while `has_impacts` is set.
+  std::vector<ImpactBody> impact_bodies = std::vector<ImpactBody>(kBodyCountMax);
+  ImpactSolver impact_solver;
+  SeamFilter seam_filter;
+  /// By PairKind, the contacts whose gap may close during this step.
+  std::array<std::vector<uint32_t>, kPairKindCount> closing_contacts;
+  /// The contacts of balls that move along a static box or polygon.
+  std::vector<uint32_t> rolling_contacts;
+  /// The values of Manifold::Point::release_substep in this step.
+  std::bitset<kSubstepCount> release_substeps;
   ContactGraph graph;
   JointGraph joint_graph;
   AlignedBuffer body_batches;
   AlignedBuffer contact_batches;
   AlignedBuffer joint_batches;
   uint32_t joint_batch_count = 0;
+  /// By joint index, the lane of an awake joint, counted over all of `joint_batches`.
+  std::vector<uint32_t> joint_lanes = std::vector<uint32_t>(kJointCountMax);
+  /// The bodies of awake springs and running motors. Valid unless `joint_batch_count` is zero.
+  BodySet powered_bodies;
   bool has_restitution = false;
+  /// `has_restitution` under Rules::has_impact_solver.
+  bool has_impacts = false;
   /// Selects the vector width, and so the layout, of `joint_batches`.
   bool has_few_joints = false;
 

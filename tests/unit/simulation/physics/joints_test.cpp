@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <functional>
 #include <numbers>
 
 #include "test_world.hpp"
@@ -9,30 +8,6 @@ namespace tickarena::physics {
 namespace {
 
 using std::numbers::pi;
-
-struct Oscillation {
-  double period = 0;
-  /// The greatest value during the last period.
-  double amplitude = 0;
-};
-
-/// Observes `get_value` for six periods between downward zero crossings.
-Oscillation measure_oscillation(TestWorld& world, const std::function<double()>& get_value) {
-  std::vector<double> crossing_times;
-  Oscillation oscillation;
-  for (int step = 0; step < 3600 && crossing_times.size() < 7; ++step) {
-    const double before = get_value();
-    world.engine.step();
-    const double after = get_value();
-    oscillation.amplitude =
-        crossing_times.size() == 6 ? std::max(oscillation.amplitude, before) : 0;
-    if (before > 0 && after <= 0) {
-      crossing_times.push_back((step + before / (before - after)) / 60);
-    }
-  }
-  oscillation.period = (crossing_times.at(6) - crossing_times.at(0)) / 6;
-  return oscillation;
-}
 
 TEST(Joints, PendulumHasTheTextbookPeriodAndKeepsItsAmplitude) {
   constexpr double kLength = 2;

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <functional>
+#include <vector>
 
 #include "simulation/physics/engine.hpp"
 
@@ -80,6 +82,30 @@ class TestWorld {
 
   Engine engine;
 };
+
+struct Oscillation {
+  double period = 0;
+  /// The greatest value during the last period.
+  double amplitude = 0;
+};
+
+/// Observes `get_value` for six periods between downward zero crossings.
+inline Oscillation measure_oscillation(TestWorld& world, const std::function<double()>& get_value) {
+  std::vector<double> crossing_times;
+  Oscillation oscillation;
+  for (int step = 0; step < 3600 && crossing_times.size() < 7; ++step) {
+    const double before = get_value();
+    world.engine.step();
+    const double after = get_value();
+    oscillation.amplitude =
+        crossing_times.size() == 6 ? std::max(oscillation.amplitude, before) : 0;
+    if (before > 0 && after <= 0) {
+      crossing_times.push_back((step + before / (before - after)) / 60);
+    }
+  }
+  oscillation.period = (crossing_times.at(6) - crossing_times.at(0)) / 6;
+  return oscillation;
+}
 
 inline Bytes save_engine(const Engine& engine) {
   Bytes checkpoint;

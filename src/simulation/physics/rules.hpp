@@ -1,0 +1,32 @@
+#pragma once
+
+#include "simulation/formats/engine_version.hpp"
+
+namespace tickarena::physics {
+
+/// Every difference between engine versions. No other code compares version numbers.
+struct Rules {
+  /// A body is slow only if it would stay at rest. Otherwise every speed below 0.05 m/s is slow.
+  bool has_exact_rest;
+  /// A body moves at its mean velocity of a substep under any steady force. Otherwise it does so
+  /// only in free fall.
+  bool has_mean_velocity;
+  /// A contact has the geometry of its time of impact, and corners that a flush surface covers have
+  /// no contact. Otherwise it has the geometry of the start of the step.
+  bool has_swept_contacts;
+  /// Restitution uses ImpactSolver. Otherwise it uses bounce_contacts().
+  bool has_impact_solver;
+  /// Weak damping and friction are dithered, and a stiff spring gets extra damping only if the
+  /// joints of its bodies could otherwise be unstable.
+  bool has_exact_damping;
+};
+
+constexpr Rules get_rules(EngineVersion version) {
+  return {.has_exact_rest = version >= 2,
+          .has_mean_velocity = version >= 2,
+          .has_swept_contacts = version >= 2,
+          .has_impact_solver = version >= 2,
+          .has_exact_damping = version >= 2};
+}
+
+}  // namespace tickarena::physics

@@ -1,0 +1,146 @@
+#include "simulation/physics/seam_filter.hpp"
+
+#include <cstdlib>
+
+namespace tickarena::physics {
+namespace {
+
+/// Surfaces whose heights differ by less than this are flush.
+constexpr Fixed kFlushTolerance = to_fixed(0.001);
+/// A body counts as a fixed surface for one that is this many times as fast.
+constexpr int64_t kSurfaceSpeedRatio = 8;
+/// Bounds the work per candidate.
+constexpr uint32_t kCoverCountMax = 48;
+/// A contact of two points carries weight if its normal is within 0.1 rad of the surface's.
+constexpr int32_t kSupportCosineMin = to_q<30>(0.995);
+
+int64_t sum_speeds(const Body& body) {
+  const Motion& motion = body.motion;
+  return std::abs(motion.velocity.x) + std::abs(motion.velocity.y) + std::abs(motion.spin);
+}
+
+/// Returns the greatest coordinate of the body along the Q1.30 `direction`.
+int64_t compute_support(const State& state, BodyIndex index, Vector2 direction) {
+  const Body& body = state.bodies[index];
+  const BodyProperties& properties = state.properties[index];
+  const Vector2 local = rotate_inverse(direction, body.transform.rotation);
+  Fixed extent = 0;
+  if (properties.shape_type == ShapeType::kCircle) {
+    extent = body.extent.half_extents.x;
+  } else if (properties.shape_type == ShapeType::kBox) {
+    extent = project(body.extent.half_extents, {std::abs(local.x), std::abs(local.y)});
+  } else {
+    for (const Polygon::Edge& edge : state.polygons[properties.polygon_index].get_edges()) {
+      extent = std::max(extent, project(edge.get_start(), local));
+    }
+  }
+  return int64_t{project(body.transform.position, direction)} + extent;
+}
+
+/// The other body of a moving body's contact.
+struct Obstacle {
+  Obstacle(ContactGraph& graph, uint32_t contact_index, BodyIndex moving_index) {
+    const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
+    const Manifold& manifold = graph.get_manifolds()[contact_index];
+    const bool is_a = contact.index_b == moving_index;
+    index = is_a ? contact.index_a : contact.index_b;
+    normal = is_a ? manifold.frame.normal : -manifold.frame.normal;
+    has_two_points = get_point_count(static_cast<PairKind>(contact.pair_kind)) == 2;
+    is_enabled = manifold.first_point.separation < kSeparationMax;
+  }
+
+  BodyIndex index;
+  /// Points toward the moving body.
+  Vector2 normal;
+  bool has_two_points;
+  bool is_enabled;
+};
+
+/// Returns how far `obstacle` extends in front of the contact plane of `surface`.
+int64_t measure_protrusion(const State& state, const Obstacle& obstacle, const Obstacle& surface) {
+  return compute_support(state, obstacle.index, surface.normal) -
+         compute_support(state, surface.index, surface.normal);
+}
+
+/// Returns false if `surface` moves, or if `moving_body` is about to push it away.
+bool is_plane_fixed(const State& state, const Obstacle& surface, const Body& moving_body) {
+  const int64_t speed = sum_speeds(state.bodies[surface.index]) +
+                        std::abs(project(moving_body.motion.velocity, surface.normal));
+  return kSurfaceSpeedRatio * speed < sum_speeds(moving_body) ||
+         state.properties[surface.index].type == BodyType::kStatic;
+}
+
+bool is_covered(const State& state, const Obstacle& obstacle, const Obstacle& surface,
+                const Body& moving_body) {
+  const int32_t cosine = project(obstacle.normal, surface.normal);
+  if (!surface.is_enabled || obstacle.normal == surface.normal || cosine < -kUnitOne / 2 ||
+      (obstacle.has_two_points && cosine > kSupportCosineMin) ||
+      !is_plane_fixed(state, surface, moving_body)) {
+    return false;
+  }
+  // If each lies behind the other's plane, the plane that fits both better is the surface.
+  const int64_t protrusion = measure_protrusion(state, obstacle, surface);
+  // NOLINTNEXTLINE(readability-suspicious-call-argument)
+  return protrusion < kFlushTolerance && protrusion < measure_protrusion(state, surface, obstacle);
+}
+
+}  // namespace
+
+SeamFilter::SeamFilter() {
+  candidates_.reserve(kContactListCapacity);
+  entries_.reserve(kContactListCapacity);
+  covered_contacts_.reserve(kContactListCapacity);
+}
+
+void SeamFilter::add_candidate(const State& state, const ContactGraph& graph,
+                               uint32_t contact_index) {
+  const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
+  const int64_t speed_a = sum_speeds(state.bodies[contact.index_a]);
+  const int64_t speed_b = sum_speeds(state.bodies[contact.index_b]);
+  const BodyIndex moving_index = speed_a > speed_b ? contact.index_a : contact.index_b;
+  if (std::max(speed_a, speed_b) > kSurfaceSpeedRatio * std::min(speed_a, speed_b) &&
+      state.properties[moving_index].type == BodyType::kDynamic) {
+    candidates_.push_back({contact_index, moving_index});
+    moving_bodies_.insert(moving_index);
+    first_entries_[moving_index] = kEndOfList;
+  }
+}
+
+void SeamFilter::disable_covered_contacts(const State& state, ContactGraph& graph) {
+  if (candidates_.empty()) {
+    return;
+  }
+  const std::span<const ContactGraph::Contact> contacts = graph.get_contacts();
+  for (uint32_t contact_index = 0; contact_index < contacts.size(); ++contact_index) {
+    for (const BodyIndex index :
+         {contacts[contact_index].index_a, contacts[contact_index].index_b}) {
+      if (moving_bodies_.contains(index)) {
+        entries_.push_back({contact_index, first_entries_[index]});
+        first_entries_[index] = static_cast<uint32_t>(entries_.size() - 1);
+      }
+    }
+  }
+  for (const auto [contact_index, moving_index] : candidates_) {
+    moving_bodies_.erase(moving_index);
+    const Obstacle obstacle(graph, contact_index, moving_index);
+    uint32_t entry = first_entries_[moving_index];
+    for (uint32_t count = 0; count < kCoverCountMax && entry != kEndOfList; ++count) {
+      if (is_covered(state, obstacle, {graph, entries_[entry].contact_index, moving_index},
+                     state.bodies[moving_index])) {
+        covered_contacts_.push_back(contact_index);
+        break;
+      }
+      entry = entries_[entry].next_entry;
+    }
+  }
+  // Only now, because a covered tile still covers the one behind it.
+  for (const uint32_t contact_index : covered_contacts_) {
+    Manifold& manifold = graph.get_manifolds()[contact_index];
+    manifold.first_point.separation = manifold.second_point.separation = kSeparationMax;
+  }
+  covered_contacts_.clear();
+  candidates_.clear();
+  entries_.clear();
+}
+
+}  // namespace tickarena::physics
