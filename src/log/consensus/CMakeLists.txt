@@ -1,1 +1,1 @@
-tickarena_add_library(consensus tickarena::storage)
+tickarena_add_library(consensus tickarena::storage tickarena::net)

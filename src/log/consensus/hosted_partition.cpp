@@ -303,18 +303,19 @@ void HostedPartition::prepare_received_snapshot() {
   if (SharedSnapshot snapshot = member_->take_received_snapshot();
       snapshot && snapshot->metadata.position.index > applied_index_) {
     staged_ = std::make_shared<StagedSnapshot>(StagedSnapshot{snapshot, applied_index_});
+    const auto on_prepared = [this, staged = std::weak_ptr(staged_)](bool holds_data) {
+      if (staged.expired()) {
+        return;
+      }
+      staged_->is_prepared = holds_data;
+      if (!holds_data) {
+        record_coverage("log.snapshot_rejected");
+        member_->reject_received_snapshot();
+      }
+      mark_dirty();
+    };
     state_machine_->prepare_snapshot(snapshot->state,
-                                     [this, staged = std::weak_ptr(staged_)](bool holds_data) {
-                                       if (staged.expired()) {
-                                         return;
-                                       }
-                                       staged_->is_prepared = holds_data;
-                                       if (!holds_data) {
-                                         record_coverage("log.snapshot_rejected");
-                                         member_->reject_received_snapshot();
-                                       }
-                                       mark_dirty();
-                                     });
+                                     snapshot->metadata.configuration.get_members(), on_prepared);
   }
   if (staged_ && staged_->is_prepared) {
     record_coverage("log.snapshot_received");
@@ -538,6 +539,8 @@ void HostedPartition::begin_write(uint64_t sequence, pb::WalRecord& record) {
   record.set_removal_count(file_.removal_count);
   member_->begin_write(record);
   is_writing_record_ = true;
+  needs_commit_record_ = false;
+  writing_commit_index_ = member_->get_log().get_commit_index();
   complete_record_sequence_ = record.is_complete() ? std::optional(sequence) : std::nullopt;
 }
 
@@ -546,6 +549,7 @@ void HostedPartition::finish_write() {
     if (complete_record_sequence_) {
       pinned_sequence_ = complete_record_sequence_;
     }
+    durable_commit_index_ = writing_commit_index_;
     member_->finish_write();
     mark_dirty();
   }

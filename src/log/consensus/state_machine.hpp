@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
@@ -58,11 +59,13 @@ class StateMachine {
   /// then deleted. Entries are applied meanwhile; at most one save is in progress. An error is
   /// retried later. After load_snapshot() or removal, `callback` is ignored and may be dropped.
   virtual void save_snapshot(SnapshotCallback callback) = 0;
-  /// Obtains the stored data that a received `snapshot` refers to, without changing the state, and
-  /// calls `callback` during the call or later. Only with `holds_data` is the snapshot loaded and
-  /// acknowledged, and the log discarded; otherwise the leader sends its newest one. The next call,
-  /// load_snapshot() or cancel_preparation() ends the preparation and may drop `callback`.
-  virtual void prepare_snapshot(ByteView /*snapshot*/, const PreparationCallback& callback) {
+  /// Obtains the stored data that a received `snapshot` refers to from its `member_ids`, without
+  /// changing the state, and calls `callback` during the call or later. Only with `holds_data` is
+  /// the snapshot loaded and acknowledged, and the log discarded; otherwise the leader sends its
+  /// newest one. The next call, load_snapshot() or cancel_preparation() ends the preparation and
+  /// may drop `callback`.
+  virtual void prepare_snapshot(ByteView /*snapshot*/, const std::set<NodeId>& /*member_ids*/,
+                                const PreparationCallback& callback) {
     callback(true);
   }
   /// Entries were applied instead of the snapshot that was being prepared.
