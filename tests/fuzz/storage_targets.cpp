@@ -117,7 +117,7 @@ std::vector<Bytes> make_blob_file_seeds() {
 
 /// The input is a file without its checksum.
 bool run_blob_file(ByteView input) {
-  const BlobKey key{{1}, "10001.scene"};
+  const BlobKey key{{1}, 0, "10001.scene"};
   static_cast<void>(decode_blob_file(key, input));
   Bytes file(input);
   ByteWriter(file).write(hash_bytes(input, hash_bytes(get_blob_directory(key) + "/" + key.name)));

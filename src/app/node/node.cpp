@@ -90,7 +90,6 @@ Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resou
   TICKARENA_RETURN_IF_ERROR(log_host);
   log_host_ = std::move(*log_host);
   operator_service_ = std::make_unique<OperatorService>(network_, *log_host_);
-  blob_store_ = std::make_unique<BlobStore>(environment_, network_);
   if (std::ranges::count(config.cluster.controllers, config.node_id, &ControllerConfig::node_id) >
       0) {
     resources.controller_options.replication_factor = config.cluster.replication_factor;
@@ -103,7 +102,7 @@ Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resou
     resources.sequencer_options.history_retention_ticks = hours * 3600 * kTicksPerSecond;
   }
   sequencer_ = std::make_unique<Sequencer>(environment_, network_, cluster_, *log_host_,
-                                           *blob_store_, resources.sequencer_options);
+                                           resources.sequencer_options);
   return {};
 }
 

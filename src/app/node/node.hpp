@@ -70,7 +70,6 @@ class Node {
   ClusterClient cluster_;
   std::unique_ptr<LogHost> log_host_;
   std::unique_ptr<OperatorService> operator_service_;
-  std::unique_ptr<BlobStore> blob_store_;
   std::unique_ptr<Controller> controller_;
   std::unique_ptr<Sequencer> sequencer_;
   std::unique_ptr<Simulator> simulator_;

@@ -6,9 +6,9 @@
 
 #include "history/backup/backup_directory.hpp"
 #include "history/records/arena_blobs.hpp"
+#include "history/records/blob_names.hpp"
 #include "history/records/history_chunk.hpp"
 #include "history/records/session_records.hpp"
-#include "log/storage/blob_file.hpp"
 
 namespace tickarena {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "base/compression.hpp"
 #include "history/records/arena_blobs.hpp"
+#include "history/records/blob_names.hpp"
 #include "log/storage/blob_file.hpp"
 #include "log/storage/whole_file.hpp"
 #include "runtime/posix_file_system.hpp"
@@ -25,7 +26,7 @@ std::string get_directory(const std::string& entry) {
 
 /// The checksum of a file covers its entry and its name.
 BlobKey get_key(const std::string& entry, const std::string& name) {
-  return {.name = fmt::format("{}/{}", entry, name)};
+  return {.shard = get_shard(get_blob_arena_id(entry)), .name = fmt::format("{}/{}", entry, name)};
 }
 
 }  // namespace

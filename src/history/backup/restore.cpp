@@ -7,7 +7,7 @@
 
 #include "history/backup/backup_directory.hpp"
 #include "history/records/arena_blobs.hpp"
-#include "log/storage/blob_file.hpp"
+#include "history/records/blob_names.hpp"
 
 namespace tickarena {
 namespace {

@@ -1,1 +1,1 @@
-tickarena_add_library(storage tickarena::net)
+tickarena_add_library(storage tickarena::base)

@@ -30,20 +30,12 @@ uint64_t compute_checksum(const BlobKey& key, ByteView versioned_content) {
 
 }  // namespace
 
-ArenaId get_blob_arena_id(std::string_view name) {
-  return {parse_number<uint64_t>(name).value_or(0)};
-}
-
-bool is_recomputable_blob(std::string_view name) {
-  return name.find(".checkpoint.") != std::string_view::npos;
-}
-
 std::string get_blob_directory(PartitionId partition_id, uint64_t shard) {
   return fmt::format("{}/{}/{}", kRootDirectory, partition_id, shard);
 }
 
 std::string get_blob_directory(const BlobKey& key) {
-  return get_blob_directory(key.partition_id, get_shard(get_blob_arena_id(key.name)));
+  return get_blob_directory(key.partition_id, key.shard);
 }
 
 Bytes encode_blob_file(const BlobKey& key, ByteView content) {
@@ -108,6 +100,14 @@ Result<std::vector<std::pair<PartitionId, uint64_t>>> list_blob_shards(
 }
 
 Result<std::vector<std::string>> list_blob_files(FileSystem& file_system, PartitionId partition_id,
+                                                 uint64_t shard) {
+  auto names = file_system.list_directory(get_blob_directory(partition_id, shard));
+  TICKARENA_RETURN_IF_ERROR(names);
+  std::erase_if(*names, [](const std::string& name) { return name.ends_with(kTemporarySuffix); });
+  return names;
+}
+
+Result<std::vector<std::string>> sync_blob_files(FileSystem& file_system, PartitionId partition_id,
                                                  uint64_t shard) {
   const std::string directory = get_blob_directory(partition_id, shard);
   const auto names = file_system.list_directory(directory);

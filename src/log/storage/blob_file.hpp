@@ -13,22 +13,13 @@ namespace tickarena {
 /// Identifies a blob on any member of its partition.
 struct BlobKey {
   PartitionId partition_id;
+  /// Selects the directory. The owner derives it from `name`.
+  uint64_t shard = 0;
+  /// A file name that does not end in ".tmp". It determines the content, up to compression.
   std::string name;
 
   auto operator<=>(const BlobKey&) const = default;
 };
-
-/// One directory holds the blobs of this many arenas with consecutive serial numbers.
-inline constexpr uint64_t kShardArenaCount = 256;
-
-[[nodiscard]] constexpr uint64_t get_shard(ArenaId arena_id) {
-  return arena_id.value / kPartitionIdLimit / kShardArenaCount;
-}
-
-/// Returns the arena id with which a blob's name begins; 0 if there is none.
-[[nodiscard]] ArenaId get_blob_arena_id(std::string_view name);
-/// True for checkpoints, for which no member waits. All other blobs are irreplaceable.
-[[nodiscard]] bool is_recomputable_blob(std::string_view name);
 
 [[nodiscard]] std::string get_blob_directory(PartitionId partition_id, uint64_t shard);
 [[nodiscard]] std::string get_blob_directory(const BlobKey& key);
@@ -54,9 +45,13 @@ Result<void> remove_blob_file(FileSystem& file_system, const BlobKey& key);
 Result<std::vector<std::pair<PartitionId, uint64_t>>> list_blob_shards(
     FileSystem& file_system, std::optional<PartitionId> partition_id = {});
 
-/// Returns the sorted names of a shard's blobs, after making them durable and deleting the remains
-/// of interrupted writes. Blocks.
+/// Returns the sorted names of a shard's blobs. Blocks.
 Result<std::vector<std::string>> list_blob_files(FileSystem& file_system, PartitionId partition_id,
+                                                 uint64_t shard);
+
+/// Returns the sorted names of a shard's blobs, after making them durable and deleting the remains
+/// of interrupted writes. No write may run meanwhile. Blocks.
+Result<std::vector<std::string>> sync_blob_files(FileSystem& file_system, PartitionId partition_id,
                                                  uint64_t shard);
 
 }  // namespace tickarena

@@ -2,8 +2,6 @@
 
 #include <memory>
 
-#include "log/storage/whole_file.hpp"
-
 namespace tickarena {
 namespace {
 
@@ -44,10 +42,8 @@ Result<size_t> BlobScrubber::read_next_file(FileSystem& file_system) {
   if (names_.empty() && !shards_.empty()) {
     const auto [partition_id, shard] = shards_.back();
     shards_.pop_back();
-    key_.partition_id = partition_id;
-    names_ = file_system.list_directory(get_blob_directory(partition_id, shard))
-                 .value_or(decltype(names_){});
-    std::erase_if(names_, [](const std::string& name) { return name.ends_with(kTemporarySuffix); });
+    key_ = {partition_id, shard};
+    names_ = list_blob_files(file_system, partition_id, shard).value_or(decltype(names_){});
   }
   if (names_.empty()) {
     return 0;

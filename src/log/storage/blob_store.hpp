@@ -1,65 +1,74 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "net/peer_network.hpp"
+#include "base/environment.hpp"
+#include "log/storage/blob_file.hpp"
 
 namespace tickarena {
 
-/// The immutable files that a partition's replicated state refers to, on one member.
-///
-/// The store keeps no index: it knows only the blobs that it is writing or repairing, so neither
-/// memory nor start-up depends on the number of files. It fetches from the other members each
-/// required blob that is absent or damaged, and rereads all files in the background to find damage.
-/// A name must determine its content on every member (up to compression), must begin with its
-/// arena's id, and must be a valid file name that does not end in ".tmp".
+/// A node's blob files. Operations run on the disk thread in the order of their calls.
+/// No index is kept, so memory does not depend on the number of files.
 ///
 /// Callbacks run on the event loop, never from inside a call to this class.
-class BlobStore {
+class BlobStore final : private Poller {
  public:
-  BlobStore(Environment& environment, PeerNetwork& network);
-  ~BlobStore();
+  using Callback = std::function<void(Result<void>)>;
 
-  /// Writes a blob. `on_stored` (which may be empty) runs once it is durable or the write failed.
-  /// Storing a blob does not require it.
-  void store(PartitionId partition_id, const std::string& name, ByteView content,
-             std::function<void(Result<void>)> on_stored);
+  explicit BlobStore(Environment& environment);
 
-  /// Reads and verifies a blob, from a peer if the local copy is absent or damaged. Fails with
-  /// kUnavailable if no connected peer has it.
-  void load(PartitionId partition_id, const std::string& name,
-            std::function<void(Result<Bytes>)> on_loaded);
-
-  /// Declares that the replicated state refers to the blob. Unless it is present or being written,
-  /// it is fetched from a peer.
-  void require(PartitionId partition_id, const std::string& name);
-  /// Withdraws the requirement and deletes the blob.
-  void remove(PartitionId partition_id, const std::string& name);
-  /// Withdraws all requirements and deletes nothing. Call before loading a snapshot.
-  void clear_requirements(PartitionId partition_id);
-  /// Deletes all blobs of a partition that this node has left.
+  /// Stores the result of encode_blob_file(). `on_written` runs once it is durable or has failed.
+  void write_file(const BlobKey& key, Bytes file, Callback on_written);
+  /// Verifies a file and makes its directory entry durable.
+  void check_file(const BlobKey& key, Callback on_checked);
+  void remove_file(const BlobKey& key);
+  /// Removes the files of a shard whose names begin with `prefix.name`.
+  void remove_files(const BlobKey& prefix);
   void remove_partition(PartitionId partition_id);
+  /// Repeats quarantine_blob_files() until it succeeds.
+  void quarantine_partition(PartitionId partition_id, uint64_t generation,
+                            const Task& on_quarantined);
 
-  /// Produces the shards (see get_shard()) that have a directory.
-  void list_shards(PartitionId partition_id,
-                   std::function<void(Result<std::vector<uint64_t>>)> on_listed);
-  /// Produces the sorted names of a shard's durable blobs, after all earlier writes and removals.
-  void list_blobs(PartitionId partition_id, uint64_t shard,
-                  std::function<void(Result<std::vector<std::string>>)> on_listed);
-
-  /// Sets the nodes from which to fetch; the local node is ignored.
-  void set_peers(PartitionId partition_id, std::vector<NodeId> node_ids);
-
-  /// Returns the number of required, irreplaceable blobs not known to be durable on this node,
-  /// except those that were required during their first write: the caller still holds their source.
-  [[nodiscard]] size_t get_missing_count(PartitionId partition_id) const;
+  /// Runs `work` in order with the other operations, and passes its result to `callback`.
+  template <typename Work, typename ResultCallback>
+  void run_operation(Work work, ResultCallback callback) {
+    const auto value = std::make_shared<std::invoke_result_t<Work, FileSystem&>>();
+    operations_.push_back(
+        {.work =
+             [value, work = std::move(work)](FileSystem& file_system) {
+               *value = work(file_system);
+               return Result<void>();
+             },
+         .callback = [value, callback = std::move(callback)](
+                         const auto& /*result*/) { callback(std::move(*value)); }});
+  }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  struct Operation {
+    std::function<Result<void>(FileSystem&)> work;
+    /// Synced after successful work, unless empty.
+    std::string directory;
+    Callback callback;
+    Result<void> result;
+  };
+
+  Instant poll() override;
+  static void run_batch(FileSystem& file_system, std::vector<Operation>& operations);
+  void log_write_failure(const Error& error);
+
+  Environment& environment_;
+  /// Limited by the callers: see PartitionBlobs and BlobRepairer.
+  std::deque<Operation> operations_;
+  /// Quarantines that have failed.
+  std::vector<Task> retries_;
+  Instant retry_time_ = kNever;
+  bool is_disk_busy_ = false;
+  uint64_t failed_write_count_ = 0;
+  Instant next_failure_log_time_{};
 };
 
 }  // namespace tickarena

@@ -13,8 +13,15 @@ Result<void> replace_file(FileSystem& file_system, const std::string& path, Byte
   const auto file = file_system.open_file(temporary_path, OpenMode::kCreate);
   TICKARENA_RETURN_IF_ERROR(file);
   for (size_t offset = 0; offset < content.size(); offset += kBulkWriteBytes) {
-    TICKARENA_RETURN_IF_ERROR((*file)->write(offset, content.substr(offset, kBulkWriteBytes)));
-    TICKARENA_RETURN_IF_ERROR((*file)->sync());
+    Result<void> result =
+        (*file)->write(offset, content.substr(offset, kBulkWriteBytes)).and_then([&] {
+          return (*file)->sync();
+        });
+    if (!result) {
+      // On a full disk the partial file would take the space that a deletion frees.
+      static_cast<void>(file_system.remove_file(temporary_path));
+      return result;
+    }
   }
   return file_system.rename_file(temporary_path, path);
 }

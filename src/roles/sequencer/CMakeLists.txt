@@ -1,2 +1,2 @@
-tickarena_add_library(sequencer tickarena::cluster tickarena::consensus tickarena::storage
+tickarena_add_library(sequencer tickarena::cluster tickarena::consensus tickarena::backfill
                       tickarena::records Boost::headers)

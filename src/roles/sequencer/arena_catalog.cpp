@@ -6,8 +6,8 @@
 #include "base/hash.hpp"
 #include "base/wire_fields.hpp"
 #include "history/records/arena_blobs.hpp"
+#include "history/records/blob_names.hpp"
 #include "history/records/history_chunk.hpp"
-#include "log/storage/blob_file.hpp"
 
 namespace tickarena {
 namespace {

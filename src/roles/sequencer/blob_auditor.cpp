@@ -2,19 +2,24 @@
 
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
-#include "log/storage/blob_file.hpp"
 
 namespace tickarena {
 namespace {
 
-/// The audit pauses while the store has this many blobs of the partition to fetch.
+/// The audit pauses while this many blobs of the partition are missing.
 constexpr size_t kMissingBlobCountMax = 4096;
 
 }  // namespace
 
 BlobAuditor::BlobAuditor(const PartitionState& state, PartitionBlobs& blobs, BlobStore& store,
-                         PartitionId partition_id)
-    : state_(state), blobs_(blobs), store_(store), partition_id_(partition_id) {}
+                         const RepairCounts& repair_counts, PartitionId partition_id,
+                         Task on_paused)
+    : state_(state),
+      blobs_(blobs),
+      store_(store),
+      repair_counts_(repair_counts),
+      partition_id_(partition_id),
+      on_paused_(std::move(on_paused)) {}
 
 void BlobAuditor::continue_audit(bool is_current) {
   is_current_ = is_current;
@@ -36,43 +41,55 @@ void BlobAuditor::continue_audit(bool is_current) {
 
 void BlobAuditor::list_shards() {
   is_busy_ = true;
-  store_.list_shards(partition_id_, [this, token = lifetime_.get_token()](const auto& shards) {
-    if (token.expired()) {
-      return;
-    }
-    is_busy_ = false;
-    if (!shards) {
-      return;
-    }
-    has_listed_shards_ = true;
-    const std::vector<uint64_t> archived_shards = state_.get_catalog().get_shards();
-    unchecked_shards_.insert(shards->begin(), shards->end());
-    unchecked_shards_.insert(archived_shards.begin(), archived_shards.end());
-    for (const auto& [arena_id, arena] : state_.get_arenas()) {
-      unchecked_shards_.insert(get_shard(arena_id));
-    }
-    continue_audit(is_current_);
-  });
+  store_.run_operation(
+      [partition_id = partition_id_](FileSystem& file_system) {
+        return list_blob_shards(file_system, partition_id);
+      },
+      [this, token = lifetime_.get_token()](const auto& shards) {
+        if (token.expired()) {
+          return;
+        }
+        is_busy_ = false;
+        if (!shards) {
+          return;
+        }
+        has_listed_shards_ = true;
+        const std::vector<uint64_t> archived_shards = state_.get_catalog().get_shards();
+        for (const auto& directory : *shards) {
+          unchecked_shards_.insert(directory.second);
+        }
+        unchecked_shards_.insert(archived_shards.begin(), archived_shards.end());
+        for (const auto& [arena_id, arena] : state_.get_arenas()) {
+          unchecked_shards_.insert(get_shard(arena_id));
+        }
+        continue_audit(is_current_);
+        if (!is_busy_) {
+          on_paused_();
+        }
+      });
 }
 
 void BlobAuditor::check_next_shard() {
-  is_busy_ = !queue_.empty() && store_.get_missing_count(partition_id_) < kMissingBlobCountMax;
+  is_busy_ = !queue_.empty() && repair_counts_.required_count < kMissingBlobCountMax;
   if (!is_busy_) {
     return;
   }
   listing_ = {.shard = queue_.front()};
   queue_.pop_front();
-  store_.list_blobs(partition_id_, listing_.shard,
-                    [this, token = lifetime_.get_token()](const auto& names) {
-                      if (token.expired()) {
-                        return;
-                      }
-                      if (names) {
-                        check_listing(*names);
-                      } else {
-                        check_next_shard();
-                      }
-                    });
+  store_.run_operation(
+      [partition_id = partition_id_, shard = listing_.shard](FileSystem& file_system) {
+        return sync_blob_files(file_system, partition_id, shard);
+      },
+      [this, token = lifetime_.get_token()](const auto& names) {
+        if (token.expired()) {
+          return;
+        }
+        if (names) {
+          check_listing(*names);
+        } else {
+          finish_shard();
+        }
+      });
 }
 
 void BlobAuditor::check_listing(const std::vector<std::string>& names) {
@@ -97,7 +114,14 @@ void BlobAuditor::check_next_arenas() {
   if (!listing_.has_failed) {
     unchecked_shards_.erase(listing_.shard);
   }
+  finish_shard();
+}
+
+void BlobAuditor::finish_shard() {
   check_next_shard();
+  if (!is_busy_) {
+    on_paused_();
+  }
 }
 
 bool BlobAuditor::check_arena(ArenaId arena_id) {
@@ -126,17 +150,25 @@ bool BlobAuditor::check_arena(ArenaId arena_id) {
         // Otherwise the arena was loaded meanwhile, and is checked again.
         if (const auto current = state_.get_catalog().find_arena(arena_id);
             current && current->archival_count() == archival_count) {
-          if (arena) {
-            std::vector<std::string> names = list_arena_blobs(*arena);
-            names.push_back(get_record_name(arena_id, archival_count));
-            compare_blobs(arena_id, names);
-          }
-          listing_.has_failed |= !arena;
+          check_record(arena_id, get_record_name(arena_id, archival_count), arena);
           listing_.arena_ids.pop_back();
         }
         check_next_arenas();
       });
   return true;
+}
+
+void BlobAuditor::check_record(ArenaId arena_id, const std::string& record_name,
+                               const Result<pb::ArenaRecord>& arena) {
+  if (arena) {
+    std::vector<std::string> names = list_arena_blobs(*arena);
+    names.push_back(record_name);
+    compare_blobs(arena_id, names);
+  } else {
+    // The arena's other files stay, in case a lost record returns.
+    blobs_.require(record_name);
+    listing_.has_failed |= !blobs_.get_lost_names().contains(record_name);
+  }
 }
 
 void BlobAuditor::compare_blobs(ArenaId arena_id, const std::vector<std::string>& expected_names) {

@@ -10,19 +10,24 @@
 
 namespace tickarena {
 
-/// Compares a member's blob files with its replicated state, once after a start or a snapshot,
-/// either of which may skip the entries that wrote or deleted a blob. It works in the background,
-/// one directory at a time, while the member serves.
+/// Compares a member's blob files with a replicated state, after a start or for a snapshot, either
+/// of which may skip the entries that wrote or deleted a blob. It works in the background, one
+/// directory at a time.
 class BlobAuditor {
  public:
+  /// `on_paused` runs, never inline, when the audit is complete or waits for continue_audit().
   BlobAuditor(const PartitionState& state, PartitionBlobs& blobs, BlobStore& store,
-              PartitionId partition_id);
+              const RepairCounts& repair_counts, PartitionId partition_id, Task on_paused);
 
   /// Call periodically. Files that the state does not refer to are deleted only if `is_current`:
   /// an old state lacks the blobs of newer entries.
   void continue_audit(bool is_current);
 
-  /// True once every absent blob has been required from the store.
+  /// Audits `shard` again, without affecting is_complete().
+  void recheck_shard(uint64_t shard) { unswept_shards_.insert(shard); }
+
+  [[nodiscard]] bool is_busy() const { return is_busy_; }
+  /// True once every absent blob has been required.
   [[nodiscard]] bool is_complete() const { return has_listed_shards_ && unchecked_shards_.empty(); }
 
  private:
@@ -36,21 +41,26 @@ class BlobAuditor {
 
   void list_shards();
   void check_next_shard();
+  void finish_shard();
   void check_listing(const std::vector<std::string>& names);
   void check_next_arenas();
   /// Returns true if it has to read the arena's record first.
   bool check_arena(ArenaId arena_id);
+  void check_record(ArenaId arena_id, const std::string& record_name,
+                    const Result<pb::ArenaRecord>& arena);
   void compare_blobs(ArenaId arena_id, const std::vector<std::string>& expected_names);
 
   const PartitionState& state_;
   PartitionBlobs& blobs_;
   BlobStore& store_;
+  const RepairCounts& repair_counts_;
   PartitionId partition_id_;
+  Task on_paused_;
   bool is_current_ = false;
   bool is_busy_ = false;
   bool has_listed_shards_ = false;
   std::set<uint64_t> unchecked_shards_;
-  /// These had unreferenced files while the state was not known to be current.
+  /// These are checked again once the state is known to be current.
   std::set<uint64_t> unswept_shards_;
   /// What remains until the next call of continue_audit() may start over.
   std::deque<uint64_t> queue_;

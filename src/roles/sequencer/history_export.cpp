@@ -3,7 +3,6 @@
 
 #include "history/records/experiment_records.hpp"
 #include "log/consensus/configuration.hpp"
-#include "log/storage/blob_file.hpp"
 #include "roles/sequencer/arena_service.hpp"
 #include "roles/sequencer/history_reader.hpp"
 

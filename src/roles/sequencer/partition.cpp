@@ -29,19 +29,20 @@ Bytes concatenate(std::vector<Bytes> pieces) {
 }  // namespace
 
 Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_store,
-                     PartitionId partition_id)
+                     BlobRepairer& repairer, PartitionId partition_id)
     : node_(node),
       cluster_(cluster),
-      blob_store_(blob_store),
       partition_id_(partition_id),
-      blobs_(std::make_shared<PartitionBlobs>(node.environment, blob_store, partition_id)),
+      blobs_(
+          std::make_shared<PartitionBlobs>(node.environment, blob_store, repairer, partition_id)),
       state_(partition_id, *blobs_),
-      auditor_(std::in_place, state_, *blobs_, blob_store, partition_id) {}
+      backfill_(node, state_, *blobs_, blob_store, repairer, partition_id) {}
 
 void Partition::apply_entry(const CommittedEntry& entry) {
   pb::SequencerEntry& parsed = node_.parsed_entry;
   TICKARENA_ASSERT(
       parsed.ParseFromArray(entry.payload.data(), static_cast<int>(entry.payload.size())));
+  blobs_->set_applied_index(entry.index);
   if (leader_ == nullptr) {
     state_.apply_entry(parsed, nullptr);
     return;
@@ -101,42 +102,35 @@ void Partition::finish_snapshot(std::vector<Bytes> pieces, SnapshotCallback call
       });
 }
 
-Result<void> Partition::load_snapshot(ByteView snapshot) {
-  TICKARENA_ASSERT(leader_ == nullptr);
-  auditor_.emplace(state_, *blobs_, blob_store_, partition_id_);
-  snapshot_lifetime_ = {};
-  return state_.load_snapshot(snapshot);
+void Partition::prepare_snapshot(ByteView snapshot, const std::set<NodeId>& member_ids,
+                                 const PreparationCallback& callback) {
+  auto staged_state = std::make_unique<PartitionState>(partition_id_, *blobs_);
+  if (staged_state->load_snapshot(snapshot)) {
+    backfill_.stage_state(std::move(staged_state), member_ids, callback);
+  } else {
+    // load_snapshot() reports the error.
+    callback(true);
+  }
 }
 
-bool Partition::is_backfilled() const {
-  return auditor_->is_complete() && blob_store_.get_missing_count(partition_id_) == 0;
+Result<void> Partition::load_snapshot(ByteView snapshot) {
+  TICKARENA_ASSERT(leader_ == nullptr);
+  snapshot_lifetime_ = {};
+  blobs_->reset();
+  backfill_.audit_current_state();
+  return state_.load_snapshot(snapshot);
 }
 
 void Partition::maintain_blobs() {
   blobs_->retry_failed_writes();
-  const std::optional<PartitionStatus> status = node_.log_host.get_status(partition_id_);
-  if (!status) {
-    return;
-  }
+  backfill_.poll();
   if (blobs_->get_write_count() - snapshot_write_count_ >=
       std::max<uint64_t>(kSnapshotWriteCount, state_.get_arenas().size())) {
     node_.log_host.request_snapshot(partition_id_);
   }
-  std::vector<NodeId> peer_ids = status->voter_ids;
-  peer_ids.insert(peer_ids.end(), status->learner_ids.begin(), status->learner_ids.end());
-  blob_store_.set_peers(partition_id_, std::move(peer_ids));
-
-  auditor_->continue_audit(status->is_healthy && status->leader_id &&
-                           status->applied_index == status->commit_index &&
-                           status->applied_index > status->snapshot_index);
   if (leader_ != nullptr) {
     leader_->get_archiver().sweep_arenas();
   }
-}
-
-void Partition::remove_data() {
-  blobs_->reset();
-  blob_store_.remove_partition(partition_id_);
 }
 
 }  // namespace tickarena

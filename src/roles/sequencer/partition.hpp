@@ -6,9 +6,8 @@
 
 #include "cluster/cluster_client.hpp"
 #include "log/consensus/state_machine.hpp"
-#include "log/storage/blob_store.hpp"
-#include "roles/sequencer/blob_auditor.hpp"
 #include "roles/sequencer/leader_context.hpp"
+#include "roles/sequencer/partition_backfill.hpp"
 #include "roles/sequencer/partition_leader.hpp"
 
 namespace tickarena {
@@ -18,7 +17,8 @@ namespace tickarena {
 class Partition final : public StateMachine {
  public:
   Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_store,
-            PartitionId partition_id);
+            BlobRepairer& repairer, PartitionId partition_id);
+  ~Partition() override { blobs_->reset(); }
 
   [[nodiscard]] Result<void> check_entry(ByteView payload) const override {
     return check_entry_version(payload, kPartitionFormatVersion);
@@ -27,13 +27,18 @@ class Partition final : public StateMachine {
   void on_leadership_gained(Term term) override;
   void on_leadership_lost() override;
   void save_snapshot(SnapshotCallback callback) override;
+  void prepare_snapshot(ByteView snapshot, const std::set<NodeId>& member_ids,
+                        const PreparationCallback& callback) override;
+  void cancel_preparation() override { backfill_.audit_current_state(); }
   Result<void> load_snapshot(ByteView snapshot) override;
-  [[nodiscard]] bool is_backfilled() const override;
+  [[nodiscard]] bool is_backfilled() const override { return backfill_.is_complete(); }
+  [[nodiscard]] bool has_pending_deletions() const override {
+    return blobs_->has_pending_removals();
+  }
+  void complete_deletions(LogIndex index) override { blobs_->complete_removals(index); }
 
-  /// Repeats failed writes, tells the blob store its peers, and continues the audit and archival.
+  /// Repeats failed writes, and continues the backfill and archival.
   void maintain_blobs();
-  /// Deletes all stored data. Destruction must follow.
-  void remove_data();
 
   /// Returns null unless this member leads.
   [[nodiscard]] PartitionLeader* get_leader() { return leader_.get(); }
@@ -46,13 +51,11 @@ class Partition final : public StateMachine {
 
   NodeContext& node_;
   ClusterClient& cluster_;
-  BlobStore& blob_store_;
   PartitionId partition_id_;
   std::shared_ptr<PartitionBlobs> blobs_;
   PartitionState state_;
   std::unique_ptr<PartitionLeader> leader_;
-  /// Replaced when a snapshot is loaded.
-  std::optional<BlobAuditor> auditor_;
+  PartitionBackfill backfill_;
   /// The blobs' write count when the latest snapshot was begun.
   uint64_t snapshot_write_count_ = 0;
   /// Replaced to abandon the snapshot in progress.

@@ -1,7 +1,5 @@
 #include "roles/sequencer/partition_blobs.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <utility>
 
 #include "base/compression.hpp"
@@ -17,8 +15,13 @@ constexpr int kRetryCountMax = 16;
 
 }  // namespace
 
-PartitionBlobs::PartitionBlobs(Environment& environment, BlobStore& store, PartitionId partition_id)
-    : environment_(environment), store_(store), partition_id_(partition_id) {}
+PartitionBlobs::PartitionBlobs(Environment& environment, BlobStore& store, BlobRepairer& repairer,
+                               PartitionId partition_id)
+    : environment_(environment), store_(store), repairer_(repairer), partition_id_(partition_id) {}
+
+BlobKey PartitionBlobs::get_key(const std::string& name) const {
+  return {partition_id_, get_shard(get_blob_arena_id(name)), name};
+}
 
 void PartitionBlobs::write(const std::string& name, Bytes content) {
   start_write(name, writes_[name] = {.number = ++last_write_number_,
@@ -32,20 +35,23 @@ void PartitionBlobs::write_frame(const std::string& name, Bytes frame) {
 }
 
 void PartitionBlobs::start_write(const std::string& name, Write& write) {
+  removals_.erase(name);
+  repairer_.cancel_repair(get_key(name));
   write.has_failed = false;
-  auto frame = std::make_shared<Bytes>();
+  auto file = std::make_shared<Bytes>();
   environment_.run_task(
       TaskQueue::kBackground, environment_.get_time() + kCompressionDelay,
-      [frame, write] { *frame = write.is_frame ? *write.content : compress_blob(*write.content); },
-      [self = shared_from_this(), frame, name, number = write.number] {
-        if (!self->is_writing(name, number)) {
-          return;
+      [file, write, key = get_key(name)] {
+        *file =
+            encode_blob_file(key, write.is_frame ? *write.content : compress_blob(*write.content));
+      },
+      [self = shared_from_this(), file, name, number = write.number] {
+        if (self->is_writing(name, number)) {
+          self->store_.write_file(self->get_key(name), std::move(*file),
+                                  [self, name, number](const Result<void>& result) {
+                                    self->finish_write(name, number, result);
+                                  });
         }
-        self->store_.store(self->partition_id_, name, std::move(*frame),
-                           [self, name, number](const Result<void>& result) {
-                             self->finish_write(name, number, result);
-                           });
-        self->store_.require(self->partition_id_, name);
       });
 }
 
@@ -61,9 +67,10 @@ void PartitionBlobs::finish_write(const std::string& name, uint64_t number,
   }
   if (result) {
     writes_.erase(name);
+    failed_names_.erase(name);
   } else {
     record_coverage("sequencer.blob_write_failed");
-    spdlog::warn("partition {}: cannot store {}: {}", partition_id_, name, result.error().message);
+    failed_names_.insert(name);
     writes_.at(name).has_failed = true;
   }
   notify_if_durable();
@@ -112,23 +119,20 @@ void PartitionBlobs::read(const std::string& name, Consumer consume, Callback on
     return;
   }
   ++active_read_count_;
-  store_.load(partition_id_, name,
-              [self = shared_from_this(), consume = std::move(consume),
-               on_finished = std::move(on_finished)](Result<Bytes> frame) {
-                --self->active_read_count_;
-                self->run_read_task(
-                    [frame = std::move(frame), consume] {
-                      return frame.and_then(decompress_blob).and_then(consume);
-                    },
-                    on_finished);
-              });
+  repairer_.read_blob(get_key(name), [self = shared_from_this(), consume = std::move(consume),
+                                      on_finished = std::move(on_finished)](Result<Bytes> frame) {
+    --self->active_read_count_;
+    self->run_read_task([frame = std::move(frame),
+                         consume] { return frame.and_then(decompress_blob).and_then(consume); },
+                        on_finished);
+  });
 }
 
 void PartitionBlobs::read_frame(const std::string& name,
                                 std::function<void(Result<Bytes>)> on_read) {
   const auto position = writes_.find(name);
   if (position == writes_.end()) {
-    store_.load(partition_id_, name, std::move(on_read));
+    repairer_.read_blob(get_key(name), std::move(on_read));
     return;
   }
   const auto frame = std::make_shared<Bytes>();
@@ -169,18 +173,25 @@ void PartitionBlobs::run_read_task(std::function<Result<void>()> work, Callback 
 
 void PartitionBlobs::store_checkpoint(const std::string& name, ByteView data, Callback on_stored) {
   unlogged_checkpoints_.insert(name);
-  store_.store(partition_id_, name, data, std::move(on_stored));
+  const BlobKey key = get_key(name);
+  store_.write_file(key, encode_blob_file(key, data), std::move(on_stored));
 }
 
 void PartitionBlobs::require(const std::string& name) {
   if (unlogged_checkpoints_.erase(name) == 0 && !writes_.contains(name)) {
-    store_.require(partition_id_, name);
+    repairer_.require_blob(get_key(name));
   }
 }
 
 void PartitionBlobs::remove(const std::string& name) {
   unlogged_checkpoints_.erase(name);
-  store_.remove(partition_id_, name);
+  failed_names_.erase(name);
+  repairer_.cancel_repair(get_key(name));
+  if (is_recomputable_blob(name)) {
+    store_.remove_file(get_key(name));
+  } else {
+    removals_[name] = applied_index_;
+  }
   if (writes_.erase(name) != 0) {
     // Posted, because the caller may be applying an entry for the LogHost that waits.
     environment_.post([self = shared_from_this()] { self->notify_if_durable(); });
@@ -194,11 +205,35 @@ void PartitionBlobs::remove_orphan(const std::string& name) {
   }
 }
 
+void PartitionBlobs::complete_removals(LogIndex index) {
+  const auto is_due = [&](const auto& removal) { return removal.second <= index; };
+  for (const auto& removal : removals_) {
+    if (is_due(removal)) {
+      store_.remove_file(get_key(removal.first));
+    }
+  }
+  for (const auto& removal : removed_arenas_) {
+    if (is_due(removal)) {
+      remove_arena_files(removal.first);
+    }
+  }
+  std::erase_if(removals_, is_due);
+  std::erase_if(removed_arenas_, is_due);
+}
+
+void PartitionBlobs::remove_arena_files(ArenaId arena_id) {
+  const BlobKey prefix = get_key(fmt::format("{}.", arena_id));
+  repairer_.cancel_repairs(prefix);
+  store_.remove_files(prefix);
+}
+
 void PartitionBlobs::reset() {
+  failed_names_.clear();
+  removals_.clear();
+  removed_arenas_.clear();
   writes_.clear();
   unlogged_checkpoints_.clear();
   on_durable_ = nullptr;
-  store_.clear_requirements(partition_id_);
 }
 
 }  // namespace tickarena

@@ -10,7 +10,8 @@
 #include "base/environment.hpp"
 #include "base/ids.hpp"
 #include "history/records/arena_blobs.hpp"
-#include "log/storage/blob_store.hpp"
+#include "history/records/blob_names.hpp"
+#include "log/backfill/blob_repairer.hpp"
 #include "proto/partition.pb.h"
 
 namespace tickarena {
@@ -19,6 +20,7 @@ namespace tickarena {
 ///
 /// Every member derives all blobs but checkpoints from the log itself. They stay readable in memory
 /// from write() until they are durable, and a snapshot waits for that, because it lets the log go.
+/// A deleted one stays on disk until a restart would apply its deletion again.
 /// Owned through shared_ptr, which operations in progress hold.
 class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
  public:
@@ -26,17 +28,17 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   /// Runs on a background thread.
   using Consumer = std::function<Result<void>(ByteView content)>;
 
-  PartitionBlobs(Environment& environment, BlobStore& store, PartitionId partition_id);
+  PartitionBlobs(Environment& environment, BlobStore& store, BlobRepairer& repairer,
+                 PartitionId partition_id);
 
-  /// Compresses, stores and requires a blob.
+  /// Compresses and stores a blob.
   void write(const std::string& name, Bytes content);
   /// As write(), for content that is a zstd frame already.
   void write_frame(const std::string& name, Bytes frame);
   /// Calls `callback`, possibly inline, once all earlier writes are durable or one has failed.
   /// A later call replaces a callback that still waits.
   void wait_until_durable(Callback callback);
-  /// Repeats some of the writes that failed. Call it periodically: if a write failed on every
-  /// member, the blob store has no peer from which to fetch the blob.
+  /// Repeats some of the writes that failed. Call it periodically.
   void retry_failed_writes();
   /// Passes the content given to write() to `consume`, then its result to `on_finished`.
   void read(const std::string& name, Consumer consume, Callback on_finished);
@@ -52,12 +54,27 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   /// Fetches the blob from a peer unless this member has it or is writing it.
   void require(const std::string& name);
 
+  /// Declares the entry that causes the following calls of remove().
+  void set_applied_index(LogIndex index) { applied_index_ = index; }
+  /// The file of an irreplaceable blob stays until complete_removals().
   void remove(const std::string& name);
   /// Removes a blob that the state does not refer to, unless store_checkpoint() has just stored it.
   void remove_orphan(const std::string& name);
-  /// Abandons unfinished writes and withdraws all requirements. Deletes nothing.
+  /// Removes all blobs of a deleted arena, without knowing their names.
+  void remove_arena(ArenaId arena_id) { removed_arenas_[arena_id] = applied_index_; }
+  /// Deletes the files that the entries through `index` removed.
+  void complete_removals(LogIndex index);
+  /// Abandons unfinished writes and removals.
   void reset();
 
+  [[nodiscard]] const std::set<std::string>& get_lost_names() const {
+    return repairer_.get_lost_names(partition_id_);
+  }
+  [[nodiscard]] bool has_pending_removals() const {
+    return !removals_.empty() || !removed_arenas_.empty();
+  }
+  /// True while a write that has failed is still pending.
+  [[nodiscard]] bool has_failed_writes() const { return !failed_names_.empty(); }
   /// Returns the number of writes that were ever started.
   [[nodiscard]] uint64_t get_write_count() const { return last_write_number_; }
   [[nodiscard]] size_t get_pending_write_count() const { return writes_.size(); }
@@ -72,6 +89,8 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
     bool has_failed = false;
   };
 
+  [[nodiscard]] BlobKey get_key(const std::string& name) const;
+  void remove_arena_files(ArenaId arena_id);
   void start_write(const std::string& name, Write& write);
   void finish_write(const std::string& name, uint64_t number, const Result<void>& result);
   [[nodiscard]] bool is_writing(const std::string& name, uint64_t number) const;
@@ -79,9 +98,15 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
 
   Environment& environment_;
   BlobStore& store_;
+  BlobRepairer& repairer_;
   PartitionId partition_id_;
   /// Limited by the WAL, which cannot be truncated while this is not empty.
   std::map<std::string, Write> writes_;
+  std::set<std::string> failed_names_;
+  /// Each with the index of the entry that removed it.
+  std::map<std::string, LogIndex> removals_;
+  std::map<ArenaId, LogIndex> removed_arenas_;
+  LogIndex applied_index_;
   /// From store_checkpoint() until the log refers to them or they are removed.
   std::set<std::string> unlogged_checkpoints_;
   uint64_t last_write_number_ = 0;

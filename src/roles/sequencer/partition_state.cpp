@@ -364,7 +364,6 @@ Result<void> PartitionState::load_snapshot(ByteView snapshot) {
   arenas_.clear();
   created_arenas_.clear();
   participant_indexes_.clear();
-  blobs_.reset();
   for (pb::ArenaRecord& arena : *parsed.mutable_arenas()) {
     insert_arena(std::move(arena));
   }

@@ -53,14 +53,15 @@ class Sequencer::Implementation final : private StateMachineProvider,
                                         private Poller {
  public:
   Implementation(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-                 LogHost& log_host, BlobStore& blob_store, SequencerOptions options)
+                 LogHost& log_host, SequencerOptions options)
       : node_{environment,
               network,
               log_host,
               options,
               {network, cluster, environment.generate_random()}},
         cluster_(cluster),
-        blob_store_(blob_store) {
+        blob_store_(environment),
+        blob_repairer_(environment, network, blob_store_, is_recomputable_blob) {
     TICKARENA_ASSERT(options.segment_tick_count > 0 && options.hibernation_delay_ticks > 0);
     log_host.add_provider(kControllerPartitionId.next(), {kPartitionIdLimit - 1}, *this);
     for (const Channel channel :
@@ -73,13 +74,20 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
  private:
   StateMachine& create_state_machine(PartitionId partition_id) override {
-    return partitions_.try_emplace(partition_id, node_, cluster_, blob_store_, partition_id)
+    return partitions_
+        .try_emplace(partition_id, node_, cluster_, blob_store_, blob_repairer_, partition_id)
         .first->second;
   }
 
   void remove_state_machine(PartitionId partition_id) override {
-    partitions_.at(partition_id).remove_data();
     partitions_.erase(partition_id);
+    blob_store_.remove_partition(partition_id);
+  }
+
+  void abandon_state_machine(PartitionId partition_id, uint64_t generation,
+                             const Task& on_quarantined) override {
+    partitions_.erase(partition_id);
+    blob_store_.quarantine_partition(partition_id, generation, on_quarantined);
   }
 
   Instant poll() override {
@@ -305,7 +313,8 @@ class Sequencer::Implementation final : private StateMachineProvider,
 
   NodeContext node_;
   ClusterClient& cluster_;
-  BlobStore& blob_store_;
+  BlobStore blob_store_;
+  BlobRepairer blob_repairer_;
   LogSupervisor log_supervisor_{node_.environment, cluster_, node_.log_host};
   std::map<PartitionId, Partition> partitions_;
   Instant next_maintenance_time_{};
@@ -315,9 +324,9 @@ class Sequencer::Implementation final : private StateMachineProvider,
 };
 
 Sequencer::Sequencer(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-                     LogHost& log_host, BlobStore& blob_store, SequencerOptions options)
-    : implementation_(std::make_unique<Implementation>(environment, network, cluster, log_host,
-                                                       blob_store, options)) {}
+                     LogHost& log_host, SequencerOptions options)
+    : implementation_(
+          std::make_unique<Implementation>(environment, network, cluster, log_host, options)) {}
 
 Sequencer::~Sequencer() = default;
 

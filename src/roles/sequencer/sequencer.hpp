@@ -5,7 +5,6 @@
 #include "base/environment.hpp"
 #include "cluster/cluster_client.hpp"
 #include "log/consensus/log_host.hpp"
-#include "log/storage/blob_store.hpp"
 #include "net/peer_network.hpp"
 #include "roles/sequencer/sequencer_options.hpp"
 
@@ -15,12 +14,12 @@ namespace tickarena {
 /// hosts, and the leader's duties for those that it leads. See docs/sequencer.md.
 ///
 /// It passes each of those partitions in the cluster map to `log_host`, and serves the channels
-/// kSession, kArena, kReplica and kWatch. Partition 0 is the controller's. Construct it after its
-/// arguments and before the event loop runs.
+/// kSession, kArena, kReplica, kWatch and kBlob. Partition 0 is the controller's. Construct it
+/// after its arguments and before the event loop runs.
 class Sequencer {
  public:
   Sequencer(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-            LogHost& log_host, BlobStore& blob_store, SequencerOptions options = {});
+            LogHost& log_host, SequencerOptions options = {});
   ~Sequencer();
 
  private:

@@ -82,8 +82,11 @@ class PartitionStateTest : public testing::Test {
   SimulatedMachine& machine = simulation.add_machine("a");
   Environment& environment = machine.start_process();
   PeerNetwork& network = machine.emplace<PeerNetwork>(environment, NodeId{1}, "test");
+  BlobStore& store = machine.emplace<BlobStore>(environment);
   std::shared_ptr<PartitionBlobs> blobs = std::make_shared<PartitionBlobs>(
-      environment, machine.emplace<BlobStore>(environment, network), kPartitionId);
+      environment, store,
+      machine.emplace<BlobRepairer>(environment, network, store, is_recomputable_blob),
+      kPartitionId);
   PartitionState state{kPartitionId, *blobs};
   Random random{1};
   uint32_t last_epoch = 0;

@@ -62,10 +62,10 @@ void SequencerFixture::start_node(NodeId node_id) {
   clusters[node_id] = &cluster;
   if (description.role() == pb::NODE_ROLE_SEQUENCER) {
     LogHost& log_host = machine.adopt(LogHost::open(environment, network, log_options).value());
-    auto& blob_store = machine.emplace<BlobStore>(environment, network);
+    log_hosts[node_id] = &log_host;
     machine.emplace<Controller>(environment, network, cluster, log_host,
                                 ControllerOptions{.partitions_per_sequencer = 1});
-    machine.emplace<Sequencer>(environment, network, cluster, log_host, blob_store, options);
+    machine.emplace<Sequencer>(environment, network, cluster, log_host, options);
   } else if (description.role() == pb::NODE_ROLE_SIMULATOR) {
     simulators[node_id] = &machine.emplace<FakeSimulator>(network);
     cluster.add_observer(*simulators[node_id]);

@@ -9,7 +9,7 @@
 
 #include "fake_gateway.hpp"
 #include "fake_simulator.hpp"
-#include "log/consensus/log_options.hpp"
+#include "log/consensus/log_host.hpp"
 #include "roles/sequencer/sequencer_options.hpp"
 #include "support/simulation.hpp"
 
@@ -85,6 +85,7 @@ class SequencerFixture : public testing::Test {
   /// An entry is valid while its process runs.
   std::map<NodeId, FakeSimulator*> simulators;
   std::map<NodeId, ClusterClient*> clusters;
+  std::map<NodeId, LogHost*> log_hosts;
   /// The names passed to record_coverage().
   std::set<std::string, std::less<>> branches;
 

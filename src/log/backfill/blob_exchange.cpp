@@ -1,8 +1,6 @@
-#include "log/storage/blob_exchange.hpp"
+#include "log/backfill/blob_exchange.hpp"
 
 #include <algorithm>
-
-#include "proto/blob.pb.h"
 
 namespace tickarena {
 namespace {
@@ -13,64 +11,72 @@ constexpr Duration kRequestTimeout = 3s;
 }  // namespace
 
 BlobExchange::BlobExchange(Environment& environment, PeerNetwork& network,
-                           LocalReader read_local_file)
+                           QueryHandler answer_query)
     : environment_(environment),
       network_(network),
-      read_local_file_(std::move(read_local_file)),
+      answer_query_(std::move(answer_query)),
       // A peer may answer a request of an earlier process on the new link.
       next_request_id_(environment.generate_random() >> 1) {
   network_.add_handler(Channel::kBlob, *this);
   environment_.add_poller(*this);
 }
 
-void BlobExchange::fetch_file(BlobKey key, std::vector<NodeId> node_ids, FileCallback callback) {
+void BlobExchange::fetch_file(BlobQuery query, std::vector<NodeId> node_ids,
+                              FetchCallback callback) {
   std::erase(node_ids, network_.get_node_id());
   if (!node_ids.empty()) {
     std::swap(node_ids.back(), node_ids[environment_.generate_random() % node_ids.size()]);
   }
-  send_request({std::move(key), std::move(node_ids), std::move(callback)});
+  send_request({std::move(query), std::move(node_ids), std::move(callback)});
 }
 
 void BlobExchange::send_request(Fetch fetch) {
   std::erase_if(fetch.node_ids, [&](NodeId node_id) { return !network_.is_connected(node_id); });
   if (fetch.node_ids.empty()) {
-    environment_.post([fetch = std::move(fetch)] {
-      fetch.callback(make_error(ErrorCode::kUnavailable,
-                                "no reachable member of partition {} has the blob {}",
-                                fetch.key.partition_id, fetch.key.name));
-    });
+    environment_.post([fetch = std::move(fetch)] { fetch.callback(fetch.result); });
     return;
   }
   pb::BlobMessage message;
   pb::BlobRequest& request = *message.mutable_request();
   request.set_request_id(next_request_id_++);
-  request.set_partition_id(fetch.key.partition_id.value);
-  request.set_name(fetch.key.name);
+  request.set_partition_id(fetch.query.key.partition_id.value);
+  request.set_shard(fetch.query.key.shard);
+  request.set_name(fetch.query.key.name);
+  request.set_generation(fetch.query.generation);
+  if (fetch.query.inherited_generation) {
+    request.set_inherited_generation(*fetch.query.inherited_generation);
+  }
   network_.send(fetch.node_ids.back(), Channel::kBlob, message);
   fetch.deadline = environment_.get_time() + kRequestTimeout;
   fetches_.emplace(request.request_id(), std::move(fetch));
 }
 
-void BlobExchange::answer_request(NodeId node_id, uint64_t request_id, const BlobKey& key) {
-  read_local_file_(key, [this, node_id, request_id](Result<Bytes> file) {
-    pb::BlobMessage message;
-    message.mutable_response()->set_request_id(request_id);
-    if (file) {
-      message.mutable_response()->set_file(std::move(*file));
-    }
-    network_.send(node_id, Channel::kBlob, message, Lane::kBulk);
-  });
+void BlobExchange::answer_request(NodeId node_id, const pb::BlobRequest& request) {
+  BlobQuery query{.key = {PartitionId{request.partition_id()}, request.shard(), request.name()},
+                  .generation = request.generation()};
+  if (request.has_inherited_generation()) {
+    query.inherited_generation = request.inherited_generation();
+  }
+  answer_query_(query,
+                [this, node_id, request_id = request.request_id()](pb::BlobResponse response) {
+                  response.set_request_id(request_id);
+                  pb::BlobMessage message;
+                  *message.mutable_response() = std::move(response);
+                  network_.send(node_id, Channel::kBlob, message, Lane::kBulk);
+                });
 }
 
-void BlobExchange::finish_request(uint64_t request_id, Bytes file) {
+void BlobExchange::finish_request(uint64_t request_id, pb::BlobResponse response) {
   auto entry = fetches_.extract(request_id);
   if (entry.empty()) {
     return;
   }
   Fetch& fetch = entry.mapped();
-  if (decode_blob_file(fetch.key, file)) {
-    fetch.callback(std::move(file));
+  if (decode_blob_file(fetch.query.key, response.file())) {
+    fetch.result.file = std::move(*response.mutable_file());
+    fetch.callback(std::move(fetch.result));
   } else {
+    fetch.result.absences[fetch.node_ids.back()] = response.absence();
     fetch.node_ids.pop_back();
     send_request(std::move(fetch));
   }
@@ -93,12 +99,10 @@ void BlobExchange::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView
   if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
     network_.reset_link(node_id);
   } else if (parsed.has_request()) {
-    const pb::BlobRequest& request = parsed.request();
-    answer_request(node_id, request.request_id(),
-                   {PartitionId{request.partition_id()}, request.name()});
+    answer_request(node_id, parsed.request());
   } else if (parsed.has_response()) {
-    finish_request(parsed.response().request_id(),
-                   std::move(*parsed.mutable_response()->mutable_file()));
+    const uint64_t request_id = parsed.response().request_id();
+    finish_request(request_id, std::move(*parsed.mutable_response()));
   }
 }
 

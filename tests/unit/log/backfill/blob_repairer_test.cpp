@@ -1,4 +1,4 @@
-#include "log/storage/blob_store.hpp"
+#include "log/backfill/blob_repairer.hpp"
 
 #include <gtest/gtest.h>
 
@@ -13,8 +13,15 @@ namespace {
 
 constexpr PartitionId kPartitionId{1};
 
-class BlobStoreTest : public testing::Test {
+BlobKey make_key(const std::string& name) {
+  return {kPartitionId, 0, name};
+}
+
+class BlobRepairerTest : public testing::Test, public RepairObserver {
  protected:
+  void on_repair_attempted() override {}
+  void on_audit_needed(uint64_t /*shard*/) override {}
+
   void SetUp() override {
     for (uint32_t index = 0; index < 3; ++index) {
       machines[index] = &simulation.add_machine(std::to_string(index));
@@ -30,26 +37,40 @@ class BlobStoreTest : public testing::Test {
     for (uint32_t peer_index = 0; peer_index < index; ++peer_index) {
       network.connect(NodeId{peer_index + 1}, std::to_string(peer_index) + ":1");
     }
-    stores[index] = &machines[index]->emplace<BlobStore>(environment, network);
-    stores[index]->set_peers(kPartitionId, {{1}, {2}, {3}});
+    stores[index] = &machines[index]->emplace<BlobStore>(environment);
+    repairers[index] = &machines[index]->emplace<BlobRepairer>(
+        environment, network, *stores[index], [](std::string_view /*name*/) { return false; });
+    repairers[index]->add_partition(kPartitionId, *this);
+    set_sources(index, 0);
+  }
+
+  void set_sources(size_t index, uint64_t generation,
+                   std::optional<std::vector<NodeId>> voter_ids = {}) {
+    repairers[index]->set_sources(kPartitionId,
+                                  {generation, {{1}, {2}, {3}}, std::move(voter_ids)});
+  }
+
+  size_t get_missing_count(size_t index) {
+    return repairers[index]->get_counts(kPartitionId).missing_count;
   }
 
   Result<void> store_blob(size_t index, const std::string& name, const Bytes& content) {
     std::optional<Result<void>> result;
-    stores[index]->store(kPartitionId, name, content, [&](const auto& stored) { result = stored; });
+    stores[index]->write_file(make_key(name), encode_blob_file(make_key(name), content),
+                              [&](const auto& stored) { result = stored; });
     EXPECT_TRUE(simulation.run_until([&] { return result.has_value(); }, 10s));
     return result.value();
   }
 
   Result<Bytes> load_blob(size_t index, const std::string& name) {
     std::optional<Result<Bytes>> result;
-    stores[index]->load(kPartitionId, name, [&](const auto& loaded) { result = loaded; });
+    repairers[index]->read_blob(make_key(name), [&](const auto& loaded) { result = loaded; });
     EXPECT_TRUE(simulation.run_until([&] { return result.has_value(); }, 10s));
     return result.value();
   }
 
   void require_blob(size_t index, const std::string& name) {
-    stores[index]->require(kPartitionId, name);
+    repairers[index]->require_blob(make_key(name));
   }
 
   DiskImage copy_disk(size_t index) { return machines[index]->get_disk().copy_image(); }
@@ -57,30 +78,31 @@ class BlobStoreTest : public testing::Test {
   Simulation simulation;
   std::array<SimulatedMachine*, 3> machines{};
   std::array<BlobStore*, 3> stores{};
+  std::array<BlobRepairer*, 3> repairers{};
 };
 
-TEST_F(BlobStoreTest, StoredBlobSurvivesPowerLoss) {
+TEST_F(BlobRepairerTest, StoredBlobSurvivesPowerLoss) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
   machines[0]->cut_power();
   start_member(0);
   EXPECT_EQ(load_blob(0, "a").value(), "content");
 }
 
-TEST_F(BlobStoreTest, RequiredBlobsAreBackfilledOnceAPeerHasThem) {
+TEST_F(BlobRepairerTest, RequiredBlobsAreBackfilledOnceAPeerHasThem) {
   for (int number = 0; number < 100; ++number) {
     require_blob(2, std::to_string(number));
   }
   simulation.run_for(1s);
-  EXPECT_EQ(stores[2]->get_missing_count(kPartitionId), 100);
+  EXPECT_EQ(get_missing_count(2), 100);
   for (int number = 0; number < 100; ++number) {
     ASSERT_TRUE(store_blob(0, std::to_string(number), Bytes(1000 * number, 'x')));
   }
   simulation.run_for(2s);
-  EXPECT_EQ(stores[2]->get_missing_count(kPartitionId), 0);
+  EXPECT_EQ(get_missing_count(2), 0);
   EXPECT_EQ(copy_disk(2), copy_disk(0));
 }
 
-TEST_F(BlobStoreTest, FlippedBitIsRepairedWithoutARead) {
+TEST_F(BlobRepairerTest, FlippedBitIsRepairedWithoutARead) {
   for (size_t index = 0; index < 2; ++index) {
     ASSERT_TRUE(store_blob(index, "a", "content"));
     require_blob(index, "a");
@@ -91,14 +113,14 @@ TEST_F(BlobStoreTest, FlippedBitIsRepairedWithoutARead) {
   EXPECT_EQ(copy_disk(0), copy_disk(1));
 }
 
-TEST_F(BlobStoreTest, DamagedOnlyCopyIsNeverReturned) {
+TEST_F(BlobRepairerTest, DamagedOnlyCopyIsNeverReturned) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
   ASSERT_TRUE(machines[0]->get_disk().flip_random_bit(simulation.get_random()));
   EXPECT_EQ(load_blob(0, "a").error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(load_blob(1, "a").error().code, ErrorCode::kUnavailable);
 }
 
-TEST_F(BlobStoreTest, TransientReadErrorOnEveryMemberLosesNothing) {
+TEST_F(BlobRepairerTest, TransientReadErrorOnEveryMemberLosesNothing) {
   for (size_t index = 0; index < 3; ++index) {
     ASSERT_TRUE(store_blob(index, "a", "content"));
     require_blob(index, "a");
@@ -108,18 +130,18 @@ TEST_F(BlobStoreTest, TransientReadErrorOnEveryMemberLosesNothing) {
   }
   simulation.run_for(1s);
   EXPECT_FALSE(load_blob(0, "a"));
-  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 1);
+  EXPECT_EQ(get_missing_count(0), 1);
   for (SimulatedMachine* machine : machines) {
     machine->get_disk().set_unreadable(false);
   }
   simulation.run_for(1s);
   EXPECT_EQ(load_blob(0, "a").value_or(""), "content");
-  for (const BlobStore* store : stores) {
-    EXPECT_EQ(store->get_missing_count(kPartitionId), 0);
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(get_missing_count(index), 0);
   }
 }
 
-TEST_F(BlobStoreTest, LoadPassesOverAPeerWithAHungDisk) {
+TEST_F(BlobRepairerTest, LoadPassesOverAPeerWithAHungDisk) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
   ASSERT_TRUE(store_blob(1, "a", "content"));
   machines[0]->set_disk_hung(true);
@@ -128,48 +150,82 @@ TEST_F(BlobStoreTest, LoadPassesOverAPeerWithAHungDisk) {
   }
 }
 
-TEST_F(BlobStoreTest, FailedSyncLeavesTheBlobMissingUntilItIsFetched) {
+TEST_F(BlobRepairerTest, FailedSyncLeavesTheBlobMissingUntilItIsFetched) {
   machines[0]->get_disk().fail_syncs(1);
   require_blob(0, "a");
   EXPECT_FALSE(store_blob(0, "a", "content"));
-  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 1);
+  EXPECT_EQ(get_missing_count(0), 1);
   ASSERT_TRUE(store_blob(1, "a", "content"));
   simulation.run_for(1s);
-  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 0);
+  EXPECT_EQ(get_missing_count(0), 0);
 }
 
-TEST_F(BlobStoreTest, BlobIsNotMissingDuringItsFirstWriteUnlessThatFails) {
-  machines[0]->get_disk().fail_syncs(1);
-  stores[0]->store(kPartitionId, "a", "content", {});
+TEST_F(BlobRepairerTest, BlobIsLostOnlyOnceEveryVoterLacksIt) {
+  set_sources(0, 0, {{{2}, {3}}});
   require_blob(0, "a");
-  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 0);
-  simulation.run_for(1s);
-  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 1);
-  stores[0]->store(kPartitionId, "a", "content", {});
-  EXPECT_EQ(stores[0]->get_missing_count(kPartitionId), 1);
+  require_blob(1, "a");
+  simulation.run_for(2s);
+  // The third voter may yet derive the blob from its log.
+  EXPECT_EQ(get_missing_count(0), 1);
+  EXPECT_EQ(load_blob(0, "a").error().code, ErrorCode::kUnavailable);
+
+  require_blob(2, "a");
+  simulation.run_for(2s);
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(get_missing_count(index), 0);
+    EXPECT_EQ(load_blob(index, "a").error().code, ErrorCode::kCorruptData);
+  }
+
+  ASSERT_TRUE(store_blob(1, "a", "content"));
+  simulation.run_for(6s);
+  EXPECT_EQ(copy_disk(0), copy_disk(1));
+  EXPECT_TRUE(repairers[0]->get_lost_names(kPartitionId).empty());
 }
 
-TEST_F(BlobStoreTest, ListingHasTheBlobsOfOneShardAfterEarlierRemovals) {
-  for (const char* name : {"10001.a", "10001.b", "20001.a", "2560001.a"}) {
+TEST_F(BlobRepairerTest, AnotherGenerationSuppliesOnlyInheritedBlobsAlsoAfterARestart) {
+  ASSERT_TRUE(store_blob(1, "inherited", "common"));
+  ASSERT_TRUE(store_blob(1, "reused", "abandoned"));
+  set_sources(0, 1);
+  repairers[0]->set_inherited_generation(kPartitionId, 0);
+  require_blob(0, "inherited");
+  simulation.run_for(1s);
+  EXPECT_FALSE(load_blob(0, "reused"));
+
+  machines[0]->cut_power();
+  start_member(0);
+  set_sources(0, 1);
+  stores[1]->quarantine_partition(kPartitionId, 0, [&] { set_sources(1, 1); });
+  require_blob(0, "inherited");
+  require_blob(0, "reused");
+  simulation.run_for(3s);
+  EXPECT_EQ(load_blob(0, "inherited").value(), "common");
+  EXPECT_FALSE(load_blob(0, "reused"));
+  EXPECT_TRUE(copy_disk(1).contains("quarantine/1/0/0/reused"));
+}
+
+TEST_F(BlobRepairerTest, ListingFollowsEarlierRemovals) {
+  for (const char* name : {"1.a", "1.b", "2.a", "2.b", "21.a"}) {
     ASSERT_TRUE(store_blob(0, name, ""));
   }
-  stores[0]->remove(kPartitionId, "10001.b");
+  stores[0]->remove_file(make_key("1.b"));
+  stores[0]->remove_files(make_key("2."));
   std::vector<std::string> names;
-  stores[0]->list_blobs(kPartitionId, 0, [&](const auto& listed) { names = listed.value(); });
+  stores[0]->run_operation([](FileSystem& disk) { return sync_blob_files(disk, kPartitionId, 0); },
+                           [&](const auto& listed) { names = listed.value(); });
   simulation.run_for(1s);
-  EXPECT_EQ(names, (std::vector<std::string>{"10001.a", "20001.a"}));
+  EXPECT_EQ(names, (std::vector<std::string>{"1.a", "21.a"}));
   stores[0]->remove_partition(kPartitionId);
   simulation.run_for(1s);
   EXPECT_TRUE(copy_disk(0).empty());
 }
 
-TEST_F(BlobStoreTest, BlobOfAnUnknownVersionIsRefusedAndLeftUntouched) {
+TEST_F(BlobRepairerTest, BlobOfAnUnknownVersionIsRefusedAndLeftUntouched) {
   ASSERT_TRUE(store_blob(1, "a", "content"));
   Bytes file;
   ByteWriter writer(file);
   writer.write(uint32_t{2});
   writer.write(hash_bytes(file, hash_bytes("blobs/1/0/a")));
-  ASSERT_TRUE(write_blob_file(machines[0]->get_disk(), {kPartitionId, "a"}, file));
+  ASSERT_TRUE(write_blob_file(machines[0]->get_disk(), make_key("a"), file));
   const DiskImage image = copy_disk(0);
   require_blob(0, "a");
   simulation.run_for(1s);

@@ -1,0 +1,1 @@
+tickarena_add_library(backfill tickarena::storage tickarena::net)

@@ -1,0 +1,1 @@
+tickarena_add_test(backfill tickarena::backfill tickarena::support)

@@ -1,0 +1,122 @@
+#include <gmock/gmock.h>
+
+#include "member_fixture.hpp"
+
+namespace tickarena {
+namespace {
+
+class LostDisk : public Members, public testing::WithParamInterface<int> {
+ protected:
+  LostDisk() { options = {.segment_tick_count = 2}; }
+};
+
+// C is cut off, B's process is killed, and A loses its disk while C catches up.
+TEST_P(LostDisk, OneLostDiskKeepsAcknowledgedCommands) {
+  start_members();
+  SimulatedNetwork& network = simulation.get_network();
+  for (const NodeId source_id : kSequencerIds) {
+    for (const NodeId target_id : kSequencerIds) {
+      network.set_delay(get_machine(source_id).get_host(), get_machine(target_id).get_host(), 10ms);
+    }
+  }
+  network.set_isolated(get_machine(node_c).get_host(), true);
+  simulation.run_for(150s);
+  const auto& handle = open_session({});
+  for (int sequence = 1; sequence <= 30 + GetParam(); ++sequence) {
+    get_gateway().submit_command(handle, sequence);
+    simulation.run_for(kTickPeriod);
+  }
+  get_machine(node_b).kill_process();
+  simulation.run_for(40ms);
+  log_hosts[node_a]->request_snapshot(kPartitionId);
+  simulation.run_for(40ms);
+  network.set_isolated(get_machine(node_c).get_host(), false);
+  simulation.run_for(GetParam() % 2 != 0 ? 2500ms : 3500ms);
+  wipe_node(node_a);
+  start_node(node_a);
+  start_node(node_b);
+  simulation.run_for(60s);
+
+  const std::vector<ExportedCommand> commands = get_acknowledged_commands(handle);
+  ASSERT_GT(commands.size(), 20);
+  for (const ExportedCommand& command : commands) {
+    EXPECT_EQ(read_tick(command.tick).error_message(), "") << "tick " << command.tick;
+  }
+  EXPECT_FALSE(branches.contains("blob.lost"));
+  EXPECT_TRUE(are_members_healthy());
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, LostDisk, testing::Range(0, 6));
+
+TEST_F(Members, SnapshotWhoseBlobWasDeletedIsReplacedWhileAMemberIsDown) {
+  log_options.snapshot_interval_bytes = 1 << 20;
+  start_members();
+  simulation.get_network().set_isolated(get_machine(node_c).get_host(), true);
+  simulation.run_for(3s);
+  log_hosts[node_a]->request_snapshot(kPartitionId);
+  simulation.run_for(1s);
+  ASSERT_EQ(delete_arena().error_message(), "");
+  simulation.run_for(100ms);
+  simulation.get_network().set_isolated(get_machine(node_b).get_host(), true);
+  simulation.get_network().set_isolated(get_machine(node_c).get_host(), false);
+  simulation.run_for(8s);
+  EXPECT_TRUE(branches.contains("log.snapshot_rejected"));
+  EXPECT_EQ(create_arena("second").error_message(), "");
+  EXPECT_EQ(count_arena_files(node_c), 0);
+  EXPECT_FALSE(branches.contains("blob.lost"));
+}
+
+TEST_F(Members, EachMemberIsHealthyOnlyOnceItsCorruptBlobIsRepaired) {
+  options.segment_tick_count = 2;
+  start_members();
+  const auto& handle = open_session({});
+  submit_commands(handle, 1, 10);
+  // The scrub needs more than a minute for these files, and reads the first segment last.
+  simulation.run_for(60s);
+  const std::string path = fmt::format("blobs/1/0/{}.history.1", arena_id);
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).kill_process();
+    DiskImage image = get_machine(node_id).get_disk().copy_image();
+    const Bytes expected_file = image.at(path);
+    image.at(path).back() ^= 1;
+    get_machine(node_id).get_disk().restore_image(image);
+    start_node(node_id);
+    simulation.run_for(1ms);
+    wait_until([&] { return log_hosts[node_id]->is_healthy(); });
+    ASSERT_EQ(get_machine(node_id).get_disk().copy_image().at(path), expected_file);
+  }
+  EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+}
+
+// B has an intact copy of everything, C has one flipped bit, and A is gone.
+TEST_F(Members, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
+  start_members();
+  const auto& handle = open_session({});
+  submit_commands(handle, 1, 200);
+  simulation.run_for(3s);
+  get_machine(node_b).kill_process();
+  simulation.run_for(200ms);
+  get_machine(node_a).cut_power();
+  simulation.run_for(5s);
+  ASSERT_TRUE(get_machine(node_c).get_disk().flip_random_bit(simulation.get_random(), ".scene"));
+  force_recovery(node_c);
+
+  const size_t segment_count = count_files(node_b, ".history.");
+  start_node(node_b);
+  for (int step = 0; step < 3000; ++step) {
+    simulation.run_for(1ms);
+    ASSERT_GE(count_files(node_b, ".scene"), 1);
+    ASSERT_GE(count_files(node_b, ".history."), segment_count);
+  }
+  get_machine(node_a).get_disk().restore_image({});
+  start_node(node_a);
+  simulation.run_for(15s);
+  for (const NodeId node_id : kSequencerIds) {
+    EXPECT_EQ(count_files(node_id, ".scene"), 1);
+  }
+  EXPECT_TRUE(are_members_healthy());
+  EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+}
+
+}  // namespace
+}  // namespace tickarena
