@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/text_file.hpp"
+#include "bench/parallel_tasks.hpp"
 
 namespace nlohmann {
 
@@ -99,9 +100,10 @@ Result<RunSummary> merge_host_records(const Plan& plan, const fs::path& record_d
                                       const fs::path& history_directory) {
   RunSummary summary = summarize_shards(plan.workload, {}, get_planned_faults(plan.workload));
   std::vector<pb::ShardRecord> shared_records;
-  for (uint32_t host_index = 0; host_index < plan.message.host_count(); ++host_index) {
-    auto record =
-        load_record<pb::HostRecord>(plan, get_host_record_path(record_directory, host_index));
+  const auto load_host_record = [&](size_t host_index) {
+    return load_record<pb::HostRecord>(plan, get_host_record_path(record_directory, host_index));
+  };
+  for (auto& record : compute_in_parallel(plan.message.host_count(), load_host_record)) {
     TICKARENA_RETURN_IF_ERROR(record);
     summary.merge_summary(nlohmann::json::parse(record->summary()).get<RunSummary>());
     shared_records.push_back(std::move(*record->mutable_shared()));

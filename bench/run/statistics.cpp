@@ -1,9 +1,11 @@
 #include "bench/statistics.hpp"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_map>
 #include <unordered_set>
 
+#include "bench/parallel_tasks.hpp"
 #include "simulation/formats/command.hpp"
 
 namespace tickarena::bench {
@@ -126,7 +128,7 @@ class ArenaAnalysis {
 
   /// Adds one sample for each pair of a command of `tick` and a spectator.
   void add_spectator_latency(uint64_t tick, std::span<const int64_t> due_times_us) {
-    std::map<int64_t, uint64_t> arrival_counts;
+    boost::unordered_flat_map<int64_t, uint64_t> arrival_counts;
     for (const pb::BlockRecord* block : records_.blocks) {
       const auto lagging_count = std::ranges::count_if(
           block->lagging_spectator_ticks(), [&](uint64_t last_tick) { return last_tick < tick; });
@@ -228,8 +230,13 @@ void RunStatistics::merge_statistics(const RunStatistics& other) {
 RunStatistics compute_statistics(const Workload& workload, std::span<const ArenaRecords> arenas,
                                  std::span<const FaultEffects> faults) {
   RunStatistics run{.groups = std::vector<GroupStatistics>(workload.groups.size())};
-  for (const ArenaRecords& records : arenas) {
-    ArenaAnalysis(workload, records, faults, run).add_arena();
+  const auto analyze_arena = [&, empty_run = run](size_t index) {
+    RunStatistics part = empty_run;
+    ArenaAnalysis(workload, arenas[index], faults, part).add_arena();
+    return part;
+  };
+  for (const RunStatistics& part : compute_in_parallel(arenas.size(), analyze_arena)) {
+    run.merge_statistics(part);
   }
   return run;
 }
