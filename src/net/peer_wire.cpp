@@ -54,8 +54,9 @@ Result<Hello> decode_hello(ByteView payload) {
   }
   if (const auto version = reader.read<uint16_t>(); version != kVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "peer protocol version={} differs from the local version {}", version,
-                      kVersion);
+                      "peer protocol version={} differs from the local version {}; "
+                      "all nodes must run the same release",
+                      version, kVersion);
   }
   Hello hello{.cluster_id = std::string(reader.read_sized_bytes()),
               .node_id = {reader.read<uint32_t>()},

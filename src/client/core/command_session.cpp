@@ -68,6 +68,7 @@ SessionCheckpoint CommandSession::save_checkpoint() const {
 }
 
 void CommandSession::handle_connected(Instant now) {
+  generation_ = {};
   closed_since_ = now;
   open_epoch(now);
 }
@@ -181,6 +182,10 @@ void CommandSession::handle(Instant now, const protocol::ProbeAnswer& answer) {
 
 void CommandSession::handle(Instant now, const protocol::ConnectionError& error) {
   handle_error(now, error);
+}
+
+void CommandSession::handle(Instant /*now*/, const protocol::GenerationNotice& notice) {
+  generation_ = notice.generation;
 }
 
 void CommandSession::open_epoch(Instant now) {

@@ -70,6 +70,8 @@ class CommandSession final : public Session {
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
   /// Returns 0 until the first epoch opens.
   [[nodiscard]] ParticipantId get_participant_id() const { return participant_id_; }
+  /// Returns the log generation of the ticks in the current epoch's acknowledgements.
+  [[nodiscard]] LogGeneration get_generation() const { return generation_; }
   [[nodiscard]] size_t get_unresolved_count() const { return sent_.size() + unsent_.size(); }
   /// The result is valid only if this session sends nothing afterwards.
   [[nodiscard]] SessionCheckpoint save_checkpoint() const;
@@ -99,6 +101,7 @@ class CommandSession final : public Session {
   void handle(Instant now, const protocol::EpochEnded& ended);
   void handle(Instant now, const protocol::ProbeAnswer& answer);
   void handle(Instant now, const protocol::ConnectionError& error);
+  void handle(Instant now, const protocol::GenerationNotice& notice);
 
   void open_epoch(Instant now);
   void send_command(Instant now, Command command);
@@ -112,6 +115,7 @@ class CommandSession final : public Session {
   ParticipantId participant_id_;
   Phase phase_ = Phase::kDisconnected;
   uint32_t epoch_ = 0;
+  LogGeneration generation_;
   /// Of the last epoch that opened, in which all of `sent_` was sent.
   Tick opened_tick_;
   uint64_t last_sequence_ = 0;

@@ -1,19 +1,21 @@
 #include "client/core/result_matcher.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tickarena::client {
 
 std::vector<AppliedCommand> ResultMatcher::add_acknowledgement(
-    CommandId id, const protocol::SavedCommand& command) {
-  waiting_[{command.tick, command.index}] = id;
+    CommandId id, const protocol::SavedCommand& command, LogGeneration generation) {
+  waiting_[{generation, command.tick, command.index}] = id;
   return take_applied_commands();
 }
 
 std::vector<AppliedCommand> ResultMatcher::add_update(const ViewUpdate& update,
                                                       bool expects_acknowledgement) {
   view_tick_ = update.header.tick;
-  if (!expects_acknowledgement) {
+  if (std::exchange(view_generation_, update.generation) != update.generation ||
+      !expects_acknowledgement) {
     frames_.clear();
   }
   if (!update.snapshot_reason && (expects_acknowledgement || !waiting_.empty())) {
@@ -31,11 +33,13 @@ std::vector<AppliedCommand> ResultMatcher::take_applied_commands() {
   std::vector<AppliedCommand> applied;
   while (!waiting_.empty()) {
     const auto [position, id] = *waiting_.begin();
-    const auto [tick, index] = position;
-    if (tick > view_tick_ && waiting_.size() <= kWaitingCountMax) {
+    const auto [generation, tick, index] = position;
+    if (std::pair(generation, tick) > std::pair(view_generation_, view_tick_) &&
+        waiting_.size() <= kWaitingCountMax) {
       break;
     }
-    applied.push_back({id, tick, find_result(tick, index)});
+    applied.push_back(
+        {id, tick, generation == view_generation_ ? find_result(tick, index) : std::nullopt});
     waiting_.erase(waiting_.begin());
   }
   return applied;

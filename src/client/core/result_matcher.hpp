@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "client/core/command_session.hpp"
@@ -14,7 +15,8 @@ namespace tickarena::client {
 struct AppliedCommand {
   CommandId id;
   Tick tick;
-  /// Absent if a snapshot skipped the frame of `tick`. The command was applied all the same.
+  /// Absent if a snapshot skipped the frame of `tick`. The command was applied all the same,
+  /// unless a forced recovery abandoned its tick.
   std::optional<view::CommandResult> result;
 };
 
@@ -28,7 +30,7 @@ class ResultMatcher {
 
   /// Each returns the commands that became applied, in log order.
   [[nodiscard]] std::vector<AppliedCommand> add_acknowledgement(
-      CommandId id, const protocol::SavedCommand& command);
+      CommandId id, const protocol::SavedCommand& command, LogGeneration generation = {});
   /// `expects_acknowledgement` is false if no command is unresolved, so that none can be in it.
   [[nodiscard]] std::vector<AppliedCommand> add_update(const ViewUpdate& update,
                                                        bool expects_acknowledgement);
@@ -42,10 +44,11 @@ class ResultMatcher {
   std::vector<AppliedCommand> take_applied_commands();
   [[nodiscard]] std::optional<view::CommandResult> find_result(Tick tick, uint32_t index) const;
 
+  LogGeneration view_generation_;
   Tick view_tick_;
   std::deque<FrameResults> frames_;
-  /// By tick and index.
-  std::map<std::pair<Tick, uint32_t>, CommandId> waiting_;
+  /// By generation, tick and index.
+  std::map<std::tuple<LogGeneration, Tick, uint32_t>, CommandId> waiting_;
 };
 
 }  // namespace tickarena::client

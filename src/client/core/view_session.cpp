@@ -76,7 +76,8 @@ void ViewSession::set_sensor(std::optional<protocol::SensorSettings> settings) {
 }
 
 const protocol::RoverState* ViewSession::find_reading() const {
-  const bool is_usable = reading_ && header_ && reading_->rover_id != BodyId{} &&
+  const bool is_usable = reading_ && header_ && stream_generation_ == generation_ &&
+                         reading_->rover_id != BodyId{} &&
                          reading_->tick.value + kReadingLagTicksMax >= header_->tick.value;
   return is_usable ? &*reading_ : nullptr;
 }
@@ -105,7 +106,10 @@ ViewStatus ViewSession::get_status(Instant now) const {
 
 void ViewSession::handle_connected(Instant now) {
   connected_at_ = now;
-  protocol::Subscribe subscribe{.token = get_options().token};
+  if (std::exchange(stream_generation_, generation_) != generation_) {
+    reading_.reset();
+  }
+  protocol::Subscribe subscribe{.token = get_options().token, .resume_generation = generation_};
   if (header_) {
     record_coverage("client.view_resume");
     subscribe.resume_tick = header_->tick;
@@ -130,6 +134,8 @@ void ViewSession::handle_message(Instant now, ByteView message) {
     result = handle_snapshot(now, *snapshot, message.size());
   } else if (const auto* reading = std::get_if<protocol::SensorReading>(&*response)) {
     result = handle_reading(*reading);
+  } else if (const auto* notice = std::get_if<protocol::GenerationNotice>(&*response)) {
+    result = handle_generation(*notice);
   } else {
     handle_control_message(now, *response);
   }
@@ -190,7 +196,11 @@ Result<void> ViewSession::handle_frame(Instant now, const protocol::Frame& frame
       return result;
     }
   }
-  deliver_update(now, {.header = *header, .payload = frame.payload, .message_size = message_size},
+  deliver_update(now,
+                 {.header = *header,
+                  .payload = frame.payload,
+                  .message_size = message_size,
+                  .generation = generation_},
                  frame.closed_at);
   return {};
 }
@@ -199,7 +209,7 @@ Result<void> ViewSession::handle_snapshot(Instant now, const protocol::Snapshot&
                                           size_t message_size) {
   const auto header = view::parse_frame_header(snapshot.payload);
   TICKARENA_RETURN_IF_ERROR(header);
-  if (header_ && header->tick < header_->tick) {
+  if (header_ && stream_generation_ == generation_ && header->tick < header_->tick) {
     return make_error(ErrorCode::kProtocolViolation, "snapshot with tick={} follows tick={}",
                       header->tick, header_->tick);
   }
@@ -214,13 +224,27 @@ Result<void> ViewSession::handle_snapshot(Instant now, const protocol::Snapshot&
     record_coverage("client.view_resync");
   }
   can_resume_ = true;
+  generation_ = stream_generation_;
   is_link_slow_ = snapshot.reason == protocol::SnapshotReason::kSlowViewer;
   deliver_update(now,
                  {.header = *header,
                   .snapshot_reason = snapshot.reason,
                   .payload = snapshot.payload,
-                  .message_size = message_size},
+                  .message_size = message_size,
+                  .generation = generation_},
                  snapshot.closed_at);
+  return {};
+}
+
+Result<void> ViewSession::handle_generation(const protocol::GenerationNotice& notice) {
+  if (notice.generation < stream_generation_) {
+    return make_error(ErrorCode::kProtocolViolation, "log_generation={} follows log_generation={}",
+                      notice.generation, stream_generation_);
+  }
+  if (std::exchange(stream_generation_, notice.generation) != notice.generation) {
+    can_resume_ = false;
+    reading_.reset();
+  }
   return {};
 }
 

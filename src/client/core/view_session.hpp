@@ -29,7 +29,8 @@ enum class ViewStatus : uint8_t {
 /// Returns the snake_case name of `status`.
 [[nodiscard]] std::string_view get_status_name(ViewStatus status);
 
-/// A frame of the tick after the previous update, or a snapshot that is not older than it.
+/// A frame of the tick after the previous update, or a snapshot that is not older than it. Updates
+/// are ordered by `generation`, then by tick.
 struct ViewUpdate {
   view::FrameHeader header;
   /// Set for a snapshot.
@@ -38,6 +39,7 @@ struct ViewUpdate {
   ByteView payload;
   /// The size of the WebSocket message, without its header.
   size_t message_size = 0;
+  LogGeneration generation;
 };
 
 class ViewObserver {
@@ -84,6 +86,8 @@ class ViewSession final : public Session {
   [[nodiscard]] ViewStatus get_status(Instant now) const;
   /// Returns the header of the last update, if any.
   [[nodiscard]] const std::optional<view::FrameHeader>& get_header() const { return header_; }
+  /// Returns the log generation of the last update.
+  [[nodiscard]] LogGeneration get_generation() const { return generation_; }
   /// Returns null without `decodes_frames`, before the first snapshot, and from a kCorruptData
   /// error until the next one.
   [[nodiscard]] const view::View* get_view() const { return view_ ? &*view_ : nullptr; }
@@ -98,6 +102,7 @@ class ViewSession final : public Session {
   Result<void> handle_frame(Instant now, const protocol::Frame& frame, size_t message_size);
   Result<void> handle_snapshot(Instant now, const protocol::Snapshot& snapshot,
                                size_t message_size);
+  Result<void> handle_generation(const protocol::GenerationNotice& notice);
   Result<void> handle_reading(const protocol::SensorReading& reading);
   void handle_control_message(Instant now, const protocol::RouterResponse& response);
   void deliver_update(Instant now, const ViewUpdate& update,
@@ -113,6 +118,8 @@ class ViewSession final : public Session {
   bool decodes_frames_;
   std::optional<view::View> view_;
   std::optional<view::FrameHeader> header_;
+  /// Of `header_`.
+  LogGeneration generation_;
   /// True if frames may follow `header_` without a snapshot.
   bool can_resume_ = false;
   ViewStatus reported_status_ = ViewStatus::kConnecting;
@@ -130,6 +137,8 @@ class ViewSession final : public Session {
 
   // The remaining members describe the current connection.
   Instant connected_at_;
+  /// Of the frames, snapshots and readings that arrive.
+  LogGeneration stream_generation_;
   /// Absent until the router sends an update or a status.
   std::optional<protocol::StreamState> stream_state_;
   ClockOffset clock_offset_;

@@ -17,12 +17,13 @@ SavedCommand read_saved_command(ByteReader& reader) {
           .index = read_varint32(reader)};
 }
 
-OpenEpoch read_open_epoch(ByteReader& reader) {
+OpenEpoch read_open_epoch(ByteReader& reader, uint8_t version) {
   const OpenEpoch message{.session_id = {reader.read<uint64_t>()},
                           .epoch = read_varint32(reader),
                           .first_unresolved_sequence = reader.read_varint(),
                           .opened_tick = {reader.read_varint()},
-                          .token = read_tail(reader)};
+                          .token = read_tail(reader),
+                          .version = version};
   if (message.epoch == 0) {
     reader.fail();
   }
@@ -54,7 +55,7 @@ EpochOpened read_epoch_opened(ByteReader& reader) {
 
 void encode(const OpenEpoch& message, Bytes& output) {
   ByteWriter writer = start_message(MessageType::kOpenEpoch, output);
-  writer.write(kVersion);
+  writer.write(message.version);
   writer.write(message.session_id.value);
   writer.write_varint(message.epoch);
   writer.write_varint(message.first_unresolved_sequence);
@@ -108,9 +109,11 @@ Result<GatewayRequest> decode_gateway_request(ByteView input) {
     return finish_message<GatewayRequest>(message, reader, input);
   };
   switch (MessageType{reader.read<uint8_t>()}) {
-    case MessageType::kOpenEpoch:
-      TICKARENA_RETURN_IF_ERROR(check_version(reader));
-      return finish(read_open_epoch(reader));
+    case MessageType::kOpenEpoch: {
+      const Result<uint8_t> version = read_version(reader);
+      TICKARENA_RETURN_IF_ERROR(version);
+      return finish(read_open_epoch(reader, *version));
+    }
     case MessageType::kSubmitCommand:
       return finish(read_submit_command(reader));
     case MessageType::kProbe:
@@ -140,6 +143,8 @@ Result<GatewayResponse> decode_gateway_response(ByteView input) {
       return finish(EpochEnded{.epoch = read_varint32(reader),
                                .code = ErrorCode{reader.read<uint8_t>()},
                                .retry_after_ms = read_varint32(reader)});
+    case MessageType::kGenerationNotice:
+      return finish(GenerationNotice{{reader.read_varint()}});
     case MessageType::kProbeAnswer:
       return finish(read_probe_answer(reader));
     case MessageType::kConnectionError:

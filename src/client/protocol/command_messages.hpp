@@ -23,6 +23,7 @@ struct OpenEpoch {
   /// outcomes can be unknown in an arena whose history was trimmed.
   Tick opened_tick;
   std::string_view token;
+  uint8_t version = kVersion;
 };
 
 /// Valid only between EpochOpened and EpochEnded. A gateway discards one that arrives after it sent
@@ -82,8 +83,8 @@ struct EpochEnded {
 };
 
 using GatewayRequest = std::variant<OpenEpoch, SubmitCommand, Probe>;
-using GatewayResponse =
-    std::variant<EpochOpened, Acknowledgement, Refusal, EpochEnded, ProbeAnswer, ConnectionError>;
+using GatewayResponse = std::variant<EpochOpened, Acknowledgement, Refusal, EpochEnded, ProbeAnswer,
+                                     ConnectionError, GenerationNotice>;
 
 void encode(const OpenEpoch& message, Bytes& output);
 void encode(const SubmitCommand& message, Bytes& output);

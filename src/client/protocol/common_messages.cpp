@@ -34,4 +34,8 @@ void encode(const ConnectionError& message, Bytes& output) {
   writer.write_bytes(message.message);
 }
 
+void encode(const GenerationNotice& message, Bytes& output) {
+  start_message(MessageType::kGenerationNotice, output).write_varint(message.generation.value);
+}
+
 }  // namespace tickarena::protocol

@@ -5,6 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "base/log_generation.hpp"
 #include "base/time.hpp"
 
 /// The messages of the two client WebSockets; docs/protocol.md gives their byte layout. Each is one
@@ -12,8 +13,10 @@
 /// point into the decoder's input.
 namespace tickarena::protocol {
 
-/// Sent in the first message of a connection. Another value gets kUnsupportedVersion.
-inline constexpr uint8_t kVersion = 1;
+/// Sent in the first message of a connection. Servers accept every version from 1 on.
+inline constexpr uint8_t kVersion = 2;
+/// The first version that has GenerationNotice.
+inline constexpr uint8_t kGenerationVersion = 2;
 /// Size of any message from a client.
 inline constexpr size_t kClientMessageBytesMax = 4096;
 
@@ -36,6 +39,12 @@ struct ConnectionError {
   std::string_view message;
 };
 
+/// Server to client: the ticks in all later messages of the connection are of `generation`. Until
+/// then they are of Subscribe::resume_generation, or of generation 0.
+struct GenerationNotice {
+  LogGeneration generation;
+};
+
 /// Returns true if a new connection can succeed after a ConnectionError with `code`: kRateLimited,
 /// kNoQuorum, kOverloaded, kUnavailable, kIoError and kTimeout.
 [[nodiscard]] bool is_retryable(ErrorCode code);
@@ -43,6 +52,7 @@ struct ConnectionError {
 void encode(const Probe& message, Bytes& output);
 void encode(const ProbeAnswer& message, Bytes& output);
 void encode(const ConnectionError& message, Bytes& output);
+void encode(const GenerationNotice& message, Bytes& output);
 
 /// Returns the bytes of any message of this protocol.
 template <typename Message>

@@ -24,11 +24,14 @@ std::optional<Instant> read_closed_at(ByteReader& reader) {
   return closed_at == Instant{} ? std::nullopt : std::optional(closed_at);
 }
 
-Subscribe read_subscribe(ByteReader& reader) {
-  Subscribe message;
+Subscribe read_subscribe(ByteReader& reader, uint8_t version) {
+  Subscribe message{.version = version};
   if (const uint64_t next_tick = reader.read_varint(); next_tick != 0) {
     message.resume_tick = Tick{next_tick - 1};
     message.resume_view_hash = reader.read<uint64_t>();
+    if (version >= kGenerationVersion) {
+      message.resume_generation = {reader.read_varint()};
+    }
   }
   message.token = read_tail(reader);
   return message;
@@ -47,10 +50,13 @@ Enum read_enum(ByteReader& reader, Enum last_value) {
 
 void encode(const Subscribe& message, Bytes& output) {
   ByteWriter writer = start_message(MessageType::kSubscribe, output);
-  writer.write(kVersion);
+  writer.write(message.version);
   writer.write_varint(message.resume_tick ? message.resume_tick->value + 1 : 0);
   if (message.resume_tick) {
     writer.write(message.resume_view_hash);
+    if (message.version >= kGenerationVersion) {
+      writer.write_varint(message.resume_generation.value);
+    }
   }
   writer.write_bytes(message.token);
 }
@@ -84,9 +90,11 @@ Result<RouterRequest> decode_router_request(ByteView input) {
     return finish_message<RouterRequest>(std::move(message), reader, input);
   };
   switch (MessageType{reader.read<uint8_t>()}) {
-    case MessageType::kSubscribe:
-      TICKARENA_RETURN_IF_ERROR(check_version(reader));
-      return finish(read_subscribe(reader));
+    case MessageType::kSubscribe: {
+      const Result<uint8_t> version = read_version(reader);
+      TICKARENA_RETURN_IF_ERROR(version);
+      return finish(read_subscribe(reader, *version));
+    }
     case MessageType::kSetSensor:
       return finish(read_set_sensor(reader));
     case MessageType::kProbe:
@@ -116,6 +124,8 @@ Result<RouterResponse> decode_router_response(ByteView input) {
     case MessageType::kSensorReading:
       return finish(
           SensorReading{.sensor_id = read_varint32(reader), .payload = read_tail(reader)});
+    case MessageType::kGenerationNotice:
+      return finish(GenerationNotice{{reader.read_varint()}});
     case MessageType::kProbeAnswer:
       return finish(read_probe_answer(reader));
     case MessageType::kConnectionError:

@@ -20,6 +20,9 @@ struct Subscribe {
   /// The view hash of `resume_tick`; not sent without it.
   uint64_t resume_view_hash = 0;
   std::string_view token;
+  /// The generation of `resume_tick`; not sent without it, or in version 1.
+  LogGeneration resume_generation;
+  uint8_t version = kVersion;
 };
 
 enum class SnapshotReason : uint8_t {
@@ -29,11 +32,12 @@ enum class SnapshotReason : uint8_t {
   kResumeUnavailable = 2,
   /// The viewer read so slowly that its next frame left the ring.
   kSlowViewer = 3,
-  /// The router's own stream had a gap.
+  /// The router's own stream had a gap, or continues in a newer log generation.
   kRouterResync = 4,
 };
 
-/// Replaces the view. Its tick is not less than `resume_tick` or any tick sent before it.
+/// Replaces the view. Its tick is not less than `resume_tick` or any tick sent before it,
+/// unless it is of a newer log generation.
 struct Snapshot {
   SnapshotReason reason = SnapshotReason::kJoin;
   /// As in Frame.
@@ -81,7 +85,7 @@ struct Redirect {
 
 using RouterRequest = std::variant<Subscribe, Probe, SetSensor>;
 using RouterResponse = std::variant<Frame, Snapshot, StreamStatus, Redirect, ProbeAnswer,
-                                    ConnectionError, SensorReading>;
+                                    ConnectionError, SensorReading, GenerationNotice>;
 
 void encode(const Subscribe& message, Bytes& output);
 void encode(const Snapshot& message, Bytes& output);

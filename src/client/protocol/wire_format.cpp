@@ -11,13 +11,13 @@ Instant read_instant(ByteReader& reader, Duration resolution) {
   return Instant(count * resolution);
 }
 
-Result<void> check_version(ByteReader& reader) {
+Result<uint8_t> read_version(ByteReader& reader) {
   const auto version = reader.read<uint8_t>();
-  if (version != kVersion && !reader.has_failed()) {
+  if ((version == 0 || version > kVersion) && !reader.has_failed()) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "protocol version={} is not supported; expected {}", version, kVersion);
+                      "protocol version={} is not supported; expected 1 to {}", version, kVersion);
   }
-  return {};
+  return version;
 }
 
 ProbeAnswer read_probe_answer(ByteReader& reader) {

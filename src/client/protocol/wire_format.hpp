@@ -13,6 +13,7 @@ enum class MessageType : uint8_t {
   kProbe = 0x01,
   kProbeAnswer = 0x02,
   kConnectionError = 0x03,
+  kGenerationNotice = 0x04,
   kOpenEpoch = 0x10,
   kSubmitCommand = 0x11,
   kEpochOpened = 0x12,
@@ -55,7 +56,7 @@ inline constexpr Duration kUptimeMax = Duration::max() / 4;
 Instant read_instant(ByteReader& reader, Duration resolution);
 
 /// Reads the version byte. A missing one fails `reader` instead of returning an error.
-Result<void> check_version(ByteReader& reader);
+Result<uint8_t> read_version(ByteReader& reader);
 
 ProbeAnswer read_probe_answer(ByteReader& reader);
 ConnectionError read_connection_error(ByteReader& reader);

@@ -31,7 +31,15 @@ ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
 
 void ArenaFeed::add_loop(size_t loop_index) {
   loop_indices_.push_back(loop_index);
+  repeat_stream(loop_index);
+}
+
+void ArenaFeed::repeat_stream(size_t loop_index) {
+  if (std::ranges::count(loop_indices_, loop_index) == 0) {
+    return;
+  }
   std::vector<FeedUpdate>& updates = context_.pending_updates[loop_index];
+  updates.push_back({arena_id_, StreamStart{generation_}});
   if (revocations_) {
     updates.push_back({arena_id_, revocations_});
   }
@@ -84,6 +92,7 @@ void ArenaFeed::request_snapshot(Tick tick) {
 }
 
 void ArenaFeed::watch() {
+  are_revocations_current_ = false;
   leader_id_ = context_.cluster.find_leader(get_partition_id(arena_id_));
   if (leader_id_) {
     context_.outbox.get_watch_request(*leader_id_).add_watched_arena_ids(arena_id_.value);
@@ -99,7 +108,40 @@ void ArenaFeed::stop() {
   subscriptions_.set_replicas({});
 }
 
+void ArenaFeed::start_generation(LogGeneration generation) {
+  if (!ring_.is_empty()) {
+    record_coverage("router.generation_ended");
+    closed_at_ = Instant::min();
+  }
+  generation_ = generation;
+  replica_set_version_ = 0;
+  subscriptions_.start_generation(generation);
+  relay_.start_generation(generation);
+  sensors_.start_generation();
+  discard_frames();
+  if (revocations_ && !are_revocations_current_) {
+    revocations_ = nullptr;
+    publish(revocations_);
+  }
+}
+
+void ArenaFeed::discard_frames() {
+  verifier_ = {};
+  backlog_reporter_ = {};
+  ring_.clear();
+  snapshot_source_ = {};
+  snapshot_ = nullptr;
+  publish(StreamStart{generation_});
+}
+
 void ArenaFeed::handle_status(const pb::WatchedArena& status) {
+  const LogGeneration generation{status.log_generation()};
+  if (generation < generation_) {
+    return;
+  }
+  if (generation > generation_) {
+    start_generation(generation);
+  }
   if (status.state() == pb::ARENA_STATE_NOT_FOUND) {
     publish(ArenaNotFound{});
   } else if (status.replica_set_version() < replica_set_version_) {
@@ -124,6 +166,7 @@ void ArenaFeed::handle_revocations(const pb::ArenaRevocations& message) {
     revocations->revoke_subject(subject);
   }
   revocations_ = revocations;
+  are_revocations_current_ = true;
   publish(revocations_);
 }
 
@@ -214,8 +257,9 @@ void ArenaFeed::advance_view(Instant now) {
     // Not kBackground: viewer loops may use every core, and joiners wait for this work.
     context_.environment.run_task(
         TaskQueue::kLive, job->builds_snapshot ? now : now + 1s, [job] { job->run(); },
-        [job, weak_feed = weak_from_this()] {
-          if (const std::shared_ptr<ArenaFeed> feed = weak_feed.lock()) {
+        [job, generation = generation_, weak_feed = weak_from_this()] {
+          if (const std::shared_ptr<ArenaFeed> feed = weak_feed.lock();
+              feed && feed->generation_ == generation) {
             feed->finish_view_job(*job);
           }
         });

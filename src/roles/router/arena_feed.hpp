@@ -38,6 +38,8 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
 
   /// Publishes the current state and ring to the viewer loop `loop_index`, then every change.
   void add_loop(size_t loop_index);
+  /// Publishes the current state and ring again, if the loop `loop_index` was added.
+  void repeat_stream(size_t loop_index);
   void remove_loop(size_t loop_index);
   /// Students get frames straight from the replicas, which saves them a hop.
   void add_student();
@@ -50,8 +52,8 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   /// Publishes a snapshot whose tick is at least `tick`, as soon as there is one.
   void request_snapshot(Tick tick);
 
-  void add_router(NodeId router_id, Tick next_tick) {
-    relay_.subscribe(router_id, next_tick, ring_);
+  void add_router(NodeId router_id, LogGeneration generation, Tick next_tick) {
+    relay_.subscribe(router_id, generation, next_tick, ring_);
   }
   void remove_router(NodeId router_id) { relay_.unsubscribe(router_id); }
   void request_snapshot_for_router(NodeId router_id);
@@ -68,6 +70,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Instant now);
   void handle_snapshot(const pb::ReplicaSnapshot& snapshot);
   SourceSubscriptions& get_subscriptions() { return subscriptions_; }
+  [[nodiscard]] LogGeneration get_generation() const { return generation_; }
   SensorFeed& get_sensors() { return sensors_; }
 
   /// Runs the timers of a feed that has released no frame for a tick period.
@@ -80,6 +83,9 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void corrupt_view();
 
  private:
+  /// Discards all that stems from the previous generation, whose newest ticks may be abandoned.
+  void start_generation(LogGeneration generation);
+  void discard_frames();
   /// Releases matched frames and starts whatever else is due.
   void advance(Instant now);
   void report_backlog(const VerifiedFrame& frame, Instant now);
@@ -94,6 +100,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
 
   FeedContext& context_;
   ArenaId arena_id_;
+  LogGeneration generation_;
   Instant released_at_ = Instant::min();
   /// Of the newest frame, whose own memory has left the cache; Instant::min() if it has none.
   /// Before the first frame, the time at which the feed was created.
@@ -119,6 +126,8 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   Instant next_source_request_at_ = Instant::min();
   SharedSnapshot snapshot_;
   SharedRevocations revocations_;
+  /// True if the current leader sent `revocations_`.
+  bool are_revocations_current_ = false;
   protocol::StreamState published_state_ = protocol::StreamState::kLive;
 };
 

@@ -28,6 +28,10 @@ struct Viewer
   Audience* audience = nullptr;
   /// The viewer holds the tick before this one; no snapshot may be older.
   Tick next_tick;
+  /// Of the tick that the viewer holds. A viewer of protocol version 1 resumes with 0.
+  LogGeneration generation;
+  /// False in protocol version 1, whose ticks never decrease.
+  bool can_rewind = true;
   /// Set while the viewer needs a snapshot.
   std::optional<protocol::SnapshotReason> snapshot_reason;
   /// Set until the ring has confirmed the view that a resuming viewer holds.
@@ -63,6 +67,12 @@ using ViewerLists = std::array<ViewerList, kPriorityCount>;
 /// The viewers of one arena on one viewer loop, and that loop's references to the arena's stream.
 struct Audience {
   ArenaId arena_id;
+  /// False until the first StreamStart. Earlier updates are of an unknown generation.
+  bool has_stream_started = false;
+  /// Of `ring` and `snapshot`.
+  LogGeneration generation;
+  /// Its GenerationNotice, as a WebSocket frame.
+  Bytes generation_message;
   FrameRing ring;
   protocol::StreamState state = protocol::StreamState::kLive;
   bool is_arena_missing = false;

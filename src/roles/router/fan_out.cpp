@@ -1,5 +1,7 @@
 #include "roles/router/fan_out.hpp"
 
+#include <utility>
+
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "base/metrics.hpp"
@@ -48,10 +50,26 @@ bool prefers_snapshot(const Viewer& viewer) {
              audience.snapshot->payload.size() + kSmallBacklogBytes;
 }
 
+/// Returns true if the stream has yet to reach the tick that the viewer holds.
+bool is_ahead_of_stream(const Viewer& viewer) {
+  return viewer.generation > viewer.audience->generation ||
+         viewer.next_tick > viewer.audience->ring.get_end_tick();
+}
+
+/// Handles a viewer that may hold an abandoned tick. One that cannot rewind waits until the stream
+/// has reached the same tick number.
+void leave_generation(Viewer& viewer) {
+  viewer.resume_view_hash.reset();
+  viewer.snapshot_reason = viewer.snapshot_reason.value_or(SnapshotReason::kRouterResync);
+  if (viewer.can_rewind) {
+    viewer.next_tick = {};
+  }
+}
+
 /// Decides how a resuming viewer continues, once the ring has reached its tick.
 void check_resume(Viewer& viewer) {
   const FrameRing& ring = viewer.audience->ring;
-  if (ring.get_end_tick() < viewer.next_tick) {
+  if (is_ahead_of_stream(viewer)) {
     return;
   }
   const Tick resume_tick{viewer.next_tick.value - 1};
@@ -125,6 +143,18 @@ FanOut::FanOut(WebSocketTransport& transport, Metrics& metrics,
     state_messages_[i] =
         make_websocket_message(protocol::StreamStatus{static_cast<StreamState>(i + 1)});
   }
+}
+
+void FanOut::start_stream(Audience& audience, LogGeneration generation) {
+  audience.has_stream_started = true;
+  if (std::exchange(audience.generation, generation) != generation) {
+    audience.generation_message = make_websocket_message(protocol::GenerationNotice{generation});
+    audience.ring.clear();
+    audience.snapshot = nullptr;
+    move_viewers(audience.current_viewers, catch_up_queues_);
+  }
+  audience.is_snapshot_requested = false;
+  move_viewers(audience.viewers_awaiting_snapshot, catch_up_queues_);
 }
 
 void FanOut::add_frame(Audience& audience, SharedFrame frame) {
@@ -213,7 +243,9 @@ ViewerList* FanOut::select_queue(Instant now) {
 }
 
 size_t FanOut::serve_viewer(Viewer& viewer, Instant now) {
-  if (viewer.resume_view_hash) {
+  if (viewer.generation < viewer.audience->generation) {
+    leave_generation(viewer);
+  } else if (viewer.resume_view_hash) {
     check_resume(viewer);
   } else if (!viewer.snapshot_reason && viewer.next_tick < viewer.audience->ring.get_first_tick()) {
     start_resync(viewer, now);
@@ -226,6 +258,7 @@ size_t FanOut::serve_viewer(Viewer& viewer, Instant now) {
     viewer.next_tick = step.next_tick;
     viewer.sent_state = step.state;
     if (viewer.snapshot_reason && !step.needs_snapshot) {
+      viewer.generation = viewer.audience->generation;
       if (now < viewer.snapshots_only_until) {
         viewer.next_snapshot_at = now + kPeriodicSnapshotInterval;
       } else {
@@ -254,6 +287,7 @@ void FanOut::plan_write(Viewer& viewer, Instant now) {
 
   const bool is_snapshot_only = now < viewer.snapshots_only_until;
   const bool is_behind = viewer.snapshot_reason == SnapshotReason::kSlowViewer ||
+                         (viewer.snapshot_reason && is_ahead_of_stream(viewer)) ||
                          (!planned_.needs_snapshot && ring.contains(viewer.next_tick) &&
                           ring.get_frame(viewer.next_tick)->is_older_than(limits::kStaleAge, now));
   if (audience.state != StreamState::kLive) {
@@ -262,6 +296,9 @@ void FanOut::plan_write(Viewer& viewer, Instant now) {
     add_state(StreamState::kStale);
   }
   if (viewer.snapshot_reason && viewer.next_snapshot_at == kNever && has_usable_snapshot(viewer)) {
+    if (viewer.generation != audience.generation && viewer.can_rewind) {
+      add_buffer(audience.generation_message);
+    }
     planned_.next_tick = audience.snapshot->tick.next();
     planned_.needs_snapshot = false;
     add_buffer(get_snapshot_message(audience, *viewer.snapshot_reason));
@@ -296,7 +333,7 @@ void FanOut::enqueue_after_write(Viewer& viewer) {
   if (viewer.next_snapshot_at != kNever) {
     return;
   }
-  if (viewer.resume_view_hash || audience.ring.is_empty()) {
+  if (viewer.resume_view_hash || audience.ring.is_empty() || is_ahead_of_stream(viewer)) {
     audience.viewers_awaiting_ring[viewer.priority].push_back(viewer);
   } else if (viewer.snapshot_reason) {
     audience.viewers_awaiting_snapshot[viewer.priority].push_back(viewer);

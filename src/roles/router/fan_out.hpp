@@ -30,6 +30,8 @@ class FanOut {
   FanOut(WebSocketTransport& transport, Metrics& metrics,
          std::function<void(const FeedRequest&)> send_request);
 
+  /// See StreamStart.
+  void start_stream(Audience& audience, LogGeneration generation);
   void add_frame(Audience& audience, SharedFrame frame);
   void set_snapshot(Audience& audience, SharedSnapshot snapshot);
   void set_state(Audience& audience, protocol::StreamState state);

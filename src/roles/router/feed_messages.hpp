@@ -22,6 +22,12 @@ using SharedSnapshot = std::shared_ptr<const VerifiedSnapshot>;
 
 struct ArenaNotFound {};
 
+/// Precedes the frames of `generation`. It also starts each repetition of the stream for a loop
+/// that may have missed updates.
+struct StreamStart {
+  LogGeneration generation;
+};
+
 using SharedRevocations = std::shared_ptr<const RevocationSet>;
 
 /// A sensor reading that two counted replicas produced identically.
@@ -43,7 +49,7 @@ struct SensorRequest {
 /// Main loop to viewer loop. A snapshot follows the frame of its tick.
 struct FeedUpdate {
   using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
-                             SharedRevocations, ArenaNotFound>;
+                             SharedRevocations, ArenaNotFound, StreamStart>;
 
   ArenaId arena_id;
   Event event;

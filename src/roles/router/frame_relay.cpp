@@ -4,8 +4,12 @@
 
 namespace tickarena {
 
-void FrameRelay::subscribe(NodeId router_id, Tick next_tick, const FrameRing& ring) {
-  first_ticks_[router_id] = next_tick;
+void FrameRelay::subscribe(NodeId router_id, LogGeneration generation, Tick next_tick,
+                           const FrameRing& ring) {
+  first_ticks_[router_id] = {generation, next_tick};
+  if (generation != key_.generation) {
+    return;
+  }
   for (Tick tick = std::max(next_tick, ring.get_first_tick()); tick < ring.get_end_tick();
        tick = tick.next()) {
     send_frame(router_id, *ring.get_frame(tick));
@@ -18,8 +22,9 @@ void FrameRelay::unsubscribe(NodeId router_id) {
 }
 
 void FrameRelay::publish_frame(const VerifiedFrame& frame) {
-  for (const auto& [router_id, first_tick] : first_ticks_) {
-    if (frame.get_tick() >= first_tick) {
+  for (const auto& [router_id, position] : first_ticks_) {
+    if (const auto& [generation, first_tick] = position;
+        generation == key_.generation && frame.get_tick() >= first_tick) {
       send_frame(router_id, frame);
     }
   }
@@ -29,8 +34,7 @@ void FrameRelay::publish_snapshot(const VerifiedSnapshot& snapshot) {
   for (const NodeId router_id : std::exchange(snapshot_requester_ids_, {})) {
     pb::FrameMessage message;
     pb::ReplicaSnapshot& entry = *message.mutable_deliveries()->add_snapshots();
-    entry.set_arena_id(arena_id_.value);
-    entry.set_replica_id(network_.get_node_id().value);
+    write_replica_key(key_, entry);
     entry.set_snapshot(snapshot.payload);
     network_.send(router_id, Channel::kFrame, message, Lane::kBulk);
   }
@@ -38,8 +42,7 @@ void FrameRelay::publish_snapshot(const VerifiedSnapshot& snapshot) {
 
 void FrameRelay::send_frame(NodeId router_id, const VerifiedFrame& frame) {
   pb::ReplicaFrame& entry = *outbox_.get_deliveries(router_id).add_frames();
-  entry.set_arena_id(arena_id_.value);
-  entry.set_replica_id(network_.get_node_id().value);
+  write_replica_key(key_, entry);
   entry.mutable_frame()->assign(frame.get_payload());
   if (const std::optional<Instant> closed_at = frame.get_closed_at()) {
     entry.set_closed_at_ns(to_nanoseconds(*closed_at));

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/replica_key.hpp"
 #include "roles/router/feed_messages.hpp"
 #include "roles/router/frame_ring.hpp"
 #include "roles/router/peer_outbox.hpp"
@@ -14,9 +15,14 @@ namespace tickarena {
 class FrameRelay {
  public:
   FrameRelay(ArenaId arena_id, PeerNetwork& network, PeerOutbox& outbox)
-      : arena_id_(arena_id), network_(network), outbox_(outbox) {}
+      : key_{.arena_id = arena_id, .replica_id = {network.get_node_id().value}},
+        network_(network),
+        outbox_(outbox) {}
 
-  void subscribe(NodeId router_id, Tick next_tick, const FrameRing& ring);
+  /// Later frames and snapshots are of `generation`.
+  void start_generation(LogGeneration generation) { key_.generation = generation; }
+  /// The router gets frames while the stream is of `generation`.
+  void subscribe(NodeId router_id, LogGeneration generation, Tick next_tick, const FrameRing& ring);
   void unsubscribe(NodeId router_id);
   [[nodiscard]] bool has_subscribers() const { return !first_ticks_.empty(); }
   /// The router gets the next snapshot that is published.
@@ -28,11 +34,11 @@ class FrameRelay {
  private:
   void send_frame(NodeId router_id, const VerifiedFrame& frame);
 
-  ArenaId arena_id_;
+  ReplicaKey key_;
   PeerNetwork& network_;
   PeerOutbox& outbox_;
   /// The first tick that each subscribed router asked for.
-  std::map<NodeId, Tick> first_ticks_;
+  std::map<NodeId, std::pair<LogGeneration, Tick>> first_ticks_;
   std::set<NodeId> snapshot_requester_ids_;
 };
 

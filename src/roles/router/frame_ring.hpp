@@ -30,6 +30,12 @@ class FrameRing {
     total_bytes_ += message_size;
   }
 
+  /// Afterwards the ring accepts a frame of any tick.
+  void clear() {
+    entries_.clear();
+    end_tick_ = contiguous_since_ = {};
+  }
+
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] Tick get_first_tick() const { return {end_tick_.value - entries_.size()}; }
   /// Returns the tick after the newest frame.

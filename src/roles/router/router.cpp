@@ -9,6 +9,7 @@
 #include "base/prefetch.hpp"
 #include "roles/router/arena_feed.hpp"
 #include "roles/router/viewer_loop.hpp"
+#include "roles/router/viewer_loop_queue.hpp"
 
 namespace tickarena {
 namespace {
@@ -73,11 +74,19 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
 
  private:
   struct Loop {
-    Environment* environment;
-    /// Used only on `environment`.
+    std::unique_ptr<ViewerLoopQueue> queue;
+    /// Used only in the tasks of `queue`.
     std::unique_ptr<ViewerLoop> viewers;
     std::map<ArenaId, uint32_t> viewer_counts;
   };
+
+  /// Returns the feed of the arena that `message` names, unless it is in another log generation.
+  template <typename Message>
+  ArenaFeed* find_feed_of_generation(const Message& message) {
+    ArenaFeed* feed = find_feed({message.arena_id()});
+    return feed != nullptr && feed->get_generation().value == message.log_generation() ? feed
+                                                                                       : nullptr;
+  }
 
   void add_viewer_loop(Environment& event_loop, uint32_t loop_count) {
     const size_t index = loops_.size();
@@ -92,8 +101,8 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
                 loops_[index].viewer_counts = std::move(counts);
               });
             }};
-    loops_.push_back(
-        {&event_loop, std::make_unique<ViewerLoop>(event_loop, token_authority_, quota_, loop_count,
+    loops_.push_back({std::make_unique<ViewerLoopQueue>(event_loop),
+                      std::make_unique<ViewerLoop>(event_loop, token_authority_, quota_, loop_count,
                                                    std::move(callbacks))});
   }
 
@@ -139,7 +148,8 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       }
     }
     for (const pb::FrameSubscribe& subscribe : requests.subscribes()) {
-      open_feed({subscribe.arena_id()}).add_router(router_id, {subscribe.next_tick()});
+      open_feed({subscribe.arena_id()})
+          .add_router(router_id, {subscribe.log_generation()}, {subscribe.next_tick()});
     }
     for (const pb::FrameSource& source : requests.snapshot_requests()) {
       if (ArenaFeed* feed = find_feed({source.arena_id()})) {
@@ -167,7 +177,11 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       *context_.outbox.get_watch_request(leader_id).add_presence_answers() = answer;
       return;
     }
-    loops_[loop_index].environment->post([this, leader_id, answer = answer, loop_index]() mutable {
+    if (loops_[loop_index].queue->is_stalled()) {
+      collect_presence(leader_id, answer, loop_index + 1);
+      return;
+    }
+    loops_[loop_index].queue->post([this, leader_id, answer = answer, loop_index]() mutable {
       const ViewerPresence presence = loops_[loop_index].viewers->get_presence({answer.arena_id()});
       answer.mutable_live_subject_hashes()->Add(presence.live_subject_hashes.begin(),
                                                 presence.live_subject_hashes.end());
@@ -192,7 +206,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         }
       }
       for (const pb::ParticipantLookup& answer : update.participants()) {
-        if (ArenaFeed* feed = find_feed({answer.arena_id()})) {
+        if (ArenaFeed* feed = find_feed_of_generation(answer)) {
           feed->get_sensors().set_participant(answer.subject(), {answer.participant_id()});
         }
       }
@@ -222,17 +236,17 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         prefetch_object(find_feed({deliveries.frames(index + kPrefetchDistance).arena_id()}));
       }
       const pb::ReplicaFrame& frame = deliveries.frames(index);
-      if (ArenaFeed* feed = find_feed({frame.arena_id()})) {
+      if (ArenaFeed* feed = find_feed_of_generation(frame)) {
         feed->handle_frame(node_id, frame, now);
       }
     }
     for (const pb::ReplicaSnapshot& snapshot : deliveries.snapshots()) {
-      if (ArenaFeed* feed = find_feed({snapshot.arena_id()})) {
+      if (ArenaFeed* feed = find_feed_of_generation(snapshot)) {
         feed->handle_snapshot(snapshot);
       }
     }
     for (const pb::FrameSource& source : deliveries.ended_subscriptions()) {
-      if (ArenaFeed* feed = find_feed({source.arena_id()})) {
+      if (ArenaFeed* feed = find_feed_of_generation(source)) {
         feed->get_subscriptions().record_ended_subscription(node_id, {source.replica_id()}, now);
       }
     }
@@ -283,7 +297,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         make_handover_plan(context_.cluster.get_map(), context_.network.get_node_id(),
                            context_.router_ids, is_draining_);
     for (Loop& loop : loops_) {
-      loop.environment->post([&viewers = *loop.viewers, plan] { viewers.set_handover_plan(plan); });
+      loop.queue->post([&viewers = *loop.viewers, plan] { viewers.set_handover_plan(plan); });
     }
   }
 
@@ -331,6 +345,15 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     }
   }
 
+  /// Replaces all that the loop `loop_index` missed while it was stalled.
+  void repeat_streams(size_t loop_index) {
+    context_.pending_updates[loop_index].clear();
+    for (const auto& [arena_id, feed] : feeds_) {
+      feed->repeat_stream(loop_index);
+    }
+    publish_handover_plan();
+  }
+
   Instant poll() override {
     const Instant now = context_.environment.get_time();
     if (now >= next_advance_at_) {
@@ -338,13 +361,15 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       next_advance_at_ = now + ArenaFeed::kAdvanceInterval;
     }
     for (size_t index = 0; index < loops_.size(); ++index) {
+      if (loops_[index].queue->check_progress(now) == ViewerLoopQueue::Progress::kResumed) {
+        repeat_streams(index);
+      }
       if (std::vector<FeedUpdate>& updates = context_.pending_updates[index]; !updates.empty()) {
         std::vector<FeedUpdate> batch(std::move_iterator(updates.begin()),
                                       std::move_iterator(updates.end()));
         updates.clear();
-        loops_[index].environment->post([&viewers = *loops_[index].viewers,
-                                         batch = std::move(batch),
-                                         now] { viewers.apply_updates(batch, now); });
+        loops_[index].queue->post([&viewers = *loops_[index].viewers, batch = std::move(batch),
+                                   now] { viewers.apply_updates(batch, now); });
       }
     }
     context_.outbox.flush(context_.network);

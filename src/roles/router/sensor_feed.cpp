@@ -26,6 +26,13 @@ void SensorFeed::remove_sensor(size_t loop_index, uint64_t serial_number) {
   }
 }
 
+void SensorFeed::start_generation() {
+  for (auto& [key, sensor] : sensors_) {
+    sensor = {sensor.loop_index, sensor.serial_number, sensor.request};
+    next_lookup_at_ = Instant::min();
+  }
+}
+
 void SensorFeed::request_participants(ArenaId arena_id, NodeId leader_id, PeerOutbox& outbox,
                                       Instant now) {
   if (now < next_lookup_at_) {

@@ -34,6 +34,9 @@ class SensorFeed {
                   const SensorRequest& request);
   void remove_sensor(size_t loop_index, uint64_t serial_number);
 
+  /// Forgets the participants and readings, which a new log generation may number differently.
+  void start_generation();
+
   /// Asks `leader_id` for the participants that are still unknown, if a lookup is due.
   void request_participants(ArenaId arena_id, NodeId leader_id, PeerOutbox& outbox, Instant now);
   void set_participant(const std::string& subject, ParticipantId participant_id);

@@ -6,6 +6,11 @@
 
 namespace tickarena {
 
+void SourceSubscriptions::start_generation(LogGeneration generation) {
+  set_replicas({});
+  generation_ = generation;
+}
+
 void SourceSubscriptions::set_replicas(const std::vector<CountedReplica>& replicas) {
   Subscriptions kept;
   for (const CountedReplica& replica : replicas) {
@@ -59,8 +64,7 @@ void SourceSubscriptions::subscribe(Tick next_tick, Instant now) {
         network_.is_connected(subscription.node_id)) {
       pb::FrameSubscribe& request =
           *outbox_.get_frame_requests(subscription.node_id).add_subscribes();
-      request.set_arena_id(arena_id_.value);
-      request.set_replica_id(subscription.replica_id.value);
+      write_replica_key({arena_id_, generation_, subscription.replica_id}, request);
       request.set_next_tick(next_tick.value);
       subscription.is_requested = true;
       subscription.sensor_version = 0;
@@ -101,8 +105,7 @@ SourceSubscriptions::Subscription* SourceSubscriptions::find_subscription(NodeId
 
 void SourceSubscriptions::describe_source(const Subscription& subscription,
                                           pb::FrameSource& source) const {
-  source.set_arena_id(arena_id_.value);
-  source.set_replica_id(subscription.replica_id.value);
+  write_replica_key({arena_id_, generation_, subscription.replica_id}, source);
 }
 
 }  // namespace tickarena

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
+#include "cluster/replica_key.hpp"
 #include "roles/router/frame_verifier.hpp"
 #include "roles/router/peer_outbox.hpp"
 #include "roles/router/sensor_feed.hpp"
@@ -15,6 +16,8 @@ class SourceSubscriptions {
   SourceSubscriptions(ArenaId arena_id, PeerNetwork& network, PeerOutbox& outbox)
       : arena_id_(arena_id), network_(network), outbox_(outbox) {}
 
+  /// Unsubscribes from all replicas. Later ones are of `generation`.
+  void start_generation(LogGeneration generation);
   /// Unsubscribes from the replicas that `replicas` lacks.
   void set_replicas(const std::vector<CountedReplica>& replicas);
 
@@ -51,6 +54,7 @@ class SourceSubscriptions {
   void describe_source(const Subscription& subscription, pb::FrameSource& source) const;
 
   ArenaId arena_id_;
+  LogGeneration generation_;
   PeerNetwork& network_;
   PeerOutbox& outbox_;
   Subscriptions subscriptions_;

@@ -109,6 +109,12 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
       continue;
     }
     Audience& audience = found->second;
+    if (const auto* start = std::get_if<StreamStart>(&event)) {
+      fan_out_.start_stream(audience, start->generation);
+    }
+    if (!audience.has_stream_started) {
+      continue;
+    }
     if (const auto* frame = std::get_if<SharedFrame>(&event)) {
       fan_out_.add_frame(audience, *frame);
     } else if (const auto* snapshot = std::get_if<SharedSnapshot>(&event)) {
@@ -331,7 +337,9 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   if (viewer.priority == kStudentPriority) {
     viewer.subject = claims->subject;
   }
+  viewer.can_rewind = subscribe.version >= protocol::kGenerationVersion;
   if (subscribe.resume_tick) {
+    viewer.generation = subscribe.resume_generation;
     viewer.next_tick = subscribe.resume_tick->next();
     viewer.resume_view_hash = subscribe.resume_view_hash;
   } else {
@@ -372,7 +380,11 @@ void ViewerLoop::remove_sensor(Viewer& viewer) {
 /// Drops the reading of a blocked viewer, because the next one supersedes it.
 void ViewerLoop::send_reading(const VerifiedReading& reading) {
   const auto found = sensor_stream_ids_.find(reading.sensor_serial_number);
-  if (found != sensor_stream_ids_.end() && !transport_.is_blocked(found->second)) {
+  if (found == sensor_stream_ids_.end() || transport_.is_blocked(found->second)) {
+    return;
+  }
+  if (const Viewer& viewer = viewers_.at(found->second);
+      viewer.generation == viewer.audience->generation) {
     transport_.send(found->second, reading.message);
   }
 }

@@ -114,6 +114,7 @@ void ArenaSessions::confirm_connection(Connection& connection,
   pb::SessionOpened& opened =
       *context_.node.connections.get_responses(connection.gateway_id).add_opened();
   opened.set_handle(connection.handle);
+  opened.set_log_generation(context_.get_generation().value);
   opened.set_participant_id(connection.participant_id.value);
   opened.set_tick(get_committed_tick(arena_).value);
   const Instant now = context_.node.environment.get_time();

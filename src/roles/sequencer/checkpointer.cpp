@@ -68,6 +68,7 @@ void Checkpointer::add_digest(NodeId node_id, const pb::CheckpointDigest& digest
     round_.verified_digest = digest.digest();
     pb::LeaderMessage message;
     message.mutable_upload_request()->set_arena_id(digest.arena_id());
+    message.mutable_upload_request()->set_log_generation(context_.get_generation().value);
     message.mutable_upload_request()->set_tick(digest.tick());
     context_.node.network.send(node_id, Channel::kReplica, message);
   }

@@ -3,6 +3,8 @@
 #include <memory>
 
 #include "base/environment.hpp"
+#include "base/log_generation.hpp"
+#include "log/consensus/configuration.hpp"
 #include "log/consensus/log_host.hpp"
 #include "net/peer_network.hpp"
 #include "proto/partition.pb.h"
@@ -50,6 +52,8 @@ struct LeaderContext {
   google::protobuf::RepeatedPtrField<pb::ControlRecord> pending_records;
   /// The tick deadline of the entry that is being applied.
   Instant applied_deadline;
+
+  [[nodiscard]] LogGeneration get_generation() const { return {raft::get_generation(term)}; }
 
   pb::ControlRecord& add_record(ArenaId arena_id) {
     pb::ControlRecord& record = *pending_records.Add();

@@ -171,7 +171,7 @@ void LiveArena::on_replicas_changed() {
 }
 
 void LiveArena::handle_hash_report(NodeId node_id, const pb::HashReport& report) {
-  if (!supervisor_.has_replica(node_id, {report.replica_id()})) {
+  if (!is_from_replica(node_id, report)) {
     return;
   }
   const Tick previous_tick = verifier_.get_verified_tick();
@@ -185,21 +185,23 @@ void LiveArena::handle_hash_report(NodeId node_id, const pb::HashReport& report)
 void LiveArena::handle_message(NodeId node_id, pb::SimulatorMessage& message) {
   if (message.has_checkpoint_digest()) {
     if (const ReplicaId replica_id{message.checkpoint_digest().replica_id()};
-        supervisor_.has_replica(node_id, replica_id) &&
+        is_from_replica(node_id, message.checkpoint_digest()) &&
         !verifier_.find_replica(replica_id)->is_learner) {
       checkpointer_.add_digest(node_id, message.checkpoint_digest());
     }
   } else if (message.has_checkpoint_upload()) {
-    checkpointer_.add_upload(*message.mutable_checkpoint_upload());
+    if (message.checkpoint_upload().log_generation() == context_.get_generation().value) {
+      checkpointer_.add_upload(*message.mutable_checkpoint_upload());
+    }
   } else if (message.has_trial_notice()) {
-    if (supervisor_.has_replica(node_id, {message.trial_notice().replica_id()})) {
-      supervisor_.record_trial(message.trial_notice());
+    if (is_from_replica(node_id, message.trial_notice())) {
+      supervisor_.record_isolated_run(message.trial_notice());
     }
   } else if (message.has_divergence_report()) {
     const pb::DivergenceReport& report = message.divergence_report();
     spdlog::warn("arena {}: replica {} on simulator {} reports for tick {}: {}", arena_.arena_id(),
                  report.replica_id(), node_id, report.tick(), report.description());
-    if (supervisor_.has_replica(node_id, {report.replica_id()})) {
+    if (is_from_replica(node_id, report)) {
       verifier_.mark_diverged({report.replica_id()}, {report.tick()});
     }
   }
@@ -290,6 +292,7 @@ void LiveArena::send_status(NodeId router_id, pb::ArenaState state) {
   pb::WatchedArena& status = *context_.node.watch_updates.get_message(router_id).add_arenas();
   status.set_arena_id(arena_.arena_id());
   status.set_state(state);
+  status.set_log_generation(context_.get_generation().value);
   status.set_replica_set_version(arena_.replica_set_version());
   status.set_committed_tick(get_committed_tick(arena_).value);
   add_placements(arena_, *status.mutable_replicas());

@@ -57,6 +57,13 @@ class LiveArena {
  private:
   enum class PendingChange { kNone, kReplicas, kStop };
 
+  /// Returns true if `node_id` hosts the replica that `message` names, in this log generation.
+  template <typename Message>
+  [[nodiscard]] bool is_from_replica(NodeId node_id, const Message& message) const {
+    return message.log_generation() == context_.get_generation().value &&
+           supervisor_.has_replica(node_id, {message.replica_id()});
+  }
+
   void supervise(Instant now);
   [[nodiscard]] bool is_waiting_for_capacity() const;
   [[nodiscard]] bool is_unused() const;

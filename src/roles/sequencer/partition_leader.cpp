@@ -194,6 +194,7 @@ void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
           pb::WatchedArena& status =
               *context_.node.watch_updates.get_message(router_id).add_arenas();
           status.set_arena_id(arena_id.value);
+          status.set_log_generation(context_.get_generation().value);
           status.set_state(pb::ARENA_STATE_NOT_FOUND);
         }
         context_.node.flush();
@@ -206,6 +207,7 @@ void PartitionLeader::answer_participant_lookup(NodeId router_id,
     pb::ParticipantLookup& answer =
         *context_.node.watch_updates.get_message(router_id).add_participants();
     answer = lookup;
+    answer.set_log_generation(context_.get_generation().value);
     answer.set_participant_id(id->value);
   }
 }

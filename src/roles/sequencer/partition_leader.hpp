@@ -43,6 +43,7 @@ class PartitionLeader final : public StateObserver {
   [[nodiscard]] ArenaService& get_arena_service() { return arena_service_; }
   [[nodiscard]] ArenaArchiver& get_archiver() { return archiver_; }
   [[nodiscard]] RosterService& get_roster_service() { return arena_service_.get_roster_service(); }
+  [[nodiscard]] LogGeneration get_generation() const { return context_.get_generation(); }
   [[nodiscard]] Term get_term() const { return context_.term; }
   /// The command rate is the mean since the previous call.
   [[nodiscard]] pb::PartitionLoad measure_load(Instant now);

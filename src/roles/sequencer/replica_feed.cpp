@@ -110,6 +110,7 @@ void ReplicaFeed::synchronize(NodeId node_id, Simulator& simulator) {
 void ReplicaFeed::flush(Instant closed_at) {
   PeerNetwork& network = context_.node.network;
   pb::TickBatch header;
+  header.set_log_generation(context_.get_generation().value);
   header.set_closed_at_ns(to_nanoseconds(closed_at));
   for (auto& [node_id, simulator] : simulators_) {
     if (!simulator.is_synchronized && network.is_connected(node_id)) {
@@ -121,6 +122,7 @@ void ReplicaFeed::flush(Instant closed_at) {
       pb::AssignmentUpdate& update = *message.mutable_assignment_update();
       update.Swap(&simulator.update);
       update.set_partition_id(context_.partition_id.value);
+      update.set_log_generation(context_.get_generation().value);
       update.set_term(context_.term.value);
       network.send(node_id, Channel::kReplica, message);
     }

@@ -35,7 +35,7 @@ constexpr Duration kFenceBackoffMax = 8s;
 /// A fence that follows the previous one by more than this is not delayed.
 constexpr Duration kFenceBackoffResetDelay = 3 * kFenceBackoffMax;
 
-/// Two full rounds, because one outage can interrupt the trials of all three replicas.
+/// Two full rounds, because one outage can interrupt the isolated runs of all three replicas.
 constexpr int kSuspensionCrashCount = 2 * kReplicaCount;
 
 }  // namespace
@@ -323,17 +323,17 @@ void ReplicaSupervisor::break_tie(Plan& plan, Instant now) {
   fence_replica(*oldest_reporter, /*is_tie=*/true, plan, now);
 }
 
-void ReplicaSupervisor::record_trial(const pb::TrialNotice& notice) {
+void ReplicaSupervisor::record_isolated_run(const pb::IsolatedRunNotice& notice) {
   for (Replica& replica : replicas_) {
     if (replica.replica_id.value == notice.replica_id()) {
-      replica.is_in_trial = !notice.is_finished();
+      replica.is_in_isolated_run = !notice.is_finished();
     }
   }
 }
 
 void ReplicaSupervisor::record_disconnection(NodeId node_id, CloseReason reason) {
   for (Replica& replica : replicas_) {
-    if (replica.node_id == node_id && std::exchange(replica.is_in_trial, false) &&
+    if (replica.node_id == node_id && std::exchange(replica.is_in_isolated_run, false) &&
         reason == CloseReason::kClosedByPeer) {
       ++crash_count_;
     }

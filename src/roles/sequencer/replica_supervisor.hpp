@@ -31,7 +31,7 @@ class ReplicaSupervisor {
   /// the replicas' computation per tick, or 0 if unknown.
   [[nodiscard]] std::optional<pb::ReplicaChange> plan_change(Duration tick_cost, Instant now);
 
-  void record_trial(const pb::TrialNotice& notice);
+  void record_isolated_run(const pb::IsolatedRunNotice& notice);
   void record_disconnection(NodeId node_id, CloseReason reason);
   /// Returns why the arena must be suspended: simulators repeatedly exited while they ran only its
   /// suspect ticks, or rebuilds on two simulators did not reproduce the same logged hash.
@@ -51,7 +51,7 @@ class ReplicaSupervisor {
     Instant progressed_at;
     Instant connected_at;
     bool has_caught_up = false;
-    bool is_in_trial = false;
+    bool is_in_isolated_run = false;
   };
 
   /// A rebuild that did not reproduce the logged hash of `tick`.

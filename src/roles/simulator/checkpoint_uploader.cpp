@@ -17,11 +17,11 @@ bool CheckpointUploader::has_capacity() const {
   return waiting_copy_count_ < kWaitingCopyCountMax;
 }
 
-void CheckpointUploader::add_state(ArenaId arena_id, ReplicaId replica_id,
+void CheckpointUploader::add_state(const ReplicaKey& key,
                                    std::shared_ptr<const FrameProducer> state) {
   ++waiting_copy_count_;
-  const auto checkpoint = std::make_shared<Checkpoint>(
-      Checkpoint{.replica_id = replica_id, .tick = state->get_world().get_tick()});
+  const auto checkpoint =
+      std::make_shared<Checkpoint>(Checkpoint{.key = key, .tick = state->get_world().get_tick()});
   environment_.run_task(
       TaskQueue::kBackground, environment_.get_time() + kTaskSlack,
       [checkpoint, state = std::move(state)]() mutable {
@@ -29,14 +29,15 @@ void CheckpointUploader::add_state(ArenaId arena_id, ReplicaId replica_id,
         checkpoint->digest = hash_bytes(checkpoint->data);
         state.reset();
       },
-      [this, arena_id, checkpoint] { report_checkpoint(arena_id, checkpoint); });
+      [this, checkpoint] { report_checkpoint(checkpoint->key.arena_id, checkpoint); });
 }
 
 void CheckpointUploader::report_checkpoint(ArenaId arena_id,
                                            const std::shared_ptr<Checkpoint>& checkpoint) {
   --waiting_copy_count_;
   std::shared_ptr<Checkpoint>& newest = checkpoints_[arena_id];
-  if (newest && newest->tick > checkpoint->tick) {
+  if (newest && std::pair(newest->key.generation, newest->tick) >
+                    std::pair(checkpoint->key.generation, checkpoint->tick)) {
     return;
   }
   newest = checkpoint;
@@ -44,8 +45,7 @@ void CheckpointUploader::report_checkpoint(ArenaId arena_id,
   expiry_queue_.emplace_back(checkpoint->expiry_time, arena_id);
   pb::SimulatorMessage message;
   pb::CheckpointDigest& digest = *message.mutable_checkpoint_digest();
-  digest.set_arena_id(arena_id.value);
-  digest.set_replica_id(checkpoint->replica_id.value);
+  write_replica_key(checkpoint->key, digest);
   digest.set_tick(checkpoint->tick.value);
   digest.set_digest(checkpoint->digest);
   leaders_.send_message(arena_id, message);
@@ -54,16 +54,16 @@ void CheckpointUploader::report_checkpoint(ArenaId arena_id,
 void CheckpointUploader::handle_upload_request(const pb::CheckpointUploadRequest& request) {
   const ArenaId arena_id{request.arena_id()};
   const auto entry = checkpoints_.find(arena_id);
-  if (entry == checkpoints_.end() || entry->second->tick.value != request.tick()) {
+  if (entry == checkpoints_.end() || entry->second->tick.value != request.tick() ||
+      entry->second->key.generation.value != request.log_generation()) {
     return;
   }
   const auto message = std::make_shared<pb::SimulatorMessage>();
   environment_.run_task(
       TaskQueue::kBackground, environment_.get_time(),
-      [arena_id, message, checkpoint = std::move(entry->second)] {
+      [message, checkpoint = std::move(entry->second)] {
         pb::CheckpointUpload& upload = *message->mutable_checkpoint_upload();
-        upload.set_arena_id(arena_id.value);
-        upload.set_replica_id(checkpoint->replica_id.value);
+        write_replica_key(checkpoint->key, upload);
         upload.set_tick(checkpoint->tick.value);
         upload.set_data(compress_blob(checkpoint->data));
       },

@@ -20,15 +20,14 @@ class CheckpointUploader {
   /// Returns false while too many copies wait. The replica then ignores a checkpoint request, and
   /// the leader asks again later.
   [[nodiscard]] bool has_capacity() const;
-  void add_state(ArenaId arena_id, ReplicaId replica_id,
-                 std::shared_ptr<const FrameProducer> state);
+  void add_state(const ReplicaKey& key, std::shared_ptr<const FrameProducer> state);
   void handle_upload_request(const pb::CheckpointUploadRequest& request);
   /// Drops expired checkpoints, and returns the next deadline.
   Instant poll(Instant now);
 
  private:
   struct Checkpoint {
-    ReplicaId replica_id;
+    ReplicaKey key;
     Tick tick;
     Bytes data;
     uint64_t digest = 0;

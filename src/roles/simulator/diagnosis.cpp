@@ -67,10 +67,17 @@ void DivergenceDiagnoser::start_diagnosis(FencedReplica replica) {
       Diagnosis{std::move(replica), environment_.get_time() + kDiagnosisTimeout});
   diagnoses_.push_back(diagnosis);
   diagnosis->fetch_id = fetcher_.fetch_base_state(
-      diagnosis->replica.arena_id, diagnosis->get_last_tick(),
-      [this, diagnosis](const auto& state) {
+      diagnosis->replica.key, diagnosis->get_last_tick(), [this, diagnosis](const auto& state) {
         run_step(diagnosis, [diagnosis, state] { diagnosis->load_reference(*state); });
       });
+}
+
+void DivergenceDiagnoser::cancel_diagnoses(PartitionId partition_id) {
+  for (const DiagnosisPointer& diagnosis : std::vector(diagnoses_)) {
+    if (get_partition_id(diagnosis->replica.key.arena_id) == partition_id) {
+      finish_diagnosis(diagnosis, "not diagnosed: a forced recovery replaced the log");
+    }
+  }
 }
 
 Instant DivergenceDiagnoser::poll(Instant now) {
@@ -98,7 +105,7 @@ void DivergenceDiagnoser::continue_diagnosis(const DiagnosisPointer& diagnosis) 
   const TickRange range{tick.next(),
                         std::min(diagnosis->get_last_tick(), Tick{tick.value + kPageTickCountMax})};
   diagnosis->fetch_id = fetcher_.fetch_page(
-      diagnosis->replica.arena_id, range, /*is_urgent=*/false, [this, diagnosis](const auto& page) {
+      diagnosis->replica.key, range, /*is_urgent=*/false, [this, diagnosis](const auto& page) {
         run_step(diagnosis, [diagnosis, page] { diagnosis->replay_page(*page); });
       });
 }
@@ -106,10 +113,9 @@ void DivergenceDiagnoser::continue_diagnosis(const DiagnosisPointer& diagnosis) 
 void DivergenceDiagnoser::finish_diagnosis(const DiagnosisPointer& diagnosis,
                                            const std::string& description) {
   const FencedReplica& replica = diagnosis->replica;
-  spdlog::warn("arena={} replica={} first diverged at tick={}; {}", replica.arena_id,
-               replica.replica_id, replica.first_differing_tick, description);
-  leaders_.send_divergence_report(replica.arena_id, replica.replica_id,
-                                  replica.first_differing_tick, description);
+  spdlog::warn("arena={} replica={} first diverged at tick={}; {}", replica.key.arena_id,
+               replica.key.replica_id, replica.first_differing_tick, description);
+  leaders_.send_divergence_report(replica.key, replica.first_differing_tick, description);
   diagnosis->is_finished = true;
   fetcher_.cancel_fetch(diagnosis->fetch_id);
   std::erase(diagnoses_, diagnosis);

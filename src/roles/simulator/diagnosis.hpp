@@ -10,8 +10,7 @@ namespace tickarena {
 
 /// The state that a replica had when it was fenced.
 struct FencedReplica {
-  ArenaId arena_id;
-  ReplicaId replica_id;
+  ReplicaKey key;
   Tick first_differing_tick;
   FrameProducer state;
 };
@@ -26,6 +25,8 @@ class DivergenceDiagnoser {
   /// Keeps the state until the report is sent. A diagnosis that times out, as for a deleted arena,
   /// or is the oldest of too many, is reported without a body and field.
   void start_diagnosis(FencedReplica replica);
+  /// Ends the diagnoses of `partition_id`, whose log generation has ended.
+  void cancel_diagnoses(PartitionId partition_id);
   /// Returns the next deadline.
   Instant poll(Instant now);
 

@@ -16,19 +16,14 @@ pb::FrameDeliveries& RouterOutbox::get_deliveries(NodeId router_id) {
   return *messages_[router_id].mutable_deliveries();
 }
 
-void RouterOutbox::add_ended_subscription(NodeId router_id, ArenaId arena_id,
-                                          ReplicaId replica_id) {
-  pb::FrameSource& source = *get_deliveries(router_id).add_ended_subscriptions();
-  source.set_arena_id(arena_id.value);
-  source.set_replica_id(replica_id.value);
+void RouterOutbox::add_ended_subscription(NodeId router_id, const ReplicaKey& key) {
+  write_replica_key(key, *get_deliveries(router_id).add_ended_subscriptions());
 }
 
-void RouterOutbox::send_snapshot(NodeId router_id, ArenaId arena_id, ReplicaId replica_id,
-                                 ByteView snapshot) {
+void RouterOutbox::send_snapshot(NodeId router_id, const ReplicaKey& key, ByteView snapshot) {
   pb::FrameMessage message;
   pb::ReplicaSnapshot& entry = *message.mutable_deliveries()->add_snapshots();
-  entry.set_arena_id(arena_id.value);
-  entry.set_replica_id(replica_id.value);
+  write_replica_key(key, entry);
   entry.set_snapshot(snapshot.data(), snapshot.size());
   network_.send(router_id, Channel::kFrame, message, Lane::kBulk);
 }
@@ -72,7 +67,7 @@ void FramePublisher::unsubscribe(NodeId router_id) {
 
 void FramePublisher::end_subscriptions() {
   for (const Subscription& subscription : subscriptions_) {
-    outbox_.add_ended_subscription(subscription.router_id, arena_id_, replica_id_);
+    outbox_.add_ended_subscription(subscription.router_id, key_);
   }
   subscriptions_.clear();
 }
@@ -105,8 +100,7 @@ void FramePublisher::publish_frame(const TickOutput& output) {
 
 void FramePublisher::send_frame(NodeId router_id, const TickOutput& output) {
   pb::ReplicaFrame& frame = *outbox_.get_deliveries(router_id).add_frames();
-  frame.set_arena_id(arena_id_.value);
-  frame.set_replica_id(replica_id_.value);
+  write_replica_key(key_, frame);
   frame.mutable_frame()->assign(output.frame);
   if (output.closed_at) {
     frame.set_closed_at_ns(to_nanoseconds(*output.closed_at));

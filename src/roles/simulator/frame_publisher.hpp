@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/replica_key.hpp"
 #include "net/peer_network.hpp"
 #include "proto/frame.pb.h"
 #include "roles/simulator/output_ring.hpp"
@@ -18,8 +19,8 @@ class RouterOutbox {
 
   /// Returns the next message to `router_id`, for the caller to add to.
   pb::FrameDeliveries& get_deliveries(NodeId router_id);
-  void add_ended_subscription(NodeId router_id, ArenaId arena_id, ReplicaId replica_id);
-  void send_snapshot(NodeId router_id, ArenaId arena_id, ReplicaId replica_id, ByteView snapshot);
+  void add_ended_subscription(NodeId router_id, const ReplicaKey& key);
+  void send_snapshot(NodeId router_id, const ReplicaKey& key, ByteView snapshot);
   void remove_router(NodeId router_id) { messages_.erase(router_id); }
   /// Sends what has been collected. If `expects_frames`, it waits a little for those instead,
   /// because a write costs both ends as much as dozens of frames. Returns the next deadline.
@@ -35,8 +36,7 @@ class RouterOutbox {
 /// The newest frames of one replica, and the routers that subscribe to them.
 class FramePublisher {
  public:
-  FramePublisher(RouterOutbox& outbox, ArenaId arena_id, ReplicaId replica_id)
-      : outbox_(outbox), arena_id_(arena_id), replica_id_(replica_id) {}
+  FramePublisher(RouterOutbox& outbox, const ReplicaKey& key) : outbox_(outbox), key_(key) {}
 
   /// Sends the retained frames from `next_tick` on, and then each published one.
   void subscribe(NodeId router_id, Tick next_tick);
@@ -62,8 +62,7 @@ class FramePublisher {
   void send_frame(NodeId router_id, const TickOutput& output);
 
   RouterOutbox& outbox_;
-  ArenaId arena_id_;
-  ReplicaId replica_id_;
+  ReplicaKey key_;
   boost::container::small_vector<Subscription, 2> subscriptions_;
   std::shared_ptr<const std::vector<RoverSensor>> sensors_;
   OutputRing ring_;

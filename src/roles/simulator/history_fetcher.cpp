@@ -15,7 +15,7 @@ using Response = std::shared_ptr<const pb::FetchResponse>;
 
 }  // namespace
 
-FetchId HistoryFetcher::fetch_base_state(ArenaId arena_id, Tick last_tick,
+FetchId HistoryFetcher::fetch_base_state(const ReplicaKey& key, Tick last_tick,
                                          BaseStateHandler handler) {
   Fetch fetch;
   fetch.message.mutable_fetch_request()->mutable_base_state()->set_last_tick(last_tick.value);
@@ -26,10 +26,10 @@ FetchId HistoryFetcher::fetch_base_state(ArenaId arena_id, Tick last_tick,
     handler({response, &response->base_state()});
     return true;
   };
-  return add_fetch(arena_id, std::move(fetch));
+  return add_fetch(key, std::move(fetch));
 }
 
-FetchId HistoryFetcher::fetch_page(ArenaId arena_id, TickRange range, bool is_urgent,
+FetchId HistoryFetcher::fetch_page(const ReplicaKey& key, TickRange range, bool is_urgent,
                                    PageHandler handler) {
   Fetch fetch;
   pb::TickRangeRequest& request = *fetch.message.mutable_fetch_request()->mutable_tick_range();
@@ -43,13 +43,14 @@ FetchId HistoryFetcher::fetch_page(ArenaId arena_id, TickRange range, bool is_ur
     handler({response, &response->page()});
     return true;
   };
-  return add_fetch(arena_id, std::move(fetch));
+  return add_fetch(key, std::move(fetch));
 }
 
-FetchId HistoryFetcher::add_fetch(ArenaId arena_id, Fetch fetch) {
+FetchId HistoryFetcher::add_fetch(const ReplicaKey& key, Fetch fetch) {
   last_fetch_id_ = last_fetch_id_.next();
   fetch.message.mutable_fetch_request()->set_request_id(last_fetch_id_.value);
-  fetch.message.mutable_fetch_request()->set_arena_id(arena_id.value);
+  fetch.message.mutable_fetch_request()->set_arena_id(key.arena_id.value);
+  fetch.message.mutable_fetch_request()->set_log_generation(key.generation.value);
   fetches_.emplace(last_fetch_id_, std::move(fetch));
   enqueue_fetch(last_fetch_id_);
   return last_fetch_id_;

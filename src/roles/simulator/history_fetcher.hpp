@@ -25,10 +25,10 @@ class HistoryFetcher {
   explicit HistoryFetcher(LeaderLinks& leaders) : leaders_(leaders) {}
 
   /// Fetches the newest base state at or before `last_tick`.
-  FetchId fetch_base_state(ArenaId arena_id, Tick last_tick, BaseStateHandler handler);
+  FetchId fetch_base_state(const ReplicaKey& key, Tick last_tick, BaseStateHandler handler);
   /// Fetches a valid page that starts at `range.first` and is not empty. An urgent request does
   /// not wait for others.
-  FetchId fetch_page(ArenaId arena_id, TickRange range, bool is_urgent, PageHandler handler);
+  FetchId fetch_page(const ReplicaKey& key, TickRange range, bool is_urgent, PageHandler handler);
   /// Ignores a fetch that has ended.
   void cancel_fetch(FetchId fetch_id);
 
@@ -51,7 +51,7 @@ class HistoryFetcher {
     bool is_bulk = false;
   };
 
-  FetchId add_fetch(ArenaId arena_id, Fetch fetch);
+  FetchId add_fetch(const ReplicaKey& key, Fetch fetch);
   void enqueue_fetch(FetchId fetch_id);
   void send_fetch(FetchId fetch_id, Instant now);
   void erase_sent_fetch(FetchId fetch_id);

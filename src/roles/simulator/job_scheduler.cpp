@@ -98,25 +98,24 @@ void JobScheduler::submit_job(JobPlan plan, const Replica& replica, Task work, T
                             completion();
                           });
   } else {
-    trial_queue_.push_back(
-        {replica.get_arena_id(), replica.get_replica_id(), std::move(work), std::move(completion)});
-    if (trial_queue_.size() == 1) {
-      start_next_trial();
+    isolated_jobs_.push_back({replica.get_key(), std::move(work), std::move(completion)});
+    if (isolated_jobs_.size() == 1) {
+      start_isolated_job();
     }
   }
 }
 
-void JobScheduler::start_next_trial() {
+void JobScheduler::start_isolated_job() {
   record_coverage("simulator.trial");
-  Trial& trial = trial_queue_.front();
-  leaders_.send_trial_notice(trial.arena_id, trial.replica_id, false);
-  environment_.run_task(TaskQueue::kHeavy, environment_.get_time(), std::move(trial.work), [this] {
-    const Trial& finished = trial_queue_.front();
-    leaders_.send_trial_notice(finished.arena_id, finished.replica_id, true);
+  IsolatedJob& job = isolated_jobs_.front();
+  leaders_.send_isolated_run_notice(job.key, false);
+  environment_.run_task(TaskQueue::kHeavy, environment_.get_time(), std::move(job.work), [this] {
+    const IsolatedJob& finished = isolated_jobs_.front();
+    leaders_.send_isolated_run_notice(finished.key, true);
     finished.completion();
-    trial_queue_.pop_front();
-    if (!trial_queue_.empty()) {
-      start_next_trial();
+    isolated_jobs_.pop_front();
+    if (!isolated_jobs_.empty()) {
+      start_isolated_job();
     }
   });
 }

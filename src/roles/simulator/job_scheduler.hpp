@@ -15,8 +15,8 @@ enum class JobClass : uint8_t {
   kLive,
   /// Loading and catching up.
   kBackground,
-  /// May crash the process, so it runs alone among trials and between two TrialNotice messages.
-  kTrial,
+  /// May crash the process, so one runs at a time, between two IsolatedRunNotice messages.
+  kIsolated,
 };
 
 struct JobPlan {
@@ -53,15 +53,14 @@ class JobScheduler {
   [[nodiscard]] bool has_running_batch() const { return running_batch_count_ > 0; }
 
  private:
-  struct Trial {
-    ArenaId arena_id;
-    ReplicaId replica_id;
+  struct IsolatedJob {
+    ReplicaKey key;
     Task work;
     Task completion;
   };
 
   void submit_batch();
-  void start_next_trial();
+  void start_isolated_job();
 
   Environment& environment_;
   LeaderLinks& leaders_;
@@ -75,7 +74,7 @@ class JobScheduler {
   size_t running_batch_count_ = 0;
   size_t background_job_count_ = 0;
   /// The first one is running.
-  std::deque<Trial> trial_queue_;
+  std::deque<IsolatedJob> isolated_jobs_;
 };
 
 }  // namespace tickarena

@@ -37,24 +37,22 @@ void LeaderLinks::send_message(ArenaId arena_id, const pb::SimulatorMessage& mes
   }
 }
 
-void LeaderLinks::send_divergence_report(ArenaId arena_id, ReplicaId replica_id, Tick tick,
+void LeaderLinks::send_divergence_report(const ReplicaKey& key, Tick tick,
                                          const std::string& description) {
   pb::SimulatorMessage message;
   pb::DivergenceReport& report = *message.mutable_divergence_report();
-  report.set_arena_id(arena_id.value);
-  report.set_replica_id(replica_id.value);
+  write_replica_key(key, report);
   report.set_tick(tick.value);
   report.set_description(description);
-  send_message(arena_id, message);
+  send_message(key.arena_id, message);
 }
 
-void LeaderLinks::send_trial_notice(ArenaId arena_id, ReplicaId replica_id, bool is_finished) {
+void LeaderLinks::send_isolated_run_notice(const ReplicaKey& key, bool is_finished) {
   pb::SimulatorMessage message;
-  pb::TrialNotice& notice = *message.mutable_trial_notice();
-  notice.set_arena_id(arena_id.value);
-  notice.set_replica_id(replica_id.value);
+  pb::IsolatedRunNotice& notice = *message.mutable_trial_notice();
+  write_replica_key(key, notice);
   notice.set_is_finished(is_finished);
-  send_message(arena_id, message);
+  send_message(key.arena_id, message);
   network_.flush();
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "cluster/replica_key.hpp"
 #include "net/peer_network.hpp"
 #include "proto/replica.pb.h"
 
@@ -22,10 +23,9 @@ class LeaderLinks {
   [[nodiscard]] std::optional<NodeId> find_leader(ArenaId arena_id) const;
 
   void send_message(ArenaId arena_id, const pb::SimulatorMessage& message, Lane lane = Lane::kLive);
-  void send_divergence_report(ArenaId arena_id, ReplicaId replica_id, Tick tick,
-                              const std::string& description);
+  void send_divergence_report(const ReplicaKey& key, Tick tick, const std::string& description);
   /// Returns once the notice is written, so that it survives a crash of this process.
-  void send_trial_notice(ArenaId arena_id, ReplicaId replica_id, bool is_finished);
+  void send_isolated_run_notice(const ReplicaKey& key, bool is_finished);
 
   /// Returns an empty report in the leader's next batch, or null if there is no leader.
   pb::HashReport* add_hash_report(ArenaId arena_id);

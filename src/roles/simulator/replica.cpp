@@ -56,22 +56,22 @@ void apply_fault(SeededFault fault, FrameProducer& producer) {
 
 }  // namespace
 
-std::shared_ptr<Replica> Replica::create(ReplicaServices& services,
+std::shared_ptr<Replica> Replica::create(ReplicaServices& services, const ReplicaKey& key,
                                          const pb::ReplicaAssignment& assignment) {
-  auto replica = std::make_shared<Replica>(services, assignment);
+  auto replica = std::make_shared<Replica>(services, key, assignment);
   // A newer checkpoint would skip ticks whose hashes the leader still needs.
   replica->fetch_base_state(replica->verified_tick_);
   return replica;
 }
 
-Replica::Replica(ReplicaServices& services, const pb::ReplicaAssignment& assignment)
+Replica::Replica(ReplicaServices& services, const ReplicaKey& key,
+                 const pb::ReplicaAssignment& assignment)
     : services_(services),
-      arena_id_{assignment.arena_id()},
-      replica_id_{assignment.replica_id()},
+      key_(key),
       verified_tick_{assignment.verified_tick()},
-      trial_last_tick_(assignment.is_suspect() ? std::optional(Tick{assignment.committed_tick()})
-                                               : std::nullopt),
-      publisher_(services.routers, arena_id_, replica_id_) {
+      last_suspect_tick_(assignment.is_suspect() ? std::optional(Tick{assignment.committed_tick()})
+                                                 : std::nullopt),
+      publisher_(services.routers, key_) {
   queue_.raise_committed_tick({assignment.committed_tick()});
 }
 
@@ -120,7 +120,7 @@ void Replica::stop(std::optional<Tick> fence_tick) {
 
 void Replica::fetch_base_state(Tick last_tick) {
   fetch_id_ = services_.fetcher.fetch_base_state(
-      arena_id_, last_tick, [this](const std::shared_ptr<const pb::BaseState>& base_state) {
+      key_, last_tick, [this](const std::shared_ptr<const pb::BaseState>& base_state) {
         fetch_id_.reset();
         base_state_ = base_state;
         advance();
@@ -150,7 +150,7 @@ void Replica::advance() {
   }
   const bool is_urgent = queue_.get_lag() <= kLiveLagTicks;
   fetch_id_ = services_.fetcher.fetch_page(
-      arena_id_, *range, is_urgent, [this](const std::shared_ptr<const pb::HistoryPage>& page) {
+      key_, *range, is_urgent, [this](const std::shared_ptr<const pb::HistoryPage>& page) {
         fetch_id_.reset();
         queue_.add_page(page);
         advance();
@@ -196,8 +196,8 @@ bool Replica::end_job() {
 
 void Replica::start_load() {
   // A scene that no replica has stepped may be what crashes them.
-  const bool is_trial = trial_last_tick_ && verified_tick_.value == 0;
-  const JobPlan plan{is_trial ? JobClass::kTrial : JobClass::kBackground,
+  const bool is_isolated = last_suspect_tick_ && verified_tick_.value == 0;
+  const JobPlan plan{is_isolated ? JobClass::kIsolated : JobClass::kBackground,
                      kLoadCostPerByte * static_cast<int64_t>(base_state_->data().size())};
   const Tick tick{base_state_->tick()};
   const auto loaded = std::make_shared<std::optional<Result<FrameProducer>>>();
@@ -225,8 +225,8 @@ void Replica::finish_load(Tick tick, Result<FrameProducer> loaded) {
     advance();
     return;
   }
-  spdlog::error("arena={} replica={} cannot load its state at tick={}: {}", arena_id_, replica_id_,
-                tick, loaded.error().message);
+  spdlog::error("arena={} replica={} cannot load its state at tick={}: {}", key_.arena_id,
+                key_.replica_id, tick, loaded.error().message);
   if (tick.value == 0) {
     stop();
   } else {
@@ -253,11 +253,11 @@ void Replica::start_copies(bool copies_state, bool saves_snapshot) {
           return;
         }
         if (copies->state) {
-          services_.checkpoints.add_state(arena_id_, replica_id_, std::move(copies->state));
+          services_.checkpoints.add_state(key_, std::move(copies->state));
         }
         if (!copies->snapshot.empty()) {
           for (const NodeId router_id : std::exchange(snapshot_router_ids_, {})) {
-            services_.routers.send_snapshot(router_id, arena_id_, replica_id_, copies->snapshot);
+            services_.routers.send_snapshot(router_id, key_, copies->snapshot);
           }
         }
         advance();
@@ -281,9 +281,9 @@ void Replica::start_ticks() {
     plan.estimated_cost += tick_cost + (has_reset_command(input) ? kResetCost : 0ms);
   } while (queue_.has_ready_tick() && !is_checkpoint_due_ && inputs.size() < kJobTickCountMax &&
            plan.estimated_cost + tick_cost <= cost_max);
-  if (trial_last_tick_ && inputs.back().tick > verified_tick_ &&
-      inputs.front().tick <= *trial_last_tick_) {
-    plan.job_class = JobClass::kTrial;
+  if (last_suspect_tick_ && inputs.back().tick > verified_tick_ &&
+      inputs.front().tick <= *last_suspect_tick_) {
+    plan.job_class = JobClass::kIsolated;
   }
   if (fault_) {
     apply_fault(*std::exchange(fault_, std::nullopt), *producer_);
@@ -292,7 +292,7 @@ void Replica::start_ticks() {
       plan,
       {.replica = shared_from_this(),
        .producer = producer_.get(),
-       .view_check_phase = mix_bits(mix_bits(arena_id_.value) + replica_id_.value),
+       .view_check_phase = mix_bits(mix_bits(key_.arena_id.value) + key_.replica_id.value),
        .sensors = is_live_ ? publisher_.get_sensors() : nullptr},
       inputs);
   inputs.clear();
@@ -326,7 +326,7 @@ void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now
   if (job.divergence) {
     record_coverage("simulator.self_detected_divergence");
     divergence_ = *job.divergence;
-    spdlog::error("arena={} replica={} stopped at tick={}: {}", arena_id_, replica_id_,
+    spdlog::error("arena={} replica={} stopped at tick={}: {}", key_.arena_id, key_.replica_id,
                   divergence_->tick, divergence_->description);
     report_divergence();
     stop();
@@ -336,12 +336,11 @@ void Replica::finish_ticks(const TickTask& task, const TickJob& job, Instant now
 
 void Replica::report_hashes(const TickOutput& output, pb::HashReport*& report) {
   if (report == nullptr) {
-    report = services_.leaders.add_hash_report(arena_id_);
+    report = services_.leaders.add_hash_report(key_.arena_id);
     if (report == nullptr) {
       return;
     }
-    report->set_arena_id(arena_id_.value);
-    report->set_replica_id(replica_id_.value);
+    write_replica_key(key_, *report);
     report->set_first_tick(output.tick.value);
     report->set_is_idle(is_idle_);
     report->set_tick_cost_us(static_cast<uint32_t>(tick_cost_ / 1us));
@@ -352,15 +351,13 @@ void Replica::report_hashes(const TickOutput& output, pb::HashReport*& report) {
 
 void Replica::report_divergence() {
   if (divergence_) {
-    services_.leaders.send_divergence_report(arena_id_, replica_id_, divergence_->tick,
-                                             divergence_->description);
+    services_.leaders.send_divergence_report(key_, divergence_->tick, divergence_->description);
   }
 }
 
 void Replica::start_diagnosis() {
   if (fence_tick_ && producer_) {
-    services_.diagnoser.start_diagnosis(
-        {arena_id_, replica_id_, *fence_tick_, std::move(*producer_)});
+    services_.diagnoser.start_diagnosis({key_, *fence_tick_, std::move(*producer_)});
     producer_.reset();
   }
 }

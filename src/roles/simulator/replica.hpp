@@ -46,8 +46,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
  public:
   /// Starts the rebuild.
   [[nodiscard]] static std::shared_ptr<Replica> create(ReplicaServices& services,
+                                                       const ReplicaKey& key,
                                                        const pb::ReplicaAssignment& assignment);
-  Replica(ReplicaServices& services, const pb::ReplicaAssignment& assignment);
+  Replica(ReplicaServices& services, const ReplicaKey& key,
+          const pb::ReplicaAssignment& assignment);
 
   /// Handles a repeated assignment, and reports the unverified ticks again. Returns false if it no
   /// longer has the oldest of them.
@@ -65,8 +67,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
   /// Prefetches what the event loop reads for a tick.
   void prefetch(PrefetchStage stage) const;
 
-  [[nodiscard]] ArenaId get_arena_id() const { return arena_id_; }
-  [[nodiscard]] ReplicaId get_replica_id() const { return replica_id_; }
+  [[nodiscard]] const ReplicaKey& get_key() const { return key_; }
+  [[nodiscard]] ArenaId get_arena_id() const { return key_.arena_id; }
+  [[nodiscard]] ReplicaId get_replica_id() const { return key_.replica_id; }
   [[nodiscard]] bool is_live() const { return is_live_ && !is_stopped_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] Duration get_tick_cost() const { return tick_cost_; }
@@ -94,8 +97,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   // Every tick reads the fields up to `fence_tick_`.
   ReplicaServices& services_;
-  const ArenaId arena_id_;
-  const ReplicaId replica_id_;
+  const ReplicaKey key_;
   JobState job_state_ = JobState::kNone;
   /// The newest planned tick asked for a checkpoint.
   bool is_checkpoint_due_ = false;
@@ -107,7 +109,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   /// At the first assignment. The replica reproduces the ticks up to it and reports the later ones.
   const Tick verified_tick_;
   /// The newest tick that may have crashed earlier replicas, if the arena is suspect.
-  const std::optional<Tick> trial_last_tick_;
+  const std::optional<Tick> last_suspect_tick_;
   /// Moving average.
   Duration tick_cost_ = 50us;
   Duration last_cost_sample_ = 1s;

@@ -142,7 +142,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
     for (int index = 0; index < batch.ticks_size(); ++index) {
       const pb::CommittedTick& tick = batch.ticks(index);
       Replica* const replica = batch_replicas_[index];
-      if (replica == nullptr) {
+      if (replica == nullptr || replica->get_key().generation.value != batch.log_generation()) {
         continue;
       }
       TickInput input{.tick = {tick.tick()},
@@ -161,8 +161,12 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
       record_coverage("simulator.outdated_leader");
       return;
     }
+    const LogGeneration generation{update.log_generation()};
+    if (std::exchange(generations_[partition_id], generation) != generation) {
+      discard_partition(partition_id);
+    }
     for (const pb::ReplicaFence& fence : update.fences()) {
-      if (find_replica({fence.arena_id()}, {fence.replica_id()}) != nullptr) {
+      if (find_replica({{fence.arena_id()}, generation, {fence.replica_id()}}) != nullptr) {
         record_coverage("simulator.fence");
         release_replica({fence.arena_id()}, Tick{fence.tick()});
       }
@@ -181,20 +185,30 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
       }
     }
     for (const pb::ReplicaAssignment& assignment : update.assignments()) {
-      assign_replica(assignment);
+      assign_replica(generation, assignment);
     }
   }
 
-  void assign_replica(const pb::ReplicaAssignment& assignment) {
+  /// Drops all state that may stem from ticks that a forced recovery abandoned.
+  void discard_partition(PartitionId partition_id) {
+    for (const ArenaId arena_id : std::set(partition_arena_ids_[partition_id])) {
+      record_coverage("simulator.generation_ended");
+      release_replica(arena_id);
+    }
+    services_.diagnoser.cancel_diagnoses(partition_id);
+  }
+
+  void assign_replica(LogGeneration generation, const pb::ReplicaAssignment& assignment) {
     const ArenaId arena_id{assignment.arena_id()};
-    if (Replica* replica = find_replica(arena_id, {assignment.replica_id()})) {
+    const ReplicaKey key{arena_id, generation, {assignment.replica_id()}};
+    if (Replica* replica = find_replica(key)) {
       if (replica->renew_assignment(assignment)) {
         return;
       }
       record_coverage("simulator.rebuild_for_old_hashes");
     }
     release_replica(arena_id);
-    replicas_[arena_id] = Replica::create(services_, assignment);
+    replicas_[arena_id] = Replica::create(services_, key, assignment);
     partition_arena_ids_[get_partition_id(arena_id)].insert(arena_id);
   }
 
@@ -212,37 +226,35 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
       return false;
     }
     for (const pb::FrameSource& source : message.requests().unsubscribes()) {
-      if (Replica* replica = find_replica({source.arena_id()}, {source.replica_id()})) {
+      if (Replica* replica = find_replica(read_replica_key(source))) {
         replica->get_publisher().unsubscribe(router_id);
       }
     }
     for (const pb::FrameSubscribe& request : message.requests().subscribes()) {
-      Replica* replica = find_replica({request.arena_id()}, {request.replica_id()});
+      Replica* replica = find_replica(read_replica_key(request));
       if (replica != nullptr && !replica->is_stopped()) {
         replica->get_publisher().subscribe(router_id, {request.next_tick()});
       } else {
-        services_.routers.add_ended_subscription(router_id, {request.arena_id()},
-                                                 {request.replica_id()});
+        services_.routers.add_ended_subscription(router_id, read_replica_key(request));
       }
     }
     for (const pb::FrameSource& source : message.requests().snapshot_requests()) {
-      if (Replica* replica = find_replica({source.arena_id()}, {source.replica_id()})) {
+      if (Replica* replica = find_replica(read_replica_key(source))) {
         replica->request_snapshot(router_id);
       }
     }
     for (const pb::SensorSet& sensor_set : message.requests().sensor_sets()) {
       const pb::FrameSource& source = sensor_set.source();
-      if (Replica* replica = find_replica({source.arena_id()}, {source.replica_id()})) {
+      if (Replica* replica = find_replica(read_replica_key(source))) {
         replica->get_publisher().set_sensors(router_id, sensor_set);
       }
     }
     return true;
   }
 
-  Replica* find_replica(ArenaId arena_id, ReplicaId replica_id) {
-    const auto entry = replicas_.find(arena_id);
-    const bool is_hosted =
-        entry != replicas_.end() && entry->second->get_replica_id() == replica_id;
+  Replica* find_replica(const ReplicaKey& key) {
+    const auto entry = replicas_.find(key.arena_id);
+    const bool is_hosted = entry != replicas_.end() && entry->second->get_key() == key;
     return is_hosted ? entry->second.get() : nullptr;
   }
 
@@ -254,6 +266,7 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
   /// Of the ticks of the batch that is being handled; null for an unknown arena.
   std::vector<Replica*> batch_replicas_;
   std::map<PartitionId, std::set<ArenaId>> partition_arena_ids_;
+  std::map<PartitionId, LogGeneration> generations_;
 };
 
 Simulator::Simulator(Environment& environment, PeerNetwork& network, ClusterClient& cluster,

@@ -160,6 +160,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEp
   client.open_request.set_first_unresolved_sequence(request.first_unresolved_sequence);
   client.open_request.set_opened_tick(request.opened_tick.value);
   client.last_sequence = 0;
+  client.protocol_version = request.version;
   client.phase = Phase::kAwaitingLeader;
   client.deadline = environment_.get_time() + kLeaderTimeout;
   send_open_request(client);
@@ -279,6 +280,9 @@ void CommandRelay::handle_response(Client& client, const pb::SessionOpened& open
   client.phase = Phase::kOpen;
   client.deadline = kNever;
   client.tick_deadline = make_instant(opened.tick_deadline_ns());
+  if (opened.log_generation() != 0 && client.protocol_version >= protocol::kGenerationVersion) {
+    send_message(client, protocol::GenerationNotice{{opened.log_generation()}});
+  }
   protocol::EpochOpened message{.epoch = client.open_request.epoch(),
                                 .arena_id = client.get_arena_id(),
                                 .participant_id = {opened.participant_id()},

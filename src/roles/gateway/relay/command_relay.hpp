@@ -54,6 +54,7 @@ class CommandRelay final : private WebSocketHandler,
     /// In kOpen, a tick deadline on the leader's clock.
     Instant tick_deadline;
     uint64_t last_sequence = 0;
+    uint8_t protocol_version = 0;
     TokenBucket message_bucket{kMessagesPerSecondMax, kMessageBurstMax};
     bool is_throttled = false;
 

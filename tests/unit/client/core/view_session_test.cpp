@@ -126,6 +126,23 @@ TEST_F(ViewSessionTest, NeverDeliversAGapARepeatOrAnOlderSnapshot) {
   EXPECT_EQ(errors, std::vector(3, ErrorCode::kProtocolViolation));
 }
 
+TEST_F(ViewSessionTest, OnlyASnapshotOfANewerGenerationRewinds) {
+  deliver_message(GenerationNotice{{7}});
+  deliver_frame(11);
+  accept_connection();
+  EXPECT_EQ(get_subscribe().resume_generation, LogGeneration{});
+  deliver_message(GenerationNotice{{7}});
+  deliver_snapshot(4, SnapshotReason::kRouterResync);
+  deliver_frame(5);
+  deliver_message(GenerationNotice{{6}});
+  accept_connection();
+  EXPECT_EQ(get_subscribe().resume_generation, LogGeneration{7});
+  deliver_message(GenerationNotice{{7}});
+  deliver_snapshot(3, SnapshotReason::kRouterResync);
+  EXPECT_THAT(ticks, ElementsAre(10, 4, 5));
+  EXPECT_EQ(errors, std::vector(3, ErrorCode::kProtocolViolation));
+}
+
 TEST_F(ViewSessionTest, ReplacesItsViewAfterAHashMismatch) {
   view::View diverged = view::View::load_snapshot(arena.snapshots[10]).value();
   diverged.encode_frame({.tick = {11}, .added_bodies = {{{.id = {2}}}}}, arena.frames[0]);
@@ -334,6 +351,16 @@ TEST_F(ResultMatcherTest, CommandSkippedByASnapshotIsAppliedWithoutAResult) {
       false);
   EXPECT_EQ(applied.at(0).tick, Tick{5});
   EXPECT_EQ(applied.at(0).result, std::nullopt);
+}
+
+TEST_F(ResultMatcherTest, NeverTakesAResultFromAnotherGeneration) {
+  EXPECT_THAT(matcher.add_acknowledgement({1}, {1, {6}, 1}), IsEmpty());
+  EXPECT_THAT(add_frame(5), IsEmpty());
+  EXPECT_THAT(matcher.add_acknowledgement({2}, {2, {5}, 1}, LogGeneration{1}), IsEmpty());
+  const std::vector<AppliedCommand> applied =
+      matcher.add_update({.header = {{6}}, .payload = arena.frames[6], .generation = {1}}, true);
+  EXPECT_EQ(applied.at(0).result, std::nullopt);
+  EXPECT_EQ(applied.at(1).result, std::nullopt);
 }
 
 }  // namespace

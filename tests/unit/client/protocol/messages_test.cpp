@@ -23,7 +23,7 @@ void expect_layout(const Message& message, const Bytes& expected, Decoder decode
 
 TEST(Protocol, GatewayRequestsHaveTheDocumentedLayout) {
   expect_layout(OpenEpoch{{0x0807060504030201}, 2, 300, {9}, "tok"},
-                "\x10\x01\x01\x02\x03\x04\x05\x06\x07\x08\x02\xAC\x02\x09tok"s,
+                "\x10\x02\x01\x02\x03\x04\x05\x06\x07\x08\x02\xAC\x02\x09tok"s,
                 decode_gateway_request);
   expect_layout(SubmitCommand{5, {}, "\x01"}, "\x11\x05\x00\x01"s, decode_gateway_request);
   expect_layout(SubmitCommand{5, {128}, "xy"}, "\x11\x05\x80\x01xy"s, decode_gateway_request);
@@ -45,8 +45,11 @@ TEST(Protocol, GatewayResponsesHaveTheDocumentedLayout) {
 }
 
 TEST(Protocol, ViewMessagesHaveTheDocumentedLayout) {
-  expect_layout(Subscribe{.token = "tok"}, "\x20\x01\x00tok"s, decode_router_request);
-  expect_layout(Subscribe{Tick{0}, 0x0807060504030201, "tok"},
+  expect_layout(Subscribe{.token = "tok"}, "\x20\x02\x00tok"s, decode_router_request);
+  expect_layout(GenerationNotice{{300}}, "\x04\xAC\x02"s, decode_router_response);
+  expect_layout(Subscribe{Tick{0}, 0x0807060504030201, "tok", {9}},
+                "\x20\x02\x01\x01\x02\x03\x04\x05\x06\x07\x08\x09tok"s, decode_router_request);
+  expect_layout(Subscribe{Tick{0}, 0x0807060504030201, "tok", {}, /*version=*/1},
                 "\x20\x01\x01\x01\x02\x03\x04\x05\x06\x07\x08tok"s, decode_router_request);
   expect_layout(Snapshot{SnapshotReason::kSlowViewer, std::nullopt, "xy"}, "\x21\x03\x00xy"s,
                 decode_router_response);

@@ -57,6 +57,9 @@ class TestClient final : private WebSocketHandler {
   static std::string describe_response(const protocol::ProbeAnswer& answer) {
     return fmt::format("answer {}", answer.probe_id);
   }
+  static std::string describe_response(const protocol::GenerationNotice& notice) {
+    return fmt::format("generation {}", notice.generation);
+  }
   static std::string describe_response(const protocol::ConnectionError& error) {
     return fmt::format("error {}", get_error_name(error.code));
   }

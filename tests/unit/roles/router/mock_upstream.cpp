@@ -49,6 +49,7 @@ void MockSequencer::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
     if (participant_ids.contains(lookup.subject())) {
       pb::WatchUpdate update;
       pb::ParticipantLookup& answer = *update.add_participants() = lookup;
+      answer.set_log_generation(status_.log_generation());
       answer.set_participant_id(participant_ids[lookup.subject()]);
       links.network.send(node_id, Channel::kWatch, update);
     }
@@ -81,6 +82,7 @@ void MockSimulator::publish_frames() {
       pb::ReplicaFrame& frame = *message.mutable_deliveries()->add_frames();
       frame.set_arena_id(kArenaId.value);
       frame.set_replica_id(replica_id.value);
+      frame.set_log_generation(log_generation);
       frame.set_frame(stream_.frames[next_tick.value] + divergence);
       frame.set_closed_at_ns(to_nanoseconds(stream_.closing_times[next_tick.value] + clock_offset));
       add_readings(node_id, next_tick, frame);
@@ -134,6 +136,7 @@ void MockSimulator::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
     pb::ReplicaSnapshot& snapshot = *reply.mutable_deliveries()->add_snapshots();
     snapshot.set_arena_id(source.arena_id());
     snapshot.set_replica_id(source.replica_id());
+    snapshot.set_log_generation(log_generation);
     snapshot.set_snapshot(view.save_snapshot());
     ++snapshot_count;
   }

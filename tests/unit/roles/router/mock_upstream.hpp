@@ -72,6 +72,8 @@ class MockSimulator final : private PeerHandler {
 
   /// 0 while the node hosts no replica.
   ReplicaId replica_id;
+  /// Of every frame and snapshot, whatever a router asks for.
+  uint64_t log_generation = 0;
   /// Not empty: appended to every frame.
   Bytes divergence;
   /// The newest frames that are withheld.

@@ -85,6 +85,7 @@ class RecordingViewer final : private WebSocketHandler {
     readings.push_back(protocol::decode_rover_state(reading.payload).value());
   }
 
+  void record(const protocol::GenerationNotice& /*notice*/) { header.reset(); }
   void record(const protocol::StreamStatus& status) { states.push_back(status.state); }
   void record(const protocol::ProbeAnswer& answer) { probe_answer = answer; }
   void record(const protocol::ConnectionError& error) { error_code = error.code; }

@@ -34,6 +34,17 @@ Router& RouterFixture::start_router(NodeId node_id, RouterOptions options, int e
   SimulatedMachine& machine = *machines_[node_id];
   std::vector<Environment*> loops(extra_loop_count);
   std::ranges::generate(loops, [&] { return &machine.add_event_loop(); });
+  return add_router(links, std::move(options), loops);
+}
+
+void RouterFixture::start_split_router(NodeId node_id, SimulatedMachine& loop_machine) {
+  add_router(start_node(node_id, pb::NODE_ROLE_ROUTER), {}, {&loop_machine.start_process()});
+}
+
+Router& RouterFixture::add_router(NodeLinks& links, RouterOptions options,
+                                  const std::vector<Environment*>& loops) {
+  const NodeId node_id = links.network.get_node_id();
+  SimulatedMachine& machine = *machines_[node_id];
   options.listen_address = get_host(node_id) + ":80";
   auto& router = machine.emplace<Router>(links.environment, links.network, links.cluster,
                                          authority_, options, loops);
@@ -41,6 +52,19 @@ Router& RouterFixture::start_router(NodeId node_id, RouterOptions options, int e
   publish_map();
   simulation_.run_for(500ms);
   return router;
+}
+
+void RouterFixture::start_generation(const RecordingViewer& viewer) {
+  status_.set_log_generation(status_.log_generation() + 1);
+  status_.set_replica_set_version(1);
+  publish_status();
+  simulation_.run_for(10ms);
+  const std::pair counts(viewer.frame_count, viewer.readings.size());
+  simulation_.run_for(490ms);
+  EXPECT_EQ(std::pair(viewer.frame_count, viewer.readings.size()), counts);
+  for (const auto& [node_id, simulator] : simulators_) {
+    simulator->log_generation = status_.log_generation();
+  }
 }
 
 void RouterFixture::kill_node(NodeId node_id) {

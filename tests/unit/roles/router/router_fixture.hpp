@@ -39,6 +39,11 @@ class RouterFixture : public testing::Test {
 
   /// Starts a router with `extra_loop_count` viewer loops and waits for its links.
   Router& start_router(NodeId node_id, RouterOptions options = {}, int extra_loop_count = 2);
+  /// Starts a router whose viewer loop runs on `loop_machine`, where it can be paused alone.
+  void start_split_router(NodeId node_id, SimulatedMachine& loop_machine);
+  /// Starts a log generation in the leader's status, and 500 ms later in the simulators. Expects
+  /// that `viewer` gets no frame or reading in between.
+  void start_generation(const RecordingViewer& viewer);
   void kill_node(NodeId node_id);
   void set_leader(NodeId node_id, bool is_leader);
   /// Logs a new replica on `node_id` in place of the one on `old_node_id`, and returns its id.
@@ -70,6 +75,8 @@ class RouterFixture : public testing::Test {
 
  private:
   NodeLinks& start_node(NodeId node_id, pb::NodeRole role);
+  Router& add_router(NodeLinks& links, RouterOptions options,
+                     const std::vector<Environment*>& loops);
   void run_tick();
 
   TokenAuthority authority_;

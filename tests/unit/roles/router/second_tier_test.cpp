@@ -93,5 +93,15 @@ TEST_F(SecondTier, FirstTierThatStopsDeliveringIsBypassedAndLaterUsedAgain) {
   expect_undisturbed(viewer);
 }
 
+TEST_F(SecondTier, RelaysOnlyTheFramesOfTheCurrentLogGeneration) {
+  RecordingViewer& viewer = join_viewer({.router_id = router_ids_[5]});
+  start_generation(viewer);
+  simulation_.run_for(12s);
+  EXPECT_THAT(get_direct_ranks(), UnorderedElementsAre(0, 1, 2));
+  EXPECT_TRUE(viewer.is_live());
+  EXPECT_THAT(viewer.snapshot_reasons,
+              ElementsAre(SnapshotReason::kJoin, SnapshotReason::kRouterResync));
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -47,7 +47,7 @@ class FakeLeader final : PeerHandler {
   /// The first tick whose reported state or frame hash differs from the recording.
   std::map<ArenaId, Tick> differing_ticks;
   std::vector<Tick> served_base_ticks;
-  std::vector<pb::TrialNotice> trial_notices;
+  std::vector<pb::IsolatedRunNotice> isolated_run_notices;
   std::vector<pb::DivergenceReport> divergence_reports;
   bool is_reported_idle = false;
 

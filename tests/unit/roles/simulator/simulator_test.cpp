@@ -413,14 +413,14 @@ TEST_F(SimulatorRole, SuspectReplicasRunUnverifiedTicksOneAtATime) {
   }
   assign_replicas();
   expect_all_verified();
-  const std::vector<pb::TrialNotice> notices = leader_->trial_notices;
+  const std::vector<pb::IsolatedRunNotice> notices = leader_->isolated_run_notices;
   ASSERT_GE(notices.size(), 4);
   for (size_t index = 0; index < notices.size(); ++index) {
     EXPECT_EQ(notices[index].is_finished(), index % 2 == 1);
     EXPECT_EQ(notices[index].arena_id(), notices[index - index % 2].arena_id());
   }
   run_ticks(5);
-  EXPECT_EQ(leader_->trial_notices.size(), notices.size());
+  EXPECT_EQ(leader_->isolated_run_notices.size(), notices.size());
 }
 
 TEST_F(SimulatorRole, FaultHookIsOffByDefault) {
