@@ -415,11 +415,20 @@ class CommandLine {
         [this](ApiClient& client) { return run_backup(client, storage_, prints_json_); });
     backup.add_option("directory", storage_.directory, "Empty, or an earlier backup")->required();
     backup.add_flag("--verify", storage_.verifies, "Reread earlier files, and repair damaged ones");
+    backup
+        .add_option("--keep-deleted-days", storage_.keep_deleted_days,
+                    "Days until the copy of a deleted arena is erased")
+        ->capture_default_str();
     CLI::App& restore = add_api_command(
         app_, "restore", "Create the arenas of a backup in an empty cluster",
         [this](ApiClient& client) { return run_restore(client, storage_, prints_json_); });
     restore.add_option("directory", storage_.directory, "Written by `backup`")->required();
     restore.add_flag("--merge", storage_.merges, "Accept a cluster that has other arenas");
+    restore
+        .add_option("--arena", storage_.arena_ids,
+                    "Restore only this arena, even a deleted one; may be repeated")
+        ->allow_extra_args(false)
+        ->delimiter(',');
   }
 
   void add_checkpoint_commands() {

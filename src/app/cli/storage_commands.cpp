@@ -119,22 +119,26 @@ Json describe_world(const world::World& world) {
 
 Result<void> run_backup(ApiClient& client, const StorageOptions& options, bool prints_json) {
   const Result<BackupSummary> summary =
-      back_up_cluster(client, options.directory, options.verifies, make_observer(ProgressLine()));
+      back_up_cluster(client, options.directory, options.verifies,
+                      std::chrono::days(options.keep_deleted_days), make_observer(ProgressLine()));
   TICKARENA_RETURN_IF_ERROR(summary);
   return print_object(Json{{"arena_count", summary->arena_count},
                            {"experiment_count", summary->experiment_count},
                            {"copied_arena_count", summary->copied_arena_count},
                            {"copied_bytes", summary->copied_bytes},
-                           {"deleted_arena_count", summary->deleted_arena_count}},
+                           {"deleted_arena_count", summary->deleted_arena_count},
+                           {"pruned_arena_count", summary->pruned_arena_count}},
                       prints_json);
 }
 
 Result<void> run_restore(ApiClient& client, const StorageOptions& options, bool prints_json) {
   const Result<RestoreSummary> summary =
-      restore_cluster(client, options.directory, options.merges, make_observer(ProgressLine()));
+      restore_cluster(client, options.directory, {options.merges, options.arena_ids},
+                      make_observer(ProgressLine()));
   TICKARENA_RETURN_IF_ERROR(summary);
   Json result = {{"arena_count", summary->arena_count},
                  {"experiment_count", summary->experiment_count},
+                 {"skipped_arena_count", summary->skipped_arena_count},
                  {"is_backup_complete", summary->is_backup_complete}};
   Json changed_ids = Json::array();
   for (const auto& [old_id, new_id] : summary->changed_ids) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "app/cli/experiment_source.hpp"
 
@@ -11,7 +12,9 @@ namespace tickarena::cli {
 struct StorageOptions {
   std::string directory;
   bool verifies = false;
+  uint16_t keep_deleted_days = 30;
   bool merges = false;
+  std::vector<uint64_t> arena_ids;
   std::optional<uint32_t> partition_id;
   std::optional<uint64_t> first_tick;
   std::optional<uint64_t> last_tick;

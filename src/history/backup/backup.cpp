@@ -157,6 +157,7 @@ Result<std::set<std::string>> find_deleted_entries(
 }  // namespace
 
 Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path, bool verifies,
+                                      std::chrono::days deleted_retention,
                                       const ProgressObserver& on_progress) {
   const Result<std::vector<pb::ArenaDescription>> arenas = list_stored_arenas(client);
   TICKARENA_RETURN_IF_ERROR(arenas);
@@ -192,7 +193,10 @@ Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path
     TICKARENA_RETURN_IF_ERROR(directory->retire_entry(entry));
   }
   TICKARENA_RETURN_IF_ERROR(directory->set_complete(true));
-  return summary;
+  return directory->prune_retired_entries(deleted_retention).map([&](size_t pruned_count) {
+    summary.pruned_arena_count = pruned_count;
+    return summary;
+  });
 }
 
 }  // namespace tickarena

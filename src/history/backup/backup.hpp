@@ -15,12 +15,16 @@ struct BackupSummary {
   uint64_t copied_bytes = 0;
   /// The arenas of the previous backup that no longer exist.
   size_t deleted_arena_count = 0;
+  /// The deleted arenas whose copies were erased.
+  size_t pruned_arena_count = 0;
 };
 
 /// Brings the backup in `path` up to date, with an admin's `client`. Each arena is copied as it was
 /// at one moment during the call, and replaces its earlier copy atomically. With `verifies`, files
-/// of earlier backups are reread, and copied again if they are damaged.
+/// of earlier backups are reread, and copied again if they are damaged. The copy of a deleted
+/// arena is kept for `deleted_retention`.
 Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path, bool verifies,
+                                      std::chrono::days deleted_retention,
                                       const ProgressObserver& on_progress);
 
 }  // namespace tickarena

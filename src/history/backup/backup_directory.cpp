@@ -1,6 +1,7 @@
 #include "history/backup/backup_directory.hpp"
 
 #include <algorithm>
+#include <charconv>
 #include <filesystem>
 
 #include "base/compression.hpp"
@@ -19,10 +20,8 @@ constexpr const char* kStatusFile = "status";
 constexpr ByteView kCompleteStatus = "complete\n";
 constexpr const char* kRevocationsFile = "revocations.json";
 constexpr const char* kRecordFile = "record";
-
-std::string get_directory(const std::string& entry) {
-  return "arenas/" + entry;
-}
+/// In a retired entry: seconds since 1970.
+constexpr const char* kDeletionTimeFile = "deleted_at";
 
 /// The checksum of a file covers its entry and its name.
 BlobKey get_key(const std::string& entry, const std::string& name) {
@@ -53,7 +52,7 @@ Result<BackupDirectory> BackupDirectory::open(const std::string& path, bool may_
     return make_error(ErrorCode::kUnsupportedVersion, "{} is not a tickarena backup of version 1",
                       path);
   }
-  return BackupDirectory(std::move(*file_system));
+  return BackupDirectory(path, std::move(*file_system));
 }
 
 std::string BackupDirectory::get_entry_name(const pb::ArenaDescription& arena) {
@@ -68,6 +67,62 @@ Result<void> BackupDirectory::retire_entry(const std::string& entry) const {
   // Creating a file also creates its directory.
   TICKARENA_RETURN_IF_ERROR(file_system_->open_file("deleted/.keep", OpenMode::kCreate));
   return file_system_->rename_file(get_directory(entry), "deleted/" + entry);
+}
+
+std::string BackupDirectory::get_directory(const std::string& entry) const {
+  return (selected_retired_entries_.contains(entry) ? "deleted/" : "arenas/") + entry;
+}
+
+Result<std::vector<std::string>> BackupDirectory::list_retired_entries() const {
+  return file_system_->list_directory("deleted").map([](std::vector<std::string> names) {
+    std::erase_if(names,
+                  [](const std::string& name) { return get_blob_arena_id(name) == ArenaId{}; });
+    return names;
+  });
+}
+
+Result<std::vector<std::string>> BackupDirectory::select_entries(ArenaId arena_id) {
+  for (const bool is_retired : {false, true}) {
+    Result<std::vector<std::string>> entries = is_retired ? list_retired_entries() : list_entries();
+    TICKARENA_RETURN_IF_ERROR(entries);
+    std::erase_if(*entries,
+                  [&](const std::string& entry) { return get_blob_arena_id(entry) != arena_id; });
+    if (is_retired) {
+      selected_retired_entries_.insert(entries->begin(), entries->end());
+    }
+    if (!entries->empty()) {
+      return entries;
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "the backup has no arena_id={}", arena_id);
+}
+
+Result<size_t> BackupDirectory::prune_retired_entries(std::chrono::seconds retention) const {
+  const Result<std::vector<std::string>> entries = list_retired_entries();
+  TICKARENA_RETURN_IF_ERROR(entries);
+  const int64_t unix_s = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+  size_t pruned_count = 0;
+  for (const std::string& entry : *entries) {
+    const std::string time_path = fmt::format("deleted/{}/{}", entry, kDeletionTimeFile);
+    const Bytes text = read_file(*file_system_, time_path).value_or("");
+    int64_t deleted_at_unix_s = unix_s;
+    if (std::from_chars(text.data(), text.data() + text.size(), deleted_at_unix_s).ec !=
+        std::errc()) {
+      TICKARENA_RETURN_IF_ERROR(
+          replace_file(*file_system_, time_path, fmt::format("{}\n", unix_s)));
+    }
+    if (deleted_at_unix_s > unix_s - retention.count()) {
+      continue;
+    }
+    std::error_code error;
+    std::filesystem::remove_all(fmt::format("{}/deleted/{}", path_, entry), error);
+    if (error) {
+      return make_error(ErrorCode::kIoError, "cannot remove deleted/{}: {}", entry,
+                        error.message());
+    }
+    ++pruned_count;
+  }
+  return pruned_count;
 }
 
 Result<pb::ArenaRecord> BackupDirectory::read_record(const std::string& entry) const {

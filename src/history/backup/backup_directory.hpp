@@ -1,6 +1,8 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +27,11 @@ class BackupDirectory {
   Result<std::vector<std::string>> list_entries() const;
   /// Moves the entry of a deleted arena to where a restore ignores it.
   Result<void> retire_entry(const std::string& entry) const;
+  /// Returns the entries of `arena_id`, also retired ones, and makes those readable.
+  Result<std::vector<std::string>> select_entries(ArenaId arena_id);
+  /// Erases the entries that an earlier call found retired at least `retention` ago, and returns
+  /// their number.
+  Result<size_t> prune_retired_entries(std::chrono::seconds retention) const;
 
   /// Fails with kNotFound if the entry's first backup was interrupted.
   Result<pb::ArenaRecord> read_record(const std::string& entry) const;
@@ -44,10 +51,15 @@ class BackupDirectory {
   Result<void> set_complete(bool is_complete) const;
 
  private:
-  explicit BackupDirectory(std::unique_ptr<FileSystem> file_system)
-      : file_system_(std::move(file_system)) {}
+  BackupDirectory(std::string path, std::unique_ptr<FileSystem> file_system)
+      : path_(std::move(path)), file_system_(std::move(file_system)) {}
 
+  [[nodiscard]] std::string get_directory(const std::string& entry) const;
+  Result<std::vector<std::string>> list_retired_entries() const;
+
+  std::string path_;
   std::unique_ptr<FileSystem> file_system_;
+  std::set<std::string> selected_retired_entries_;
 };
 
 }  // namespace tickarena

@@ -20,18 +20,56 @@ std::string get_idempotency_key(const std::string& entry) {
   return "restore-" + entry;
 }
 
-Result<void> check_cluster_is_empty(ApiClient& client, const std::vector<std::string>& entries) {
-  const Result<std::vector<pb::ArenaDescription>> arenas = list_stored_arenas(client);
-  TICKARENA_RETURN_IF_ERROR(arenas);
+Result<void> check_cluster_is_empty(const std::vector<pb::ArenaDescription>& arenas,
+                                    const std::vector<std::string>& entries) {
   std::set<std::string> keys;
   std::ranges::transform(entries, std::inserter(keys, keys.end()), get_idempotency_key);
-  for (const pb::ArenaDescription& arena : *arenas) {
+  for (const pb::ArenaDescription& arena : arenas) {
     if (!keys.contains(arena.idempotency_key())) {
       return make_error(ErrorCode::kConflict,
                         "the cluster has arena_id={}, which is not from this backup; use --merge "
                         "to restore beside it",
                         arena.arena_id());
     }
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> select_entries(BackupDirectory& directory,
+                                                const std::vector<uint64_t>& arena_ids) {
+  std::set<std::string> entries;
+  for (const uint64_t arena_id : arena_ids) {
+    const Result<std::vector<std::string>> selected = directory.select_entries({arena_id});
+    TICKARENA_RETURN_IF_ERROR(selected);
+    entries.insert(selected->begin(), selected->end());
+  }
+  return std::vector(entries.begin(), entries.end());
+}
+
+/// Returns the entries that were copied from `arenas`, as opposed to restored as them.
+std::set<std::string> list_original_entries(const std::vector<pb::ArenaDescription>& arenas) {
+  std::set<std::string> entries;
+  for (const pb::ArenaDescription& arena : arenas) {
+    if (const std::string entry = BackupDirectory::get_entry_name(arena);
+        arena.idempotency_key() != get_idempotency_key(entry)) {
+      entries.insert(entry);
+    }
+  }
+  return entries;
+}
+
+Result<void> reserve_ids(ApiClient& client, const std::vector<std::string>& entries,
+                         const std::vector<PartitionId>& partition_ids) {
+  uint64_t serial_number_max = 0;
+  for (const std::string& entry : entries) {
+    serial_number_max =
+        std::max(serial_number_max, get_blob_arena_id(entry).value / kPartitionIdLimit);
+  }
+  for (const PartitionId partition_id : partition_ids) {
+    TICKARENA_RETURN_IF_ERROR(send_with_retries(
+        client, "POST",
+        fmt::format("/v1/restore/reservation?partition_id={}&serial_number={}", partition_id,
+                    serial_number_max + kReservedSerialNumberCount)));
   }
   return {};
 }
@@ -144,36 +182,39 @@ struct Restore {
 
 }  // namespace
 
-Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& path, bool merges,
+Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& path,
+                                       const RestoreOptions& options,
                                        const ProgressObserver& on_progress) {
-  const Result<BackupDirectory> directory = BackupDirectory::open(path, /*may_create=*/false);
+  Result<BackupDirectory> directory = BackupDirectory::open(path, /*may_create=*/false);
   TICKARENA_RETURN_IF_ERROR(directory);
-  const Result<std::vector<std::string>> entries = directory->list_entries();
+  const Result<std::vector<std::string>> all_entries = directory->list_entries();
+  TICKARENA_RETURN_IF_ERROR(all_entries);
+  Result<std::vector<std::string>> entries =
+      options.arena_ids.empty() ? all_entries : select_entries(*directory, options.arena_ids);
   TICKARENA_RETURN_IF_ERROR(entries);
-  if (!merges) {
-    TICKARENA_RETURN_IF_ERROR(check_cluster_is_empty(client, *entries));
+  const Result<std::vector<pb::ArenaDescription>> arenas = list_stored_arenas(client);
+  TICKARENA_RETURN_IF_ERROR(arenas);
+  if (!options.merges && options.arena_ids.empty()) {
+    TICKARENA_RETURN_IF_ERROR(check_cluster_is_empty(*arenas, *entries));
   }
+  const auto is_present = [originals = list_original_entries(*arenas)](const std::string& entry) {
+    return originals.contains(entry);
+  };
+  const size_t skipped_count = std::erase_if(*entries, is_present);
   const Result<std::vector<PartitionId>> partition_ids = list_partitions(client);
   TICKARENA_RETURN_IF_ERROR(partition_ids);
   // First, so that a revoked token never opens a restored arena.
   TICKARENA_RETURN_IF_ERROR(restore_revocations(client, *directory));
-  uint64_t serial_number_max = 0;
-  for (const std::string& entry : *entries) {
-    serial_number_max =
-        std::max(serial_number_max, get_blob_arena_id(entry).value / kPartitionIdLimit);
-  }
-  for (const PartitionId partition_id : *partition_ids) {
-    TICKARENA_RETURN_IF_ERROR(send_with_retries(
-        client, "POST",
-        fmt::format("/v1/restore/reservation?partition_id={}&serial_number={}", partition_id,
-                    serial_number_max + kReservedSerialNumberCount)));
+  if (std::ranges::none_of(*all_entries, is_present)) {
+    TICKARENA_RETURN_IF_ERROR(reserve_ids(client, *all_entries, *partition_ids));
   }
 
   const std::vector<std::vector<std::string>> queues = assign_entries(*entries, *partition_ids);
   Restore restore{.directory = *directory,
                   .on_progress = on_progress,
                   .entry_count = entries->size(),
-                  .summary = {.is_backup_complete = directory->is_complete()}};
+                  .summary = {.skipped_arena_count = skipped_count,
+                              .is_backup_complete = directory->is_complete()}};
   TICKARENA_RETURN_IF_ERROR(run_in_parallel(
       client.get_endpoint(), queues.size(), [&](ApiClient& worker, size_t index) -> Result<void> {
         for (const std::string& entry : queues[index]) {

@@ -7,7 +7,16 @@
 
 namespace tickarena {
 
+struct RestoreOptions {
+  /// Accepts a cluster that has arenas from another source.
+  bool merges = false;
+  /// Restores only these, even if they were deleted before the latest backup. Implies `merges`.
+  std::vector<uint64_t> arena_ids;
+};
+
 struct RestoreSummary {
+  /// The arenas of the backup that the cluster still has.
+  size_t skipped_arena_count = 0;
   size_t arena_count = 0;
   size_t experiment_count = 0;
   /// False if the latest backup into the directory was interrupted.
@@ -17,9 +26,10 @@ struct RestoreSummary {
 };
 
 /// Creates the arenas of the backup in `path`, with an admin's `client`. A repetition continues
-/// where an interrupted restore ended. Fails with kConflict, unless `merges`, if the cluster has an
-/// arena from another source.
-Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& path, bool merges,
+/// where an interrupted restore ended. Fails with kConflict, unless it merges, if the cluster has
+/// an arena from another source.
+Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& path,
+                                       const RestoreOptions& options,
                                        const ProgressObserver& on_progress);
 
 }  // namespace tickarena
