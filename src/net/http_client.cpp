@@ -15,6 +15,9 @@ struct Exchange {
   std::string address;
   Instant deadline;
   HttpClient::Callback callback;
+  HttpClient::BodyObserver on_body;
+  /// Empty during a read, and after the last one.
+  BodyReader read_request_body;
   bool is_head_request = false;
   OutputBuffer output;
   HttpParser<HttpResponse> parser{kResponseHeaderBytesMax};
@@ -29,7 +32,7 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
   }
 
   void send_request(std::string_view base_url, HttpRequest request, Duration timeout,
-                    Callback callback) {
+                    Callback callback, BodyObserver on_body) {
     const Result<Url> url = parse_url(base_url);
     if (!url) {
       environment_.post([callback = std::move(callback), error = url.error()] {
@@ -43,6 +46,8 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
     exchange.address = url->address;
     exchange.deadline = environment_.get_time() + timeout;
     exchange.callback = std::move(callback);
+    exchange.on_body = std::move(on_body);
+    exchange.read_request_body = request.read_body;
     exchange.is_head_request = request.method == "HEAD";
     request.target.insert(0, url->target, 0, url->target.find_last_not_of('/') + 1);
     request.headers.push_back({"Connection", "close"});
@@ -54,7 +59,30 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
   void on_stream_opened(StreamId stream_id) override { on_stream_writable(stream_id); }
 
   void on_stream_writable(StreamId stream_id) override {
-    exchanges_.at(stream_id).output.flush(environment_, stream_id);
+    Exchange& exchange = exchanges_.at(stream_id);
+    if (!exchange.output.flush(environment_, stream_id) || !exchange.read_request_body) {
+      return;
+    }
+    environment_.post([this, stream_id, read = std::exchange(exchange.read_request_body, {})] {
+      if (exchanges_.contains(stream_id)) {
+        read([=, this](const Result<Bytes>& part) { send_part(stream_id, read, part); });
+      }
+    });
+  }
+
+  void send_part(StreamId stream_id, const BodyReader& read, const Result<Bytes>& part) {
+    const auto entry = exchanges_.find(stream_id);
+    if (entry == exchanges_.end()) {
+      return;
+    }
+    if (!part) {
+      environment_.close(stream_id);
+      finish_exchange(stream_id, tl::unexpected(part.error()));
+    } else if (!part->empty()) {
+      entry->second.output.get_tail() += *part;
+      entry->second.read_request_body = read;
+      on_stream_writable(stream_id);
+    }
   }
 
   void on_stream_data(StreamId stream_id, ByteView data) override {
@@ -63,6 +91,9 @@ class HttpClient::Implementation final : private StreamHandler, private Poller {
     Result<bool> is_complete = exchange.parser.parse_header();
     if (is_complete.value_or(false) && !exchange.is_head_request) {
       is_complete = exchange.parser.parse_body(kResponseBytesMax);
+      if (exchange.on_body) {
+        exchange.on_body(exchange.parser.get_partial_body());
+      }
     }
     if (is_complete.value_or(true)) {
       environment_.close(stream_id);
@@ -121,8 +152,9 @@ HttpClient::HttpClient(Environment& environment)
 HttpClient::~HttpClient() = default;
 
 void HttpClient::send_request(std::string_view base_url, const HttpRequest& request,
-                              Duration timeout, Callback callback) {
-  implementation_->send_request(base_url, request, timeout, std::move(callback));
+                              Duration timeout, Callback callback, BodyObserver on_body) {
+  implementation_->send_request(base_url, request, timeout, std::move(callback),
+                                std::move(on_body));
 }
 
 }  // namespace tickarena

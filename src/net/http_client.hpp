@@ -13,6 +13,8 @@ namespace tickarena {
 class HttpClient {
  public:
   using Callback = std::function<void(Result<HttpResponse> response)>;
+  /// Gets the body of a response as far as it has arrived.
+  using BodyObserver = std::function<void(ByteView body)>;
 
   /// A larger response body fails with kTooLarge.
   static constexpr size_t kResponseBytesMax = size_t{256} << 20;
@@ -23,9 +25,10 @@ class HttpClient {
 
   /// Sends `request` to the server at `base_url` ("http://host:port" or "https://host:port") and
   /// calls `callback` once, never during this call. Any status counts as a response; the errors
-  /// are kInvalidArgument, kUnavailable, kTimeout, kTooLarge and kMalformed.
+  /// are kInvalidArgument, kUnavailable, kTimeout, kTooLarge and kMalformed. A streamed request
+  /// needs its own Content-Length header.
   void send_request(std::string_view base_url, const HttpRequest& request, Duration timeout,
-                    Callback callback);
+                    Callback callback, BodyObserver on_body = {});
 
  private:
   class Implementation;

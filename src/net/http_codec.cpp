@@ -1,5 +1,6 @@
 #include "net/http_codec.hpp"
 
+#include <algorithm>
 #include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -12,6 +13,17 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr unsigned kHttpVersion = 11;
+
+/// As http::string_body, which would allocate the whole Content-Length before any of it arrives.
+struct GrowingBody : http::string_body {
+  struct reader : http::string_body::reader {  // NOLINT(readability-identifier-naming)
+    using http::string_body::reader::reader;
+
+    static void init(const boost::optional<uint64_t>& /*size*/, boost::beast::error_code& error) {
+      error = {};
+    }
+  };
+};
 
 template <bool kIsRequest>
 void append_header(Bytes& output, http::message<kIsRequest, http::empty_body>& message,
@@ -29,11 +41,32 @@ void append_header(Bytes& output, http::message<kIsRequest, http::empty_body>& m
 
 void copy_start_line(const http::request_header<>& header, HttpRequest& request) {
   request.method = header.method_string();
-  request.target = header.target();
+  request.target = normalize_target(header.target());
 }
 
 void copy_start_line(const http::response_header<>& header, HttpResponse& response) {
   response.status = header.result_int();
+}
+
+/// The rules of RFC 9112, sections 3.2 and 6.1, that Beast leaves to its caller. A proxy could
+/// otherwise disagree with this server about where a request ends, or whose it is.
+Result<void> validate_header(const http::request_header<>& header) {
+  const bool is_version_1_1 = header.version() == kHttpVersion;
+  const size_t host_count = header.count(http::field::host);
+  if (host_count > 1 || (host_count == 0 && is_version_1_1) ||
+      header[http::field::host].find_first_of(" \t/@,") != std::string_view::npos) {
+    return make_error(ErrorCode::kMalformed, "the request needs exactly one valid Host header");
+  }
+  if (header.count(http::field::authorization) > 1) {
+    return make_error(ErrorCode::kMalformed, "the request has several Authorization headers");
+  }
+  const size_t coding_count = header.count(http::field::transfer_encoding);
+  if (coding_count > 0 &&
+      (coding_count > 1 || !is_version_1_1 ||
+       !equals_ignoring_case(header[http::field::transfer_encoding], "chunked"))) {
+    return make_error(ErrorCode::kMalformed, "Transfer-Encoding must be chunked, in HTTP/1.1");
+  }
+  return {};
 }
 
 }  // namespace
@@ -72,7 +105,7 @@ struct HttpParser<Message>::State {
   uint32_t header_bytes_max = 0;
   std::optional<size_t> body_bytes_max;
   Bytes input;
-  http::parser<std::same_as<Message, HttpRequest>, http::string_body> parser;
+  http::parser<std::same_as<Message, HttpRequest>, GrowingBody> parser;
   Message message;
 };
 
@@ -97,8 +130,15 @@ Result<bool> HttpParser<Message>::parse_header() {
   if (parser.is_header_done()) {
     return true;
   }
+  if (!parser.got_some()) {
+    // RFC 9112, section 2.2: empty lines may precede a message.
+    state_->input.erase(0, state_->input.find_first_not_of("\r\n"));
+  }
   Result<bool> is_complete = state_->parse_until([&] { return parser.is_header_done(); });
   if (is_complete.value_or(false)) {
+    if constexpr (std::same_as<Message, HttpRequest>) {
+      TICKARENA_RETURN_IF_ERROR(validate_header(parser.get()));
+    }
     copy_start_line(parser.get(), state_->message);
     for (const auto& field : parser.get()) {
       state_->message.headers.push_back({field.name_string(), field.value()});
@@ -139,6 +179,26 @@ Message& HttpParser<Message>::get_message() {
 }
 
 template <typename Message>
+ByteView HttpParser<Message>::get_partial_body() const {
+  return state_->parser.get().body();
+}
+
+template <typename Message>
+Bytes HttpParser<Message>::take_body() {
+  return std::exchange(is_complete() ? state_->message.body : state_->parser.get().body(), {});
+}
+
+template <typename Message>
+bool HttpParser<Message>::is_complete() const {
+  return state_->parser.is_done();
+}
+
+template <typename Message>
+bool HttpParser<Message>::is_version_1_1() const {
+  return state_->parser.get().version() == kHttpVersion;
+}
+
+template <typename Message>
 std::optional<uint64_t> HttpParser<Message>::get_body_size() const {
   if (state_->parser.chunked()) {
     return std::nullopt;
@@ -164,7 +224,7 @@ void append_http_request(Bytes& output, const HttpRequest& request, std::string_
   message.method_string(request.method);
   message.target(request.target);
   message.set(http::field::host, host);
-  if (request.method != "GET" || !request.body.empty()) {
+  if (!request.read_body && (request.method != "GET" || !request.body.empty())) {
     message.content_length(request.body.size());
   }
   append_header(output, message, request.headers);
@@ -176,7 +236,7 @@ void append_http_response(Bytes& output, const HttpResponse& response, bool omit
   message.result(response.status);
   const bool has_body = response.status >= 200 && message.result() != http::status::no_content &&
                         message.result() != http::status::not_modified;
-  if (has_body) {
+  if (has_body && !response.read_body) {
     message.content_length(response.body.size());
   }
   append_header(output, message, response.headers);
@@ -186,7 +246,9 @@ void append_http_response(Bytes& output, const HttpResponse& response, bool omit
 }
 
 bool has_header_token(const HttpHeaders& headers, std::string_view name, std::string_view token) {
-  return http::token_list(find_header(headers, name).value_or("")).exists(token);
+  return std::ranges::any_of(headers, [&](const HttpHeader& header) {
+    return equals_ignoring_case(header.name, name) && http::token_list(header.value).exists(token);
+  });
 }
 
 }  // namespace tickarena

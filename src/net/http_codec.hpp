@@ -24,6 +24,13 @@ class HttpParser {
 
   /// Has its header after parse_header(), and its body once it is complete.
   [[nodiscard]] Message& get_message();
+  /// Returns the decoded part of an incomplete body.
+  [[nodiscard]] ByteView get_partial_body() const;
+  /// Removes and returns the part of the body that parse_body() has decoded.
+  [[nodiscard]] Bytes take_body();
+  [[nodiscard]] bool is_complete() const;
+  /// False for HTTP/1.0. Requires a complete header.
+  [[nodiscard]] bool is_version_1_1() const;
   /// Returns nothing for a chunked body. Requires a complete header.
   [[nodiscard]] std::optional<uint64_t> get_body_size() const;
   [[nodiscard]] bool is_keep_alive() const;
@@ -37,11 +44,12 @@ class HttpParser {
 extern template class HttpParser<HttpRequest>;
 extern template class HttpParser<HttpResponse>;
 
-/// These add the Content-Length header. A response to a HEAD request has `omits_body`.
+/// These add the Content-Length header, unless the body is streamed. A response to a HEAD request
+/// has `omits_body`.
 void append_http_request(Bytes& output, const HttpRequest& request, std::string_view host);
 void append_http_response(Bytes& output, const HttpResponse& response, bool omits_body = false);
 
-/// Returns true if the header `name` is a comma-separated list that has `token`, ignoring case.
+/// Returns true if a header `name` is a comma-separated list that has `token`, ignoring case.
 [[nodiscard]] bool has_header_token(const HttpHeaders& headers, std::string_view name,
                                     std::string_view token);
 

@@ -2,9 +2,45 @@
 
 #include <algorithm>
 #include <cctype>
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 namespace tickarena {
+namespace {
+
+/// Decodes the escapes of the bytes that `is_decoded` selects. A malformed escape stays as it is.
+std::string decode_percents(std::string_view text, bool (*is_decoded)(int byte)) {
+  std::string decoded;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const std::string_view digits = text.substr(index + 1, 2);
+    uint8_t byte = 0;
+    if (text[index] == '%' && digits.size() == 2 &&
+        std::from_chars(digits.begin(), digits.end(), byte, 16).ptr == digits.end() &&
+        is_decoded(byte)) {
+      decoded += static_cast<char>(byte);
+      index += 2;
+    } else {
+      decoded += text[index];
+    }
+  }
+  return decoded;
+}
+
+}  // namespace
+
+std::string normalize_target(std::string_view target) {
+  std::string prefix;
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (equals_ignoring_case(target.substr(0, scheme.size()), scheme)) {
+      target.remove_prefix(std::min(target.size(), target.find_first_of("/?", scheme.size())));
+      prefix = target.starts_with('/') ? "" : "/";
+    }
+  }
+  return prefix + decode_percents(target, [](int byte) {
+           return std::isalnum(byte) != 0 || byte == '-' || byte == '.' || byte == '_' ||
+                  byte == '~';
+         });
+}
 
 bool equals_ignoring_case(std::string_view left, std::string_view right) {
   return std::ranges::equal(left, right, [](unsigned char first, unsigned char second) {
@@ -25,13 +61,13 @@ std::string_view HttpRequest::get_path() const {
   return std::string_view(target).substr(0, target.find('?'));
 }
 
-std::optional<std::string_view> HttpRequest::find_query_parameter(std::string_view name) const {
+std::optional<std::string> HttpRequest::find_query_parameter(std::string_view name) const {
   std::string_view query = std::string_view(target).substr(get_path().size());
   while (!query.empty()) {
     query.remove_prefix(1);
     const std::string_view parameter = query.substr(0, query.find('&'));
     if (parameter.starts_with(name) && parameter.substr(name.size()).starts_with('=')) {
-      return parameter.substr(name.size() + 1);
+      return decode_percents(parameter.substr(name.size() + 1), [](int /*byte*/) { return true; });
     }
     query.remove_prefix(parameter.size());
   }
@@ -84,7 +120,7 @@ HttpResponse make_error_response(const Error& error) {
       .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n'};
   if (response.status == 401) {
     response.headers.push_back({"WWW-Authenticate", "Bearer"});
-  } else if (response.status == 503) {
+  } else if (response.status == 503 || error.code == ErrorCode::kRateLimited) {
     response.headers.push_back({"Retry-After", "1"});
   }
   return response;

@@ -1,5 +1,7 @@
 #include "net/http_server.hpp"
 
+#include <fmt/chrono.h>
+
 #include <map>
 #include <set>
 #include <utility>
@@ -12,16 +14,43 @@ namespace {
 
 constexpr unsigned kContinueStatus = 100;
 constexpr unsigned kHeaderTooLargeStatus = 431;
+/// Many clients read no response before their upload ends, so a refused one is read until it pauses
+/// for this long.
+constexpr Duration kDiscardTimeout = 2s;
+
+using PartCallback = std::function<void(Result<Bytes>)>;
+
+tl::unexpected<Error> make_interruption_error() {
+  return make_error(ErrorCode::kUnavailable, "the request body was interrupted");
+}
 
 struct HttpConnection {
-  enum class State { kReadingHeader, kReadingBody, kAwaitingHandler, kWritingResponse };
+  enum class State {
+    kReadingHeader,
+    kReadingBody,
+    kAwaitingHandler,
+    kWritingResponse,
+    kAwaitingResponsePart,
+    kDiscardingBody
+  };
+
+  /// An empty `part` ends a chunked body.
+  void append_body_part(ByteView part) {
+    if (is_chunked) {
+      fmt::format_to(std::back_inserter(output.get_tail()), "{:x}\r\n", part.size());
+    }
+    output.get_tail().append(part).append(is_chunked ? "\r\n" : "");
+  }
 
   StreamId id;
   State state = State::kReadingHeader;
   std::unique_ptr<HttpParser<HttpRequest>> parser;
-  size_t body_limit = 0;
-  /// Its share of HttpServerOptions::buffered_body_bytes_max.
-  size_t reserved_bytes = 0;
+  BodyPolicy body_policy;
+  /// Set while the handler waits for a part of a streamed request body.
+  PartCallback on_body_part;
+  BodyReader read_response_body;
+  std::shared_ptr<const void> response_lease;
+  bool is_chunked = false;
   bool is_keep_alive = false;
   bool is_head_request = false;
   OutputBuffer output;
@@ -81,9 +110,15 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
 
   void on_stream_data(StreamId stream_id, ByteView data) override {
     HttpConnection& connection = connections_.at(stream_id);
+    if (connection.state == HttpState::kDiscardingBody) {
+      set_deadline(connection, environment_.get_time() + kDiscardTimeout);
+      return;
+    }
     connection.parser->add_input(data);
     if (connection.state < HttpState::kAwaitingHandler) {
       parse_request(connection);
+    } else if (connection.on_body_part) {
+      deliver_body_part(connection);
     } else {
       // A pipelined request waits in the kernel until the response has left.
       environment_.set_reading(stream_id, false);
@@ -147,28 +182,46 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     }
     if (!is_complete) {
       reject(connection, make_error_response(is_complete.error()));
-    } else if (*is_complete) {
-      connection.state = HttpState::kAwaitingHandler;
-      connection.is_keep_alive = parser.is_keep_alive();
-      set_deadline(connection, kNever);
-      handler_.on_http_request(connection.id, std::move(parser.get_message()));
+    } else if (*is_complete || connection.body_policy.is_streamed) {
+      dispatch_request(connection);
     } else {
       environment_.set_reading(connection.id, true);
     }
   }
 
+  void dispatch_request(HttpConnection& connection) {
+    connection.state = HttpState::kAwaitingHandler;
+    connection.is_keep_alive = connection.parser->is_keep_alive();
+    set_deadline(connection, kNever);
+    // Reading the end of the stream would close it, but a client may end its half and still listen.
+    environment_.set_reading(connection.id, false);
+    HttpRequest& parsed = connection.parser->get_message();
+    if (!connection.body_policy.is_streamed) {
+      handler_.on_http_request(connection.id, std::move(parsed));
+      return;
+    }
+    handler_.on_http_request(connection.id, {.method = parsed.method,
+                                             .target = parsed.target,
+                                             .headers = parsed.headers,
+                                             .read_body = std::bind_front(
+                                                 &Implementation::read_body, this, connection.id)});
+  }
+
   Result<bool> parse_body(HttpConnection& connection) {
     HttpParser<HttpRequest>& parser = *connection.parser;
     if (std::exchange(connection.state, HttpState::kReadingBody) == HttpState::kReadingBody) {
-      return parser.parse_body(connection.body_limit);
+      return parser.parse_body(connection.body_policy.bytes_max);
     }
     connection.is_head_request = parser.get_message().method == "HEAD";
     if (parser.get_body_size() != 0) {
-      TICKARENA_RETURN_IF_ERROR(reserve_body(connection));
+      Result<BodyPolicy> policy = handler_.admit_body(parser.get_message(), parser.get_body_size());
+      TICKARENA_RETURN_IF_ERROR(policy);
+      connection.body_policy = std::move(*policy);
     }
     const bool expects_continue =
+        parser.is_version_1_1() &&
         has_header_token(parser.get_message().headers, "Expect", "100-continue");
-    Result<bool> is_complete = parser.parse_body(connection.body_limit);
+    Result<bool> is_complete = parser.parse_body(connection.body_policy.bytes_max);
     if (expects_continue && is_complete && !*is_complete) {
       append_http_response(connection.output.get_tail(), {.status = kContinueStatus});
       flush(connection);
@@ -176,18 +229,29 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     return is_complete;
   }
 
-  Result<void> reserve_body(HttpConnection& connection) {
-    const Result<size_t> limit = handler_.get_body_limit(connection.parser->get_message());
-    TICKARENA_RETURN_IF_ERROR(limit);
-    const size_t size = std::min(*limit, connection.parser->get_body_size().value_or(*limit));
-    if (reserved_bytes_ + size > options_.buffered_body_bytes_max) {
-      return make_error(ErrorCode::kOverloaded, "requests in progress hold {} of at most {} bytes",
-                        reserved_bytes_, options_.buffered_body_bytes_max);
+  void read_body(StreamId stream_id, PartCallback callback) {
+    HttpConnection* connection = find_connection(stream_id);
+    if (connection == nullptr || connection->state != HttpState::kAwaitingHandler) {
+      callback(make_interruption_error());
+      return;
     }
-    connection.body_limit = *limit;
-    connection.reserved_bytes = size;
-    reserved_bytes_ += size;
-    return {};
+    connection->on_body_part = std::move(callback);
+    deliver_body_part(*connection);
+  }
+
+  /// Reads from the stream only while the handler waits for a part.
+  void deliver_body_part(HttpConnection& connection) {
+    HttpParser<HttpRequest>& parser = *connection.parser;
+    Result<Bytes> part =
+        (parser.is_complete() ? true : parser.parse_body(connection.body_policy.bytes_max))
+            .map([&](bool /*is_complete*/) { return parser.take_body(); });
+    const bool needs_input = part && part->empty() && !parser.is_complete();
+    environment_.set_reading(connection.id, needs_input);
+    set_deadline(connection,
+                 needs_input ? environment_.get_time() + options_.transfer_timeout : kNever);
+    if (!needs_input) {
+      std::exchange(connection.on_body_part, {})(std::move(part));
+    }
   }
 
   void reject(HttpConnection& connection, HttpResponse response) {
@@ -196,12 +260,31 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
   }
 
   void send_response(HttpConnection& connection, HttpResponse response) {
-    response.headers.insert(response.headers.end(), options_.response_headers.begin(),
-                            options_.response_headers.end());
-    response.headers.push_back({"Connection", connection.is_keep_alive ? "keep-alive" : "close"});
-    append_http_response(connection.output.get_tail(), response, connection.is_head_request);
+    const HttpParser<HttpRequest>& parser = *connection.parser;
+    const bool has_size = !response.read_body || find_header(response.headers, "Content-Length");
+    connection.is_chunked = !has_size && parser.is_version_1_1();
+    connection.is_keep_alive &= parser.is_complete() && (has_size || connection.is_chunked);
+    HttpHeaders& headers = response.headers;
+    headers.insert(headers.end(), options_.response_headers.begin(),
+                   options_.response_headers.end());
+    headers.push_back(
+        {"Date",
+         fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT",
+                     fmt::gmtime(environment_.get_wall_time().time_since_epoch().count()))});
+    headers.push_back({"Connection", connection.is_keep_alive ? "keep-alive" : "close"});
+    if (connection.is_chunked) {
+      headers.push_back({"Transfer-Encoding", "chunked"});
+    }
+    append_http_response(connection.output.get_tail(), response, /*omits_body=*/true);
+    if (!connection.is_head_request) {
+      connection.read_response_body = std::move(response.read_body);
+      if (!response.body.empty()) {
+        connection.append_body_part(response.body);
+      }
+    }
+    connection.response_lease = std::move(response.lease);
+    connection.on_body_part = {};
     connection.state = HttpState::kWritingResponse;
-    reserved_bytes_ -= std::exchange(connection.reserved_bytes, 0);
     flush(connection);
   }
 
@@ -213,8 +296,53 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     }
     if (!is_drained) {
       set_deadline(connection, environment_.get_time() + options_.transfer_timeout);
-    } else if (connection.is_keep_alive) {
+    } else if (connection.read_response_body) {
+      read_response_part(connection);
+    } else {
+      finish_response(connection);
+    }
+  }
+
+  void read_response_part(HttpConnection& connection) {
+    connection.state = HttpState::kAwaitingResponsePart;
+    set_deadline(connection, kNever);
+    // Posted, so that a fast client of a fast source does not hold the event loop.
+    environment_.post([this, stream_id = connection.id] {
+      if (const HttpConnection* waiting = find_connection(stream_id)) {
+        const BodyReader read = waiting->read_response_body;
+        read([this, stream_id](const Result<Bytes>& part) { send_response_part(stream_id, part); });
+      }
+    });
+  }
+
+  void send_response_part(StreamId stream_id, const Result<Bytes>& part) {
+    HttpConnection* connection = find_connection(stream_id);
+    if (connection == nullptr) {
+      return;
+    }
+    if (!part) {
+      close_connection(*connection);
+      return;
+    }
+    connection->append_body_part(*part);
+    if (part->empty()) {
+      connection->read_response_body = {};
+    }
+    connection->state = HttpState::kWritingResponse;
+    flush(*connection);
+  }
+
+  void finish_response(HttpConnection& connection) {
+    const bool is_uploading =
+        connection.body_policy.is_streamed && !connection.parser->is_complete();
+    connection.body_policy = {};
+    connection.response_lease.reset();
+    if (connection.is_keep_alive) {
       begin_request(connection, connection.parser->get_unparsed_input());
+    } else if (is_uploading) {
+      connection.state = HttpState::kDiscardingBody;
+      environment_.set_reading(connection.id, true);
+      set_deadline(connection, environment_.get_time() + kDiscardTimeout);
     } else {
       close_connection(connection);
     }
@@ -234,7 +362,10 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
 
   void remove_connection(HttpConnection& connection) {
     set_deadline(connection, kNever);
-    reserved_bytes_ -= connection.reserved_bytes;
+    if (connection.on_body_part) {
+      environment_.post(
+          [callback = std::move(connection.on_body_part)] { callback(make_interruption_error()); });
+    }
     connections_.erase(StreamId(connection.id));
   }
 
@@ -244,7 +375,6 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
   std::map<StreamId, HttpConnection> connections_;
   /// Of the connections that wait for their client.
   std::set<std::pair<Instant, StreamId>> deadlines_;
-  size_t reserved_bytes_ = 0;
 };
 
 HttpServer::HttpServer(Environment& environment, HttpServerOptions options, HttpHandler& handler)

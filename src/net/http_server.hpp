@@ -9,6 +9,15 @@
 
 namespace tickarena {
 
+/// How a server receives one request's body.
+struct BodyPolicy {
+  size_t bytes_max = 0;
+  /// The handler gets the request at once, and the body from HttpRequest::read_body.
+  bool is_streamed = false;
+  /// Held until the response has left or the stream has closed.
+  std::shared_ptr<const void> lease;
+};
+
 class HttpHandler {
  public:
   virtual ~HttpHandler() = default;
@@ -16,9 +25,12 @@ class HttpHandler {
   /// Each request needs one call of HttpServer::respond() or upgrade(), now or later. A stream has
   /// one such request at a time.
   virtual void on_http_request(StreamId stream_id, HttpRequest request) = 0;
-  /// Returns the size limit for the body of `request`, of which only the header has arrived.
-  /// An error becomes the response.
-  virtual Result<size_t> get_body_limit(const HttpRequest& /*request*/) { return 0; }
+  /// Called when the header of a request with a body has arrived. `body_size` is absent for a
+  /// chunked body. An error becomes the response.
+  virtual Result<BodyPolicy> admit_body(const HttpRequest& /*request*/,
+                                        std::optional<uint64_t> /*body_size*/) {
+    return BodyPolicy();
+  }
 };
 
 struct HttpServerOptions {
@@ -27,9 +39,8 @@ struct HttpServerOptions {
   /// Streams that have not been upgraded. At the limit, a new one replaces the one that has waited
   /// longest for a request.
   size_t connection_count_max = 4'096;
-  /// Request bodies in progress, in total. A request that exceeds it gets status 503.
-  size_t buffered_body_bytes_max = size_t{64} << 20;
-  /// A stream is closed if receiving a request takes longer, or a response stalls for longer.
+  /// A stream is closed if receiving a request takes longer, or if a streamed request body or a
+  /// response stalls for longer.
   Duration transfer_timeout = 30s;
   /// Added to every response other than an upgrade.
   HttpHeaders response_headers;

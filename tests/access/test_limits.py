@@ -9,8 +9,10 @@ import websockets
 import xxhash
 from client import messages, payloads
 from fixture import ClusterTest, receive_error
+from harness.cluster import CLIENT_PORT
 
 ZSTD_BLOCK_BYTES = 128 << 10
+LESSON_FILE = Path(__file__).parents[1] / "releases/0.1.0/lesson.experiment"
 
 
 def cap_memory(process_id):
@@ -34,6 +36,37 @@ class LimitTest(ClusterTest):
         await super().asyncSetUp()
         for node_id in self.cluster.gateways + self.cluster.routers:
             cap_memory(self.cluster.processes[node_id].pid)
+
+    async def send_raw_request(self, token, start, *fields, body=""):
+        address = f"{self.cluster.subnet}.{self.cluster.gateways[0]}"
+        reader, writer = await asyncio.open_connection(address, CLIENT_PORT)
+        self.addCleanup(writer.close)
+        lines = [
+            f"{start} HTTP/1.1",
+            "Host: a",
+            f"Authorization: Bearer {token}",
+            *fields,
+            "",
+            body,
+        ]
+        writer.write("\r\n".join(lines).encode())
+        return reader, writer
+
+    async def test_requests_in_every_form_of_rfc_9112_are_answered(self):
+        async def get_status(start, *fields, body=""):
+            reader, writer = await self.send_raw_request(
+                self.admin, start, *fields, f"Content-Length: {len(body)}", body=body
+            )
+            writer.write_eof()
+            return int((await reader.readline()).split()[1])
+
+        self.assertEqual(await get_status("POST /v1/arenas", body='{"name":"a","scene":{}}'), 201)
+        self.assertEqual(await get_status("GET http://a/v1/%61renas?limit=%31"), 200)
+        self.assertEqual(await get_status("HEAD /v1/arenas"), 200)
+        self.assertEqual(await get_status("PUT /v1/arenas"), 405)
+        fields = ["Connection: keep-alive", "Connection: Upgrade", "Upgrade: websocket"]
+        fields += ["Sec-WebSocket-Version: 13", f"Sec-WebSocket-Key: {'A' * 22}=="]
+        self.assertEqual(await get_status("GET /v1/commands", *fields), 101)
 
     async def test_message_size_nesting_rate_and_silence(self):
         arena = await self.create_arena(self.admin)
@@ -75,16 +108,25 @@ class LimitTest(ClusterTest):
         self.assertIn("oversized record", value["error"]["message"])
 
     async def test_one_teacher_cannot_take_every_import_job(self):
-        path = Path(__file__).parents[1] / "releases/0.1.0/lesson.experiment"
         owners = [await self.create_account(subject) for subject in ("ada", "bob")]
         *errors, other_error = await asyncio.gather(
             *(
-                self.get_error(owner, "POST", "/v1/experiments", path.read_bytes())
+                self.get_error(owner, "POST", "/v1/experiments", LESSON_FILE.read_bytes())
                 for owner in owners[:1] * 12 + owners[1:]
             )
         )
-        self.assertEqual(set(errors), {None, "limit_exceeded"})
+        self.assertEqual(set(errors), {None, "rate_limited"})
         self.assertIsNone(other_error)
+
+    async def test_stalled_uploads_block_nobody_else(self):
+        owner, other_owner = [await self.create_account(subject) for subject in ("eve", "zoe")]
+        for path in ["/v1/experiments", "/v1/arenas"] * 30:
+            await self.send_raw_request(owner, f"POST {path}", "Transfer-Encoding: chunked")
+        body = {"name": "a", "scene": "{}" + " " * 100_000}
+        arena = f"/v1/arenas/{(await self.call(other_owner, 'POST', '/v1/arenas', body))['id']}"
+        await self.join(await self.create_link(other_owner, arena, "student"), name="Ann")
+        await self.call(other_owner, "POST", "/v1/experiments", LESSON_FILE.read_bytes())
+        await self.create_arena(owner)
 
 
 class ConnectionLimitTest(ClusterTest):

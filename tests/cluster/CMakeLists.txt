@@ -1,5 +1,5 @@
 tickarena_add_test(cluster_process tickarena::local_cluster tickarena::native_client
-                   tickarena::world)
+                   tickarena::experiment tickarena::scene tickarena::world)
 add_dependencies(cluster_process_test tickarena tickarena-bench)
 target_compile_definitions(cluster_process_test
                            PRIVATE RELEASE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/releases")

@@ -4,8 +4,12 @@
 #include <fstream>
 
 #include "app/local_cluster/local_cluster.hpp"
+#include "base/random.hpp"
 #include "base/text_file.hpp"
+#include "history/experiment/experiment_file.hpp"
 #include "net/api_message.hpp"
+#include "simulation/replay/logged_ticks.hpp"
+#include "simulation/scene/scene_document.hpp"
 #include "student_group.hpp"
 #include "test_tools.hpp"
 
@@ -122,6 +126,92 @@ TEST(Storage, ExperimentFileIsDownloadedImportedAndForkedThroughTheApi) {
   }
 }
 
+/// Writes a lesson in which each student steers 30 times a second.
+void write_lesson_file(const std::string& path, uint64_t tick_count, uint32_t student_count) {
+  constexpr uint32_t kPageTickCount = 100;
+  pb::HistoryPage page;
+  page.set_scene(get_value(scene::compile_scene(
+      fmt::format(R"({{"kind": "field", "bodies": {}}})", 5 * student_count))));
+  world::World world = get_value(world::World::create(page.scene()));
+  pb::ExperimentHeader header;
+  header.set_name("Lesson");
+  header.set_engine_version(physics::kEngineVersion);
+  header.set_first_tick(1);
+  header.set_last_tick(tick_count);
+  header.set_verified_tick(tick_count);
+  ExperimentFileEncoder encoder;
+  std::ofstream file(path, std::ios::binary);
+  file << encoder.encode_header(header);
+  Random random(1);
+  const auto draw_speed = [&] { return static_cast<physics::Fixed>(random.draw_below(2 << 20)); };
+  for (uint64_t tick = 1; tick <= tick_count; ++tick) {
+    pb::LoggedTick& logged_tick = *page.add_ticks();
+    logged_tick.set_tick(tick);
+    for (uint32_t student = 1 + tick % 2; student <= student_count; student += 2) {
+      pb::LoggedCommand& command = *logged_tick.add_commands();
+      command.set_participant_id(student);
+      command.set_session_id(Random(student).draw());
+      command.set_sequence((tick + 1) / 2);
+      command.set_data(
+          tick <= 2
+              ? world::encode_command(world::ClaimRoverCommand{})
+              : world::encode_command(world::DriveCommand{
+                    .left_speed = draw_speed(), .right_speed = draw_speed(), .duration_ticks = 2}));
+    }
+    std::vector<world::TickCommand> commands;
+    convert_commands(logged_tick.commands(), commands);
+    world.run_tick(commands);
+    page.add_state_hashes(world.get_hash());
+    if (tick % kPageTickCount == 0 || tick == tick_count) {
+      page.set_first_tick(page.ticks(0).tick());
+      page.set_tick_count(page.ticks_size());
+      file << encoder.encode_page(std::exchange(page, {}));
+    }
+  }
+}
+
+TEST(Storage, ImportOfSeveralSegmentsResumesAndIsNotDuplicated) {
+  StorageCluster cluster;
+  const std::string path = cluster.get_path("lesson");
+  write_lesson_file(path, /*tick_count=*/13'000, /*student_count=*/4);
+  fs::copy_file(path, cluster.get_path("part"));
+  fs::resize_file(cluster.get_path("part"), fs::file_size(path) - 1);
+  EXPECT_THAT(cluster.get_failure({"experiment", "import", cluster.get_path("part")}),
+              HasSubstr("truncated"));
+  EXPECT_EQ(cluster.run_json({"arena", "list"}).size(), 0);
+
+  const Json imported = cluster.run_json({"experiment", "import", path});
+  EXPECT_EQ(cluster.run_json({"experiment", "import", path}), imported);
+  EXPECT_EQ(cluster.run_json({"arena", "list"}).size(), 1);
+  const std::string id = imported.at("arena_id").dump();
+  EXPECT_EQ(cluster.run_json({"arena", "show", id}).at("command_count"), 26'000);
+  EXPECT_EQ(cluster.run_json({"experiment", "show", id + ":1"}), imported);
+  std::ofstream(cluster.get_path("export"), std::ios::binary)
+      << get_value(cluster.admin->send_request("GET", "/v1/arenas/" + id + "/file"));
+  EXPECT_EQ(run_json_command({"replay", cluster.get_path("export")}),
+            run_json_command({"replay", path}));
+}
+
+TEST(Storage, SaveWaitsForTheNewestTickAndMayBeRepeated) {
+  StorageCluster cluster;
+  const Json arena = cluster.run_json({"arena", "create", "Class", "--template", "pendulums"});
+  const std::string path = "/v1/arenas/" + arena.at("id").dump();
+  const auto post = [&](const std::string& suffix, const Json& body) {
+    return Json::parse(get_value(cluster.admin->send_request("POST", path + suffix, body.dump())));
+  };
+  for (int index = 0; index < 10; ++index) {
+    const auto get_tick = [&] { return post("/actions", {{"action", "resume"}}).at("tick"); };
+    Json tick = get_tick();
+    EXPECT_EQ(post("/experiments", {{"name", tick.dump()}, {"last_tick", tick}}).at("last_tick"),
+              tick);
+    tick = get_tick();
+    const Json saved = post("/experiments", {{"name", tick.dump()}});
+    EXPECT_GE(saved.at("last_tick"), tick);
+    post("/fork", {{"tick", get_tick()}});
+    EXPECT_EQ(post("/experiments", {{"name", tick.dump()}}), saved);
+  }
+}
+
 TEST(Storage, SavesAndForksReplayFromAReplicasCheckpoint) {
   StorageCluster cluster;
   const Json arena = cluster.run_json({"arena", "create", "A", "--bodies", "10"});
@@ -235,15 +325,36 @@ TEST(Storage, UnchangedArenaIsNotCopiedAndDamageIsReportedAndRepaired) {
 
   std::ofstream(fs::directory_iterator(backup + "/arenas")->path() / (id + ".scene"))
       << "damaged!!!!!";
-  EXPECT_THAT(cluster.get_failure({"restore", backup, "--merge"}), HasSubstr("wrong checksum"));
+  const StorageCluster target;
+  EXPECT_THAT(target.get_failure({"restore", backup}), HasSubstr("wrong checksum"));
   cluster.run_json({"backup", backup, "--verify"});
-  EXPECT_EQ(cluster.run_json({"restore", backup, "--merge"}).at("changed_ids").size(), 1);
+  EXPECT_EQ(target.run_json({"restore", backup}).at("arena_count"), 1);
 
   std::ofstream(backup + "/format") << "tickarena backup 2\n";
   for (const char* command : {"backup", "restore"}) {
     EXPECT_THAT(cluster.get_failure({command, backup}), HasSubstr("backup of version 1"));
   }
   EXPECT_EQ(read_file(backup + "/format"), "tickarena backup 2\n");
+}
+
+TEST(Storage, OneDeletedArenaIsRestoredUntilItsCopyIsPruned) {
+  StorageCluster cluster;
+  const std::string backup = cluster.get_path("backup");
+  cluster.run_json({"arena", "create", "Kept"});
+  const std::string id = cluster.run_json({"arena", "create", "Deleted"}).at("id").dump();
+  cluster.run_json({"backup", backup});
+  cluster.run_json({"arena", "delete", id});
+  EXPECT_EQ(cluster.run_json({"backup", backup}).at("pruned_arena_count"), 0);
+  EXPECT_EQ(cluster.run_json({"restore", backup, "--merge"}).at("skipped_arena_count"), 1);
+  const Json restored = cluster.run_json({"restore", "--arena", id, backup});
+  EXPECT_EQ(cluster.run_json({"restore", backup, "--arena", id}), restored);
+  const std::string new_id = restored.at("changed_ids").at(0).at("new_id").dump();
+  EXPECT_EQ(cluster.run_json({"arena", "show", new_id}).at("name"), "Deleted");
+  EXPECT_EQ(cluster.run_json({"arena", "list"}).size(), 2);
+  EXPECT_EQ(
+      cluster.run_json({"backup", backup, "--keep-deleted-days", "0"}).at("pruned_arena_count"), 1);
+  EXPECT_THAT(cluster.get_failure({"restore", backup, "--arena", id}),
+              HasSubstr("has no arena_id"));
 }
 
 TEST(Storage, ToolsDumpLogsAndCompareCheckpoints) {

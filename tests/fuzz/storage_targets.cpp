@@ -251,23 +251,25 @@ std::vector<Bytes> make_experiment_seeds() {
 }
 
 /// An imported arena satisfies the invariants that a restore checks.
-bool import_file(Bytes file) {
+bool import_file(ByteView file) {
   ExperimentImporter importer(
-      std::move(file),
       {.content_bytes_max = kContentBytesMax, .tick_count_max = 1000, .work_max = kFuzzWorkMax});
-  Result<bool> is_complete = false;
-  while (is_complete && !*is_complete) {
-    is_complete = importer.run_slice();
+  importer.add_input(file);
+  importer.add_input({});
+  while (!importer.is_complete()) {
+    if (!importer.run_slice()) {
+      return false;
+    }
   }
-  if (!is_complete) {
-    return false;
+  pb::ArenaRecord record = importer.get_record();
+  record.set_missing_blob_count(list_arena_blobs(record).size());
+  while (const auto blob = importer.take_blob()) {
+    TICKARENA_ASSERT(blob->name() == get_next_blob_name(record));
+    FUZZ_ASSERT_SUCCESS(validate_restored_blob(blob->name(), blob->frame()));
+    record_uploaded_blob(record, *blob);
   }
-  ImportedArena& arena = importer.get_arena();
-  arena.record.mutable_properties()->set_idempotency_key("key");
-  FUZZ_ASSERT_SUCCESS(parse_restored_record(serialize_arena_record(arena.record)));
-  for (const std::string& name : list_arena_blobs(arena.record)) {
-    FUZZ_ASSERT_SUCCESS(validate_restored_blob(name, arena.frames.at(name)));
-  }
+  TICKARENA_ASSERT(record.missing_blob_count() == 0);
+  FUZZ_ASSERT_SUCCESS(parse_restored_record(serialize_arena_record(record)));
   return true;
 }
 
@@ -284,7 +286,7 @@ bool run_experiment_file(ByteView input) {
     writer.write(checksum);
     writer.write_bytes(frame);
   }
-  return import_file(std::move(file));
+  return import_file(file);
 }
 
 }  // namespace

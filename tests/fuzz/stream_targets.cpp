@@ -45,8 +45,9 @@ struct WebServer final : HttpHandler, WebSocketHandler {
     FUZZ_ASSERT_SUCCESS(server.listen(kServerAddress, {}));
   }
 
-  Result<size_t> get_body_limit(const HttpRequest& /*request*/) override {
-    return kMessageBytesMax;
+  Result<BodyPolicy> admit_body(const HttpRequest& /*request*/,
+                                std::optional<uint64_t> /*body_size*/) override {
+    return BodyPolicy{kMessageBytesMax};
   }
   void on_http_request(StreamId stream_id, HttpRequest request) override {
     TICKARENA_ASSERT(request.body.size() <= kMessageBytesMax);
@@ -95,7 +96,7 @@ Bytes make_client_frame(ByteView payload, WebSocketOpcode opcode, bool is_final 
 std::vector<Bytes> make_http_server_seeds() {
   return {encode_request({"POST", "/a?b=c", {{"Expect", "100-continue"}}, "body"}) +
               encode_request({"HEAD", "/", {{"Connection", "close"}}}),
-          join_parts({"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\nx",
+          join_parts({"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\nx",
                       "y\r\n0\r\nTrailer: 1\r\n\r\n"}),
           join_parts({make_handshake(), make_client_frame("message", WebSocketOpcode::kBinary)})};
 }

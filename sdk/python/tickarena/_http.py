@@ -7,7 +7,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, TypeVar
 
 from .types import TickarenaError
@@ -19,6 +19,7 @@ _RETRY_DELAY_S = 0.5
 # A save or a fork may replay for 30 s before it answers.
 _REQUEST_TIMEOUT_S = 60
 _JOIN_TIMEOUT_S = 10
+_PART_BYTES = 256 << 10
 
 
 class Link(NamedTuple):
@@ -60,18 +61,33 @@ def send_request(
     path: str,
     body: dict[str, Any] | bytes | None = None,
     timeout_s: float = _REQUEST_TIMEOUT_S,
+    on_upload: Callable[[float], None] | None = None,
+    on_download: Callable[[bytearray], None] | None = None,
 ) -> bytes:
-    """Sends a dict as JSON without its None values, and returns the body of a 2xx response."""
+    """Sends a dict as JSON without its None values, and returns the body of a 2xx response.
+
+    `on_upload` gets the fraction of `body` that was sent, and `on_download` the response so far.
+    """
     headers = {"Authorization": f"Bearer {link.token}", "Content-Type": "application/octet-stream"}
     if isinstance(body, dict):
         headers["Content-Type"] = "application/json"
         fields = {key: value for key, value in body.items() if value is not None}
         body = json.dumps(fields).encode()
-    request = urllib.request.Request(link.base_url + path, body, headers, method=method)
+    data: bytes | Iterator[bytes] | None = body
+    if body and on_upload:
+        headers["Content-Length"] = str(len(body))
+        data = _split_body(body, on_upload)
+    request = urllib.request.Request(link.base_url + path, data, headers, method=method)
     try:
         try:
             with urllib.request.urlopen(request, timeout=timeout_s) as response:
-                return bytes(response.read())
+                content = bytearray()
+                while on_download and (part := response.read1(_PART_BYTES)):
+                    content += part
+                    on_download(content)
+                # Unlike read1(), read() fails if the body is incomplete.
+                content += response.read()
+                return bytes(content)
         except urllib.error.HTTPError as response:
             with response:
                 error = json.load(response)["error"]
@@ -79,6 +95,12 @@ def send_request(
     except (OSError, ValueError, KeyError, http.client.HTTPException) as cause:
         code = "timeout" if isinstance(cause, TimeoutError) else "unavailable"
         raise TickarenaError(code, f"cannot reach {link.base_url}: {cause}") from cause
+
+
+def _split_body(body: bytes, on_upload: Callable[[float], None]) -> Iterator[bytes]:
+    for offset in range(0, len(body), _PART_BYTES):
+        yield body[offset : offset + _PART_BYTES]
+        on_upload(min(1, (offset + _PART_BYTES) / len(body)))
 
 
 def parse_json(body: bytes) -> dict[str, Any]:

@@ -1,17 +1,22 @@
 """Arenas, links, rosters and experiments, over HTTP."""
 
 import dataclasses
+import time
+import warnings
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Literal, TypeVar
 
-from ._http import parse_json, parse_link, send_request
+from ._http import parse_json, parse_link, retry_request, send_request
+from .types import TickarenaError
 
 _Record = TypeVar("_Record")
 
 Role = Literal["spectator", "student", "teacher"]
 
-# The servers replay the whole file before they answer.
-_IMPORT_TIMEOUT_S = 300
+# The servers take a file only as fast as they replay it.
+_IMPORT_STALL_TIMEOUT_S = 300
+_RETRY_TIMEOUT_S = 15
 
 
 @dataclass(frozen=True)
@@ -91,6 +96,10 @@ def _read_record(record_type: type[_Record], fields: dict[str, Any]) -> _Record:
     return record_type(**{name: fields[name] for name in names})
 
 
+def _parse_last_line(lines: bytes | bytearray) -> dict[str, Any]:
+    return parse_json(bytes(lines.rstrip().rpartition(b"\n")[2]))
+
+
 class Api:
     """Blocking calls with the token of `link`. Each may raise TickarenaError.
 
@@ -132,7 +141,10 @@ class Api:
     ) -> ShareLink:
         body = {"role": role, "ttl_s": ttl_s, "participant_limit": participant_limit}
         path = f"/v1/arenas/{arena_id}/links"
-        return _read_record(ShareLink, self._request_json("POST", path, body))
+        link = self._request_json("POST", path, body)
+        if "notice" in link:
+            warnings.warn(link["notice"], stacklevel=2)
+        return _read_record(ShareLink, link)
 
     def list_links(self, arena_id: int) -> list[LinkRecord]:
         links = self._request_json("GET", f"/v1/arenas/{arena_id}/links")["links"]
@@ -166,14 +178,55 @@ class Api:
     def delete_experiment(self, arena_id: int, experiment_id: int) -> None:
         send_request(self._link, "DELETE", get_source_path(arena_id, experiment_id))
 
-    def export_experiment(self, arena_id: int, experiment_id: int | None = None) -> bytes:
-        """Returns the experiment file of an experiment, or of the arena's whole history."""
-        return send_request(self._link, "GET", f"{get_source_path(arena_id, experiment_id)}/file")
+    def export_experiment(
+        self,
+        arena_id: int,
+        experiment_id: int | None = None,
+        on_progress: Callable[[int], None] = lambda byte_count: None,
+    ) -> bytes:
+        """Returns the experiment file of an experiment, or of the arena's whole history.
 
-    def import_experiment(self, file_content: bytes) -> Experiment:
-        """Stores an experiment file in a new read-only arena."""
-        body = send_request(self._link, "POST", "/v1/experiments", file_content, _IMPORT_TIMEOUT_S)
-        return _read_record(Experiment, parse_json(body))
+        `on_progress` gets the number of bytes received so far.
+        """
+        path = f"{get_source_path(arena_id, experiment_id)}/file"
+        return retry_request(
+            lambda: send_request(
+                self._link, "GET", path, on_download=lambda content: on_progress(len(content))
+            ),
+            time.monotonic() + _RETRY_TIMEOUT_S,
+        )
+
+    def import_experiment(
+        self,
+        file_content: bytes,
+        on_progress: Callable[[Literal["upload", "verify"], float], None] = lambda *_: None,
+    ) -> Experiment:
+        """Stores an experiment file in a read-only arena. A repetition returns the same one.
+
+        `on_progress` gets the stage and the fraction of it that is done.
+        """
+
+        def report_verification(lines: bytearray) -> None:
+            if lines.endswith(b"\n") and "progress" in (line := _parse_last_line(lines)):
+                on_progress("verify", line["progress"])
+
+        def send_file() -> Experiment:
+            lines = send_request(
+                self._link,
+                "POST",
+                "/v1/experiments?progress=true",
+                file_content,
+                _IMPORT_STALL_TIMEOUT_S,
+                lambda fraction: on_progress("upload", fraction),
+                report_verification,
+            )
+            result = _parse_last_line(lines)
+            if error := result.get("error"):
+                raise TickarenaError(error["code"], error["message"])
+            on_progress("verify", 1)
+            return _read_record(Experiment, result)
+
+        return retry_request(send_file, time.monotonic() + _RETRY_TIMEOUT_S)
 
     def fork_arena(
         self,

@@ -1,8 +1,22 @@
-import { type Endpoint, requestJson, sendRequest } from "./http.js";
-import type { Permissions, Role } from "./types.js";
+import { type Endpoint, parseJson, requestJson, retryRequest, sendRequest } from "./http.js";
+import { type ErrorCode, type Permissions, type Role, TickarenaError } from "./types.js";
 
-/** The servers replay the whole file before they answer. */
-const IMPORT_TIMEOUT_MS = 300_000;
+/** The servers take a file only as fast as they replay it, for at most this long. */
+const IMPORT_TIMEOUT_MS = 7_200_000;
+const RETRY_TIMEOUT_MS = 15_000;
+const LINE_FEED = 10;
+
+export interface ExportOptions {
+  onProgress?: (receivedByteCount: number) => void;
+}
+
+export interface ImportOptions {
+  onProgress?: (stage: "upload" | "verify", fraction: number) => void;
+}
+
+type ImportLine = Partial<
+  Experiment & { progress: number; error: { code: ErrorCode; message: string } }
+>;
 
 export interface ArenaSummary {
   id: number;
@@ -78,6 +92,8 @@ export interface ShareLink {
   url: string;
   token: string;
   role: Role;
+  /** Says why the link expires earlier than requested, if it does. */
+  notice?: string;
   /** Seconds since 1970. */
   expiresAt: number;
 }
@@ -143,19 +159,46 @@ export class Api {
   }
 
   /** Returns the experiment file of an experiment, or of the arena's whole history. */
-  exportExperiment(arenaId: number, experimentId?: number): Promise<Uint8Array<ArrayBuffer>> {
-    return sendRequest(this.endpoint, "GET", `${getSourcePath(arenaId, experimentId)}/file`);
+  exportExperiment(
+    arenaId: number,
+    experimentId?: number,
+    { onProgress }: ExportOptions = {},
+  ): Promise<Uint8Array<ArrayBuffer>> {
+    const path = `${getSourcePath(arenaId, experimentId)}/file`;
+    return retryRequest(() => {
+      let byteCount = 0;
+      const onDownload = (part: Uint8Array) => onProgress?.((byteCount += part.length));
+      return sendRequest(this.endpoint, "GET", path, undefined, undefined, { onDownload });
+    }, performance.now() + RETRY_TIMEOUT_MS);
   }
 
-  /** Stores an experiment file in a new read-only arena. */
-  importExperiment(file: Blob | Uint8Array<ArrayBuffer>): Promise<Experiment> {
-    return requestJson(
-      this.endpoint,
-      "POST",
-      "/v1/experiments",
-      new Blob([file]),
-      IMPORT_TIMEOUT_MS,
-    );
+  /** Stores an experiment file in a read-only arena. A repetition returns the same one. */
+  importExperiment(
+    file: Blob | Uint8Array<ArrayBuffer>,
+    { onProgress }: ImportOptions = {},
+  ): Promise<Experiment> {
+    const blob = new Blob([file]);
+    const observer = {
+      onUpload: (fraction: number) => onProgress?.("upload", fraction),
+      onDownload: (part: Uint8Array) => {
+        const { progress } = parseLastLine(part);
+        if (progress !== undefined) {
+          onProgress?.("verify", progress);
+        }
+      },
+    };
+    const path = "/v1/experiments?progress=true";
+    return retryRequest(async () => {
+      const result = parseLastLine(
+        await sendRequest(this.endpoint, "POST", path, blob, IMPORT_TIMEOUT_MS, observer),
+      );
+      if (result.id === undefined) {
+        const { code = "malformed", message = "the response has no result" } = result.error ?? {};
+        throw new TickarenaError(code, message);
+      }
+      onProgress?.("verify", 1);
+      return result as Experiment;
+    }, performance.now() + RETRY_TIMEOUT_MS);
   }
 
   /** Creates an arena from the exact state after a tick. */
@@ -201,4 +244,8 @@ export class Api {
 /** The URL path of an experiment, or of its arena if `experimentId` is undefined. */
 export function getSourcePath(arenaId: number, experimentId?: number): string {
   return `/v1/arenas/${arenaId}${experimentId === undefined ? "" : `/experiments/${experimentId}`}`;
+}
+
+function parseLastLine(lines: Uint8Array): ImportLine {
+  return parseJson(lines.subarray(lines.lastIndexOf(LINE_FEED, -2) + 1)) ?? {};
 }

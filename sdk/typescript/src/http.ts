@@ -1,3 +1,4 @@
+import { trackUpload } from "#platform";
 import { type ErrorCode, type Role, TickarenaError } from "./types.js";
 
 /** A save or a fork may replay for 30 s before it answers. */
@@ -62,9 +63,16 @@ export function readTokenClaims(token: string): TokenClaims {
   }
 }
 
+export interface TransferObserver {
+  /** Gets the fraction of a Blob that was sent. */
+  onUpload?: (fraction: number) => void;
+  /** Gets each part of a 2xx response. */
+  onDownload?: (part: Uint8Array) => void;
+}
+
 /**
  * Sends `body` as JSON, unless it is a Blob. Returns the body of a 2xx response, and throws a
- * TickarenaError otherwise.
+ * TickarenaError otherwise. `timeoutMs` starts again with each part of the response.
  */
 export async function sendRequest(
   { baseUrl, token }: Endpoint,
@@ -72,21 +80,43 @@ export async function sendRequest(
   path: string,
   body?: object,
   timeoutMs = REQUEST_TIMEOUT_MS,
+  { onUpload = () => undefined, onDownload }: TransferObserver = {},
 ): Promise<Uint8Array<ArrayBuffer>> {
   const contentType = body instanceof Blob ? "application/octet-stream" : "application/json";
+  const controller = new AbortController();
+  const startTimer = () =>
+    setTimeout(
+      () => controller.abort(new DOMException("the request timed out", "TimeoutError")),
+      timeoutMs,
+    );
+  let timer = startTimer();
   let response: Response;
   let bytes: Uint8Array<ArrayBuffer>;
   try {
     response = await fetch(baseUrl + path, {
       method,
       headers: { Authorization: `Bearer ${token}`, "Content-Type": contentType },
-      body: body instanceof Blob ? body : JSON.stringify(body),
-      signal: AbortSignal.timeout(timeoutMs),
+      ...(body instanceof Blob ? trackUpload(body, onUpload) : { body: JSON.stringify(body) }),
+      signal: controller.signal,
     });
-    bytes = new Uint8Array(await response.arrayBuffer());
+    const parts = response.body?.pipeThrough(
+      new TransformStream<Uint8Array, Uint8Array>({
+        transform(part, output) {
+          clearTimeout(timer);
+          timer = startTimer();
+          if (response.ok) {
+            onDownload?.(part);
+          }
+          output.enqueue(part);
+        },
+      }),
+    );
+    bytes = new Uint8Array(await new Response(parts).arrayBuffer());
   } catch (error) {
     const code = (error as Error).name === "TimeoutError" ? "timeout" : "unavailable";
     throw new TickarenaError(code, `cannot reach ${baseUrl}: ${(error as Error).message}`);
+  } finally {
+    clearTimeout(timer);
   }
   if (response.ok) {
     return bytes;
@@ -136,7 +166,7 @@ function parseUrl(text: string): URL | undefined {
   }
 }
 
-function parseJson(bytes: Uint8Array): unknown {
+export function parseJson(bytes: Uint8Array): unknown {
   const toCamelCase = (key: string) => key.replace(/_(.)/g, (match) => match[1].toUpperCase());
   try {
     return JSON.parse(new TextDecoder().decode(bytes), (_key, value: unknown) =>

@@ -33,3 +33,9 @@ export function scheduleTask(callback: () => void): void {
 export function generateSeed(): bigint {
   return crypto.getRandomValues(new BigUint64Array(1))[0];
 }
+
+/** Browsers stream a request only over HTTP/2, so an upload reports only its start. */
+export function trackUpload(blob: Blob, onUpload: (fraction: number) => void): RequestInit {
+  onUpload(0);
+  return { body: blob };
+}

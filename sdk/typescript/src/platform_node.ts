@@ -27,3 +27,21 @@ export function scheduleTask(callback: () => void): void {
 export function generateSeed(): bigint {
   return randomBytes(8).readBigUInt64LE();
 }
+
+/** Returns the options of fetch() that send `blob` and report the fraction that was sent. */
+export function trackUpload(blob: Blob, onUpload: (fraction: number) => void): RequestInit {
+  const partBytes = 256 << 10;
+  let offset = 0;
+  const body = new ReadableStream<Uint8Array>({
+    async pull(controller) {
+      controller.enqueue(
+        new Uint8Array(await blob.slice(offset, (offset += partBytes)).arrayBuffer()),
+      );
+      onUpload(Math.min(1, offset / blob.size));
+      if (offset >= blob.size) {
+        controller.close();
+      }
+    },
+  });
+  return { body, duplex: "half" } as RequestInit;
+}

@@ -11,7 +11,7 @@ namespace tickarena::cli {
 
 using Json = nlohmann::ordered_json;
 
-/// Saving, forking and importing replay ticks on the gateway before it answers.
+/// Saving and forking replay ticks on the gateway before it answers.
 inline constexpr Duration kRequestTimeout = 600s;
 
 /// Sends `body` unless it is null, and parses the response. An empty response gives null.

@@ -1,15 +1,29 @@
 #include "app/cli/replay_command.hpp"
 
+#include <filesystem>
+#include <fstream>
+
 #include "app/cli/admin_commands.hpp"
 #include "app/cli/experiment_commands.hpp"
 #include "app/cli/json_api.hpp"
+#include "app/cli/progress_line.hpp"
 #include "app/cli/table.hpp"
 #include "base/text_file.hpp"
 #include "history/experiment/experiment_importer.hpp"
+#include "net/api_message.hpp"
 #include "net/base64.hpp"
 
 namespace tickarena::cli {
 namespace {
+
+constexpr uint64_t kUploadPartBytes = 256 << 10;
+/// Longer than the gateway's own limit.
+constexpr Duration kImportTimeout = std::chrono::hours(3);
+
+ByteView get_last_line(ByteView text) {
+  text = text.substr(0, text.rfind('\n'));
+  return text.substr(text.rfind('\n') + 1);
+}
 
 Result<void> read_range(const ExperimentSource& source, const HistoryConsumer& consumer) {
   return source.read_pages({source.get_header().first_tick()}, {source.get_header().last_tick()},
@@ -88,12 +102,39 @@ Result<void> fork_arena(ApiClient& client, const ExperimentSource& source,
 }
 
 Result<void> import_experiment(ApiClient& client, const std::string& path, bool prints_json) {
-  Result<Bytes> file = read_text_file(path, kExperimentFileBytesMax);
-  TICKARENA_RETURN_IF_ERROR(file);
-  const Result<Bytes> response =
-      client.send_request("POST", "/v1/experiments", std::move(*file), kRequestTimeout);
-  TICKARENA_RETURN_IF_ERROR(response);
-  return print_object(add_source(Json::parse(*response)), prints_json);
+  std::ifstream file(path, std::ios::binary);
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(path, error);
+  if (!file || error) {
+    return file ? make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", path)
+                : make_system_error("open", path);
+  }
+  const ProgressLine progress;
+  HttpRequest request =
+      make_api_request("POST", "/v1/experiments?progress=true", client.get_endpoint().token, {});
+  request.headers.push_back({"Content-Length", std::to_string(size)});
+  uint64_t sent_size = 0;
+  request.read_body = [&](const auto& callback) {
+    Bytes part(std::min(kUploadPartBytes, size - sent_size), '\0');
+    sent_size += part.size();
+    progress.print_line(fmt::format("uploaded {} of {} MiB", sent_size >> 20, size >> 20));
+    file.read(part.data(), std::ssize(part)) ? callback(std::move(part))
+                                             : callback(make_system_error("read", path));
+  };
+  const Result<Bytes> lines = client.send_request(request, kImportTimeout, [&](ByteView body) {
+    if (const Json line = Json::parse(get_last_line(body), nullptr, false);
+        line.contains("progress")) {
+      progress.print_line(fmt::format("verified {:.0f}%", 100 * line.at("progress").get<double>()));
+    }
+  });
+  TICKARENA_RETURN_IF_ERROR(lines);
+  progress.print_line("");
+  const Bytes last_line(get_last_line(*lines));
+  const Json result = Json::parse(last_line, nullptr, false);
+  // The status was sent before the import ended.
+  TICKARENA_RETURN_IF_ERROR(
+      take_response_body({.status = result.contains("id") ? 201U : 502U, .body = last_line}));
+  return print_object(add_source(result), prints_json);
 }
 
 }  // namespace tickarena::cli

@@ -20,11 +20,17 @@ ApiClient::ApiClient(ApiEndpoint endpoint, std::unique_ptr<Runtime> runtime)
 
 Result<Bytes> ApiClient::send_request(std::string method, std::string target, Bytes json_body,
                                       Duration timeout) {
-  const HttpRequest request =
-      make_api_request(std::move(method), std::move(target), endpoint_.token, std::move(json_body));
+  return send_request(
+      make_api_request(std::move(method), std::move(target), endpoint_.token, std::move(json_body)),
+      timeout);
+}
+
+Result<Bytes> ApiClient::send_request(const HttpRequest& request, Duration timeout,
+                                      HttpClient::BodyObserver on_body) {
   std::optional<Result<HttpResponse>> outcome;
-  http_client_.send_request(endpoint_.gateway_url, request, timeout,
-                            [&](Result<HttpResponse> response) { outcome = std::move(response); });
+  http_client_.send_request(
+      endpoint_.gateway_url, request, timeout,
+      [&](Result<HttpResponse> response) { outcome = std::move(response); }, std::move(on_body));
   // The HTTP client enforces `timeout`, so the callback always runs.
   while (!runtime_->run_until([&] { return outcome.has_value(); }, timeout)) {
   }

@@ -25,6 +25,9 @@ class ApiClient {
   /// Returns the body of a 2xx response. Any other response becomes the error that its body names.
   Result<Bytes> send_request(std::string method, std::string target, Bytes json_body = {},
                              Duration timeout = 30s);
+  /// The same for a `request` from make_api_request().
+  Result<Bytes> send_request(const HttpRequest& request, Duration timeout,
+                             HttpClient::BodyObserver on_body = {});
 
   [[nodiscard]] const ApiEndpoint& get_endpoint() const { return endpoint_; }
 

@@ -75,11 +75,20 @@ Bytes ExperimentFileReader::read_bytes(size_t size) {
   Bytes bytes(size, '\0');
   file_.read(bytes.data(), static_cast<std::streamsize>(size));
   bytes.resize(file_.gcount());
+  offset_ += bytes.size();
   return bytes;
 }
 
+size_t ExperimentFileReader::get_next_read_size(ByteView input) const {
+  const size_t record_offset = offset_ == 0 ? kSignature.size() : 0;
+  const auto size =
+      ByteReader(input.substr(std::min(input.size(), record_offset))).read<uint32_t>();
+  // One more byte shows whether the file ends after the record.
+  return record_offset + kRecordHeaderBytes + (size <= kRecordBytesMax ? size : 0) + 1;
+}
+
 Result<void> ExperimentFileReader::read_record(google::protobuf::MessageLite& message) {
-  const std::streamoff offset = file_.tellg();
+  const uint64_t offset = offset_;
   const Bytes header = read_bytes(kRecordHeaderBytes);
   ByteReader reader(header);
   const auto size = reader.read<uint32_t>();
@@ -162,7 +171,7 @@ Result<pb::HistoryPage> ExperimentFileReader::read_page() {
   TICKARENA_RETURN_IF_ERROR(validate_file_page(page));
   next_tick_.value += page.tick_count();
   is_complete_ = next_tick_.value > header_.last_tick();
-  if (const std::streamoff offset = file_.tellg(); is_complete_ && !read_bytes(1).empty()) {
+  if (const uint64_t offset = offset_; is_complete_ && !read_bytes(1).empty()) {
     return make_error(ErrorCode::kCorruptData, "{} has data after its last record, at offset {}",
                       name_, offset);
   }

@@ -40,6 +40,11 @@ class ExperimentFileReader {
   Result<pb::HistoryPage> read_page();
 
   [[nodiscard]] bool is_complete() const { return is_complete_; }
+  /// Returns how many bytes of `input`, the start of the unread file, the next read looks at.
+  [[nodiscard]] size_t get_next_read_size(ByteView input) const;
+  [[nodiscard]] uint64_t get_offset() const { return offset_; }
+  /// Covers all records so far.
+  [[nodiscard]] uint64_t get_checksum() const { return checksum_; }
   /// Returns the decompressed size of the records so far.
   [[nodiscard]] uint64_t get_content_bytes() const { return content_bytes_; }
 
@@ -56,6 +61,7 @@ class ExperimentFileReader {
   /// Each checksum is seeded with the previous one, so that a missing, repeated or moved record is
   /// detected too.
   uint64_t checksum_ = 0;
+  uint64_t offset_ = 0;
   uint64_t content_bytes_ = 0;
   bool is_complete_ = false;
 };

@@ -7,40 +7,49 @@
 #include "simulation/replay/logged_ticks.hpp"
 
 namespace tickarena {
-namespace {
 
-constexpr const char* kFileName = "the file";
+bool ExperimentImporter::needs_input() const {
+  return !is_input_complete_ && !is_replaying() &&
+         input_.size() < reader_.get_next_read_size(input_);
+}
 
-}  // namespace
+void ExperimentImporter::add_input(ByteView part) {
+  input_ += part;
+  is_input_complete_ = part.empty();
+}
 
-ExperimentImporter::ExperimentImporter(Bytes file, ImportLimits limits)
-    : file_(std::move(file)), limits_(limits) {}
+Result<void> ExperimentImporter::run_slice() {
+  if (is_replaying()) {
+    return replay_->run_slice();
+  }
+  file_.str(input_.substr(0, reader_.get_next_read_size(input_)));
+  const uint64_t offset = reader_.get_offset();
+  TICKARENA_RETURN_IF_ERROR(replay_ ? convert_page() : read_header());
+  input_.erase(0, reader_.get_offset() - offset);
+  return {};
+}
 
-Result<bool> ExperimentImporter::run_slice() {
-  if (!reader_) {
-    return read_header().map([] { return false; });
+std::optional<pb::UploadBlobRequest> ExperimentImporter::take_blob() {
+  if (is_replaying() || blobs_.size() <= (is_complete() ? 0 : 1)) {
+    return std::nullopt;
   }
-  if (!replay_ && !reader_->is_complete()) {
-    return convert_page().map([] { return false; });
+  pb::UploadBlobRequest blob = std::move(blobs_.front());
+  blobs_.pop_front();
+  return blob;
+}
+
+double ExperimentImporter::get_progress() const {
+  if (!replay_ || replay_->find_world() == nullptr) {
+    return 0;
   }
-  if (!replay_) {
-    write_segment();
-    file_.clear();
-    file_.seekg(0);
-    TICKARENA_RETURN_IF_ERROR(reader_.emplace(file_, kFileName).read_header());
-    replay_.emplace(get_verified_tick(arena_.record), limits_.work_max);
-  }
-  if (replay_->needs_page()) {
-    Result<pb::HistoryPage> page = reader_->read_page();
-    TICKARENA_RETURN_IF_ERROR(page);
-    replay_->set_page(std::move(*page));
-  }
-  TICKARENA_RETURN_IF_ERROR(replay_->run_slice());
-  return replay_->is_complete();
+  const auto count_ticks = [&](Tick tick) {
+    return static_cast<double>(tick.value + 1 - record_.first_tick());
+  };
+  return count_ticks(replay_->find_world()->get_tick()) / count_ticks(get_verified_tick(record_));
 }
 
 Result<void> ExperimentImporter::read_header() {
-  const Result<pb::ExperimentHeader> header = reader_.emplace(file_, kFileName).read_header();
+  const Result<pb::ExperimentHeader> header = reader_.read_header();
   TICKARENA_RETURN_IF_ERROR(header);
   if (header->verified_tick() < header->first_tick()) {
     return make_error(ErrorCode::kInvalidArgument, "the file has no verified tick");
@@ -51,15 +60,17 @@ Result<void> ExperimentImporter::read_header() {
                       "the file has tick_count={}, more than the maximum of {}", tick_count,
                       limits_.tick_count_max);
   }
-  pb::ArenaRecord& record = arena_.record;
-  record.mutable_properties()->set_name(header->name());
-  record.mutable_properties()->set_engine_version(header->engine_version());
-  record.mutable_properties()->set_is_imported(true);
-  record.set_is_suspended(true);
-  record.set_first_tick(header->first_tick());
-  record.mutable_tail()->set_first_tick(header->first_tick());
-  record.set_last_experiment_id(1);
-  pb::Experiment& experiment = *record.add_experiments();
+  record_.mutable_properties()->set_name(header->name());
+  record_.mutable_properties()->set_engine_version(header->engine_version());
+  record_.mutable_properties()->set_is_imported(true);
+  record_.set_is_suspended(true);
+  record_.set_first_tick(header->first_tick());
+  record_.add_segment_first_ticks(header->first_tick());
+  record_.mutable_tail()->set_first_tick(header->verified_tick() + 1);
+  chunk_.set_first_tick(header->first_tick());
+  replay_.emplace(Tick{header->verified_tick()}, limits_.work_max);
+  record_.set_last_experiment_id(1);
+  pb::Experiment& experiment = *record_.add_experiments();
   experiment.set_experiment_id(1);
   experiment.set_name(header->name());
   experiment.set_first_tick(header->first_tick());
@@ -68,23 +79,24 @@ Result<void> ExperimentImporter::read_header() {
 }
 
 Result<void> ExperimentImporter::convert_page() {
-  const Result<pb::HistoryPage> page = reader_->read_page();
+  Result<pb::HistoryPage> page = reader_.read_page();
   TICKARENA_RETURN_IF_ERROR(page);
-  if (reader_->get_content_bytes() > limits_.content_bytes_max) {
+  if (reader_.get_content_bytes() > limits_.content_bytes_max) {
     return make_error(ErrorCode::kTooLarge,
                       "the file decompresses to more than the maximum of {} bytes",
                       limits_.content_bytes_max);
   }
-  pb::ArenaRecord& record = arena_.record;
-  if (const Tick first_tick{page->first_tick()}; first_tick.value == record.first_tick()) {
-    arena_.frames[get_start_name({}, first_tick)] =
-        compress_blob(first_tick == Tick{1} ? page->scene() : page->checkpoint());
+  if (const Tick first_tick{page->first_tick()}; first_tick.value == record_.first_tick()) {
+    record_.mutable_properties()->set_idempotency_key(
+        fmt::format("import-{:016x}", reader_.get_checksum()));
+    pb::UploadBlobRequest& blob = blobs_.emplace_back();
+    blob.set_name(get_start_name({}, first_tick));
+    blob.set_frame(compress_blob(first_tick == Tick{1} ? page->scene() : page->checkpoint()));
   }
-  pb::HistoryChunk& tail = *record.mutable_tail();
   pb::LoggedTick tick;
   for (const uint64_t state_hash : page->state_hashes()) {
-    tick.set_tick(get_last_tick(tail).next().value);
-    if (tick.tick() > record.experiments(0).last_tick()) {
+    tick.set_tick(get_last_tick(chunk_).next().value);
+    if (tick.tick() > record_.experiments(0).last_tick()) {
       break;
     }
     *tick.mutable_commands() = get_logged_commands(*page, {tick.tick()});
@@ -93,22 +105,26 @@ Result<void> ExperimentImporter::convert_page() {
                         "tick={} has {} commands, more than the maximum of {}", tick.tick(),
                         tick.commands_size(), limits_.tick_command_count_max);
     }
-    record.set_command_count(record.command_count() + tick.commands_size());
-    append_tick(tail, tick);
-    tail.add_state_hashes(state_hash);
-    if (tail.tick_count() >= kDefaultSegmentTickCount ||
-        tail.encoded_ticks().size() >= kDefaultSegmentBytes) {
+    command_count_ += tick.commands_size();
+    append_tick(chunk_, tick);
+    chunk_.add_state_hashes(state_hash);
+    if (chunk_.tick_count() >= kDefaultSegmentTickCount ||
+        chunk_.encoded_ticks().size() >= kDefaultSegmentBytes ||
+        tick.tick() == record_.experiments(0).last_tick()) {
       write_segment();
     }
   }
+  replay_->set_page(std::move(*page));
   return {};
 }
 
 void ExperimentImporter::write_segment() {
-  pb::HistoryChunk& tail = *arena_.record.mutable_tail();
-  if (const Tick first_tick{tail.first_tick()}; tail.tick_count() != 0) {
-    arena_.record.add_segment_first_ticks(first_tick.value);
-    arena_.frames[get_segment_name({}, first_tick)] = compress_blob(cut_segment(tail));
+  pb::UploadBlobRequest& blob = blobs_.emplace_back();
+  blob.set_name(get_segment_name({}, {chunk_.first_tick()}));
+  blob.set_frame(compress_blob(cut_segment(chunk_)));
+  blob.set_command_count(std::exchange(command_count_, 0));
+  if (chunk_.first_tick() < record_.tail().first_tick()) {
+    blob.set_next_segment_first_tick(chunk_.first_tick());
   }
 }
 

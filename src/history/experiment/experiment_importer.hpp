@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <deque>
 #include <optional>
 #include <sstream>
 #include <string>
@@ -11,47 +11,63 @@
 
 namespace tickarena {
 
-/// An experiment file that a gateway imports or exports.
-inline constexpr size_t kExperimentFileBytesMax = size_t{32} << 20;
+/// An experiment file that a gateway imports. A busy lesson of 90 minutes has about 400 MiB.
+inline constexpr size_t kExperimentFileBytesMax = size_t{2} << 30;
 
 struct ImportLimits {
-  uint64_t content_bytes_max = uint64_t{256} << 20;
+  uint64_t content_bytes_max = uint64_t{8} << 30;
   /// 4 hours.
   uint64_t tick_count_max = 864'000;
-  uint64_t work_max = kReplayWorkMax;
+  /// That long with 5,000 awake bodies and 300 students.
+  uint64_t work_max = 4'500'000'000;
   /// A slice cannot end within a tick. A sequencer admits 2,048 new and 2,048 scheduled commands.
   int tick_command_count_max = 16'384;
 };
 
-/// An arena as a sequencer stores it, under the id 0.
-struct ImportedArena {
-  pb::ArenaRecord record;
-  /// The zstd frames, by blob name.
-  std::map<std::string, Bytes> frames;
-};
-
-/// Turns an untrusted experiment file into a read-only arena that holds the experiment. It checks
-/// the whole file's structure and size first, and then replays every tick against its hash.
+/// Turns an untrusted experiment file into a read-only arena with the id 0, one record at a time.
+/// It releases a blob once all its ticks have replayed to their hashes, and the last blob only once
+/// the whole file is valid.
 class ExperimentImporter {
  public:
-  explicit ExperimentImporter(Bytes file, ImportLimits limits = {});
+  explicit ExperimentImporter(ImportLimits limits = {}) : limits_(limits) {}
 
-  /// Does a bounded amount of work. Returns true once the arena is complete. Fails as
-  /// ExperimentFileReader and BoundedReplay do.
-  Result<bool> run_slice();
-  [[nodiscard]] ImportedArena& get_arena() { return arena_; }
+  [[nodiscard]] bool needs_input() const;
+  /// An empty `part` ends the file.
+  void add_input(ByteView part);
+  /// Does a bounded amount of work; requires !needs_input(). Fails as ExperimentFileReader and
+  /// BoundedReplay do.
+  Result<void> run_slice();
+  [[nodiscard]] bool is_complete() const { return reader_.is_complete() && !is_replaying(); }
+
+  /// Returns the next released blob, if any.
+  [[nodiscard]] std::optional<pb::UploadBlobRequest> take_blob();
+  /// The arena before its first blob. Its idempotency key identifies the file.
+  [[nodiscard]] const pb::ArenaRecord& get_record() const { return record_; }
+  /// The fraction of the ticks that has been replayed.
+  [[nodiscard]] double get_progress() const;
+  /// Requires is_complete().
+  [[nodiscard]] const world::World& get_last_world() const { return *replay_->find_world(); }
 
  private:
+  [[nodiscard]] bool is_replaying() const {
+    return replay_ && !replay_->needs_page() && !replay_->is_complete();
+  }
   Result<void> read_header();
   Result<void> convert_page();
   void write_segment();
 
-  std::istringstream file_;
   ImportLimits limits_;
-  /// Reads the file twice: to convert it, then to replay it.
-  std::optional<ExperimentFileReader> reader_;
+  Bytes input_;
+  bool is_input_complete_ = false;
+  /// The part of `input_` that `reader_` reads next.
+  std::istringstream file_;
+  ExperimentFileReader reader_{file_, "the file"};
   std::optional<BoundedReplay> replay_;
-  ImportedArena arena_;
+  pb::ArenaRecord record_;
+  /// The ticks of the next segment, and their number of commands.
+  pb::HistoryChunk chunk_;
+  uint64_t command_count_ = 0;
+  std::deque<pb::UploadBlobRequest> blobs_;
 };
 
 }  // namespace tickarena

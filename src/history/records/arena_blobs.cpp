@@ -91,6 +91,15 @@ std::string get_next_blob_name(const pb::ArenaRecord& arena) {
   return *(list_all_blobs(arena).end() - arena.missing_blob_count());
 }
 
+void record_uploaded_blob(pb::ArenaRecord& arena, const pb::UploadBlobRequest& upload) {
+  if (upload.next_segment_first_tick() != 0) {
+    arena.add_segment_first_ticks(upload.next_segment_first_tick());
+  } else {
+    arena.set_missing_blob_count(arena.missing_blob_count() - 1);
+  }
+  arena.set_command_count(arena.command_count() + upload.command_count());
+}
+
 Bytes serialize_arena_record(const pb::ArenaRecord& arena) {
   pb::ArenaRecord header;
   header.set_format_version(kPartitionFormatVersion);

@@ -43,4 +43,7 @@ void retire_start_tick(pb::ArenaRecord& arena, Tick first_tick);
 /// Fails with kCorruptData or kUnsupportedVersion.
 Result<pb::ArenaRecord> parse_arena_record(ByteView content);
 
+/// Updates `arena` for `upload`, which has its next blob.
+void record_uploaded_blob(pb::ArenaRecord& arena, const pb::UploadBlobRequest& upload);
+
 }  // namespace tickarena

@@ -79,7 +79,8 @@ class Gateway::Implementation final : private HttpHandler {
         authority_(std::move(authority)),
         options_(std::move(options)),
         server_(environment, make_server_options(environment), *this),
-        api_(environment, network, cluster, authority_),
+        api_(environment, network, cluster, authority_,
+             get_file_share(environment, kHttpFileShare)),
         relay_(environment, network, cluster, authority_,
                get_file_share(environment, kWebSocketFileShare)) {}
 
@@ -90,8 +91,9 @@ class Gateway::Implementation final : private HttpHandler {
   }
 
  private:
-  Result<size_t> get_body_limit(const HttpRequest& request) override {
-    return api_.get_body_limit(request);
+  Result<BodyPolicy> admit_body(const HttpRequest& request,
+                                std::optional<uint64_t> body_size) override {
+    return api_.admit_body(request, body_size);
   }
 
   void on_http_request(StreamId stream_id, HttpRequest request) override {
@@ -100,14 +102,15 @@ class Gateway::Implementation final : private HttpHandler {
                       response ? std::move(*response) : make_error_response(response.error()));
     };
     const std::string_view path = request.get_path();
+    const bool is_read = request.method == "GET" || request.method == "HEAD";
     if (request.method == "OPTIONS") {
       respond(make_preflight_response());
     } else if (path == kCommandPath) {
       server_.upgrade(stream_id, request, relay_.get_transport());
-    } else if (path == "/v1/openapi.json" && request.method == "GET") {
+    } else if (path == "/v1/openapi.json" && is_read) {
       respond(
           HttpResponse{.headers = {{"Content-Type", "application/json"}}, .body = kOpenApiText});
-    } else if (path.starts_with("/v1/") || (request.method != "GET" && request.method != "HEAD")) {
+    } else if (path.starts_with("/v1/") || !is_read) {
       api_.handle_request(std::move(request), respond);
     } else if (path == "/healthz") {
       respond(make_health_response());

@@ -36,6 +36,24 @@ std::string get_content_type(std::string_view path) {
   return "application/octet-stream";
 }
 
+/// Compares weakly (RFC 9110, section 8.8.3.2), because a proxy that compresses weakens the tag.
+bool is_tag_listed(const HttpRequest& request, std::string_view name, std::string_view entity_tag) {
+  return std::ranges::any_of(request.headers, [&](const HttpHeader& header) {
+    return equals_ignoring_case(header.name, name) &&
+           (header.value == "*" || header.value.find(entity_tag) != std::string::npos);
+  });
+}
+
+/// Reads `content` in parts, so that a slow client holds no copy of it.
+BodyReader make_reader(ByteView content) {
+  constexpr size_t kPartBytes = 32 << 10;
+  return [unread = std::make_shared<ByteView>(content)](const auto& callback) {
+    const ByteView part = unread->substr(0, kPartBytes);
+    unread->remove_prefix(part.size());
+    callback(Bytes(part));
+  };
+}
+
 }  // namespace
 
 Result<StaticFiles> load_static_files(const std::string& directory) {
@@ -66,13 +84,19 @@ HttpResponse serve_static_file(const StaticFiles& files, const HttpRequest& requ
     return make_error_response({ErrorCode::kNotFound, fmt::format("path={} does not exist", path)});
   }
   const std::string entity_tag = fmt::format("\"{:016x}\"", hash_bytes(file->second));
-  const bool is_cached = find_header(request.headers, "If-None-Match") == entity_tag;
+  const bool is_cached = is_tag_listed(request, "If-None-Match", entity_tag);
+  if (find_header(request.headers, "If-Match") &&
+      (!is_tag_listed(request, "If-Match", entity_tag) ||
+       find_header(request.headers, "If-Match") == "W/" + entity_tag)) {
+    return {.status = 412};
+  }
   return {.status = is_cached ? 304U : 200U,
           .headers = {{"Content-Type", get_content_type(path)},
                       {"Content-Security-Policy", kContentSecurityPolicy},
                       {"Cache-Control", "no-cache"},
-                      {"ETag", entity_tag}},
-          .body = is_cached ? Bytes() : file->second};
+                      {"ETag", entity_tag},
+                      {"Content-Length", std::to_string(file->second.size())}},
+          .read_body = is_cached ? BodyReader() : make_reader(file->second)};
 }
 
 }  // namespace tickarena

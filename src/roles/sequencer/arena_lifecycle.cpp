@@ -112,7 +112,7 @@ Result<pb::ArenaDescription> PartitionState::add_uploaded_blob(pb::UploadBlobReq
   }
   if (arena->missing_blob_count() != 0 && upload.name() == get_next_blob_name(*arena)) {
     blobs_.write_frame(upload.name(), std::move(*upload.mutable_frame()));
-    arena->set_missing_blob_count(arena->missing_blob_count() - 1);
+    record_uploaded_blob(*arena, upload);
     arena->set_change_count(arena->change_count() + 1);
   }
   return summarize_arena(*arena);

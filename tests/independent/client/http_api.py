@@ -26,6 +26,15 @@ def sign_token(key, **claims):
     return (signed + b"." + encode_base64(hmac.digest(key, signed, "sha256"))).decode()
 
 
+async def read_body(reader, fields):
+    if b"transfer-encoding" not in fields:
+        return await reader.readexactly(int(fields.get(b"content-length", 0)))
+    chunks = []
+    while size := int(await reader.readuntil(b"\r\n"), 16):
+        chunks.append((await reader.readexactly(size + 2))[:-2])
+    return b"".join(chunks)
+
+
 async def send_request(url, method, path, token, body=None, timeout_s=7):
     """Returns the status and the body. The status is None if no response arrived."""
     address = urlsplit(url)
@@ -44,8 +53,7 @@ async def send_request(url, method, path, token, body=None, timeout_s=7):
             writer.write(header.encode() + content)
             status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).lower().splitlines()
             fields = dict(line.split(b":", 1) for line in lines if line)
-            size = int(fields.get(b"content-length", 0))
-            return int(status_line.split()[1]), await reader.readexactly(size)
+            return int(status_line.split()[1]), await read_body(reader, fields)
     except TRANSPORT_ERRORS:
         return None, b""
     finally:

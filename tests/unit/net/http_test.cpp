@@ -22,9 +22,13 @@ struct EchoServer final : HttpHandler {
   EchoServer(Environment& environment, HttpServerOptions options)
       : server(environment, std::move(options), *this) {}
 
-  Result<size_t> get_body_limit(const HttpRequest& /*request*/) override { return kBodyBytesMax; }
+  Result<BodyPolicy> admit_body(const HttpRequest& request,
+                                std::optional<uint64_t> /*body_size*/) override {
+    return BodyPolicy{kBodyBytesMax, request.target.ends_with("?stream"), lease};
+  }
   void on_http_request(StreamId stream_id, HttpRequest request) override {
     last_stream_id = stream_id;
+    read_body = request.read_body;
     if (request.get_path() != "/hold") {
       server.respond(stream_id, {.body = request.target + request.body});
     }
@@ -32,6 +36,8 @@ struct EchoServer final : HttpHandler {
 
   HttpServer server;
   StreamId last_stream_id;
+  BodyReader read_body;
+  std::shared_ptr<int> lease = std::make_shared<int>();
 };
 
 class HttpTest : public testing::Test {
@@ -63,8 +69,7 @@ class HttpTest : public testing::Test {
   Environment& server_environment = server_machine.start_process();
   Environment& client_environment = client_machine.start_process();
   EchoServer& echo = server_machine.emplace<EchoServer>(
-      server_environment,
-      HttpServerOptions{.connection_count_max = 3, .buffered_body_bytes_max = kBodyBytesMax});
+      server_environment, HttpServerOptions{.connection_count_max = 3});
   HttpClient& client = client_machine.emplace<HttpClient>(client_environment);
   StreamRecorder& raw_client = client_machine.emplace<StreamRecorder>(client_environment);
 };
@@ -86,8 +91,9 @@ TEST_F(HttpTest, ClientReportsEachKindOfFailure) {
 
 TEST_F(HttpTest, ParsesARequestThatArrivesOneByteAtATime) {
   const StreamId stream_id = send_raw("");
-  for (const char byte : ByteView("POST /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
-                                  "2\r\nbc\r\n1\r\nd\r\n0\r\n\r\n")) {
+  for (const char byte :
+       ByteView("POST /a HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
+                "2\r\nbc\r\n1\r\nd\r\n0\r\n\r\n")) {
     raw_client.send(stream_id, {&byte, 1});
     simulation.run_for(2ms);
   }
@@ -96,9 +102,9 @@ TEST_F(HttpTest, ParsesARequestThatArrivesOneByteAtATime) {
 }
 
 TEST_F(HttpTest, AnswersPipelinedRequestsInOrder) {
-  const StreamId stream_id =
-      send_raw("GET /hold HTTP/1.1\r\n\r\nGET /second HTTP/1.1\r\n\r\nGET /th");
-  raw_client.send(stream_id, "ird HTTP/1.1\r\n");
+  const StreamId stream_id = send_raw(
+      "GET /hold HTTP/1.1\r\nHost: a\r\n\r\nGET /second HTTP/1.1\r\nHost: a\r\n\r\nGET /th");
+  raw_client.send(stream_id, "ird HTTP/1.1\r\nHost: a\r\n");
   simulation.run_for(10ms);
   raw_client.send(stream_id, "Connection: close\r\n\r\n");
   EXPECT_EQ(get_received(stream_id), "");
@@ -109,14 +115,14 @@ TEST_F(HttpTest, AnswersPipelinedRequestsInOrder) {
 }
 
 TEST_F(HttpTest, OmitsTheBodyForHead) {
-  const Bytes& response = get_received(send_raw("HEAD /abc HTTP/1.1\r\n\r\n"));
+  const Bytes& response = get_received(send_raw("HEAD /abc HTTP/1.1\r\nHost: a\r\n\r\n"));
   EXPECT_THAT(response, HasSubstr("Content-Length: 4"));
   EXPECT_THAT(response, Not(HasSubstr("/abc")));
 }
 
 TEST_F(HttpTest, SendsContinueWhenAsked) {
   const StreamId stream_id =
-      send_raw("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
+      send_raw("POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
   EXPECT_EQ(get_received(stream_id), "HTTP/1.1 100 Continue\r\n\r\n");
   raw_client.send(stream_id, "x");
   simulation.run_for(10ms);
@@ -124,15 +130,21 @@ TEST_F(HttpTest, SendsContinueWhenAsked) {
 }
 
 TEST_F(HttpTest, RefusesInvalidRequestsAndCloses) {
-  const Bytes chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  const Bytes chunked = "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n";
   const std::vector<std::pair<Bytes, int>> cases = {
       {"\x16\x03\x01 not HTTP\r\n\r\n", 400},
+      {"GET / HTTP/1.1\r\n\r\n", 400},
+      {"GET / HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n", 400},
+      {"GET / HTTP/1.1\r\nHost : a\r\n\r\n", 400},
+      {"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip\r\n\r\n", 400},
+      {"POST / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n", 400},
       {"GET / HTTP/9.9\r\n\r\n", 400},
-      {"POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n", 400},
-      {"POST / HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n", 400},
-      {"POST / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n", 400},
-      {"GET / HTTP/1.1\r\nLong: " + Bytes(9'000, 'x'), 431},
-      {"POST / HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n", 413},
+      {"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n", 400},
+      {"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n", 400},
+      {"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n",
+       400},
+      {"GET / HTTP/1.1\r\nHost: a\r\nLong: " + Bytes(9'000, 'x'), 431},
+      {"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 99999999999\r\n\r\n", 413},
       {chunked + "FFFFFFF\r\n", 413},
       {chunked + "1;" + Bytes(9'000, 'x'), 413},
   };
@@ -145,18 +157,55 @@ TEST_F(HttpTest, RefusesInvalidRequestsAndCloses) {
   }
 }
 
-TEST_F(HttpTest, LimitsBufferedBodiesUntilTheirStreamTimesOut) {
-  const StreamId stalled_id =
-      send_raw(fmt::format("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n", kBodyBytesMax));
-  const HttpRequest request{.method = "POST", .body = "x"};
-  EXPECT_EQ(send_request("http://server", request)->status, 503);
+TEST_F(HttpTest, StalledBodyHoldsItsLeaseUntilItsStreamTimesOut) {
+  const StreamId stalled_id = send_raw("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n");
+  EXPECT_EQ(echo.lease.use_count(), 2);
   simulation.run_for(30s);
   EXPECT_FALSE(is_open(stalled_id));
-  EXPECT_EQ(send_request("http://server", request)->status, 200);
+  EXPECT_EQ(echo.lease.use_count(), 1);
+}
+
+TEST_F(HttpTest, NormalizesTheTargetAndSkipsEmptyLines) {
+  const Bytes& response =
+      get_received(send_raw("\r\nGET HTTP://a:80/%61%2F?b%5Fc=%26 HTTP/1.1\r\nHost: a\r\n\r\n"));
+  EXPECT_THAT(response, EndsWith("\r\n\r\n/a%2F?b_c=%26"));
+  EXPECT_THAT(response, ContainsRegex("Date: ..., .. ... .... ..:..:.. GMT"));
+}
+
+TEST_F(HttpTest, ReadsAStreamedRequestOnlyAsFastAsItsHandler) {
+  const StreamId stream_id =
+      send_raw(fmt::format("POST /hold?stream HTTP/1.1\r\nHost: a\r\nContent-Length: {}\r\n\r\n{}",
+                           kBodyBytesMax, Bytes(kBodyBytesMax, 'x')));
+  simulation.run_for(60s);
+  EXPECT_GT(raw_client.get_stream(stream_id).unsent.size(), kBodyBytesMax / 4);
+  size_t size = 0;
+  for (std::optional<Bytes> part; part != ""; size += part->size()) {
+    part.reset();
+    echo.read_body([&](Result<Bytes> read) { part = read.value(); });
+    ASSERT_TRUE(simulation.run_until([&] { return part.has_value(); }, 1s));
+  }
+  EXPECT_EQ(size, kBodyBytesMax);
+}
+
+TEST_F(HttpTest, StreamedResponseHasItsLastChunkOnlyIfItIsComplete) {
+  const auto download = [&](ByteView version, const Result<Bytes>& end) {
+    const StreamId stream_id =
+        send_raw(fmt::format("GET /hold HTTP/{}\r\nHost: a\r\n\r\n", version));
+    int read_count = 0;
+    const auto read_body = [&](const auto& callback) {
+      callback(read_count++ == 0 ? Bytes("bc") : end);
+    };
+    echo.server.respond(echo.last_stream_id, {.body = "a", .read_body = read_body});
+    simulation.run_for(50ms);
+    return get_received(stream_id) + (is_open(stream_id) ? "open" : "closed");
+  };
+  EXPECT_THAT(download("1.1", Bytes()), EndsWith("\r\n1\r\na\r\n2\r\nbc\r\n0\r\n\r\nopen"));
+  EXPECT_THAT(download("1.1", make_error(ErrorCode::kTimeout, "")), EndsWith("bc\r\nclosed"));
+  EXPECT_THAT(download("1.0", Bytes()), EndsWith("\r\n\r\nabcclosed"));
 }
 
 TEST_F(HttpTest, NewStreamReplacesTheOldestIdleOneAtTheLimit) {
-  const StreamId busy_id = send_raw("GET /hold HTTP/1.1\r\n\r\n");
+  const StreamId busy_id = send_raw("GET /hold HTTP/1.1\r\nHost: a\r\n\r\n");
   const StreamId oldest_idle_id = send_raw("GET");
   const StreamId idle_id = send_raw("GET");
   EXPECT_EQ(send_request("http://server", {})->status, 200);
@@ -166,7 +215,7 @@ TEST_F(HttpTest, NewStreamReplacesTheOldestIdleOneAtTheLimit) {
 }
 
 TEST(HttpMessage, FindsQueryParametersByWholeName) {
-  const HttpRequest request{.target = "/a?limits=1&limit=20&empty=&flag"};
+  const HttpRequest request{.target = "/a?limits=1&limit=%320&empty=&flag"};
   EXPECT_EQ(request.get_path(), "/a");
   EXPECT_EQ(request.find_query_parameter("limit"), "20");
   EXPECT_EQ(request.find_query_parameter("empty"), "");

@@ -19,7 +19,7 @@ constexpr size_t kMessageBytesMax = 70'000;
 /// The example of RFC 6455 section 1.3.
 Bytes make_handshake(int version = 13) {
   return fmt::format(
-      "GET / HTTP/1.1\r\nUpgrade: WebSocket\r\nConnection: keep-alive, Upgrade\r\n"
+      "GET / HTTP/1.1\r\nHost: a\r\nUpgrade: WebSocket\r\nConnection: keep-alive, Upgrade\r\n"
       "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: {}\r\n\r\n",
       version);
 }
@@ -101,7 +101,7 @@ TEST_F(WebSocketTest, ComputesTheAcceptValueOfTheRfc) {
 }
 
 TEST_F(WebSocketTest, RefusesInvalidHandshakesAndExcessConnections) {
-  EXPECT_THAT(connect_raw_client("GET / HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(connect_raw_client("GET / HTTP/1.1\r\nHost: a\r\n\r\n"), StartsWith("HTTP/1.1 400"));
   EXPECT_THAT(connect_raw_client(make_handshake(8)), HasSubstr("Sec-WebSocket-Version: 13"));
   EXPECT_EQ(server.transport.get_connection_count(), 0);
   connect_raw_client();
@@ -200,7 +200,7 @@ TEST_F(WebSocketTest, ClosesAPeerThatFloodsFramesWithoutAMessage) {
 }
 
 TEST_F(WebSocketTest, ReadsFramesAfterAPipelinedHandshake) {
-  EXPECT_THAT(connect_raw_client("GET /plain HTTP/1.1\r\n\r\n" + make_handshake()),
+  EXPECT_THAT(connect_raw_client("GET /plain HTTP/1.1\r\nHost: a\r\n\r\n" + make_handshake()),
               HasSubstr("HTTP/1.1 101"));
   exchange_raw(make_client_frame(0x82, "Hello"));
   EXPECT_THAT(server.messages, ElementsAre("Hello"));

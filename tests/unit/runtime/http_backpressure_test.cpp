@@ -21,7 +21,7 @@ struct CountingServer final : HttpHandler {
 
 // Needs real sockets: in simulated time, the server answers its backlog before more input arrives.
 TEST(HttpBackpressure, PipelinedRequestsAreNotReadFasterThanTheyAreAnswered) {
-  constexpr ByteView kRequest = "GET /healthz HTTP/1.1\r\n\r\n";
+  constexpr ByteView kRequest = "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n";
   constexpr size_t kInputBytes = size_t{8} << 20;
   constexpr size_t kBufferBytes = 32 << 10;
   const auto runtime = Runtime::create({}).value();

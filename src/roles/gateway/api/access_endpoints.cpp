@@ -156,7 +156,8 @@ void AccessEndpoints::resolve_action(const CallPointer& call, const pb::SavedAct
   verification_waiter_.wait_for_tick(
       call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
         if (verified_tick.value_or(Tick{}) >= tick) {
-          jobs_.read_world({call->arena_id}, tick, /*needs_events=*/true, read_status, respond);
+          replays_.read_world(call->claims, {call->arena_id}, tick, /*needs_events=*/true,
+                              read_status, respond);
         } else {
           call->respond(api::make_action_response(action, std::nullopt));
         }
@@ -174,8 +175,8 @@ Result<void> AccessEndpoints::inspect_controls(const CallPointer& call) {
   verification_waiter_.wait_for_tick(
       call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
         if (verified_tick) {
-          jobs_.read_world({call->arena_id}, *verified_tick, /*needs_events=*/false,
-                           api::format_controls, respond);
+          replays_.read_world(call->claims, {call->arena_id}, *verified_tick,
+                              /*needs_events=*/false, api::format_controls, respond);
         } else {
           respond(tl::unexpected(verified_tick.error()));
         }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "roles/gateway/api/api_call.hpp"
-#include "roles/gateway/jobs/experiment_jobs.hpp"
+#include "roles/gateway/jobs/replay_jobs.hpp"
 #include "roles/gateway/jobs/verification_waiter.hpp"
 
 namespace tickarena {
@@ -10,13 +10,13 @@ namespace tickarena {
 class AccessEndpoints {
  public:
   AccessEndpoints(Environment& environment, ClusterClient& cluster, const TokenAuthority& authority,
-                  ArenaRequester& requester, ExperimentJobs& jobs,
+                  ArenaRequester& requester, ReplayJobs& replays,
                   VerificationWaiter& verification_waiter)
       : environment_(environment),
         cluster_(cluster),
         authority_(authority),
         requester_(requester),
-        jobs_(jobs),
+        replays_(replays),
         verification_waiter_(verification_waiter) {}
 
   Result<void> create_link(const CallPointer& call);
@@ -42,7 +42,7 @@ class AccessEndpoints {
   ClusterClient& cluster_;
   const TokenAuthority& authority_;
   ArenaRequester& requester_;
-  ExperimentJobs& jobs_;
+  ReplayJobs& replays_;
   VerificationWaiter& verification_waiter_;
 };
 

@@ -174,7 +174,7 @@ Result<uint64_t> parse_integer(std::string_view name, std::string_view text, uin
 
 Result<uint64_t> parse_query_integer(const HttpRequest& request, std::string_view name,
                                      uint64_t default_value, uint64_t maximum) {
-  const std::optional<std::string_view> text = request.find_query_parameter(name);
+  const std::optional<std::string> text = request.find_query_parameter(name);
   return text ? parse_integer(name, *text, maximum) : default_value;
 }
 
@@ -242,7 +242,7 @@ Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDe
 }
 
 Result<bool> parse_query_flag(const HttpRequest& request, std::string_view name) {
-  const std::string_view text = request.find_query_parameter(name).value_or("false");
+  const std::string text = request.find_query_parameter(name).value_or("false");
   if (text != "true" && text != "false") {
     return make_error(ErrorCode::kInvalidArgument, "{}={} is not true or false", name,
                       text.substr(0, 40));

@@ -25,14 +25,14 @@ Result<PartitionId> parse_partition_id(const HttpRequest& request) {
 Result<std::pair<ArenaId, std::string>> parse_blob_query(const HttpRequest& request) {
   const Result<uint64_t> arena_id = api::parse_query_integer(request, "arena_id", 0, INT64_MAX);
   TICKARENA_RETURN_IF_ERROR(arena_id);
-  const std::string_view name = request.find_query_parameter("name").value_or("");
+  const std::string name = request.find_query_parameter("name").value_or("");
   if (!name.empty() &&
       (!name.starts_with(fmt::format("{}.", *arena_id)) || name.size() > 64 ||
        name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.") != std::string_view::npos)) {
     return make_error(ErrorCode::kInvalidArgument, "name={:.64} is not a blob of arena_id={}", name,
                       *arena_id);
   }
-  return std::pair(ArenaId{*arena_id}, std::string(name));
+  return std::pair(ArenaId{*arena_id}, name);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "roles/gateway/api/arena_endpoints.hpp"
 #include "roles/gateway/api/backup_endpoints.hpp"
 #include "roles/gateway/api/experiment_endpoints.hpp"
+#include "roles/gateway/api/import_endpoint.hpp"
 #include "roles/gateway/api/join_endpoint.hpp"
 #include "roles/gateway/api/node_endpoints.hpp"
 #include "roles/gateway/api/token_endpoints.hpp"
@@ -18,30 +19,33 @@ struct Endpoints {
             const TokenAuthority& authority)
       : requester(environment, network, cluster),
         creator(environment, cluster, requester),
-        jobs(environment, requester),
+        replays(environment, requester),
         verification_waiter(environment, requester),
         arenas(environment, cluster, requester, creator),
-        access(environment, cluster, authority, requester, jobs, verification_waiter),
+        access(environment, cluster, authority, requester, replays, verification_waiter),
         join(environment, cluster, authority),
-        experiments(environment, requester, creator, jobs),
+        experiments(environment, requester, creator, replays, verification_waiter),
+        imports(environment, cluster, requester),
         backups(environment, cluster, requester),
         tokens(environment, cluster, authority),
         nodes(cluster) {}
 
   template <typename Group>
   Group& get_group() {
-    return std::get<Group&>(std::tie(arenas, access, join, experiments, backups, tokens, nodes));
+    return std::get<Group&>(
+        std::tie(arenas, access, join, experiments, imports, backups, tokens, nodes));
   }
 
   ArenaRequester requester;
   ArenaCreator creator;
-  ExperimentJobs jobs;
+  ReplayJobs replays;
   VerificationWaiter verification_waiter;
 
   ArenaEndpoints arenas;
   AccessEndpoints access;
   JoinEndpoint join;
   ExperimentEndpoints experiments;
+  ImportEndpoint imports;
   BackupEndpoints backups;
   TokenEndpoints tokens;
   NodeEndpoints nodes;

@@ -1,12 +1,15 @@
 #include "roles/gateway/api/experiment_endpoints.hpp"
 
-#include "history/experiment/experiment_importer.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/api/arena_endpoints.hpp"
+#include "simulation/world/world.hpp"
 
 namespace tickarena {
 namespace {
+
+/// A save without last_tick counts as a retry if its name and first tick were saved this recently.
+constexpr std::chrono::seconds kSaveRetryWindow{120};
 
 pb::ArenaRequest make_list_request(ArenaId arena_id) {
   pb::ArenaRequest request;
@@ -27,10 +30,66 @@ pb::ExperimentHeader make_header(const pb::ArenaDescription& arena) {
 
 }  // namespace
 
+void ExperimentEndpoints::wait_for_verification(const CallPointer& call, Task on_ready) {
+  // The last ticks of a suspended arena never become verified.
+  const Tick tick{call->arena.state() == pb::ARENA_STATE_SUSPENDED ? 0
+                                                                   : call->arena.committed_tick()};
+  verification_waiter_.wait_for_tick(
+      call->arena_id, tick,
+      [call, on_ready = std::move(on_ready)](const Result<Tick>& verified_tick) {
+        if (!verified_tick) {
+          call->respond(tl::unexpected(verified_tick.error()));
+          return;
+        }
+        call->arena.set_verified_tick(verified_tick->value);
+        on_ready();
+      });
+}
+
 Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
+  // With this as the verified tick, only a request without last_tick has it as its last.
+  constexpr uint64_t kOpenEnd = INT64_MAX;
+  pb::ArenaDescription endless_arena = call->arena;
+  endless_arena.set_verified_tick(kOpenEnd);
+  const Result<pb::Experiment> requested =
+      api::parse_experiment_request(call->request.body, endless_arena);
+  const auto submit = [this, call] { submit_experiment(call); };
+  if (!requested || requested->last_tick() <= call->arena.verified_tick()) {
+    submit();
+    return {};
+  }
+  if (requested->last_tick() != kOpenEnd) {
+    wait_for_verification(call, submit);
+    return {};
+  }
+  const int64_t created_at_min =
+      (environment_.get_wall_time() - kSaveRetryWindow).time_since_epoch().count();
+  requester_.send_request(
+      get_partition_id(call->arena_id), make_list_request(call->arena_id),
+      [=, this](const Result<pb::ArenaResponse>& response) {
+        if (!response) {
+          call->respond(tl::unexpected(response.error()));
+          return;
+        }
+        for (const pb::Experiment& saved : response->experiment_list().experiments()) {
+          if (saved.name() == requested->name() && saved.first_tick() == requested->first_tick() &&
+              saved.created_at_unix_s() >= created_at_min) {
+            call->respond(api::make_experiment_response(201, call->arena, saved));
+            return;
+          }
+        }
+        wait_for_verification(call, submit);
+      });
+  return {};
+}
+
+void ExperimentEndpoints::submit_experiment(const CallPointer& call) {
   Result<pb::Experiment> experiment =
       api::parse_experiment_request(call->request.body, call->arena);
-  TICKARENA_RETURN_IF_ERROR(experiment);
+  if (!experiment) {
+    call->respond(tl::unexpected(experiment.error()));
+    return;
+  }
   experiment->set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
   const auto submit = [this, call, experiment = *experiment](Result<Bytes> start_frame) {
     if (!start_frame) {
@@ -52,10 +111,9 @@ Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
   if (experiment->first_tick() == 1) {
     submit(Bytes());
   } else {
-    jobs_.compute_checkpoint({call->arena_id}, {experiment->first_tick() - 1}, /*compresses=*/true,
-                             submit);
+    replays_.compute_checkpoint(call->claims, {call->arena_id}, {experiment->first_tick() - 1},
+                                /*compresses=*/true, submit);
   }
-  return {};
 }
 
 Result<void> ExperimentEndpoints::list_experiments(const CallPointer& call) {
@@ -86,36 +144,6 @@ Result<void> ExperimentEndpoints::delete_experiment(const CallPointer& call) {
   return {};
 }
 
-Result<void> ExperimentEndpoints::import_experiment(const CallPointer& call) {
-  jobs_.import_file(
-      call->claims.subject, std::move(call->request.body), [this, call](const auto& imported) {
-        const Result<PartitionId> partition_id =
-            imported.map_error(api::blame_request)
-                .and_then([](const auto& arena) {
-                  return api::validate_name(arena->record.properties().name());
-                })
-                .and_then([this] { return creator_.select_partition(); });
-        if (!partition_id) {
-          call->respond(tl::unexpected(partition_id.error()));
-          return;
-        }
-        const int64_t unix_s = environment_.get_wall_time().time_since_epoch().count();
-        pb::ArenaRecord& record = (*imported)->record;
-        record.mutable_properties()->set_owner(call->claims.subject);
-        record.mutable_properties()->set_idempotency_key(generate_identifier(environment_));
-        record.mutable_properties()->set_created_at_unix_s(unix_s);
-        record.mutable_experiments(0)->set_created_at_unix_s(unix_s);
-        record.set_used_at_unix_s(unix_s);
-        jobs_.store_arena(*partition_id, *imported,
-                          [call, experiment = record.experiments(0)](const auto& stored) {
-                            call->respond(stored.map([&](const pb::ArenaDescription& arena) {
-                              return api::make_experiment_response(201, arena, experiment);
-                            }));
-                          });
-      });
-  return {};
-}
-
 Result<void> ExperimentEndpoints::export_history(const CallPointer& call) {
   const Result<uint64_t> first_tick =
       api::parse_query_integer(call->request, "from_tick", 0, INT64_MAX);
@@ -129,29 +157,30 @@ Result<void> ExperimentEndpoints::export_history(const CallPointer& call) {
   if (call->has_item && call->item_id == 0) {
     return make_error(ErrorCode::kNotFound, "arena_id={} has no experiment_id=0", call->arena_id);
   }
-  pb::ArenaRequest request;
-  pb::ExportHistoryRequest& history = *request.mutable_export_history();
-  history.set_arena_id(call->arena_id.value);
-  history.set_experiment_id(call->item_id);
-  history.set_first_tick(*first_tick);
-  history.set_tick_count_max(*tick_count);
-  history.set_is_from_checkpoint(*is_from_checkpoint);
-  requester_.send_request(get_partition_id(call->arena_id), std::move(request),
-                          [call](Result<pb::ArenaResponse> response) {
-                            call->respond(response.map([](pb::ArenaResponse& page) {
-                              return api::make_binary_response("application/x-protobuf",
-                                                               std::move(*page.mutable_history()));
-                            }));
-                          });
-  return {};
+  pb::ExportHistoryRequest request =
+      HistoryOrigin{call->arena_id, call->item_id}.make_request({*first_tick}, *is_from_checkpoint);
+  request.set_tick_count_max(*tick_count);
+  return exports_.export_page(call->claims, request, [call](Result<Bytes> page) {
+    call->respond(page.map([](Bytes& bytes) {
+      return api::make_binary_response("application/x-protobuf", std::move(bytes));
+    }));
+  });
 }
 
 Result<void> ExperimentEndpoints::export_file(const CallPointer& call) {
   find_range(call, [this, call](const pb::ExperimentHeader& header) {
-    jobs_.export_file({call->arena_id, call->item_id}, header, [call](Result<Bytes> file) {
-      call->respond(file.map([&](Bytes& bytes) {
+    const Result<BodyReader> read_file =
+        exports_.open_file(call->claims, {call->arena_id, call->item_id}, header);
+    if (!read_file) {
+      call->respond(tl::unexpected(read_file.error()));
+      return;
+    }
+    // The status waits for the first page, so that it can report most errors.
+    (*read_file)([call, read_file = *read_file](Result<Bytes> first_part) {
+      call->respond(first_part.map([&](Bytes& bytes) {
         HttpResponse response =
             api::make_binary_response("application/octet-stream", std::move(bytes));
+        response.read_body = read_file;
         response.headers.push_back(
             {"Content-Disposition", fmt::format("attachment; filename=\"{}-{}.experiment\"",
                                                 call->arena_id, call->item_id)});
@@ -163,27 +192,35 @@ Result<void> ExperimentEndpoints::export_file(const CallPointer& call) {
 }
 
 Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
-  find_range(call, [this, call](const pb::ExperimentHeader& header) {
-    const Result<api::ForkRequest> fork = api::parse_fork_request(call->request.body, header);
-    if (!fork) {
-      call->respond(tl::unexpected(fork.error()));
-      return;
-    }
-    jobs_.compute_checkpoint({call->arena_id, call->item_id}, fork->tick, /*compresses=*/false,
-                             [this, call, name = fork->name](Result<Bytes> checkpoint) {
-                               const Result<void> result = checkpoint.and_then([&](Bytes& scene) {
-                                 pb::CreateArenaRequest creation;
-                                 creation.set_name(name);
-                                 creation.set_scene(std::move(scene));
-                                 creation.set_engine_version(physics::kEngineVersion);
-                                 return creator_.submit_creation(call, std::move(creation));
-                               });
-                               if (!result) {
-                                 call->respond(tl::unexpected(result.error()));
-                               }
-                             });
-  });
+  const auto fork = [this, call] {
+    find_range(call, std::bind_front(&ExperimentEndpoints::submit_fork, this, call));
+  };
+  const bool is_verified =
+      call->has_item || api::parse_fork_request(call->request.body, make_header(call->arena));
+  is_verified ? fork() : wait_for_verification(call, fork);
   return {};
+}
+
+void ExperimentEndpoints::submit_fork(const CallPointer& call, const pb::ExperimentHeader& header) {
+  const Result<api::ForkRequest> fork = api::parse_fork_request(call->request.body, header);
+  if (!fork) {
+    call->respond(tl::unexpected(fork.error()));
+    return;
+  }
+  replays_.compute_checkpoint(call->claims, {call->arena_id, call->item_id}, fork->tick,
+                              /*compresses=*/false,
+                              [this, call, name = fork->name](Result<Bytes> checkpoint) {
+                                const Result<void> result = checkpoint.and_then([&](Bytes& scene) {
+                                  pb::CreateArenaRequest creation;
+                                  creation.set_name(name);
+                                  creation.set_scene(std::move(scene));
+                                  creation.set_engine_version(physics::kEngineVersion);
+                                  return creator_.submit_creation(call, std::move(creation));
+                                });
+                                if (!result) {
+                                  call->respond(tl::unexpected(result.error()));
+                                }
+                              });
 }
 
 void ExperimentEndpoints::find_range(const CallPointer& call,

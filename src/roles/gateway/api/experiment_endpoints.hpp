@@ -1,7 +1,9 @@
 #pragma once
 
 #include "roles/gateway/api/arena_creator.hpp"
-#include "roles/gateway/jobs/experiment_jobs.hpp"
+#include "roles/gateway/jobs/export_jobs.hpp"
+#include "roles/gateway/jobs/replay_jobs.hpp"
+#include "roles/gateway/jobs/verification_waiter.hpp"
 
 namespace tickarena {
 
@@ -9,20 +11,28 @@ namespace tickarena {
 class ExperimentEndpoints {
  public:
   ExperimentEndpoints(Environment& environment, ArenaRequester& requester, ArenaCreator& creator,
-                      ExperimentJobs& jobs)
-      : environment_(environment), requester_(requester), creator_(creator), jobs_(jobs) {}
+                      ReplayJobs& replays, VerificationWaiter& verification_waiter)
+      : environment_(environment),
+        requester_(requester),
+        creator_(creator),
+        replays_(replays),
+        verification_waiter_(verification_waiter) {}
 
   Result<void> save_experiment(const CallPointer& call);
   Result<void> list_experiments(const CallPointer& call);
   Result<void> inspect_experiment(const CallPointer& call);
   Result<void> delete_experiment(const CallPointer& call);
-  Result<void> import_experiment(const CallPointer& call);
   /// These serve an arena or, if the path names one, an experiment.
   Result<void> export_history(const CallPointer& call);
   Result<void> export_file(const CallPointer& call);
   Result<void> fork_arena(const CallPointer& call);
 
  private:
+  /// A client sees a tick before the log has its hash. Responds with the error, or calls `on_ready`
+  /// once the call's arena has verified the ticks that it had committed, or after a timeout.
+  void wait_for_verification(const CallPointer& call, Task on_ready);
+  void submit_experiment(const CallPointer& call);
+  void submit_fork(const CallPointer& call, const pb::ExperimentHeader& header);
   /// Responds with the error, or calls `on_found`, after reading the experiment that the path
   /// names.
   void find_experiment(const CallPointer& call,
@@ -34,7 +44,9 @@ class ExperimentEndpoints {
   Environment& environment_;
   ArenaRequester& requester_;
   ArenaCreator& creator_;
-  ExperimentJobs& jobs_;
+  ReplayJobs& replays_;
+  VerificationWaiter& verification_waiter_;
+  ExportJobs exports_{environment_, requester_};
 };
 
 }  // namespace tickarena

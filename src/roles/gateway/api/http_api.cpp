@@ -8,6 +8,11 @@
 namespace tickarena {
 namespace {
 
+/// Above the arenas that a gateway creates at a time.
+constexpr size_t kIdentityRequestCountMax = 512;
+/// The kernel takes a response up to this size at once.
+constexpr size_t kSmallResponseBytesMax = 32 << 10;
+
 Result<TokenClaims> authenticate_request(const HttpRequest& request,
                                          const TokenAuthority& authority,
                                          std::chrono::sys_seconds wall_time) {
@@ -44,20 +49,40 @@ std::optional<PathParameters> match_path(std::string_view pattern, std::string_v
   return pattern.empty() && path.empty() ? std::optional(parameters) : std::nullopt;
 }
 
+/// Turns status 404 into 405 if the path has other methods.
+HttpResponse make_refusal(const HttpRequest& request, const Error& error) {
+  HttpResponse response = make_error_response(error);
+  std::string methods;
+  for (const ApiRoute& route : get_api_routes()) {
+    if (error.code == ErrorCode::kNotFound && match_path(route.path, request.get_path())) {
+      methods += fmt::format("{}, {}", route.method, route.method == "GET" ? "HEAD, " : "");
+    }
+  }
+  if (!methods.empty()) {
+    response.status = 405;
+    response.headers.push_back({"Allow", methods + "OPTIONS"});
+  }
+  return response;
+}
+
 }  // namespace
 
 HttpApi::HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-                 const TokenAuthority& authority)
+                 const TokenAuthority& authority, size_t connection_count_max)
     : environment_(environment),
       cluster_(cluster),
       authority_(authority),
-      endpoints_(environment, network, cluster, authority) {}
+      endpoints_(environment, network, cluster, authority),
+      request_limiter_(
+          {.resource_name = "requests",
+           .capacity = connection_count_max,
+           .identity_max = std::min(kIdentityRequestCountMax, connection_count_max / 2)}) {}
 
 Result<HttpApi::Call> HttpApi::authorize_request(const HttpRequest& request) const {
   const std::span<const ApiRoute> routes = get_api_routes();
   std::optional<PathParameters> parameters;
   const auto route = std::ranges::find_if(routes, [&](const ApiRoute& candidate) {
-    return candidate.method == request.method &&
+    return candidate.method == (request.method == "HEAD" ? "GET" : request.method) &&
            (parameters = match_path(candidate.path, request.get_path())).has_value();
   });
   if (!parameters) {
@@ -96,21 +121,58 @@ Result<HttpApi::Call> HttpApi::authorize_request(const HttpRequest& request) con
   return call;
 }
 
-Result<size_t> HttpApi::get_body_limit(const HttpRequest& request) const {
-  return authorize_request(request).map(
-      [](const Call& call) { return call.route->body_bytes_max; });
+Result<BodyPolicy> HttpApi::admit_body(const HttpRequest& request,
+                                       std::optional<uint64_t> body_size) {
+  const Result<Call> call = authorize_request(request);
+  if (!call && body_size.value_or(UINT64_MAX) <= kSmallBodyBytesMax) {
+    // handle_request() refuses it, and the connection stays usable.
+    return BodyPolicy{kSmallBodyBytesMax};
+  }
+  TICKARENA_RETURN_IF_ERROR(call);
+  const ApiRoute& route = *call->route;
+  const size_t size = std::min(route.body_bytes_max, body_size.value_or(UINT64_MAX));
+  if (route.is_body_streamed || size <= kSmallBodyBytesMax) {
+    return BodyPolicy{route.body_bytes_max, route.is_body_streamed};
+  }
+  return upload_limiter_.acquire(call->claims, size).map([&](const UsageLease& lease) {
+    return BodyPolicy{.bytes_max = route.body_bytes_max, .lease = lease};
+  });
+}
+
+Result<void> HttpApi::lease_call(Call& call) {
+  const Result<UsageLease> request_lease = request_limiter_.acquire(call.claims);
+  TICKARENA_RETURN_IF_ERROR(request_lease);
+  call.respond = [this, request_lease = *request_lease, claims = call.claims,
+                  is_read = call.route->method == "GET",
+                  respond = std::move(call.respond)](Result<HttpResponse> response) mutable {
+    Result<UsageLease> body_lease;
+    if (response && is_read && !response->read_body &&
+        response->body.size() > kSmallResponseBytesMax) {
+      body_lease = response_limiter_.acquire(claims, response->body.size());
+    }
+    if (!body_lease) {
+      response = tl::unexpected(body_lease.error());
+    } else if (response) {
+      response->lease = std::make_shared<std::pair<UsageLease, UsageLease>>(
+          std::move(request_lease), *body_lease);
+    }
+    respond(std::move(response));
+  };
+  return {};
 }
 
 void HttpApi::handle_request(HttpRequest request, ApiCall::Responder respond) {
   Result<Call> authorized = authorize_request(request);
   if (!authorized) {
-    respond(tl::unexpected(authorized.error()));
+    respond(make_refusal(request, authorized.error()));
     return;
   }
   const auto call = std::make_shared<Call>(std::move(*authorized));
   call->request = std::move(request);
   call->respond = std::move(respond);
-  if (call->route->scope == ApiRoute::Scope::kAccount) {
+  if (const Result<void> leased = lease_call(*call); !leased) {
+    call->respond(tl::unexpected(leased.error()));
+  } else if (call->route->scope == ApiRoute::Scope::kAccount) {
     run_endpoint(call);
   } else {
     load_arena(call);

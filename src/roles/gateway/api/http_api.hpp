@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/http_server.hpp"
 #include "roles/gateway/api/endpoints.hpp"
 #include "roles/gateway/api/http_routes.hpp"
 
@@ -10,10 +11,11 @@ namespace tickarena {
 class HttpApi {
  public:
   HttpApi(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-          const TokenAuthority& authority);
+          const TokenAuthority& authority, size_t connection_count_max);
 
   /// Authorizes `request` from its header, so that only a permitted caller can upload a scene.
-  [[nodiscard]] Result<size_t> get_body_limit(const HttpRequest& request) const;
+  [[nodiscard]] Result<BodyPolicy> admit_body(const HttpRequest& request,
+                                              std::optional<uint64_t> body_size);
   /// Calls `respond` once, now or later.
   void handle_request(HttpRequest request, ApiCall::Responder respond);
 
@@ -24,6 +26,8 @@ class HttpApi {
 
   /// Finds the route and checks everything but ownership, which only the leader knows.
   [[nodiscard]] Result<Call> authorize_request(const HttpRequest& request) const;
+  /// Makes the call count against its caller's limits until its response has left.
+  [[nodiscard]] Result<void> lease_call(Call& call);
   void load_arena(const std::shared_ptr<Call>& call);
   void run_endpoint(const std::shared_ptr<Call>& call);
 
@@ -31,6 +35,14 @@ class HttpApi {
   ClusterClient& cluster_;
   const TokenAuthority& authority_;
   Endpoints endpoints_;
+  UsageLimiter request_limiter_;
+  UsageLimiter upload_limiter_{
+      {.resource_name = "bytes of request bodies", .capacity = 96 << 20, .teacher_max = 24 << 20}};
+  UsageLimiter response_limiter_{{.resource_name = "bytes of unread responses",
+                                  .capacity = 256 << 20,
+                                  .identity_max = 64 << 20,
+                                  .link_max = 64 << 20,
+                                  .teacher_max = 128 << 20}};
 };
 
 }  // namespace tickarena

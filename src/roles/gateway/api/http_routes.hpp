@@ -8,6 +8,9 @@ namespace tickarena {
 
 struct Endpoints;
 
+/// A body up to this size counts against no limit, so large ones never block joins or actions.
+inline constexpr size_t kSmallBodyBytesMax = 4 << 10;
+
 struct ApiRoute {
   /// What a token must open, besides having the route's role.
   enum class Scope {
@@ -29,7 +32,8 @@ struct ApiRoute {
   Scope scope;
   Result<void> (*endpoint)(Endpoints& endpoints, const CallPointer& call);
   Effect effect = Effect::kNone;
-  size_t body_bytes_max = 4 << 10;
+  size_t body_bytes_max = kSmallBodyBytesMax;
+  bool is_body_streamed = false;
 };
 
 /// Each route also has an entry in openapi.json and a row in tests/access.

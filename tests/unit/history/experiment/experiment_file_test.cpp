@@ -32,13 +32,29 @@ Result<void> replay_file(const std::string& path) {
   });
 }
 
-Result<ImportedArena> import_file(const Bytes& content, const ImportLimits& limits = {}) {
-  ExperimentImporter importer(content, limits);
-  Result<bool> is_complete = false;
-  while (is_complete && !*is_complete) {
-    is_complete = importer.run_slice();
+struct ImportedArena {
+  pb::ArenaRecord record;
+  std::map<std::string, Bytes> frames;
+};
+
+/// Delivers `content` in small parts.
+Result<ImportedArena> import_file(ByteView content, const ImportLimits& limits = {}) {
+  ExperimentImporter importer(limits);
+  while (!importer.is_complete()) {
+    while (importer.needs_input()) {
+      const ByteView part = content.substr(0, 7);
+      importer.add_input(part);
+      content.remove_prefix(part.size());
+    }
+    TICKARENA_RETURN_IF_ERROR(importer.run_slice());
   }
-  return is_complete.map([&](bool /*is_complete*/) { return importer.get_arena(); });
+  ImportedArena arena{importer.get_record()};
+  while (const auto blob = importer.take_blob()) {
+    arena.record.set_missing_blob_count(1);
+    record_uploaded_blob(arena.record, *blob);
+    arena.frames[blob->name()] = blob->frame();
+  }
+  return arena;
 }
 
 /// Holds ticks 11 to 40 of an arena, as a checkpoint and two pages.

@@ -355,5 +355,14 @@ TEST_F(HttpApiTest, LinkGetsTheRequestedLifetimeOrANotice) {
   }
 }
 
+TEST_F(HttpApiTest, EntityTagsAreComparedWeakly) {
+  const std::string tag(find_header(send_request({}).raw.headers, "ETag").value());
+  for (const std::string& value : {"W/" + tag, "\"other\", " + tag, std::string("*")}) {
+    EXPECT_EQ(send_request({.headers = {{"If-None-Match", value}}}).status, 304) << value;
+  }
+  EXPECT_EQ(send_request({.headers = {{"If-None-Match", "\"other\""}}}).status, 200);
+  EXPECT_EQ(send_request({.headers = {{"If-Match", "W/" + tag}}}).status, 412);
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -1,4 +1,4 @@
-#include "roles/gateway/jobs/experiment_jobs.hpp"
+#include "roles/gateway/jobs/import_job.hpp"
 
 #include <gmock/gmock.h>
 
@@ -9,7 +9,7 @@
 namespace tickarena {
 namespace {
 
-TEST(ExperimentJobs, ImportEndsAtItsTimeout) {
+TEST(ImportJob, EndsAtItsTimeout) {
   Simulation simulation;
   SimulatedMachine& machine = simulation.add_machine("gateway");
   Environment& environment = machine.start_process();
@@ -19,8 +19,7 @@ TEST(ExperimentJobs, ImportEndsAtItsTimeout) {
   description.set_role(pb::NODE_ROLE_GATEWAY);
   auto& cluster = machine.emplace<ClusterClient>(
       environment, network, description, std::vector<ControllerAddress>{{NodeId{1}, "gateway:1"}});
-  auto& jobs = machine.emplace<ExperimentJobs>(
-      environment, machine.emplace<ArenaRequester>(environment, network, cluster));
+  auto& requester = machine.emplace<ArenaRequester>(environment, network, cluster);
 
   pb::ExperimentHeader header;
   header.set_engine_version(physics::kEngineVersion);
@@ -29,16 +28,20 @@ TEST(ExperimentJobs, ImportEndsAtItsTimeout) {
   header.set_verified_tick(1);
   const auto get_error_after_pause = [&](Duration pause) {
     std::string message;
-    jobs.import_file("ada", ExperimentFileEncoder().encode_header(header),
-                     [&](const auto& arena) { message = arena.error().message; });
+    Bytes file = ExperimentFileEncoder().encode_header(header);
+    ImportJob::Request request{
+        .read_file = [&](const auto& callback) { callback(std::exchange(file, {})); },
+        .on_progress = [](double) {},
+        .on_finished = [&](const auto& arena, const auto&) { message = arena.error().message; }};
+    std::make_shared<ImportJob>(environment, cluster, requester, std::move(request))->start();
     machine.set_paused(true);
     simulation.run_for(pause);
     machine.set_paused(false);
     simulation.run_for(1s);
     return message;
   };
-  EXPECT_THAT(get_error_after_pause(14min), testing::HasSubstr("is truncated"));
-  EXPECT_THAT(get_error_after_pause(16min), testing::HasSubstr("maximum of 15 minutes"));
+  EXPECT_THAT(get_error_after_pause(119min), testing::HasSubstr("is truncated"));
+  EXPECT_THAT(get_error_after_pause(121min), testing::HasSubstr("maximum of 120 minutes"));
 }
 
 }  // namespace

@@ -1,0 +1,181 @@
+#include "roles/gateway/jobs/import_job.hpp"
+
+#include <algorithm>
+
+#include "base/hash.hpp"
+#include "history/records/arena_blobs.hpp"
+#include "simulation/replay/logged_ticks.hpp"
+
+namespace tickarena {
+namespace {
+
+/// The limit on replay work counts all commands alike, but one can cost as much as 5,000 body
+/// steps.
+constexpr std::chrono::minutes kImportTimeout{120};
+constexpr Duration kProgressInterval = 1s;
+/// Holds the hashes of four hours, so that a slow replay of a small file does not stall its upload.
+constexpr size_t kReadAheadBytes = size_t{8} << 20;
+constexpr size_t kPartBytes = 64 << 10;
+
+}  // namespace
+
+ImportJob::ImportJob(Environment& environment, const ClusterClient& cluster,
+                     ArenaRequester& requester, Request request)
+    : environment_(environment),
+      cluster_(cluster),
+      requester_(requester),
+      request_(std::move(request)),
+      deadline_(environment.get_time() + kImportTimeout),
+      next_progress_time_(environment.get_time() + kProgressInterval) {}
+
+void ImportJob::read_ahead() {
+  if (is_reading_ || has_whole_file_ || is_finished_ || buffered_bytes_ >= kReadAheadBytes) {
+    return;
+  }
+  is_reading_ = true;
+  request_.read_file([this, self = shared_from_this()](const Result<Bytes>& part) {
+    is_reading_ = false;
+    if (!part) {
+      finish(tl::unexpected(part.error()));
+      return;
+    }
+    has_whole_file_ = part->empty();
+    if (has_whole_file_ || parts_.empty() || parts_.back().size() >= kPartBytes) {
+      parts_.emplace_back();
+    }
+    parts_.back() += *part;
+    buffered_bytes_ += part->size();
+    advance();
+    read_ahead();
+  });
+}
+
+void ImportJob::advance() {
+  if (is_step_running_ || is_finished_) {
+    return;
+  }
+  const Instant now = environment_.get_time();
+  if (now > deadline_) {
+    finish(make_error(ErrorCode::kLimitExceeded,
+                      "the import exceeds the maximum of {} minutes; choose a shorter range",
+                      kImportTimeout.count()));
+    return;
+  }
+  if (has_whole_file_ && now >= next_progress_time_) {
+    next_progress_time_ = now + kProgressInterval;
+    request_.on_progress(importer_.get_progress());
+  }
+  for (; importer_.needs_input() && !parts_.empty(); parts_.pop_front()) {
+    importer_.add_input(parts_.front());
+    buffered_bytes_ -= parts_.front().size();
+  }
+  if (!next_blob_) {
+    next_blob_ = importer_.take_blob();
+  }
+  while (arena_ && next_blob_ &&
+         rename_blob(next_blob_->name(), {arena_->arena_id()}) != arena_->next_blob_name()) {
+    next_blob_ = importer_.take_blob();
+  }
+  is_step_running_ = next_blob_ || !importer_.needs_input();
+  if (next_blob_ && !arena_) {
+    create_arena();
+  } else if (next_blob_) {
+    pb::ArenaRequest request;
+    pb::UploadBlobRequest& upload = *request.mutable_upload_blob() = *std::exchange(next_blob_, {});
+    has_stored_end_ = upload.name().find(".history.") != std::string::npos &&
+                      upload.next_segment_first_tick() == 0;
+    upload.set_arena_id(arena_->arena_id());
+    upload.set_name(arena_->next_blob_name());
+    send_change(get_partition_id({arena_->arena_id()}), std::move(request));
+  } else if (importer_.is_complete()) {
+    check_stored_end();
+  } else if (is_step_running_) {
+    run_in_background<void>(
+        environment_, [this] { return importer_.run_slice(); },
+        std::bind_front(&ImportJob::finish_step, shared_from_this()));
+  }
+}
+
+void ImportJob::finish_step(const Result<void>& result) {
+  is_step_running_ = false;
+  result ? advance() : finish(result);
+  read_ahead();
+}
+
+void ImportJob::create_arena() {
+  pb::ArenaRecord record = importer_.get_record();
+  pb::ArenaProperties& properties = *record.mutable_properties();
+  if (const Result<void> validation = request_.validate_name(properties.name()); !validation) {
+    finish(validation);
+    return;
+  }
+  const int64_t unix_s = environment_.get_wall_time().time_since_epoch().count();
+  properties.set_owner(request_.owner);
+  properties.set_created_at_unix_s(unix_s);
+  record.mutable_experiments(0)->set_created_at_unix_s(unix_s);
+  record.set_used_at_unix_s(unix_s);
+  // Only its own partition knows an idempotency key, so every gateway must choose the same one.
+  const auto& partitions = cluster_.get_map().partitions();
+  const auto partition =
+      std::ranges::max_element(partitions, {}, [&](const pb::PartitionEntry& entry) {
+        return hash_bytes(request_.owner + properties.idempotency_key(), entry.partition_id());
+      });
+  if (partition == partitions.end()) {
+    finish(make_error(ErrorCode::kUnavailable, "the cluster has no partition yet"));
+    return;
+  }
+  pb::ArenaRequest request;
+  request.mutable_restore()->set_record(record.SerializeAsString());
+  send_change({partition->partition_id()}, std::move(request));
+}
+
+void ImportJob::send_change(PartitionId partition_id, pb::ArenaRequest request) {
+  requester_.send_request(
+      partition_id, std::move(request),
+      [this, self = shared_from_this()](const Result<pb::ArenaResponse>& response) {
+        finish_step(
+            response.map([this](const pb::ArenaResponse& stored) { arena_ = stored.arena(); }));
+      });
+}
+
+void ImportJob::check_stored_end() {
+  const ArenaId arena_id{arena_->arena_id()};
+  const auto conflict = make_error(
+      ErrorCode::kConflict,
+      "arena_id={} was imported from a file with the same beginning and another end", arena_id);
+  if (!arena_->next_blob_name().empty() || has_stored_end_) {
+    finish(arena_->next_blob_name().empty() ? Result<void>() : conflict);
+    return;
+  }
+  if (arena_->experiment_count() == 0) {
+    finish(make_error(ErrorCode::kConflict,
+                      "the file was imported as arena_id={}, whose experiment was deleted; delete "
+                      "that arena first",
+                      arena_id));
+    return;
+  }
+  const Tick last_tick = importer_.get_last_world().get_tick();
+  request_page(requester_, HistoryOrigin{arena_id}.make_request(last_tick),
+               [=, this, self = shared_from_this()](const Result<Bytes>& bytes) {
+                 finish(bytes.and_then([&](ByteView page) { return parse_page(page, last_tick); })
+                            .and_then([&](const pb::HistoryPage& page) {
+                              return find_logged_hash(page, last_tick) ==
+                                             importer_.get_last_world().get_hash()
+                                         ? Result<void>()
+                                         : conflict;
+                            }));
+               });
+}
+
+void ImportJob::finish(const Result<void>& result) {
+  if (!std::exchange(is_finished_, true)) {
+    pb::Experiment experiment;
+    if (result) {
+      experiment = importer_.get_record().experiments(0);
+      experiment.set_created_at_unix_s(arena_->created_at_unix_s());
+    }
+    request_.on_finished(result.map([this] { return *arena_; }), experiment);
+  }
+}
+
+}  // namespace tickarena
