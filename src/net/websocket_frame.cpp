@@ -1,9 +1,8 @@
 #include "net/websocket_frame.hpp"
 
-#include <google/protobuf/stubs/common.h>
-
 #include <array>
 #include <boost/endian/conversion.hpp>
+#include <boost/locale/utf.hpp>
 
 namespace tickarena {
 namespace {
@@ -35,7 +34,13 @@ bool is_sendable_close_code(uint16_t code) {
 }
 
 size_t get_valid_utf8_size(std::string_view text) {
-  return google::protobuf::internal::UTF8SpnStructurallyValid({text.data(), text.size()});
+  namespace utf = boost::locale::utf;
+  size_t size = 0;
+  for (auto next = text.begin();
+       utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, text.end()));) {
+    size = next - text.begin();
+  }
+  return size;
 }
 
 }  // namespace

@@ -65,6 +65,13 @@ std::string describe_partition_problem(const Json& partition) {
   return {};
 }
 
+std::string describe_lost_blob(const Json& blob) {
+  return fmt::format("arena {} ({}) has lost ticks {} to {}: no member has the blob {}",
+                     blob.at("arena_id").dump(), blob.at("arena_name").dump(),
+                     blob.at("first_tick").dump(), blob.at("last_tick").dump(),
+                     format_value(blob.at("name")));
+}
+
 Problems find_cluster_problems(const Json& cluster) {
   Problems problems;
   const Json& partitions = cluster.at("partitions");
@@ -85,6 +92,8 @@ Problems find_cluster_problems(const Json& cluster) {
     if (const std::string problem = describe_partition_problem(partition); !problem.empty()) {
       partition_ids[problem].push_back(partition.at("id"));
     }
+    std::ranges::transform(partition.at("lost_blobs"), std::back_inserter(problems),
+                           describe_lost_blob);
     if (partition.at("under_replicated_arena_count") != 0) {
       partition_ids["arenas with fewer than three replicas"].push_back(partition.at("id"));
     }

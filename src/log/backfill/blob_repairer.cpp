@@ -105,11 +105,15 @@ void BlobRepairer::update_repair(const BlobKey& key, const std::function<void(Re
   change(repair);
   if ((!repair.is_required && !repair.is_damaged) || partition.observer == nullptr) {
     repairs_.erase(key);
+    if (const auto attempt = attempt_times_.find(key);
+        attempt != attempt_times_.end() && due_attempts_.erase({attempt->second, key}) != 0) {
+      attempt_times_.erase(attempt);
+    }
     return;
   }
   count_repair(key, repair, 1);
-  if (scheduled_keys_.insert(key).second) {
-    due_attempts_.emplace(environment_.get_time(), key);
+  if (const Instant now = environment_.get_time(); attempt_times_.emplace(key, now).second) {
+    due_attempts_.emplace(now, key);
   }
   if (is_recomputable_(key.name)) {
     return;
@@ -248,13 +252,10 @@ Instant BlobRepairer::poll() {
     if (const Instant time = due_attempts_.begin()->first; time > environment_.get_time()) {
       return time;
     }
-    const BlobKey key = std::move(due_attempts_.extract(due_attempts_.begin()).mapped());
-    if (repairs_.contains(key)) {
-      ++running_attempt_count_;
-      check_local_file(key);
-    } else {
-      scheduled_keys_.erase(key);
-    }
+    const BlobKey key = std::move(due_attempts_.extract(due_attempts_.begin()).value().second);
+    attempt_times_[key] = kNever;
+    ++running_attempt_count_;
+    check_local_file(key);
   }
   return kNever;
 }
@@ -362,11 +363,10 @@ void BlobRepairer::store_copy(const BlobKey& key, Bytes file) {
 void BlobRepairer::finish_attempt(const BlobKey& key) {
   --running_attempt_count_;
   if (const auto repair = repairs_.find(key); repair == repairs_.end()) {
-    scheduled_keys_.erase(key);
+    attempt_times_.erase(key);
   } else {
-    due_attempts_.emplace(
-        environment_.get_time() + (repair->second.is_lost ? kLostBlobRetryDelay : kRetryDelay),
-        key);
+    const Duration delay = repair->second.is_lost ? kLostBlobRetryDelay : kRetryDelay;
+    due_attempts_.emplace(attempt_times_[key] = environment_.get_time() + delay, key);
   }
   if (RepairObserver* observer = partitions_[key.partition_id].observer) {
     observer->on_repair_attempted();

@@ -88,8 +88,8 @@ class BlobRepairer final : private Poller {
     return partitions_.at(partition_id).counts;
   }
   /// Returns the lost blobs that are irreplaceable.
-  [[nodiscard]] const std::set<std::string>& get_lost_names(PartitionId partition_id) const {
-    return partitions_.at(partition_id).lost_names;
+  [[nodiscard]] const std::set<std::string>& get_lost_names(PartitionId partition_id) {
+    return partitions_[partition_id].lost_names;
   }
 
  private:
@@ -144,9 +144,9 @@ class BlobRepairer final : private Poller {
   BlobVerifier verifier_;
   std::map<PartitionId, PartitionRepairs> partitions_;
   std::map<BlobKey, Repair> repairs_;
-  /// The blobs that are in `due_attempts_` or have an attempt running.
-  std::set<BlobKey> scheduled_keys_;
-  std::multimap<Instant, BlobKey> due_attempts_;
+  /// The time of each blob's next attempt, or kNever while one is running.
+  std::map<BlobKey, Instant> attempt_times_;
+  std::set<std::pair<Instant, BlobKey>> due_attempts_;
   size_t running_attempt_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/coverage.hpp"
 #include "history/records/history_chunk.hpp"
+#include "roles/sequencer/lost_blobs.hpp"
 
 namespace tickarena {
 namespace {
@@ -23,7 +24,7 @@ ArenaArchiver::ArenaArchiver(LeaderContext& context, const LiveArenas& live_aren
     : context_(context), live_arenas_(live_arenas) {}
 
 bool ArenaArchiver::use_arena(ArenaId arena_id) {
-  if (moving_arena_ids_.contains(arena_id) || context_.state.get_catalog().contains(arena_id)) {
+  if (moving_arena_ids_.contains(arena_id) || can_load(arena_id)) {
     return false;
   }
   // The next sweep that finds the arena unused starts its delay.
@@ -41,8 +42,13 @@ bool ArenaArchiver::defer_request(ArenaId arena_id, Task request) {
   return true;
 }
 
+bool ArenaArchiver::can_load(ArenaId arena_id) const {
+  return context_.state.get_catalog().contains(arena_id) &&
+         !context_.state.find_lost_record(arena_id);
+}
+
 void ArenaArchiver::load_arena(ArenaId arena_id) {
-  if (!moving_arena_ids_.insert(arena_id).second) {
+  if (!can_load(arena_id) || !moving_arena_ids_.insert(arena_id).second) {
     return;
   }
   context_.blobs.read_record(
@@ -66,7 +72,7 @@ void ArenaArchiver::finish_change(ArenaId arena_id) {
   if (!deferred_requests_.contains(arena_id)) {
     return;
   }
-  if (context_.state.get_catalog().contains(arena_id)) {
+  if (can_load(arena_id)) {
     record_coverage("sequencer.request_during_archival");
     load_arena(arena_id);
     return;
@@ -79,9 +85,15 @@ void ArenaArchiver::finish_change(ArenaId arena_id) {
 }
 
 void ArenaArchiver::sweep_arenas() {
-  // Repeats the loads that failed.
-  for (const auto& [arena_id, requests] : deferred_requests_) {
-    load_arena(arena_id);
+  // Repeats the loads that failed, and ends the wait for a deleted arena or a lost record.
+  for (auto entry = deferred_requests_.begin(); entry != deferred_requests_.end();) {
+    if (const ArenaId arena_id = (entry++)->first; !moving_arena_ids_.contains(arena_id)) {
+      finish_change(arena_id);
+    }
+  }
+  // Only the record tells which ticks a lost blob held.
+  for (const pb::LostBlob& blob : describe_lost_blobs(context_.state, context_.blobs)) {
+    load_arena({blob.arena_id()});
   }
   const Instant now = context_.node.environment.get_time();
   const ArenaRecords& arenas = context_.state.get_arenas();
@@ -110,8 +122,12 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
     return;
   }
   const Instant use_time = use_times_.try_emplace(arena_id, now).first->second;
-  if (now - use_time < context_.node.options.archival_delay ||
-      (arena.missing_blob_count() != 0 && !is_expired(arena))) {
+  if (now - use_time < context_.node.options.archival_delay) {
+    return;
+  }
+  const bool lacks_blobs = arena.missing_blob_count() != 0 ||
+                           !describe_lost_blobs(context_.state, context_.blobs, arena_id).empty();
+  if (lacks_blobs && !is_expired(arena)) {
     return;
   }
   record_coverage("sequencer.archival");

@@ -29,6 +29,8 @@ class ArenaArchiver {
   void sweep_arenas();
 
  private:
+  /// Returns true if the arena is archived and its record is not lost.
+  [[nodiscard]] bool can_load(ArenaId arena_id) const;
   void load_arena(ArenaId arena_id);
   void sweep_resident_arena(const pb::ArenaRecord& arena, Instant now);
   void sweep_archived_arenas();

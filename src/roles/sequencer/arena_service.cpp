@@ -105,6 +105,7 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
   } else if (request.has_delete_experiment()) {
     record.set_deleted_experiment_id(request.delete_experiment().experiment_id());
   } else {
+    record.mutable_deletion()->set_deletes_archived_arena(true);
     record.mutable_deletion()->set_deletes_experiments(request.deletion().deletes_experiments());
   }
   return {};
@@ -146,7 +147,8 @@ ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas
     : context_(context), live_arenas_(live_arenas), archiver_(archiver) {}
 
 void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
-  if (const ArenaId arena_id = get_arena_id(request); !archiver_.use_arena(arena_id)) {
+  if (const ArenaId arena_id = get_arena_id(request);
+      !request.has_deletion() && !archiver_.use_arena(arena_id)) {
     if (!archiver_.defer_request(arena_id, [this, request, responder]() mutable {
           handle_request(request, responder);
         })) {
@@ -186,8 +188,11 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                       "partition_id={} has {} bytes of uncommitted requests", context_.partition_id,
                       proposed_bytes_);
   }
+  LogHost& log_host = context_.node.log_host;
   const Result<LogIndex> index =
-      context_.node.log_host.propose(context_.partition_id, entry.SerializeAsString());
+      request.has_deletion()
+          ? log_host.propose_deletion(context_.partition_id, entry.SerializeAsString())
+          : log_host.propose(context_.partition_id, entry.SerializeAsString());
   if (!index) {
     return index.error().code == ErrorCode::kOverloaded
                ? tl::unexpected(index.error())
@@ -207,7 +212,9 @@ void ArenaService::finish_creation(const Result<pb::ArenaDescription>& arena) {
 }
 
 void ArenaService::finish_deletion(ArenaId arena_id, bool has_existed) {
-  finish_proposal(has_existed ? Result<pb::ArenaResponse>() : make_arena_not_found_error(arena_id));
+  finish_proposal(has_existed || context_.state.get_catalog().contains(arena_id)
+                      ? Result<pb::ArenaResponse>()
+                      : make_arena_not_found_error(arena_id));
 }
 
 void ArenaService::finish_experiment_change(const Result<pb::Experiment>& experiment) {

@@ -113,7 +113,8 @@ void ArenaService::read_stored_data(const pb::ReadStoredDataRequest& request,
     context_.blobs.read_frame(request.name(), [responder](Result<Bytes> frame) {
       // kUnavailable would make the gateway repeat the request for a replaced checkpoint.
       send_data(responder, std::move(frame).map_error([](const Error& error) {
-        return Error{ErrorCode::kNotFound, error.message};
+        return error.code == ErrorCode::kCorruptData ? error
+                                                     : Error{ErrorCode::kNotFound, error.message};
       }));
     });
   } else if (arena != nullptr) {

@@ -8,6 +8,7 @@
 #include "base/limits.hpp"
 #include "base/wire_fields.hpp"
 #include "history/records/history_chunk.hpp"
+#include "roles/sequencer/lost_blobs.hpp"
 #include "simulation/formats/replica_checkpoint.hpp"
 
 namespace tickarena {
@@ -165,7 +166,9 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
     on_read(result.map([&] { return std::move(*page); }));
   };
   if (!request.state_name.empty()) {
-    finish = [page, request, blobs = blobs.shared_from_this(), finish](const Result<void>& result) {
+    finish = [page, request, blobs = blobs.shared_from_this(), finish,
+              finish_state =
+                  explain_loss(arena, request.state_name, finish)](const Result<void>& result) {
       if (!result) {
         finish(result);
         return;
@@ -182,7 +185,7 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
                               state);
             return {};
           },
-          finish);
+          finish_state);
     };
   }
 
@@ -196,8 +199,9 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
     finish(make_trimmed_error(arena_id, request.first_tick));
     return;
   }
+  const std::string name = get_segment_name(arena_id, {arena.segment_first_ticks(segment_index)});
   blobs.read(
-      get_segment_name(arena_id, {arena.segment_first_ticks(segment_index)}),
+      name,
       [page, request, arena_id](ByteView segment) {
         return parse_segment(segment).and_then([&](const pb::HistoryChunk& chunk) -> Result<void> {
           if (request.first_tick.value < chunk.first_tick() ||
@@ -208,7 +212,7 @@ void read_history_page(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Page
           return {};
         });
       },
-      finish);
+      explain_loss(arena, name, finish));
 }
 
 void read_base_state(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Tick last_tick,

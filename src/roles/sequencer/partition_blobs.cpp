@@ -205,6 +205,15 @@ void PartitionBlobs::remove_orphan(const std::string& name) {
   }
 }
 
+void PartitionBlobs::remove_arena(ArenaId arena_id) {
+  removed_arenas_[arena_id] = applied_index_;
+  const std::string prefix = fmt::format("{}.", arena_id);
+  for (auto write = writes_.lower_bound(prefix);
+       write != writes_.end() && write->first.starts_with(prefix);) {
+    remove(std::string((write++)->first));
+  }
+}
+
 void PartitionBlobs::complete_removals(LogIndex index) {
   const auto is_due = [&](const auto& removal) { return removal.second <= index; };
   for (const auto& removal : removals_) {

@@ -61,7 +61,7 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   /// Removes a blob that the state does not refer to, unless store_checkpoint() has just stored it.
   void remove_orphan(const std::string& name);
   /// Removes all blobs of a deleted arena, without knowing their names.
-  void remove_arena(ArenaId arena_id) { removed_arenas_[arena_id] = applied_index_; }
+  void remove_arena(ArenaId arena_id);
   /// Deletes the files that the entries through `index` removed.
   void complete_removals(LogIndex index);
   /// Abandons unfinished writes and removals.

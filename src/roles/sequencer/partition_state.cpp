@@ -84,7 +84,21 @@ std::optional<ParticipantId> PartitionState::find_participant(ArenaId arena_id,
                           : participant_indexes_[arena_id].find_participant(*arena, subject);
 }
 
+std::optional<std::string> PartitionState::find_lost_record(ArenaId arena_id) const {
+  if (const auto archived = catalog_.find_arena(arena_id)) {
+    if (std::string name = get_record_name(arena_id, archived->archival_count());
+        blobs_.get_lost_names().contains(name)) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
+
 tl::unexpected<Error> PartitionState::make_lookup_error(ArenaId arena_id) const {
+  if (const std::optional<std::string> name = find_lost_record(arena_id)) {
+    return make_error(ErrorCode::kCorruptData, "arena_id={} has lost its record: {}", arena_id,
+                      make_lost_blob_error(*name).value().message);
+  }
   return catalog_.contains(arena_id)
              ? make_error(ErrorCode::kUnavailable, "arena_id={} is not loaded yet", arena_id)
              : make_arena_not_found_error(arena_id);
@@ -180,29 +194,38 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
 
 void PartitionState::apply_deletion(pb::ArenaRecord* arena, const pb::ControlRecord& record,
                                     StateObserver* observer) {
-  if (const ArenaId arena_id{record.arena_id()}; catalog_.contains(arena_id)) {
+  const ArenaId arena_id{record.arena_id()};
+  const std::optional<pb::ArchivedArena> archived = catalog_.find_arena(arena_id);
+  if (archived && !record.deletion().deletes_archived_arena()) {
     if (observer != nullptr) {
       observer->on_experiment_changed(make_lookup_error(arena_id));
     }
     return;
   }
   // Decided here, not when proposed, because a save may precede the deletion in the log.
-  if (arena != nullptr && !arena->experiments().empty() &&
-      !record.deletion().deletes_experiments()) {
+  uint32_t experiment_count = arena != nullptr ? arena->experiments_size() : 0;
+  if (archived) {
+    experiment_count = archived->description().experiment_count();
+  }
+  if (experiment_count > 0 && !record.deletion().deletes_experiments()) {
     if (observer != nullptr) {
       observer->on_experiment_changed(
           make_error(ErrorCode::kConflict,
                      "arena_id={} has experiment_count={}; delete its experiments first, or set "
                      "delete_experiments",
-                     arena->arena_id(), arena->experiments_size()));
+                     arena_id, experiment_count));
     }
     return;
   }
   if (observer != nullptr) {
-    observer->on_arena_deleting({record.arena_id()}, arena);
+    observer->on_arena_deleting(arena_id, arena);
   }
   if (arena != nullptr) {
     delete_arena(*arena);
+  } else if (archived) {
+    // Without its record, which may be lost or too large for a full disk's WAL.
+    catalog_.erase_arena(arena_id);
+    blobs_.remove_arena(arena_id);
   }
 }
 

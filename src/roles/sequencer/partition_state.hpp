@@ -71,6 +71,8 @@ class PartitionState {
   /// Returns nothing if find_arena() does not find the arena, or `subject` never opened a session.
   [[nodiscard]] std::optional<ParticipantId> find_participant(ArenaId arena_id,
                                                               const std::string& subject) const;
+  /// Returns the name of an archived arena's record blob if that is lost.
+  [[nodiscard]] std::optional<std::string> find_lost_record(ArenaId arena_id) const;
   /// Returns the error for an arena that find_arena() does not find.
   [[nodiscard]] tl::unexpected<Error> make_lookup_error(ArenaId arena_id) const;
   /// Returns the arenas that are not archived.

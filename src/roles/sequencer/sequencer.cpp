@@ -11,6 +11,7 @@
 #include "base/prefetch.hpp"
 #include "roles/sequencer/fetch_service.hpp"
 #include "roles/sequencer/log_supervisor.hpp"
+#include "roles/sequencer/lost_blobs.hpp"
 #include "roles/sequencer/partition.hpp"
 
 namespace tickarena {
@@ -123,6 +124,9 @@ class Sequencer::Implementation final : private StateMachineProvider,
     visit_leaders([&](PartitionLeader& leader) {
       pb::PartitionLoad& load = *report.add_partition_loads();
       load = leader.measure_load(node_.environment.get_time());
+      Partition& partition = partitions_.at({load.partition_id()});
+      *load.mutable_lost_blobs() =
+          describe_lost_blobs(partition.get_state(), partition.get_blobs());
       if (const auto status = node_.log_host.get_status(PartitionId{load.partition_id()})) {
         for (const std::vector<NodeId>* node_ids : {&status->voter_ids, &status->learner_ids}) {
           for (const NodeId node_id : *node_ids) {
@@ -211,6 +215,9 @@ class Sequencer::Implementation final : private StateMachineProvider,
     if (leader == nullptr) {
       return make_not_leader_error(partition_id);
     }
+    Partition& partition = partitions_.at(partition_id);
+    TICKARENA_RETURN_IF_ERROR(
+        check_can_wake(partition.get_state(), partition.get_blobs(), {request.arena_id()}));
     leader->open_session(gateway_id, request);
     return {};
   }

@@ -63,6 +63,14 @@ Json format_fence(const pb::FencedReplica& fence) {
   return {{"replica_id", fence.replica_id()}, {"node_id", fence.node_id()}, {"tick", fence.tick()}};
 }
 
+Json format_lost_blob(const pb::LostBlob& blob) {
+  return {{"arena_id", blob.arena_id()},
+          {"arena_name", blob.arena_name()},
+          {"name", blob.name()},
+          {"first_tick", blob.first_tick()},
+          {"last_tick", blob.last_tick()}};
+}
+
 Json format_audience(const pb::ArenaAudience& audience) {
   return {{"arena_id", audience.arena_id()},
           {"viewer_count", audience.viewer_count()},
@@ -105,6 +113,7 @@ Json format_partition(const ClusterClient& cluster, PartitionId partition_id,
           {"arena_count", load.arena_count()},
           {"live_arena_count", load.live_arena_count()},
           {"under_replicated_arena_count", load.under_replicated_arena_count()},
+          {"lost_blobs", format_array(load.lost_blobs(), format_lost_blob)},
           {"commands_per_s", load.commands_per_s()}};
 }
 

@@ -5,6 +5,8 @@
 namespace tickarena {
 namespace {
 
+using testing::HasSubstr;
+
 class LostDisk : public Members, public testing::WithParamInterface<int> {
  protected:
   LostDisk() { options = {.segment_tick_count = 2}; }
@@ -88,6 +90,24 @@ TEST_F(Members, EachMemberIsHealthyOnlyOnceItsCorruptBlobIsRepaired) {
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
 }
 
+TEST_F(Members, CorruptBlobThatWasDeletedMeanwhileIsRemoved) {
+  start_members();
+  const ArenaId live_id = std::exchange(arena_id, {create_arena("deleted").arena().arena_id()});
+  simulation.run_for(3s);
+  get_machine(node_c).kill_process();
+  ASSERT_TRUE(get_machine(node_c).get_disk().flip_random_bit(simulation.get_random(),
+                                                             fmt::format("{}.scene", arena_id)));
+  ASSERT_EQ(delete_arena().error_message(), "");
+  simulation.run_for(3s);
+  start_node(node_c);
+  simulation.run_for(3s);
+  EXPECT_TRUE(are_members_healthy());
+  EXPECT_EQ(count_arena_files(node_c), 0);
+  EXPECT_EQ(count_files(node_c, fmt::format("{}.scene", live_id)), 1);
+  EXPECT_TRUE(branches.contains("blob.damage_detected"));
+  EXPECT_FALSE(branches.contains("blob.lost"));
+}
+
 // B has an intact copy of everything, C has one flipped bit, and A is gone.
 TEST_F(Members, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
   start_members();
@@ -116,6 +136,99 @@ TEST_F(Members, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
   }
   EXPECT_TRUE(are_members_healthy());
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+}
+
+class LostBlob : public Members {
+ protected:
+  /// Returns what the cluster map reports.
+  std::vector<pb::LostBlob> get_lost_blobs() {
+    const auto& blobs = clusters[kGatewayId]->find_partition(kPartitionId)->load().lost_blobs();
+    return {blobs.begin(), blobs.end()};
+  }
+
+  /// Two disks are lost, and the survivor has a flipped bit in a file that matches `path_part`.
+  /// Returns the name of that blob.
+  std::string recover_without_blob(std::string_view path_part) {
+    wipe_node(node_a);
+    wipe_node(node_b);
+    const std::string path =
+        get_machine(node_c).get_disk().flip_random_bit(simulation.get_random(), path_part).value();
+    simulation.run_for(5s);
+    force_recovery(node_c);
+    start_node(node_a);
+    start_node(node_b);
+    simulation.run_for(10s);
+    EXPECT_TRUE(get_gateway().find_leader(kPartitionId));
+    EXPECT_TRUE(are_members_healthy());
+    return path.substr(path.rfind('/') + 1);
+  }
+
+  void check_deletion() {
+    EXPECT_EQ(delete_arena().error_message(), "");
+    wait_until([&] { return get_lost_blobs().empty(); });
+    for (const NodeId node_id : kSequencerIds) {
+      EXPECT_EQ(count_files(node_id, "blobs/1/"), 0);
+    }
+  }
+};
+
+TEST_F(LostBlob, SegmentIsReportedAndTheRestOfItsArenaIsReadable) {
+  start_members();
+  simulation.run_for(5s);
+  const std::string name = recover_without_blob(".history.");
+  ASSERT_EQ(get_lost_blobs().size(), 1);
+  const pb::LostBlob blob = get_lost_blobs()[0];
+  EXPECT_EQ(blob.name(), name);
+  EXPECT_EQ(blob.arena_name(), "arena first");
+  const std::string message = fmt::format(
+      "arena_id={} has lost ticks {} to {}: no member has an intact copy of the blob {}", arena_id,
+      blob.first_tick(), blob.last_tick(), name);
+  for (uint64_t tick = 1; tick <= 300; ++tick) {
+    const bool is_lost = tick >= blob.first_tick() && tick <= blob.last_tick();
+    EXPECT_EQ(read_tick(tick).error_message(), is_lost ? message : "") << "tick " << tick;
+  }
+  EXPECT_EQ(ErrorCode(read_tick(blob.first_tick()).error_code()), ErrorCode::kCorruptData);
+  check_deletion();
+}
+
+TEST_F(LostBlob, LaggingMemberCatchesUpWhileAnotherIsDown) {
+  start_members();
+  simulation.run_for(5s);
+  recover_without_blob(".scene");
+  watch_arena();
+  SimulatedNetwork& network = simulation.get_network();
+  network.set_isolated(get_machine(node_b).get_host(), true);
+  simulation.run_for(10s);
+  network.set_isolated(get_machine(node_c).get_host(), true);
+  network.set_isolated(get_machine(node_b).get_host(), false);
+  simulation.run_for(8s);
+  EXPECT_GT(count_verified_ticks(1s), 50);
+}
+
+TEST_F(LostBlob, ArenaThatCannotWakeRefusesSessions) {
+  start_cluster();
+  std::tie(node_a, node_b, node_c) = std::tuple(NodeId{1}, NodeId{2}, NodeId{3});
+  // Pushes the creation, from which a member would derive the scene, out of the log.
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    create_arena(std::string(120, letter));
+  }
+  recover_without_blob("/10001.scene");
+  EXPECT_THAT(open_session({}).closed.value().error_message(), HasSubstr("10001.scene"));
+}
+
+TEST_F(LostBlob, ArchivedArenaWithoutItsRecordNamesTheCauseAndIsDeletable) {
+  options.archival_delay = 1s;
+  start_members();
+  get_gateway().set_watched(node_a, arena_id, false);
+  run_lesson();
+  simulation.run_for(3s);
+  log_hosts[node_c]->request_snapshot(kPartitionId);
+  simulation.run_for(1s);
+  const std::string name = recover_without_blob(".record.");
+  ASSERT_EQ(get_lost_blobs().size(), 1);
+  EXPECT_THAT(read_tick(1).error_message(), HasSubstr(name));
+  EXPECT_EQ(ErrorCode(open_session({}).closed.value().error_code()), ErrorCode::kCorruptData);
+  check_deletion();
 }
 
 }  // namespace
