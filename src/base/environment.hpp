@@ -19,6 +19,8 @@ struct Metrics;
 /// One TCP connection. Never reused within an Environment.
 using StreamId = StrongId<struct StreamIdTag, uint64_t>;
 
+inline constexpr size_t kRuntimeMemoryBytes = size_t{128} << 10;
+
 using Task = std::function<void()>;
 
 enum class CloseReason {
@@ -153,6 +155,9 @@ class Environment {
   virtual void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) = 0;
 
   virtual FileSystem& get_file_system() = 0;
+  /// Returns kRuntimeMemoryBytes that the node's next process on this host finds unchanged, and
+  /// that are zero after a reboot. Empty if the node has none.
+  virtual std::span<char> get_runtime_memory() = 0;
   /// See base/metrics.hpp. Only this loop's thread may record into the result.
   virtual Metrics& get_metrics() = 0;
 };

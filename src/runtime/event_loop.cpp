@@ -16,6 +16,7 @@ EventLoop::EventLoop(const RuntimeOptions& options, const TlsContext& tls_contex
     : input_poll_interval_(options.input_poll_interval),
       task_queues_(task_queues),
       file_system_(file_system),
+      runtime_memory_(options.runtime_memory),
       streams_(context_, tls_context, resolver, options.source_ip_address,
                [this] { schedule_poll(); }) {}
 

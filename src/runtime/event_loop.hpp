@@ -65,6 +65,7 @@ class EventLoop final : public Environment {
   void post(Task task) override;
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;
   FileSystem& get_file_system() override;
+  std::span<char> get_runtime_memory() override { return runtime_memory_; }
   Metrics& get_metrics() override { return metrics_; }
 
  private:
@@ -75,6 +76,7 @@ class EventLoop final : public Environment {
   const Duration input_poll_interval_;
   TaskQueues& task_queues_;
   FileSystem* const file_system_;
+  const std::span<char> runtime_memory_;
   boost::asio::io_context context_{1};
   boost::asio::steady_timer timer_{context_};
   std::optional<boost::asio::signal_set> signals_;

@@ -32,6 +32,8 @@ struct TlsOptions {
 struct RuntimeOptions {
   /// Created if missing, and locked against other processes. If empty, there is no file system.
   std::string data_directory;
+  /// See Environment::get_runtime_memory(). Must outlive the runtime.
+  std::span<char> runtime_memory;
   size_t event_loop_count = 1;
   /// Threads of TaskQueue::kLive, and for TLS handshakes; 0 means one per core. Threads start when
   /// first needed.

@@ -59,5 +59,40 @@ TEST_P(FiveMembers, LoseNoAcknowledgedCommandWithTheDisksOfTheLastTwo) {
 
 INSTANTIATE_TEST_SUITE_P(Quorum, FiveMembers, testing::Bool());
 
+/// The parameter is the replication factor.
+class BareMajority : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(BareMajority, ResumesAfterProcessRestarts) {
+  LoadedCluster test(make_options(GetParam()));
+  const std::vector<NodeId> node_ids = test.cluster->get_node_ids(NodeRole::kSequencer);
+  const auto start_and_resume = [&](NodeId node_id) {
+    const auto start_time = std::chrono::steady_clock::now();
+    get_value(test.cluster->restart_node(node_id));
+    // The first two may belong to commands that were committed before the kill.
+    test.students->run_until_acknowledged(3);
+    fmt::print("resumed {:.0f} ms after the start of node {}\n",
+               to_milliseconds(std::chrono::steady_clock::now() - start_time), node_id);
+  };
+  if (GetParam() == 5) {
+    test.kill_nodes({node_ids[4]});
+  }
+  test.kill_nodes({node_ids[2]});
+  for (const NodeId node_id : {node_ids[0], node_ids[1]}) {
+    test.kill_nodes({node_id});
+    start_and_resume(node_id);
+  }
+  test.kill_nodes({node_ids[1]});
+  start_and_resume(node_ids[2]);
+
+  for (const NodeId node_id : node_ids) {
+    if (test.cluster->has_exited(node_id)) {
+      get_value(test.cluster->restart_node(node_id));
+    }
+  }
+  test.check_promises();
+}
+
+INSTANTIATE_TEST_SUITE_P(Quorum, BareMajority, testing::Values(3, 5));
+
 }  // namespace
 }  // namespace tickarena

@@ -77,6 +77,12 @@ void SimulatedEnvironment::run_task(TaskQueue queue, Instant /*deadline*/, Task 
   });
 }
 
+std::span<char> SimulatedEnvironment::get_runtime_memory() {
+  Bytes& memory = machine_.get_runtime_memory();
+  memory.resize(kRuntimeMemoryBytes);
+  return memory;
+}
+
 FileSystem& SimulatedEnvironment::get_file_system() {
   return machine_.get_disk();
 }

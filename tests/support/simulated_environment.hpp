@@ -34,6 +34,7 @@ class SimulatedEnvironment final : public Environment {
   void post(Task task) override;
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;
   FileSystem& get_file_system() override;
+  std::span<char> get_runtime_memory() override;
   Metrics& get_metrics() override { return metrics_; }
 
   void post_after(Duration delay, Task task);

@@ -28,6 +28,7 @@ void SimulatedMachine::kill_process() {
 
 void SimulatedMachine::cut_power() {
   end_process(false);
+  runtime_memory_.clear();
   disk_.lose_power(simulation_.get_random());
   clock_offset_ =
       simulation_.get_random().draw_duration(10s, 60s) - simulation_.get_time().time_since_epoch();

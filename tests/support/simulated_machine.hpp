@@ -59,6 +59,8 @@ class SimulatedMachine {
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] const std::string& get_host() const { return host_; }
   MemoryFileSystem& get_disk() { return disk_; }
+  /// Survives kill_process() but not cut_power(). Replace it only while no process runs.
+  Bytes& get_runtime_memory() { return runtime_memory_; }
 
  private:
   friend class SimulatedEnvironment;
@@ -83,6 +85,7 @@ class SimulatedMachine {
   Simulation& simulation_;
   std::string host_;
   MemoryFileSystem disk_;
+  Bytes runtime_memory_;
   Duration clock_offset_;
   std::chrono::seconds wall_clock_offset_{};
   Duration compute_delay_{};

@@ -17,6 +17,7 @@
 #include "runtime/heap/heap.hpp"
 #include "runtime/process_usage.hpp"
 #include "runtime/runtime.hpp"
+#include "runtime/runtime_memory.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -149,6 +150,20 @@ RuntimeOptions make_runtime_options(const NodeConfig& config) {
   return options;
 }
 
+/// Returns null for a node without restart markers.
+std::unique_ptr<RuntimeMemory> open_marker_file(const NodeConfig& config) {
+  if (config.role != NodeRole::kSequencer) {
+    return nullptr;
+  }
+  auto memory = RuntimeMemory::open(get_marker_file(config));
+  if (!memory) {
+    spdlog::warn("every restart of this process counts as a reboot; set RUNTIME_DIRECTORY: {}",
+                 memory.error().message);
+    return nullptr;
+  }
+  return std::move(*memory);
+}
+
 }  // namespace
 
 Result<void> run_node(const std::string& config_file) {
@@ -164,7 +179,12 @@ Result<void> run_node(const std::string& config_file) {
   configure_heap();
   auto resources = load_resources(*config);
   TICKARENA_RETURN_IF_ERROR(resources);
-  const auto created_runtime = Runtime::create(make_runtime_options(*config));
+  const std::unique_ptr<RuntimeMemory> marker_file = open_marker_file(*config);
+  RuntimeOptions runtime_options = make_runtime_options(*config);
+  if (marker_file) {
+    runtime_options.runtime_memory = marker_file->get_bytes();
+  }
+  const auto created_runtime = Runtime::create(runtime_options);
   TICKARENA_RETURN_IF_ERROR(created_runtime);
   Runtime& runtime = **created_runtime;
   for (size_t index = 1; index < runtime.get_event_loop_count(); ++index) {

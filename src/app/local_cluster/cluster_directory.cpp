@@ -4,11 +4,13 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <ranges>
 
 #include "app/local_cluster/node_numbering.hpp"
 #include "base/address.hpp"
 #include "base/config_file.hpp"
+#include "base/hash.hpp"
 #include "base/node_identity.hpp"
 #include "base/text_file.hpp"
 #include "runtime/certificate.hpp"
@@ -240,6 +242,12 @@ Result<ClusterDirectory> prepare_cluster_directory(const LocalClusterOptions& op
 
 Result<NodeConfig> load_gateway_config(const fs::path& data_directory) {
   return load_node_config(data_directory / get_node_name(NodeRole::kGateway, 1) / "node.toml");
+}
+
+fs::path get_marker_file(const NodeConfig& config) {
+  const char* directory = std::getenv("RUNTIME_DIRECTORY");
+  return fs::path(directory != nullptr ? directory : "/dev/shm") /
+         fmt::format("tickarena-{:016x}-{}.markers", hash_bytes(config.cluster.id), config.node_id);
 }
 
 MutualTlsOptions get_mutual_tls_options(const NodeConfig& config) {

@@ -43,4 +43,8 @@ Result<std::string> issue_token(const NodeConfig& config, TokenClaims claims,
 /// Returns the endpoint of the gateway `config`, with an admin token that is valid for `lifetime`.
 Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime);
 
+/// Returns the file of a sequencer's restart markers: in $RUNTIME_DIRECTORY, which systemd sets, or
+/// else in /dev/shm.
+[[nodiscard]] std::filesystem::path get_marker_file(const NodeConfig& config);
+
 }  // namespace tickarena

@@ -45,7 +45,14 @@ LocalCluster::LocalCluster(LocalClusterOptions options, ClusterDirectory directo
   }
 }
 
-LocalCluster::~LocalCluster() = default;
+LocalCluster::~LocalCluster() {
+  processes_.clear();
+  // The next start brings all members back, so it needs no restart marker.
+  for (const LocalNode& node : get_nodes()) {
+    std::error_code ignored;
+    std::filesystem::remove(get_marker_file(node.config), ignored);
+  }
+}
 
 Result<void> LocalCluster::wait_until_ready(Duration timeout) {
   const auto deadline = Clock::now() + timeout;

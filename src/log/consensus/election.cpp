@@ -56,7 +56,26 @@ void Election::on_leader_found() {
   leaderless_term_count_ = 0;
 }
 
+bool Election::grant_vote(NodeId candidate_id) {
+  if (!voted_id_) {
+    voted_id_ = candidate_id;
+    wait_for_candidate();
+  }
+  return voted_id_ == candidate_id;
+}
+
+void Election::yield_to_candidate(NodeId candidate_id, Term term, Position candidate_last) {
+  // Of two simultaneous campaigns with equal logs, the one with the lower node id continues.
+  const bool is_outranked = phase_ == Phase::kPreVote && candidate_last == state_.log.get_last() &&
+                            term == state_.term && state_.node_id < candidate_id;
+  if (!is_outranked && phase_ != Phase::kVote) {
+    postpone(state_.options.heartbeat_interval);
+  }
+}
+
 void Election::start_vote() {
+  state_.term = state_.term.next();
+  spend_vote();
   start_phase(Phase::kVote);
   deadline_ = state_.context.get_time() + draw_vote_timeout();
 }

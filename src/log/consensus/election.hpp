@@ -6,7 +6,7 @@
 
 namespace tickarena::raft {
 
-/// A member's election timer and its own campaign. A campaign starts with a pre-vote, which changes
+/// A member's vote, election timer and campaign. A campaign starts with a pre-vote, which changes
 /// no term, so that a member that was cut off cannot depose a working leader.
 class Election {
  public:
@@ -21,24 +21,34 @@ class Election {
   /// Ends the campaign. The next one starts after `delay` plus `stagger` for each live voter that
   /// is preferred to this one, which makes split votes rare without a long random timeout.
   void wait(Duration delay, Duration stagger);
-  /// Ends the campaign and gives another member's time to finish, longer in each further term.
-  void wait_for_candidate();
-  /// Ends the campaign, and starts none within `delay`.
-  void postpone(Duration delay);
   void on_leader_found();
-  /// Asks for votes in the member's current term.
+  /// Begins the next term and asks for votes in it.
   void start_vote();
+  /// The member has adopted a new term.
+  void reset_vote() { voted_id_.reset(); }
+  /// Refuses every candidate of the current term.
+  void spend_vote() { voted_id_ = state_.node_id; }
+  /// Votes for `candidate_id` unless another member has the vote of the current term.
+  [[nodiscard]] bool grant_vote(NodeId candidate_id);
+  /// Postpones this member's campaign for a candidate whose pre-vote it has granted.
+  void yield_to_candidate(NodeId candidate_id, Term term, Position candidate_last);
   void add_response(NodeId node_id, const pb::RaftMessage& message);
 
   /// Starts a pre-vote or repeats requests when due, and returns the time of the next call.
   Instant poll();
 
  private:
+  /// Ends the campaign and gives another member's time to finish, longer in each further term.
+  void wait_for_candidate();
+  /// Ends the campaign, and starts none within `delay`.
+  void postpone(Duration delay);
   void start_phase(Phase phase);
   Duration draw_vote_timeout();
   void send_requests();
 
   MemberState& state_;
+  /// The vote of the current term. It is not stored, because every start spends the vote.
+  std::optional<NodeId> voted_id_;
   Phase phase_ = Phase::kWaiting;
   /// When the next pre-vote starts; unused during one.
   Instant deadline_{};

@@ -8,6 +8,8 @@ namespace tickarena::raft {
 namespace {
 
 constexpr Duration kRetryInterval = 500ms;
+/// Leaves room for later generations after a clock that is far ahead.
+constexpr int64_t kClockGenerationMax = UINT32_MAX - (1 << 20);
 constexpr Duration kSnapshotSpacing = 5ms;
 /// Further calls of request_read_index() fail with kOverloaded.
 constexpr size_t kConfirmationCountMax = 100'000;
@@ -117,7 +119,20 @@ Result<ForcedRecoveryReport> HostedPartition::force_recovery(bool is_dry_run) {
                       host_.node_id, partition_id_);
   }
   mark_dirty();
-  return member_->force_recovery(is_dry_run);
+  // Orders the generations of two survivors that do not know of each other's forced recovery.
+  const int64_t wall_time_s = host_.environment.get_wall_time().time_since_epoch().count();
+  return member_->force_recovery(is_dry_run,
+                                 std::clamp<int64_t>(wall_time_s, 0, kClockGenerationMax));
+}
+
+Result<bool> HostedPartition::declare_lost(const NodeSet& node_ids, bool is_dry_run) {
+  mark_dirty();
+  return member_ ? member_->declare_lost(node_ids, is_dry_run) : false;
+}
+
+void HostedPartition::store_marker() {
+  const bool is_in_service = member_ && !member_->get_removal() && failure_.empty();
+  host_.markers.write_marker(partition_id_, is_in_service ? member_->get_marker() : std::nullopt);
 }
 
 std::optional<PartitionStatus> HostedPartition::get_status() const {
@@ -182,7 +197,7 @@ void HostedPartition::answer_without_member(NodeId sender_id, const pb::RaftMess
   answer.set_partition_id(partition_id_.value);
   answer.set_term(file_.term.value);
   answer.set_round(message.round());
-  answer.set_stamp(host_.stamp + file_.removal_count);
+  answer.set_crash_vector_hash(host_.process_nonce + file_.removal_count);
   pb::RecoveryResponse& response = *answer.mutable_recovery_response();
   encode(tombstone.position, *response.mutable_last());
   encode(tombstone.position, *response.mutable_committed());
@@ -214,6 +229,7 @@ void HostedPartition::fail(std::string problem) {
   record_coverage("log.member_failed");
   spdlog::critical("Partition {} is out of service on this node: {}", partition_id_, problem);
   failure_ = std::move(problem);
+  store_marker();
   on_disk_changed();
 }
 
@@ -426,8 +442,24 @@ void HostedPartition::complete_confirmations() {
 void HostedPartition::remove_member() {
   spdlog::info("Partition {}: this node is no longer a member", partition_id_);
   const RaftMember::Removal& removal = *member_->get_removal();
+  const bool is_banned = removal.is_banned;
+  if (is_banned) {
+    const RaftLog& log = member_->get_log();
+    banned_log_ = std::make_shared<BannedLog>(BannedLog{file_});
+    banned_log_->file.snapshot = log.get_snapshot();
+    pb::WalRecord& record = banned_log_->record;
+    record.set_partition_id(partition_id_.value);
+    record.set_removal_count(file_.removal_count);
+    record.set_term(removal.term.value);
+    encode(log.get_position(log.get_commit_index()), *record.mutable_committed());
+    encode(log.get_position(log.get_snapshot_index()), *record.mutable_previous());
+    log.copy_entries(log.get_snapshot_index(), SIZE_MAX, *record.mutable_entries());
+  }
+  store_marker();
   file_ = {file_.removal_count + 1, removal.term, removal.tombstone};
-  const uint64_t generation = get_generation(member_->get_term());
+  // No backfill may read a banned incarnation's data, so its quarantine has no valid generation.
+  const uint64_t generation =
+      is_banned ? uint64_t{UINT32_MAX} + file_.removal_count : get_generation(member_->get_term());
   member_.reset();
   staged_.reset();
   needs_commit_record_ = is_log_oversized_ = false;
@@ -511,8 +543,13 @@ void HostedPartition::write_file_if_due() {
   const auto result = std::make_shared<Result<void>>();
   host_.environment.run_task(
       TaskQueue::kDisk, kNever,
-      [this, result, file = file_] {
-        *result = write_partition_file(host_.environment.get_file_system(), partition_id_, file);
+      [this, result, file = file_, banned_log = banned_log_] {
+        FileSystem& file_system = host_.environment.get_file_system();
+        if (banned_log) {
+          *result = write_quarantined_log(file_system, banned_log->file, banned_log->record);
+        }
+        *result = result->and_then(
+            [&] { return write_partition_file(file_system, partition_id_, file); });
       },
       [this, result, removal_count = file_.removal_count, snapshot = file_.snapshot] {
         is_writing_file_ = false;
@@ -527,6 +564,7 @@ void HostedPartition::write_file_if_due() {
           member_->install_snapshot(snapshot);
         } else if (removal_count == file_.removal_count) {
           pinned_sequence_.reset();
+          banned_log_.reset();
         }
       });
 }
@@ -538,6 +576,7 @@ void HostedPartition::begin_write(uint64_t sequence, pb::WalRecord& record) {
   record.set_partition_id(partition_id_.value);
   record.set_removal_count(file_.removal_count);
   member_->begin_write(record);
+  store_marker();
   is_writing_record_ = true;
   needs_commit_record_ = false;
   writing_commit_index_ = member_->get_log().get_commit_index();
@@ -551,6 +590,7 @@ void HostedPartition::finish_write() {
     }
     durable_commit_index_ = writing_commit_index_;
     member_->finish_write();
+    store_marker();
     mark_dirty();
   }
 }

@@ -19,8 +19,9 @@ struct HostContext {
   RaftContext& raft_context;
   const LogOptions& options;
   NodeId node_id;
-  /// The stamp of answers given without a member.
-  uint64_t stamp;
+  /// Random per start. Replaces the crash vector hash in answers given without a member.
+  uint64_t process_nonce;
+  RestartMarkerTable markers;
   bool is_disk_working = true;
   bool is_disk_full = false;
   /// Snapshots are spaced out, because each one occupies the event loop.
@@ -46,6 +47,7 @@ class HostedPartition {
   void request_read_index(LogHost::ReadIndexCallback callback);
   void request_snapshot();
   Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
+  Result<bool> declare_lost(const NodeSet& node_ids, bool is_dry_run);
   [[nodiscard]] std::optional<PartitionStatus> get_status() const;
   [[nodiscard]] bool is_healthy() const;
 
@@ -87,6 +89,7 @@ class HostedPartition {
 
   void create_member(StoredLog stored);
   void remove_member();
+  void store_marker();
   void answer_without_member(NodeId sender_id, const pb::RaftMessage& message);
   [[nodiscard]] bool is_invitation(const pb::RaftMessage& message) const;
   [[nodiscard]] bool is_serving() const;
@@ -147,6 +150,12 @@ class HostedPartition {
 
   /// The content that the partition's file has or will have.
   PartitionFile file_;
+  /// The log of an incarnation that was declared lost, until it is in quarantine.
+  struct BannedLog {
+    PartitionFile file;
+    pb::WalRecord record;
+  };
+  std::shared_ptr<BannedLog> banned_log_;
   bool is_file_outdated_ = false;
   bool is_writing_file_ = false;
   /// Delays the tombstone of an abandoned log, after which its stored data would look current.

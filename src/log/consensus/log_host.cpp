@@ -29,8 +29,12 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
       : network_(network),
         options_(options),
         transport_(environment, network, options_),
-        context_{environment, transport_, options_, network.get_node_id(),
-                 environment.generate_random()},
+        context_{environment,
+                 transport_,
+                 options_,
+                 network.get_node_id(),
+                 environment.generate_random(),
+                 std::move(store.markers)},
         wal_(std::move(store.wal)),
         write_start_time_(transport_.get_time()) {
     for (auto& [partition_id, stored] : store.partitions) {
@@ -118,6 +122,20 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
 
   Result<ForcedRecoveryReport> force_recovery(PartitionId partition_id, bool is_dry_run) override {
     return get_partition(partition_id).force_recovery(is_dry_run);
+  }
+
+  LossReport declare_lost(const std::vector<NodeId>& node_ids, bool is_dry_run) override {
+    LossReport report;
+    for (auto& [partition_id, partition] : partitions_) {
+      const Result<bool> result =
+          partition.declare_lost({node_ids.begin(), node_ids.end()}, is_dry_run);
+      if (!result) {
+        report.refusals.push_back(result.error().message);
+      } else if (*result) {
+        report.partition_ids.push_back(partition_id);
+      }
+    }
+    return report;
   }
 
  private:

@@ -76,6 +76,11 @@ class LogHost {
   /// wherever it is a desired voter.
   [[nodiscard]] virtual bool is_healthy() const = 0;
 
+  /// Lets each local member whose recovery lacks only the answers of `node_ids` continue without
+  /// them. Those nodes count as damaged disks; their data is quarantined if they return. With
+  /// `is_dry_run` it only returns the report.
+  virtual LossReport declare_lost(const std::vector<NodeId>& node_ids, bool is_dry_run) = 0;
+
   /// The operator's last resort for a partition that has lost its majority for good: this member
   /// becomes the only voter as soon as a second node answers it, then adds the desired ones.
   /// Acknowledged entries may be lost. An answer with a leader or a better log cancels it. With

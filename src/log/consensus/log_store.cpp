@@ -4,6 +4,7 @@
 
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
+#include "log/storage/wal_block.hpp"
 #include "log/storage/whole_file.hpp"
 
 namespace tickarena::raft {
@@ -86,6 +87,7 @@ void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& pa
     stored.committed = decode(record.committed());
   }
   stored.term = std::max(stored.term, term);
+  stored.crash_vector.merge(CrashVector(record.crash_vector()));
   partition.pinned_sequence = partition.pinned_sequence.value_or(sequence);
 
   const Position previous = decode(record.previous());
@@ -128,33 +130,33 @@ Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions) {
   };
 }
 
-}  // namespace
-
-Result<LogStore> open_log_store(Environment& environment, const LogOptions& options) {
-  LogStore store;
-  TICKARENA_RETURN_IF_ERROR(read_partition_files(environment.get_file_system(), store.partitions));
-  auto wal = Wal::open(environment,
-                       {.directory = kDirectory,
-                        .segment_bytes = options.segment_bytes,
-                        .recycled_bytes_max = options.wal_bytes_target + 4 * options.segment_bytes},
-                       make_batch_visitor(store.partitions));
-  TICKARENA_RETURN_IF_ERROR(wal);
-  store.wal = std::move(*wal);
-  finish_replays(store.partitions);
-  return store;
+/// The crash vector holds this member's random incarnation, which ends with its tombstone, so an
+/// equal hash also rules out the disk of another membership or cluster.
+bool reaches_marker(const StoredLog& stored, const RestartMarker& marker) {
+  const uint64_t hash = stored.crash_vector.get_hash();
+  return (hash == marker.durable_crash_vector_hash || hash == marker.written_crash_vector_hash) &&
+         stored.term >= marker.term &&
+         (stored.log.contains(marker.position) ||
+          stored.log.get_snapshot_index() >= marker.position.index);
 }
 
-Result<PartitionMap> read_stored_partitions(FileSystem& file_system) {
-  PartitionMap partitions;
-  TICKARENA_RETURN_IF_ERROR(read_partition_files(file_system, partitions));
-  TICKARENA_RETURN_IF_ERROR(
-      Wal::read_batches(file_system, kDirectory, make_batch_visitor(partitions)));
-  finish_replays(partitions);
-  return partitions;
+void verify_markers(LogStore& store) {
+  for (const auto& [partition_id, marker] : store.markers.read_markers()) {
+    std::optional<StoredLog>& stored = store.partitions[partition_id].log;
+    if (stored && reaches_marker(*stored, marker)) {
+      stored->marker = marker;
+    } else {
+      record_coverage("recovery.marker_mismatch");
+      spdlog::warn(
+          "Partition {} lacks data that this host had synced up to index {}; peers must supply it",
+          partition_id, marker.position.index);
+      store.markers.write_marker(partition_id, std::nullopt);
+    }
+  }
 }
 
-Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,
-                                  const PartitionFile& file) {
+Result<void> write_file(FileSystem& file_system, const std::string& directory,
+                        PartitionId partition_id, const PartitionFile& file) {
   pb::PartitionFileHeader header;
   header.set_partition_id(partition_id.value);
   header.set_removal_count(file.removal_count);
@@ -172,9 +174,52 @@ Result<void> write_partition_file(FileSystem& file_system, PartitionId partition
   const uint64_t checksum = hash_bytes(ByteView(content).substr(sizeof(checksum)));
   std::memcpy(content.data(), &checksum, sizeof(checksum));
 
-  const std::string path = fmt::format("{}/{}{:04}", kDirectory, kFilePrefix, partition_id);
+  const std::string path = fmt::format("{}/{}{:04}", directory, kFilePrefix, partition_id);
   TICKARENA_RETURN_IF_ERROR(replace_file(file_system, path, content));
-  return file_system.sync_directory(kDirectory);
+  return file_system.sync_directory(directory);
+}
+
+}  // namespace
+
+Result<LogStore> open_log_store(Environment& environment, const LogOptions& options) {
+  LogStore store{RestartMarkerTable(environment.get_runtime_memory())};
+  TICKARENA_RETURN_IF_ERROR(read_partition_files(environment.get_file_system(), store.partitions));
+  auto wal = Wal::open(environment,
+                       {.directory = kDirectory,
+                        .segment_bytes = options.segment_bytes,
+                        .recycled_bytes_max = options.wal_bytes_target + 4 * options.segment_bytes},
+                       make_batch_visitor(store.partitions));
+  TICKARENA_RETURN_IF_ERROR(wal);
+  store.wal = std::move(*wal);
+  finish_replays(store.partitions);
+  verify_markers(store);
+  return store;
+}
+
+Result<PartitionMap> read_stored_partitions(FileSystem& file_system) {
+  PartitionMap partitions;
+  TICKARENA_RETURN_IF_ERROR(read_partition_files(file_system, partitions));
+  TICKARENA_RETURN_IF_ERROR(
+      Wal::read_batches(file_system, kDirectory, make_batch_visitor(partitions)));
+  finish_replays(partitions);
+  return partitions;
+}
+
+Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,
+                                  const PartitionFile& file) {
+  return write_file(file_system, kDirectory, partition_id, file);
+}
+
+Result<void> write_quarantined_log(FileSystem& file_system, const PartitionFile& file,
+                                   const pb::WalRecord& record) {
+  const PartitionId partition_id{record.partition_id()};
+  const std::string directory =
+      fmt::format("quarantine/lost-{}-{}/{}", partition_id, file.removal_count, kDirectory);
+  pb::WalBatch batch;
+  *batch.add_records() = record;
+  TICKARENA_RETURN_IF_ERROR(replace_file(file_system, directory + "/wal-00000001",
+                                         encode_wal_blocks(1, batch.SerializeAsString())));
+  return write_file(file_system, directory, partition_id, file);
 }
 
 }  // namespace tickarena::raft

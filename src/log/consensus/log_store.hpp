@@ -29,12 +29,14 @@ struct StoredPartition {
 };
 
 struct LogStore {
+  RestartMarkerTable markers;
   std::unique_ptr<Wal> wal;
   std::map<PartitionId, StoredPartition> partitions;
 };
 
 /// Reads the partition files and replays the WAL, blocking. Damage yields the longest log that the
-/// intact records connect to the snapshot, which is a state that the member once had.
+/// intact records connect to the snapshot, which is a state that the member once had. Erases each
+/// restart marker that the disk does not reach.
 Result<LogStore> open_log_store(Environment& environment, const LogOptions& options);
 
 /// Returns the partitions as open_log_store() does, but changes no file.
@@ -43,5 +45,10 @@ Result<std::map<PartitionId, StoredPartition>> read_stored_partitions(FileSystem
 /// Replaces the file of `partition_id` durably, blocking.
 Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,
                                   const PartitionFile& file);
+
+/// Writes `file` and the complete `record` durably, as the log of a data directory of their own in
+/// "quarantine". Blocks.
+Result<void> write_quarantined_log(FileSystem& file_system, const PartitionFile& file,
+                                   const pb::WalRecord& record);
 
 }  // namespace tickarena::raft

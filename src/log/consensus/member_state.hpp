@@ -7,6 +7,7 @@
 #include "log/consensus/partition_status.hpp"
 #include "log/consensus/raft_log.hpp"
 #include "log/consensus/response_rounds.hpp"
+#include "log/consensus/restart_marker.hpp"
 #include "net/peer_network.hpp"
 
 namespace tickarena::raft {
@@ -36,6 +37,9 @@ struct StoredLog {
   RaftLog log;
   /// The best position known to be committed. After damage the log may not reach it.
   Position committed;
+  CrashVector crash_vector;
+  /// Empty unless it certifies the above.
+  std::optional<RestartMarker> marker;
 };
 
 /// The part of a member that its recovery, election and replication logic share.
@@ -45,6 +49,7 @@ struct MemberState : StoredLog {
   PartitionId partition_id;
   NodeId node_id;
   ResponseRounds rounds;
+  Incarnation incarnation;
   /// The preferred leader first. Empty if unknown.
   std::vector<NodeId> desired_ids;
   LogIndex applied_index;
@@ -56,6 +61,7 @@ struct MemberState : StoredLog {
     message.set_partition_id(partition_id.value);
     message.set_term(term.value);
     message.set_round(rounds.get_round());
+    message.set_loss_count(incarnation.loss_count);
     return message;
   }
 

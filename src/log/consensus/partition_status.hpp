@@ -42,6 +42,8 @@ struct PartitionStatus {
   /// In ascending order. During a membership change, the old and the new voters.
   std::vector<NodeId> voter_ids;
   std::vector<NodeId> learner_ids;
+  /// The unreachable members for whose answers the recovery of this leaderless member waits.
+  std::vector<NodeId> missing_ids;
   LogIndex last_index;
   LogIndex commit_index;
   LogIndex applied_index;
@@ -50,6 +52,14 @@ struct PartitionStatus {
   bool is_healthy = false;
   /// For operators: why the member is not healthy, such as the peers that it waits for.
   std::string problem;
+};
+
+/// The outcome of LogHost::declare_lost().
+struct LossReport {
+  /// The partitions whose recovery continues.
+  std::vector<PartitionId> partition_ids;
+  /// The reason for each partition that waits for the lost nodes but cannot continue without them.
+  std::vector<std::string> refusals;
 };
 
 /// What LogHost::force_recovery() keeps and gives up.

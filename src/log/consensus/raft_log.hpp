@@ -45,6 +45,8 @@ class RaftLog {
 
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   [[nodiscard]] LogIndex get_durable_index() const { return durable_index_; }
+  /// Returns the end of the entries that are in the WAL, the record in progress or the snapshot.
+  [[nodiscard]] Position get_written_position() const { return get_position(written_index_); }
   [[nodiscard]] LogIndex get_snapshot_index() const;
   /// Null before the first snapshot.
   [[nodiscard]] const SharedSnapshot& get_snapshot() const { return snapshot_; }

@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/assert.hpp"
+#include <iterator>
+
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
@@ -12,9 +13,6 @@ RaftMember::RaftMember(RaftContext& context, const LogOptions& options, Partitio
     : state_{{std::move(stored)}, context, options,
              partition_id,        node_id, ResponseRounds(context.generate_random())},
       recovery_(state_, tombstone),
-      election_(state_),
-      leader_time_(context.get_time()),
-      stamp_(context.generate_random()),
       membership_position_(tombstone.position) {}
 
 void RaftMember::on_peer_changed(NodeId node_id) {
@@ -23,90 +21,53 @@ void RaftMember::on_peer_changed(NodeId node_id) {
   }
   if (state_.context.is_alive(node_id)) {
     recovery_.expedite();
-  } else if (leader_id_ == node_id) {
+  } else if (follower_.get_leader_id() == node_id) {
     record_coverage("election.leader_failed");
     forget_leader({});
   }
 }
 
 Instant RaftMember::poll() {
-  Instant deadline = kNever;
-  if (is_available_ && !removal_) {
-    const Instant now = state_.context.get_time();
-    if (!recovery_.has_floor()) {
-      finish_recovery_round(recovery_.evaluate_answers());
-    }
-    if (leader_id_ && now >= leader_time_ + state_.get_member_timeout()) {
-      record_coverage("election.leader_silent");
-      forget_leader({});
-    }
-    if (!leadership_ && !leader_id_ && can_campaign()) {
-      deadline = poll_election();
-    }
-    if (leadership_) {
-      const Leadership::Decision decision = leadership_->poll();
-      deadline = decision.must_resign ? now : decision.deadline;
-      if (decision.must_resign) {
-        resign(decision.successor_id);
-      }
-    } else if (!recovery_.has_floor()) {
-      deadline = recovery_.send_requests();
-    } else if (leader_id_) {
-      deadline = leader_time_ + state_.get_member_timeout();
-    } else {
-      const Instant query_time = leader_time_ + state_.get_idle_interval();
-      deadline = std::min(deadline, now >= query_time ? recovery_.send_requests() : query_time);
-    }
-  }
+  const Instant deadline = is_available_ && !removal_ ? poll_role() : kNever;
   if (!needs_write()) {
-    if (is_writing_) {
-      std::ranges::move(new_responses_, std::back_inserter(writing_responses_));
-      new_responses_.clear();
-    }
-    send_responses(new_responses_);
+    durability_.release_responses();
   }
   return deadline;
 }
 
-bool RaftMember::needs_write() const {
-  return written_term_ != state_.term || state_.log.has_unwritten_entries();
-}
-
-void RaftMember::begin_write(pb::WalRecord& record) {
-  TICKARENA_ASSERT(!is_writing_);
-  RaftLog& log = state_.log;
-  state_.committed = std::max(state_.committed, log.get_position(log.get_commit_index()));
-  record.set_term(state_.term.value);
-  encode(state_.committed, *record.mutable_committed());
-  log.begin_write(record);
-  written_term_ = state_.term;
-  is_writing_ = true;
-  std::swap(writing_responses_, new_responses_);
+Instant RaftMember::poll_role() {
+  const Instant now = state_.context.get_time();
+  if (!recovery_.has_floor()) {
+    finish_recovery_round(recovery_.evaluate_answers());
+  }
+  const Instant leader_deadline = follower_.get_leader_time() + state_.get_member_timeout();
+  if (follower_.get_leader_id() && now >= leader_deadline) {
+    record_coverage("election.leader_silent");
+    forget_leader({});
+  }
+  const Instant election_deadline = !has_leader() && can_campaign() ? poll_election() : kNever;
+  if (leadership_) {
+    const Leadership::Decision decision = leadership_->poll();
+    if (decision.must_resign) {
+      resign(decision.successor_id);
+    }
+    return decision.must_resign ? now : decision.deadline;
+  }
+  if (!recovery_.has_floor()) {
+    return recovery_.send_requests();
+  }
+  if (follower_.get_leader_id()) {
+    return leader_deadline;
+  }
+  const Instant query_time = follower_.get_leader_time() + state_.get_idle_interval();
+  return std::min(election_deadline, now >= query_time ? recovery_.send_requests() : query_time);
 }
 
 void RaftMember::finish_write() {
-  is_writing_ = false;
-  durable_term_ = *written_term_;
-  state_.log.finish_write();
-  send_responses(writing_responses_);
+  durability_.finish_write();
   if (leadership_) {
     leadership_->get_replicator().update_commit_index();
   }
-}
-
-pb::RaftMessage& RaftMember::add_response(NodeId recipient_id, uint64_t round) {
-  pb::RaftMessage& message =
-      new_responses_.emplace_back(Response{recipient_id, state_.make_message()}).message;
-  message.set_round(round);
-  message.set_stamp(stamp_);
-  return message;
-}
-
-void RaftMember::send_responses(std::vector<Response>& responses) {
-  for (Response& response : responses) {
-    state_.context.send(response.recipient_id, std::move(response.message), Lane::kLive);
-  }
-  responses.clear();
 }
 
 void RaftMember::install_snapshot(SharedSnapshot snapshot) {
@@ -115,8 +76,8 @@ void RaftMember::install_snapshot(SharedSnapshot snapshot) {
   state_.log.install_snapshot(std::move(snapshot), state_.options.retained_entry_bytes);
   state_.log.request_complete_record();
   recovery_.update_completion();
-  if (is_received && leader_id_ && recovery_.has_floor()) {
-    acknowledge(*leader_id_, leader_round_, index);
+  if (is_received) {
+    follower_.acknowledge_snapshot(index);
   }
 }
 
@@ -160,25 +121,60 @@ void RaftMember::adopt_term(Term term) {
     resign({});
   }
   state_.term = term;
-  voted_id_.reset();
+  election_.reset_vote();
   forget_leader(state_.options.heartbeat_interval);
 }
 
-void RaftMember::abandon_log(Term term) {
-  record_coverage("recovery.log_abandoned");
-  spdlog::warn("Partition {} was recovered by force; discarding the local log at index {}",
-               state_.partition_id, state_.log.get_last_index());
+void RaftMember::abandon_log(Removal removal) {
+  spdlog::warn("Partition {} {}; discarding the local log at index {}", state_.partition_id,
+               removal.is_banned ? "has declared this node lost" : "was recovered by force",
+               state_.log.get_last_index());
   if (leadership_) {
     resign({});
   }
-  // Only the tombstone may store `term`: next to this log, it would make the log look current.
-  removal_ = {.term = term};
+  removal_ = std::move(removal);
+}
+
+Result<ForcedRecoveryReport> RaftMember::force_recovery(bool is_dry_run, uint64_t generation_min) {
+  const PartitionId partition_id = state_.partition_id;
+  if (has_leader() ||
+      state_.context.get_time() < follower_.get_leader_time() + state_.get_member_timeout()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "partition_id={} has a leader, or had one or started less than {} ms ago",
+                      partition_id, to_milliseconds(state_.get_member_timeout()));
+  }
+  if (!is_available_ || state_.applied_index > state_.log.get_commit_index()) {
+    return make_error(ErrorCode::kUnavailable, "node_id={} cannot write partition_id={}",
+                      state_.node_id, partition_id);
+  }
+  auto report = forced_recovery_.make_report();
+  if (report && !is_dry_run) {
+    spdlog::warn("Forced recovery: {}", report->description);
+    forced_recovery_.start_request(state_.rounds.start_round(), generation_min);
+    recovery_.expedite();
+  }
+  return report;
+}
+
+void RaftMember::start_generation(Term term) {
+  recovery_.force_completion();
+  state_.term = term;
+  state_.committed = {};
+  election_.spend_vote();
+  become_leader({.voter_ids = {state_.node_id}, .is_reduced = true});
+}
+
+Result<bool> RaftMember::declare_lost(const NodeSet& node_ids, bool is_dry_run) {
+  if (!is_available_ || removal_ || has_leader()) {
+    return false;
+  }
+  return recovery_.declare_lost(node_ids, is_dry_run);
 }
 
 void RaftMember::finish_recovery_round(std::optional<Term> term) {
   if (term) {
     adopt_term(*term);
-    voted_id_ = state_.node_id;
+    election_.spend_vote();
     // All members of a starting cluster get here at about the same time.
     election_.wait({}, state_.options.failure_timeout);
   }
@@ -186,9 +182,8 @@ void RaftMember::finish_recovery_round(std::optional<Term> term) {
 }
 
 void RaftMember::forget_leader(Duration election_delay) {
-  if (leader_id_) {
-    leader_id_.reset();
-    leader_time_ = state_.context.get_time();
+  if (follower_.get_leader_id()) {
+    follower_.record_leader_loss();
   }
   election_.wait(election_delay, state_.options.heartbeat_interval / 2);
 }
@@ -203,7 +198,7 @@ void RaftMember::resign(NodeId successor_id) {
   }
   spdlog::info("Partition {}: no longer leading term {}", state_.partition_id, state_.term);
   leadership_.reset();
-  leader_time_ = state_.context.get_time();
+  follower_.record_leader_loss();
   forget_leader(state_.options.failure_timeout);
 }
 
@@ -213,22 +208,16 @@ bool RaftMember::can_campaign() const {
          state_.applied_index <= state_.log.get_commit_index();
 }
 
-void RaftMember::start_vote() {
-  state_.term = state_.term.next();
-  voted_id_ = state_.node_id;
-  election_.start_vote();
-}
-
 Instant RaftMember::poll_election() {
   const auto has_won = [&](Election::Phase phase) {
     return election_.get_phase() == phase && election_.has_won();
   };
-  if (has_won(Election::Phase::kVote) && durable_term_ == state_.term) {
+  if (has_won(Election::Phase::kVote) && durability_.get_durable_term() == state_.term) {
     become_leader(state_.log.get_configuration());
     return kNever;
   }
   if (has_won(Election::Phase::kPreVote)) {
-    start_vote();
+    election_.start_vote();
   }
   const Instant deadline = election_.poll();
   // The only voter wins its pre-vote without any input.
@@ -238,9 +227,204 @@ Instant RaftMember::poll_election() {
 void RaftMember::become_leader(const Configuration& configuration) {
   spdlog::info("Partition {}: leading term {}", state_.partition_id, state_.term);
   election_.on_leader_found();
-  has_had_leader_ = true;
-  forced_round_.reset();
+  forced_recovery_.cancel_request();
   leadership_.emplace(state_, configuration);
+}
+
+bool RaftMember::admit_message(NodeId sender_id, const pb::RaftMessage& message) {
+  if (const Term term{message.term()}; get_generation(term) > get_generation(state_.term)) {
+    // A majority that still works was abandoned by mistake, and may hold acknowledged entries.
+    has_rival_generation_ = has_rival_generation_ || has_recent_leader();
+    if (!has_rival_generation_) {
+      // Only the tombstone may store `term`: next to this log or its stored data, it would make
+      // them look current.
+      record_coverage("recovery.log_abandoned");
+      abandon_log({.term = term});
+    }
+    return false;
+  }
+  const bool is_from_non_member = message.has_recovery_response() && message.crash_vector().empty();
+  if (!is_from_non_member &&
+      message.loss_count() < state_.crash_vector.get_incarnation(sender_id).loss_count) {
+    if (message.body_case() != pb::RaftMessage::BODY_NOT_SET) {
+      state_.crash_vector.encode(*durability_.add_response(sender_id, {}).mutable_crash_vector());
+    }
+    return false;
+  }
+  const CrashVector crash_vector(message.crash_vector());
+  if (crash_vector.get_incarnation(state_.node_id).loss_count > state_.incarnation.loss_count &&
+      (recovery_.has_floor() || state_.log.get_last() != Position{})) {
+    record_coverage("recovery.banned_member_returned");
+    abandon_log({.term = state_.term, .is_banned = true});
+    return false;
+  }
+  for (const NodeId node_id : recovery_.merge_crash_vector(crash_vector)) {
+    if (leadership_) {
+      leadership_->get_replicator().forget_acknowledgements(node_id);
+      leadership_->get_replicator().probe(node_id);
+    }
+  }
+  return true;
+}
+
+void RaftMember::receive(NodeId sender_id, pb::RaftMessage& message) {
+  if (!is_available_ || removal_ || !admit_message(sender_id, message)) {
+    return;
+  }
+  recovery_.add_contact(sender_id);
+  switch (message.body_case()) {
+    case pb::RaftMessage::kAppendRequest:
+    case pb::RaftMessage::kSnapshotRequest:
+      handle_leader_request(sender_id, message);
+      break;
+    case pb::RaftMessage::kVoteRequest:
+      handle_vote_request(sender_id, message);
+      break;
+    case pb::RaftMessage::kRecoveryRequest:
+      handle_recovery_request(sender_id, message);
+      break;
+    case pb::RaftMessage::kResignation:
+      handle_resignation(sender_id, message);
+      break;
+    case pb::RaftMessage::kRemoval:
+      handle_removal(sender_id, message);
+      break;
+    case pb::RaftMessage::kAppendResponse:
+    case pb::RaftMessage::kSnapshotResponse:
+    case pb::RaftMessage::kVoteResponse:
+    case pb::RaftMessage::kRecoveryResponse:
+      handle_response(sender_id, message);
+      break;
+    case pb::RaftMessage::BODY_NOT_SET:
+      break;
+  }
+}
+
+void RaftMember::handle_response(NodeId sender_id, const pb::RaftMessage& message) {
+  if (!state_.rounds.is_own(message.round())) {
+    record_coverage("recovery.response_to_earlier_process");
+    return;
+  }
+  if (state_.rounds.record_crash_vector(sender_id, message.crash_vector_hash())) {
+    recovery_.expedite();
+    if (leadership_) {
+      leadership_->get_replicator().forget_acknowledgements(sender_id);
+    }
+  }
+  if (message.has_recovery_response()) {
+    finish_recovery_round(recovery_.add_answer(sender_id, message));
+    if (const std::optional<Term> term = forced_recovery_.decide_request(sender_id, message)) {
+      start_generation(*term);
+    }
+    return;
+  }
+  const Term term{message.term()};
+  adopt_term(term);
+  if (message.has_vote_response()) {
+    election_.add_response(sender_id, message);
+  } else if (leadership_ && term == state_.term) {
+    Replicator& replicator = leadership_->get_replicator();
+    if (message.has_append_response()) {
+      replicator.handle_append_response(sender_id, message);
+    } else {
+      replicator.handle_snapshot_response(sender_id, message.snapshot_response());
+    }
+  }
+}
+
+void RaftMember::handle_leader_request(NodeId sender_id, pb::RaftMessage& message) {
+  const Term term{message.term()};
+  if (term < state_.term) {
+    // The response's term deposes the sender.
+    durability_.add_response(sender_id, message).mutable_append_response()->set_is_rejected(true);
+    return;
+  }
+  adopt_term(term);
+  if (leadership_ || !follower_.handle_request(sender_id, message)) {
+    has_diverged_ = true;
+  }
+  if (follower_.get_leader_id()) {
+    forced_recovery_.cancel_request();
+    election_.on_leader_found();
+  }
+}
+
+void RaftMember::handle_vote_request(NodeId sender_id, const pb::RaftMessage& message) {
+  if (!recovery_.has_floor()) {
+    return;
+  }
+  const pb::VoteRequest& request = message.vote_request();
+  const Term term{message.term()};
+  const Position candidate_last = decode(request.last());
+  const Position last = state_.log.get_last();
+  if (candidate_last >= last && candidate_last < recovery_.get_floor()) {
+    record_coverage("recovery.vote_refused_by_floor");
+  }
+  bool is_granted = term >= state_.term && candidate_last >= std::max(last, recovery_.get_floor());
+  if (request.is_pre_vote()) {
+    if (follower_.get_leader_id() == sender_id && term >= state_.term) {
+      forget_leader({});
+    }
+    if (leadership_) {
+      leadership_->get_replicator().probe(sender_id);
+    }
+    is_granted = is_granted && !has_leader();
+    if (is_granted) {
+      election_.yield_to_candidate(sender_id, term, candidate_last);
+    }
+  } else {
+    adopt_term(term);
+    is_granted = is_granted && election_.grant_vote(sender_id);
+  }
+  pb::VoteResponse& response =
+      *durability_.add_response(sender_id, message).mutable_vote_response();
+  response.set_is_granted(is_granted);
+  response.set_is_pre_vote(request.is_pre_vote());
+}
+
+void RaftMember::handle_recovery_request(NodeId sender_id, const pb::RaftMessage& message) {
+  const pb::RecoveryRequest& request = message.recovery_request();
+  membership_position_ = std::max(membership_position_, decode(request.membership_position()));
+  pb::RecoveryResponse& response =
+      *durability_.add_response(sender_id, message).mutable_recovery_response();
+  recovery_.fill_response(response);
+  response.set_has_leader(has_recent_leader());
+  const RaftLog& log = state_.log;
+  if (log.get_commit_index() > LogIndex{0} &&
+      !log.is_member_since(log.get_commit_index(), sender_id)) {
+    encode(log.get_metadata(log.get_commit_index()),
+           *durability_.add_response(sender_id, message).mutable_removal());
+  }
+}
+
+void RaftMember::handle_resignation(NodeId sender_id, const pb::RaftMessage& message) {
+  if (Term{message.term()} != state_.term || follower_.get_leader_id() != sender_id) {
+    return;
+  }
+  follower_.record_resignation();
+  const NodeId successor_id{message.resignation().successor_id()};
+  forget_leader(successor_id == NodeId{} ? Duration{} : state_.options.failure_timeout);
+  if (successor_id == state_.node_id && can_campaign()) {
+    election_.start_vote();
+  }
+}
+
+void RaftMember::handle_removal(NodeId sender_id, const pb::RaftMessage& message) {
+  const Term term{message.term()};
+  const RaftLog& log = state_.log;
+  SnapshotMetadata metadata = decode(message.removal());
+  // The sender may lag. Leaving and being invited again would void every peer's rounds each time.
+  if (leadership_ || follower_.get_leader_id().value_or(sender_id) != sender_id ||
+      get_generation(term) < get_generation(state_.term) ||
+      metadata.position < membership_position_) {
+    return;
+  }
+  if (log.get_last() <= metadata.position ||
+      (log.contains(metadata.position) &&
+       !log.is_member_since(metadata.position.index, state_.node_id))) {
+    record_coverage("membership.member_removed");
+    removal_ = {std::max(term, state_.term), std::move(metadata)};
+  }
 }
 
 PartitionStatus RaftMember::get_status() const {
@@ -250,7 +434,7 @@ PartitionStatus RaftMember::get_status() const {
   PartitionStatus status{.partition_id = state_.partition_id,
                          .role = MemberRole::kFollower,
                          .term = state_.term,
-                         .leader_id = leadership_ ? state_.node_id : leader_id_,
+                         .leader_id = leadership_ ? state_.node_id : follower_.get_leader_id(),
                          .voter_ids = {voter_ids.begin(), voter_ids.end()},
                          .learner_ids = {learner_ids.begin(), learner_ids.end()},
                          .last_index = log.get_last_index(),
@@ -264,7 +448,10 @@ PartitionStatus RaftMember::get_status() const {
   } else if (election_.get_phase() != Election::Phase::kWaiting) {
     status.role = MemberRole::kCandidate;
   }
-  if (forced_round_) {
+  if (!recovery_.is_complete() && !has_leader()) {
+    std::ranges::copy(recovery_.find_unreachable_voters(), std::back_inserter(status.missing_ids));
+  }
+  if (forced_recovery_.is_pending()) {
     status.problem = "forced recovery waits for a second node";
   } else if (!recovery_.has_floor()) {
     status.problem = fmt::format("recovery waits for answers from nodes [{}]",

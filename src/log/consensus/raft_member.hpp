@@ -1,15 +1,15 @@
 #pragma once
 
-#include <map>
 #include <optional>
-#include <string>
 #include <vector>
 
+#include "log/consensus/durability_tracker.hpp"
 #include "log/consensus/election.hpp"
+#include "log/consensus/follower.hpp"
+#include "log/consensus/forced_recovery.hpp"
 #include "log/consensus/leadership.hpp"
 #include "log/consensus/partition_status.hpp"
 #include "log/consensus/recovery.hpp"
-#include "log/consensus/snapshot_receiver.hpp"
 
 namespace tickarena::raft {
 
@@ -24,6 +24,8 @@ class RaftMember {
   struct Removal {
     Term term;
     SnapshotMetadata tombstone;
+    /// True if an operator has declared this incarnation lost.
+    bool is_banned = false;
   };
 
   RaftMember(RaftContext& context, const LogOptions& options, PartitionId partition_id,
@@ -37,16 +39,18 @@ class RaftMember {
   void on_peer_changed(NodeId node_id);
   Instant poll();
 
-  [[nodiscard]] bool needs_write() const;
+  [[nodiscard]] bool needs_write() const { return durability_.needs_write(is_recovered()); }
   /// At most one write is in progress; finish_write() follows once `record` is durable.
-  void begin_write(pb::WalRecord& record);
+  void begin_write(pb::WalRecord& record) { durability_.begin_write(record, is_recovered()); }
   void finish_write();
+  /// To be stored after begin_write() and finish_write(), before any message or record leaves.
+  [[nodiscard]] const std::optional<RestartMarker>& get_marker() const { return state_.marker; }
   void request_complete_record() { state_.log.request_complete_record(); }
 
   /// Returns a snapshot that the leader has sent, once, and otherwise null.
-  SharedSnapshot take_received_snapshot() { return snapshot_receiver_.take_snapshot(); }
+  SharedSnapshot take_received_snapshot() { return follower_.take_snapshot(); }
   /// Makes the leader start its transfer again, with its newest snapshot.
-  void reject_received_snapshot() { snapshot_receiver_ = {}; }
+  void reject_received_snapshot() { follower_.reject_snapshot(); }
   /// Adopts a local or received `snapshot` once it is durable.
   void install_snapshot(SharedSnapshot snapshot);
 
@@ -62,7 +66,9 @@ class RaftMember {
   uint64_t start_confirmation() { return state_.rounds.start_round(); }
   /// Requires is_established_leader().
   [[nodiscard]] uint64_t find_confirmed_round() const;
-  Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
+  Result<ForcedRecoveryReport> force_recovery(bool is_dry_run, uint64_t generation_min);
+  /// See Recovery::declare_lost().
+  Result<bool> declare_lost(const NodeSet& node_ids, bool is_dry_run);
 
   [[nodiscard]] bool is_leader() const { return leadership_.has_value(); }
   [[nodiscard]] bool is_recovered() const { return recovery_.is_complete(); }
@@ -80,73 +86,42 @@ class RaftMember {
   [[nodiscard]] PartitionStatus get_status() const;
 
  private:
-  struct Response {
-    NodeId recipient_id;
-    pb::RaftMessage message;
-  };
-
+  /// Returns false if the generation or an incarnation in `message` forbids handling it.
+  bool admit_message(NodeId sender_id, const pb::RaftMessage& message);
   void handle_response(NodeId sender_id, const pb::RaftMessage& message);
   void handle_leader_request(NodeId sender_id, pb::RaftMessage& message);
-  void handle_append(NodeId sender_id, pb::RaftMessage& message);
   void handle_vote_request(NodeId sender_id, const pb::RaftMessage& message);
   void handle_recovery_request(NodeId sender_id, const pb::RaftMessage& message);
   void handle_resignation(NodeId sender_id, const pb::RaftMessage& message);
   void handle_removal(NodeId sender_id, const pb::RaftMessage& message);
 
-  /// Returns the response to a request of `round`, for the caller to fill in.
-  pb::RaftMessage& add_response(NodeId recipient_id, uint64_t round);
-  void acknowledge(NodeId leader_id, uint64_t round, LogIndex match_index);
-  void send_responses(std::vector<Response>& responses);
-
   void adopt_term(Term term);
-  void abandon_log(Term term);
-  /// Returns true if this member has a leader, is one, or had one within the member timeout.
-  [[nodiscard]] bool has_recent_leader() const;
-  /// Starts or cancels the requested forced recovery, given a node's answer.
-  void decide_forced_recovery(NodeId sender_id, const pb::RaftMessage& message);
-  /// Fails if a reachable member has a better log.
-  [[nodiscard]] Result<void> check_best_log() const;
+  void abandon_log(Removal removal);
+  void start_generation(Term term);
+  [[nodiscard]] bool has_leader() const { return leadership_ || follower_.get_leader_id(); }
+  [[nodiscard]] bool has_recent_leader() const {
+    return leadership_ || follower_.has_recent_leader();
+  }
   void finish_recovery_round(std::optional<Term> term);
   void forget_leader(Duration election_delay);
   void resign(NodeId successor_id);
   [[nodiscard]] bool can_campaign() const;
-  void start_vote();
+  Instant poll_role();
   Instant poll_election();
   void become_leader(const Configuration& configuration);
 
   MemberState state_;
+  /// Precedes `recovery_`, whose constructor may change the crash vector that was read from disk.
+  DurabilityTracker durability_{state_};
   Recovery recovery_;
-  Election election_;
+  ForcedRecovery forced_recovery_{state_, recovery_};
+  Follower follower_{state_, recovery_, durability_};
+  Election election_{state_};
   std::optional<Leadership> leadership_;
-  SnapshotReceiver snapshot_receiver_;
-
-  /// The vote of the current term. It is not stored, because every start spends the vote.
-  std::optional<NodeId> voted_id_;
-  /// Another member; never set on the leader.
-  std::optional<NodeId> leader_id_;
-  /// When the leader last sent a request or, without a leader, since when there is none.
-  Instant leader_time_;
-  uint64_t leader_round_ = 0;
-  Term resigned_term_;
-
-  /// See ResponseRounds.
-  uint64_t stamp_;
-  std::map<NodeId, uint64_t> answered_nonces_;
-
-  /// Empty until the first write, which makes the state that was read at start-up durable.
-  std::optional<Term> written_term_;
-  Term durable_term_;
-  bool is_writing_ = false;
-  /// Waiting for the write in progress, and made since it began.
-  std::vector<Response> writing_responses_;
-  std::vector<Response> new_responses_;
 
   bool is_available_ = true;
   bool has_diverged_ = false;
-  bool has_had_leader_ = false;
   bool has_rival_generation_ = false;
-  /// While a forced recovery waits for a second node: the first round whose answers decide it.
-  std::optional<uint64_t> forced_round_;
   /// A removal from before this position is out of date.
   Position membership_position_;
   std::optional<Removal> removal_;

@@ -1,5 +1,7 @@
 #include "log/consensus/recovery.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
@@ -19,9 +21,75 @@ NodeSet get_members_if_voters_are_too_few(const Configuration& configuration) {
 }  // namespace
 
 Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
-    : state_(state),
-      tombstone_(std::move(tombstone)),
-      nonce_(state.context.generate_random() | 1) {}
+    : state_(state), tombstone_(std::move(tombstone)) {
+  if (state_.marker) {
+    state_.incarnation = state_.marker->incarnation;
+  }
+  if (!state_.marker || state_.crash_vector.get_incarnation(state_.node_id) != state_.incarnation) {
+    start_incarnation();
+  }
+}
+
+void Recovery::start_incarnation() {
+  const Incarnation known = state_.crash_vector.get_incarnation(state_.node_id);
+  state_.incarnation = {known.loss_count, known.number + 1, state_.context.generate_random()};
+  state_.crash_vector.raise_incarnation(state_.node_id, state_.incarnation);
+  state_.marker.reset();
+}
+
+std::vector<NodeId> Recovery::merge_crash_vector(const CrashVector& crash_vector) {
+  std::vector<NodeId> changed_ids = state_.crash_vector.merge(crash_vector);
+  if (!floor_ && std::ranges::count(changed_ids, state_.node_id) > 0) {
+    if (state_.marker) {
+      record_coverage("recovery.marker_superseded");
+    }
+    start_incarnation();
+  }
+  // Only responders that have synced this crash vector count.
+  if (!changed_ids.empty()) {
+    state_.rounds.void_responses();
+    expedite();
+  }
+  return changed_ids;
+}
+
+bool Recovery::is_lost(NodeId node_id) const {
+  return state_.crash_vector.get_incarnation(node_id).is_lost();
+}
+
+bool Recovery::has_entries(NodeId node_id) const {
+  const Answer* answer = find_countable_answer(node_id);
+  return node_id == state_.node_id ? state_.log.get_last() != Position{}
+                                   : answer == nullptr || answer->last != Position{};
+}
+
+Result<bool> Recovery::declare_lost(const NodeSet& node_ids, bool is_dry_run) {
+  const NodeSet missing_ids = find_missing_voters();
+  if (is_complete_ || missing_ids.empty() || missing_ids != find_unreachable_voters() ||
+      !std::ranges::includes(node_ids, missing_ids)) {
+    return false;
+  }
+  if (!find_best_answer().configuration.has_quorum([&](NodeId node_id) {
+        return !missing_ids.contains(node_id) && !is_lost(node_id) && has_entries(node_id);
+      })) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "without nodes [{}], no majority of partition_id={} has a log; only a forced "
+                      "recovery can continue it",
+                      fmt::join(missing_ids, ", "), state_.partition_id);
+  }
+  if (!is_dry_run) {
+    record_coverage("recovery.declared_lost");
+    spdlog::warn("Partition {}: nodes [{}] are declared lost", state_.partition_id,
+                 fmt::join(missing_ids, ", "));
+    CrashVector bans;
+    for (const NodeId node_id : missing_ids) {
+      bans.raise_incarnation(
+          node_id, {.loss_count = state_.crash_vector.get_incarnation(node_id).loss_count + 1});
+    }
+    merge_crash_vector(bans);
+  }
+  return true;
+}
 
 Recovery::Answer Recovery::make_own_answer() const {
   const RaftLog& log = state_.log;
@@ -32,6 +100,7 @@ Recovery::Answer Recovery::make_own_answer() const {
           .committed = std::max(
               {state_.committed, tombstone_.position, log.get_position(log.get_commit_index())}),
           .is_recovered = is_complete_,
+          .is_intact = is_complete_ || state_.marker.has_value(),
           .has_log = !is_behind_tombstone};
 }
 
@@ -41,6 +110,7 @@ void Recovery::fill_response(pb::RecoveryResponse& response) const {
   encode(answer.configuration, *response.mutable_configuration());
   encode(answer.committed, *response.mutable_committed());
   response.set_is_recovered(answer.is_recovered);
+  response.set_is_intact(answer.is_intact);
   response.set_has_log(answer.has_log);
 }
 
@@ -73,25 +143,42 @@ NodeSet Recovery::find_missing_voters() const {
   NodeSet node_ids = configuration.get_all_voters();
   node_ids.merge(get_members_if_voters_are_too_few(configuration));
   std::erase_if(node_ids, [&](NodeId node_id) {
-    return node_id == state_.node_id ||
+    return node_id == state_.node_id || is_lost(node_id) ||
            (find_countable_answer(node_id) != nullptr && state_.context.is_alive(node_id));
   });
   return node_ids;
 }
 
+NodeSet Recovery::find_unreachable_voters() const {
+  NodeSet node_ids = find_missing_voters();
+  std::erase_if(node_ids, [&](NodeId node_id) { return state_.context.is_alive(node_id); });
+  return node_ids;
+}
+
 bool Recovery::has_enough_answers(const NodeSet& voter_ids) const {
+  size_t answer_count = 0;
+  size_t lost_count = 0;
   size_t recovered_count = 0;
-  bool is_any_missing = false;
+  size_t intact_count = 0;
+  const Answer own_answer = make_own_answer();
   for (const NodeId node_id : voter_ids) {
-    if (node_id != state_.node_id) {
-      const Answer* answer = find_countable_answer(node_id);
-      is_any_missing |= answer == nullptr;
-      recovered_count += answer != nullptr && answer->is_recovered ? 1 : 0;
+    if (const Answer* answer =
+            node_id == state_.node_id ? &own_answer : find_countable_answer(node_id)) {
+      ++answer_count;
+      recovered_count += answer->is_recovered ? 1 : 0;
+      intact_count += answer->is_intact ? 1 : 0;
+    } else if (is_lost(node_id)) {
+      ++lost_count;
     }
   }
+  const size_t majority_size = get_majority_size(voter_ids.size());
+  // Any later incarnation of this member has recovered from one of these responders.
+  if (state_.marker && intact_count >= majority_size) {
+    return true;
+  }
   // Either way, every majority of `voter_ids` includes a responder that has lost nothing.
-  return !is_any_missing ||
-         recovered_count + get_majority_size(voter_ids.size()) > voter_ids.size();
+  return (answer_count + lost_count == voter_ids.size() && lost_count < majority_size) ||
+         recovered_count + majority_size > voter_ids.size();
 }
 
 std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& message) {
@@ -106,6 +193,7 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .configuration = decode(response.configuration()),
                        .committed = decode(response.committed()),
                        .is_recovered = response.is_recovered(),
+                       .is_intact = response.is_intact(),
                        .has_log = response.has_log()};
   if (!floor_ && find_best_answer().configuration != previous_configuration) {
     record_coverage("recovery.newer_configuration");
@@ -130,12 +218,8 @@ std::optional<Term> Recovery::evaluate_answers() {
   const auto has_answered = [&](NodeId node_id) {
     return node_id == state_.node_id || find_countable_answer(node_id) != nullptr;
   };
-  const auto has_entries = [&](NodeId node_id) {
-    const Answer* answer = find_countable_answer(node_id);
-    return node_id == state_.node_id ? state_.log.get_last() != Position{}
-                                     : answer == nullptr || answer->last != Position{};
-  };
-  if (2 * std::ranges::count_if(configuration.voter_ids, has_entries) <
+  if (2 * std::ranges::count_if(configuration.voter_ids,
+                                std::bind_front(&Recovery::has_entries, this)) <
           std::ssize(configuration.voter_ids) &&
       !std::ranges::all_of(state_.desired_ids, has_answered)) {
     return std::nullopt;
@@ -145,6 +229,9 @@ std::optional<Term> Recovery::evaluate_answers() {
   Term term = state_.term;
   for (const auto& [node_id, answer] : answers_) {
     term = std::max(term, answer.term);
+    if (state_.marker) {
+      continue;
+    }
     floor = std::max(floor, answer.committed);
     // A learner cannot be elected, so its uncommitted entries must not become a requirement.
     if (configuration.is_voter(node_id) && state_.rounds.is_countable(answer.round)) {
@@ -160,7 +247,11 @@ std::optional<Term> Recovery::evaluate_answers() {
   }
   const bool is_cold_start =
       std::ranges::none_of(answers_, [](const auto& pair) { return pair.second.is_recovered; });
-  record_coverage(is_cold_start ? "recovery.cold_start" : "recovery.from_running_peers");
+  if (state_.marker) {
+    record_coverage("recovery.intact");
+  } else {
+    record_coverage(is_cold_start ? "recovery.cold_start" : "recovery.from_running_peers");
+  }
   floor_ = floor;
   return term;
 }
@@ -199,7 +290,7 @@ Instant Recovery::send_requests() {
     }
     pb::RaftMessage message = state_.make_message();
     pb::RecoveryRequest& request = *message.mutable_recovery_request();
-    request.set_nonce(is_complete_ ? 0 : nonce_);
+    state_.crash_vector.encode(*message.mutable_crash_vector());
     if (best.configuration.is_member(node_id)) {
       encode(best.last, *request.mutable_membership_position());
     }

@@ -11,7 +11,9 @@ namespace tickarena::raft {
 ///
 /// The outcome is a term, in which the member must not vote, and a log floor: a position that
 /// covers every committed entry that it may have acknowledged. Until its own log reaches the floor
-/// it does not campaign and votes as if that log were its own. docs/log.md gives the argument.
+/// it does not campaign and votes as if that log were its own. A member whose restart marker
+/// is valid needs no floor, only a majority that knows of no later incarnation. docs/log.md gives
+/// the argument.
 class Recovery {
  public:
   struct Answer {
@@ -21,6 +23,7 @@ class Recovery {
     Configuration configuration;
     Position committed;
     bool is_recovered = false;
+    bool is_intact = false;
     bool has_log = false;
   };
 
@@ -37,6 +40,14 @@ class Recovery {
   [[nodiscard]] Answer find_best_answer() const { return select_best_answer(false); }
   /// Returns the voters whose answers are missing.
   [[nodiscard]] NodeSet find_missing_voters() const;
+  /// Returns those of find_missing_voters() that are down.
+  [[nodiscard]] NodeSet find_unreachable_voters() const;
+
+  /// Merges a peer's crash vector, and returns the members whose incarnation has changed.
+  std::vector<NodeId> merge_crash_vector(const CrashVector& crash_vector);
+  /// Bans the current incarnations of `node_ids`, if this recovery lacks only their answers, and
+  /// returns whether it does. Fails if too few members with a log would remain.
+  Result<bool> declare_lost(const NodeSet& node_ids, bool is_dry_run);
 
   void fill_response(pb::RecoveryResponse& response) const;
   /// Adds a node to ask: one that has contacted this member knows of its partition.
@@ -58,6 +69,10 @@ class Recovery {
   Instant send_requests();
 
  private:
+  void start_incarnation();
+  [[nodiscard]] bool is_lost(NodeId node_id) const;
+  /// Returns false only if the log of `node_id` is known to be empty.
+  [[nodiscard]] bool has_entries(NodeId node_id) const;
   [[nodiscard]] Answer make_own_answer() const;
   [[nodiscard]] Answer select_best_answer(bool requires_countable) const;
   [[nodiscard]] const Answer* find_countable_answer(NodeId node_id) const;
@@ -65,7 +80,6 @@ class Recovery {
 
   MemberState& state_;
   SnapshotMetadata tombstone_;
-  uint64_t nonce_;
   std::map<NodeId, Answer> answers_;
   NodeSet contact_ids_;
   std::optional<Position> floor_;

@@ -260,6 +260,11 @@ void Replicator::send_append(NodeId node_id, Follower& follower, size_t bytes_ma
     log.copy_entries(follower.sent_index, bytes_max, *request.mutable_entries());
     follower.sent_index.value += request.entries_size();
   }
+  // Every new voter thus learns the incarnations that a majority of the old voters knew.
+  if (follower.is_probing ||
+      std::ranges::any_of(request.entries(), &pb::LogEntry::has_configuration)) {
+    state_.crash_vector.encode(*message.mutable_crash_vector());
+  }
   request.set_commit_index(log.get_commit_index().value);
   follower.sent_commit_index = log.get_commit_index();
   follower.sent_round = message.round();

@@ -37,7 +37,7 @@ class Replicator {
 
  private:
   struct Follower {
-    /// Acknowledged as durable under the follower's current stamp.
+    /// Acknowledged as durable under the follower's current crash vector.
     LogIndex match_index;
     LogIndex sent_index;
     /// Entries from here to `sent_index` count as in flight.

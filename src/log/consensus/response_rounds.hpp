@@ -10,10 +10,10 @@ namespace tickarena::raft {
 /// Decides which responses may be counted together as a quorum.
 ///
 /// A responder may lose its disk after it has responded, and recover from peers that have not yet
-/// seen the request. So every response carries a stamp that changes when its sender restarts or
-/// learns of another member's restart, and any change voids all earlier rounds of requests. The
-/// members of a counted quorum thus all ran, unaware of any new restart, from the start of a round
-/// until they responded: whoever recovers from them later learns what they promised.
+/// seen the request. So every response carries the hash of its sender's crash vector, and any
+/// change voids all earlier rounds of requests. The members of a counted quorum thus knew of no new
+/// incarnation from the start of a round until they responded: whoever recovers from them later
+/// learns what they promised.
 class ResponseRounds {
  public:
   /// Rounds start at a random number, so that responses to an earlier process are not counted.
@@ -31,13 +31,13 @@ class ResponseRounds {
   uint64_t start_round() { return ++round_; }
   void void_responses() { minimum_round_ = start_round(); }
 
-  /// Returns true, and voids all responses, if `stamp` is not the last one seen from `node_id`.
-  bool record_stamp(NodeId node_id, uint64_t stamp) {
-    const auto [entry, is_first] = stamps_.try_emplace(node_id, stamp);
-    if (!is_first && entry->second == stamp) {
+  /// Returns true, and voids all responses, if `hash` is not the last one seen from `node_id`.
+  bool record_crash_vector(NodeId node_id, uint64_t hash) {
+    const auto [entry, is_first] = crash_vector_hashes_.try_emplace(node_id, hash);
+    if (!is_first && entry->second == hash) {
       return false;
     }
-    entry->second = stamp;
+    entry->second = hash;
     void_responses();
     return true;
   }
@@ -46,7 +46,7 @@ class ResponseRounds {
   uint64_t first_round_;
   uint64_t minimum_round_;
   uint64_t round_;
-  std::map<NodeId, uint64_t> stamps_;
+  std::map<NodeId, uint64_t> crash_vector_hashes_;
 };
 
 }  // namespace tickarena::raft

@@ -34,12 +34,12 @@ class ScriptedMember final : private RaftContext {
     }
   }
 
-  /// Returns a response of `sender` to the latest round. Each sender has a constant stamp.
+  /// Returns a response of `sender` to the latest round. Each sender has a constant crash vector.
   [[nodiscard]] pb::RaftMessage make_response(uint32_t sender, uint64_t term) const {
     pb::RaftMessage message;
     message.set_term(term);
     message.set_round(request_round_);
-    message.set_stamp(sender);
+    message.set_crash_vector_hash(sender);
     return message;
   }
 
@@ -63,7 +63,7 @@ class ScriptedMember final : private RaftContext {
     run_for({});
   }
 
-  /// Lets every other voter answer twice, because its first stamp voids the round.
+  /// Lets every other voter answer twice, because its first crash vector voids the round.
   void answer_recovery(uint64_t term, Position last = {}) {
     for (int pass = 0; pass < 2; ++pass) {
       for (uint32_t sender = 2; sender <= configuration_.voter_ids.size(); ++sender) {
@@ -149,13 +149,13 @@ TEST(RaftMember, CountsVotesAgainOnceAVoterHasSeenARestart) {
   member.receive(3, member.make_vote(3, true));
   member.receive(2, member.make_vote(2, false));
 
-  const auto make_restamped_vote = [&] {
+  const auto make_vote_after_restart = [&] {
     pb::RaftMessage vote = member.make_vote(3, false);
-    vote.set_stamp(33);
+    vote.set_crash_vector_hash(33);
     return vote;
   };
-  member.receive(3, make_restamped_vote());
-  member.receive(3, make_restamped_vote());
+  member.receive(3, make_vote_after_restart());
+  member.receive(3, make_vote_after_restart());
   EXPECT_EQ(member.get_role(), MemberRole::kCandidate);
   member.receive(2, member.make_vote(2, false));
   EXPECT_EQ(member.get_role(), MemberRole::kLeader);

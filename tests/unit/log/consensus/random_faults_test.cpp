@@ -248,7 +248,8 @@ class RandomRun {
     }
     unrepaired_times_[node_id] = cluster_.get_simulation().get_time();
     stop_node(node_id);
-    MemoryFileSystem& disk = cluster_.get_machine(node_id).get_disk();
+    SimulatedMachine& machine = cluster_.get_machine(node_id);
+    MemoryFileSystem& disk = machine.get_disk();
     switch (random_.draw_below(4)) {
       case 0:
         disk.restore_image({});
@@ -257,6 +258,11 @@ class RandomRun {
         for (int count = 0; count < 5; ++count) {
           disk.flip_random_bit(random_, random_.draw_below(4) == 0 ? "partition-" : "wal-");
         }
+        break;
+      case 2:
+        // The node moves to its other host.
+        disk.restore_image(std::exchange(other_host_images_[node_id], disk.copy_image()));
+        std::swap(machine.get_runtime_memory(), other_host_memories_[node_id]);
         break;
       default:
         disk.restore_image(old_images_[node_id]);
@@ -299,6 +305,8 @@ class RandomRun {
   LogCluster cluster_;
   std::vector<PartitionId> partition_ids_;
   std::map<NodeId, DiskImage> old_images_;
+  std::map<NodeId, DiskImage> other_host_images_;
+  std::map<NodeId, Bytes> other_host_memories_;
   /// For each damaged node, when it was last seen unrepaired.
   std::map<NodeId, Instant> unrepaired_times_;
   std::set<NodeId> faulty_disk_ids_;
@@ -339,6 +347,9 @@ TEST(RandomFaults, SweepKeepsGuaranteesAndReachesRareBranches) {
                              "recovery.answered_from_tombstone",
                              "recovery.cold_start",
                              "recovery.from_running_peers",
+                             "recovery.intact",
+                             "recovery.marker_mismatch",
+                             "recovery.marker_superseded",
                              "recovery.newer_configuration",
                              "recovery.vote_refused_by_floor",
                              "wal.damaged_block",

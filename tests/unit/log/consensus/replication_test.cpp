@@ -300,7 +300,8 @@ TEST(Storage, FullDiskCostsLeadershipAndLosesNothing) {
 TEST(Storage, FailedSyncIsNotAcknowledgedUntilTheDataIsWrittenAgain) {
   CheckedCluster cluster;
   cluster.isolate_node(kNodeC);
-  cluster.get_machine(kNodeB).get_disk().fail_syncs(1);
+  // The sync of a spare segment may precede that of the entry.
+  cluster.get_machine(kNodeB).get_disk().fail_syncs(2);
   const LogIndex index = *cluster.propose(kNodeA);
   cluster.run_for(100ms);
   EXPECT_LT(cluster.get_checker().get_last_index(), index);
