@@ -170,8 +170,7 @@ Result<void> AccessEndpoints::inspect_controls(const CallPointer& call) {
       return api::make_binary_response("application/json", std::move(text));
     }));
   };
-  // Only the ticks of an arena that has replicas become verified.
-  const Tick tick{call->arena.replicas().empty() ? 0 : call->arena.committed_tick()};
+  const Tick tick = get_current_tick(call->arena);
   verification_waiter_.wait_for_tick(
       call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
         if (verified_tick) {

@@ -10,6 +10,10 @@ namespace {
 
 /// A save without last_tick counts as a retry if its name and first tick were saved this recently.
 constexpr std::chrono::seconds kSaveRetryWindow{120};
+/// A command may be acknowledged for a tick this far ahead.
+constexpr uint64_t kAwaitedTickCountMax = 120;
+/// As the verified tick, it lets a parser accept any tick, and marks a request that names none.
+constexpr uint64_t kOpenEnd = INT64_MAX;
 
 pb::ArenaRequest make_list_request(ArenaId arena_id) {
   pb::ArenaRequest request;
@@ -30,10 +34,13 @@ pb::ExperimentHeader make_header(const pb::ArenaDescription& arena) {
 
 }  // namespace
 
-void ExperimentEndpoints::wait_for_verification(const CallPointer& call, Task on_ready) {
-  // The last ticks of a suspended arena never become verified.
-  const Tick tick{call->arena.state() == pb::ARENA_STATE_SUSPENDED ? 0
-                                                                   : call->arena.committed_tick()};
+void ExperimentEndpoints::wait_for_verification(const CallPointer& call, Tick tick, Task on_ready) {
+  if (call->arena.state() == pb::ARENA_STATE_SUSPENDED ||
+      tick.value <= call->arena.verified_tick() ||
+      tick.value > call->arena.committed_tick() + kAwaitedTickCountMax) {
+    on_ready();
+    return;
+  }
   verification_waiter_.wait_for_tick(
       call->arena_id, tick,
       [call, on_ready = std::move(on_ready)](const Result<Tick>& verified_tick) {
@@ -47,19 +54,13 @@ void ExperimentEndpoints::wait_for_verification(const CallPointer& call, Task on
 }
 
 Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
-  // With this as the verified tick, only a request without last_tick has it as its last.
-  constexpr uint64_t kOpenEnd = INT64_MAX;
   pb::ArenaDescription endless_arena = call->arena;
   endless_arena.set_verified_tick(kOpenEnd);
   const Result<pb::Experiment> requested =
       api::parse_experiment_request(call->request.body, endless_arena);
   const auto submit = [this, call] { submit_experiment(call); };
-  if (!requested || requested->last_tick() <= call->arena.verified_tick()) {
-    submit();
-    return {};
-  }
-  if (requested->last_tick() != kOpenEnd) {
-    wait_for_verification(call, submit);
+  if (!requested || requested->last_tick() != kOpenEnd) {
+    wait_for_verification(call, {requested ? requested->last_tick() : 0}, submit);
     return {};
   }
   const int64_t created_at_min =
@@ -78,7 +79,7 @@ Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
             return;
           }
         }
-        wait_for_verification(call, submit);
+        wait_for_verification(call, get_current_tick(call->arena), submit);
       });
   return {};
 }
@@ -195,9 +196,11 @@ Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
   const auto fork = [this, call] {
     find_range(call, std::bind_front(&ExperimentEndpoints::submit_fork, this, call));
   };
-  const bool is_verified =
-      call->has_item || api::parse_fork_request(call->request.body, make_header(call->arena));
-  is_verified ? fork() : wait_for_verification(call, fork);
+  pb::ExperimentHeader endless_header = make_header(call->arena);
+  endless_header.set_verified_tick(kOpenEnd);
+  const Result<api::ForkRequest> requested =
+      api::parse_fork_request(call->request.body, endless_header);
+  wait_for_verification(call, requested && !call->has_item ? requested->tick : Tick{}, fork);
   return {};
 }
 

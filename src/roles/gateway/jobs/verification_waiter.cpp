@@ -9,6 +9,14 @@ constexpr Duration kVerificationTimeout = 5s;
 
 }  // namespace
 
+Tick get_current_tick(const pb::ArenaDescription& arena) {
+  if (arena.state() == pb::ARENA_STATE_SUSPENDED || arena.state() == pb::ARENA_STATE_HIBERNATED) {
+    return {arena.verified_tick()};
+  }
+  // An action is acknowledged once it is scheduled for the next tick.
+  return {arena.committed_tick() + 1};
+}
+
 VerificationWaiter::VerificationWaiter(Environment& environment, ArenaRequester& requester)
     : environment_(environment), requester_(requester) {
   environment.add_poller(*this);

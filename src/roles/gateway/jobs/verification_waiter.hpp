@@ -7,6 +7,9 @@
 
 namespace tickarena {
 
+/// Returns the tick whose verification shows every action that `arena` has acknowledged.
+[[nodiscard]] Tick get_current_tick(const pb::ArenaDescription& arena);
+
 /// Waits until a tick of an arena is verified. A gateway must replay no other tick, because it may
 /// be one that crashes whatever runs it.
 class VerificationWaiter final : private Poller {
