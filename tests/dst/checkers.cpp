@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "simulation/replay/replayer.hpp"
 
@@ -40,24 +41,106 @@ LogIndexByCommand index_log(const History& history) {
   return positions;
 }
 
-std::vector<LogPosition> find_copies(const LogIndexByCommand& log, const CommandRecord& command) {
-  std::vector<LogPosition> copies;
-  for (const uint64_t sequence : command.sequences) {
-    const auto [first, last] = log.equal_range({command.session_id, sequence});
-    std::transform(first, last, std::back_inserter(copies),
-                   [](const auto& entry) { return entry.second; });
+/// Returns true if an entry that a forced recovery abandoned may have decided the copy of `command`
+/// at `copy_index`.
+bool is_decision_revocable(const ArenaRecord& record, const CommandRecord& command,
+                           size_t copy_index) {
+  const Instant decision_time = copy_index + 1 < command.copies.size()
+                                    ? command.copies[copy_index + 1].time
+                                    : command.outcome_time;
+  return record.rollback && record.rollback->complete_time < record.rollback->loss_time &&
+         command.copies[copy_index].time < record.rollback->loss_time &&
+         decision_time > record.rollback->complete_time;
+}
+
+/// Returns true if a forced recovery may have abandoned a tick with the number `tick`.
+bool is_tick_revocable(const ArenaRecord& record, Tick tick) {
+  return record.rollback && record.rollback->complete_time < record.rollback->loss_time &&
+         tick <= record.rollback->last_tick &&
+         std::all_of(
+             record.commit_times.lower_bound(tick), record.commit_times.end(),
+             [&](const auto& entry) { return entry.second > record.rollback->complete_time; });
+}
+
+struct LoggedCopies {
+  std::vector<LogPosition> positions;
+  /// Further copies, which only an abandoned entry had fenced. A deposed leader that survives may
+  /// hold them as uncommitted entries.
+  size_t unfenced_count = 0;
+};
+
+LoggedCopies find_copies(const LogIndexByCommand& log, const ArenaRecord& record,
+                         const CommandRecord& command) {
+  LoggedCopies copies;
+  for (size_t index = 0; index < command.copies.size(); ++index) {
+    const auto [first, last] =
+        log.equal_range({command.session_id, command.copies[index].sequence});
+    const bool is_acknowledged =
+        index + 1 == command.copies.size() && !command.acknowledgements.empty();
+    if (!is_acknowledged && std::distance(first, last) == 1 &&
+        is_decision_revocable(record, command, index)) {
+      record_coverage("dst.fence_rolled_back");
+      ++copies.unfenced_count;
+    } else {
+      std::transform(first, last, std::back_inserter(copies.positions),
+                     [](const auto& entry) { return entry.second; });
+    }
   }
   return copies;
 }
 
 std::string describe_command(const CommandRecord& command) {
+  std::vector<uint64_t> sequences;
+  std::ranges::transform(command.copies, std::back_inserter(sequences), &SentCopy::sequence);
   return fmt::format("the command of session {:x} with sequences [{}]", command.session_id,
-                     fmt::join(command.sequences, ", "));
+                     fmt::join(sequences, ", "));
 }
 
-std::optional<Violation> check_viewers_agree(const ArenaRecord& record) {
-  std::map<Tick, view::FrameHeader> headers;
-  std::map<Tick, uint64_t> frame_hashes;
+using StateHashes = std::map<Tick, uint64_t>;
+
+bool is_logged(const StateHashes& state_hashes, const view::FrameHeader& header) {
+  const auto replayed = state_hashes.find(header.tick);
+  return header.tick == Tick{} ||
+         (replayed != state_hashes.end() && replayed->second == header.state_hash);
+}
+
+/// Returns true if no tick of the generation before a forced recovery can be live at `time`.
+bool is_after_rollback(const ArenaRecord& record, Instant time) {
+  return record.rollback && time > record.rollback->loss_time + limits::kStaleAge;
+}
+
+std::optional<Violation> check_generation_changes(const ArenaRecord& record,
+                                                  const StateHashes& state_hashes,
+                                                  Tick first_abandoned_tick) {
+  record_coverage("dst.viewed_tick_rolled_back");
+  for (const ViewerRecord& viewer : record.viewers) {
+    bool is_in_old_generation = false;
+    bool is_in_new_generation = false;
+    for (const UpdateRecord& update : viewer.updates) {
+      const bool is_abandoned = !is_logged(state_hashes, update.header);
+      if (is_abandoned ? is_in_new_generation : is_in_old_generation && !update.is_snapshot) {
+        return make_violation("identical", record, "{} mixed two log generations at tick {}",
+                              viewer.name, update.header.tick);
+      }
+      is_in_old_generation = is_abandoned;
+      is_in_new_generation |= !is_abandoned && update.header.tick >= first_abandoned_tick;
+    }
+    for (const LiveSample& sample : viewer.live_samples) {
+      if (is_after_rollback(record, sample.time) && !is_logged(state_hashes, sample.header)) {
+        return make_violation("identical", record, "{} was live with the abandoned tick {}",
+                              viewer.name, sample.header.tick);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Violation> check_viewers_agree(const ArenaRecord& record,
+                                             const StateHashes& state_hashes) {
+  // A tick number, and whether it is of an abandoned generation.
+  using TickKey = std::pair<Tick, bool>;
+  std::map<TickKey, view::FrameHeader> headers;
+  std::map<TickKey, uint64_t> frame_hashes;
   for (const ViewerRecord& viewer : record.viewers) {
     for (const Error& error : viewer.errors) {
       if (error.code == ErrorCode::kCorruptData) {
@@ -66,9 +149,10 @@ std::optional<Violation> check_viewers_agree(const ArenaRecord& record) {
     }
     for (const UpdateRecord& update : viewer.updates) {
       const Tick tick = update.header.tick;
-      if (headers.try_emplace(tick, update.header).first->second != update.header ||
+      const TickKey key(tick, !is_logged(state_hashes, update.header));
+      if (headers.try_emplace(key, update.header).first->second != update.header ||
           (!update.is_snapshot &&
-           frame_hashes.try_emplace(tick, update.payload_hash).first->second !=
+           frame_hashes.try_emplace(key, update.payload_hash).first->second !=
                update.payload_hash)) {
         return make_violation("identical", record, "{} differs from another viewer at tick {}",
                               viewer.name, tick);
@@ -78,18 +162,66 @@ std::optional<Violation> check_viewers_agree(const ArenaRecord& record) {
   return std::nullopt;
 }
 
+using CommitTimes = std::map<Tick, Instant>;
+
+/// A committed tick implies all earlier ones.
+CommitTimes propagate_commit_times(CommitTimes commit_times) {
+  Instant earliest_time = kNever;
+  for (auto& [tick, time] : std::views::reverse(commit_times)) {
+    time = earliest_time = std::min(earliest_time, time);
+  }
+  return commit_times;
+}
+
+/// Dates each tick that both generations may have by its first live sample in the new one.
+CommitTimes find_new_generation_commit_times(const ArenaRecord& record) {
+  CommitTimes commit_times = record.commit_times;
+  for (auto& [tick, time] : commit_times) {
+    if (is_tick_revocable(record, tick)) {
+      time = kNever;
+    }
+  }
+  for (const ViewerRecord& viewer : record.viewers) {
+    for (const LiveSample& sample : viewer.live_samples) {
+      if (is_after_rollback(record, sample.time)) {
+        Instant& time = commit_times.at(sample.header.tick);
+        time = std::min(time, sample.time);
+      }
+    }
+  }
+  return commit_times;
+}
+
 }  // namespace
 
 std::optional<Violation> check_saved_commands(const ArenaRecord& record, const History& history) {
   const LogIndexByCommand log = index_log(history);
   size_t copy_count = 0;
+  std::optional<Tick> first_lost_tick;
+  Tick last_surviving_tick;
   for (const CommandRecord& command : record.commands) {
-    const std::vector<LogPosition> copies = find_copies(log, command);
-    copy_count += copies.size();
+    const auto [copies, unfenced_count] = find_copies(log, record, command);
+    copy_count += copies.size() + unfenced_count;
     if (command.acknowledgements.empty()) {
       continue;
     }
     const protocol::SavedCommand& saved = command.acknowledgements.front();
+    const bool is_revocable = is_decision_revocable(record, command, command.copies.size() - 1);
+    // A scheduled command is saved by an earlier entry than its tick.
+    if (is_revocable && command.target_tick == Tick{}) {
+      if (copies.empty()) {
+        first_lost_tick = std::min(saved.tick, first_lost_tick.value_or(saved.tick));
+      } else {
+        last_surviving_tick = std::max(saved.tick, last_surviving_tick);
+      }
+    }
+    // The arena was suspended, or the run failed, before a scheduled tick.
+    const bool is_tick_open =
+        (record.suspension != Suspension::kForbidden || !record.is_complete) &&
+        command.target_tick.value > history.front().committed_tick();
+    if (copies.empty() && (is_revocable || is_tick_open)) {
+      continue;
+    }
     if (copies.size() != 1) {
       return make_violation("saved", record, "{}, acknowledged at tick {}, is logged {} times",
                             describe_command(command), saved.tick, copies.size());
@@ -104,6 +236,11 @@ std::optional<Violation> check_saved_commands(const ArenaRecord& record, const H
           copy.index);
     }
   }
+  if (first_lost_tick && *first_lost_tick <= last_surviving_tick) {
+    return make_violation("saved", record,
+                          "a forced recovery lost a command of tick {}, but kept one of tick {}",
+                          *first_lost_tick, last_surviving_tick);
+  }
   if (copy_count != log.size()) {
     return make_violation("saved", record, "the log has {} commands, of which clients sent {}",
                           log.size(), copy_count);
@@ -112,10 +249,7 @@ std::optional<Violation> check_saved_commands(const ArenaRecord& record, const H
 }
 
 std::optional<Violation> check_identical_state(const ArenaRecord& record, const History& history) {
-  if (std::optional<Violation> violation = check_viewers_agree(record)) {
-    return violation;
-  }
-  std::map<Tick, uint64_t> state_hashes;
+  StateHashes state_hashes;
   Replayer replayer(
       [&](const world::World& world) { state_hashes[world.get_tick()] = world.get_hash(); });
   for (const pb::HistoryPage& page : history) {
@@ -123,18 +257,27 @@ std::optional<Violation> check_identical_state(const ArenaRecord& record, const 
       return make_violation("identical", record, "replay failed: {}", result.error().message);
     }
   }
+  std::optional<Tick> first_abandoned_tick;
   for (const ViewerRecord& viewer : record.viewers) {
     for (const UpdateRecord& update : viewer.updates) {
-      const auto replayed = state_hashes.find(update.header.tick);
-      if (update.header.tick != Tick{} &&
-          (replayed == state_hashes.end() || replayed->second != update.header.state_hash)) {
+      const Tick tick = update.header.tick;
+      if (is_logged(state_hashes, update.header)) {
+        continue;
+      }
+      if (!is_tick_revocable(record, tick)) {
         return make_violation("identical", record,
                               "{} saw a state at tick {} that the log of {} ticks does not yield",
-                              viewer.name, update.header.tick, replayer.get_tick());
+                              viewer.name, tick, replayer.get_tick());
       }
+      first_abandoned_tick = std::min(tick, first_abandoned_tick.value_or(tick));
     }
   }
-  return std::nullopt;
+  if (std::optional<Violation> violation = check_viewers_agree(record, state_hashes)) {
+    return violation;
+  }
+  return first_abandoned_tick
+             ? check_generation_changes(record, state_hashes, *first_abandoned_tick)
+             : std::nullopt;
 }
 
 std::optional<Violation> check_tick_order(const ArenaRecord& record) {
@@ -145,9 +288,13 @@ std::optional<Violation> check_tick_order(const ArenaRecord& record) {
       }
     }
     std::optional<Tick> last_tick;
+    bool has_rewound = false;
     for (const UpdateRecord& update : viewer.updates) {
       const Tick tick = update.header.tick;
-      if (update.is_snapshot ? tick < last_tick : !last_tick || tick != last_tick->next()) {
+      if (update.is_snapshot && tick < last_tick && !has_rewound &&
+          is_after_rollback(record, update.time) && *last_tick <= record.rollback->last_tick) {
+        has_rewound = true;
+      } else if (update.is_snapshot ? tick < last_tick : !last_tick || tick != last_tick->next()) {
         return make_violation("order", record, "{} received tick {} after tick {}", viewer.name,
                               tick, last_tick.value_or(Tick{}));
       }
@@ -160,7 +307,8 @@ std::optional<Violation> check_tick_order(const ArenaRecord& record) {
 std::optional<Violation> check_outcomes(const ArenaRecord& record, const History& history) {
   const LogIndexByCommand log = index_log(history);
   for (const CommandRecord& command : record.commands) {
-    if (command.acknowledgements.size() + command.refusals.size() != 1) {
+    const size_t outcome_count = command.acknowledgements.size() + command.refusals.size();
+    if (outcome_count > 1 || (outcome_count == 0 && record.is_complete)) {
       return make_violation("outcome", record, "{} has {} acknowledgements and {} refusals",
                             describe_command(command), command.acknowledgements.size(),
                             command.refusals.size());
@@ -169,7 +317,7 @@ std::optional<Violation> check_outcomes(const ArenaRecord& record, const History
       continue;
     }
     const ErrorCode code = command.refusals.front();
-    if (!find_copies(log, command).empty()) {
+    if (!find_copies(log, record, command).positions.empty()) {
       return make_violation("outcome", record, "{} was refused ({}) but is in the log",
                             describe_command(command), get_error_name(code));
     }
@@ -182,20 +330,17 @@ std::optional<Violation> check_outcomes(const ArenaRecord& record, const History
 }
 
 std::optional<Violation> check_staleness(const ArenaRecord& record) {
-  // A committed tick implies all earlier ones.
-  std::map<Tick, Instant> commit_times;
-  Instant earliest_time = kNever;
-  for (const auto& [tick, time] : std::views::reverse(record.commit_times)) {
-    earliest_time = std::min(earliest_time, time);
-    commit_times.emplace_hint(commit_times.begin(), tick, earliest_time);
-  }
+  const CommitTimes old_times = propagate_commit_times(record.commit_times);
+  const CommitTimes new_times = propagate_commit_times(find_new_generation_commit_times(record));
   for (const ViewerRecord& viewer : record.viewers) {
     for (const LiveSample& sample : viewer.live_samples) {
-      const auto committed = commit_times.lower_bound(sample.tick);
+      const CommitTimes& commit_times =
+          is_after_rollback(record, sample.time) ? new_times : old_times;
+      const auto committed = commit_times.lower_bound(sample.header.tick);
       if (committed == commit_times.end() || sample.time - committed->second > limits::kStaleAge) {
         return make_violation(
             "stale", record, "{} was live at {:.0f} ms with tick {}, which was over 250 ms old",
-            viewer.name, to_milliseconds(sample.time.time_since_epoch()), sample.tick);
+            viewer.name, to_milliseconds(sample.time.time_since_epoch()), sample.header.tick);
       }
     }
   }

@@ -3,13 +3,15 @@
 #include <vector>
 
 #include "dst/record.hpp"
-#include "proto/history.pb.h"
 
 /// One checker per promise of docs/guarantees.md. Each returns its first violation. `history` is
 /// the arena's whole log, exported after the run.
+///
+/// After a forced recovery, only what the old generation may have decided beyond the survivor's log
+/// (ArenaRecord::rollback) may differ from `history`. The lost ticks are a suffix of that
+/// generation, its viewers agree on them, and a viewer leaves them by a snapshot and never returns
+/// to them.
 namespace tickarena::dst {
-
-using History = std::vector<pb::HistoryPage>;
 
 /// "saved": an acknowledged command is in the log once, at its tick and index, and the log holds
 /// no command that no client sent.

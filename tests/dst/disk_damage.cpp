@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/assert.hpp"
+#include "dst/random_choice.hpp"
+
 namespace tickarena::dst {
 namespace {
 
@@ -12,9 +15,19 @@ std::optional<Bytes> read_file(const SimulatedNode& node, const std::string& pat
 
 }  // namespace
 
-bool DiskDamageBudget::begin_fault(SimulatedNode& node) {
-  const size_t damaged_count_max = cluster_.get_shape().replication_factor / 2;
-  if (!damages_.contains(node.config.node_id) && damages_.size() >= damaged_count_max) {
+std::vector<std::string> list_files(const SimulatedNode& node, std::string_view directory,
+                                    std::string_view name_part) {
+  std::vector<std::string> paths;
+  for (const auto& [path, content] : node.machine->get_disk().copy_image()) {
+    if (path.starts_with(directory) && path.find(name_part) != std::string::npos) {
+      paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
+bool DiskDamage::begin_fault(SimulatedNode& node) {
+  if (!damages_.contains(node.config.node_id) && damages_.size() >= cluster_.get_minority_size()) {
     return false;
   }
   Damage& damage = damages_[node.config.node_id];
@@ -23,26 +36,74 @@ bool DiskDamageBudget::begin_fault(SimulatedNode& node) {
   return true;
 }
 
-void DiskDamageBudget::end_fault(const SimulatedNode& node) {
+void DiskDamage::end_fault(const SimulatedNode& node) {
   --damages_.at(node.config.node_id).active_fault_count;
 }
 
-void DiskDamageBudget::watch_file(const SimulatedNode& node, const std::string& path) {
-  damages_.at(node.config.node_id).damaged_files[path] = read_file(node, path).value();
+void DiskDamage::apply_fault(const SimulatedNode& node, DiskFault fault) {
+  if (fault == DiskFault::kWipe || fault == DiskFault::kOldImage) {
+    const bool is_wipe = fault == DiskFault::kWipe;
+    spdlog::info("FAULT {} disk for {}", is_wipe ? "an empty" : "an old", node.machine->get_host());
+    node.machine->get_disk().restore_image(is_wipe ? DiskImage{}
+                                                   : old_images_[node.config.node_id]);
+    return;
+  }
+  const bool is_log = fault == DiskFault::kCorruptLogFile || fault == DiskFault::kMissingLogFile;
+  std::vector<std::string> paths =
+      is_log ? list_files(node, "log/")
+             : list_files(node, "blobs/",
+                          draw_choice(random_, {"", "", "", ".history.", ".scene", ".start.",
+                                                ".checkpoint.", ".record."}));
+  if (!paths.empty() && (is_log || random_.draw_below(3) == 0)) {
+    paths = {draw_element(random_, paths)};
+  }
+  for (const std::string& path : paths) {
+    damage_file(node, path,
+                fault == DiskFault::kMissingLogFile || fault == DiskFault::kMissingBlobs);
+  }
 }
 
-void DiskDamageBudget::update() {
+void DiskDamage::damage_file(const SimulatedNode& node, const std::string& path,
+                             bool removes_file) {
+  spdlog::info("FAULT {} {} on {}", removes_file ? "remove" : "flip a bit in", path,
+               node.machine->get_host());
+  MemoryFileSystem& disk = node.machine->get_disk();
+  if (removes_file) {
+    TICKARENA_ASSERT(disk.remove_file(path) &&
+                     disk.sync_directory(path.substr(0, path.rfind('/'))));
+    return;
+  }
+  const auto damage = damages_.find(node.config.node_id);
+  const bool is_watched = damage != damages_.end() && path.starts_with("blobs/");
+  // A second flip could undo the first.
+  if (is_watched && damage->second.corrupt_blobs.contains(path) &&
+      read_file(node, path) == damage->second.corrupt_blobs.at(path)) {
+    return;
+  }
+  // Matches every path that starts with `path`.
+  const std::optional<std::string> flipped_path = disk.flip_random_bit(random_, path);
+  if (flipped_path && is_watched) {
+    damage->second.corrupt_blobs[*flipped_path] = read_file(node, *flipped_path).value();
+  }
+}
+
+void DiskDamage::save_image(const SimulatedNode& node) {
+  old_images_[node.config.node_id] = node.machine->get_disk().copy_image();
+}
+
+void DiskDamage::release_repaired_disks() {
   std::erase_if(damages_, [&](const auto& entry) {
     const Damage& damage = entry.second;
-    if (damage.active_fault_count > 0 || cluster_.find_recovery_obstacle(*damage.node)) {
+    if (damage.active_fault_count > 0 || damage.node->find_readiness_problem()) {
       return false;
     }
-    for (const auto& [path, content] : damage.damaged_files) {
+    const std::string& host = damage.node->machine->get_host();
+    for (const auto& [path, content] : damage.corrupt_blobs) {
       if (read_file(*damage.node, path) == content) {
         return false;
       }
     }
-    spdlog::info("FAULT the disk of {} is repaired", damage.node->machine->get_host());
+    spdlog::info("FAULT the disk of {} is repaired", host);
     return true;
   });
 }

@@ -2,35 +2,57 @@
 
 #include <map>
 
+#include "dst/record.hpp"
 #include "dst/simulated_cluster.hpp"
 
 namespace tickarena::dst {
 
-/// Keeps a run within the fault assumption of docs/log.md: at any time, only a minority of a
-/// partition's members have a disk that is old, empty or damaged and not yet repaired.
-class DiskDamageBudget {
+enum class DiskFault : uint8_t {
+  kWipe,
+  /// Restores the image of the last save_image().
+  kOldImage,
+  kCorruptLogFile,
+  kMissingLogFile,
+  kCorruptBlobs,
+  kMissingBlobs,
+};
+
+/// Damages disks within the assumption of docs/guarantees.md: at any time, fewer sequencers than a
+/// majority of the replication factor have a disk that is empty, old or damaged and not yet
+/// repaired. A disk is repaired as soon as its node's /readyz says so.
+class DiskDamage {
  public:
-  explicit DiskDamageBudget(SimulatedCluster& cluster) : cluster_(cluster) {}
+  DiskDamage(SimulatedCluster& cluster, Random& random) : cluster_(cluster), random_(random) {}
 
   /// Returns false if damage to the disk of `node` would exceed the assumption. Otherwise the disk
-  /// counts as damaged until end_fault() is called and the node has recovered.
+  /// counts as damaged until end_fault() is called, with `node` stopped, and it is then repaired.
   [[nodiscard]] bool begin_fault(SimulatedNode& node);
   void end_fault(const SimulatedNode& node);
-  /// Also counts the disk as damaged while the file at `path` keeps its present content.
-  void watch_file(const SimulatedNode& node, const std::string& path);
+  /// `node` must be stopped. Without begin_fault(), the damage is outside the assumption.
+  void apply_fault(const SimulatedNode& node, DiskFault fault);
+  /// Flips a bit in, or removes, the file at `path`.
+  void damage_file(const SimulatedNode& node, const std::string& path, bool removes_file);
+  void save_image(const SimulatedNode& node);
 
-  /// Releases the disks that are repaired.
-  void update();
+  void release_repaired_disks();
 
  private:
   struct Damage {
     SimulatedNode* node = nullptr;
     int active_fault_count = 0;
-    DiskImage damaged_files;
+    DiskImage corrupt_blobs;
   };
 
   SimulatedCluster& cluster_;
+  Random& random_;
+
   std::map<NodeId, Damage> damages_;
+  std::map<NodeId, DiskImage> old_images_;
 };
+
+/// Returns the paths on the disk of `node` that start with `directory` and contain `name_part`.
+[[nodiscard]] std::vector<std::string> list_files(const SimulatedNode& node,
+                                                  std::string_view directory,
+                                                  std::string_view name_part = "");
 
 }  // namespace tickarena::dst

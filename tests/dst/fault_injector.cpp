@@ -6,45 +6,33 @@
 
 namespace tickarena::dst {
 
-FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
-                             std::deque<Participant>& participants)
-    : simulation_(simulation),
-      random_(simulation.get_random()),
-      cluster_(cluster),
-      participants_(participants),
-      damage_budget_(cluster),
+FaultInjector::FaultInjector(Harness& harness)
+    : harness_(harness),
+      simulation_(harness.simulation),
+      random_(harness.random),
+      cluster_(harness.cluster),
+      participants_(harness.participants),
+      disk_damage_(harness.disk_damage),
       time_scale_(random_.draw_below(8) == 0 ? 4 : 1),
       mean_fault_interval_(time_scale_ * random_.draw_duration(100ms, 1s)),
       fault_duration_max_(time_scale_ * random_.draw_duration(300ms, 6s)),
-      next_fault_time_(simulation.get_time() + random_.draw_duration(0s, 1s)) {
+      next_fault_time_(simulation_.get_time() + random_.draw_duration(0s, 1s)) {
   constexpr std::array kFaults = {
-      &FaultInjector::kill_node,
-      &FaultInjector::kill_node,
-      &FaultInjector::kill_role,
-      &FaultInjector::cut_cluster_power,
-      &FaultInjector::pause_machine,
-      &FaultInjector::isolate_machine,
-      &FaultInjector::isolate_quorum,
-      &FaultInjector::block_direction,
-      &FaultInjector::split_network,
-      &FaultInjector::delay_machine,
-      &FaultInjector::reset_streams,
-      &FaultInjector::wipe_disk,
-      &FaultInjector::restore_old_disk,
-      &FaultInjector::flip_disk_bit,
-      &FaultInjector::fail_sync,
-      &FaultInjector::fill_disk,
-      &FaultInjector::hang_disk,
-      &FaultInjector::diverge_replica,
-      &FaultInjector::corrupt_router_view,
-      &FaultInjector::slow_down_simulators,
-      &FaultInjector::skew_wall_clock,
-      &FaultInjector::restart_client,
-      &FaultInjector::vacate_arena,
-      &FaultInjector::stall_viewer,
-      &FaultInjector::stop_node,
-      &FaultInjector::drain_node,
-      &FaultInjector::add_node,
+      &FaultInjector::kill_node,           &FaultInjector::kill_node,
+      &FaultInjector::kill_role,           &FaultInjector::cut_cluster_power,
+      &FaultInjector::pause_machine,       &FaultInjector::isolate_machine,
+      &FaultInjector::isolate_quorum,      &FaultInjector::block_direction,
+      &FaultInjector::split_network,       &FaultInjector::cut_roles,
+      &FaultInjector::delay_machine,       &FaultInjector::reset_streams,
+      &FaultInjector::wipe_disk,           &FaultInjector::restore_old_disk,
+      &FaultInjector::damage_log_file,     &FaultInjector::damage_blobs,
+      &FaultInjector::fail_sync,           &FaultInjector::fill_disk,
+      &FaultInjector::hang_disk,           &FaultInjector::diverge_replica,
+      &FaultInjector::corrupt_router_view, &FaultInjector::slow_down_role,
+      &FaultInjector::skew_wall_clock,     &FaultInjector::restart_client,
+      &FaultInjector::evict_sessions,      &FaultInjector::vacate_arena,
+      &FaultInjector::stall_viewer,        &FaultInjector::stop_node,
+      &FaultInjector::drain_node,          &FaultInjector::add_node,
   };
   enabled_faults_.resize(2 + random_.draw_below(10));
   for (Fault& fault : enabled_faults_) {
@@ -72,10 +60,8 @@ void FaultInjector::advance() {
   // A quarter of the faults follow the previous one within an election.
   next_fault_time_ =
       now + random_.draw_duration(0s, random_.draw_below(4) == 0 ? 50ms : 2 * mean_fault_interval_);
-  damage_budget_.update();
-  if (const SimulatedNode& node = draw_node(NodeRole::kSequencer);
-      !old_images_.contains(node.config.node_id) || random_.draw_below(3) == 0) {
-    old_images_[node.config.node_id] = node.machine->get_disk().copy_image();
+  if (random_.draw_below(2) == 0) {
+    disk_damage_.save_image(draw_node(NodeRole::kSequencer));
   }
   (this->*enabled_faults_[random_.draw_below(enabled_faults_.size())])();
 }
@@ -100,18 +86,9 @@ void FaultInjector::cycle_cluster_power() {
 
 // Processes.
 
-void FaultInjector::crash_node(SimulatedNode& node, const Task& damage_disk) {
-  const bool cuts_power = random_.draw_below(2) == 0;
-  spdlog::info("FAULT {} {}", cuts_power ? "cut the power of" : "kill", node.machine->get_host());
-  cuts_power ? node.machine->cut_power() : node.machine->kill_process();
-  if (damage_disk) {
-    damage_disk();
-    damage_budget_.end_fault(node);
-  }
-  schedule_undo([this, &node] {
-    spdlog::info("FAULT start {}", node.machine->get_host());
-    cluster_.start_node(node);
-  });
+void FaultInjector::crash_node(SimulatedNode& node) {
+  harness_.crash_node(node);
+  schedule_undo([this, &node] { cluster_.start_node(node); });
 }
 
 void FaultInjector::kill_node() {
@@ -186,22 +163,16 @@ void FaultInjector::pause_machine() {
 // Network.
 
 void FaultInjector::isolate_machine() {
-  const std::string host = draw_machine().get_host();
-  spdlog::info("FAULT isolate {}", host);
-  simulation_.get_network().set_isolated(host, true);
-  schedule_undo([this, host] {
-    spdlog::info("FAULT reconnect {}", host);
-    simulation_.get_network().set_isolated(host, false);
-  });
+  const SimulatedMachine& machine = draw_machine();
+  harness_.set_isolated(machine, true);
+  schedule_undo([this, &machine] { harness_.set_isolated(machine, false); });
 }
 
 void FaultInjector::isolate_quorum() {
   for (const SimulatedNode* node : cluster_.select_nodes(NodeRole::kSequencer)) {
     if (random_.draw_below(4) != 0) {
-      const std::string host = node->machine->get_host();
-      spdlog::info("FAULT isolate {}", host);
-      simulation_.get_network().set_isolated(host, true);
-      schedule_undo([this, host] { simulation_.get_network().set_isolated(host, false); });
+      harness_.set_isolated(*node->machine, true);
+      schedule_undo([this, node] { harness_.set_isolated(*node->machine, false); });
     }
   }
 }
@@ -225,10 +196,30 @@ void FaultInjector::split_network() {
   for (const SimulatedNode& node : cluster_.get_nodes()) {
     sides[random_.draw_below(2)].push_back(node.machine->get_host());
   }
-  const auto set_split = [this, sides](bool is_split) {
-    spdlog::info("FAULT {} [{}]", is_split ? "split off" : "rejoin", fmt::join(sides[0], " "));
-    for (const std::string& left : sides[0]) {
-      for (const std::string& right : sides[1]) {
+  cut_links(sides[0], sides[1]);
+}
+
+void FaultInjector::cut_roles() {
+  std::array<std::vector<std::string>, 2> sides;
+  for (std::vector<std::string>& hosts : sides) {
+    const SimulatedNode& drawn_node = draw_any_node();
+    const double node_fraction = draw_choice(random_, {0.0, 0.5, 1.0});
+    for (const SimulatedNode* node : cluster_.select_nodes(drawn_node.config.role)) {
+      if (node == &drawn_node || random_.draw_fraction() < node_fraction) {
+        hosts.push_back(node->machine->get_host());
+      }
+    }
+  }
+  cut_links(sides[0], sides[1]);
+}
+
+void FaultInjector::cut_links(const std::vector<std::string>& left_hosts,
+                              const std::vector<std::string>& right_hosts) {
+  const auto set_split = [this, left_hosts, right_hosts](bool is_split) {
+    spdlog::info("FAULT {} [{}] and [{}]", is_split ? "disconnect" : "reconnect",
+                 fmt::join(left_hosts, " "), fmt::join(right_hosts, " "));
+    for (const std::string& left : left_hosts) {
+      for (const std::string& right : right_hosts) {
         simulation_.get_network().set_blocked(left, right, is_split);
         simulation_.get_network().set_blocked(right, left, is_split);
       }
@@ -263,46 +254,38 @@ void FaultInjector::reset_streams() {
 
 // Disks.
 
-void FaultInjector::wipe_disk() {
-  if (SimulatedNode& node = draw_sequencer(); damage_budget_.begin_fault(node)) {
-    crash_node(node, [&] {
-      spdlog::info("FAULT wipe the disk");
-      node.machine->get_disk().restore_image({});
-    });
+void FaultInjector::damage_disk(DiskFault fault) {
+  if (SimulatedNode& node = draw_sequencer(); disk_damage_.begin_fault(node)) {
+    crash_node(node);
+    disk_damage_.apply_fault(node, fault);
+    disk_damage_.end_fault(node);
   }
+}
+
+void FaultInjector::wipe_disk() {
+  damage_disk(DiskFault::kWipe);
 }
 
 void FaultInjector::restore_old_disk() {
-  if (SimulatedNode& node = draw_sequencer(); damage_budget_.begin_fault(node)) {
-    crash_node(node, [&] {
-      spdlog::info("FAULT restore an old disk");
-      node.machine->get_disk().restore_image(old_images_[node.config.node_id]);
-    });
-  }
+  damage_disk(DiskFault::kOldImage);
 }
 
-void FaultInjector::flip_disk_bit() {
-  if (SimulatedNode& node = draw_sequencer(); damage_budget_.begin_fault(node)) {
-    crash_node(node, [&] {
-      const bool is_blob = random_.draw_below(3) == 0;
-      const auto path =
-          node.machine->get_disk().flip_random_bit(random_, is_blob ? "blobs/" : "log/");
-      spdlog::info("FAULT flip a bit in {}", path.value_or("no file"));
-      // Start-up reads the whole log, but only the scrub reads every blob.
-      if (path && is_blob) {
-        damage_budget_.watch_file(node, *path);
-      }
-    });
-  }
+void FaultInjector::damage_log_file() {
+  damage_disk(random_.draw_below(4) == 0 ? DiskFault::kMissingLogFile : DiskFault::kCorruptLogFile);
+}
+
+void FaultInjector::damage_blobs() {
+  damage_disk(draw_choice(random_, {DiskFault::kCorruptBlobs, DiskFault::kMissingBlobs}));
 }
 
 void FaultInjector::fail_sync() {
-  if (SimulatedNode& node = draw_sequencer(); damage_budget_.begin_fault(node)) {
+  if (SimulatedNode& node = draw_sequencer(); disk_damage_.begin_fault(node)) {
     spdlog::info("FAULT fail syncs of {}", node.machine->get_host());
     node.machine->get_disk().fail_syncs(static_cast<int>(random_.draw_between(1, 3)));
     schedule_undo([this, &node] {
       node.machine->get_disk().fail_syncs(0);
-      crash_node(node, [] {});
+      crash_node(node);
+      disk_damage_.end_fault(node);
     });
   }
 }
@@ -371,8 +354,10 @@ void FaultInjector::corrupt_router_view() {
   }
 }
 
-void FaultInjector::slow_down_simulators() {
-  for (const SimulatedNode* node : cluster_.select_nodes(NodeRole::kSimulator)) {
+void FaultInjector::slow_down_role() {
+  const NodeRole role =
+      random_.draw_below(2) == 0 ? NodeRole::kSimulator : draw_any_node().config.role;
+  for (const SimulatedNode* node : cluster_.select_nodes(role)) {
     if (random_.draw_below(2) == 0) {
       spdlog::info("FAULT slow down {}", node->machine->get_host());
       node->machine->set_compute_delay(random_.draw_duration(10ms, 300ms));
@@ -394,6 +379,13 @@ void FaultInjector::restart_client() {
   spdlog::info("FAULT kill {}", participant.get_machine().get_host());
   participant.stop();
   schedule_undo([&participant] { participant.start(); });
+}
+
+void FaultInjector::evict_sessions() {
+  Participant& participant = draw_participant();
+  spdlog::info("FAULT {} opens many sessions", participant.get_machine().get_host());
+  // docs/sequencer.md: the replicated state keeps a participant's last 16 sessions.
+  participant.open_sessions(static_cast<int>(random_.draw_between(16, 20)));
 }
 
 void FaultInjector::vacate_arena() {

@@ -4,8 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "dst/disk_damage.hpp"
-#include "dst/participant.hpp"
+#include "dst/harness.hpp"
 
 namespace tickarena::dst {
 
@@ -13,8 +12,7 @@ namespace tickarena::dst {
 /// cannot mask the bugs of the others.
 class FaultInjector {
  public:
-  FaultInjector(Simulation& simulation, SimulatedCluster& cluster,
-                std::deque<Participant>& participants);
+  explicit FaultInjector(Harness& harness);
 
   [[nodiscard]] Duration draw_run_duration();
   /// Starts a fault if one is due and ends those whose time is over. Call it every few
@@ -45,24 +43,32 @@ class FaultInjector {
   void isolate_quorum();
   void block_direction();
   void split_network();
+  void cut_roles();
   void delay_machine();
   void reset_streams();
   void wipe_disk();
   void restore_old_disk();
-  void flip_disk_bit();
+  void damage_log_file();
+  void damage_blobs();
   void fail_sync();
   void fill_disk();
   void hang_disk();
   void diverge_replica();
   void corrupt_router_view();
-  void slow_down_simulators();
+  void slow_down_role();
   void skew_wall_clock();
   void restart_client();
+  void evict_sessions();
   void vacate_arena();
   void stall_viewer();
 
-  /// Kills `node` or cuts its power, applies `damage_disk` if given, and restarts it later.
-  void crash_node(SimulatedNode& node, const Task& damage_disk = {});
+  /// Kills `node` or cuts its power, and restarts it later.
+  void crash_node(SimulatedNode& node);
+  /// Crashes a sequencer and applies `fault`, if the budget allows.
+  void damage_disk(DiskFault fault);
+  /// Blocks both directions between `left_hosts` and `right_hosts` for a random time.
+  void cut_links(const std::vector<std::string>& left_hosts,
+                 const std::vector<std::string>& right_hosts);
   /// Asks the controller through a gateway, and ignores a refusal.
   void send_node_request(const SimulatedNode& node, pb::NodeAction action);
   /// Returns the node whose replica of `arena_id` may still count with a corrupt sleeping body.
@@ -77,11 +83,12 @@ class FaultInjector {
   Participant& draw_participant();
   SimulatedMachine& draw_machine();
 
+  Harness& harness_;
   Simulation& simulation_;
   Random& random_;
   SimulatedCluster& cluster_;
   std::deque<Participant>& participants_;
-  DiskDamageBudget damage_budget_;
+  DiskDamage& disk_damage_;
   std::vector<Fault> enabled_faults_;
   /// Stretches some runs, so that their faults outlast the longer timeouts.
   int time_scale_;
@@ -90,7 +97,6 @@ class FaultInjector {
   Instant next_fault_time_;
   int added_node_count_ = 0;
   std::multimap<Instant, Task> undos_;
-  std::map<NodeId, DiskImage> old_images_;
   std::map<ArenaId, CorruptReplica> sleeping_faults_;
 };
 

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <thread>
 
+#include "dst/scenario.hpp"
 #include "dst/sweep.hpp"
 
 namespace {
@@ -34,6 +35,8 @@ int main(int argument_count, char** arguments) {
   CLI::App app("Runs the whole system under seeded faults and checks its promises.");
   app.add_option("--seed", first_seed, "The first seed")->capture_default_str();
   app.add_option("--count", seed_count, "Number of consecutive seeds")->capture_default_str();
+  app.add_option("--schedule", options.schedule_name, "Begin every run with this fault sequence")
+      ->check(CLI::IsMember(tickarena::dst::list_schedule_names()));
   app.add_option("--seeds-file", seeds_path, "Further seeds, one per line")
       ->check(CLI::ExistingFile);
   app.add_option("--jobs", options.job_count, "Concurrent runs")->check(CLI::PositiveNumber);

@@ -18,6 +18,7 @@ void Participant::start() {
   if (client_ != nullptr) {
     return;
   }
+  has_sent_command_ = false;
   viewer_index_ = record_.viewers.size();
   record_.viewers.push_back({.name = options_.name});
   auto client_options = make_client_options(options_.join, simulation_.get_random().draw());
@@ -40,14 +41,42 @@ void Participant::stop() {
   for (const auto& [id, index] : command_indexes_) {
     CommandRecord& command = record_.commands[index];
     const bool is_in_checkpoint =
-        !command.sequences.empty() &&
-        checkpoint_->unresolved_commands.contains(command.sequences.back());
+        command.session_id != checkpoint_->session_id ||
+        (!command.copies.empty() &&
+         checkpoint_->unresolved_commands.contains(command.copies.back().sequence));
     if (command.acknowledgements.empty() && command.refusals.empty() && !is_in_checkpoint) {
       command.refusals.push_back(ErrorCode::kUnavailable);
+      command.outcome_time = simulation_.get_time();
     }
   }
   machine_.kill_process();
   client_ = nullptr;
+}
+
+void Participant::open_sessions(int session_count) {
+  if (options_.join.role != Role::kSpectator && inactive_sessions_.empty()) {
+    new_session_count_ = session_count;
+  }
+}
+
+void Participant::switch_session() {
+  const bool is_resolved = client_->get_command_session()->get_unresolved_count() == 0;
+  if (new_session_count_ > 0 && has_sent_command_) {
+    --new_session_count_;
+    stop();
+    if (!checkpoint_->unresolved_commands.empty()) {
+      inactive_sessions_.push_back(*checkpoint_);
+    }
+    checkpoint_.reset();
+    start();
+  } else if (new_session_count_ > 0 && is_resolved) {
+    send_command();
+  } else if (new_session_count_ == 0 && is_resolved) {
+    stop();
+    checkpoint_ = inactive_sessions_.back();
+    inactive_sessions_.pop_back();
+    start();
+  }
 }
 
 void Participant::set_view_reading(bool is_reading) {
@@ -62,10 +91,14 @@ void Participant::advance() {
   }
   const Instant now = simulation_.get_time();
   if (client_->get_view_status() == client::ViewStatus::kLive) {
-    get_viewer_record().live_samples.push_back(
-        {now, client_->get_view_session().get_header()->tick});
+    const view::FrameHeader& header = *client_->get_view_session().get_header();
+    get_viewer_record().live_samples.push_back({now, header});
+    record_.live_tick = header.tick;
   }
-  if (is_sending_ && client_->get_command_session() != nullptr && now >= next_command_time_) {
+  if (new_session_count_ > 0 || !inactive_sessions_.empty()) {
+    switch_session();
+  } else if (is_sending_ && client_->get_command_session() != nullptr &&
+             now >= next_command_time_) {
     const Duration interval(static_cast<int64_t>(1e9 / options_.commands_per_s));
     next_command_time_ = std::max(next_command_time_, now - interval) + interval;
     send_command();
@@ -79,14 +112,13 @@ void Participant::send_command() {
       header && random.draw_below(10) == 0) {
     target_tick = {header->tick.value + 1 + random.draw_below(limits::kScheduleAheadTicksMax)};
   }
-  record_.commands.push_back(
-      {.session_id = client_->get_command_session()->get_session_id(),
-       .payload = draw_payload(),
-       .target_tick = target_tick,
-       .is_within_rate_limit = options_.commands_per_s <= limits::kCommandsPerSecondMax});
+  record_.commands.push_back({.session_id = client_->get_command_session()->get_session_id(),
+                              .payload = draw_payload(),
+                              .target_tick = target_tick,
+                              .is_within_rate_limit = options_.is_within_rate_limit});
   const auto id = client_->submit_command(record_.commands.back().payload, target_tick);
   if (id) {
-    command_indexes_[*id] = record_.commands.size() - 1;
+    command_indexes_[{record_.commands.back().session_id, *id}] = record_.commands.size() - 1;
   } else {
     record_.commands.back().refusals.push_back(id.error().code);
   }
@@ -124,36 +156,50 @@ Bytes Participant::draw_payload() {
 }
 
 std::optional<std::string> Participant::find_progress_obstacle(Instant start_time) const {
-  if (client_->get_view_status() != client::ViewStatus::kLive) {
+  if (is_view_suspended() && record_.suspension != Suspension::kForbidden) {
+    return std::nullopt;
+  }
+  if (client_->get_view_status() != client::ViewStatus::kLive ||
+      record_.suspension == Suspension::kRequired) {
     return fmt::format("the view of {} is {}", options_.name,
                        get_status_name(client_->get_view_status()));
   }
-  if (client_->get_command_session() != nullptr && last_acknowledgement_time_ < start_time) {
+  if (client_->get_command_session() != nullptr && newest_acknowledged_send_time_ < start_time) {
     return fmt::format("{} got no acknowledgement", options_.name);
   }
   return std::nullopt;
 }
 
+bool Participant::is_view_suspended() const {
+  return client_->get_view_status() == client::ViewStatus::kSuspended;
+}
+
 bool Participant::has_unresolved_commands() const {
   const client::CommandSession* session = client_->get_command_session();
-  return session != nullptr && session->get_unresolved_count() > 0;
+  return session != nullptr && (session->get_unresolved_count() > 0 || new_session_count_ > 0 ||
+                                !inactive_sessions_.empty());
 }
 
 CommandRecord& Participant::get_command_record(client::CommandId id) {
   // submit_command() reports the first copy before it returns the id.
+  const std::pair key(client_->get_command_session()->get_session_id(), id);
   return record_
-      .commands[command_indexes_.try_emplace(id, record_.commands.size() - 1).first->second];
+      .commands[command_indexes_.try_emplace(key, record_.commands.size() - 1).first->second];
 }
 
 void Participant::on_command_sent(client::CommandId id, uint64_t sequence) {
-  get_command_record(id).sequences.push_back(sequence);
+  get_command_record(id).copies.push_back({sequence, simulation_.get_time()});
+  has_sent_command_ = true;
 }
 
 void Participant::on_command_acknowledged(client::CommandId id,
                                           const protocol::Acknowledgement& acknowledgement) {
   CommandRecord& command = get_command_record(id);
   command.acknowledgements.push_back(acknowledgement.command);
-  last_acknowledgement_time_ = simulation_.get_time();
+  command.outcome_time = simulation_.get_time();
+  for (Instant* time : {&newest_acknowledged_send_time_, &record_.newest_acknowledged_send_time}) {
+    *time = std::max(*time, command.copies.back().time);
+  }
   if (command.target_tick == Tick{}) {
     record_.commit_times.try_emplace(acknowledgement.command.tick, simulation_.get_time());
   }
@@ -161,7 +207,9 @@ void Participant::on_command_acknowledged(client::CommandId id,
 
 void Participant::on_command_refused(client::CommandId id, const Error& error) {
   spdlog::debug("command {} was refused: {}", id, error.message);
-  get_command_record(id).refusals.push_back(error.code);
+  CommandRecord& command = get_command_record(id);
+  command.refusals.push_back(error.code);
+  command.outcome_time = simulation_.get_time();
 }
 
 void Participant::on_command_applied(const client::AppliedCommand& command) {

@@ -14,6 +14,8 @@ struct ParticipantOptions {
   JoinResponse join;
   /// Ignored for a spectator.
   double commands_per_s = 10;
+  /// False if the clients of this identity together exceed the rate limit.
+  bool is_within_rate_limit = true;
 };
 
 /// A production client on its own machine, which sends random commands and records what it sees.
@@ -25,6 +27,9 @@ class Participant final : private client::ArenaObserver {
   void start();
   /// Kills the client, keeping only its session checkpoint.
   void stop();
+  /// Replaces the client `session_count` times with one that has a new session, each time with a
+  /// command in flight. Then resumes the earlier sessions to resolve their commands.
+  void open_sessions(int session_count);
   void set_sending(bool is_sending) { is_sending_ = is_sending; }
   /// Stops or resumes reading from the current router connection.
   void set_view_reading(bool is_reading);
@@ -33,6 +38,7 @@ class Participant final : private client::ArenaObserver {
 
   /// Returns why the client has not been served since `start_time`, or nothing if it has.
   [[nodiscard]] std::optional<std::string> find_progress_obstacle(Instant start_time) const;
+  [[nodiscard]] bool is_view_suspended() const;
   [[nodiscard]] bool has_unresolved_commands() const;
   [[nodiscard]] SimulatedMachine& get_machine() { return machine_; }
   [[nodiscard]] ArenaId get_arena_id() const { return record_.arena_id; }
@@ -46,6 +52,8 @@ class Participant final : private client::ArenaObserver {
   void on_view_update(const client::ViewUpdate& update) override;
   void on_view_error(const Error& error) override;
 
+  /// Takes the next step of open_sessions().
+  void switch_session();
   void send_command();
   Bytes draw_payload();
   CommandRecord& get_command_record(client::CommandId id);
@@ -58,14 +66,18 @@ class Participant final : private client::ArenaObserver {
   /// Null while stopped.
   NativeClient* client_ = nullptr;
   std::optional<client::SessionCheckpoint> checkpoint_;
+  /// Sessions with unresolved commands that open_sessions() has yet to resume.
+  std::vector<client::SessionCheckpoint> inactive_sessions_;
+  int new_session_count_ = 0;
+  bool has_sent_command_ = false;
   size_t viewer_index_ = 0;
   /// Indexes into ArenaRecord::commands.
-  std::map<client::CommandId, size_t> command_indexes_;
+  std::map<std::pair<SessionId, client::CommandId>, size_t> command_indexes_;
   /// Ids that this participant's commands created, of bodies and joints alike.
   std::vector<uint32_t> created_ids_;
   bool is_sending_ = true;
   Instant next_command_time_{};
-  Instant last_acknowledgement_time_{};
+  Instant newest_acknowledged_send_time_{};
 };
 
 }  // namespace tickarena::dst

@@ -7,10 +7,21 @@
 
 #include "base/error.hpp"
 #include "client/protocol/command_messages.hpp"
+#include "proto/history.pb.h"
 #include "simulation/view/frame_header.hpp"
 
 /// Deterministic simulation tests of the whole system. See docs/testing.md.
 namespace tickarena::dst {
+
+/// An arena's log.
+using History = std::vector<pb::HistoryPage>;
+
+/// One transmission of a command. The client sends another once it learns that this one was not
+/// saved.
+struct SentCopy {
+  uint64_t sequence = 0;
+  Instant time;
+};
 
 /// What one client saw of one command.
 struct CommandRecord {
@@ -19,10 +30,10 @@ struct CommandRecord {
   Tick target_tick;
   /// False for a client that exceeds the rate limit on purpose.
   bool is_within_rate_limit = true;
-  /// The sequence number of each copy that was sent.
-  std::vector<uint64_t> sequences;
+  std::vector<SentCopy> copies;
   std::vector<protocol::SavedCommand> acknowledgements;
   std::vector<ErrorCode> refusals;
+  Instant outcome_time = kNever;
 };
 
 /// A frame or snapshot as a viewer received it. Times are true simulation times.
@@ -36,7 +47,7 @@ struct UpdateRecord {
 /// A moment at which a client reported its view as live.
 struct LiveSample {
   Instant time;
-  Tick tick;
+  view::FrameHeader header;
 };
 
 /// What one client instance saw of the arena.
@@ -48,12 +59,34 @@ struct ViewerRecord {
   std::vector<Error> errors;
 };
 
+/// Bounds what a forced recovery may have taken from an arena.
+struct Rollback {
+  /// The survivor's log has every entry that was committed up to this time.
+  Instant complete_time;
+  /// The old generation committed nothing after this time, and no tick after `last_tick`.
+  Instant loss_time;
+  Tick last_tick;
+};
+
+enum class Suspension : uint8_t { kForbidden, kAllowed, kRequired };
+
 struct ArenaRecord {
   ArenaId arena_id;
   std::vector<CommandRecord> commands;
   std::vector<ViewerRecord> viewers;
   /// The earliest time at which any client learned that the tick was committed.
   std::map<Tick, Instant> commit_times;
+  /// The tick of the latest live sample.
+  Tick live_tick;
+  Instant newest_acknowledged_send_time;
+  /// False if the run ended before the clients had resolved their commands.
+  bool is_complete = false;
+  std::optional<Rollback> rollback;
+  Suspension suspension = Suspension::kForbidden;
+
+  [[nodiscard]] Tick get_newest_tick() const {
+    return commit_times.empty() ? Tick{} : commit_times.rbegin()->first;
+  }
 };
 
 /// A broken promise. `checker` is stable, so that a planted bug can name the one it expects.

@@ -6,188 +6,209 @@
 #include <array>
 
 #include "base/coverage.hpp"
+#include "base/limits.hpp"
+#include "dst/availability_schedules.hpp"
 #include "dst/checkers.hpp"
+#include "dst/durability_schedules.hpp"
 #include "dst/fault_injector.hpp"
-#include "dst/simulation_log.hpp"
+#include "dst/forced_recovery.hpp"
+#include "dst/teacher.hpp"
 
 namespace tickarena::dst {
 namespace {
 
-constexpr Duration kStepInterval = 10ms;
-/// Time that a healed cluster gets to serve every client and restore its redundancy.
-constexpr Duration kProgressTimeout = 30s;
+enum class ScheduleKind : uint8_t { kDurability, kAvailability, kDataLoss };
 
-/// Names what is awaited, or is empty once nothing is.
-using Obstacle = std::optional<std::string>;
+struct Schedule {
+  std::string_view name;
+  void (*run)(Harness&);
+  ScheduleKind kind;
+  /// The share of the runs that begin with it. The remaining runs have only random faults.
+  int percentage;
+  bool needs_small_segments = false;
+};
 
-SimulationOptions draw_simulation_options(uint64_t seed) {
-  Random random(mix_bits(seed));
-  return {.seed = seed,
-          .network_latency = {50us, random.draw_duration(100us, 4ms)},
-          .disk_task_latency = {100us, random.draw_duration(1ms, 15ms)},
-          .compute_task_latency = {20us, random.draw_duration(100us, 3ms)},
-          .send_buffer_bytes_max = size_t{1} << random.draw_between(9, 16)};
+constexpr auto kSchedules = std::to_array<Schedule>({
+    {"last_members", lose_last_running_members, ScheduleKind::kDurability, 4},
+    {"catch_up", lose_leader_during_catch_up, ScheduleKind::kDurability, 0, true},
+    {"outdated_majority", restart_outdated_majority, ScheduleKind::kDurability, 7},
+    {"damage_in_turn", damage_members_in_turn, ScheduleKind::kDurability, 5},
+    {"link_cuts", cut_links_between_roles, ScheduleKind::kAvailability, 0},
+    {"process_restart", restart_processes_without_minority, ScheduleKind::kAvailability, 0},
+    {"suspension", crash_simulators_until_suspension, ScheduleKind::kAvailability, 3},
+    {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 0},
+});
+
+/// Returns null for a run with only random faults.
+const Schedule* find_schedule(uint64_t seed, std::string_view name) {
+  auto percentile = static_cast<int>(mix_bits(~seed) % 100);
+  for (const Schedule& schedule : kSchedules) {
+    percentile -= schedule.percentage;
+    if (name.empty() ? percentile < 0 : name == schedule.name) {
+      return &schedule;
+    }
+  }
+  return nullptr;
 }
 
 class Scenario {
  public:
-  explicit Scenario(uint64_t seed)
-      : simulation_(draw_simulation_options(seed)),
-        log_(simulation_),
-        random_(simulation_.get_random()),
-        cluster_(simulation_, draw_cluster_shape(random_)),
-        admin_machine_(simulation_.add_machine("admin")),
-        api_(admin_machine_.emplace<GatewayApi>(admin_machine_.start_process(),
-                                                cluster_.get_client_urls(NodeRole::kGateway), 2s)),
-        admin_token_(cluster_.sign_token(Role::kAdmin, std::nullopt, "admin")) {}
+  Scenario(uint64_t seed, const Schedule* schedule)
+      : schedule_(schedule),
+        harness_(seed, schedule != nullptr && schedule->needs_small_segments) {}
 
-  ~Scenario() {
-    for (Participant& participant : participants_) {
-      participant.stop();
-    }
-  }
-
-  void run(ScenarioResult& result) {
-    if (create_arenas()) {
+  ScenarioResult run() {
+    if (harness_.wait_for_recovery("at the first start") && create_arenas()) {
       run_faults();
     }
-    for (const ArenaRecord& record : records_) {
-      if (const std::optional<History> history = export_history(record.arena_id)) {
-        std::ranges::copy(check_promises(record, *history), std::back_inserter(violations_));
-      }
-      for (const CommandRecord& command : record.commands) {
+    check_histories();
+    ScenarioResult result{.violations = harness_.violations,
+                          .branches = harness_.branches,
+                          .trace_hash = harness_.simulation.get_network().get_trace_hash()};
+    for (const ArenaRecord& arena : harness_.arenas) {
+      for (const CommandRecord& command : arena.commands) {
         result.acknowledged_count += command.acknowledgements.size();
       }
-      for (const ViewerRecord& viewer : record.viewers) {
+      for (const ViewerRecord& viewer : arena.viewers) {
         result.frame_count += viewer.updates.size();
       }
     }
-    // A lost arena cannot be exported, which export_history() reports.
-    for (const ArenaId arena_id : std::set(spare_arena_ids_)) {
-      if (violations_.empty()) {
-        export_history(arena_id);
-      }
-    }
-    result.violations = violations_;
-    result.trace_hash = simulation_.get_network().get_trace_hash();
+    return result;
   }
 
  private:
-  bool create_arenas() {
-    if (!wait_until([&] { return find_cluster_obstacle(); })) {
-      return false;
+  /// Records the error of `result`, if any, as a violation of `checker`.
+  template <typename Value>
+  bool check_result(const std::string& checker, const Result<Value>& result) {
+    if (!result) {
+      harness_.violations.push_back({checker, result.error().message});
     }
-    constexpr std::array kSceneKinds = {"field", "field", "pile", "chains"};
+    return result.has_value();
+  }
+
+  bool create_arenas() {
     for (int64_t count = random_.draw_between(1, 2); count > 0; --count) {
-      const std::string scene =
+      const Result<ArenaId> arena_id = admin_.create_arena(
           fmt::format(R"({{"kind": "{}", "bodies": 12, "rovers": 2, "seed": 1}})",
-                      kSceneKinds[random_.draw_below(kSceneKinds.size())]);
-      const auto arena_id = call_api<ArenaId>(
-          [&](const auto& callback) { api_.create_arena(admin_token_, "arena", scene, callback); });
-      if (!arena_id) {
+                      draw_choice(random_, {"field", "field", "pile", "chains"})));
+      if (!check_result("progress", arena_id)) {
         return false;
       }
-      ArenaRecord& record = records_.emplace_back(ArenaRecord{.arena_id = *arena_id});
-      constexpr std::array kCommandRates = {2.0, 10.0, 30.0, 30.0, 90.0};
-      if (!add_participant(record, Role::kStudent, 10) ||
-          !add_participant(record, Role::kStudent,
-                           kCommandRates[random_.draw_below(kCommandRates.size())]) ||
-          !add_participant(record, Role::kSpectator, 0)) {
+      ArenaRecord& arena = harness_.arenas.emplace_back(ArenaRecord{.arena_id = *arena_id});
+      const std::array rates = {10.0, draw_choice(random_, {2.0, 10.0, 30.0, 30.0, 90.0})};
+      // Two clients of one identity share its rate limit and its table of sessions.
+      const bool shares_identity = random_.draw_below(5) == 0;
+      for (size_t index = 0; index < rates.size(); ++index) {
+        const double identity_rate = shares_identity ? rates[0] + rates[1] : rates[index];
+        if (!add_participant(
+                arena, Role::kStudent, fmt::format("student-{}", shares_identity ? 0 : index),
+                {.commands_per_s = rates[index],
+                 .is_within_rate_limit = identity_rate <= limits::kCommandsPerSecondMax})) {
+          return false;
+        }
+      }
+      if (!add_participant(arena, Role::kSpectator, "spectator", {})) {
         return false;
       }
     }
     return true;
   }
 
-  bool add_participant(ArenaRecord& record, Role role, double commands_per_s) {
-    const std::string name = fmt::format("{}-{}", get_role_name(role), participants_.size() + 1);
-    const std::string token = cluster_.sign_token(role, record.arena_id, name);
-    auto join =
-        call_api<JoinResponse>([&](const auto& callback) { api_.join_arena(token, callback); });
-    if (!join) {
+  bool add_participant(ArenaRecord& arena, Role role, const std::string& subject,
+                       ParticipantOptions options) {
+    Result<JoinResponse> join =
+        admin_.join_arena(harness_.cluster.sign_token(role, arena.arena_id, subject));
+    if (!check_result("progress", join)) {
       return false;
     }
     // Viewers of one arena use different routers, as a large audience does.
     std::vector<std::string>& urls = join->router_urls;
     if (role == Role::kSpectator) {
       urls.clear();
-      for (const std::string& url : cluster_.get_client_urls(NodeRole::kRouter)) {
+      for (const std::string& url : harness_.cluster.get_client_urls(NodeRole::kRouter)) {
         urls.push_back(url + "/v1/view");
       }
     }
-    std::swap(urls.front(), urls[random_.draw_below(urls.size())]);
-    participants_.emplace_back(simulation_, record, ParticipantOptions{name, *join, commands_per_s})
-        .start();
+    std::swap(urls.front(), draw_element(random_, urls));
+    options.name = fmt::format("{}-{}", get_role_name(role), harness_.participants.size() + 1);
+    options.join = std::move(*join);
+    harness_.participants.emplace_back(harness_.simulation, arena, std::move(options)).start();
     return true;
   }
 
   void run_faults() {
-    FaultInjector injector(simulation_, cluster_, participants_);
-    const Instant end_time = simulation_.get_time() + injector.draw_run_duration();
-    while (simulation_.get_time() < end_time) {
-      injector.advance();
-      if (random_.draw_below(100) == 0) {
-        create_spare_arena();
+    FaultInjector injector(harness_);
+    harness_.on_step = [&] {
+      if (injects_faults_) {
+        injector.advance();
       }
-      step();
+      teacher_.advance();
+    };
+    if ((schedule_ == nullptr || run_schedule()) && run_random_faults(injector)) {
+      for (Participant& participant : harness_.participants) {
+        participant.set_sending(false);
+      }
+      const bool is_complete = harness_.wait_until([&] { return find_unresolved_command(); });
+      for (ArenaRecord& arena : harness_.arenas) {
+        arena.is_complete = is_complete;
+      }
     }
+    harness_.on_step = nullptr;
+  }
+
+  bool run_schedule() {
+    harness_.run_for(random_.draw_duration(0s, 2s));
+    if (schedule_->kind == ScheduleKind::kDataLoss) {
+      // All that the teacher has stored then reaches every member, and must survive.
+      teacher_.set_sending(false);
+      harness_.run_until([&] { return !teacher_.has_pending_requests(); }, kProgressTimeout);
+    }
+    if (!harness_.wait_for_recovery("before any fault")) {
+      return false;
+    }
+    for (const SimulatedNode* node : harness_.cluster.select_nodes(NodeRole::kSequencer)) {
+      harness_.disk_damage.save_image(*node);
+    }
+    spdlog::info("FAULT schedule {}", schedule_->name);
+    record_coverage(fmt::format("dst.{}", schedule_->name));
+    injects_faults_ = schedule_->kind == ScheduleKind::kDurability && random_.draw_below(3) == 0;
+    schedule_->run(harness_);
+    if (!harness_.violations.empty() ||
+        (!injects_faults_ &&
+         !harness_.wait_for_recovery(fmt::format("after {}", schedule_->name)))) {
+      return false;
+    }
+    teacher_.set_sending(true);
+    return true;
+  }
+
+  bool run_random_faults(FaultInjector& injector) {
+    injects_faults_ = true;
+    harness_.run_for(injector.draw_run_duration() / (schedule_ == nullptr ? 1 : 3));
+    injects_faults_ = false;
+    teacher_.set_sending(false);
     injector.heal();
-    if (!wait_for_progress()) {
-      return;
+    if (!harness_.wait_for_recovery("after random faults")) {
+      return false;
+    }
+    if (random_.draw_below(2) == 0) {
+      return true;
     }
     // What was acknowledged must be on disk, not only in memory.
-    if (random_.draw_below(2) == 0) {
-      injector.cycle_cluster_power();
-      if (!wait_for_progress()) {
-        return;
-      }
-    }
-    for (Participant& participant : participants_) {
-      participant.set_sending(false);
-    }
-    wait_until([&] { return find_unresolved_command(); });
-  }
-
-  /// Creates an arena that no client joins, without waiting for the response.
-  void create_spare_arena() {
-    api_.create_arena(admin_token_, "spare", "{}", [this](const Result<ArenaId>& arena_id) {
-      if (arena_id && !spare_arena_ids_.insert(*arena_id).second) {
-        violations_.push_back({"saved", fmt::format("arena {} was created twice", *arena_id)});
-      }
-    });
-  }
-
-  bool wait_for_progress() {
-    const Instant start_time = simulation_.get_time() + 100ms;
-    return wait_until([&]() -> Obstacle {
-      for (const Participant& participant : participants_) {
-        if (Obstacle obstacle = participant.find_progress_obstacle(start_time)) {
-          return find_cluster_obstacle().value_or(*obstacle);
-        }
-      }
-      return find_cluster_obstacle();
-    });
-  }
-
-  Obstacle find_cluster_obstacle() {
-    for (const SimulatedNode* node : cluster_.select_nodes(NodeRole::kSequencer)) {
-      if (const Obstacle obstacle = cluster_.find_recovery_obstacle(*node)) {
-        return fmt::format("{} has not recovered: {}", node->machine->get_host(), *obstacle);
-      }
-    }
-    return std::nullopt;
+    injector.cycle_cluster_power();
+    return harness_.wait_for_recovery("after the last power loss");
   }
 
   /// Also waits for the tick of each scheduled command, so that the log can be checked for it.
-  Obstacle find_unresolved_command() const {
-    if (std::ranges::any_of(participants_, &Participant::has_unresolved_commands)) {
+  [[nodiscard]] Obstacle find_unresolved_command() const {
+    if (std::ranges::any_of(harness_.participants, &Participant::has_unresolved_commands)) {
       return "a command has no outcome";
     }
-    for (const ArenaRecord& record : records_) {
-      const Tick newest_tick = record.commit_times.rbegin()->first;
-      for (const CommandRecord& command : record.commands) {
-        if (!command.sequences.empty() && command.target_tick > newest_tick) {
-          return fmt::format("arena {} does not reach tick {}", record.arena_id,
+    for (const ArenaRecord& arena : harness_.arenas) {
+      for (const CommandRecord& command : arena.commands) {
+        if (!command.copies.empty() && command.target_tick > arena.live_tick &&
+            arena.suspension == Suspension::kForbidden) {
+          return fmt::format("arena {} does not reach tick {}", arena.arena_id,
                              command.target_tick);
         }
       }
@@ -195,123 +216,44 @@ class Scenario {
     return std::nullopt;
   }
 
-  /// Stops the arena's clients first, so that the log covers everything that they saw.
-  std::optional<History> export_history(ArenaId arena_id) {
-    for (Participant& participant : participants_) {
-      if (participant.get_arena_id() == arena_id) {
-        participant.stop();
+  void check_histories() {
+    // The logs then cover everything that the clients saw.
+    for (Participant& participant : harness_.participants) {
+      participant.stop();
+    }
+    std::map<ArenaId, History> histories;
+    for (const ArenaRecord& arena : harness_.arenas) {
+      if (Result<History> history = admin_.export_history(arena.arena_id);
+          check_result("saved", history)) {
+        std::ranges::copy(check_promises(arena, *history), std::back_inserter(harness_.violations));
+        histories[arena.arena_id] = std::move(*history);
       }
     }
-    History history;
-    Tick next_tick{1};
-    while (history.empty() || next_tick.value <= history.front().committed_tick()) {
-      auto page = call_api<pb::HistoryPage>([&](const auto& callback) {
-        api_.get_history_page(admin_token_, arena_id, next_tick, callback);
-      });
-      if (!page) {
-        return std::nullopt;
-      }
-      next_tick.value += page->tick_count();
-      history.push_back(std::move(*page));
-    }
-    return history;
-  }
-
-  /// Repeats the request that `send_request` makes until it succeeds.
-  template <typename Value, typename SendRequest>
-  std::optional<Value> call_api(SendRequest send_request) {
-    struct Call {
-      bool is_in_flight = false;
-      Result<Value> result = make_error(ErrorCode::kTimeout, "no response");
-    };
-    const auto call = std::make_shared<Call>();
-    const bool has_succeeded = wait_until([&]() -> Obstacle {
-      if (call->result) {
-        return std::nullopt;
-      }
-      if (!std::exchange(call->is_in_flight, true)) {
-        send_request([call](Result<Value> result) { *call = {false, std::move(result)}; });
-      }
-      return "a request failed: " + call->result.error().message;
-    });
-    return has_succeeded ? std::optional(std::move(*call->result)) : std::nullopt;
-  }
-
-  /// Returns false, after recording a violation, if an obstacle outlasts kProgressTimeout.
-  template <typename FindObstacle>
-  bool wait_until(FindObstacle find_obstacle) {
-    const Instant deadline = simulation_.get_time() + kProgressTimeout;
-    while (const Obstacle obstacle = find_obstacle()) {
-      if (simulation_.get_time() >= deadline) {
-        violations_.push_back({"progress", *obstacle});
-        return false;
-      }
-      for (int count = 0; count < 5; ++count) {
-        step();
-      }
-    }
-    return true;
-  }
-
-  void step() {
-    for (Participant& participant : participants_) {
-      participant.advance();
-    }
-    admin_machine_.request_poll();
-    simulation_.advance_to(simulation_.get_time() + kStepInterval);
-    check_single_leader();
-  }
-
-  void check_single_leader() {
-    for (const SimulatedNode* node : cluster_.select_nodes(NodeRole::kSequencer)) {
-      if (!node->is_running()) {
-        continue;
-      }
-      for (const ArenaRecord& record : records_) {
-        const PartitionId partition_id = get_partition_id(record.arena_id);
-        const auto status = node->node->find_log_host()->get_status(partition_id);
-        if (!status || status->role != MemberRole::kLeader) {
-          continue;
-        }
-        const NodeId node_id = node->config.node_id;
-        NodeId& leader_id =
-            leaders_.try_emplace({partition_id, status->term}, node_id).first->second;
-        if (leader_id != node_id && violations_.empty()) {
-          violations_.push_back(
-              {"fork", fmt::format("nodes {} and {} lead partition {} in term {}", leader_id,
-                                   node_id, partition_id, status->term)});
-        }
-      }
+    if (harness_.violations.empty()) {
+      teacher_.check_resources(histories);
     }
   }
 
-  Simulation simulation_;
-  SimulationLog log_;
-  Random& random_;
-  SimulatedCluster cluster_;
-  SimulatedMachine& admin_machine_;
-  GatewayApi& api_;
-  std::string admin_token_;
-  std::deque<ArenaRecord> records_;
-  std::set<ArenaId> spare_arena_ids_;
-  std::deque<Participant> participants_;
-  std::map<std::pair<PartitionId, Term>, NodeId> leaders_;
-  std::vector<Violation> violations_;
+  const Schedule* schedule_;
+  Harness harness_;
+  Random& random_ = harness_.random;
+  AdminClient admin_{harness_};
+  Teacher teacher_{harness_, admin_};
+  bool injects_faults_ = false;
 };
 
 }  // namespace
 
-ScenarioResult run_scenario(uint64_t seed) {
-  ScenarioResult result;
-  set_coverage_observer([&](std::string_view name) {
-    spdlog::debug("branch {}", name);
-    if (!result.branches.contains(name)) {
-      result.branches.emplace(name);
-    }
-  });
-  Scenario(seed).run(result);
-  set_coverage_observer({});
-  return result;
+std::vector<std::string> list_schedule_names() {
+  std::vector<std::string> names = {"none"};
+  for (const Schedule& schedule : kSchedules) {
+    names.emplace_back(schedule.name);
+  }
+  return names;
+}
+
+ScenarioResult run_scenario(uint64_t seed, std::string_view schedule_name) {
+  return Scenario(seed, find_schedule(seed, schedule_name)).run();
 }
 
 }  // namespace tickarena::dst

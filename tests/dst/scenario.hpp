@@ -18,8 +18,12 @@ struct ScenarioResult {
   uint64_t frame_count = 0;
 };
 
+/// Returns "none" and the names of the fault sequences that can precede a run's random faults.
+[[nodiscard]] std::vector<std::string> list_schedule_names();
+
 /// Runs the cluster, clients and faults that `seed` determines, heals the faults, demands
 /// progress, and checks every promise. Log messages carry the simulated time and host.
-[[nodiscard]] ScenarioResult run_scenario(uint64_t seed);
+/// `seed` also selects the schedule if `schedule_name` is empty.
+[[nodiscard]] ScenarioResult run_scenario(uint64_t seed, std::string_view schedule_name);
 
 }  // namespace tickarena::dst

@@ -4,33 +4,31 @@
 
 #include <algorithm>
 
+#include "dst/random_choice.hpp"
+
 namespace tickarena::dst {
 namespace {
 
 constexpr std::string_view kClusterId = "simulation";
 constexpr std::string_view kTokenKey = "a key that only simulated clusters use";
 
-uint32_t draw_count(Random& random, std::initializer_list<uint32_t> choices) {
-  return std::data(choices)[random.draw_below(choices.size())];
-}
-
 }  // namespace
 
-ClusterShape draw_cluster_shape(Random& random) {
+ClusterShape draw_cluster_shape(Random& random, bool needs_small_segments) {
   ClusterShape shape;
-  shape.replication_factor = draw_count(random, {3, 3, 3, 5});
-  shape.sequencer_count = shape.replication_factor + draw_count(random, {0, 0, 1, 2});
-  shape.simulator_count = draw_count(random, {3, 3, 4});
-  shape.router_count = draw_count(random, {2, 2, 5});
-  shape.resources.router_options.viewer_capacity = draw_count(random, {0, 0, 0, 4});
-  shape.router_loop_count = draw_count(random, {0, 0, 2});
+  shape.replication_factor = draw_choice(random, {3, 3, 5});
+  shape.sequencer_count = shape.replication_factor + draw_choice(random, {0, 0, 1, 2});
+  shape.simulator_count = draw_choice(random, {3, 3, 4, 5});
+  shape.router_count = draw_choice(random, {2, 2, 5});
+  shape.resources.router_options.viewer_capacity = draw_choice(random, {0, 0, 0, 4});
+  shape.router_loop_count = draw_choice(random, {0, 0, 2});
 
   LogOptions& log = shape.resources.log_options;
-  log.segment_bytes = draw_count(random, {16, 64}) << 10;
-  log.wal_bytes_target = log.segment_bytes * draw_count(random, {4, 32});
-  log.snapshot_interval_bytes = draw_count(random, {4, 32, 1024}) << 10;
-  log.retained_entry_bytes = draw_count(random, {1, 64}) << 10;
-  log.chunk_bytes = draw_count(random, {1, 64}) << 10;
+  log.segment_bytes = draw_choice(random, {16, 64}) << 10;
+  log.wal_bytes_target = log.segment_bytes * draw_choice(random, {4, 32});
+  log.snapshot_interval_bytes = draw_choice(random, {4, 32, 1024}) << 10;
+  log.retained_entry_bytes = draw_choice(random, {1, 64}) << 10;
+  log.chunk_bytes = draw_choice(random, {1, 64}) << 10;
   log.transfer_delay = random.draw_duration(200ms, 3s);
 
   ControllerOptions& controller = shape.resources.controller_options;
@@ -39,11 +37,28 @@ ClusterShape draw_cluster_shape(Random& random) {
   controller.rebalance_interval = random.draw_duration(200ms, 2s);
 
   SequencerOptions& sequencer = shape.resources.sequencer_options;
-  sequencer.segment_tick_count = draw_count(random, {32, 128, 4096});
-  sequencer.checkpoint_interval_ticks = draw_count(random, {30, 120, 7200});
-  sequencer.hibernation_delay_ticks = draw_count(random, {10, 60});
+  sequencer.segment_tick_count = draw_choice(random, {32, 128, 4096});
+  sequencer.checkpoint_interval_ticks = draw_choice(random, {30, 120, 7200});
+  sequencer.hibernation_delay_ticks = draw_choice(random, {10, 60});
   sequencer.archival_delay = sequencer.hibernation_delay_ticks == 10 ? 0ms : 500ms;
+
+  // A member then lacks hundreds of blobs after seconds, as it would after hours by default.
+  if (needs_small_segments || random.draw_below(5) == 0) {
+    sequencer.segment_tick_count = draw_choice(random, {4, 8});
+    log.snapshot_interval_bytes = 1024;
+    log.retained_entry_bytes = 256;
+  }
   return shape;
+}
+
+std::optional<PartitionStatus> SimulatedNode::find_member_status(PartitionId partition_id) const {
+  return is_running() ? node->find_log_host()->get_status(partition_id) : std::nullopt;
+}
+
+std::optional<std::string> SimulatedNode::find_readiness_problem() const {
+  const std::string problem =
+      is_running() ? node->get_cluster().get_load().problem() : "it is down";
+  return problem.empty() ? std::nullopt : std::optional(problem);
 }
 
 SimulatedCluster::SimulatedCluster(Simulation& simulation, ClusterShape shape)
@@ -93,6 +108,7 @@ void SimulatedCluster::start_node(SimulatedNode& node) {
   if (node.is_running()) {
     return;
   }
+  spdlog::info("FAULT start {}", node.machine->get_host());
   node.has_finished_stop = false;
   Environment& environment = node.machine->start_process();
   NodeResources resources = shape_.resources;
@@ -107,6 +123,12 @@ void SimulatedCluster::start_node(SimulatedNode& node) {
   } else {
     spdlog::error("{} cannot start: {}", node.machine->get_host(), started.error().message);
     node.machine->kill_process();
+  }
+}
+
+void SimulatedCluster::start_all_nodes() {
+  for (SimulatedNode& node : nodes_) {
+    start_node(node);
   }
 }
 
@@ -141,8 +163,7 @@ SimulatedNode* SimulatedCluster::find_leader(PartitionId partition_id) {
   SimulatedNode* leader = nullptr;
   Term highest_term;
   for (SimulatedNode* node : select_nodes(NodeRole::kSequencer)) {
-    const auto status =
-        node->is_running() ? node->node->find_log_host()->get_status(partition_id) : std::nullopt;
+    const auto status = node->find_member_status(partition_id);
     if (status && status->role == MemberRole::kLeader && status->term > highest_term) {
       leader = node;
       highest_term = status->term;
@@ -151,29 +172,47 @@ SimulatedNode* SimulatedCluster::find_leader(PartitionId partition_id) {
   return leader;
 }
 
-std::optional<std::string> SimulatedCluster::find_recovery_obstacle(const SimulatedNode& node) {
-  if (!node.is_running() || node.node->get_cluster().get_map().partitions().empty()) {
-    return "it is down or has no cluster map";
-  }
-  const LogHost& log_host = *node.node->find_log_host();
-  const auto partition_count =
-      static_cast<uint32_t>(node.node->get_cluster().get_map().partitions_size());
-  for (PartitionId id = kControllerPartitionId; id.value <= partition_count; id = id.next()) {
-    const auto status = log_host.get_status(id);
-    if (status && !status->is_healthy) {
-      return fmt::format("in partition {} it is {}: {}", id, get_role_name(status->role),
-                         status->problem);
+PartitionId SimulatedCluster::get_last_partition_id() const {
+  int partition_count = 1;
+  for (const SimulatedNode& node : nodes_) {
+    if (node.is_running()) {
+      partition_count =
+          std::max(partition_count, node.node->get_cluster().get_map().partitions_size());
     }
-    const SimulatedNode* leader = find_leader(id);
-    if (leader == nullptr) {
+  }
+  return {static_cast<uint32_t>(partition_count)};
+}
+
+std::optional<std::string> SimulatedCluster::find_leaderless_partition() {
+  for (PartitionId id = kControllerPartitionId; id <= get_last_partition_id(); id = id.next()) {
+    if (find_leader(id) == nullptr) {
       return fmt::format("partition {} has no leader", id);
     }
-    const auto voter_ids = leader->node->find_log_host()->get_status(id)->voter_ids;
-    if (!status && std::ranges::count(voter_ids, node.config.node_id) > 0) {
-      return fmt::format("it does not host partition {}, of which it is a voter", id);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> SimulatedCluster::find_recovery_obstacle() {
+  for (const SimulatedNode* node : select_nodes(NodeRole::kSequencer)) {
+    if (const auto problem = node->find_readiness_problem()) {
+      return fmt::format("{} is not ready: {}", node->machine->get_host(), *problem);
     }
   }
-  return log_host.is_healthy() ? std::nullopt : std::optional<std::string>("its disk failed");
+  if (auto obstacle = find_leaderless_partition()) {
+    return obstacle;
+  }
+  for (PartitionId id = kControllerPartitionId; id <= get_last_partition_id(); id = id.next()) {
+    const std::vector<NodeId> voter_ids = find_leader(id)->find_member_status(id)->voter_ids;
+    const size_t healthy_count = std::ranges::count_if(voter_ids, [&](NodeId node_id) {
+      const auto status = nodes_.at(node_id.value - 1).find_member_status(id);
+      return status && status->is_healthy;
+    });
+    if (healthy_count < std::max<size_t>(voter_ids.size(), shape_.replication_factor)) {
+      return fmt::format("partition {} has {} healthy voters of [{}]", id, healthy_count,
+                         fmt::join(voter_ids, ", "));
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace tickarena::dst

@@ -23,7 +23,7 @@ struct ClusterShape {
 };
 
 /// Returns a shape whose small limits reach snapshots, segments and replacements within seconds.
-[[nodiscard]] ClusterShape draw_cluster_shape(Random& random);
+[[nodiscard]] ClusterShape draw_cluster_shape(Random& random, bool needs_small_segments);
 
 struct SimulatedNode {
   NodeConfig config;
@@ -34,6 +34,10 @@ struct SimulatedNode {
   bool has_finished_stop = false;
 
   [[nodiscard]] bool is_running() const { return machine->is_running(); }
+  /// Returns nothing unless this sequencer runs and is a member of `partition_id`.
+  [[nodiscard]] std::optional<PartitionStatus> find_member_status(PartitionId partition_id) const;
+  /// Returns why /readyz fails, apart from a drain, or nothing.
+  [[nodiscard]] std::optional<std::string> find_readiness_problem() const;
 };
 
 /// Production nodes, one per simulated machine.
@@ -46,8 +50,11 @@ class SimulatedCluster {
   SimulatedNode& add_node(NodeRole role);
   /// Does nothing if `node` is running. A node whose start fails stays down.
   void start_node(SimulatedNode& node);
+  void start_all_nodes();
 
   [[nodiscard]] const ClusterShape& get_shape() const { return shape_; }
+  /// Returns how many of a partition's members may fail: 1 of 3, or 2 of 5.
+  [[nodiscard]] size_t get_minority_size() const { return shape_.replication_factor / 2; }
   [[nodiscard]] std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   [[nodiscard]] std::vector<SimulatedNode*> select_nodes(NodeRole role);
   [[nodiscard]] std::vector<std::string> get_client_urls(NodeRole role);
@@ -56,11 +63,16 @@ class SimulatedCluster {
 
   /// Returns the running sequencer that leads `partition_id` in the highest term, or null.
   [[nodiscard]] SimulatedNode* find_leader(PartitionId partition_id);
-  /// Returns why the sequencer `node` may lack data that a partition counts on it for, or nothing.
-  [[nodiscard]] std::optional<std::string> find_recovery_obstacle(const SimulatedNode& node);
+  /// Describes a partition that has no leader, if any.
+  [[nodiscard]] std::optional<std::string> find_leaderless_partition();
+  /// Returns nothing if every sequencer is ready and every partition has a leader and all its
+  /// voters.
+  [[nodiscard]] std::optional<std::string> find_recovery_obstacle();
 
  private:
   void add_nodes(NodeRole role, uint32_t count);
+  /// Returns the highest id in any running node's cluster map.
+  [[nodiscard]] PartitionId get_last_partition_id() const;
 
   Simulation& simulation_;
   ClusterShape shape_;

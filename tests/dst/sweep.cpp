@@ -27,11 +27,11 @@ struct RunSummary {
   std::array<char, 16384> branch_names;
 };
 
-[[noreturn]] void run_child(RunSummary& summary) {
+[[noreturn]] void run_child(RunSummary& summary, std::string_view schedule_name) {
   alarm(kRunTimeoutSeconds);
-  ScenarioResult result = run_scenario(summary.seed);
+  ScenarioResult result = run_scenario(summary.seed, schedule_name);
   if (summary.seed % kRepeatInterval == 0 &&
-      run_scenario(summary.seed).trace_hash != result.trace_hash) {
+      run_scenario(summary.seed, schedule_name).trace_hash != result.trace_hash) {
     result.violations.push_back({"determinism", "a second run gave another trace"});
   }
   for (const Violation& violation : result.violations) {
@@ -75,7 +75,7 @@ SweepResult run_sweep(const SweepOptions& options) {
       const pid_t process_id = fork();
       TICKARENA_ASSERT(process_id >= 0);
       if (process_id == 0) {
-        run_child(*summary);
+        run_child(*summary, options.schedule_name);
       }
       running[process_id] = summary;
     }

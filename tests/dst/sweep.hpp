@@ -9,6 +9,8 @@ namespace tickarena::dst {
 
 struct SweepOptions {
   std::vector<uint64_t> seeds;
+  /// Empty: each seed selects its schedule.
+  std::string schedule_name;
   unsigned job_count = 1;
   /// The sweep stops after this many seeds have failed.
   uint64_t failure_count_max = 10;

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "dst/harness.hpp"
+
+/// Faults under which docs/guarantees.md promises progress, which each schedule demands before it
+/// ends them. Each needs a recovered cluster without drained nodes or concurrent faults.
+namespace tickarena::dst {
+
+/// Cuts links between any two roles, except among a majority of each partition, two simulators, one
+/// gateway and enough routers.
+void cut_links_between_roles(Harness& harness);
+
+/// Restarts the processes of sequencers on their intact disks while a minority is down.
+void restart_processes_without_minority(Harness& harness);
+
+/// Kills each simulator that runs an arena's unverified ticks, until an arena is suspended. Every
+/// arena must then be live or report its suspension.
+void crash_simulators_until_suspension(Harness& harness);
+
+}  // namespace tickarena::dst

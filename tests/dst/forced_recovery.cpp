@@ -1,0 +1,136 @@
+#include "dst/forced_recovery.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/limits.hpp"
+
+namespace tickarena::dst {
+namespace {
+
+using SurvivingPositions = std::map<PartitionId, ConsensusMonitor::Position>;
+
+/// Runs `log force-recovery --accept-data-loss` on one survivor after another, until it has been
+/// accepted for each partition without a leader.
+SurvivingPositions force_leaderless_partitions(Harness& harness) {
+  SurvivingPositions positions;
+  const Instant deadline = harness.get_time() + kProgressTimeout;
+  std::map<PartitionId, std::string> refusals;
+  do {
+    refusals.clear();
+    for (const SimulatedNode* node :
+         draw_permutation(harness.random, harness.cluster.select_nodes(NodeRole::kSequencer))) {
+      if (!node->is_running()) {
+        continue;
+      }
+      harness.run_for(harness.random.draw_duration(10ms, 500ms));
+      LogHost& log_host = *node->node->find_log_host();
+      for (const PartitionStatus& status : log_host.get_statuses()) {
+        const PartitionId id = status.partition_id;
+        if (status.leader_id) {
+          continue;
+        }
+        if (const auto report = log_host.force_recovery(id, /*is_dry_run=*/false)) {
+          positions[id] = std::max(positions[id], {report->last_term, report->last_index});
+        } else {
+          refusals[id] = report.error().message;
+        }
+      }
+      node->machine->request_poll();
+    }
+    std::erase_if(refusals, [&](const auto& entry) { return positions.contains(entry.first); });
+  } while (!refusals.empty() && harness.get_time() < deadline);
+  for (const auto& [id, message] : refusals) {
+    harness.violations.push_back({"progress", "forced recovery stays refused: " + message});
+  }
+  return positions;
+}
+
+/// Returns machines that will still hold, or deliver, abandoned ticks after the recovery.
+std::vector<SimulatedMachine*> draw_delayed_machines(Harness& harness) {
+  std::vector<SimulatedMachine*> machines;
+  for (const SimulatedNode& node : harness.cluster.get_nodes()) {
+    if (node.config.role != NodeRole::kSequencer) {
+      machines.push_back(node.machine);
+    }
+  }
+  for (Participant& participant : harness.participants) {
+    machines.push_back(&participant.get_machine());
+  }
+  machines = draw_permutation(harness.random, machines);
+  machines.resize(draw_choice(harness.random, {0, 0, 1, 2, 4}));
+  return machines;
+}
+
+}  // namespace
+
+void force_recovery_of_lagging_survivor(Harness& harness) {
+  Random& random = harness.random;
+  SimulatedCluster& cluster = harness.cluster;
+  std::vector<SimulatedNode*> lost_nodes = harness.draw_members(harness.draw_arena());
+  const size_t survivor_count = random.draw_below(3) == 0 ? 1 : cluster.get_minority_size();
+  std::vector<SimulatedNode*> survivors;
+  // Every view is live, so no arena is further ahead of its clients than this.
+  const Instant start_time = harness.get_time() - limits::kStaleAge;
+  std::map<ArenaId, Tick> start_ticks;
+  for (const ArenaRecord& arena : harness.arenas) {
+    start_ticks[arena.arena_id] = arena.get_newest_tick();
+  }
+
+  while (survivors.size() < survivor_count) {
+    survivors.push_back(lost_nodes.back());
+    lost_nodes.pop_back();
+    harness.set_isolated(*survivors.back()->machine, true);
+    harness.run_for(random.draw_duration(0s, draw_choice(random, {100ms, 500ms, 2500ms})));
+  }
+  const std::vector<SimulatedMachine*> delayed_machines = draw_delayed_machines(harness);
+  for (SimulatedMachine* machine : delayed_machines) {
+    if (random.draw_below(2) == 0) {
+      harness.set_isolated(*machine, true);
+    } else {
+      spdlog::info("FAULT pause {}", machine->get_host());
+      machine->set_paused(true);
+    }
+    harness.run_for(random.draw_duration(0s, 50ms));
+  }
+  for (const SimulatedNode* node : lost_nodes) {
+    harness.crash_node(*node);
+  }
+  const Instant loss_time = harness.get_time();
+  for (const SimulatedNode* node : survivors) {
+    harness.reset_all_streams(*node->machine);
+    harness.set_isolated(*node->machine, false);
+  }
+  harness.run_for(random.draw_duration(1s, 3s));
+
+  const SurvivingPositions positions = force_leaderless_partitions(harness);
+  for (ArenaRecord& arena : harness.arenas) {
+    const PartitionId id = get_partition_id(arena.arena_id);
+    if (positions.contains(id)) {
+      arena.rollback = {
+          .complete_time = harness.monitor.find_last_complete_time(id, positions.at(id)),
+          .loss_time = loss_time,
+          .last_tick = {start_ticks.at(arena.arena_id).value +
+                        (loss_time - start_time) / kTickPeriod}};
+    }
+  }
+
+  // The operator may have been wrong about one disk. Its return cancels the recovery or comes late.
+  const SimulatedNode* intact_node =
+      survivor_count == cluster.get_minority_size() && random.draw_below(3) == 0
+          ? draw_element(random, lost_nodes)
+          : nullptr;
+  for (SimulatedNode* node : lost_nodes) {
+    if (node != intact_node) {
+      harness.disk_damage.apply_fault(*node, DiskFault::kWipe);
+    }
+    cluster.start_node(*node);
+    harness.run_for(random.draw_duration(0s, draw_choice(random, {0ms, 1000ms})));
+  }
+  for (SimulatedMachine* machine : delayed_machines) {
+    harness.run_for(random.draw_duration(0s, 1s));
+    harness.set_isolated(*machine, false);
+    machine->set_paused(false);
+  }
+}
+
+}  // namespace tickarena::dst

@@ -1,0 +1,152 @@
+#include "dst/harness.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/coverage.hpp"
+#include "base/limits.hpp"
+
+namespace tickarena::dst {
+namespace {
+
+constexpr Duration kStepInterval = 10ms;
+
+SimulationOptions draw_simulation_options(uint64_t seed) {
+  Random random(mix_bits(seed));
+  return {.seed = seed,
+          .network_latency = {50us, random.draw_duration(100us, 4ms)},
+          .disk_task_latency = {100us, random.draw_duration(1ms, 15ms)},
+          .compute_task_latency = {20us, random.draw_duration(100us, 3ms)},
+          .send_buffer_bytes_max = size_t{1} << random.draw_between(9, 16)};
+}
+
+Obstacle add_situation(std::string_view situation, const Obstacle& obstacle) {
+  return obstacle ? Obstacle(fmt::format("{}, {}", situation, *obstacle)) : std::nullopt;
+}
+
+}  // namespace
+
+Harness::Harness(uint64_t seed, bool needs_small_segments)
+    : simulation(draw_simulation_options(seed)),
+      cluster(simulation, draw_cluster_shape(random, needs_small_segments)) {
+  set_coverage_observer([this](std::string_view name) {
+    spdlog::debug("branch {}", name);
+    if (!branches.contains(name)) {
+      branches.emplace(name);
+    }
+    if (on_branch) {
+      on_branch(name);
+    }
+  });
+}
+
+Harness::~Harness() {
+  set_coverage_observer({});
+  for (Participant& participant : participants) {
+    participant.stop();
+  }
+}
+
+void Harness::run_step() {
+  if (on_step) {
+    on_step();
+  }
+  for (Participant& participant : participants) {
+    participant.advance();
+  }
+  simulation.advance_to(get_time() + kStepInterval);
+  disk_damage.release_repaired_disks();
+  monitor.check_step(get_time(), arenas);
+}
+
+void Harness::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+bool Harness::run_until(const std::function<bool()>& condition, Duration timeout) {
+  const Instant deadline = get_time() + timeout;
+  while (!condition()) {
+    if (get_time() >= deadline) {
+      return false;
+    }
+    run_step();
+  }
+  return true;
+}
+
+bool Harness::wait_until(const std::function<Obstacle()>& find_obstacle, const std::string& checker,
+                         Duration timeout) {
+  Obstacle obstacle;
+  run_until(
+      [&] {
+        obstacle = find_obstacle();
+        return !obstacle;
+      },
+      timeout);
+  if (obstacle) {
+    violations.push_back({checker, *obstacle});
+  }
+  return !obstacle;
+}
+
+bool Harness::wait_for_clients(std::string_view situation) {
+  const Instant start_time = get_time();
+  // A view stays live for this long after its last frame.
+  run_for(limits::kStaleAge);
+  return wait_until([&] { return add_situation(situation, find_client_obstacle(start_time)); });
+}
+
+bool Harness::wait_for_recovery(std::string_view situation) {
+  const Instant start_time = get_time() + 100ms;
+  return wait_until([&] {
+    const Obstacle obstacle = cluster.find_recovery_obstacle();
+    return add_situation(situation, obstacle ? obstacle : find_client_obstacle(start_time));
+  });
+}
+
+Obstacle Harness::find_client_obstacle(Instant start_time) const {
+  for (const Participant& participant : participants) {
+    if (Obstacle obstacle = participant.find_progress_obstacle(start_time)) {
+      return obstacle;
+    }
+  }
+  return std::nullopt;
+}
+
+void Harness::crash_node(const SimulatedNode& node) {
+  if (random.draw_below(2) == 0) {
+    kill_node(node);
+    return;
+  }
+  spdlog::info("FAULT cut the power of {}", node.machine->get_host());
+  node.machine->cut_power();
+}
+
+void Harness::kill_node(const SimulatedNode& node) {
+  spdlog::info("FAULT kill {}", node.machine->get_host());
+  node.machine->kill_process();
+}
+
+void Harness::set_isolated(const SimulatedMachine& machine, bool is_isolated) {
+  spdlog::info("FAULT {} {}", is_isolated ? "isolate" : "reconnect", machine.get_host());
+  simulation.get_network().set_isolated(machine.get_host(), is_isolated);
+}
+
+void Harness::reset_all_streams(const SimulatedMachine& machine) {
+  constexpr int kStreamCountMax = 100;
+  for (int count = 0; count < kStreamCountMax; ++count) {
+    simulation.get_network().reset_random_stream(machine.get_host());
+  }
+}
+
+std::vector<SimulatedNode*> Harness::draw_members(const ArenaRecord& arena) {
+  std::deque<SimulatedNode>& nodes = cluster.get_nodes();
+  const pb::PartitionEntry& partition =
+      *nodes.front().node->get_cluster().find_partition(get_partition_id(arena.arena_id));
+  std::vector<SimulatedNode*> members;
+  for (const uint32_t node_id : partition.desired_node_ids()) {
+    members.push_back(&nodes.at(node_id - 1));
+  }
+  return draw_permutation(random, members);
+}
+
+}  // namespace tickarena::dst
