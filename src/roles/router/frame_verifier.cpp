@@ -58,10 +58,10 @@ void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
     if (candidate.replica_id == replica_id) {
       return;
     }
-    if (candidate.frame == frame) {
-      match = &candidate;
-    } else {
+    if (candidate.frame != frame) {
       record_coverage("router.frame_mismatch");
+    } else if (!has_undecided_mismatch(replica_id, candidate.replica_id)) {
+      match = &candidate;
     }
   }
   if (match != nullptr) {
@@ -78,6 +78,15 @@ void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
   if (candidates_.size() > kPendingFrameCountMax) {
     candidates_.erase(std::ranges::min_element(candidates_, {}, &Candidate::tick));
   }
+}
+
+bool FrameVerifier::has_undecided_mismatch(ReplicaId first_id, ReplicaId second_id) const {
+  return std::ranges::any_of(candidates_, [&](const Candidate& first) {
+    return first.replica_id == first_id &&
+           std::ranges::any_of(candidates_, [&](const Candidate& second) {
+             return second.replica_id == second_id && second.tick == first.tick;
+           });
+  });
 }
 
 SharedFrame FrameVerifier::take_frame(Instant now) {

@@ -96,6 +96,9 @@ class FrameVerifier {
 
   template <typename Predicate>
   void remove_candidates(Predicate should_remove);
+  /// Returns true if both replicas have an unmatched frame for one tick. Both may then be corrupt,
+  /// and a frame is a delta: equal bytes for a later tick do not show that its base was right.
+  [[nodiscard]] bool has_undecided_mismatch(ReplicaId first_id, ReplicaId second_id) const;
 
   Tick next_tick_;
   /// The steady state fits in the inline storage, so a frame touches no other cache line.

@@ -81,6 +81,24 @@ TEST_F(FrameVerifierTest, HoldsLaterTicksUntilTheThirdReplicaDecides) {
   add_matching_pair(7);
   EXPECT_EQ(take_ticks(), Ticks{5});
   add(kReplicaC, make_frame(6));
+  add(kReplicaC, make_frame(7));
+  EXPECT_EQ(take_ticks(), (Ticks{6, 7}));
+}
+
+TEST_F(FrameVerifierTest, ReplicasThatDisagreeOnOneTickDoNotVerifyTheNext) {
+  constexpr ReplicaId kReplicaD{4};
+  add_matching_pair(5);
+  add(kReplicaA, make_frame(6, "diverged"));
+  add(kReplicaB, make_frame(6, "diverged differently"));
+  add(kReplicaA, make_frame(7, "diverged alike"));
+  add(kReplicaB, make_frame(7, "diverged alike"));
+  now_ += FrameVerifier::kGapTimeout;
+  EXPECT_EQ(take_ticks(), Ticks{5});
+  verifier_.set_replicas({{kReplicaB}, {kReplicaC}, {kReplicaD}});
+  for (const ReplicaId replica_id : {kReplicaC, kReplicaD}) {
+    add(replica_id, make_frame(6));
+    add(replica_id, make_frame(7));
+  }
   EXPECT_EQ(take_ticks(), (Ticks{6, 7}));
 }
 
