@@ -96,12 +96,19 @@ std::string describe_command(const CommandRecord& command) {
                      fmt::join(sequences, ", "));
 }
 
-using StateHashes = std::map<Tick, uint64_t>;
+struct ReplayedTick {
+  uint64_t state_hash = 0;
+  uint32_t command_count = 0;
+};
 
-bool is_logged(const StateHashes& state_hashes, const view::FrameHeader& header) {
-  const auto replayed = state_hashes.find(header.tick);
+using ReplayedTicks = std::map<Tick, ReplayedTick>;
+
+bool is_logged(const ReplayedTicks& replayed_ticks, const view::FrameHeader& header,
+               std::optional<uint32_t> command_count = {}) {
+  const auto replayed = replayed_ticks.find(header.tick);
   return header.tick == Tick{} ||
-         (replayed != state_hashes.end() && replayed->second == header.state_hash);
+         (replayed != replayed_ticks.end() && replayed->second.state_hash == header.state_hash &&
+          (!command_count || command_count == replayed->second.command_count));
 }
 
 /// Returns true if no tick of the generation before a forced recovery can be live at `time`.
@@ -109,36 +116,30 @@ bool is_after_rollback(const ArenaRecord& record, Instant time) {
   return record.rollback && time > record.rollback->loss_time + limits::kStaleAge;
 }
 
-std::optional<Violation> check_generation_changes(const ArenaRecord& record,
-                                                  const StateHashes& state_hashes,
-                                                  Tick first_abandoned_tick) {
-  record_coverage("dst.viewed_tick_rolled_back");
-  for (const ViewerRecord& viewer : record.viewers) {
-    bool is_in_old_generation = false;
-    bool is_in_new_generation = false;
-    for (const UpdateRecord& update : viewer.updates) {
-      const bool is_abandoned = !is_logged(state_hashes, update.header);
-      if (is_abandoned ? is_in_new_generation : is_in_old_generation && !update.is_snapshot) {
-        return make_violation("identical", record, "{} mixed two log generations at tick {}",
-                              viewer.name, update.header.tick);
-      }
-      is_in_old_generation = is_abandoned;
-      is_in_new_generation |= !is_abandoned && update.header.tick >= first_abandoned_tick;
+std::optional<Violation> check_viewed_ticks(const ArenaRecord& record, const ViewerRecord& viewer,
+                                            const ReplayedTicks& replayed_ticks) {
+  for (const UpdateRecord& update : viewer.updates) {
+    if (is_logged(replayed_ticks, update.header, update.command_count)) {
+      continue;
     }
-    for (const LiveSample& sample : viewer.live_samples) {
-      if (is_after_rollback(record, sample.time) && !is_logged(state_hashes, sample.header)) {
-        return make_violation("identical", record, "{} was live with the abandoned tick {}",
-                              viewer.name, sample.header.tick);
-      }
+    if (update.generation != LogGeneration{} || !is_tick_revocable(record, update.header.tick)) {
+      return make_violation("identical", record,
+                            "{} saw a tick {} that the log of {} ticks does not yield", viewer.name,
+                            update.header.tick, replayed_ticks.size());
+    }
+    record_coverage("dst.viewed_tick_rolled_back");
+  }
+  for (const LiveSample& sample : viewer.live_samples) {
+    if (is_after_rollback(record, sample.time) && !is_logged(replayed_ticks, sample.header)) {
+      return make_violation("identical", record, "{} was live with the abandoned tick {}",
+                            viewer.name, sample.header.tick);
     }
   }
   return std::nullopt;
 }
 
-std::optional<Violation> check_viewers_agree(const ArenaRecord& record,
-                                             const StateHashes& state_hashes) {
-  // A tick number, and whether it is of an abandoned generation.
-  using TickKey = std::pair<Tick, bool>;
+std::optional<Violation> check_viewers_agree(const ArenaRecord& record) {
+  using TickKey = std::pair<LogGeneration, Tick>;
   std::map<TickKey, view::FrameHeader> headers;
   std::map<TickKey, uint64_t> frame_hashes;
   for (const ViewerRecord& viewer : record.viewers) {
@@ -149,7 +150,7 @@ std::optional<Violation> check_viewers_agree(const ArenaRecord& record,
     }
     for (const UpdateRecord& update : viewer.updates) {
       const Tick tick = update.header.tick;
-      const TickKey key(tick, !is_logged(state_hashes, update.header));
+      const TickKey key(update.generation, tick);
       if (headers.try_emplace(key, update.header).first->second != update.header ||
           (!update.is_snapshot &&
            frame_hashes.try_emplace(key, update.payload_hash).first->second !=
@@ -249,35 +250,24 @@ std::optional<Violation> check_saved_commands(const ArenaRecord& record, const H
 }
 
 std::optional<Violation> check_identical_state(const ArenaRecord& record, const History& history) {
-  StateHashes state_hashes;
-  Replayer replayer(
-      [&](const world::World& world) { state_hashes[world.get_tick()] = world.get_hash(); });
+  ReplayedTicks replayed_ticks;
+  Replayer replayer([&](const world::World& world) {
+    replayed_ticks[world.get_tick()].state_hash = world.get_hash();
+  });
   for (const pb::HistoryPage& page : history) {
+    for (const pb::LoggedTick& tick : page.ticks()) {
+      replayed_ticks[Tick{tick.tick()}].command_count = tick.commands_size();
+    }
     if (const Result<void> result = replayer.replay_page(page); !result) {
       return make_violation("identical", record, "replay failed: {}", result.error().message);
     }
   }
-  std::optional<Tick> first_abandoned_tick;
   for (const ViewerRecord& viewer : record.viewers) {
-    for (const UpdateRecord& update : viewer.updates) {
-      const Tick tick = update.header.tick;
-      if (is_logged(state_hashes, update.header)) {
-        continue;
-      }
-      if (!is_tick_revocable(record, tick)) {
-        return make_violation("identical", record,
-                              "{} saw a state at tick {} that the log of {} ticks does not yield",
-                              viewer.name, tick, replayer.get_tick());
-      }
-      first_abandoned_tick = std::min(tick, first_abandoned_tick.value_or(tick));
+    if (std::optional<Violation> violation = check_viewed_ticks(record, viewer, replayed_ticks)) {
+      return violation;
     }
   }
-  if (std::optional<Violation> violation = check_viewers_agree(record, state_hashes)) {
-    return violation;
-  }
-  return first_abandoned_tick
-             ? check_generation_changes(record, state_hashes, *first_abandoned_tick)
-             : std::nullopt;
+  return check_viewers_agree(record);
 }
 
 std::optional<Violation> check_tick_order(const ArenaRecord& record) {
@@ -288,13 +278,19 @@ std::optional<Violation> check_tick_order(const ArenaRecord& record) {
       }
     }
     std::optional<Tick> last_tick;
-    bool has_rewound = false;
+    LogGeneration generation;
     for (const UpdateRecord& update : viewer.updates) {
       const Tick tick = update.header.tick;
-      if (update.is_snapshot && tick < last_tick && !has_rewound &&
-          is_after_rollback(record, update.time) && *last_tick <= record.rollback->last_tick) {
-        has_rewound = true;
-      } else if (update.is_snapshot ? tick < last_tick : !last_tick || tick != last_tick->next()) {
+      if (update.is_snapshot && update.generation > generation && record.rollback) {
+        generation = update.generation;
+        last_tick.reset();
+      }
+      if (update.generation != generation) {
+        return make_violation("order", record,
+                              "{} received tick {} of generation {} in generation {}", viewer.name,
+                              tick, update.generation, generation);
+      }
+      if (update.is_snapshot ? tick < last_tick : !last_tick || tick != last_tick->next()) {
         return make_violation("order", record, "{} received tick {} after tick {}", viewer.name,
                               tick, last_tick.value_or(Tick{}));
       }

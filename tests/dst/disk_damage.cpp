@@ -99,13 +99,29 @@ void DiskDamage::release_repaired_disks() {
     }
     const std::string& host = damage.node->machine->get_host();
     for (const auto& [path, content] : damage.corrupt_blobs) {
-      if (read_file(*damage.node, path) == content) {
-        return false;
+      const PartitionId partition_id{
+          static_cast<uint32_t>(std::stoul(path.substr(path.find('/') + 1)))};
+      if (read_file(*damage.node, path) == content &&
+          damage.node->find_member_status(partition_id) &&
+          path.find(".checkpoint.") == std::string::npos) {
+        unrepaired_blobs_[path] = host;
       }
     }
     spdlog::info("FAULT the disk of {} is repaired", host);
     return true;
   });
+}
+
+std::optional<Violation> DiskDamage::check_repairs() const {
+  for (const auto& [path, host] : unrepaired_blobs_) {
+    const size_t copy_count = std::ranges::count_if(
+        cluster_.get_nodes(),
+        [&](const SimulatedNode& node) { return read_file(node, path).has_value(); });
+    if (copy_count >= cluster_.get_shape().replication_factor) {
+      return Violation{"repaired", fmt::format("{} was ready while {} was corrupt", host, path)};
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace tickarena::dst

@@ -35,6 +35,9 @@ class DiskDamage {
   void save_image(const SimulatedNode& node);
 
   void release_repaired_disks();
+  /// "repaired": no member was ready with a corrupt copy of an irreplaceable blob that its
+  /// partition still stores. Call it on a recovered cluster.
+  [[nodiscard]] std::optional<Violation> check_repairs() const;
 
  private:
   struct Damage {
@@ -48,6 +51,8 @@ class DiskDamage {
 
   std::map<NodeId, Damage> damages_;
   std::map<NodeId, DiskImage> old_images_;
+  /// The path of each blob that was corrupt on a ready member, with that member's host.
+  std::map<std::string, std::string> unrepaired_blobs_;
 };
 
 /// Returns the paths on the disk of `node` that start with `directory` and contain `name_part`.

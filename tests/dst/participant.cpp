@@ -221,7 +221,11 @@ void Participant::on_command_applied(const client::AppliedCommand& command) {
 void Participant::on_view_update(const client::ViewUpdate& update) {
   get_viewer_record().updates.push_back({simulation_.get_time(), update.header,
                                          update.snapshot_reason.has_value(),
-                                         hash_bytes(update.payload)});
+                                         hash_bytes(update.payload), update.generation});
+  if (!update.snapshot_reason) {
+    get_viewer_record().updates.back().command_count =
+        view::parse_frame_commands(update.payload).value().command_count;
+  }
   record_.commit_times.try_emplace(update.header.tick, simulation_.get_time());
 }
 

@@ -42,6 +42,9 @@ struct UpdateRecord {
   view::FrameHeader header;
   bool is_snapshot = false;
   uint64_t payload_hash = 0;
+  LogGeneration generation;
+  /// Absent for a snapshot.
+  std::optional<uint32_t> command_count;
 };
 
 /// A moment at which a client reported its view as live.

@@ -30,13 +30,13 @@ struct Schedule {
 
 constexpr auto kSchedules = std::to_array<Schedule>({
     {"last_members", lose_last_running_members, ScheduleKind::kDurability, 4},
-    {"catch_up", lose_leader_during_catch_up, ScheduleKind::kDurability, 0, true},
+    {"catch_up", lose_leader_during_catch_up, ScheduleKind::kDurability, 7, true},
     {"outdated_majority", restart_outdated_majority, ScheduleKind::kDurability, 7},
     {"damage_in_turn", damage_members_in_turn, ScheduleKind::kDurability, 5},
     {"link_cuts", cut_links_between_roles, ScheduleKind::kAvailability, 0},
     {"process_restart", restart_processes_without_minority, ScheduleKind::kAvailability, 0},
     {"suspension", crash_simulators_until_suspension, ScheduleKind::kAvailability, 3},
-    {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 0},
+    {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 10},
 });
 
 /// Returns null for a run with only random faults.
@@ -231,6 +231,12 @@ class Scenario {
     }
     if (harness_.violations.empty()) {
       teacher_.check_resources(histories);
+      if (const auto violation = harness_.disk_damage.check_repairs()) {
+        harness_.violations.push_back(*violation);
+      }
+    }
+    if (harness_.branches.contains("blob.lost") && !harness_.branches.contains("recovery.forced")) {
+      harness_.violations.push_back({"saved", "a member reported a blob as lost"});
     }
   }
 
