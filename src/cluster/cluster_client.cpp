@@ -264,7 +264,11 @@ bool ClusterClient::reaches_role(pb::NodeRole role, size_t count_min) const {
     if (node.description().role() == role) {
       ++registered_count;
       alive_count += node.is_alive() ? 1 : 0;
-      linked_count += network_.is_connected(NodeId{node.description().node_id()}) ? 1 : 0;
+      const NodeId node_id{node.description().node_id()};
+      // A sequencer with direct links is a better leader than one that needs a relay.
+      const bool is_excluded =
+          description_.role() == pb::NODE_ROLE_SEQUENCER && network_.is_relayed(node_id);
+      linked_count += network_.is_connected(node_id) && !is_excluded ? 1 : 0;
     }
   }
   return linked_count >= std::min(count_min, registered_count) && 2 * linked_count >= alive_count;
@@ -288,12 +292,17 @@ void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
   for (const auto role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_SIMULATOR, pb::NODE_ROLE_ROUTER}) {
     neighborhoods_.at(role) = Neighborhoods(map_, role);
   }
+  std::vector<NodeId> sequencer_ids;
   for (const pb::NodeEntry& node : map_.nodes()) {
     const NodeId node_id{node.description().node_id()};
+    if (node.description().role() == pb::NODE_ROLE_SEQUENCER) {
+      sequencer_ids.push_back(node_id);
+    }
     if (!is_controller(node_id) && should_dial(node_id, node.description().role())) {
       network_.connect(node_id, node.description().peer_address());
     }
   }
+  network_.set_relays(std::move(sequencer_ids));
   if (description_.role() == pb::NODE_ROLE_SEQUENCER && sender_id != network_.get_node_id()) {
     forward_map();
   }

@@ -12,6 +12,7 @@
 #include "base/coverage.hpp"
 #include "base/node_identity.hpp"
 #include "base/random.hpp"
+#include "net/peer_relay.hpp"
 #include "net/peer_send_queue.hpp"
 #include "net/peer_wire.hpp"
 
@@ -22,9 +23,14 @@ using peer_wire::FrameType;
 
 /// Silence is counted in checks, not in time. A node that was stalled runs one late check, so it
 /// reads its pending input before it can conclude that a peer is silent.
-constexpr Duration kLinkCheckInterval = 100ms;
-constexpr int kSilentCheckCountMax = 20;
-constexpr int kChecksPerProbe = 5;
+constexpr Duration kLinkCheckInterval = 50ms;
+constexpr int kSilentCheckCountMax = 40;
+constexpr int kChecksPerProbe = 10;
+/// A link that is in use is also probed after this much silence.
+constexpr int kSilentChecksBeforeProbe = 3;
+constexpr int kUnresponsiveCheckCount = 10;
+/// A relayed link stays at least this long, so that an unstable path does not make links flap.
+constexpr Duration kRelayHoldTime = 5s;
 
 constexpr Duration kRetryDelayMin = 10ms;
 constexpr Duration kRetryDelayMax = 200ms;
@@ -47,12 +53,21 @@ struct Link {
 
   StreamId stream_id;
   State state = State::kConnecting;
-  /// Known from the start if this node dialed, and otherwise from the hello.
+  /// Known from the start if this node dialed or the link is relayed, and otherwise from the hello.
   NodeId node_id;
   bool is_dialed = false;
   Incarnation incarnation;
   ClockOffset clock_offset;
   int silent_check_count = 0;
+  /// A probe was sent after the last input.
+  bool awaits_input = false;
+  /// Counts from the first probe after the last reply; 0 without one.
+  int unanswered_check_count = 0;
+  /// A message was sent or received after the last probe.
+  bool is_in_use = false;
+  /// `stream_id` names a tunnel of PeerRelay.
+  bool is_relayed = false;
+  Instant opened_at{};
   /// The stream is closed, and a posted task removes the link.
   bool has_failed = false;
   bool is_flush_scheduled = false;
@@ -82,7 +97,8 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
         stream_options_{.uses_mutual_tls = security == PeerSecurity::kMutualTls,
                         .send_buffer_bytes = kSendBufferBytes},
         identity_{std::move(cluster_id), node_id, {environment.generate_random()}},
-        random_(environment.generate_random()) {
+        random_(environment.generate_random()),
+        relay_(node_id, random_, *this, std::bind_front(&Implementation::send_relay_packet, this)) {
     environment_.add_poller(*this);
   }
 
@@ -128,15 +144,10 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       return;
     }
     Link* link = find_open_link(node_id);
-    if (link == nullptr || link->has_failed) {
+    if (link == nullptr || !check_send_queue(*link, lane)) {
       return;
     }
-    const size_t queued_size = link->send_queue.get_size(lane);
-    if (queued_size > (lane == Lane::kLive ? kLiveQueueBytesMax : kBulkQueueBytesMax)) {
-      record_coverage("peer.queue_overflow");
-      fail_link(*link, fmt::format("the send queue overflowed at queued_bytes={}", queued_size));
-      return;
-    }
+    link->is_in_use = true;
     if (lane == Lane::kLive) {
       append_frame(link->send_queue.get_live_tail());
     } else {
@@ -148,9 +159,15 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   void flush() {
+    // Relayed links go first, because writing one appends its relay's link to `links_to_flush_`.
+    for (size_t index = 0, count = links_to_flush_.size(); index < count; ++index) {
+      if (Link& link = *links_to_flush_[index]; link.is_relayed && !link.has_failed) {
+        write_link(link);
+      }
+    }
     std::erase_if(links_to_flush_, [this](Link* link) {
-      if (!link->has_failed) {
-        link->is_blocked = !link->send_queue.flush(environment_, link->stream_id);
+      if (!link->is_relayed && !link->has_failed) {
+        write_link(*link);
       }
       link->is_flush_scheduled =
           !link->has_failed && !link->is_blocked && link->send_queue.has_bulk_messages();
@@ -169,7 +186,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       next_warning_time_ = now + kWarningInterval;
       spdlog::warn("closing the link to node_id={}: {}", link.node_id, cause);
     }
-    environment_.close(link.stream_id);
+    link.is_relayed ? relay_.close(link.stream_id) : environment_.close(link.stream_id);
     environment_.post(
         [this, stream_id = link.stream_id] { remove_link(stream_id, CloseReason::kFailed); });
   }
@@ -180,6 +197,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   [[nodiscard]] const std::map<NodeId, Link*>& get_open_links() const { return open_links_; }
+  PeerRelay& get_relay() { return relay_; }
   [[nodiscard]] const peer_wire::Hello& get_identity() const { return identity_; }
 
  private:
@@ -187,12 +205,17 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     Link& link = links_[stream_id];
     link.stream_id = stream_id;
     link.state = Link::State::kAwaitingHello;
+    if (const std::optional<NodeId> peer_id = relay_.find_peer(stream_id)) {
+      link.is_relayed = true;
+      link.node_id = *peer_id;
+    }
     send_control_frame(link, FrameType::kHello, peer_wire::encode_hello(identity_));
   }
 
   void on_stream_data(StreamId stream_id, ByteView data) override {
     Link& link = links_.at(stream_id);
     link.silent_check_count = 0;
+    link.awaits_input = false;
     const bool is_buffered = !link.partial_frame.empty();
     ByteView input = is_buffered ? ByteView(link.partial_frame.append(data)) : data;
     if (const Result<void> result = receive_frames(link, input); !result) {
@@ -230,15 +253,66 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
 
   void check_links() {
     ++check_count_;
+    std::map<NodeId, PeerRelay::Symptom> symptoms;
     for (auto& [stream_id, link] : links_) {
       if (++link.silent_check_count > kSilentCheckCountMax) {
         record_coverage("peer.silence_timeout");
         fail_link(link, "the peer is silent");
-      } else if (link.state == Link::State::kOpen &&
-                 (check_count_ + link.node_id.value) % kChecksPerProbe == 0) {
-        send_clock_reading(link, FrameType::kProbe, {});
+      } else if (link.state == Link::State::kOpen) {
+        if (link.awaits_input && link.silent_check_count > kSilentChecksBeforeProbe) {
+          symptoms[link.node_id] = PeerRelay::Symptom::kSilentLink;
+        }
+        probe_link_if_due(link);
       }
     }
+    for (const auto& [node_id, dialer] : dialers_) {
+      if (dialer.is_enabled && !open_links_.contains(node_id)) {
+        symptoms[node_id] = PeerRelay::Symptom::kNoLink;
+      }
+    }
+    relay_.check_peers(symptoms);
+  }
+
+  void probe_link_if_due(Link& link) {
+    if ((check_count_ + link.node_id.value) % kChecksPerProbe == 0 ||
+        (link.is_in_use && link.silent_check_count >= kSilentChecksBeforeProbe)) {
+      link.is_in_use = false;
+      link.awaits_input = true;
+      send_clock_reading(link, FrameType::kProbe, {});
+    }
+    if (link.awaits_input || link.unanswered_check_count > 0) {
+      ++link.unanswered_check_count;
+    }
+  }
+
+  bool send_relay_packet(NodeId node_id, ByteView header, ByteView data) {
+    Link* link = find_open_link(node_id);
+    if (link == nullptr || link->is_relayed || !check_send_queue(*link, Lane::kLive)) {
+      return false;
+    }
+    Bytes& output = link->send_queue.get_live_tail();
+    peer_wire::append_header(output, FrameType::kRelay, 0, header.size() + data.size());
+    output.append(header).append(data);
+    schedule_flush(*link);
+    return true;
+  }
+
+  /// Returns false if the link has failed, or fails because `lane` is full.
+  bool check_send_queue(Link& link, Lane lane) {
+    const size_t queued_size = link.send_queue.get_size(lane);
+    if (!link.has_failed &&
+        queued_size > (lane == Lane::kLive ? kLiveQueueBytesMax : kBulkQueueBytesMax)) {
+      record_coverage("peer.queue_overflow");
+      fail_link(link, fmt::format("the send queue overflowed at queued_bytes={}", queued_size));
+    }
+    return !link.has_failed;
+  }
+
+  void write_link(Link& link) {
+    link.is_blocked = !link.send_queue.flush([this, &link](ByteView data) {
+      return link.is_relayed ? relay_.write(link.stream_id, data)
+                             : environment_.write(link.stream_id, {&data, 1});
+    });
   }
 
   void dial_peers(Instant now) {
@@ -246,6 +320,10 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     for (auto& [node_id, dialer] : dialers_) {
       if (!dialer.is_enabled) {
         continue;
+      }
+      if (const Link* link = find_open_link(node_id); link != nullptr && link->is_relayed) {
+        dialer.next_attempt_time =
+            std::max(dialer.next_attempt_time, link->opened_at + kRelayHoldTime);
       }
       if (dialer.next_attempt_time <= now) {
         dialer.next_attempt_time = kNever;
@@ -291,6 +369,12 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     if (link.state == Link::State::kOpen) {
       spdlog::info("the link to node_id={} closed", link.node_id);
       open_links_.erase(link.node_id);
+      if (const auto dialer = dialers_.find(link.node_id);
+          link.is_relayed && dialer != dialers_.end() &&
+          dialer->second.next_attempt_time != kNever) {
+        next_dial_time_ = dialer->second.next_attempt_time = environment_.get_time();
+      }
+      relay_.handle_disconnection(link.node_id);
       for (PeerHandler* handler : handlers_) {
         handler->on_peer_disconnected(link.node_id, reason);
       }
@@ -309,6 +393,12 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       dialers_.at(link.node_id).retry_delay = kRetryDelayMin;
       dialers_.at(link.node_id).next_warning_time = kNever;
     }
+    if (link.is_relayed) {
+      record_coverage("peer.link_relayed");
+      spdlog::warn("the network path to node_id={} is cut; its link passes through a relay",
+                   link.node_id);
+    }
+    link.opened_at = environment_.get_time();
     spdlog::debug("the link to node_id={} opened", link.node_id);
     link.state = Link::State::kOpen;
     open_links_[link.node_id] = &link;
@@ -341,7 +431,10 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       send_clock_reading(link, FrameType::kProbeReply, frame.payload);
     } else if (frame.type == FrameType::kProbeReply) {
       return receive_probe_reply(link, frame.payload);
+    } else if (is_open && frame.type == FrameType::kRelay && !link.is_relayed) {
+      return relay_.receive_packet(link.node_id, frame.payload);
     } else if (is_open && frame.type == FrameType::kMessage) {
+      link.is_in_use = true;
       deliver_message(link.node_id, frame.channel, frame.payload);
     } else if (is_open && frame.type == FrameType::kBulkPart &&
                link.partial_bulk_message.size() < kMessageBytesMax) {
@@ -363,7 +456,8 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       return make_error(ErrorCode::kPermissionDenied,
                         "the peer's cluster_id differs from cluster_id={}", identity_.cluster_id);
     }
-    if (hello->node_id == identity_.node_id || (link.is_dialed && hello->node_id != link.node_id)) {
+    if (hello->node_id == identity_.node_id ||
+        ((link.is_dialed || link.is_relayed) && hello->node_id != link.node_id)) {
       return make_error(ErrorCode::kInvalidArgument, "the peer has the unexpected node_id={}",
                         hello->node_id);
     }
@@ -376,7 +470,8 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   }
 
   Result<void> authenticate_peer(const Link& link, NodeId claimed_id) {
-    if (!stream_options_.uses_mutual_tls) {
+    // The relay has authenticated the other end of a tunnel.
+    if (!stream_options_.uses_mutual_tls || link.is_relayed) {
       return {};
     }
     const std::string name = environment_.get_peer_name(link.stream_id);
@@ -401,6 +496,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     if (std::min(sent_at, peer_time) < kTimeMin || std::max(sent_at, peer_time) > kTimeMax) {
       return make_error(ErrorCode::kMalformed, "probe reply has a clock reading beyond 73 years");
     }
+    link.unanswered_check_count = 0;
     link.clock_offset.add_probe(sent_at, peer_time, environment_.get_time());
     if (link.state != Link::State::kOpen) {
       open_link(link);
@@ -443,6 +539,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   const StreamOptions stream_options_;
   const peer_wire::Hello identity_;
   Random random_;
+  PeerRelay relay_;
   std::array<PeerHandler*, 256> channel_handlers_{};
   std::vector<PeerHandler*> handlers_;
   std::map<StreamId, Link> links_;
@@ -474,6 +571,10 @@ void PeerNetwork::connect(NodeId node_id, const std::string& address) {
 
 void PeerNetwork::stop_connecting(NodeId node_id) {
   implementation_->stop_connecting(node_id);
+}
+
+void PeerNetwork::set_relays(std::vector<NodeId> relay_ids) {
+  implementation_->get_relay().set_relays(std::move(relay_ids));
 }
 
 void PeerNetwork::add_handler(Channel channel, PeerHandler& handler) {
@@ -511,6 +612,16 @@ NodeId PeerNetwork::get_node_id() const {
 
 bool PeerNetwork::is_connected(NodeId node_id) const {
   return get_incarnation(node_id).has_value();
+}
+
+bool PeerNetwork::is_relayed(NodeId node_id) const {
+  const Link* link = implementation_->find_open_link(node_id);
+  return link != nullptr && link->is_relayed;
+}
+
+bool PeerNetwork::is_responsive(NodeId node_id) const {
+  const Link* link = implementation_->find_open_link(node_id);
+  return link != nullptr && link->unanswered_check_count < kUnresponsiveCheckCount;
 }
 
 std::vector<NodeId> PeerNetwork::get_connected_nodes() const {

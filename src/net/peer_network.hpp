@@ -59,6 +59,9 @@ class PeerHandler {
 /// iteration of the event loop leave in one write. A link closes when its peer is silent for two
 /// seconds or its send queue overflows. Handlers are never called from inside a call to this
 /// class.
+///
+/// If only the path between two nodes is cut, their link closes and reopens through a relay
+/// (PeerRelay), within 0.3 s if it is in use. A direct link replaces that one when a dial succeeds.
 class PeerNetwork {
  public:
   /// Peers with another `cluster_id` are rejected.
@@ -72,6 +75,9 @@ class PeerNetwork {
   void connect(NodeId node_id, const std::string& address);
   /// Undoes connect(). An open link stays open.
   void stop_connecting(NodeId node_id);
+
+  /// Names the nodes through which links may pass, the local one included if it is one of them.
+  void set_relays(std::vector<NodeId> relay_ids);
 
   /// Delivers messages of `channel` to `handler`. Each distinct handler also receives every link
   /// event once, in order of registration.
@@ -90,6 +96,10 @@ class PeerNetwork {
 
   [[nodiscard]] NodeId get_node_id() const;
   [[nodiscard]] bool is_connected(NodeId node_id) const;
+  /// Returns true if `node_id` is connected through a relay.
+  [[nodiscard]] bool is_relayed(NodeId node_id) const;
+  /// Returns true if `node_id` is connected, unless a probe has been unanswered for 0.5 s.
+  [[nodiscard]] bool is_responsive(NodeId node_id) const;
   /// Returns the connected nodes other than the local one, in ascending order.
   [[nodiscard]] std::vector<NodeId> get_connected_nodes() const;
   /// Returns the process incarnation of the connected (or local) node `node_id`.

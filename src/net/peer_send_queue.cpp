@@ -14,11 +14,14 @@ void PeerSendQueue::add_bulk_message(Channel channel, Bytes message) {
   bulk_messages_.push_back({.channel = channel, .bytes = std::move(message)});
 }
 
-bool PeerSendQueue::flush(Environment& environment, StreamId stream_id) {
+bool PeerSendQueue::flush(const std::function<size_t(ByteView)>& write) {
   if (is_drained_) {
     append_bulk_chunk();
   }
-  is_drained_ = output_.flush(environment, stream_id);
+  if (!output_.is_empty()) {
+    output_.consume(write(output_.get_unsent()));
+  }
+  is_drained_ = output_.is_empty();
   output_.trim(kRetainedCapacityMax);
   return is_drained_;
 }

@@ -17,8 +17,9 @@ class PeerSendQueue {
   [[nodiscard]] Bytes& get_live_tail() { return output_.get_tail(); }
   void add_bulk_message(Channel channel, Bytes message);
 
-  /// Writes the live frames and one bulk chunk. Returns false if the stream filled.
-  bool flush(Environment& environment, StreamId stream_id);
+  /// Passes the live frames and one bulk chunk to `write`, which returns the size that it accepted.
+  /// Returns false if the stream filled.
+  bool flush(const std::function<size_t(ByteView)>& write);
 
   [[nodiscard]] size_t get_size(Lane lane) const {
     return lane == Lane::kLive ? output_.get_size() : bulk_size_;

@@ -27,6 +27,8 @@ enum class FrameType : uint8_t {
   /// A part of a bulk message, which the next kBulkEnd completes.
   kBulkPart = 5,
   kBulkEnd = 6,
+  /// A packet of PeerRelay. Only on a direct link.
+  kRelay = 7,
 };
 
 struct Frame {

@@ -96,7 +96,8 @@ ReplicaSupervisor::Health ReplicaSupervisor::assess_replica(Replica& replica, In
     return Health::kDiverged;
   }
   const std::optional<Incarnation> incarnation = node_.network.get_incarnation(replica.node_id);
-  if (!incarnation) {
+  // An arena that has stopped does not wait until the links of silent simulators time out.
+  if (!incarnation || (!node_.network.is_responsive(replica.node_id) && is_quorum_disconnected())) {
     return now - replica.connected_at >= kDisconnectionTimeout ? Health::kDisconnected
                                                                : Health::kHealthy;
   }
@@ -241,7 +242,7 @@ int ReplicaSupervisor::count_lost_replicas() const {
 
 bool ReplicaSupervisor::is_quorum_disconnected() const {
   return std::ranges::count_if(replicas_, [&](const Replica& replica) {
-           return !replica.predecessor_id && node_.network.is_connected(replica.node_id);
+           return !replica.predecessor_id && node_.network.is_responsive(replica.node_id);
          }) < kQuorumSize;
 }
 

@@ -78,7 +78,7 @@ bool SimulatorDirectory::shares_zone(const Simulator& simulator,
 
 bool SimulatorDirectory::is_available(const Simulator& simulator, const Request& request) const {
   return std::ranges::count(request.occupied_node_ids, simulator.node_id) == 0 &&
-         network_.is_connected(simulator.node_id);
+         network_.is_responsive(simulator.node_id);
 }
 
 bool SimulatorDirectory::is_excluded(const Simulator& simulator, Instant now) const {

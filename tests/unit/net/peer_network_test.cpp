@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "net/peer_relay.hpp"
 #include "net/peer_wire.hpp"
 #include "support/simulation.hpp"
 #include "support/stream_recorder.hpp"
@@ -207,6 +208,54 @@ TEST_F(PeerNetworkTest, RejectsInvalidHandshakesWithoutDisturbingTheOpenLink) {
   EXPECT_TRUE(is_rejected(make_frame(peer_wire::FrameType::kHello, hello)));
   EXPECT_THAT(node_a->events, ElementsAre("connected"));
   EXPECT_THAT(node_a->messages, IsEmpty());
+}
+
+/// Nodes A and B are also linked to node C, and the path from A to B is cut.
+class PeerRelayTest : public PeerNetworkTest {
+ protected:
+  static constexpr NodeId kNodeC{3};
+
+  PeerRelayTest() {
+    EXPECT_TRUE(node_c.network.listen("c:1"));
+    for (TestNode* node : {node_a, node_b}) {
+      node->network.connect(kNodeC, "c:1");
+      node->network.set_relays({kNodeC});
+    }
+    simulation.get_network().set_blocked("a", "b", true);
+  }
+
+  SimulatedMachine& machine_c = simulation.add_machine("c");
+  TestNode& node_c = machine_c.emplace<TestNode>(machine_c.start_process(), kNodeC, "test");
+};
+
+TEST_F(PeerRelayTest, RelayQueuesOneWindowAndTheDirectLinkReturns) {
+  simulation.run_for(1s);
+  ASSERT_TRUE(node_a->network.is_relayed(kNodeB));
+  EXPECT_EQ(std::ranges::count(node_b->events, "failed"), 1);
+  machine_b.set_paused(true);
+  const Bytes large_message(size_t{4} << 20, 'x');
+  node_a->network.send_bytes(kNodeB, kChannel, large_message, Lane::kBulk);
+  simulation.run_for(200ms);
+  EXPECT_LE(node_c.network.get_queued_bytes(kNodeB, Lane::kLive), PeerRelay::kWindowBytes);
+  node_a->network.send_bytes(kNodeB, kChannel, "live");
+  machine_b.set_paused(false);
+  simulation.run_for(200ms);
+  EXPECT_TRUE(node_b->messages == (std::vector<Bytes>{"live", large_message}));
+
+  simulation.get_network().heal();
+  simulation.run_for(3s);
+  EXPECT_TRUE(node_a->network.is_relayed(kNodeB));
+  simulation.run_for(3s);
+  EXPECT_FALSE(node_a->network.is_relayed(kNodeB));
+  EXPECT_TRUE(node_a->network.is_connected(kNodeB));
+}
+
+TEST_F(PeerRelayTest, NoTunnelPassesAnUntrustedNodeOrJoinsTwoRelays) {
+  for (const std::vector<NodeId>& relay_ids : {std::vector<NodeId>{}, {kNodeA, kNodeB, kNodeC}}) {
+    node_a->network.set_relays(relay_ids);
+    simulation.run_for(5s);
+    EXPECT_FALSE(node_a->network.is_connected(kNodeB));
+  }
 }
 
 }  // namespace

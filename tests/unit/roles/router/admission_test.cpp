@@ -191,6 +191,7 @@ TEST_F(Resume, FromBeforeTheRingOrFromAnotherViewGetsAnExplicitSnapshot) {
 }
 
 TEST_F(Resume, ViewerAheadOfTheRouterWaitsAndNeverGetsAnOlderTick) {
+  block_relays();
   simulation_.get_network().set_blocked(get_host(kSimulatorA), get_host(kRouterA), true);
   simulation_.get_network().set_blocked(get_host(kSimulatorB), get_host(kRouterA), true);
   simulation_.run_for(300ms);

@@ -67,6 +67,14 @@ void RouterFixture::start_generation(const RecordingViewer& viewer) {
   }
 }
 
+void RouterFixture::block_relays() {
+  for (const auto& [simulator_id, simulator] : simulators_) {
+    for (const auto& [sequencer_id, sequencer] : sequencers_) {
+      simulation_.get_network().set_blocked(get_host(simulator_id), get_host(sequencer_id), true);
+    }
+  }
+}
+
 void RouterFixture::kill_node(NodeId node_id) {
   sequencers_.erase(node_id);
   simulators_.erase(node_id);

@@ -44,6 +44,8 @@ class RouterFixture : public testing::Test {
   /// Starts a log generation in the leader's status, and 500 ms later in the simulators. Expects
   /// that `viewer` gets no frame or reading in between.
   void start_generation(const RecordingViewer& viewer);
+  /// Cuts the simulators from the sequencers, so that no relay bypasses a fault of their links.
+  void block_relays();
   void kill_node(NodeId node_id);
   void set_leader(NodeId node_id, bool is_leader);
   /// Logs a new replica on `node_id` in place of the one on `old_node_id`, and returns its id.

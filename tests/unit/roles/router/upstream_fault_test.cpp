@@ -103,6 +103,7 @@ TEST_F(UpstreamFault, LostQuorumIsReportedInTimeAndResumesAtTheNextTick) {
 }
 
 TEST_F(UpstreamFault, SteadyButLateFramesAreStale) {
+  block_relays();
   RecordingViewer& viewer = join_viewer();
   for (const NodeId node_id : {kSimulatorA, kSimulatorB}) {
     simulation_.get_network().set_delay(get_host(node_id), get_host(kRouterA), 300ms);

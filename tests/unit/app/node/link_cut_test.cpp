@@ -1,0 +1,137 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/coverage.hpp"
+#include "classroom_cluster.hpp"
+
+namespace tickarena {
+namespace {
+
+using Nodes = ClassroomCluster::Nodes;
+
+enum class Direction { kBoth, kForward, kBackward };
+
+/// Twelve arenas on five simulators.
+class LinkFault : public testing::Test {
+ protected:
+  LinkFault() {
+    set_coverage_observer([this](std::string_view name) { ++event_counts_[std::string(name)]; });
+  }
+  ~LinkFault() override { set_coverage_observer({}); }
+
+  /// Runs for `duration`. Returns the longest time for which a student got no tick, or no
+  /// acknowledgement, in milliseconds.
+  double measure_gap_ms(Duration duration) {
+    const Instant start_time = test_.simulation.get_time();
+    test_.simulation.run_for(duration);
+    Duration gap{};
+    for (const RecordingStudent* student : test_.students) {
+      for (std::vector<Instant> times : {student->update_times, student->acknowledgement_times}) {
+        times.push_back(test_.simulation.get_time());
+        for (auto time = std::ranges::upper_bound(times, start_time); time != times.end(); ++time) {
+          gap = std::max(gap, *time - *std::prev(time));
+        }
+      }
+    }
+    return to_milliseconds(gap);
+  }
+
+  Nodes select_nodes(NodeRole role) { return test_.cluster.select_nodes(role); }
+
+  ClassroomCluster test_{1, {.simulator_count = 5}, 12};
+  Nodes leader_{test_.cluster.find_leader(get_partition_id(test_.arena_ids[0]))};
+  Nodes simulators_ = select_nodes(NodeRole::kSimulator);
+  Nodes routers_ = select_nodes(NodeRole::kRouter);
+  Nodes gateways_ = select_nodes(NodeRole::kGateway);
+  std::map<std::string, int> event_counts_;
+};
+
+class LinkCut : public LinkFault, public testing::WithParamInterface<Direction> {
+ protected:
+  void cut_links(const Nodes& first_nodes, const Nodes& second_nodes) {
+    test_.set_blocked(first_nodes, second_nodes, GetParam() != Direction::kBackward);
+    test_.set_blocked(second_nodes, first_nodes, GetParam() != Direction::kForward);
+  }
+
+  /// Expects one short stall, no further change while the cut lasts, and a smooth return.
+  void expect_short_stall() {
+    const double gap_ms = measure_gap_ms(1500ms);
+    RecordProperty("gap_ms", static_cast<int>(gap_ms));
+    EXPECT_LE(gap_ms, 500);
+    const int relayed_count = event_counts_["peer.link_relayed"];
+    EXPECT_GT(relayed_count, 0);
+    EXPECT_LE(measure_gap_ms(6s), 70);
+    test_.simulation.get_network().heal();
+    EXPECT_LE(measure_gap_ms(3s), 150);
+    EXPECT_EQ(event_counts_["peer.link_relayed"], relayed_count);
+    EXPECT_EQ(event_counts_["sequencer.replica_disconnected"], 0);
+  }
+};
+
+TEST_P(LinkCut, RoutersFromTwoSimulators) {
+  cut_links(routers_, {simulators_[0], simulators_[1]});
+  expect_short_stall();
+}
+
+TEST_P(LinkCut, LeaderFromOneSimulatorAndRoutersFromAnother) {
+  cut_links(leader_, {simulators_[0]});
+  cut_links(routers_, {simulators_[1]});
+  expect_short_stall();
+}
+
+TEST_P(LinkCut, LeaderFromSimulators) {
+  cut_links(leader_, simulators_);
+  expect_short_stall();
+}
+
+TEST_P(LinkCut, LeaderFromOneGateway) {
+  cut_links(leader_, {gateways_[0]});
+  expect_short_stall();
+}
+
+TEST_P(LinkCut, LeaderFromRouters) {
+  cut_links(leader_, routers_);
+  expect_short_stall();
+}
+
+TEST_P(LinkCut, TwoSimulatorsFromEverySequencerAreReplaced) {
+  cut_links(select_nodes(NodeRole::kSequencer), {simulators_[0], simulators_[1]});
+  const double gap_ms = measure_gap_ms(5s);
+  RecordProperty("gap_ms", static_cast<int>(gap_ms));
+  EXPECT_LE(gap_ms, 2'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, LinkCut,
+                         testing::Values(Direction::kBoth, Direction::kForward,
+                                         Direction::kBackward));
+
+TEST_F(LinkFault, TunnelsSurviveTheLossOfEachRelay) {
+  test_.set_blocked(simulators_, routers_);
+  for (dst::SimulatedNode* relay : select_nodes(NodeRole::kSequencer)) {
+    test_.simulation.run_for(3s);
+    relay->machine->kill_process();
+    EXPECT_LE(measure_gap_ms(3s), 1'000);
+    test_.cluster.start_node(*relay);
+  }
+}
+
+TEST_F(LinkFault, PausedNodesGetNoTunnelAndKeepTheirReplicas) {
+  Random& random = test_.simulation.get_random();
+  std::deque<dst::SimulatedNode>& nodes = test_.cluster.get_nodes();
+  for (int round = 0; round < 40; ++round) {
+    const std::array machines{nodes[random.draw_below(nodes.size())].machine,
+                              nodes[random.draw_below(nodes.size())].machine};
+    for (const bool is_paused : {true, false}) {
+      for (SimulatedMachine* machine : machines) {
+        machine->set_paused(is_paused);
+        test_.simulation.run_for(random.draw_duration(5ms, 350ms));
+      }
+    }
+  }
+  EXPECT_EQ(event_counts_["peer.link_relayed"], 0);
+  EXPECT_EQ(event_counts_["sequencer.replica_disconnected"], 0);
+}
+
+}  // namespace
+}  // namespace tickarena
