@@ -34,7 +34,7 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"outdated_majority", restart_outdated_majority, ScheduleKind::kDurability, 7},
     {"damage_in_turn", damage_members_in_turn, ScheduleKind::kDurability, 5},
     {"link_cuts", cut_links_between_roles, ScheduleKind::kAvailability, 0},
-    {"process_restart", restart_processes_without_minority, ScheduleKind::kAvailability, 0},
+    {"process_restart", restart_processes_without_minority, ScheduleKind::kAvailability, 5},
     {"suspension", crash_simulators_until_suspension, ScheduleKind::kAvailability, 3},
     {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 10},
 });

@@ -6,6 +6,11 @@
 #include "dst/experiment_checkers.hpp"
 
 namespace tickarena::dst {
+namespace {
+
+constexpr const char* kImportTarget = "/v1/experiments";
+
+}  // namespace
 
 void Teacher::advance() {
   Random& random = harness_.random;
@@ -26,7 +31,7 @@ void Teacher::advance() {
   } else if (choice == 6) {
     delete_resource(resource);
   } else if (is_experiment && !resource.files.empty() && choice < 10) {
-    create_resource("/v1/experiments", *resource.files.begin(), resource);
+    create_resource(kImportTarget, *resource.files.begin(), resource);
   } else {
     export_resource(resource);
   }
@@ -62,8 +67,9 @@ void Teacher::fork_source(const Resource& source) {
 void Teacher::create_resource(const std::string& target, Bytes body, Resource resource) {
   resource.deletion = Deletion::kNone;
   resource.files.clear();
+  const bool is_import = target == kImportTarget;
   send_request("POST", target, std::move(body),
-               [this, resource](const Result<Bytes>& response) mutable {
+               [this, resource, is_import](const Result<Bytes>& response) mutable {
                  if (!response) {
                    return;
                  }
@@ -73,10 +79,13 @@ void Teacher::create_resource(const std::string& target, Bytes body, Resource re
                                      ? fmt::format("/v1/arenas/{}/experiments/{}",
                                                    fields.at("arena_id").get<uint64_t>(), id)
                                      : fmt::format("/v1/arenas/{}", id);
-                 if (std::ranges::count(resources_, resource.path, &Resource::path) > 0) {
+                 const auto existing =
+                     std::ranges::find(resources_, resource.path, &Resource::path);
+                 if (existing == resources_.end()) {
+                   resources_.push_back(std::move(resource));
+                 } else if (!is_import || existing->last_tick != resource.last_tick) {
                    report_violation(resource, "it was created twice");
                  }
-                 resources_.push_back(std::move(resource));
                });
 }
 
