@@ -428,7 +428,8 @@ void SocketStreams::handle_tls_result(Stream& stream, const Result<bool>& has_mo
     current->handler->on_stream_data(stream_id, plaintext);
     current = find_stream(stream_id);
   }
-  if (current != nullptr && (has_failed || !*has_more)) {
+  // A handler that has stopped reading may still answer a peer that has closed its half.
+  if (current != nullptr && (has_failed || (!*has_more && current->is_reading))) {
     end_stream(*current, has_failed ? SystemError(asio::error::fault) : asio::error::eof);
   }
 }

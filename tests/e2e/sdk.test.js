@@ -190,7 +190,14 @@ test("an experiment replays from its checkpoint, exports, imports and forks", as
   await waitUntil(async () => (await api.getArena(links.id)).verifiedTick >= tick + 10);
   const range = { firstTick: tick - 5, lastTick: tick + 10 };
   const { id } = await api.saveExperiment(links.id, "Trial", range);
-  const imported = await api.importExperiment(await api.exportExperiment(links.id, id));
+  const progress = {};
+  const onProgress = (stage, value) => (progress[stage] = value);
+  const file = await api.exportExperiment(links.id, id, {
+    onProgress: (size) => onProgress("size", size),
+  });
+  const imported = await api.importExperiment(file, { onProgress });
+  assert.deepEqual(progress, { size: file.length, upload: 1, verify: 1 });
+  assert.deepEqual(await api.importExperiment(file), imported);
 
   let expectedBodies;
   for (const link of [

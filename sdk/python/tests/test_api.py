@@ -52,11 +52,15 @@ class ApiTest(unittest.TestCase):
     def test_exported_experiment_imports_and_forks(self):
         self.wait_until(lambda: self.api.get_arena(self.arena_id).verified_tick >= 20)
         saved = self.api.save_experiment(self.arena_id, "Trial", 10, 20)
-        file_content = self.api.export_experiment(self.arena_id, saved.id)
+        sizes, fractions = [], {}
+        file_content = self.api.export_experiment(self.arena_id, saved.id, sizes.append)
+        self.assertEqual(sizes[-1], len(file_content))
         self.api.delete_experiment(self.arena_id, saved.id)
         self.api.delete_arena(self.arena_id)
         self.assertRaises(TickarenaError, self.api.import_experiment, file_content[:-1])
         imported = self.api.import_experiment(file_content)
+        self.assertEqual(self.api.import_experiment(file_content, fractions.__setitem__), imported)
+        self.assertEqual(fractions, {"upload": 1, "verify": 1})
         self.assertEqual(
             (imported.name, imported.first_tick, imported.last_tick), ("Trial", 10, 20)
         )

@@ -87,7 +87,8 @@ ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_aut
       http_server_(environment, {.transfer_timeout = kSubscribeTimeout}, *this),
       fan_out_(transport_, environment.get_metrics(), callbacks_.send_request),
       handover_(environment.generate_random(), loop_count),
-      unsubscribed_count_max_(environment.get_process_usage().open_file_limit / 2 / loop_count) {
+      loop_count_(loop_count),
+      open_file_limit_(environment.get_process_usage().open_file_limit) {
   environment.add_poller(*this);
 }
 
@@ -183,7 +184,8 @@ void ViewerLoop::on_websocket_opened(StreamId stream_id) {
   viewer.stream_id = stream_id;
   viewer.connected_at = environment_.get_time();
   unsubscribed_viewers_.emplace(viewer.connected_at, stream_id);
-  if (unsubscribed_viewers_.size() > unsubscribed_count_max_) {
+  const uint32_t free_file_count = open_file_limit_ - quota_.get_count();
+  if (unsubscribed_viewers_.size() > std::max(1U, free_file_count / 2 / loop_count_)) {
     fail_viewer(unsubscribed_viewers_.begin()->second,
                 {ErrorCode::kOverloaded, "the router is full and no Subscribe message arrived"});
   }

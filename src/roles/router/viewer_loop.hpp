@@ -106,9 +106,10 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   Handover handover_;
   std::unordered_map<ArenaId, Audience> audiences_;
   std::unordered_map<StreamId, Viewer> viewers_;
-  /// By time of connection. Beyond the limit, the oldest is closed.
+  /// By time of connection. Beyond half of the free open files, the oldest is closed.
   std::set<std::pair<Instant, StreamId>> unsubscribed_viewers_;
-  size_t unsubscribed_count_max_;
+  uint32_t loop_count_;
+  uint32_t open_file_limit_;
   /// By sensor serial number.
   std::unordered_map<uint64_t, StreamId> sensor_stream_ids_;
   uint64_t last_sensor_serial_number_ = 0;
