@@ -14,6 +14,7 @@ namespace {
 
 constexpr unsigned kContinueStatus = 100;
 constexpr unsigned kHeaderTooLargeStatus = 431;
+constexpr size_t kChunkFramingBytesMax = 20;
 /// Many clients read no response before their upload ends, so a refused one is read until it pauses
 /// for this long.
 constexpr Duration kDiscardTimeout = 2s;
@@ -36,6 +37,8 @@ struct HttpConnection {
 
   /// An empty `part` ends a chunked body.
   void append_body_part(ByteView part) {
+    // Otherwise the final line break would double the buffer that a slow client holds.
+    output.get_tail().reserve(output.get_tail().size() + part.size() + kChunkFramingBytesMax);
     if (is_chunked) {
       fmt::format_to(std::back_inserter(output.get_tail()), "{:x}\r\n", part.size());
     }
