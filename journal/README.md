@@ -59,6 +59,9 @@ describes the product as it is.
 - [client-core](client-core.md): the wire format, resends and detecting a frozen server.
 - [sdk-binding](sdk-binding.md): one client core for the browser, Node.js and Python.
 - [web-rendering](web-rendering.md): drawing 5,000 bodies, and identities in the browser.
+- [usage-limits](usage-limits.md): sharing a node between identities, links and teachers.
+- [streamed-experiments](streamed-experiments.md): a 448 MB lesson through a gateway, and safe retries.
+- [standards-review](standards-review.md): tokens and HTTP against their RFCs.
 - [gateway-and-tokens](gateway-and-tokens.md): tokens, authorization, floods and WebSocket parsing.
 - [revocation](revocation.md): revocation, the roster and teacher actions.
 - [node-authentication](node-authentication.md): mutual TLS between nodes.
