@@ -131,6 +131,7 @@ void add_leader_view(const Json& arena, const Json& nodes, Json& status, Problem
   if (const std::string problem = describe_arena_state(arena); !problem.empty()) {
     problems.push_back(problem);
   }
+  std::ranges::transform(arena.at("lost_blobs"), std::back_inserter(problems), describe_lost_blob);
   Json& simulator_ids = status["simulator_node_ids"] = Json::array();
   for (const Json& replica : arena.at("replicas")) {
     const Json& node_id = replica.at("node_id");

@@ -7,6 +7,7 @@
 #include "base/limits.hpp"
 #include "history/records/access_records.hpp"
 #include "log/consensus/configuration.hpp"
+#include "roles/sequencer/lost_blobs.hpp"
 
 namespace tickarena {
 namespace {
@@ -332,6 +333,8 @@ void ArenaService::describe_arena(const pb::ArenaRecord& arena,
   description = summarize_arena(arena);
   add_members(voter_ids, description);
   add_placements(arena, *description.mutable_replicas());
+  *description.mutable_lost_blobs() =
+      describe_lost_blobs(context_.state, context_.blobs, ArenaId{arena.arena_id()});
   *description.mutable_fences() = arena.fences();
   if (const auto live = live_arenas_.find({arena.arena_id()}); live != live_arenas_.end()) {
     description.set_state(live->second.get_state());

@@ -148,6 +148,7 @@ HttpResponse make_arena_response(unsigned status, const pb::ArenaDescription& ar
                {"leader_node_id", arena.leader_node_id()},
                {"member_node_ids", format_array(arena.member_node_ids(), std::identity())},
                {"replicas", format_array(arena.replicas(), format_replica)},
+               {"lost_blobs", format_array(arena.lost_blobs(), format_lost_blob)},
                {"fences", format_array(arena.fences(), format_fence)}});
   return make_json_response(status, body);
 }
