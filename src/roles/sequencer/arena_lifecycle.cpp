@@ -1,83 +1,23 @@
-// The members of PartitionState that create, restore, archive, load, trim and delete arenas.
+#include "roles/sequencer/arena_lifecycle.hpp"
+
 #include <algorithm>
 
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
 #include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
-#include "roles/sequencer/partition_state.hpp"
 
 namespace tickarena {
 
-bool PartitionState::apply_lifecycle_record(pb::ControlRecord& record, StateObserver* observer) {
-  const ArenaId arena_id{record.arena_id()};
-  Result<pb::ArenaDescription> description;
-  if (record.has_creation()) {
-    description = create_arena(*record.mutable_creation());
-  } else if (record.has_restored_record()) {
-    description = restore_arena(*record.mutable_restored_record());
-  } else if (record.has_uploaded_blob()) {
-    description = add_uploaded_blob(*record.mutable_uploaded_blob());
-  } else if (record.has_reserved_serial_number()) {
-    reserved_serial_number_ = std::max(reserved_serial_number_, record.reserved_serial_number());
-  } else if (record.has_archival()) {
-    archive_arena(arena_id, record.archival());
-  } else if (record.has_loaded_record()) {
-    load_arena(*record.mutable_loaded_record());
-  } else {
-    return false;
-  }
-  if (observer != nullptr && (record.has_archival() || record.has_loaded_record())) {
-    observer->on_archival_change(arena_id);
-  } else if (observer != nullptr) {
-    observer->on_arena_created(description);
-  }
-  return true;
+tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id) {
+  return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
 }
 
-std::optional<pb::ArenaDescription> PartitionState::find_creation(
-    const pb::ArenaProperties& properties) const {
-  if (const auto created = created_arenas_.find(get_creation_key(properties));
-      created != created_arenas_.end()) {
-    record_coverage("sequencer.duplicate_creation");
-    return summarize_arena(arenas_.at(created->second));
-  }
-  const auto archived = catalog_.find_creation(properties.owner(), properties.idempotency_key());
-  return archived ? std::optional(archived->description()) : std::nullopt;
-}
-
-ArenaId PartitionState::allocate_arena_id(ArenaId preferred_id) {
-  const uint64_t serial_number = preferred_id.value / kPartitionIdLimit;
-  const bool is_available =
-      get_partition_id(preferred_id) == partition_id_ && serial_number > last_serial_number_;
-  last_serial_number_ =
-      is_available ? serial_number : std::max(last_serial_number_, reserved_serial_number_) + 1;
-  return make_arena_id(partition_id_, last_serial_number_);
-}
-
-pb::ArenaRecord& PartitionState::insert_arena(pb::ArenaRecord arena) {
-  const ArenaId arena_id{arena.arena_id()};
-  if (snapshot_writer_) {
-    snapshot_writer_->exclude_arena(arena_id);
-  }
-  created_arenas_.emplace(get_creation_key(arena.properties()), arena_id);
-  return arenas_.emplace(arena_id, std::move(arena)).first->second;
-}
-
-void PartitionState::erase_arena(pb::ArenaRecord& arena) {
-  if (snapshot_writer_) {
-    snapshot_writer_->preserve_tail(arena);
-  }
-  created_arenas_.erase(get_creation_key(arena.properties()));
-  participant_indexes_.erase(ArenaId{arena.arena_id()});
-  arenas_.erase(ArenaId{arena.arena_id()});
-}
-
-pb::ArenaDescription PartitionState::create_arena(pb::ArenaCreation& creation) {
-  if (std::optional<pb::ArenaDescription> existing = find_creation(creation.properties())) {
+pb::ArenaDescription ArenaLifecycle::create_arena(pb::ArenaCreation& creation) {
+  if (std::optional<pb::ArenaDescription> existing = table_.find_creation(creation.properties())) {
     return std::move(*existing);
   }
-  const ArenaId arena_id = allocate_arena_id({});
+  const ArenaId arena_id = table_.allocate_arena_id({});
   pb::ArenaRecord arena;
   arena.set_arena_id(arena_id.value);
   *arena.mutable_properties() = creation.properties();
@@ -85,28 +25,28 @@ pb::ArenaDescription PartitionState::create_arena(pb::ArenaCreation& creation) {
   arena.mutable_tail()->set_first_tick(1);
   arena.set_used_at_unix_s(creation.properties().created_at_unix_s());
   blobs_.write(get_start_name(arena_id, {1}), std::move(*creation.mutable_scene()));
-  return summarize_arena(insert_arena(std::move(arena)));
+  return summarize_arena(table_.insert_arena(std::move(arena)));
 }
 
-pb::ArenaDescription PartitionState::restore_arena(pb::ArenaRecord& arena) {
-  if (std::optional<pb::ArenaDescription> existing = find_creation(arena.properties())) {
+pb::ArenaDescription ArenaLifecycle::restore_arena(pb::ArenaRecord& arena) {
+  if (std::optional<pb::ArenaDescription> existing = table_.find_creation(arena.properties())) {
     return std::move(*existing);
   }
-  arena.set_arena_id(allocate_arena_id({arena.arena_id()}).value);
+  arena.set_arena_id(table_.allocate_arena_id({arena.arena_id()}).value);
   arena.set_is_awake(false);
   arena.clear_replicas();
   arena.clear_fences();
   arena.set_missing_blob_count(0);
   arena.set_missing_blob_count(list_arena_blobs(arena).size());
-  return summarize_arena(insert_arena(std::move(arena)));
+  return summarize_arena(table_.insert_arena(std::move(arena)));
 }
 
-Result<pb::ArenaDescription> PartitionState::add_uploaded_blob(pb::UploadBlobRequest& upload) {
+Result<pb::ArenaDescription> ArenaLifecycle::add_uploaded_blob(pb::UploadBlobRequest& upload) {
   const ArenaId arena_id{upload.arena_id()};
-  if (const std::optional<pb::ArchivedArena> archived = catalog_.find_arena(arena_id)) {
+  if (const std::optional<pb::ArchivedArena> archived = table_.get_catalog().find_arena(arena_id)) {
     return archived->description();
   }
-  pb::ArenaRecord* arena = find_arena_to_change(arena_id);
+  pb::ArenaRecord* arena = table_.find_arena_to_change(arena_id);
   if (arena == nullptr) {
     return make_arena_not_found_error(arena_id);
   }
@@ -118,15 +58,20 @@ Result<pb::ArenaDescription> PartitionState::add_uploaded_blob(pb::UploadBlobReq
   return summarize_arena(*arena);
 }
 
-void PartitionState::delete_arena(pb::ArenaRecord& arena) {
+void ArenaLifecycle::delete_arena(pb::ArenaRecord& arena) {
   for (const std::string& name : list_arena_blobs(arena)) {
     blobs_.remove(name);
   }
-  erase_arena(arena);
+  table_.erase_arena(arena);
 }
 
-void PartitionState::archive_arena(ArenaId arena_id, const pb::ArenaArchival& archival) {
-  pb::ArenaRecord* arena = find_arena_to_change(arena_id);
+void ArenaLifecycle::delete_archived_arena(ArenaId arena_id) {
+  table_.get_catalog().erase_arena(arena_id);
+  blobs_.remove_arena(arena_id);
+}
+
+void ArenaLifecycle::archive_arena(ArenaId arena_id, const pb::ArenaArchival& archival) {
+  pb::ArenaRecord* arena = table_.find_arena_to_change(arena_id);
   if (arena == nullptr || arena->is_awake() ||
       (!arena->is_suspended() && !arena->scheduled_ticks().empty()) ||
       get_revision(*arena) != archival.revision()) {
@@ -152,22 +97,22 @@ void PartitionState::archive_arena(ArenaId arena_id, const pb::ArenaArchival& ar
   archived.set_archival_count(arena->archival_count());
   archived.set_blob_name_digest(digest);
   archived.set_used_at_unix_s(arena->used_at_unix_s());
-  catalog_.insert_arena(archived);
+  table_.get_catalog().insert_arena(archived);
   blobs_.write(record_name, serialize_arena_record(*arena));
-  erase_arena(*arena);
+  table_.erase_arena(*arena);
 }
 
-void PartitionState::load_arena(pb::ArenaRecord& arena) {
+void ArenaLifecycle::load_arena(pb::ArenaRecord& arena) {
   const ArenaId arena_id{arena.arena_id()};
-  const std::optional<pb::ArchivedArena> archived = catalog_.find_arena(arena_id);
+  const std::optional<pb::ArchivedArena> archived = table_.get_catalog().find_arena(arena_id);
   if (archived && archived->archival_count() == arena.archival_count()) {
-    catalog_.erase_arena(arena_id);
+    table_.get_catalog().erase_arena(arena_id);
     blobs_.remove(get_record_name(arena_id, arena.archival_count()));
-    insert_arena(std::move(arena));
+    table_.insert_arena(std::move(arena));
   }
 }
 
-void PartitionState::trim_history(pb::ArenaRecord& arena, pb::HistoryTrim& trim) {
+void ArenaLifecycle::trim_history(pb::ArenaRecord& arena, pb::HistoryTrim& trim) {
   auto& checkpoints = *arena.mutable_kept_checkpoints();
   const auto position = std::find_if(checkpoints.begin(), checkpoints.end(), [&](const auto& kept) {
     return kept.tick() == trim.checkpoint().tick();
@@ -186,7 +131,25 @@ void PartitionState::trim_history(pb::ArenaRecord& arena, pb::HistoryTrim& trim)
   remove_unused_blobs(arena, previous_names);
 }
 
-void PartitionState::remove_unused_blobs(const pb::ArenaRecord& arena,
+Result<pb::Experiment> ArenaLifecycle::apply_experiment_change(pb::ArenaRecord& arena,
+                                                               pb::ControlRecord& record) {
+  if (record.has_deleted_experiment_id()) {
+    const std::vector<std::string> previous_names = list_arena_blobs(arena);
+    Result<pb::Experiment> experiment = change_experiments(arena, record);
+    drop_unused_segments(arena);
+    remove_unused_blobs(arena, previous_names);
+    return experiment;
+  }
+  const std::vector<Tick> start_ticks = get_start_ticks(arena);
+  Result<pb::Experiment> experiment = change_experiments(arena, record);
+  if (experiment && !std::ranges::binary_search(start_ticks, Tick{experiment->first_tick()})) {
+    blobs_.write_frame(get_start_name({arena.arena_id()}, {experiment->first_tick()}),
+                       std::move(*record.mutable_saved_experiment()->mutable_start_frame()));
+  }
+  return experiment;
+}
+
+void ArenaLifecycle::remove_unused_blobs(const pb::ArenaRecord& arena,
                                          const std::vector<std::string>& previous_names) {
   std::vector<std::string> names = list_arena_blobs(arena);
   std::ranges::sort(names);

@@ -11,7 +11,7 @@ constexpr size_t kMissingBlobCountMax = 4096;
 
 }  // namespace
 
-BlobAuditor::BlobAuditor(const PartitionState& state, PartitionBlobs& blobs, BlobStore& store,
+BlobAuditor::BlobAuditor(const ArenaTable& state, PartitionBlobs& blobs, BlobStore& store,
                          const RepairCounts& repair_counts, PartitionId partition_id,
                          Task on_paused)
     : state_(state),

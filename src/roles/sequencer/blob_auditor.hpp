@@ -16,7 +16,7 @@ namespace tickarena {
 class BlobAuditor {
  public:
   /// `on_paused` runs, never inline, when the audit is complete or waits for continue_audit().
-  BlobAuditor(const PartitionState& state, PartitionBlobs& blobs, BlobStore& store,
+  BlobAuditor(const ArenaTable& state, PartitionBlobs& blobs, BlobStore& store,
               const RepairCounts& repair_counts, PartitionId partition_id, Task on_paused);
 
   /// Call periodically. Files that the state does not refer to are deleted only if `is_current`:
@@ -50,7 +50,7 @@ class BlobAuditor {
                     const Result<pb::ArenaRecord>& arena);
   void compare_blobs(ArenaId arena_id, const std::vector<std::string>& expected_names);
 
-  const PartitionState& state_;
+  const ArenaTable& state_;
   PartitionBlobs& blobs_;
   BlobStore& store_;
   const RepairCounts& repair_counts_;

@@ -36,7 +36,7 @@ Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_
       blobs_(
           std::make_shared<PartitionBlobs>(node.environment, blob_store, repairer, partition_id)),
       state_(partition_id, *blobs_),
-      backfill_(node, state_, *blobs_, blob_store, repairer, partition_id) {}
+      backfill_(node, state_.get_table(), *blobs_, blob_store, repairer, partition_id) {}
 
 void Partition::apply_entry(const CommittedEntry& entry) {
   pb::SequencerEntry& parsed = node_.parsed_entry;
@@ -104,7 +104,7 @@ void Partition::finish_snapshot(std::vector<Bytes> pieces, SnapshotCallback call
 
 void Partition::prepare_snapshot(ByteView snapshot, const std::set<NodeId>& member_ids,
                                  const PreparationCallback& callback) {
-  auto staged_state = std::make_unique<PartitionState>(partition_id_, *blobs_);
+  auto staged_state = std::make_unique<ArenaTable>(partition_id_);
   if (staged_state->load_snapshot(snapshot)) {
     backfill_.stage_state(std::move(staged_state), member_ids, callback);
   } else {

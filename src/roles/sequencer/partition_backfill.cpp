@@ -6,7 +6,7 @@
 
 namespace tickarena {
 
-PartitionBackfill::PartitionBackfill(NodeContext& node, const PartitionState& state,
+PartitionBackfill::PartitionBackfill(NodeContext& node, const ArenaTable& state,
                                      PartitionBlobs& blobs, BlobStore& store,
                                      BlobRepairer& repairer, PartitionId partition_id)
     : node_(node),
@@ -96,12 +96,12 @@ void PartitionBackfill::start_verification() {
   });
 }
 
-void PartitionBackfill::start_audit(const PartitionState& state) {
+void PartitionBackfill::start_audit(const ArenaTable& state) {
   auditor_.emplace(state, blobs_, store_, repairer_.get_counts(partition_id_), partition_id_,
                    [this] { continue_preparation(); });
 }
 
-void PartitionBackfill::stage_state(std::unique_ptr<PartitionState> staged_state,
+void PartitionBackfill::stage_state(std::unique_ptr<ArenaTable> staged_state,
                                     std::set<NodeId> member_ids,
                                     StateMachine::PreparationCallback callback) {
   audit_current_state();

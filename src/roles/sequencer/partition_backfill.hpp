@@ -12,7 +12,7 @@ namespace tickarena {
 /// and tells when it does. See docs/storage.md.
 class PartitionBackfill final : private RepairObserver {
  public:
-  PartitionBackfill(NodeContext& node, const PartitionState& state, PartitionBlobs& blobs,
+  PartitionBackfill(NodeContext& node, const ArenaTable& state, PartitionBlobs& blobs,
                     BlobStore& store, BlobRepairer& repairer, PartitionId partition_id);
   PartitionBackfill(const PartitionBackfill&) = delete;
   PartitionBackfill& operator=(const PartitionBackfill&) = delete;
@@ -22,7 +22,7 @@ class PartitionBackfill final : private RepairObserver {
   void poll();
   /// Fetches the blobs of `staged_state` instead of the current state's, and deletes none.
   /// Implements StateMachine::prepare_snapshot().
-  void stage_state(std::unique_ptr<PartitionState> staged_state, std::set<NodeId> member_ids,
+  void stage_state(std::unique_ptr<ArenaTable> staged_state, std::set<NodeId> member_ids,
                    StateMachine::PreparationCallback callback);
   /// Ends stage_state(), and starts the audit anew.
   void audit_current_state();
@@ -39,17 +39,17 @@ class PartitionBackfill final : private RepairObserver {
   void update_sources(const PartitionStatus& status);
   void stop_inheriting();
   void start_verification();
-  void start_audit(const PartitionState& state);
+  void start_audit(const ArenaTable& state);
   void continue_preparation();
 
   NodeContext& node_;
-  const PartitionState& state_;
+  const ArenaTable& state_;
   PartitionBlobs& blobs_;
   BlobStore& store_;
   BlobRepairer& repairer_;
   PartitionId partition_id_;
 
-  std::unique_ptr<PartitionState> staged_state_;
+  std::unique_ptr<ArenaTable> staged_state_;
   /// The local log may be empty, or name former members.
   std::set<NodeId> staged_member_ids_;
   StateMachine::PreparationCallback on_prepared_;

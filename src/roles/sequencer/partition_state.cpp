@@ -64,28 +64,11 @@ bool is_segment_due(const pb::ArenaRecord& arena) {
 
 }  // namespace
 
-tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id) {
-  return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
-}
-
 PartitionState::PartitionState(PartitionId partition_id, PartitionBlobs& blobs)
-    : partition_id_(partition_id), blobs_(blobs) {}
-
-const pb::ArenaRecord* PartitionState::find_arena(ArenaId arena_id) const {
-  const auto arena = arenas_.find(arena_id);
-  return arena == arenas_.end() || arena->second.missing_blob_count() != 0 ? nullptr
-                                                                           : &arena->second;
-}
-
-std::optional<ParticipantId> PartitionState::find_participant(ArenaId arena_id,
-                                                              const std::string& subject) const {
-  const pb::ArenaRecord* arena = find_arena(arena_id);
-  return arena == nullptr ? std::nullopt
-                          : participant_indexes_[arena_id].find_participant(*arena, subject);
-}
+    : blobs_(blobs), table_(partition_id) {}
 
 std::optional<std::string> PartitionState::find_lost_record(ArenaId arena_id) const {
-  if (const auto archived = catalog_.find_arena(arena_id)) {
+  if (const auto archived = get_catalog().find_arena(arena_id)) {
     if (std::string name = get_record_name(arena_id, archived->archival_count());
         blobs_.get_lost_names().contains(name)) {
       return name;
@@ -99,20 +82,9 @@ tl::unexpected<Error> PartitionState::make_lookup_error(ArenaId arena_id) const 
     return make_error(ErrorCode::kCorruptData, "arena_id={} has lost its record: {}", arena_id,
                       make_lost_blob_error(*name).value().message);
   }
-  return catalog_.contains(arena_id)
+  return get_catalog().contains(arena_id)
              ? make_error(ErrorCode::kUnavailable, "arena_id={} is not loaded yet", arena_id)
              : make_arena_not_found_error(arena_id);
-}
-
-pb::ArenaRecord* PartitionState::find_arena_to_change(ArenaId arena_id) {
-  const auto arena = arenas_.find(arena_id);
-  if (arena == arenas_.end()) {
-    return nullptr;
-  }
-  if (snapshot_writer_) {
-    snapshot_writer_->preserve_record(arena->second);
-  }
-  return &arena->second;
 }
 
 void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* observer) {
@@ -120,12 +92,12 @@ void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* obser
   for (pb::ControlRecord& record : *entry.mutable_records()) {
     apply_record(record, observer);
   }
-  prefetcher_.prefetch_records(arenas_, entry);
+  prefetcher_.prefetch_records(get_arenas(), entry);
   std::span<const pb::ProposedCommand* const> commands(entry.commands().data(),
                                                        entry.commands_size());
   for (const pb::ArenaUpdate& update : entry.updates()) {
     TICKARENA_ASSERT(update.command_count() <= commands.size());
-    if (pb::ArenaRecord* arena = find_arena_to_change({update.arena_id()})) {
+    if (pb::ArenaRecord* arena = table_.find_arena_to_change({update.arena_id()})) {
       apply_update(*arena, update, commands.first(update.command_count()), observer);
     }
     commands = commands.subspan(update.command_count());
@@ -138,20 +110,21 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
   }
   const ArenaId arena_id{record.arena_id()};
   pb::ArenaRecord* arena =
-      find_arena(arena_id) != nullptr ? find_arena_to_change(arena_id) : nullptr;
+      find_arena(arena_id) != nullptr ? table_.find_arena_to_change(arena_id) : nullptr;
   if (arena != nullptr) {
     arena->set_change_count(arena->change_count() + 1);
   }
 
   if (record.has_history_trim()) {
     if (arena != nullptr) {
-      trim_history(*arena, *record.mutable_history_trim());
+      lifecycle_.trim_history(*arena, *record.mutable_history_trim());
     }
   } else if (record.has_deletion()) {
     apply_deletion(arena, record, observer);
   } else if (record.has_saved_experiment() || record.has_deleted_experiment_id()) {
     const Result<pb::Experiment> experiment =
-        arena != nullptr ? apply_experiment_change(*arena, record) : make_lookup_error(arena_id);
+        arena != nullptr ? lifecycle_.apply_experiment_change(*arena, record)
+                         : make_lookup_error(arena_id);
     if (observer != nullptr) {
       observer->on_experiment_changed(experiment);
     }
@@ -165,7 +138,7 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
   } else if (record.has_session_opening()) {
     const Result<ParticipantId> participant_id =
         arena != nullptr
-            ? open_session(*arena, participant_indexes_[arena_id], record.session_opening())
+            ? open_session(*arena, table_.get_participant_index(arena_id), record.session_opening())
             : make_lookup_error(arena_id);
     if (observer != nullptr) {
       observer->on_session_opened(arena_id, record.session_opening(), participant_id);
@@ -192,10 +165,36 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
   }
 }
 
+bool PartitionState::apply_lifecycle_record(pb::ControlRecord& record, StateObserver* observer) {
+  const ArenaId arena_id{record.arena_id()};
+  Result<pb::ArenaDescription> description;
+  if (record.has_creation()) {
+    description = lifecycle_.create_arena(*record.mutable_creation());
+  } else if (record.has_restored_record()) {
+    description = lifecycle_.restore_arena(*record.mutable_restored_record());
+  } else if (record.has_uploaded_blob()) {
+    description = lifecycle_.add_uploaded_blob(*record.mutable_uploaded_blob());
+  } else if (record.has_reserved_serial_number()) {
+    table_.reserve_serial_numbers(record.reserved_serial_number());
+  } else if (record.has_archival()) {
+    lifecycle_.archive_arena(arena_id, record.archival());
+  } else if (record.has_loaded_record()) {
+    lifecycle_.load_arena(*record.mutable_loaded_record());
+  } else {
+    return false;
+  }
+  if (observer != nullptr && (record.has_archival() || record.has_loaded_record())) {
+    observer->on_archival_change(arena_id);
+  } else if (observer != nullptr) {
+    observer->on_arena_created(description);
+  }
+  return true;
+}
+
 void PartitionState::apply_deletion(pb::ArenaRecord* arena, const pb::ControlRecord& record,
                                     StateObserver* observer) {
   const ArenaId arena_id{record.arena_id()};
-  const std::optional<pb::ArchivedArena> archived = catalog_.find_arena(arena_id);
+  const std::optional<pb::ArchivedArena> archived = get_catalog().find_arena(arena_id);
   if (archived && !record.deletion().deletes_archived_arena()) {
     if (observer != nullptr) {
       observer->on_experiment_changed(make_lookup_error(arena_id));
@@ -221,30 +220,10 @@ void PartitionState::apply_deletion(pb::ArenaRecord* arena, const pb::ControlRec
     observer->on_arena_deleting(arena_id, arena);
   }
   if (arena != nullptr) {
-    delete_arena(*arena);
+    lifecycle_.delete_arena(*arena);
   } else if (archived) {
-    // Without its record, which may be lost or too large for a full disk's WAL.
-    catalog_.erase_arena(arena_id);
-    blobs_.remove_arena(arena_id);
+    lifecycle_.delete_archived_arena(arena_id);
   }
-}
-
-Result<pb::Experiment> PartitionState::apply_experiment_change(pb::ArenaRecord& arena,
-                                                               pb::ControlRecord& record) {
-  if (record.has_deleted_experiment_id()) {
-    const std::vector<std::string> previous_names = list_arena_blobs(arena);
-    Result<pb::Experiment> experiment = change_experiments(arena, record);
-    drop_unused_segments(arena);
-    remove_unused_blobs(arena, previous_names);
-    return experiment;
-  }
-  const std::vector<Tick> start_ticks = get_start_ticks(arena);
-  Result<pb::Experiment> experiment = change_experiments(arena, record);
-  if (experiment && !std::ranges::binary_search(start_ticks, Tick{experiment->first_tick()})) {
-    blobs_.write_frame(get_start_name({arena.arena_id()}, {experiment->first_tick()}),
-                       std::move(*record.mutable_saved_experiment()->mutable_start_frame()));
-  }
-  return experiment;
 }
 
 void PartitionState::add_checkpoint(pb::ArenaRecord& arena,
@@ -338,59 +317,11 @@ void PartitionState::write_segment(pb::ArenaRecord& arena) {
   if (arena.tail().state_hashes().empty()) {
     return;
   }
-  if (snapshot_writer_) {
-    snapshot_writer_->preserve_tail(arena);
-  }
+  table_.prepare_tail_removal(arena);
   const Tick first_tick{arena.tail().first_tick()};
   arena.add_segment_first_ticks(first_tick.value);
   blobs_.write(get_segment_name({arena.arena_id()}, first_tick),
                cut_segment(*arena.mutable_tail()));
-}
-
-void PartitionState::begin_snapshot() {
-  pb::SequencerSnapshot header;
-  header.set_format_version(kPartitionFormatVersion);
-  header.set_last_serial_number(last_serial_number_);
-  header.set_reserved_serial_number(reserved_serial_number_);
-  snapshot_writer_.emplace(arenas_, header, catalog_.share_pages());
-}
-
-std::optional<std::vector<Bytes>> PartitionState::continue_snapshot() {
-  if (!snapshot_writer_->write_slice()) {
-    return std::nullopt;
-  }
-  std::vector<Bytes> pieces = snapshot_writer_->take_pieces();
-  snapshot_writer_.reset();
-  return pieces;
-}
-
-Result<void> PartitionState::load_snapshot(ByteView snapshot) {
-  pb::SequencerSnapshot parsed;
-  if (!parsed.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size()))) {
-    return make_error(ErrorCode::kCorruptData, "snapshot of partition_id={} does not parse",
-                      partition_id_);
-  }
-  if (parsed.format_version() != kPartitionFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "snapshot of partition_id={} has format_version={}, expected {}",
-                      partition_id_, parsed.format_version(), kPartitionFormatVersion);
-  }
-  std::optional<ArenaCatalog> catalog = ArenaCatalog::load(parsed.archived_arenas());
-  if (!catalog) {
-    return make_error(ErrorCode::kCorruptData,
-                      "an archived arena of partition_id={} does not parse", partition_id_);
-  }
-  catalog_ = std::move(*catalog);
-  last_serial_number_ = parsed.last_serial_number();
-  reserved_serial_number_ = parsed.reserved_serial_number();
-  snapshot_writer_.reset();
-  arenas_.clear();
-  created_arenas_.clear();
-  participant_indexes_.clear();
-  for (pb::ArenaRecord& arena : *parsed.mutable_arenas()) {
-    insert_arena(std::move(arena));
-  }
-  return {};
 }
 
 }  // namespace tickarena

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/error.hpp"
+#include "history/records/participant_index.hpp"
+#include "roles/sequencer/arena_catalog.hpp"
+#include "roles/sequencer/snapshot_writer.hpp"
+
+namespace tickarena {
+
+/// A partition's resident and archived arenas, their indexes and their snapshots. It knows neither
+/// log entries nor blobs.
+class ArenaTable {
+ public:
+  explicit ArenaTable(PartitionId partition_id) : partition_id_(partition_id) {}
+
+  /// Returns null if the arena does not exist, is archived, or waits for the blobs of a restore.
+  /// The address is stable until the arena is deleted or archived, or a snapshot is loaded.
+  [[nodiscard]] const pb::ArenaRecord* find_arena(ArenaId arena_id) const;
+  /// Returns nothing if find_arena() does not find the arena, or `subject` never opened a session.
+  [[nodiscard]] std::optional<ParticipantId> find_participant(ArenaId arena_id,
+                                                              const std::string& subject) const;
+  /// Returns the arena that has the owner and idempotency key of `properties`.
+  [[nodiscard]] std::optional<pb::ArenaDescription> find_creation(
+      const pb::ArenaProperties& properties) const;
+  /// Returns the arenas that are not archived.
+  [[nodiscard]] const ArenaRecords& get_arenas() const { return arenas_; }
+  [[nodiscard]] const ArenaCatalog& get_catalog() const { return catalog_; }
+
+  [[nodiscard]] ArenaCatalog& get_catalog() { return catalog_; }
+  [[nodiscard]] ParticipantIndex& get_participant_index(ArenaId arena_id) {
+    return participant_indexes_[arena_id];
+  }
+  /// The only way to a mutable record. Returns null if the arena does not exist or is archived.
+  pb::ArenaRecord* find_arena_to_change(ArenaId arena_id);
+  /// Precedes the removal of ticks from the tail of `arena`.
+  void prepare_tail_removal(pb::ArenaRecord& arena);
+
+  /// Returns `preferred_id` if it belongs to this partition and follows every earlier id.
+  ArenaId allocate_arena_id(ArenaId preferred_id);
+  /// Keeps the ids through `last_number` for arenas that prefer them.
+  void reserve_serial_numbers(uint64_t last_number) {
+    reserved_serial_number_ = std::max(reserved_serial_number_, last_number);
+  }
+  pb::ArenaRecord& insert_arena(pb::ArenaRecord arena);
+  void erase_arena(pb::ArenaRecord& arena);
+
+  /// Starts a snapshot of the current state, which may change until it is complete.
+  void begin_snapshot();
+  /// Does a bounded amount of work. Returns the pieces of the snapshot once it is complete.
+  [[nodiscard]] std::optional<std::vector<Bytes>> continue_snapshot();
+  /// Abandons a snapshot in progress. Changes nothing on failure.
+  Result<void> load_snapshot(ByteView snapshot);
+
+ private:
+  /// Owner and idempotency key.
+  using CreationKey = std::pair<std::string, std::string>;
+
+  [[nodiscard]] static CreationKey get_creation_key(const pb::ArenaProperties& properties) {
+    return {properties.owner(), properties.idempotency_key()};
+  }
+
+  PartitionId partition_id_;
+  uint64_t last_serial_number_ = 0;
+  uint64_t reserved_serial_number_ = 0;
+  ArenaRecords arenas_;
+  ArenaCatalog catalog_;
+  /// Of the arenas that are not archived.
+  std::map<CreationKey, ArenaId> created_arenas_;
+  /// A cache, for arenas in `arenas_`.
+  mutable std::map<ArenaId, ParticipantIndex> participant_indexes_;
+  std::optional<SnapshotWriter> snapshot_writer_;
+};
+
+}  // namespace tickarena
