@@ -163,6 +163,13 @@ class LostBlob : public Members {
     return path.substr(path.rfind('/') + 1);
   }
 
+  /// Makes every running member take a snapshot.
+  void fill_log() {
+    for (char letter = 'a'; letter <= 'z'; ++letter) {
+      create_arena(std::string(120, letter));
+    }
+  }
+
   void check_deletion() {
     EXPECT_EQ(delete_arena().error_message(), "");
     wait_until([&] { return get_lost_blobs().empty(); });
@@ -195,23 +202,23 @@ TEST_F(LostBlob, LaggingMemberCatchesUpWhileAnotherIsDown) {
   start_members();
   simulation.run_for(5s);
   recover_without_blob(".scene");
-  watch_arena();
   SimulatedNetwork& network = simulation.get_network();
   network.set_isolated(get_machine(node_b).get_host(), true);
-  simulation.run_for(10s);
+  simulation.run_for(3s);
+  fill_log();
+  branches.clear();
   network.set_isolated(get_machine(node_c).get_host(), true);
   network.set_isolated(get_machine(node_b).get_host(), false);
   simulation.run_for(8s);
-  EXPECT_GT(count_verified_ticks(1s), 50);
+  EXPECT_TRUE(branches.contains("log.snapshot_received"));
+  EXPECT_EQ(create_arena("next").error_message(), "");
 }
 
 TEST_F(LostBlob, ArenaThatCannotWakeRefusesSessions) {
   start_cluster();
   std::tie(node_a, node_b, node_c) = std::tuple(NodeId{1}, NodeId{2}, NodeId{3});
   // Pushes the creation, from which a member would derive the scene, out of the log.
-  for (char letter = 'a'; letter <= 'z'; ++letter) {
-    create_arena(std::string(120, letter));
-  }
+  fill_log();
   recover_without_blob("/10001.scene");
   EXPECT_THAT(open_session({}).closed.value().error_message(), HasSubstr("10001.scene"));
 }
