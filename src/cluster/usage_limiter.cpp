@@ -70,7 +70,9 @@ struct UsageLimiter::Lease {
     const std::scoped_lock lock(state->mutex);
     state->total_amount -= amount;
     for (const uint64_t key : keys) {
-      if ((state->amounts[key] -= amount) == 0) {
+      size_t& held_amount = state->amounts[key];
+      held_amount -= amount;
+      if (held_amount == 0) {
         state->amounts.erase(key);
       }
     }
@@ -112,7 +114,7 @@ Result<UsageLease> UsageLimiter::acquire(const TokenClaims& claims, size_t amoun
     return make_error(ErrorCode::kOverloaded, "the node has {} of at most {} {}",
                       state_->total_amount, limits.capacity, limits.resource_name);
   }
-  const auto lease = std::make_shared<Lease>(state_, amount);
+  auto lease = std::make_shared<Lease>(state_, amount);
   state_->total_amount += amount;
   for (const Holder& holder : holders) {
     state_->amounts[holder.key] += amount;

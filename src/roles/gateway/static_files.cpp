@@ -1,5 +1,6 @@
 #include "roles/gateway/static_files.hpp"
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
 #include <fstream>

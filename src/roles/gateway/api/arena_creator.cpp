@@ -1,6 +1,7 @@
 #include "roles/gateway/api/arena_creator.hpp"
 
 #include "cluster/sequencer_load.hpp"
+#include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
 namespace {
