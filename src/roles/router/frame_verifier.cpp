@@ -25,17 +25,9 @@ Bytes make_frame_message(ByteView frame, std::optional<Instant> closed_at) {
 
 }  // namespace
 
-template <typename Predicate>
-void FrameVerifier::remove_candidates(Predicate should_remove) {
-  candidates_.erase(std::remove_if(candidates_.begin(), candidates_.end(), should_remove),
-                    candidates_.end());
-}
-
 void FrameVerifier::set_replicas(const std::vector<CountedReplica>& replicas) {
   replicas_.assign(replicas.begin(), replicas.end());
-  remove_candidates([this](const Candidate& candidate) {
-    return !is_counted(candidate.replica_id, candidate.tick);
-  });
+  votes_.remove_votes([this](const auto& vote) { return !is_counted(vote.replica_id, vote.tick); });
 }
 
 void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
@@ -50,43 +42,20 @@ void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
   if (position != matched_frames_.end() && (*position)->get_tick() == tick) {
     return;
   }
-  const Candidate* match = nullptr;
-  for (const Candidate& candidate : candidates_) {
-    if (candidate.tick != tick) {
-      continue;
-    }
-    if (candidate.replica_id == replica_id) {
-      return;
-    }
-    if (candidate.frame != frame) {
-      record_coverage("router.frame_mismatch");
-    } else if (!has_undecided_mismatch(replica_id, candidate.replica_id)) {
-      match = &candidate;
-    }
+  const auto [match, has_mismatch] = votes_.add_vote(tick, replica_id, frame, closed_at);
+  if (has_mismatch) {
+    record_coverage("router.frame_mismatch");
   }
-  if (match != nullptr) {
-    // Both times are lower bounds, so the later one is too.
-    closed_at = std::max(closed_at, match->closed_at);
-    matched_frames_.insert(
-        position, std::make_shared<const VerifiedFrame>(VerifiedFrame::Key{}, *header,
-                                                        make_frame_message(frame, closed_at),
-                                                        frame.size(), closed_at, now));
-    remove_candidates([tick](const Candidate& candidate) { return candidate.tick == tick; });
+  if (match == nullptr) {
     return;
   }
-  candidates_.push_back({tick, replica_id, Bytes(frame), closed_at});
-  if (candidates_.size() > kPendingFrameCountMax) {
-    candidates_.erase(std::ranges::min_element(candidates_, {}, &Candidate::tick));
-  }
-}
-
-bool FrameVerifier::has_undecided_mismatch(ReplicaId first_id, ReplicaId second_id) const {
-  return std::ranges::any_of(candidates_, [&](const Candidate& first) {
-    return first.replica_id == first_id &&
-           std::ranges::any_of(candidates_, [&](const Candidate& second) {
-             return second.replica_id == second_id && second.tick == first.tick;
-           });
-  });
+  // Both times are lower bounds, so the later one is too.
+  closed_at = std::max(closed_at, match->attachment);
+  matched_frames_.insert(position,
+                         std::make_shared<const VerifiedFrame>(VerifiedFrame::Key{}, *header,
+                                                               make_frame_message(frame, closed_at),
+                                                               frame.size(), closed_at, now));
+  votes_.remove_votes([tick](const auto& vote) { return vote.tick == tick; });
 }
 
 SharedFrame FrameVerifier::take_frame(Instant now) {
@@ -104,7 +73,7 @@ SharedFrame FrameVerifier::take_frame(Instant now) {
   SharedFrame frame = std::move(matched_frames_.front());
   matched_frames_.erase(matched_frames_.begin());
   next_tick_ = frame->get_tick().next();
-  remove_candidates([this](const Candidate& candidate) { return candidate.tick < next_tick_; });
+  votes_.remove_votes([this](const auto& vote) { return vote.tick < next_tick_; });
   return frame;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "cluster/replica_votes.hpp"
 #include "simulation/view/frame_header.hpp"
 
 namespace tickarena {
@@ -87,23 +88,11 @@ class FrameVerifier {
   [[nodiscard]] bool is_counted(ReplicaId replica_id, Tick tick) const;
 
  private:
-  struct Candidate {
-    Tick tick;
-    ReplicaId replica_id;
-    Bytes frame;
-    std::optional<Instant> closed_at;
-  };
-
-  template <typename Predicate>
-  void remove_candidates(Predicate should_remove);
-  /// Returns true if both replicas have an unmatched frame for one tick. Both may then be corrupt,
-  /// and a frame is a delta: equal bytes for a later tick do not show that its base was right.
-  [[nodiscard]] bool has_undecided_mismatch(ReplicaId first_id, ReplicaId second_id) const;
-
   Tick next_tick_;
   /// The steady state fits in the inline storage, so a frame touches no other cache line.
   boost::container::small_vector<CountedReplica, 3> replicas_;
-  boost::container::small_vector<Candidate, 1> candidates_;
+  /// The unmatched frames, each with its `closed_at`.
+  ReplicaVotes<Bytes, std::optional<Instant>> votes_{kPendingFrameCountMax};
   /// In ascending order of tick.
   boost::container::small_vector<SharedFrame, 1> matched_frames_;
 };

@@ -92,29 +92,15 @@ std::optional<SensorFeed::Match> SensorFeed::add_reading(ReplicaId replica_id,
     return std::nullopt;
   }
   Sensor& sensor = found->second;
-  bool is_matched = false;
-  for (const Candidate& candidate : sensor.candidates) {
-    if (candidate.tick != tick) {
-      continue;
-    }
-    if (candidate.replica_id == replica_id) {
-      return std::nullopt;
-    }
-    if (candidate.payload == reading.payload()) {
-      is_matched = true;
-    } else {
-      record_coverage("router.reading_mismatch");
-    }
+  const auto [match, has_mismatch] = sensor.votes.add_vote(tick, replica_id, reading.payload());
+  if (has_mismatch) {
+    record_coverage("router.reading_mismatch");
   }
-  if (!is_matched) {
-    sensor.candidates.push_back({tick, replica_id, reading.payload()});
-    if (sensor.candidates.size() > kCandidateCountMax) {
-      sensor.candidates.erase(std::ranges::min_element(sensor.candidates, {}, &Candidate::tick));
-    }
+  if (match == nullptr) {
     return std::nullopt;
   }
   sensor.next_tick = tick.next();
-  std::erase_if(sensor.candidates, [&](const Candidate& entry) { return entry.tick <= tick; });
+  sensor.votes.remove_votes([&](const auto& vote) { return vote.tick <= tick; });
   const protocol::SensorReading message{sensor.request.message.sensor_id, reading.payload()};
   return Match{sensor.loop_index, std::make_shared<const VerifiedReading>(VerifiedReading{
                                       sensor.serial_number, protocol::encode(message)})};
@@ -122,8 +108,8 @@ std::optional<SensorFeed::Match> SensorFeed::add_reading(ReplicaId replica_id,
 
 void SensorFeed::set_replicas(const std::vector<CountedReplica>& replicas) {
   for (auto& [key, sensor] : sensors_) {
-    std::erase_if(sensor.candidates, [&](const Candidate& candidate) {
-      return std::ranges::count(replicas, candidate.replica_id, &CountedReplica::id) == 0;
+    sensor.votes.remove_votes([&](const auto& vote) {
+      return std::ranges::count(replicas, vote.replica_id, &CountedReplica::id) == 0;
     });
   }
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/replica_votes.hpp"
 #include "roles/router/feed_messages.hpp"
 #include "roles/router/peer_outbox.hpp"
 
@@ -53,19 +54,13 @@ class SensorFeed {
                                                  const pb::ReplicaReading& reading);
 
  private:
-  struct Candidate {
-    Tick tick;
-    ReplicaId replica_id;
-    Bytes payload;
-  };
-
   struct Sensor {
     size_t loop_index = 0;
     uint64_t serial_number = 0;
     SensorRequest request;
     ParticipantId participant_id;
     Tick next_tick;
-    std::vector<Candidate> candidates;
+    ReplicaVotes<Bytes> votes{kCandidateCountMax};
   };
 
   std::map<uint64_t, Sensor> sensors_;

@@ -31,7 +31,7 @@ constexpr size_t kSearchesPerParticipantMax = 2;
 ArenaSessions::ArenaSessions(LeaderContext& context, const pb::ArenaRecord& arena)
     : context_(context), arena_(arena) {}
 
-void ArenaSessions::attach(Connection& connection, ParticipantId participant_id) {
+void ArenaSessions::attach(SessionConnection& connection, ParticipantId participant_id) {
   const SessionKey key{participant_id, connection.session_id};
   if (const auto previous = connections_.find(key); previous != connections_.end()) {
     context_.node.connections.close(
@@ -58,7 +58,8 @@ void ArenaSessions::attach(Connection& connection, ParticipantId participant_id)
   }
 }
 
-void ArenaSessions::resolve_from_history(Connection& connection, const pb::SessionRecord& session) {
+void ArenaSessions::resolve_from_history(SessionConnection& connection,
+                                         const pb::SessionRecord& session) {
   const size_t own_search_count = searching_participants_.count(connection.participant_id);
   if (own_search_count >= kSearchesPerParticipantMax ||
       searching_participants_.size() >= kSearchesPerArenaMax) {
@@ -83,7 +84,8 @@ void ArenaSessions::resolve_from_history(Connection& connection, const pb::Sessi
           return;
         }
         searching_participants_.extract(query.participant_id);
-        Connection* waiting = find_connection({query.participant_id, query.session_id}, epoch);
+        SessionConnection* waiting =
+            find_connection({query.participant_id, query.session_id}, epoch);
         if (waiting == nullptr || waiting->is_open) {
           return;
         }
@@ -105,7 +107,7 @@ void ArenaSessions::resolve_from_history(Connection& connection, const pb::Sessi
       });
 }
 
-void ArenaSessions::confirm_connection(Connection& connection,
+void ArenaSessions::confirm_connection(SessionConnection& connection,
                                        const std::vector<pb::SavedCommand>& outcomes) {
   connection.is_open = true;
   if (!outcomes.empty()) {
@@ -123,7 +125,7 @@ void ArenaSessions::confirm_connection(Connection& connection,
   opened.mutable_saved_commands()->Add(outcomes.begin(), outcomes.end());
 }
 
-void ArenaSessions::detach(const Connection& connection) {
+void ArenaSessions::detach(const SessionConnection& connection) {
   connections_.erase({connection.participant_id, connection.session_id});
 }
 
@@ -137,7 +139,7 @@ void ArenaSessions::close_all(const Error& error) {
 void ArenaSessions::close_revoked() {
   // Backwards, because closing a connection removes its element.
   for (size_t index = connections_.size(); index-- > 0;) {
-    Connection& connection = *connections_.nth(index)->second;
+    SessionConnection& connection = *connections_.nth(index)->second;
     pb::CallerIdentity caller;
     caller.set_subject(
         arena_.participants(static_cast<int>(connection.participant_id.value - 1)).subject());
@@ -153,17 +155,17 @@ bool ArenaSessions::is_connected(ParticipantId participant_id) const {
   return position != connections_.end() && position->first.first == participant_id;
 }
 
-Connection* ArenaSessions::find_connection(SessionKey key, uint32_t epoch) const {
+SessionConnection* ArenaSessions::find_connection(SessionKey key, uint32_t epoch) const {
   const auto position = connections_.find(key);
   return position != connections_.end() && position->second->epoch == epoch ? position->second
                                                                             : nullptr;
 }
 
-Connection* ArenaSessions::find_sender(const pb::ProposedCommand& command) const {
+SessionConnection* ArenaSessions::find_sender(const pb::ProposedCommand& command) const {
   return find_connection({{command.participant_id()}, {command.session_id()}}, command.epoch());
 }
 
-void ArenaSessions::submit_command(Connection& connection, const pb::SubmitCommand& command,
+void ArenaSessions::submit_command(SessionConnection& connection, const pb::SubmitCommand& command,
                                    Instant now) {
   if (command.sequence() <= connection.last_sequence) {
     record_coverage("sequencer.duplicate_sequence");
@@ -187,7 +189,7 @@ void ArenaSessions::submit_command(Connection& connection, const pb::SubmitComma
                     .received_at = now});
 }
 
-Result<void> ArenaSessions::admit_command(const Connection& connection,
+Result<void> ArenaSessions::admit_command(const SessionConnection& connection,
                                           const pb::SubmitCommand& command, Instant now) {
   if (arena_.is_suspended()) {
     return make_error(ErrorCode::kSuspended, "arena_id={} is suspended", arena_.arena_id());
@@ -265,7 +267,7 @@ void ArenaSessions::expire_commands(Instant now) {
 }
 
 void ArenaSessions::refuse_queued_command(const QueuedCommand& command, const Error& error) {
-  if (const Connection* connection = find_connection(command.session_key, command.epoch)) {
+  if (const SessionConnection* connection = find_connection(command.session_key, command.epoch)) {
     context_.node.connections.refuse_command(*connection, command.sequence, error);
   } else {
     rate_limiters_[command.session_key.first].refund_command();
@@ -274,7 +276,7 @@ void ArenaSessions::refuse_queued_command(const QueuedCommand& command, const Er
 
 void ArenaSessions::acknowledge_command(const pb::ProposedCommand& command, Tick tick,
                                         uint32_t index, Duration commit_latency) {
-  const Connection* connection = find_sender(command);
+  const SessionConnection* connection = find_sender(command);
   if (connection == nullptr) {
     return;
   }
@@ -290,7 +292,7 @@ void ArenaSessions::acknowledge_command(const pb::ProposedCommand& command, Tick
 
 void ArenaSessions::fence_command(const pb::ProposedCommand& command) {
   rate_limiters_[{command.participant_id()}].refund_command();
-  if (Connection* connection = find_sender(command)) {
+  if (SessionConnection* connection = find_sender(command)) {
     context_.node.connections.close(
         *connection, {ErrorCode::kUnavailable,
                       fmt::format("epoch={} is no longer the session's epoch", command.epoch())});

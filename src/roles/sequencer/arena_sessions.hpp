@@ -23,15 +23,15 @@ class ArenaSessions {
 
   /// Takes over `connection`, whose epoch was just committed, and closes the previous epoch's.
   /// Confirms it once the outcomes of its unresolved commands are known.
-  void attach(Connection& connection, ParticipantId participant_id);
+  void attach(SessionConnection& connection, ParticipantId participant_id);
   /// Only for ConnectionTable. The connection's queued commands stay queued.
-  void detach(const Connection& connection);
+  void detach(const SessionConnection& connection);
   void close_all(const Error& error);
   /// Closes the connections of removed students and revoked links.
   void close_revoked();
 
   /// Queues or refuses `command`, or closes `connection`, which must be open.
-  void submit_command(Connection& connection, const pb::SubmitCommand& command, Instant now);
+  void submit_command(SessionConnection& connection, const pb::SubmitCommand& command, Instant now);
   /// Appends the queued commands for `tick` to `commands`.
   void take_commands(Tick tick, ProposedCommands& commands);
   /// Refuses the commands that have waited too long for a tick.
@@ -60,11 +60,12 @@ class ArenaSessions {
   };
 
   /// Returns null unless the session is connected in `epoch`.
-  [[nodiscard]] Connection* find_connection(SessionKey key, uint32_t epoch) const;
-  [[nodiscard]] Connection* find_sender(const pb::ProposedCommand& command) const;
-  void resolve_from_history(Connection& connection, const pb::SessionRecord& session);
-  void confirm_connection(Connection& connection, const std::vector<pb::SavedCommand>& outcomes);
-  Result<void> admit_command(const Connection& connection, const pb::SubmitCommand& command,
+  [[nodiscard]] SessionConnection* find_connection(SessionKey key, uint32_t epoch) const;
+  [[nodiscard]] SessionConnection* find_sender(const pb::ProposedCommand& command) const;
+  void resolve_from_history(SessionConnection& connection, const pb::SessionRecord& session);
+  void confirm_connection(SessionConnection& connection,
+                          const std::vector<pb::SavedCommand>& outcomes);
+  Result<void> admit_command(const SessionConnection& connection, const pb::SubmitCommand& command,
                              Instant now);
   [[nodiscard]] Result<void> check_target_tick(Tick target_tick, Tick closing_tick) const;
   void refuse_queued_command(const QueuedCommand& command, const Error& error);
@@ -72,7 +73,7 @@ class ArenaSessions {
   LeaderContext& context_;
   const pb::ArenaRecord& arena_;
   /// A sorted array: a lookup in a tree costs a cache miss per level.
-  boost::container::flat_map<SessionKey, Connection*> connections_;
+  boost::container::flat_map<SessionKey, SessionConnection*> connections_;
   boost::unordered_flat_map<ParticipantId, RateLimiter, std::hash<ParticipantId>> rate_limiters_;
   std::vector<QueuedCommand> queue_;
   /// One element per outcome search in progress.

@@ -58,13 +58,11 @@ bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimu
 }
 
 void Checkpointer::add_digest(NodeId node_id, const pb::CheckpointDigest& digest) {
-  if (Tick{digest.tick()} != round_.tick ||
-      std::ranges::count(round_.digests, digest.replica_id(), &pb::CheckpointDigest::replica_id) !=
-          0) {
+  if (Tick{digest.tick()} != round_.tick) {
     return;
   }
-  if (!round_.verified_digest &&
-      std::ranges::count(round_.digests, digest.digest(), &pb::CheckpointDigest::digest) != 0) {
+  const auto outcome = round_.digests.add_vote(round_.tick, {digest.replica_id()}, digest.digest());
+  if (!round_.verified_digest && outcome.match != nullptr) {
     round_.verified_digest = digest.digest();
     pb::LeaderMessage message;
     message.mutable_upload_request()->set_arena_id(digest.arena_id());
@@ -72,11 +70,10 @@ void Checkpointer::add_digest(NodeId node_id, const pb::CheckpointDigest& digest
     message.mutable_upload_request()->set_tick(digest.tick());
     context_.node.network.send(node_id, Channel::kReplica, message);
   }
-  round_.digests.push_back(digest);
-  for (const pb::CheckpointDigest& reported : round_.digests) {
-    if (round_.verified_digest && reported.digest() != *round_.verified_digest) {
+  for (const auto& vote : round_.digests.get_votes()) {
+    if (round_.verified_digest && vote.value != *round_.verified_digest) {
       record_coverage("sequencer.checkpoint_digest_differs");
-      verifier_.mark_diverged({reported.replica_id()}, round_.tick);
+      verifier_.mark_diverged(vote.replica_id, round_.tick);
     }
   }
 }

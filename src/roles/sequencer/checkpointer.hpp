@@ -1,8 +1,9 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
+#include "base/limits.hpp"
+#include "cluster/replica_votes.hpp"
 #include "proto/replica.pb.h"
 #include "roles/sequencer/hash_verifier.hpp"
 #include "roles/sequencer/leader_context.hpp"
@@ -29,8 +30,7 @@ class Checkpointer {
  private:
   struct Round {
     Tick tick;
-    /// One per replica.
-    std::vector<pb::CheckpointDigest> digests;
+    ReplicaVotes<uint64_t> digests{limits::kReplicaCount};
     std::optional<uint64_t> verified_digest;
     bool has_upload = false;
   };

@@ -4,9 +4,9 @@
 
 namespace tickarena {
 
-Connection& ConnectionTable::add(NodeId gateway_id, const pb::OpenSession& request) {
-  std::unique_ptr<Connection>& connection = connections_[gateway_id][request.handle()];
-  connection = std::make_unique<Connection>(Connection{
+SessionConnection& ConnectionTable::add(NodeId gateway_id, const pb::OpenSession& request) {
+  std::unique_ptr<SessionConnection>& connection = connections_[gateway_id][request.handle()];
+  connection = std::make_unique<SessionConnection>(SessionConnection{
       .gateway_id = gateway_id,
       .handle = request.handle(),
       .arena_id = {request.arena_id()},
@@ -20,13 +20,13 @@ Connection& ConnectionTable::add(NodeId gateway_id, const pb::OpenSession& reque
   return *connection;
 }
 
-Connection* ConnectionTable::find(NodeId gateway_id, uint64_t handle) {
+SessionConnection* ConnectionTable::find(NodeId gateway_id, uint64_t handle) {
   auto& connections = connections_[gateway_id];
   const auto connection = connections.find(handle);
   return connection == connections.end() ? nullptr : connection->second.get();
 }
 
-void ConnectionTable::remove(Connection& connection) {
+void ConnectionTable::remove(SessionConnection& connection) {
   if (connection.sessions != nullptr) {
     connection.sessions->detach(connection);
   }
@@ -34,7 +34,7 @@ void ConnectionTable::remove(Connection& connection) {
   connections_[connection.gateway_id].erase(handle);
 }
 
-void ConnectionTable::close(Connection& connection, const Error& error) {
+void ConnectionTable::close(SessionConnection& connection, const Error& error) {
   reject_handle(connection.gateway_id, connection.handle, error);
   remove(connection);
 }
@@ -50,7 +50,7 @@ void ConnectionTable::remove_gateway(NodeId gateway_id) {
 void ConnectionTable::close_partition(PartitionId partition_id, const Error& error) {
   for (auto& [gateway_id, connections] : connections_) {
     for (auto position = connections.begin(); position != connections.end();) {
-      Connection& connection = *(position++)->second;
+      SessionConnection& connection = *(position++)->second;
       if (get_partition_id(connection.arena_id) == partition_id) {
         close(connection, error);
       }
@@ -65,7 +65,7 @@ void ConnectionTable::reject_handle(NodeId gateway_id, uint64_t handle, const Er
   closed.set_error_message(error.message);
 }
 
-void ConnectionTable::refuse_command(const Connection& connection, uint64_t sequence,
+void ConnectionTable::refuse_command(const SessionConnection& connection, uint64_t sequence,
                                      const Error& error) {
   pb::CommandOutcome& outcome = *get_responses(connection.gateway_id).add_outcomes();
   outcome.set_handle(connection.handle);

@@ -15,7 +15,7 @@ namespace tickarena {
 class ArenaSessions;
 
 /// One epoch of a session, as a gateway opened it on this node.
-struct Connection {
+struct SessionConnection {
   NodeId gateway_id;
   uint64_t handle = 0;
   ArenaId arena_id;
@@ -42,26 +42,27 @@ class ConnectionTable {
   explicit ConnectionTable(PeerNetwork& network) : responses_(network, Channel::kSession) {}
 
   /// The handle must be unused. The address of the result is stable until it is removed.
-  Connection& add(NodeId gateway_id, const pb::OpenSession& request);
-  [[nodiscard]] Connection* find(NodeId gateway_id, uint64_t handle);
+  SessionConnection& add(NodeId gateway_id, const pb::OpenSession& request);
+  [[nodiscard]] SessionConnection* find(NodeId gateway_id, uint64_t handle);
 
   /// Removes `connection` from the table and from its arena.
-  void remove(Connection& connection);
+  void remove(SessionConnection& connection);
   /// As remove(), and tells the gateway.
-  void close(Connection& connection, const Error& error);
+  void close(SessionConnection& connection, const Error& error);
   void remove_gateway(NodeId gateway_id);
   void close_partition(PartitionId partition_id, const Error& error);
 
   /// Sends SessionClosed for a handle that is not in the table.
   void reject_handle(NodeId gateway_id, uint64_t handle, const Error& error);
-  void refuse_command(const Connection& connection, uint64_t sequence, const Error& error);
+  void refuse_command(const SessionConnection& connection, uint64_t sequence, const Error& error);
   pb::SessionResponseBatch& get_responses(NodeId gateway_id) {
     return responses_.get_message(gateway_id);
   }
   void flush() { responses_.flush(); }
 
  private:
-  std::map<NodeId, boost::unordered_flat_map<uint64_t, std::unique_ptr<Connection>>> connections_;
+  std::map<NodeId, boost::unordered_flat_map<uint64_t, std::unique_ptr<SessionConnection>>>
+      connections_;
   Outbox<pb::SessionResponseBatch> responses_;
 };
 

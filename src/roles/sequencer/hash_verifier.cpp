@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
+#include "cluster/replica_votes.hpp"
+
 namespace tickarena {
 namespace {
 
-void set_diverged(HashVerifier::Replica& replica, Tick tick) {
+void set_diverged(HashVerifier::ReplicaReports& replica, Tick tick) {
   replica.diverged_tick = tick;
   replica.unverified_hashes.clear();
 }
 
-bool has_vote(const HashVerifier::Replica& replica) {
+bool has_vote(const HashVerifier::ReplicaReports& replica) {
   return !replica.is_learner && !replica.unverified_hashes.empty();
 }
 
@@ -24,25 +26,25 @@ void HashVerifier::add_replica(ReplicaId replica_id) {
 }
 
 void HashVerifier::set_learner(ReplicaId replica_id, bool is_learner) {
-  std::ranges::find(replicas_, replica_id, &Replica::replica_id)->is_learner = is_learner;
+  std::ranges::find(replicas_, replica_id, &ReplicaReports::replica_id)->is_learner = is_learner;
   verify_next_ticks();
 }
 
 void HashVerifier::remove_replica(ReplicaId replica_id) {
-  const auto replica = std::ranges::find(replicas_, replica_id, &Replica::replica_id);
+  const auto replica = std::ranges::find(replicas_, replica_id, &ReplicaReports::replica_id);
   if (replica != replicas_.end()) {
     replicas_.erase(replica);
   }
 }
 
-const HashVerifier::Replica* HashVerifier::find_replica(ReplicaId replica_id) const {
-  const auto replica = std::ranges::find(replicas_, replica_id, &Replica::replica_id);
+const HashVerifier::ReplicaReports* HashVerifier::find_replica(ReplicaId replica_id) const {
+  const auto replica = std::ranges::find(replicas_, replica_id, &ReplicaReports::replica_id);
   return replica == replicas_.end() ? nullptr : &*replica;
 }
 
 void HashVerifier::add_report(const pb::HashReport& report, Tick committed_tick) {
   const auto replica =
-      std::ranges::find(replicas_, ReplicaId{report.replica_id()}, &Replica::replica_id);
+      std::ranges::find(replicas_, ReplicaId{report.replica_id()}, &ReplicaReports::replica_id);
   if (replica == replicas_.end() || replica->diverged_tick) {
     return;
   }
@@ -68,19 +70,19 @@ void HashVerifier::add_report(const pb::HashReport& report, Tick committed_tick)
 }
 
 void HashVerifier::mark_diverged(ReplicaId replica_id, Tick tick) {
-  const auto replica = std::ranges::find(replicas_, replica_id, &Replica::replica_id);
+  const auto replica = std::ranges::find(replicas_, replica_id, &ReplicaReports::replica_id);
   if (replica != replicas_.end() && !replica->diverged_tick) {
     set_diverged(*replica, tick);
   }
 }
 
 std::optional<HashVerifier::TickHashes> HashVerifier::find_matching_pair() const {
-  for (auto first = replicas_.begin(); first != replicas_.end(); ++first) {
-    for (auto second = first + 1; second != replicas_.end(); ++second) {
-      if (has_vote(*first) && has_vote(*second) &&
-          first->unverified_hashes.front() == second->unverified_hashes.front()) {
-        return first->unverified_hashes.front();
-      }
+  ReplicaVotes<TickHashes> votes(replicas_.size());
+  for (const ReplicaReports& replica : replicas_) {
+    if (has_vote(replica) &&
+        votes.add_vote(verified_tick_.next(), replica.replica_id, replica.unverified_hashes.front())
+                .match != nullptr) {
+      return replica.unverified_hashes.front();
     }
   }
   return std::nullopt;
@@ -91,7 +93,7 @@ void HashVerifier::verify_next_ticks() {
     verified_tick_ = verified_tick_.next();
     recent_hashes_[verified_tick_.value % kRecentTickCount] = *hashes;
     new_state_hashes_.push_back(hashes->state_hash);
-    for (Replica& replica : replicas_) {
+    for (ReplicaReports& replica : replicas_) {
       if (replica.unverified_hashes.empty()) {
         continue;
       }
@@ -106,7 +108,7 @@ void HashVerifier::verify_next_ticks() {
 
 bool HashVerifier::has_diverged_replica() const {
   return std::ranges::any_of(
-      replicas_, [](const Replica& replica) { return replica.diverged_tick.has_value(); });
+      replicas_, [](const ReplicaReports& replica) { return replica.diverged_tick.has_value(); });
 }
 
 bool HashVerifier::is_tied() const {

@@ -23,7 +23,7 @@ class HashVerifier {
     bool operator==(const TickHashes&) const = default;
   };
 
-  struct Replica {
+  struct ReplicaReports {
     ReplicaId replica_id;
     /// A learner is compared with the verified hashes, but verifies nothing.
     bool is_learner = false;
@@ -40,7 +40,7 @@ class HashVerifier {
   /// A promoted learner's earlier reports count at once.
   void set_learner(ReplicaId replica_id, bool is_learner);
   void remove_replica(ReplicaId replica_id);
-  [[nodiscard]] const Replica* find_replica(ReplicaId replica_id) const;
+  [[nodiscard]] const ReplicaReports* find_replica(ReplicaId replica_id) const;
 
   /// Ignores repeated ticks, ticks after `committed_tick`, and unknown or diverged replicas.
   void add_report(const pb::HashReport& report, Tick committed_tick);
@@ -66,7 +66,7 @@ class HashVerifier {
   Tick initial_tick_;
   Tick verified_tick_;
   /// The steady state fits in the inline storage.
-  boost::container::small_vector<Replica, 3> replicas_;
+  boost::container::small_vector<ReplicaReports, 3> replicas_;
   boost::container::small_vector<uint64_t, 2> new_state_hashes_;
   /// The verified ticks after initial_tick_, indexed by tick modulo the size.
   std::vector<TickHashes> recent_hashes_ = std::vector<TickHashes>(kRecentTickCount);

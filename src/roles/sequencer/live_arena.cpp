@@ -92,7 +92,9 @@ void LiveArena::supervise(Instant now) {
   }
   if (is_waiting_for_capacity()) {
     record_coverage("sequencer.wake_refused");
-  } else if (const std::optional<std::string> reason = supervisor_.find_suspension_reason()) {
+  } else if (const std::optional<std::string> reason =
+                 supervisor_.get_fault_attribution().find_suspension_reason(
+                     verifier_.get_verified_tick())) {
     record_coverage("sequencer.suspension");
     spdlog::error("arena {} is suspended: {}", arena_id, *reason);
     context_.add_record(arena_id).mutable_suspension()->set_reason(*reason);
@@ -193,9 +195,10 @@ void LiveArena::handle_message(NodeId node_id, pb::SimulatorMessage& message) {
     if (message.checkpoint_upload().log_generation() == context_.get_generation().value) {
       checkpointer_.add_upload(*message.mutable_checkpoint_upload());
     }
-  } else if (message.has_trial_notice()) {
-    if (is_from_replica(node_id, message.trial_notice())) {
-      supervisor_.record_isolated_run(message.trial_notice());
+  } else if (message.has_isolated_run_notice()) {
+    if (is_from_replica(node_id, message.isolated_run_notice())) {
+      supervisor_.get_fault_attribution().record_isolated_run(node_id,
+                                                              message.isolated_run_notice());
     }
   } else if (message.has_divergence_report()) {
     const pb::DivergenceReport& report = message.divergence_report();
@@ -209,7 +212,8 @@ void LiveArena::handle_message(NodeId node_id, pb::SimulatorMessage& message) {
 
 void LiveArena::handle_disconnection(NodeId node_id, CloseReason reason) {
   remove_watcher(node_id);
-  supervisor_.record_disconnection(node_id, reason);
+  supervisor_.get_fault_attribution().record_disconnection(node_id, reason,
+                                                           supervisor_.get_monitor());
 }
 
 void LiveArena::add_watcher(NodeId router_id) {
@@ -272,7 +276,7 @@ void LiveArena::add_load(pb::PartitionLoad& load) const {
   } else if (state == pb::ARENA_STATE_SUSPENDED) {
     load.set_suspended_arena_count(load.suspended_arena_count() + 1);
   }
-  if (supervisor_.is_under_replicated()) {
+  if (supervisor_.get_monitor().is_under_replicated()) {
     load.set_under_replicated_arena_count(load.under_replicated_arena_count() + 1);
   }
 }

@@ -61,7 +61,7 @@ class LiveArena {
   template <typename Message>
   [[nodiscard]] bool is_from_replica(NodeId node_id, const Message& message) const {
     return message.log_generation() == context_.get_generation().value &&
-           supervisor_.has_replica(node_id, {message.replica_id()});
+           supervisor_.get_monitor().has_replica(node_id, {message.replica_id()});
   }
 
   void supervise(Instant now);

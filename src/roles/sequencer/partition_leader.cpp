@@ -273,7 +273,7 @@ void PartitionLeader::on_access_changed(ArenaId arena_id, const pb::AccessChange
 
 void PartitionLeader::on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                                         const Result<ParticipantId>& participant_id) {
-  Connection* connection =
+  SessionConnection* connection =
       context_.node.connections.find({opening.gateway_node_id()}, opening.handle());
   // The client may have left, and a restarted gateway may have reused the handle.
   if (connection == nullptr || connection->sessions != nullptr ||

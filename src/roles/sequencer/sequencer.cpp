@@ -36,8 +36,8 @@ ArenaId get_arena_id(const pb::SimulatorMessage& message) {
       return {message.checkpoint_digest().arena_id()};
     case pb::SimulatorMessage::kCheckpointUpload:
       return {message.checkpoint_upload().arena_id()};
-    case pb::SimulatorMessage::kTrialNotice:
-      return {message.trial_notice().arena_id()};
+    case pb::SimulatorMessage::kIsolatedRunNotice:
+      return {message.isolated_run_notice().arena_id()};
     case pb::SimulatorMessage::kDivergenceReport:
       return {message.divergence_report().arena_id()};
     default:
@@ -180,7 +180,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
       prefetch_object(connections.find(gateway_id, command.handle()));
     }
     for (const pb::SubmitCommand& command : session_requests_.commands()) {
-      Connection* connection = connections.find(gateway_id, command.handle());
+      SessionConnection* connection = connections.find(gateway_id, command.handle());
       if (connection == nullptr) {
         connections.reject_handle(
             gateway_id, command.handle(),
@@ -195,14 +195,14 @@ class Sequencer::Implementation final : private StateMachineProvider,
       }
     }
     for (const uint64_t handle : session_requests_.closed_handles()) {
-      if (Connection* connection = connections.find(gateway_id, handle)) {
+      if (SessionConnection* connection = connections.find(gateway_id, handle)) {
         connections.remove(*connection);
       }
     }
   }
 
   Result<void> open_session(NodeId gateway_id, const pb::OpenSession& request) {
-    if (Connection* connection = node_.connections.find(gateway_id, request.handle())) {
+    if (SessionConnection* connection = node_.connections.find(gateway_id, request.handle())) {
       node_.connections.remove(*connection);
       return make_error(ErrorCode::kProtocolViolation, "handle={} is in use", request.handle());
     }
@@ -247,14 +247,18 @@ class Sequencer::Implementation final : private StateMachineProvider,
     }
   }
 
-  /// Any member may answer, since it serves committed data only.
+  /// Only a leader answers, because a follower's state may be of an abandoned log generation.
   void handle_fetch_request(NodeId node_id, const pb::FetchRequest& request) {
     const ArenaId arena_id{request.arena_id()};
     const auto partition = partitions_.find(get_partition_id(arena_id));
     const pb::ArenaRecord* arena = partition == partitions_.end()
                                        ? nullptr
                                        : partition->second.get_state().find_arena(arena_id);
-    if (arena == nullptr) {
+    const PartitionLeader* leader = find_leader(get_partition_id(arena_id));
+    if (leader == nullptr || leader->get_generation().value != request.log_generation()) {
+      send_fetch_error(node_.network, node_id, request.request_id(),
+                       make_not_leader_error(get_partition_id(arena_id)).value());
+    } else if (arena == nullptr) {
       send_fetch_error(node_.network, node_id, request.request_id(),
                        make_arena_not_found_error(arena_id).value());
     } else {

@@ -49,7 +49,7 @@ void LeaderLinks::send_divergence_report(const ReplicaKey& key, Tick tick,
 
 void LeaderLinks::send_isolated_run_notice(const ReplicaKey& key, bool is_finished) {
   pb::SimulatorMessage message;
-  pb::IsolatedRunNotice& notice = *message.mutable_trial_notice();
+  pb::IsolatedRunNotice& notice = *message.mutable_isolated_run_notice();
   write_replica_key(key, notice);
   notice.set_is_finished(is_finished);
   send_message(key.arena_id, message);

@@ -155,8 +155,8 @@ void FakeSimulator::apply_tick(
     has_crashed = true;
     if (replica.is_suspect) {
       pb::SimulatorMessage message;
-      message.mutable_trial_notice()->set_arena_id(arena_id.value);
-      message.mutable_trial_notice()->set_replica_id(replica.replica_id);
+      message.mutable_isolated_run_notice()->set_arena_id(arena_id.value);
+      message.mutable_isolated_run_notice()->set_replica_id(replica.replica_id);
       network_.send(replica.leader_id, Channel::kReplica, message);
       network_.flush();
     }

@@ -74,8 +74,8 @@ void FakeLeader::on_peer_message(NodeId /*node_id*/, Channel /*channel*/, ByteVi
     checkpoint.set_tick(upload.tick());
     checkpoint.set_data(upload.data());
     checkpoint.set_digest(digests_.at({upload.arena_id()}));
-  } else if (message.has_trial_notice()) {
-    isolated_run_notices.push_back(message.trial_notice());
+  } else if (message.has_isolated_run_notice()) {
+    isolated_run_notices.push_back(message.isolated_run_notice());
   } else if (message.has_divergence_report()) {
     divergence_reports.push_back(message.divergence_report());
   }

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "roles/sequencer/replica_monitor.hpp"
+#include "roles/sequencer/simulator_directory.hpp"
+
+namespace tickarena {
+
+/// Decides whether the divergences and crashes of one arena's replicas are caused by a simulator,
+/// which is then quarantined, or by the arena, which is then suspended.
+class FaultAttribution {
+ public:
+  explicit FaultAttribution(SimulatorDirectory& simulators) : simulators_(simulators) {}
+
+  void record_divergence(const MonitoredReplica& replica, Tick tick, Instant now);
+  /// Call it after each assessment. `is_suspect` is true while suspect ticks are unverified.
+  void record_progress(std::span<const MonitoredReplica> replicas, bool is_suspect, Instant now);
+  void record_isolated_run(NodeId node_id, const pb::IsolatedRunNotice& notice);
+  void record_disconnection(NodeId node_id, CloseReason reason, const ReplicaMonitor& monitor);
+
+  /// Returns the simulator of a failed rebuild whose cause is still unknown.
+  [[nodiscard]] std::optional<NodeId> find_suspected_simulator() const;
+  /// Returns why the arena must be suspended: simulators repeatedly exited while they ran only its
+  /// suspect ticks, or rebuilds on two simulators did not reproduce the same logged hash.
+  [[nodiscard]] std::optional<std::string> find_suspension_reason(Tick verified_tick) const;
+
+ private:
+  /// A rebuild that did not reproduce the logged hash of `tick`.
+  struct RebuildFailure {
+    ReplicaId replica_id;
+    NodeId node_id;
+    Tick tick;
+  };
+
+  SimulatorDirectory& simulators_;
+  /// The replicas that are between the two notices of an isolated run.
+  std::map<NodeId, ReplicaId> isolated_runs_;
+  int crash_count_ = 0;
+  /// The newest one. It counts against its simulator once a later rebuild succeeds or fails at
+  /// another tick.
+  std::optional<RebuildFailure> rebuild_failure_;
+  std::optional<Tick> unreproducible_tick_;
+};
+
+}  // namespace tickarena
