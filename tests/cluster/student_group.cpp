@@ -35,13 +35,17 @@ class StudentGroup::Student final : public client::ArenaObserver {
   std::map<client::CommandId, Bytes> unresolved;
   CommandsByPosition acknowledged;
   std::map<Tick, uint64_t> state_hashes;
+  /// Acknowledgements and hashes of earlier generations are not recorded.
+  LogGeneration first_generation;
   NativeClient client;
 
  private:
   void on_command_acknowledged(client::CommandId id,
                                const protocol::Acknowledgement& acknowledgement) override {
     const std::pair position(acknowledgement.command.tick.value, acknowledgement.command.index);
-    EXPECT_TRUE(acknowledged.emplace(position, unresolved.at(id)).second);
+    if (client.get_command_session()->get_generation() >= first_generation) {
+      EXPECT_TRUE(acknowledged.emplace(position, unresolved.at(id)).second);
+    }
     unresolved.erase(id);
   }
 
@@ -50,6 +54,9 @@ class StudentGroup::Student final : public client::ArenaObserver {
   }
 
   void on_view_update(const client::ViewUpdate& update) override {
+    if (update.generation < first_generation) {
+      return;
+    }
     const uint64_t hash = update.header.state_hash;
     EXPECT_EQ(state_hashes.emplace(update.header.tick, hash).first->second, hash);
   }
@@ -107,6 +114,15 @@ void StudentGroup::run_until_resolved() {
   });
 }
 
+void StudentGroup::expect_abandoned_ticks() {
+  expects_abandoned_ticks_ = true;
+  for (const auto& student : students_) {
+    student->first_generation = student->client.get_view_session().get_generation().next();
+    student->acknowledged.clear();
+    student->state_hashes.clear();
+  }
+}
+
 bool StudentGroup::is_any_view_live() const {
   return std::ranges::any_of(students_, [](const auto& student) {
     return student->client.get_view_status() == client::ViewStatus::kLive;
@@ -141,7 +157,11 @@ void StudentGroup::check_history(ApiClient& admin, ArenaId arena_id) const {
       }
     }
   }
-  EXPECT_EQ(logged, acknowledged);
+  if (expects_abandoned_ticks_) {
+    EXPECT_TRUE(std::ranges::includes(logged, acknowledged));
+  } else {
+    EXPECT_EQ(logged, acknowledged);
+  }
   EXPECT_GT(matched_hash_count, 0);
 }
 

@@ -27,6 +27,10 @@ class StudentGroup final : private Poller {
   /// Stops sending, and returns once every command has its outcome.
   void run_until_resolved();
 
+  /// Makes check_history() expect that every student has changed to a new log generation, and
+  /// ignore what the students saw of the previous one.
+  void expect_abandoned_ticks();
+
   [[nodiscard]] bool is_any_view_live() const;
 
   /// Expects that the log holds each acknowledged command once, at its tick and index, and no
@@ -44,6 +48,7 @@ class StudentGroup final : private Poller {
   std::vector<std::unique_ptr<Student>> students_;
   Instant next_send_time_{};
   int32_t command_count_ = 0;
+  bool expects_abandoned_ticks_ = false;
 };
 
 }  // namespace tickarena
