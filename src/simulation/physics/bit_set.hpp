@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -16,7 +17,9 @@ class BitSet {
     return ((words_[index / 64] >> (index % 64)) & 1) != 0;
   }
 
-  [[nodiscard]] bool is_empty() const { return occupied_words_ == decltype(occupied_words_){}; }
+  [[nodiscard]] bool is_empty() const {
+    return std::ranges::all_of(occupied_words_, [](uint64_t word) { return word == 0; });
+  }
 
   void insert(uint32_t index) {
     words_[index / 64] |= get_bit(index);

@@ -340,6 +340,18 @@ HWY_INLINE IntVector sum_normal_impulses(const ContactBatch<kPointCount>& batch)
   return batch.points[0].impulse + (kPointCount == 2 ? batch.points[kPointCount - 1].impulse : 0);
 }
 
+/// Returns true if no contact has an impulse or closes its gap, so that solving changes nothing.
+template <int kPointCount>
+HWY_INLINE bool is_idle(const ContactBatch<kPointCount>& batch,
+                        const IntVector (&velocities)[kPointCount]) {
+  IntVector signs = -(sum_normal_impulses(batch) | abs(batch.tangent_impulse));
+  for (int index = 0; index < kPointCount; ++index) {
+    const IntVector gap = min(batch.points[index].separation, kGapSpeedMax);
+    signs = signs | gap | (gap + velocities[index]);
+  }
+  return get_lane_bits(signs < 0) == 0;
+}
+
 /// With `kDefersImpacts`, shapes that are apart exert no impulse: the next substep's impact needs
 /// the full speed.
 template <SolverPass kPass, bool kDefersImpacts = false>
@@ -360,6 +372,9 @@ struct BatchSolver {
         const Mask is_deferred = mask_and(point.separation > 0, is_equal(point.impulse, 0));
         velocities[index] = select(is_deferred, 0, velocities[index]);
       }
+    }
+    if (is_idle(batch, velocities)) {
+      return;
     }
     IntVector changes[kPointCount];
     solve_normals<kPass>(batch, velocities, changes);

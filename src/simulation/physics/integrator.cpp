@@ -102,8 +102,7 @@ HWY_INLINE IntVector measure_box(const RowVectors& box) {
 HWY_INLINE IntVector accelerate(IntVector velocity, IntVector acceleration, IntVector loss,
                                 int32_t dither, IntVector speed_max) {
   const IntVector mean = velocity + shift_right<1>(acceleration);
-  const IntVector decay =
-      round_shift<kUnitFractionBits>(mean * loss + select(mean < 0, -dither, dither) * 1);
+  const IntVector decay = round_shift<kUnitFractionBits>(mean * loss + IntVector(dither) * 1);
   return clamp_magnitude(velocity + acceleration - decay, speed_max);
 }
 

@@ -196,7 +196,7 @@ void collide_pairs(State& state, Workspace& workspace, PairCursors& cursors) {
       workspace.rolling_contacts.push_back(targets[std::countr_zero(bits)]);
     }
     for (uint32_t bits = found.seam & lane_bits; bits != 0; bits &= bits - 1) {
-      workspace.seam_filter.add_candidate(state, graph, targets[std::countr_zero(bits)]);
+      workspace.seam_filter.add_candidate(targets[std::countr_zero(bits)]);
     }
   }
 }

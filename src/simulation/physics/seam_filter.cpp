@@ -92,21 +92,30 @@ SeamFilter::SeamFilter() {
   covered_contacts_.reserve(kContactListCapacity);
 }
 
-void SeamFilter::add_candidate(const State& state, const ContactGraph& graph,
-                               uint32_t contact_index) {
-  const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
-  const int64_t speed_a = sum_speeds(state.bodies[contact.index_a]);
-  const int64_t speed_b = sum_speeds(state.bodies[contact.index_b]);
-  const BodyIndex moving_index = speed_a > speed_b ? contact.index_a : contact.index_b;
-  if (std::max(speed_a, speed_b) > kSurfaceSpeedRatio * std::min(speed_a, speed_b) &&
-      state.properties[moving_index].type == BodyType::kDynamic) {
-    candidates_.push_back({contact_index, moving_index});
-    moving_bodies_.insert(moving_index);
-    first_entries_[moving_index] = kEndOfList;
+void SeamFilter::select_candidates(const State& state, const ContactGraph& graph) {
+  size_t selected_count = 0;
+  for (const Candidate candidate : candidates_) {
+    const ContactGraph::Contact contact = graph.get_contacts()[candidate.contact_index];
+    const int64_t speed_a = sum_speeds(state.bodies[contact.index_a]);
+    const int64_t speed_b = sum_speeds(state.bodies[contact.index_b]);
+    const BodyIndex moving_index = speed_a > speed_b ? contact.index_a : contact.index_b;
+    const uint32_t colors = graph.get_used_colors(moving_index);
+    // A body that is not dynamic has no colors.
+    const uint32_t other_colors = colors & (colors - 1);
+    const int64_t speed_excess =
+        std::max(speed_a, speed_b) - kSurfaceSpeedRatio * std::min(speed_a, speed_b);
+    candidates_[selected_count] = {candidate.contact_index, moving_index};
+    selected_count += std::min<int64_t>(other_colors, speed_excess) > 0 ? 1 : 0;
+  }
+  candidates_.resize(selected_count);
+  for (const Candidate& candidate : candidates_) {
+    moving_bodies_.insert(candidate.moving_index);
+    first_entries_[candidate.moving_index] = kEndOfList;
   }
 }
 
 void SeamFilter::disable_covered_contacts(const State& state, ContactGraph& graph) {
+  select_candidates(state, graph);
   if (candidates_.empty()) {
     return;
   }

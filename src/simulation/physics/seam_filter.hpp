@@ -14,7 +14,7 @@ class SeamFilter {
  public:
   SeamFilter();
 
-  void add_candidate(const State& state, const ContactGraph& graph, uint32_t contact_index);
+  void add_candidate(uint32_t contact_index) { candidates_.push_back({contact_index, 0}); }
 
   /// Examines and forgets the candidates. The manifolds of `graph` must be final.
   void disable_covered_contacts(const State& state, ContactGraph& graph);
@@ -32,6 +32,9 @@ class SeamFilter {
     uint32_t contact_index;
     uint32_t next_entry;
   };
+
+  /// Keeps the candidates in which a body with further contacts moves along a much slower one.
+  void select_candidates(const State& state, const ContactGraph& graph);
 
   std::vector<Candidate> candidates_;
   BodySet moving_bodies_;
