@@ -35,6 +35,16 @@ int32_t compute_bounce_speed(const Settings& settings) {
          (kFixedFractionBits - kImpulseFractionBits);
 }
 
+/// A batch stores each body index times this, so that the processor's addressing can scale it.
+constexpr uint32_t kOffsetsPerBody = 4;
+
+template <typename Record, typename Member>
+HWY_INLINE auto locate_bodies(Record* records, Member member, const uint16_t* offsets) {
+  auto rows = locate_rows(records, member, offsets);
+  rows.stride /= kOffsetsPerBody;
+  return rows;
+}
+
 struct Arms {
   IntVector a, b;
 };
@@ -50,8 +60,8 @@ struct PointConstraint {
 
 template <int kPointCount>
 struct ContactBatch {
-  alignas(kLaneCount * sizeof(int32_t)) uint16_t indices_a[kLaneCount];
-  uint16_t indices_b[kLaneCount];
+  alignas(kLaneCount * sizeof(int32_t)) uint16_t offsets_a[kLaneCount];
+  uint16_t offsets_b[kLaneCount];
   PointVector normal;
   IntVector share_a;
   IntVector immovable_mask;
@@ -92,8 +102,8 @@ HWY_INLINE void for_each_batch(Workspace& workspace, const Visitor& visit,
 
 template <typename Batch, typename Record, typename Member>
 HWY_INLINE TwistPair load_twists(const Batch& batch, const Record* records, Member member) {
-  return {load_rows(locate_rows(records, member, batch.indices_a)),
-          load_rows(locate_rows(records, member, batch.indices_b))};
+  return {load_rows(locate_bodies(records, member, batch.offsets_a)),
+          load_rows(locate_bodies(records, member, batch.offsets_b))};
 }
 
 HWY_INLINE WideVector project_linear(const TwistPair& twists, PointVector direction) {
@@ -138,10 +148,10 @@ HWY_INLINE void apply_impulses(const ContactBatch<kPointCount>& batch, const Twi
       scale(round_shift<kConstraintToBodyShift>(torque_b), kUnitOne - batch.share_a);
   const auto& [a, b] = velocities;
   store_rows({limit_speed(a.x - x_a), limit_speed(a.y - y_a), limit_speed(a.z - spin_a), 0},
-             locate_rows(bodies, &SolverBody::velocity, batch.indices_a));
+             locate_bodies(bodies, &SolverBody::velocity, batch.offsets_a));
   store_rows(
       {limit_speed(b.x + (x - x_a)), limit_speed(b.y + (y - y_a)), limit_speed(b.z + spin_b), 0},
-      locate_rows(bodies, &SolverBody::velocity, batch.indices_b));
+      locate_bodies(bodies, &SolverBody::velocity, batch.offsets_b));
 }
 
 /// The contacts and pairs of one batch. Unused lanes repeat the last contact: they compute and
@@ -193,8 +203,8 @@ struct BatchPreparer {
     constexpr int32_t kCouplingOne = 1 << kCouplingFractionBits;
     const BatchSources sources(state, workspace.graph, contact_indices);
     for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-      batch.indices_a[lane] = sources.pairs(lane)->index_a;
-      batch.indices_b[lane] = sources.pairs(lane)->index_b;
+      batch.offsets_a[lane] = kOffsetsPerBody * sources.pairs(lane)->index_a;
+      batch.offsets_b[lane] = kOffsetsPerBody * sources.pairs(lane)->index_b;
     }
     const Manifold* const manifolds = workspace.graph.get_manifolds().data();
     const RowVectors pair = load_rows(sources.pairs);

@@ -29,8 +29,9 @@ constexpr Fixed kFrictionlessRestSpeed = to_fixed(0.002);
 constexpr Fixed kNoiseSpeed = to_fixed(0.0001);
 /// The speed below which any body of a pile is slow.
 constexpr Fixed kCreepSpeed = to_fixed(0.005);
-/// A body that damping alone slows down may sleep this far before its final position.
-constexpr Fixed kRemainingTravelMax = to_fixed(0.01);
+/// A body that damping alone slows down may omit the last 1/64 of its travel, within this range.
+constexpr Fixed kRemainingTravelMin = to_fixed(0.0005);
+constexpr Fixed kRemainingTravelMax = to_fixed(0.02);
 /// Such a body has no turning point to wait for, so each slow step counts this many times.
 constexpr int32_t kCoastingRestIncrement = 8;
 
@@ -177,8 +178,9 @@ HWY_INLINE IntVector count_resting_steps(const BodyBatch& batch, const Settings&
   } else if (settings.linear_damping > 0) {
     // The remaining travel is speed / damping.
     const IntVector limit =
-        min(negligible_speed,
-            multiply(kRemainingTravelMax, settings.linear_damping, kFixedFractionBits));
+        clamp(negligible_speed,
+              multiply(kRemainingTravelMin, settings.linear_damping, kFixedFractionBits),
+              multiply(kRemainingTravelMax, settings.linear_damping, kFixedFractionBits));
     const Mask has_coasted = mask_and(
         is_below(linear_speed, limit),
         is_below(spin_speed, settings.angular_damping < settings.linear_damping ? 0 : limit));

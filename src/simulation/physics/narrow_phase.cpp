@@ -90,11 +90,17 @@ HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideB
                     step_approach + kContactDistance)};
   if (has_swept_contacts) {
     const IntVector approach = step_approach + shift_right<2>(step_approach);
-    bits.closing = get_lane_bits(mask_and(manifold.distance > kSweepTolerance,
-                                          approach > max(manifold.distance, kSweepApproachMin)));
-    bits.contact |= bits.closing;
     const Mask has_static_body =
         is_equal(min(a.shape.inverse_gyration_radius, b.shape.inverse_gyration_radius), 0);
+    // Bodies that push each other keep reopening gaps, which close before the geometry changes.
+    const IntVector relative_speed = abs(a.motion.x - b.motion.x) + abs(a.motion.y - b.motion.y);
+    const Mask is_fast =
+        mask_or(has_static_body,
+                max(relative_speed, approach_speed) >
+                    min(min(a.shape.half_extents.x, b.shape.half_extents.x), kFixedOne / 2));
+    bits.closing = get_lane_bits(mask_and(mask_and(is_fast, manifold.distance > kSweepTolerance),
+                                          approach > max(manifold.distance, kSweepApproachMin)));
+    bits.contact |= bits.closing;
     const Mask may_be_seam = mask_or(has_static_body, linear_speed > kMovableSeamSpeedMin);
     bits.seam = bits.contact &
                 get_lane_bits(mask_and(may_be_seam, approach + kTouchDistance > manifold.distance));
