@@ -1,5 +1,7 @@
 #include "simulation/physics/contact_graph.hpp"
 
+#include <utility>
+
 #include "simulation/physics/memory.hpp"
 
 namespace tickarena::physics {
@@ -28,14 +30,17 @@ void ContactGraph::build_groups() {
   // Each size becomes the offset at which the group's next contact is written.
   uint32_t offset = 0;
   const auto add_groups = [&](uint32_t first_color, uint32_t color_limit) {
-    for (uint32_t index = 2 * first_color; index < 2 * color_limit; index += 2) {
-      const uint32_t two_point_count = group_sizes_[index];
-      if (const uint32_t size = two_point_count + group_sizes_[index + 1]; size != 0) {
+    for (uint32_t color = first_color; color < color_limit; ++color) {
+      const auto sizes = std::span(group_sizes_)
+                             .subspan(size_t{kBucketsPerColor} * color)
+                             .first<kBucketsPerColor>();
+      const uint32_t two_point_count = sizes[0] + sizes[1];
+      if (const uint32_t size = two_point_count + sizes[2] + sizes[3]; size != 0) {
         groups_.push_back(
             {two_point_count, std::span(sorted_contact_indices_).subspan(offset, size)});
-        group_sizes_[index] = offset;
-        group_sizes_[index + 1] = offset + two_point_count;
-        offset += size;
+        for (uint32_t& bucket_size : sizes) {
+          offset += std::exchange(bucket_size, offset);
+        }
       }
     }
   };
@@ -56,8 +61,9 @@ void ContactGraph::clear(std::span<const BodyIndex> awake_bodies) {
   if (used_overflow_color_count_ != 0) {
     std::fill(next_overflow_colors_.begin(), next_overflow_colors_.end(), 0);
   }
-  std::fill_n(group_sizes_.begin(), 2 * used_overflow_color_count_, 0);
-  std::fill(group_sizes_.begin() + 2 * kOverflowColorCount, group_sizes_.end(), 0);
+  std::fill_n(group_sizes_.begin(), size_t{kBucketsPerColor} * used_overflow_color_count_, 0);
+  std::fill(group_sizes_.begin() + ptrdiff_t{kBucketsPerColor} * kOverflowColorCount,
+            group_sizes_.end(), 0);
   used_overflow_color_count_ = 0;
   contact_count_ = 0;
   groups_.clear();

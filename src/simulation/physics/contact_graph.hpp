@@ -72,8 +72,10 @@ class ContactGraph {
   /// Ensures room for `count` more contacts and for one manifold that is never read.
   void reserve(uint32_t count);
 
-  /// Returns the index of the new contact, whose manifold the caller must write.
-  uint32_t add_contact(PairKind kind, uint32_t pair_index, const Pair& pair, int32_t share_a) {
+  /// Returns the index of the new contact, whose manifold the caller must write. `is_open`
+  /// predicts that its gap stays open; it affects only speed.
+  uint32_t add_contact(PairKind kind, uint32_t pair_index, const Pair& pair, int32_t share_a,
+                       bool is_open) {
     const uint32_t mask_a = share_a == 0 ? 0 : UINT32_MAX;
     const uint32_t mask_b = share_a == kUnitOne ? 0 : UINT32_MAX;
     uint32_t& colors_a = used_colors_[pair.index_a];
@@ -90,7 +92,8 @@ class ContactGraph {
     } else {
       color = assign_overflow_color(pair, share_a);
     }
-    const uint32_t group_index = 2 * color + 2 - get_point_count(kind);
+    const uint32_t group_index =
+        kBucketsPerColor * color + ((is_open ? 1 : 0) ^ (get_point_count(kind) == 2 ? 0 : 3));
     ++group_sizes_[group_index];
     contacts_[contact_count_] = {pair.index_a, pair.index_b, static_cast<uint16_t>(pair_index),
                                  static_cast<uint16_t>(group_index), static_cast<uint16_t>(kind)};
@@ -105,7 +108,9 @@ class ContactGraph {
 
   /// Returns a non-zero value if the body has a contact. It is negative, as an int32_t, if the body
   /// touches an immovable body.
-  [[nodiscard]] uint32_t get_used_colors(BodyIndex index) const { return used_colors_[index]; }
+  [[nodiscard]] const uint32_t& get_used_colors(BodyIndex index) const {
+    return used_colors_[index];
+  }
   [[nodiscard]] bool has_two_immovable_contacts(BodyIndex index) const {
     return (used_colors_[index] & (1U << 30)) != 0;
   }
@@ -122,15 +127,20 @@ class ContactGraph {
   static constexpr uint32_t kOverflowColorCount = 480;
   static constexpr uint32_t kUnsolvedColor = kOverflowColorCount + 32;
 
+  /// Closed and open contacts of two points, then open and closed ones of one point. Adjacent open
+  /// contacts fill batches that the solver skips.
+  static constexpr uint32_t kBucketsPerColor = 4;
+
   uint32_t assign_overflow_color(const Pair& pair, int32_t share_a);
 
   std::vector<Contact> contacts_;
   std::vector<Manifold> manifolds_;
   uint32_t contact_count_ = 0;
-  std::vector<uint32_t> used_colors_ = std::vector<uint32_t>(kBodyCountMax);
+  /// Padded, so that a kernel can load each element as the start of a row of four.
+  std::vector<uint32_t> used_colors_ = std::vector<uint32_t>(kBodyCountMax + 3);
   std::vector<uint16_t> next_overflow_colors_ = std::vector<uint16_t>(kBodyCountMax);
   uint32_t used_overflow_color_count_ = 0;
-  std::array<uint32_t, 2 * (kUnsolvedColor + 1)> group_sizes_{};
+  std::array<uint32_t, size_t{kBucketsPerColor} * (kUnsolvedColor + 1)> group_sizes_{};
   std::vector<uint32_t> sorted_contact_indices_;
   std::vector<Group> groups_;
 };

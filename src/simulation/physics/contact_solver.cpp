@@ -73,6 +73,8 @@ struct ContactBatch {
   IntVector friction;
   IntVector tangent_impulse;
   IntVector restitution;
+  /// No contact had an impulse at the start of the step.
+  bool was_unloaded;
 };
 
 struct TwistPair {
@@ -247,6 +249,7 @@ struct BatchPreparer {
         batch.point_couplings[index] = scale(coupling, point.mass);
       }
     }
+    batch.was_unloaded = get_lane_bits((abs(pair.y) | pair.z | pair.w) > 0) == 0;
     workspace.has_restitution |= get_lane_bits(batch.restitution > 0) != 0;
   }
 };
@@ -255,6 +258,9 @@ struct BatchWarmStarter {
   template <int kPointCount>
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
                              SolverBody* bodies) const {
+    if (batch.was_unloaded) {
+      return;
+    }
     IntVector impulses[kPointCount];
     for (int index = 0; index < kPointCount; ++index) {
       impulses[index] = batch.points[index].impulse;
@@ -383,7 +389,7 @@ struct BatchSolver {
         velocities[index] = select(is_deferred, 0, velocities[index]);
       }
     }
-    if (is_idle(batch, velocities)) {
+    if (batch.was_unloaded && is_idle(batch, velocities)) {
       return;
     }
     IntVector changes[kPointCount];

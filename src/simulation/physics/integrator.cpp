@@ -260,13 +260,11 @@ void load_body_batches(const State& state, Workspace& workspace) {
     batch->acceleration = {(activity.x + gravity.x) & traits.z, (activity.y + gravity.y) & traits.z,
                            activity.z & traits.z};
     batch->rest_state = activity.w;
-    int32_t lanes[kLaneCount];
-    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-      lanes[lane] = static_cast<int32_t>(workspace.graph.get_used_colors(indices[lane]));
-    }
-    batch->used_colors = load_lanes(lanes);
+    batch->used_colors =
+        load_rows([&](uint32_t lane) { return &workspace.graph.get_used_colors(indices[lane]); }).x;
     batch->joint_flags = 0;
     if (workspace.joint_batch_count != 0) {
+      int32_t lanes[kLaneCount];
       for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
         lanes[lane] = (state.properties[indices[lane]].joint_count != 0 ? kHasJoint : 0) |
                       (workspace.powered_bodies.contains(indices[lane]) ? kHasSpringOrMotor : 0);

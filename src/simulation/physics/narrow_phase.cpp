@@ -70,6 +70,8 @@ struct ContactBits {
   uint32_t closing = 0;
   uint32_t seam = 0;
   uint32_t rolling = 0;
+  /// The gap stays open unless a velocity changes.
+  uint32_t open = 0;
 };
 
 template <PairKind kKind>
@@ -88,8 +90,9 @@ HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideB
   ContactBits bits{
       get_lane_bits(min(manifold.first_point.separation, manifold.second_point.separation) <
                     step_approach + kContactDistance)};
+  const IntVector approach = step_approach + shift_right<2>(step_approach);
+  bits.open = get_lane_bits(approach + kTouchDistance < manifold.distance);
   if (has_swept_contacts) {
-    const IntVector approach = step_approach + shift_right<2>(step_approach);
     const Mask has_static_body =
         is_equal(min(a.shape.inverse_gyration_radius, b.shape.inverse_gyration_radius), 0);
     // Bodies that push each other keep reopening gaps, which close before the geometry changes.
@@ -101,9 +104,11 @@ HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideB
     bits.closing = get_lane_bits(mask_and(mask_and(is_fast, manifold.distance > kSweepTolerance),
                                           approach > max(manifold.distance, kSweepApproachMin)));
     bits.contact |= bits.closing;
-    const Mask may_be_seam = mask_or(has_static_body, linear_speed > kMovableSeamSpeedMin);
-    bits.seam = bits.contact &
-                get_lane_bits(mask_and(may_be_seam, approach + kTouchDistance > manifold.distance));
+    // kEdgeOverlapMin already lets a box slide along a row of other boxes.
+    const Mask may_be_seam = kKind == PairKind::kBoxes || kKind == PairKind::kCircles
+                                 ? has_static_body
+                                 : mask_or(has_static_body, linear_speed > kMovableSeamSpeedMin);
+    bits.seam = bits.contact & ~bits.open & get_lane_bits(may_be_seam);
     if constexpr (kKind == PairKind::kBoxAndCircle || kKind == PairKind::kPolygonAndCircle) {
       bits.rolling =
           get_lane_bits(mask_and(mask_and(has_static_body, manifold.distance < kTouchDistance),
@@ -126,25 +131,26 @@ HWY_INLINE RowVectors normalize_point(const PointBatch& point, const ShapeBatch&
           normalize_arm(point.arm_b, b), 0};
 }
 
-/// Adds the pairs of `contact_bits` to `graph` and clears the impulses of the others. Writes each
+/// Adds the pairs of `found.contact` to `graph` and clears the impulses of the others. Writes each
 /// lane's manifold index to `manifold_indices`.
 template <PairKind kKind>
 HWY_INLINE void record_contacts(State& state, ContactGraph& graph, uint32_t first_pair_index,
-                                uint32_t lane_bits, uint32_t contact_bits,
+                                uint32_t lane_bits, const ContactBits& found,
                                 uint32_t* manifold_indices) {
   PairList& list = state.pair_lists[static_cast<size_t>(kKind)];
   std::fill_n(manifold_indices, kLaneCount, graph.get_manifolds().size() - 1);
-  for (uint32_t bits = lane_bits & ~contact_bits; bits != 0; bits &= bits - 1) {
+  for (uint32_t bits = lane_bits & ~found.contact; bits != 0; bits &= bits - 1) {
     Pair& pair = list.pairs[first_pair_index + std::countr_zero(bits)];
     pair.tangent_impulse = 0;
     pair.normal_impulses = {};
   }
-  for (uint32_t bits = lane_bits & contact_bits; bits != 0; bits &= bits - 1) {
+  for (uint32_t bits = lane_bits & found.contact; bits != 0; bits &= bits - 1) {
     const uint32_t lane = std::countr_zero(bits);
     const uint32_t pair_index = first_pair_index + lane;
     const Pair& pair = list.pairs[pair_index];
     manifold_indices[lane] =
-        graph.add_contact(kKind, pair_index, pair, list.materials[pair_index].share_a);
+        graph.add_contact(kKind, pair_index, pair, list.materials[pair_index].share_a,
+                          ((found.open >> lane) & 1) != 0);
     if (state.sleeping_bodies.contains(pair.index_a) ||
         state.sleeping_bodies.contains(pair.index_b)) [[unlikely]] {
       wake_island(state, pair.index_a);
@@ -192,7 +198,7 @@ void collide_pairs(State& state, Workspace& workspace, PairCursors& cursors) {
         classify_pairs<kKind>(manifold, a, b, get_rules(state.version).has_swept_contacts);
     const uint32_t lane_bits = (1U << lane_count) - 1;
     uint32_t targets[kLaneCount];
-    record_contacts<kKind>(state, graph, first, lane_bits, found.contact, targets);
+    record_contacts<kKind>(state, graph, first, lane_bits, found, targets);
     store_manifolds<kKind>(manifold, a.shape, b.shape, manifolds, targets);
     for (uint32_t bits = found.closing & lane_bits; bits != 0; bits &= bits - 1) {
       workspace.closing_contacts[static_cast<size_t>(kKind)].push_back(

@@ -9,6 +9,8 @@ namespace {
 constexpr Fixed kFlushTolerance = to_fixed(0.001);
 /// A body counts as a fixed surface for one that is this many times as fast.
 constexpr int64_t kSurfaceSpeedRatio = 8;
+/// The least speed at which a dynamic body counts as a surface.
+constexpr Fixed kDynamicSurfaceSpeedMin = to_fixed(0.5);
 /// Bounds the work per candidate.
 constexpr uint32_t kCoverCountMax = 48;
 /// A contact of two points carries weight if its normal is within 0.1 rad of the surface's.
@@ -99,13 +101,15 @@ void SeamFilter::select_candidates(const State& state, const ContactGraph& graph
     const int64_t speed_a = sum_speeds(state.bodies[contact.index_a]);
     const int64_t speed_b = sum_speeds(state.bodies[contact.index_b]);
     const BodyIndex moving_index = speed_a > speed_b ? contact.index_a : contact.index_b;
-    const uint32_t colors = graph.get_used_colors(moving_index);
     // A body that is not dynamic has no colors.
-    const uint32_t other_colors = colors & (colors - 1);
-    const int64_t speed_excess =
-        std::max(speed_a, speed_b) - kSurfaceSpeedRatio * std::min(speed_a, speed_b);
+    const uint32_t colors = graph.get_used_colors(moving_index);
+    const int64_t speed_min = std::max<int64_t>(
+        kSurfaceSpeedRatio * std::min(speed_a, speed_b),
+        graph.has_two_immovable_contacts(moving_index) ? 0 : kDynamicSurfaceSpeedMin);
     candidates_[selected_count] = {candidate.contact_index, moving_index};
-    selected_count += std::min<int64_t>(other_colors, speed_excess) > 0 ? 1 : 0;
+    selected_count +=
+        std::min<int64_t>(colors & (colors - 1), std::max(speed_a, speed_b) - speed_min) > 0 ? 1
+                                                                                             : 0;
   }
   candidates_.resize(selected_count);
   for (const Candidate& candidate : candidates_) {

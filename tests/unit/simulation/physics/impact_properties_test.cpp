@@ -246,5 +246,92 @@ TEST(ImpactProperty, WeldedBodiesBounceAsOne) {
   });
 }
 
+TEST(ImpactProperty, SlowCollisionInFreeFallIsElastic) {
+  run_trials(60, [](Trial& trial) {
+    const double speed = trial.draw_magnitude("speed", 0.005, 1);
+    const double restitution = trial.draw_restitution();
+    TestWorld world(kSideView);
+    const BodyIndex lower = world.add_body({.shape = make_ball(0.5)});
+    const BodyIndex upper =
+        world.add_body({.shape = make_ball(0.5),
+                        .position = to_fixed(0, 1 + speed * trial.draw_uniform("delay", 0.1, 0.8)),
+                        .velocity = to_fixed(0, -speed),
+                        .restitution = to_fixed(restitution)});
+    world.run_for(1);
+    trial.expect_close("rebound_speed",
+                       world.get_sample(upper).velocity_y - world.get_sample(lower).velocity_y,
+                       restitution * speed, 0.005 * speed);
+  });
+}
+
+TEST(ImpactProperty, MovingBatAddsItsSpeedToTheBall) {
+  run_trials(60, [](Trial& trial) {
+    const double speed = trial.draw_magnitude("speed", 0.005, 25);
+    const double restitution = trial.draw_restitution();
+    TestWorld world(kEmptySpace);
+    world.add_body({.type = BodyType::kKinematic,
+                    .shape = make_crate(0.1, 1),
+                    .position = to_fixed(-0.3 - speed * trial.draw_uniform("delay", 0.1, 0.8), 0),
+                    .velocity = to_fixed(speed, 0)});
+    const BodyIndex ball =
+        world.add_body({.shape = make_test_shape(trial.draw_index("is_ball", 2) * kBallKind, 0.2),
+                        .restitution = to_fixed(restitution)});
+    world.run_for(1);
+    trial.expect_close("speed", world.get_sample(ball).velocity_x, (1 + restitution) * speed);
+  });
+}
+
+TEST(ImpactProperty, ElasticBodiesInABoxKeepTheirEnergy) {
+  run_trials(24, [](Trial& trial) {
+    constexpr int kBodyCount = 9;
+    const int kind = trial.draw_index("is_ball", 2) * kBallKind;
+    const double gravity = kGravity * trial.draw_index("has_gravity", 2);
+    const double speed = trial.draw_magnitude("speed", 0.1, 10);
+    TestWorld world({.gravity = to_fixed(0, -gravity)});
+    for (int index = 0; index < kBodyCount; ++index) {
+      const int row = index / 3;
+      world.add_body({.shape = make_test_shape(kind, 0.25),
+                      .position = to_fixed(index % 3 - 1, 1 + row),
+                      .velocity = Incline{2.4 * index}.to_world(speed, 0),
+                      .friction = 0,
+                      .restitution = kFixedOne});
+    }
+    for (const double offset : {-2.5, 2.5}) {
+      world.add_wall(make_crate(0.5, 3), offset, 2);
+      world.add_wall(make_crate(3, 0.5), 0, 2 + offset);
+    }
+    const auto sum_energy = [&] {
+      double energy = 0;
+      for (BodyIndex index = 0; index < kBodyCount; ++index) {
+        const Sample sample = world.get_sample(index);
+        energy += gravity * sample.y + compute_kinetic_energy(sample, 0.125 / 3);
+      }
+      return energy;
+    };
+    const double initial_energy = sum_energy();
+    world.run_for(10);
+    trial.expect_close("energy", sum_energy(), initial_energy);
+  });
+}
+
+TEST(ImpactProperty, BallBouncesOffABlockThatRestsOnTheFloor) {
+  run_trials(60, [](Trial& trial) {
+    const double height = trial.draw_magnitude("height", 0.2, 10);
+    const double restitution = trial.draw_restitution();
+    TestWorld world(kSideView);
+    world.add_floor();
+    world.add_body({.shape = make_crate(0.5, 0.25), .position = to_fixed(0, 0.25)});
+    const BodyIndex ball =
+        world.add_body({.shape = make_ball(0.2),
+                        .position = to_fixed(0, 0.7 + height),
+                        .density = to_fixed(trial.draw_magnitude("density", 0.2, 100)),
+                        .restitution = to_fixed(restitution)});
+    world.run_for(std::sqrt(2 * height / kGravity) * (1 + restitution) + 0.015);
+    const Sample sample = world.get_sample(ball);
+    trial.expect_close("height", sample.y - 0.7 + compute_kinetic_energy(sample, 0) / kGravity,
+                       height * restitution * restitution, 0.003 * height);
+  });
+}
+
 }  // namespace
 }  // namespace tickarena::physics

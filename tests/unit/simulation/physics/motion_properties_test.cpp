@@ -237,5 +237,46 @@ TEST(MotionProperty, TetheredBallKeepsItsSpeedOnACircle) {
   });
 }
 
+TEST(MotionProperty, HangingSpringSettlesAtItsStaticExtension) {
+  run_trials(40, [](Trial& trial) {
+    const double rate = 2 * pi * trial.draw_magnitude("frequency", 0.3, 5);
+    const double damping_ratio = trial.draw_magnitude("damping_ratio", 0.1, 5);
+    TestWorld world(kSideView);
+    const BodyIndex pivot = world.add_pivot();
+    const BodyIndex load = world.add_body(
+        {.shape = make_ball(0.2), .position = to_fixed(0, -2), .density = trial.draw_density()});
+    world.add_joint(pivot, load,
+                    {.type = JointType::kSpring,
+                     .frequency = to_fixed(rate / 2 / pi),
+                     .damping_ratio = to_fixed(damping_ratio)});
+    world.run_for(1 + 100 / rate);
+    trial.expect_close("extension", -2 - world.get_sample(load).y, kGravity / rate / rate);
+    trial.expect_close("is_awake", world.get_sample(load).is_awake, 0);
+  });
+}
+
+TEST(MotionProperty, SpringWithAnOffCenterAnchorKeepsItsEnergy) {
+  run_trials(40, [](Trial& trial) {
+    const double rate = 2 * pi * trial.draw_magnitude("frequency", 0.2, 2);
+    const double lever = trial.draw_uniform("lever", 0.05, 0.5);
+    TestWorld world(kEmptySpace);
+    const BodyIndex pivot = world.add_pivot();
+    const BodyIndex disc = world.add_body(
+        {.shape = make_ball(0.5), .position = to_fixed(5, 0), .velocity = to_fixed(1, 0)});
+    const JointId joint_id = world.add_joint(pivot, disc,
+                                             {.type = JointType::kSpring,
+                                              .anchor_b = to_fixed(0, lever),
+                                              .frequency = to_fixed(rate / 2 / pi),
+                                              .damping_ratio = 0});
+    world.run_for(10);
+    const Sample sample = world.get_sample(disc);
+    const double extension =
+        to_double(world.engine.find_joint_position(joint_id).value()) - std::hypot(5, lever);
+    const double speed = std::hypot(sample.velocity_x, sample.velocity_y,
+                                    sample.angular_velocity * std::sqrt(0.125));
+    trial.expect_close("equivalent_speed", std::hypot(speed, rate * extension), 1);
+  });
+}
+
 }  // namespace
 }  // namespace tickarena::physics

@@ -164,5 +164,30 @@ TEST(SeamProperty, RaisedTileStillStopsABlock) {
   });
 }
 
+TEST(SeamProperty, BallRollsOverARowOfRestingCrates) {
+  run_trials(30, [](Trial& trial) {
+    const double speed = trial.draw_magnitude("speed", 0.05, 20);
+    TestWorld world(kSideView);
+    world.add_floor();
+    for (int crate = 0; crate < 10 + 2 * speed; ++crate) {
+      world.add_body({.shape = make_crate(0.5, 0.25),
+                      .position = to_fixed(crate, 0.25),
+                      .density = to_fixed(20)});
+    }
+    const BodyIndex ball = world.add_body({.shape = make_ball(0.35),
+                                           .position = to_fixed(0.45, 0.85),
+                                           .velocity = to_fixed(speed, 0),
+                                           .angular_velocity = to_fixed(-speed / 0.35),
+                                           .restitution = to_fixed(trial.draw_restitution())});
+    double hop = 0;
+    for (int step = 0; step < 120; ++step) {
+      world.engine.step();
+      hop = std::max(hop, world.get_sample(ball).y - 0.85);
+    }
+    trial.expect_below("hop", hop, 0.002);
+    trial.expect_close("speed", world.get_sample(ball).velocity_x, speed, 0.01);
+  });
+}
+
 }  // namespace
 }  // namespace tickarena::physics
