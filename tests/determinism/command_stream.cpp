@@ -136,6 +136,20 @@ void CommandStream::issue_commands(Engine& engine) {
   }
 }
 
+void CommandStream::adjust_body(Engine& engine, BodyIndex index) {
+  const std::vector<JointId> joint_ids = engine.get_joint_ids(index);
+  if (joint_ids.empty()) {
+    const Pose pose{draw_vector(kArenaHalfExtent - kFixedOne, kCoordinateMax),
+                    static_cast<Angle>(random_.draw())};
+    record_result(engine.set_pose(index, pose).has_value());
+    return;
+  }
+  const Fixed speed = draw_signed(kFixedOne, kAngularSpeedMax);
+  record_result(engine.set_motor(joint_ids.back(), speed, draw_value(0, to_force(2), 0, kForceMax))
+                    .has_value());
+  record_result(static_cast<uint32_t>(engine.find_joint_position(joint_ids.back()).value_or(0)));
+}
+
 void CommandStream::issue_command(Engine& engine) {
   constexpr BodyIndex kWallCount = 4;
   const auto index = static_cast<BodyIndex>(random_.draw_below(engine.get_body_index_limit()));
@@ -166,6 +180,8 @@ void CommandStream::issue_command(Engine& engine) {
                   static_cast<uint32_t>(hit.distance ^ hit.normal.x));
     record_result(
         engine.overlaps_circle(origin, draw_value(0, kFixedOne, 0, kMovingHalfExtentMax)));
+  } else if (choice == 13 && engine.get_version() > 1) {
+    adjust_body(engine, index);
   } else {
     const Vector2 force = draw_vector(to_force(500), kForceMax);
     engine.apply_force(index, force, draw_signed(to_force(20), kForceMax));

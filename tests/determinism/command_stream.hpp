@@ -42,6 +42,8 @@ class CommandStream {
   Shape draw_shape(Fixed half_extent_max);
   BodyDefinition draw_body();
   JointDefinition draw_joint(const Engine& engine, BodyIndex index);
+  /// Relocates a body without joints, or changes a motor.
+  void adjust_body(Engine& engine, BodyIndex index);
   void issue_command(Engine& engine);
   void record_result(uint64_t value) { result_hash_ = mix_bits(result_hash_ + value + 1); }
 

@@ -33,12 +33,13 @@ Engine reload_engine(const Engine& engine) {
 
 uint64_t compute_run_hash(const PinnedRun& run) {
   CommandStream stream(run.profile, run.seed);
-  Engine engine = stream.create_engine(run.body_count, kOldestEngineVersion);
+  Engine engine = stream.create_engine(run.body_count, run.versions[0]);
   uint64_t hash = 0;
   for (uint32_t tick = 0; tick < run.tick_count; ++tick) {
     stream.issue_commands(engine);
     if (tick == run.tick_count / 2) {
       engine = reload_engine(engine);
+      engine.upgrade_to(run.versions[1]);
     }
     engine.step();
     hash = mix_bits(hash + engine.compute_hash());
@@ -91,11 +92,15 @@ void fuzz_commands(uint64_t seed) {
   Random random(seed);
   CommandStream stream(
       seed % 8 == 0 ? CommandStream::Profile::kHeap : CommandStream::Profile::kExtreme, seed);
-  Engine engine = stream.create_engine(static_cast<uint32_t>(random.draw_below(80)));
+  Engine engine = stream.create_engine(static_cast<uint32_t>(random.draw_below(80)),
+                                       seed % 3 == 0 ? kOldestEngineVersion : kNewestEngineVersion);
   for (int tick = 0; tick < 200; ++tick) {
     stream.issue_commands(engine);
     if (random.draw_below(40) == 0) {
       engine = reload_engine(engine);
+    }
+    if (tick == 150) {
+      engine.upgrade_to(kNewestEngineVersion);
     }
     if (tick == 100) {
       fuzz_checkpoint(engine, stream, random);

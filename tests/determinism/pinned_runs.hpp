@@ -14,10 +14,12 @@ struct PinnedRun {
   uint32_t tick_count;
   /// Covers the state hash of every tick, every query result and the bytes of a checkpoint.
   uint64_t expected_hash;
+  /// The run upgrades from the first version to the second after half of its ticks.
+  std::array<EngineVersion, 2> versions = {1, 1};
 };
 
-/// The results of engine version 1. Saved experiments depend on them: code that changes one is a
-/// new engine version, and must keep this one available.
+/// The results of each engine version. Saved experiments depend on them: code that changes one is a
+/// new engine version, and must keep the old one available.
 inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 1, 300, 1800, 0xd480da624958336a},
     PinnedRun{CommandStream::Profile::kFloor, 2, 150, 3600, 0x1f26048cc5691cfa},
@@ -26,6 +28,15 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 5, 150, 200, 0xb9005b955fd320f0},
     PinnedRun{CommandStream::Profile::kFloor, 6, 80, 300, 0xb7fdec90634b2ce9},
     PinnedRun{CommandStream::Profile::kExtreme, 7, 40, 100, 0xfdaed81f23768ae2},
+    PinnedRun{CommandStream::Profile::kHeap, 8, 300, 900, 0x364806524dbb1218, {2, 2}},
+    PinnedRun{CommandStream::Profile::kFloor, 9, 150, 1800, 0xfa3788b7c0979db2, {2, 2}},
+    PinnedRun{CommandStream::Profile::kExtreme, 10, 60, 600, 0xf2499aebb2aedce6, {2, 2}},
+    PinnedRun{CommandStream::Profile::kHeap, 11, 150, 200, 0xdaf086c3a6ffd25b, {2, 2}},
+    PinnedRun{CommandStream::Profile::kFloor, 12, 80, 300, 0xcb95c59e606aa8c2, {2, 2}},
+    PinnedRun{CommandStream::Profile::kExtreme, 13, 40, 100, 0xbebaeaceca116b94, {2, 2}},
+    PinnedRun{CommandStream::Profile::kHeap, 14, 10, 300, 0xd29a08707af87fc3, {2, 2}},
+    PinnedRun{CommandStream::Profile::kHeap, 15, 60, 200, 0xdab727610b2da3e9, {1, 2}},
+    PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0x3aa9942abcd7582c, {1, 2}},
 };
 
 /// `verify-short` skips longer runs, which take minutes without optimization.

@@ -272,11 +272,14 @@ struct BatchWarmStarter {
 
 /// Returns the impulse that `point` needs if the other point's impulse does not change.
 template <SolverPass kPass>
-HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVector velocity) {
+HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVector velocity,
+                                            IntVector stiffening_mask) {
   // A gap may close within this substep. An overlap acts as a stiff, overdamped spring.
   IntVector bias = clamp(point.separation, 0, kGapSpeedMax);
   if constexpr (kPass == SolverPass::kPush) {
-    bias = bias + clamp(shift_right<4>(point.separation), -kPushSpeedMax, 0);
+    bias = bias + clamp(shift_right<4>(point.separation) +
+                            (shift_right<6>(point.separation) & stiffening_mask),
+                        -kPushSpeedMax, 0);
   }
   return point.impulse - scale(velocity + bias, point.mass);
 }
@@ -298,11 +301,12 @@ HWY_INLINE IntVector limit_impulse(const PointConstraint& point, IntVector neede
 /// iterated against each other, because solving each once makes a flat impact spin the bodies.
 template <SolverPass kPass, int kPointCount>
 HWY_INLINE void solve_normals(ContactBatch<kPointCount>& batch,
-                              const IntVector (&velocities)[kPointCount],
+                              const IntVector (&velocities)[kPointCount], IntVector stiffening_mask,
                               IntVector (&changes)[kPointCount]) {
   IntVector needed_impulses[kPointCount];
   for (int index = 0; index < kPointCount; ++index) {
-    needed_impulses[index] = compute_needed_impulse<kPass>(batch.points[index], velocities[index]);
+    needed_impulses[index] =
+        compute_needed_impulse<kPass>(batch.points[index], velocities[index], stiffening_mask);
   }
   const auto& first = batch.points[0];
   changes[0] =
@@ -393,7 +397,7 @@ struct BatchSolver {
       return;
     }
     IntVector changes[kPointCount];
-    solve_normals<kPass>(batch, velocities, changes);
+    solve_normals<kPass>(batch, velocities, stiffening_mask, changes);
     const IntVector tangent_impulse = solve_friction(
         batch, twists, changes, sum_normal_impulses(batch), batch.tangent_impulse, dither);
     apply_impulses(batch, twists, changes, tangent_impulse - batch.tangent_impulse, bodies);
@@ -402,6 +406,8 @@ struct BatchSolver {
 
   /// compute_dither() in Q11.20.
   WideVector dither;
+  /// All bits are set under Rules::has_stiff_contacts.
+  int32_t stiffening_mask = 0;
 };
 
 struct BouncePass {
@@ -580,7 +586,10 @@ void solve_batches(const State& state, Workspace& workspace, SolverPass pass) {
       IntVector(compute_dither(state) >> (kUnitFractionBits - kFixedFractionBits)) * 1;
   SolverBody* const bodies = workspace.solver_bodies.data();
   if (pass == SolverPass::kPush) {
-    for_each_batch(workspace, BatchSolver<SolverPass::kPush>{dither}, bodies);
+    for_each_batch(workspace,
+                   BatchSolver<SolverPass::kPush>{
+                       dither, get_rules(state.version).has_stiff_contacts ? -1 : 0},
+                   bodies);
   } else if (workspace.has_impacts ||
              (pass == SolverPass::kFinalRelax && get_rules(state.version).has_swept_contacts)) {
     for_each_batch(workspace, BatchSolver<SolverPass::kRelax, true>{dither}, bodies);

@@ -13,13 +13,17 @@ namespace {
 /// The work of one substep, in solves of one impact or joint row.
 constexpr int64_t kImpactBudget = 8192;
 /// The search for a round's impacts examines this many contacts in the time of one solve.
-constexpr int64_t kContactsPerSolve = 8;
+constexpr int64_t kContactsPerSolve = 16;
 /// The least work that a round counts as, which bounds the number of rounds.
 constexpr int64_t kRoundCost = 32;
 constexpr int64_t kIsolatedIterationCountMax = 16;
 constexpr int64_t kCoupledIterationCountMin = 4;
 /// Iteration ends when no impulse changes by more than this.
 constexpr int64_t kImpactTolerance = 8;
+/// A contact carries a resting body below this separation and this speed.
+constexpr Fixed kSupportDistanceMax = to_fixed(0.0005);
+constexpr Fixed kSupportSpeedMax = to_fixed(0.1);
+constexpr size_t kSupportCountMax = 32;
 /// Bound on the impulse and on the velocity of a row.
 constexpr Fixed kImpactValueMax = to_fixed(500);
 
@@ -177,6 +181,34 @@ Fixed compute_delay(const Settings& settings, const ImpactPoint& point) {
   return narrow(gap * kFixedOne / mean_speed);
 }
 
+std::array<Fixed, 2> convert_arms(int32_t arm_a, int32_t arm_b) {
+  constexpr int32_t kDivisor = (1 << kArmFractionBits) / kFixedOne;
+  return {arm_a / kDivisor, arm_b / kDivisor};
+}
+
+/// Returns an impact without points.
+Impact make_impact(const State& state, Workspace& workspace, uint32_t contact_index) {
+  constexpr int32_t kDivisor = kUnitOne / kFixedOne;
+  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
+  const Manifold::Frame& frame = workspace.graph.get_manifolds()[contact_index].frame;
+  const PairMaterial& material = state.pair_lists[contact.pair_kind].materials[contact.pair_index];
+  ImpactRow tangent{
+      .body_indices = {contact.index_a, contact.index_b},
+      .share_a = material.share_a,
+      .direction = rotate_quarter_turn({frame.normal.x / kDivisor, frame.normal.y / kDivisor}),
+      .arms = convert_arms(frame.tangent_arm_a, frame.tangent_arm_b)};
+  tangent.target_velocity = -compute_row_velocity(tangent, workspace);
+  return {.tangent = tangent, .friction = material.friction};
+}
+
+ImpactRow& add_normal_row(const Manifold::Point& point, Impact& impact) {
+  return impact.normals[impact.point_count++] = {
+             .body_indices = impact.tangent.body_indices,
+             .share_a = impact.tangent.share_a,
+             .direction = -rotate_quarter_turn(impact.tangent.direction),
+             .arms = convert_arms(point.arm_a, point.arm_b)};
+}
+
 }  // namespace
 
 void ImpactSolver::begin_substep() {
@@ -208,21 +240,10 @@ void ImpactSolver::add_impact(const State& state, Workspace& workspace, uint32_t
       add_body(workspace, index);
     }
   }
-  const auto make_row = [&](Vector2 direction, int32_t arm_a, int32_t arm_b) {
-    constexpr int32_t kUnitDivisor = kUnitOne / kFixedOne;
-    constexpr int32_t kArmDivisor = (1 << kArmFractionBits) / kFixedOne;
-    return ImpactRow{.body_indices = {contact.index_a, contact.index_b},
-                     .share_a = material.share_a,
-                     .direction = {direction.x / kUnitDivisor, direction.y / kUnitDivisor},
-                     .arms = {arm_a / kArmDivisor, arm_b / kArmDivisor}};
-  };
-  const Manifold::Frame& frame = manifold.frame;
+  Impact impact = make_impact(state, workspace, contact_index);
   // A mechanism bounces at once: displacing one of its bodies would violate the joints.
-  Impact impact{.tangent = make_row(rotate_quarter_turn(frame.normal), frame.tangent_arm_a,
-                                    frame.tangent_arm_b),
-                .friction = material.friction,
-                .delay = is_jointed ? 0 : INT32_MAX};
-  impact.tangent.target_velocity = -compute_row_velocity(impact.tangent, workspace);
+  impact.delay = is_jointed ? 0 : INT32_MAX;
+  has_rebound_ |= material.restitution > 0;
   for (const ImpactPoint& point : points) {
     if (point.speed != 0) {
       impact.delay = std::min(impact.delay, compute_delay(state.settings, point));
@@ -230,9 +251,8 @@ void ImpactSolver::add_impact(const State& state, Workspace& workspace, uint32_t
   }
   for (const int index : {0, 1}) {
     if (const ImpactPoint& point = points[index]; point.speed != 0) {
-      const Manifold::Point& geometry = index == 0 ? manifold.first_point : manifold.second_point;
-      ImpactRow& row = impact.normals[impact.point_count++] =
-          make_row(frame.normal, geometry.arm_a, geometry.arm_b);
+      ImpactRow& row =
+          add_normal_row(index == 0 ? manifold.first_point : manifold.second_point, impact);
       // The rebound at the time of impact, extrapolated back to the start of the substep.
       const int64_t gain =
           get_steady_acceleration(state.settings, point) * impact.delay / kFixedOne;
@@ -241,6 +261,62 @@ void ImpactSolver::add_impact(const State& state, Workspace& workspace, uint32_t
     }
   }
   impacts_.push_back(impact);
+}
+
+void ImpactSolver::add_support(const State& state, Workspace& workspace, uint32_t contact_index) {
+  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
+  const Manifold& manifold = workspace.graph.get_manifolds()[contact_index];
+  const Vector2 gravity = rotate_inverse(state.settings.gravity, manifold.frame.normal);
+  const BodyIndex upper_index = gravity.x > 0 ? contact.index_a : contact.index_b;
+  const BodyIndex lower_index = gravity.x > 0 ? contact.index_b : contact.index_a;
+  if (std::abs(gravity.x) < std::abs(gravity.y) || !struck_bodies_.contains(upper_index)) {
+    return;
+  }
+  examined_contacts_[contact_index] = true;
+  Impact support = make_impact(state, workspace, contact_index);
+  for (int index = 0; index < get_point_count(static_cast<PairKind>(contact.pair_kind)); ++index) {
+    const Manifold::Point& point = index == 0 ? manifold.first_point : manifold.second_point;
+    if (point.separation < kSupportDistanceMax) {
+      ImpactRow& row = add_normal_row(point, support);
+      const Fixed velocity = compute_row_velocity(row, workspace);
+      if (std::abs(velocity) > kSupportSpeedMax) {
+        return;
+      }
+      row.target_velocity = std::min(-velocity, 0);
+    }
+  }
+  if (support.point_count == 0) {
+    return;
+  }
+  support.delay = std::ranges::find_if(impacts_, [&](const Impact& impact) {
+                    return std::ranges::count(impact.tangent.body_indices, upper_index) != 0;
+                  })->delay;
+  impacts_.push_back(support);
+  coupled_bodies_.insert(upper_index);
+  if (state.properties[lower_index].type == BodyType::kDynamic) {
+    coupled_bodies_.insert(lower_index);
+    if (!struck_bodies_.contains(lower_index)) {
+      add_body(workspace, lower_index);
+    }
+  }
+}
+
+void ImpactSolver::collect_supports(const State& state, Workspace& workspace) {
+  const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
+  examined_contacts_.assign(contacts.size(), false);
+  const size_t impact_count_max = impacts_.size() + kSupportCountMax;
+  for (size_t impact_count = 0; impact_count != impacts_.size() && budget_ > kImpactBudget / 2;) {
+    impact_count = impacts_.size();
+    budget_ -= std::ssize(contacts) / kContactsPerSolve;
+    for (uint32_t index = 0; index < contacts.size() && impacts_.size() < impact_count_max;
+         ++index) {
+      if ((struck_bodies_.contains(contacts[index].index_a) ||
+           struck_bodies_.contains(contacts[index].index_b)) &&
+          !examined_contacts_[index]) {
+        add_support(state, workspace, index);
+      }
+    }
+  }
 }
 
 void ImpactSolver::collect_joint_rows(const State& state, Workspace& workspace) {
@@ -291,6 +367,10 @@ bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
     return false;
   }
   budget_ -= kRoundCost + state.contact_count / kContactsPerSolve;
+  if ((std::exchange(has_rebound_, false) || is_small_experiment(state)) &&
+      state.settings.gravity != Vector2{}) {
+    collect_supports(state, workspace);
+  }
   collect_joint_rows(state, workspace);
   coupled_impacts_.clear();
   for (Impact& impact : impacts_) {

@@ -42,10 +42,16 @@ struct Impact {
   Fixed delay = 0;
 };
 
+/// Returns true if the world is small and undamped, so that every impact is worth solving exactly.
+[[nodiscard]] inline bool is_small_experiment(const State& state) {
+  constexpr uint32_t kContactCountMax = 32;
+  return state.settings.linear_damping == 0 && state.contact_count <= kContactCountMax;
+}
+
 /// Applies restitution, in rounds. The impacts of one round are solved together, with the rigid
-/// joints of their bodies, so a symmetric impact has a symmetric result. An impact that another
-/// one causes belongs to the next round, so it passes along a row of bodies as in Newton's cradle.
-/// No impulse does positive work.
+/// joints and the supports of their bodies, so a symmetric impact has a symmetric result. An impact
+/// that another one causes belongs to the next round, so it passes along a row of bodies as in
+/// Newton's cradle. No impulse does positive work.
 class ImpactSolver {
  public:
   /// Renews the budget that bounds the work of one substep.
@@ -63,6 +69,11 @@ class ImpactSolver {
 
  private:
   void add_body(const Workspace& workspace, BodyIndex index);
+  /// Adds the contact as an inelastic impact if a struck body rests on it.
+  void add_support(const State& state, Workspace& workspace, uint32_t contact_index);
+  /// Adds what the struck bodies rest on, so that a ball bounces off a block as off the floor
+  /// below.
+  void collect_supports(const State& state, Workspace& workspace);
   /// Adds the rigid joints that link to the struck bodies, directly or not, and their bodies.
   void collect_joint_rows(const State& state, Workspace& workspace);
   void iterate(Workspace& workspace, std::span<Impact* const> impacts,
@@ -78,6 +89,9 @@ class ImpactSolver {
   BodySet coupled_bodies_;
   /// Orders the joints, which a body lists in no defined order.
   BitSet<kJointCountMax> joints_;
+  std::vector<bool> examined_contacts_;
+  /// An impact of this round has restitution.
+  bool has_rebound_ = false;
   int64_t budget_ = 0;
 };
 

@@ -48,7 +48,7 @@ struct JointBatch {
   IntVector inverse_gyration_radius_a, inverse_gyration_radius_b;
   IntVector share_a, share_root_a, share_root_b;
   IntVector is_axis_on_b, is_spring, length;
-  IntVector retention, stiffness;
+  IntVector retention, stiffness, stability_margin;
   /// What the next warm start has to add.
   Wrench pending_wrench;
   IntVector impulses[kJointRowCountMax];
@@ -125,6 +125,20 @@ inline void set_rigid_row(JointBatch& batch, uint32_t index, const JointRow& raw
   normalize_row(batch, row);
 }
 
+inline void set_distance_row(JointBatch& batch, const JointRow& raw_row) {
+  set_rigid_row(batch, 0, raw_row);
+  // Normalizing makes the stiffness proportional to the effective mass at the anchors. That varies
+  // as the bodies turn, which would add energy, so a spring's error is scaled back.
+  const IntVector square_length =
+      kFixedOne + round_shift_clamped<kFixedFractionBits>(
+                      scale(raw_row.arm_a, batch.share_a) * raw_row.arm_a +
+                          scale(raw_row.arm_b, kUnitOne - batch.share_a) * raw_row.arm_b,
+                      kJacobianMax);
+  IntVector& error = batch.rows[0].error;
+  error = multiply_clamped(error, max(min(square_length, batch.stability_margin), kFixedOne),
+                           kJointErrorMax);
+}
+
 /// `raw_row` measures the joint's free coordinate.
 inline void set_motor_and_limit_rows(JointBatch& batch, const JointRow& raw_row) {
   JointRow row = raw_row;
@@ -193,7 +207,7 @@ inline void build_joint_rows(JointBatch& batch, const Body* bodies) {
   if (type == JointType::kDistance) {
     const PointVector bounded_offset{clamp_magnitude(frame.offset.x, kUnitOne - 1),
                                      clamp_magnitude(frame.offset.y, kUnitOne - 1)};
-    set_rigid_row(batch, 0, make_linear_row(batch, frame, normalize(bounded_offset)));
+    set_distance_row(batch, make_linear_row(batch, frame, normalize(bounded_offset)));
     return;
   }
   const PointVector axis = rotate(

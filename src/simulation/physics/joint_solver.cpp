@@ -31,16 +31,24 @@ HWY_INLINE IntVector gather_field(const JointBatch& batch, const Getter& get_fie
   return load_lanes(values);
 }
 
+/// Returns the factor, up to 1,000, by which a spring with its exact softness could be stiffer and
+/// stay stable. Returns zero if the joint cannot use that softness.
+int32_t compute_stability_margin(const State& state, const Joint& joint) {
+  if (joint.definition.type != JointType::kSpring || !get_rules(state.version).has_exact_springs) {
+    return 0;
+  }
+  uint16_t joint_count = 1;
+  for (const BodyIndex index : joint.body_indices) {
+    if (state.properties[index].type == BodyType::kDynamic) {
+      joint_count = std::max(joint_count, state.properties[index].joint_count);
+    }
+  }
+  return narrow(std::min(joint.constants.exact_joint_count_max / joint_count, 1000U));
+}
+
 const Softness& select_softness(const State& state, const Joint& joint) {
-  const auto is_stable = [&](BodyIndex index) {
-    const BodyProperties& properties = state.properties[index];
-    return properties.type != BodyType::kDynamic ||
-           properties.joint_count <= joint.constants.exact_joint_count_max;
-  };
-  const bool is_exact = joint.definition.type == JointType::kSpring &&
-                        get_rules(state.version).has_exact_damping &&
-                        is_stable(joint.body_indices[0]) && is_stable(joint.body_indices[1]);
-  return is_exact ? joint.constants.exact_softness : joint.constants.softness;
+  return compute_stability_margin(state, joint) > 0 ? joint.constants.exact_softness
+                                                    : joint.constants.softness;
 }
 
 void load_constants(JointBatch& batch, const State& state) {
@@ -65,6 +73,7 @@ void load_constants(JointBatch& batch, const State& state) {
   batch.is_spring = batch.length = 0;
   if (batch.layout.type == JointType::kDistance) {
     batch.is_spring = TICKARENA_GATHER(joint.definition.type == JointType::kSpring);
+    batch.stability_margin = TICKARENA_GATHER(compute_stability_margin(state, joint) * kFixedOne);
     batch.length = TICKARENA_GATHER(joint.definition.length);
   } else {
     batch.angular_length = TICKARENA_GATHER(joint.constants.angular_length);

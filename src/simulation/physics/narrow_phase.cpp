@@ -294,6 +294,9 @@ HWY_INLINE ManifoldBatch sweep_shapes(const State& state, SideBatch& a, SideBatc
 /// points or on a mechanism. That goes unnoticed in a crowd, where ImpactSolver would cost most.
 bool is_exact_impact(const State& state, const ContactGraph& graph, ContactGraph::Contact contact) {
   constexpr uint32_t kAwakeJointCountMax = 16;
+  if (is_small_experiment(state)) {
+    return true;
+  }
   const auto has_joint = [&](BodyIndex index) {
     return state.properties[index].type == BodyType::kDynamic &&
            state.properties[index].joint_count != 0;

@@ -16,9 +16,13 @@ struct Rules {
   bool has_swept_contacts;
   /// Restitution uses ImpactSolver. Otherwise it uses bounce_contacts().
   bool has_impact_solver;
-  /// Weak damping and friction are dithered, and a stiff spring gets extra damping only if the
+  /// Damping and friction below the resolution of a velocity act on average.
+  bool has_dither;
+  /// A spring's stiffness does not vary with its levers, and it gets extra damping only if the
   /// joints of its bodies could otherwise be unstable.
-  bool has_exact_damping;
+  bool has_exact_springs;
+  /// A substep corrects 5/64 of an overlap. Otherwise it corrects 4/64.
+  bool has_stiff_contacts;
 };
 
 constexpr Rules get_rules(EngineVersion version) {
@@ -26,7 +30,9 @@ constexpr Rules get_rules(EngineVersion version) {
           .has_mean_velocity = version >= 2,
           .has_swept_contacts = version >= 2,
           .has_impact_solver = version >= 2,
-          .has_exact_damping = version >= 2};
+          .has_dither = version >= 2,
+          .has_exact_springs = version >= 2,
+          .has_stiff_contacts = version >= 2};
 }
 
 }  // namespace tickarena::physics

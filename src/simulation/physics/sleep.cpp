@@ -55,7 +55,7 @@ void keep_moving_islands_awake(const State& state, std::span<const BodyIndex> bo
                                IslandFinder& finder) {
   // A pile has this many neighbors with friction per body, or the second number in all.
   constexpr uint32_t kNeighborsPerBodyMin = 2;
-  constexpr uint32_t kPileNeighborCount = 12;
+  constexpr uint32_t kPileNeighborCount = 8;
   const auto is_moving = [&](BodyIndex index) {
     return state.bodies[index].activity.strict_rest_step_count < kRestStepCount &&
            finder.find_root(index) != IslandFinder::kRestlessRoot;

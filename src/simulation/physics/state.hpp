@@ -260,7 +260,7 @@ struct alignas(64) State {
 /// before rounding, it makes a fraction of a unit count on average.
 inline int32_t compute_dither(const State& state) {
   constexpr uint32_t kGoldenRatio = 0x9E3779B9;
-  return get_rules(state.version).has_exact_damping
+  return get_rules(state.version).has_dither
              ? (static_cast<int32_t>(state.step_count * kGoldenRatio) / 4) | 1
              : 0;
 }

@@ -93,13 +93,15 @@ std::optional<std::string> compare_pairs(const State& left, const State& right, 
 std::optional<std::string> Engine::find_difference(const Engine& other) const {
   const State& left = *state_;
   const State& right = *other.state_;
-  // The engine fields come first because they include the array sizes.
-  auto difference = compare_fields(left, right, [](const State& state, FieldList& list) {
-    list("engine_version", state.version);
-    visit_engine_fields(state, list);
-  });
+  // A differing body is the likely cause of any other difference. The engine fields include the
+  // array sizes.
+  auto difference =
+      left.bodies.size() == right.bodies.size() ? compare_bodies(left, right) : std::nullopt;
   if (!difference) {
-    difference = compare_bodies(left, right);
+    difference = compare_fields(left, right, [](const State& state, FieldList& list) {
+      list("engine_version", state.version);
+      visit_engine_fields(state, list);
+    });
   }
   if (!difference) {
     difference = compare_joints(left, right);

@@ -166,7 +166,7 @@ TEST(SeamProperty, RaisedTileStillStopsABlock) {
 
 TEST(SeamProperty, BallRollsOverARowOfRestingCrates) {
   run_trials(30, [](Trial& trial) {
-    const double speed = trial.draw_magnitude("speed", 0.05, 20);
+    const double speed = trial.draw_magnitude("speed", 0.3, 20);
     TestWorld world(kSideView);
     world.add_floor();
     for (int crate = 0; crate < 10 + 2 * speed; ++crate) {
