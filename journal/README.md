@@ -12,6 +12,7 @@ describes the product as it is.
 - [heap](heap.md): jemalloc on prefaulted huge pages.
 - [sequencer-memory](sequencer-memory.md): no leak, but fragmentation that khugepaged made resident.
 - [peer-links](peer-links.md): the links between nodes.
+- [link-relay](link-relay.md): tunnels around a cut between two roles.
 - [name-resolution](name-resolution.md): lookups that outlive a dial, and racing a name's addresses.
 - [directory-and-discovery](directory-and-discovery.md): no arena directory, and leaders that announce themselves.
 - [unity-build](unity-build.md): compiling each library as one unit.
@@ -22,6 +23,7 @@ describes the product as it is.
 - [log-failover](log-failover.md): fast failover without false elections.
 - [log-recovery](log-recovery.md): recovery from an old, empty or damaged disk.
 - [forced-recovery](forced-recovery.md): making a forced recovery on the wrong member harmless.
+- [log-generations](log-generations.md): keeping abandoned ticks out of replicas, routers and clients.
 - [stored-arenas](stored-arenas.md): archival, no blob index, backup and retention.
 - [experiments](experiments.md): experiments as references to history, forks and the file format.
 

@@ -2,7 +2,7 @@
 
 The goal was three times uWebSockets' viewers per core. A router batches up to four ticks per write
 and a peer by default does not, so that ratio alone says little. The question was what remains when
-the peers batch too. The summary is in [docs/routers.md](../docs/routers.md#against-other-servers).
+the peers batch too. The summary is in [the last section](#summary-on-a-loaded-machine).
 
 ## Method
 
@@ -122,3 +122,57 @@ Each entry is p99 in ms / server cores / frames per TCP segment, in order of tim
 | Node `ws`, TLS | 4 | 1,250 | 140/0.73/3.8, 319/0.91/4.1, 153/0.89/4.0, 81/0.75/4.0 |
 | Node `ws`, TLS | 4 | 1,500 | 120/0.95/4.0 |
 | Node `ws`, TLS | 4 | 1,750 | 251/0.97/4.6 |
+
+## Summary on a loaded machine
+
+A write costs a router about what it costs uWebSockets. The router's 3 to 4 times as many viewers per
+core as uWebSockets at one write per tick come from batching: given the same batching, uWebSockets
+needs only 10 to 20% more CPU, which is within the noise. Left to itself, uWebSockets also merges
+writes when it falls behind, and at a p99 of 100 ms it carried half of the router's audience.
+
+Viewers per core are the viewers divided by the server's CPU use. Cells are the median (range) of 3
+to 8 runs. The p99 is at 500 viewers, or 400 with TLS. A miss is a run that delivered under 99%.
+
+| Server | Viewers per core, one tick per write | Its p99, ms | Viewers per core, four ticks per write |
+|---|---|---|---|
+| Router | 1,050 (800 to 1,250) | 15 (11 to 23) | 4,550 (4,350 to 5,250) |
+| uWebSockets | 1,350 (1,000 to 1,400) | 14 (10 to 28) | 4,100 (3,700 to 4,350) |
+| NATS | 650 (600 to 700) | 47 (30 to 73) | 1,350 (1,250 to 1,600) |
+| Node `ws` | 950 (850 to 1,050) | 26 (10 to 448) | 2,850 (2,200 to 3,300) |
+| Router, TLS | 750 (750 to 850) | 15 (10 to miss) | 3,200 (2,950 to 3,650) |
+| uWebSockets, TLS | 800 (650 to 1,000) | 19 (9 to 39) | 2,650 (2,200 to 3,150) |
+| NATS, TLS | 450 (400 to 700) | 54 (34 to 68) | 1,150 (1,050 to 1,400) |
+| Node `ws`, TLS | 500 (450 to 750) | 20 (10 to 54) | 1,600 (1,350 to 1,800) |
+
+At the limit of one core, with "batched" for four ticks per write, staggered over four groups:
+
+| Server | Most viewers at a p99 of 100 ms in any run | Viewers in three alternating runs | Their p99, ms |
+|---|---|---|---|
+| Router | 5,000 | 4,500 | 135, 95, miss |
+| uWebSockets | 2,500 | 2,500 | 83, 107, 162 |
+| uWebSockets, batched | 3,500 | 3,500 | 147, 180, 170 |
+| NATS | 1,250 | 1,000 | 169, 111, 94 |
+| NATS, batched | 1,000 | 1,000 | 114, 96, 101 |
+| Node `ws` | 750 | 750 | 34, 69, 24 |
+| Node `ws`, batched | 2,000 | 1,750 | 66, 314, 70 |
+| Router, TLS | 3,500 | 3,000 | 123, 88, 96 |
+| uWebSockets, TLS | 1,750 | 1,500 | 101, 59, 70 |
+| uWebSockets, TLS, batched | 2,000 | 2,000 | 254, 70, 174 |
+| NATS, TLS | 600 | 600 | 87, 70, 106 |
+| NATS, TLS, batched | 750 | 750 | 91, 184, 316 |
+| Node `ws`, TLS | 500 | 500 | 103, 98, 88 |
+| Node `ws`, TLS, batched | 1,250 | 1,250 | 319, 153, 81 |
+
+With five ticks per write, uWebSockets reached 2,500 TLS viewers, and gained nothing without TLS.
+
+Each server had one core of a 32-core AMD EPYC virtual machine, over loopback, and the live frames of
+`hot_arena.json`, about 600 bytes each. Latency runs from a frame's arrival at an idle router's viewer
+until a measured viewer reads it. The machine's load average was 50 to 135, so every figure is
+pessimistic and the p99 columns are noisy. The peers are uWebSockets 66dcff3 with OpenSSL, nats-server
+2.9.10 and `ws` 8 on Node.js 20, without compression.
+
+The comparison needs 8 cores, the Debian package `nats-server`, `npm ci` and a release build. A case is
+`SERVER:VIEWERS[:TICKS_PER_WRITE][:tls]`, and the cases alternate three times. For uWebSockets,
+`SERVER` is the path of your own program that behaves like `bench/peers/ws_server.js`.
+
+    bench/peers/compare.py tickarena:500 nats:500 ws:500 tickarena:3000:tls ws:1250:4:tls

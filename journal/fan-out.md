@@ -108,3 +108,19 @@ write per student per tick.
 The kernel lacks `netem`, so `bench/routers/school_link.py` forwards packets between two TUN devices,
 and real TCP sees the loss. Its first version used one process for 330 connections, and reported a
 median of 2 s and 172 resyncs, all caused by its own backlog. It now uses six and prints their load.
+
+## Figures of 0.1.0 on a loaded machine
+
+These are from a 32-core AMD EPYC virtual machine with 20,000 open files per process, while it was also
+compiling. Workloads are in `bench/workloads` and scripts in `bench/routers`. No run had a violation.
+
+| Measure | Result | Command |
+|---|---|---|
+| Memory per viewer, without the kernel's | 0.8 KiB; 17.4 KiB with TLS | `viewer_costs.py memory [--tls]` |
+| CPU per write | 12.1 to 14.2 us, where a bare `send` loop took 10.4 to 12.0 | `viewer_costs.py write` |
+| 1,000 of 10,000 spectators stop reading | Student p99 23.3 ms and spectator p99 73 ms, against 24.3 and 78 without them. Memory is level after 10 s. | `viewer_costs.py stalled` |
+| Links of 40 ms round trip, 1% loss and 1 Mbit/s, with 581 bytes per tick | No resync in 70 s; spectator p50 61 ms, p99 186 ms | `school_link.py`, as root |
+| An audience grows from 200 to 20,000 in 5 s | Join p99 379 ms; students' p99 27 ms | `viral_arena.json` |
+| 24,000 spectators arrive at two cores that carry 6,000 | The running class has a student p99 of 22 ms and a spectator p99 of 194 to 284 ms | `router_overload.json --router-cores 2` |
+
+Recovery from a TLS crash that displaces 3,200 viewers onto two loops takes 1.8 to 3.3 s.

@@ -132,3 +132,43 @@ also used, so that the piles overloaded the simulators. Student p99 in ms, alter
 
 With two pools, the light arenas' latency no longer depends on the number of piles. The overloaded
 piles pay for it.
+
+## Figures of 0.1.0 on a loaded machine
+
+`tickarena-bench replica ARGUMENTS` on an AMD EPYC virtual machine under other load: CPU time, as the
+range of three runs. An idle core is up to twice as fast. A tick includes commands, step, hash and
+frame. Each rover sends ten commands per second; with `--replicas`, the cache is cold.
+
+| Arena | Arguments | Awake bodies | Tick | Memory, MiB |
+|---|---|---|---|---|
+| Asleep | `--bodies 5000 --rovers 0 --replicas 500 --ticks 600` | 0 | 0.9-1.2 µs | 1.3 |
+| 4,950 bodies, 2 rovers, warm | none | 23 | 7.5-10 µs | |
+| The same, cold | `--replicas 500 --ticks 900` | 20 | 13-18 µs | 1.3 |
+| Small classroom | `--bodies 300 --rovers 30 --replicas 200 --ticks 600` | 161 | 55-63 µs | 0.14 |
+| Large classroom | `--bodies 1000 --rovers 30 --replicas 100 --ticks 600` | 226 | 68-92 µs | 0.36 |
+| Field | `--bodies 4600 --rovers 300 --replicas 4 --ticks 1200` | 2,240 | 0.66-0.93 ms | 2.0 |
+| Pile | `--kind pile --bodies 4700 --rovers 300 --ticks 600` | 4,998 | 2.3-2.7 ms | 3.4 |
+
+A simulator adds about 6 µs per replica and tick for messages and thread wake-ups, and up to 256
+frames of memory per replica. Replaying the arena with two rovers is 1,800 to 2,700 times as fast as
+real time, and the pile 8 times.
+
+| Per replica | 4,950 bodies, 2 rovers | Pile |
+|---|---|---|
+| Loading the scene | 1.5-3.5 ms | 2.6-3.3 ms |
+| Loading a checkpoint | 4.6-6.5 ms | 9.5-10 ms |
+| State copy, the only part of a checkpoint that can delay a tick | 0.3-0.5 ms | 0.35-0.4 ms |
+| Compressed checkpoint | 226 KB | 459 KB |
+| Snapshot | 1.2-1.6 ms | 2.9-3.1 ms |
+| Tick with a reset | 5.3-8.7 ms | 7.7-8.6 ms |
+
+A virtual machine that returns free memory to its host also pays about 5 ms per MiB that a load
+touches for the first time.
+
+[performance.md](../docs/performance.md#2000-arenas) has the figures for 2,000 arenas. Two further loads, from
+`tickarena-bench run` on 32 cores that also ran the clients and other jobs:
+
+| Load | Result |
+|---|---|
+| 400 arenas of 300 to 4,950 bodies are joined within 0.1 s, beside 200 running ones | Join p99 of 0.47-0.56 s |
+| 60 light arenas beside 5 or 12 piles that overload the simulators, on 6 cores | The light arenas' student p99 is 29-34 ms in both cases |
