@@ -13,9 +13,9 @@ constexpr Duration kRetryDelay = 50ms;
 
 }  // namespace
 
-AdminClient::AdminClient(Harness& harness)
+AdminClient::AdminClient(Harness& harness, const std::string& host)
     : harness_(harness),
-      machine_(harness.simulation.add_machine("admin")),
+      machine_(harness.simulation.add_machine(host)),
       environment_(machine_.start_process()),
       gateway_urls_(harness.cluster.get_client_urls(NodeRole::kGateway)),
       token_(harness.cluster.sign_token(Role::kAdmin, std::nullopt, "admin")),

@@ -7,7 +7,7 @@ namespace tickarena::dst {
 /// Calls the HTTP API with an admin token, from a machine that no fault affects.
 class AdminClient {
  public:
-  explicit AdminClient(Harness& harness);
+  AdminClient(Harness& harness, const std::string& host);
 
   /// Sends one request to a random gateway. `callback` gets the body of a 2xx response.
   void send_request(const std::string& method, const std::string& target, Bytes body,

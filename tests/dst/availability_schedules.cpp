@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
+
 namespace tickarena::dst {
 namespace {
 
@@ -101,6 +103,62 @@ void restart_processes_without_minority(Harness& harness) {
     }
   }
   cluster.start_all_nodes();
+}
+
+void declare_minority_lost(Harness& harness) {
+  Random& random = harness.random;
+  SimulatedCluster& cluster = harness.cluster;
+  auto survivors = draw_permutation(random, cluster.select_nodes(NodeRole::kSequencer));
+  harness.disk_damage.save_image(*survivors[1]);
+  harness.set_isolated(*survivors[0]->machine, true);
+  harness.run_for(random.draw_duration(0s, 400ms));
+  std::vector<SimulatedNode*> lost_nodes;
+  std::vector<NodeId> lost_ids;
+  for (uint64_t count = 1 + random.draw_below(cluster.get_minority_size()); count > 0; --count) {
+    SimulatedNode& node = *lost_nodes.emplace_back(survivors.back());
+    survivors.pop_back();
+    lost_ids.push_back(node.config.node_id);
+    TICKARENA_ASSERT(harness.disk_damage.begin_fault(node));
+    harness.set_isolated(*node.machine, true);
+  }
+  // The operator cannot tell a dead node from one that is cut off and keeps running.
+  for (const SimulatedNode& node : cluster.get_nodes()) {
+    if (std::ranges::count(lost_nodes, &node) == 0 || random.draw_below(2) == 0) {
+      spdlog::info("FAULT cut the power of {}", node.machine->get_host());
+      node.machine->cut_power();
+    }
+  }
+  harness.set_isolated(*survivors[0]->machine, false);
+  if (harness.disk_damage.begin_fault(*survivors[1])) {
+    harness.disk_damage.apply_fault(*survivors[1],
+                                    draw_choice(random, {DiskFault::kOldImage, DiskFault::kWipe}));
+    harness.disk_damage.end_fault(*survivors[1]);
+  }
+  cluster.start_all_nodes();
+  harness.run_for(random.draw_duration(100ms, 1s));
+
+  const auto declare_and_check = [&] {
+    const SimulatedNode& node = *draw_element(random, survivors);
+    node.node->find_log_host()->declare_lost(lost_ids, /*is_dry_run=*/false);
+    node.machine->request_poll();
+    harness.run_for(random.draw_duration(0s, 200ms));
+    return cluster.find_leaderless_partition();
+  };
+  if (harness.wait_until(declare_and_check)) {
+    harness.wait_for_clients("after a declared loss");
+  }
+  for (const SimulatedNode* node : lost_nodes) {
+    if (random.draw_below(3) == 0) {
+      harness.crash_node(*node);
+      harness.disk_damage.apply_fault(*node, DiskFault::kWipe);
+    }
+    harness.set_isolated(*node->machine, false);
+  }
+  cluster.start_all_nodes();
+  harness.wait_for_recovery("after the return of lost nodes");
+  for (const SimulatedNode* node : lost_nodes) {
+    harness.disk_damage.end_fault(*node);
+  }
 }
 
 void crash_simulators_until_suspension(Harness& harness) {

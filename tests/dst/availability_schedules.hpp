@@ -13,6 +13,11 @@ void cut_links_between_roles(Harness& harness);
 /// Restarts the processes of sequencers on their intact disks while a minority is down.
 void restart_processes_without_minority(Harness& harness);
 
+/// Cuts the power of all hosts. A minority of the sequencers stays unreachable until the operator
+/// has declared it lost and the others serve. It counts toward the disk budget, so nothing may be
+/// lost.
+void declare_minority_lost(Harness& harness);
+
 /// Kills each simulator that runs an arena's unverified ticks, until an arena is suspended. Every
 /// arena must then be live or report its suspension.
 void crash_simulators_until_suspension(Harness& harness);

@@ -29,6 +29,8 @@ class PlantedBug:
     path: str
     original: str
     replacement: str
+    # Empty: each seed selects its schedule.
+    schedule: str = ""
 
 
 PLANTED_BUGS = [
@@ -83,6 +85,49 @@ PLANTED_BUGS = [
         "kLiveAgeMax = limits::kStaleAge - 20ms;",
         "kLiveAgeMax = limits::kStaleAge + 20ms;",
     ),
+    PlantedBug(
+        "demote_stopped_voters",
+        ("quorum",),
+        "src/log/consensus/membership_planner.cpp",
+        "if (!is_target_usable) {",
+        "if (const NodeSet running_ids = intersect(voter_ids, conditions.in_service_ids);\n"
+        "    running_ids.size() >= 2 && running_ids != voter_ids) {\n"
+        "  return make_joint(current, running_ids);\n"
+        "}\n"
+        "if (!is_target_usable) {",
+        "last_members",
+    ),
+    PlantedBug(
+        "install_snapshot_without_blobs",
+        ("saved",),
+        "src/log/consensus/hosted_partition.cpp",
+        "if (staged_ && staged_->is_prepared) {",
+        "if (staged_) {",
+        "catch_up",
+    ),
+    PlantedBug(
+        "ignore_log_generation",
+        ("identical",),
+        "src/roles/sequencer/leader_context.hpp",
+        "return {raft::get_generation(term)};",
+        "return {};",
+        "forced_recovery",
+    ),
+    PlantedBug(
+        "certify_old_disk",
+        ("saved", "fork"),
+        "src/log/consensus/log_store.cpp",
+        "if (stored && reaches_marker(*stored, marker)) {",
+        "if (stored) {",
+        "outdated_majority",
+    ),
+    PlantedBug(
+        "report_ready_before_verification",
+        ("repaired",),
+        "src/roles/sequencer/partition_backfill.cpp",
+        "verification_ = Verification::kRunning;",
+        "verification_ = Verification::kComplete; return;",
+    ),
 ]
 
 
@@ -92,19 +137,23 @@ def build_mutant(bug, build_directory, output_directory):
     source = source_path.read_text()
     if source.count(bug.original) != 1:
         sys.exit(f"{bug.name}: expected one occurrence of {bug.original!r} in {bug.path}")
-    mutant_source = output_directory / source_path.name
+    mutant_source = output_directory / pathlib.Path(bug.path).relative_to("src")
+    mutant_source.parent.mkdir(parents=True)
     mutant_source.write_text(source.replace(bug.original, bug.replacement))
     mutant_object = output_directory / "mutant.o"
     executable = output_directory / "tickarena-dst"
 
     entries = json.loads((build_directory / "compile_commands.json").read_text())
     directive = f'#include "{source_path}"'
-    entry = next(entry for entry in entries if directive in pathlib.Path(entry["file"]).read_text())
+    prefix = f'#include "{source_path.parent}/'
+    entry = next(entry for entry in entries if prefix in pathlib.Path(entry["file"]).read_text())
     unity_source = output_directory / "unity.cpp"
     unity_source.write_text(
         pathlib.Path(entry["file"]).read_text().replace(directive, f'#include "{mutant_source}"')
     )
     compile_command = shlex.split(entry["command"])
+    # A mutant header hides the original from the sources of its library.
+    compile_command.insert(1, f"-I{output_directory}")
     compile_command[compile_command.index("-o") :] = ["-w", "-o", mutant_object, "-c"]
     subprocess.run([*compile_command, unity_source], cwd=build_directory, check=True)
 
@@ -117,9 +166,12 @@ def build_mutant(bug, build_directory, output_directory):
 
 def find_report(bug, executable, batch_size):
     """Returns the first report of one of the bug's checkers, or None."""
+    command = [executable, f"--count={batch_size}", f"--max-failures={batch_size}"]
+    if bug.schedule:
+        command.append(f"--schedule={bug.schedule}")
     for seed in range(1, SEED_COUNT, batch_size):
         output = subprocess.run(
-            [executable, f"--seed={seed}", f"--count={batch_size}", f"--max-failures={batch_size}"],
+            [*command, f"--seed={seed}"],
             capture_output=True,
             text=True,
         ).stdout

@@ -41,6 +41,14 @@ void DiskDamage::end_fault(const SimulatedNode& node) {
 }
 
 void DiskDamage::apply_fault(const SimulatedNode& node, DiskFault fault) {
+  if (fault == DiskFault::kFormerHost) {
+    Host former_host = std::move(former_hosts_[node.config.node_id]);
+    move_to_new_host(node);
+    spdlog::info("FAULT that host is its former one");
+    node.machine->get_disk().restore_image(former_host.image);
+    node.machine->get_runtime_memory() = std::move(former_host.runtime_memory);
+    return;
+  }
   if (fault == DiskFault::kWipe || fault == DiskFault::kOldImage) {
     const bool is_wipe = fault == DiskFault::kWipe;
     spdlog::info("FAULT {} disk for {}", is_wipe ? "an empty" : "an old", node.machine->get_host());
@@ -69,8 +77,9 @@ void DiskDamage::damage_file(const SimulatedNode& node, const std::string& path,
                node.machine->get_host());
   MemoryFileSystem& disk = node.machine->get_disk();
   if (removes_file) {
-    TICKARENA_ASSERT(disk.remove_file(path) &&
-                     disk.sync_directory(path.substr(0, path.rfind('/'))));
+    if (disk.remove_file(path)) {
+      TICKARENA_ASSERT(disk.sync_directory(path.substr(0, path.rfind('/'))).has_value());
+    }
     return;
   }
   const auto damage = damages_.find(node.config.node_id);
@@ -89,6 +98,12 @@ void DiskDamage::damage_file(const SimulatedNode& node, const std::string& path,
 
 void DiskDamage::save_image(const SimulatedNode& node) {
   old_images_[node.config.node_id] = node.machine->get_disk().copy_image();
+}
+
+void DiskDamage::move_to_new_host(const SimulatedNode& node) {
+  spdlog::info("FAULT move {} to another host", node.machine->get_host());
+  former_hosts_[node.config.node_id] = {node.machine->get_disk().copy_image(),
+                                        std::exchange(node.machine->get_runtime_memory(), {})};
 }
 
 void DiskDamage::release_repaired_disks() {

@@ -11,6 +11,9 @@ enum class DiskFault : uint8_t {
   kWipe,
   /// Restores the image of the last save_image().
   kOldImage,
+  /// Moves the node back to the host that move_to_new_host() left, with that host's disk and
+  /// memory.
+  kFormerHost,
   kCorruptLogFile,
   kMissingLogFile,
   kCorruptBlobs,
@@ -33,6 +36,8 @@ class DiskDamage {
   /// Flips a bit in, or removes, the file at `path`.
   void damage_file(const SimulatedNode& node, const std::string& path, bool removes_file);
   void save_image(const SimulatedNode& node);
+  /// Moves the stopped `node` to a new host with a copy of its disk, which is no damage.
+  void move_to_new_host(const SimulatedNode& node);
 
   void release_repaired_disks();
   /// "repaired": no member was ready with a corrupt copy of an irreplaceable blob that its
@@ -46,11 +51,17 @@ class DiskDamage {
     DiskImage corrupt_blobs;
   };
 
+  struct Host {
+    DiskImage image;
+    Bytes runtime_memory;
+  };
+
   SimulatedCluster& cluster_;
   Random& random_;
 
   std::map<NodeId, Damage> damages_;
   std::map<NodeId, DiskImage> old_images_;
+  std::map<NodeId, Host> former_hosts_;
   /// The path of each blob that was corrupt on a ready member, with that member's host.
   std::map<std::string, std::string> unrepaired_blobs_;
 };

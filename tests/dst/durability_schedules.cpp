@@ -101,6 +101,15 @@ void restart_outdated_majority(Harness& harness) {
   const size_t minority_size = harness.cluster.get_minority_size();
   const NodeSpan lagging_members = NodeSpan(members).first(minority_size);
   const NodeSpan damaged_members = NodeSpan(members).subspan(minority_size, minority_size);
+  const bool changes_hosts = random.draw_below(4) == 0;
+  if (changes_hosts) {
+    for (const SimulatedNode* node : damaged_members) {
+      Harness::kill_node(*node);
+      harness.disk_damage.move_to_new_host(*node);
+    }
+    start_nodes(harness, damaged_members);
+    harness.run_for(random.draw_duration(0s, draw_choice(random, {100ms, 1000ms})));
+  }
 
   set_nodes_isolated(harness, lagging_members, true);
   harness.run_for(random.draw_duration(0s, 600ms));
@@ -112,13 +121,16 @@ void restart_outdated_majority(Harness& harness) {
   for (SimulatedNode* node : damaged_members) {
     crash_and_damage(
         harness, *node,
-        draw_choice(random, {DiskFault::kOldImage, DiskFault::kOldImage, DiskFault::kWipe,
-                             DiskFault::kCorruptLogFile, DiskFault::kMissingLogFile}));
+        changes_hosts
+            ? DiskFault::kFormerHost
+            : draw_choice(random, {DiskFault::kOldImage, DiskFault::kOldImage, DiskFault::kWipe,
+                                   DiskFault::kCorruptLogFile, DiskFault::kMissingLogFile}));
   }
   for (const SimulatedNode* node : lagging_members) {
-    harness.reset_all_streams(*node->machine);
+    random.draw_below(3) == 0 ? Harness::kill_node(*node)
+                              : harness.reset_all_streams(*node->machine);
   }
-  start_nodes(harness, damaged_members);
+  start_nodes(harness, NodeSpan(members).first(2 * minority_size));
   set_nodes_isolated(harness, lagging_members, false);
   harness.run_for(random.draw_duration(100ms, 2s));
   // The first start must leave nothing behind that certifies the damaged disk.

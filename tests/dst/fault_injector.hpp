@@ -48,6 +48,7 @@ class FaultInjector {
   void reset_streams();
   void wipe_disk();
   void restore_old_disk();
+  void change_host();
   void damage_log_file();
   void damage_blobs();
   void fail_sync();

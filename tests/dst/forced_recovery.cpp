@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "dst/admin_client.hpp"
 
 namespace tickarena::dst {
 namespace {
@@ -61,11 +63,45 @@ std::vector<SimulatedMachine*> draw_delayed_machines(Harness& harness) {
   return machines;
 }
 
+/// Restarts each running sequencer that has one of `paths`, with those files corrupt or missing.
+void damage_running_copies(Harness& harness, const std::vector<std::string>& paths) {
+  for (SimulatedNode* node : harness.cluster.select_nodes(NodeRole::kSequencer)) {
+    std::vector<std::string> local_paths;
+    std::ranges::set_intersection(paths, list_files(*node, "blobs/"),
+                                  std::back_inserter(local_paths));
+    if (node->is_running() && !local_paths.empty()) {
+      Harness::kill_node(*node);
+      for (const std::string& path : local_paths) {
+        harness.disk_damage.damage_file(*node, path, harness.random.draw_below(2) == 0);
+      }
+      harness.cluster.start_node(*node);
+    }
+  }
+}
+
+/// An arena without any copy of its scene must report that, unless the log still had the scene, and
+/// must be deletable.
+void check_damaged_arena(Harness& harness, AdminClient& admin, ArenaId arena_id) {
+  const Result<History> history = admin.export_history(arena_id);
+  if (!history && history.error().code != ErrorCode::kCorruptData) {
+    harness.violations.push_back({"damage", history.error().message});
+  } else if (!history) {
+    record_coverage("dst.lost_blob_reported");
+  }
+  if (const auto response = admin.call_api("DELETE", fmt::format("/v1/arenas/{}", arena_id));
+      !response) {
+    harness.violations.push_back({"damage", response.error().message});
+  }
+}
+
 }  // namespace
 
 void force_recovery_of_lagging_survivor(Harness& harness) {
   Random& random = harness.random;
   SimulatedCluster& cluster = harness.cluster;
+  AdminClient admin(harness, "operator");
+  const ArenaId empty_arena_id = admin.create_arena("{}").value();
+  harness.run_for(random.draw_duration(200ms, 1s));
   std::vector<SimulatedNode*> lost_nodes = harness.draw_members(harness.draw_arena());
   const size_t survivor_count = random.draw_below(3) == 0 ? 1 : cluster.get_minority_size();
   std::vector<SimulatedNode*> survivors;
@@ -100,6 +136,24 @@ void force_recovery_of_lagging_survivor(Harness& harness) {
     harness.reset_all_streams(*node->machine);
     harness.set_isolated(*node->machine, false);
   }
+  // The operator may be wrong about one disk. Its return cancels the recovery or comes late.
+  const SimulatedNode* intact_node =
+      survivor_count == cluster.get_minority_size() && random.draw_below(3) == 0
+          ? draw_element(random, lost_nodes)
+          : nullptr;
+  // Without a spare sequencer that node becomes a member again, and must supply its blobs.
+  const bool needs_quarantine =
+      intact_node != nullptr &&
+      cluster.get_shape().sequencer_count == cluster.get_shape().replication_factor;
+  const bool loses_scene = intact_node == nullptr && random.draw_below(3) == 0;
+  if (needs_quarantine) {
+    damage_running_copies(
+        harness, list_files(*intact_node, "blobs/",
+                            draw_choice(random, {".scene", ".history.", ".start.", ".record."})));
+  } else if (loses_scene) {
+    damage_running_copies(harness, {fmt::format("blobs/{}/0/{}.scene",
+                                                get_partition_id(empty_arena_id), empty_arena_id)});
+  }
   harness.run_for(random.draw_duration(1s, 3s));
 
   const SurvivingPositions positions = force_leaderless_partitions(harness);
@@ -114,11 +168,6 @@ void force_recovery_of_lagging_survivor(Harness& harness) {
     }
   }
 
-  // The operator may have been wrong about one disk. Its return cancels the recovery or comes late.
-  const SimulatedNode* intact_node =
-      survivor_count == cluster.get_minority_size() && random.draw_below(3) == 0
-          ? draw_element(random, lost_nodes)
-          : nullptr;
   for (SimulatedNode* node : lost_nodes) {
     if (node != intact_node) {
       harness.disk_damage.apply_fault(*node, DiskFault::kWipe);
@@ -130,6 +179,12 @@ void force_recovery_of_lagging_survivor(Harness& harness) {
     harness.run_for(random.draw_duration(0s, 1s));
     harness.set_isolated(*machine, false);
     machine->set_paused(false);
+  }
+  if (needs_quarantine) {
+    // Covers the interval at which a member asks for a lost blob again.
+    harness.run_for(6s);
+  } else if (loses_scene && harness.wait_for_recovery("with a lost blob")) {
+    check_damaged_arena(harness, admin, empty_arena_id);
   }
 }
 

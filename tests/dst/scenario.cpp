@@ -35,6 +35,7 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"damage_in_turn", damage_members_in_turn, ScheduleKind::kDurability, 5},
     {"link_cuts", cut_links_between_roles, ScheduleKind::kAvailability, 0},
     {"process_restart", restart_processes_without_minority, ScheduleKind::kAvailability, 5},
+    {"declared_loss", declare_minority_lost, ScheduleKind::kAvailability, 5},
     {"suspension", crash_simulators_until_suspension, ScheduleKind::kAvailability, 3},
     {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 10},
 });
@@ -243,7 +244,7 @@ class Scenario {
   const Schedule* schedule_;
   Harness harness_;
   Random& random_ = harness_.random;
-  AdminClient admin_{harness_};
+  AdminClient admin_{harness_, "admin"};
   Teacher teacher_{harness_, admin_};
   bool injects_faults_ = false;
 };
