@@ -330,11 +330,14 @@ Instant ViewSession::poll_progress(Instant now) {
   if (!may_be_cut_off || is_link_slow_ || get_options().urls.size() < 2) {
     progress_deadline_ = kNever;
   } else if (progress_deadline_ == kNever) {
-    const Duration timeout = get_options().progress_timeout * (1 << abandoned_count_);
+    // The timeout grows only once the other routers were tried too, since any of them may work.
+    const size_t round_count = abandoned_count_ / (get_options().urls.size() - 1);
+    const Duration timeout = get_options().progress_timeout *
+                             (1 << std::min<size_t>(round_count, kProgressDoublingsMax));
     progress_deadline_ = now + timeout + get_random().draw_duration(timeout / 2, timeout);
   } else if (now >= progress_deadline_) {
     record_coverage("client.router_without_progress");
-    abandoned_count_ = std::min(abandoned_count_ + 1, kProgressDoublingsMax);
+    ++abandoned_count_;
     reconnect(now);
   }
   return progress_deadline_;

@@ -181,6 +181,21 @@ TEST_F(ViewSessionTest, SteadyButLateFramesAreStaleAndLeadToAnotherRouter) {
   EXPECT_THAT(connected_urls, ElementsAre("a", "b"));
 }
 
+TEST_F(ViewSessionTest, TriesEveryRouterBeforeItBacksOff) {
+  view.set_credentials("token", {"a", "b", "c", "d", "e"});
+  for (const Instant deadline = now + 18s; now < deadline && connected_urls.size() < 5;) {
+    if (is_connecting) {
+      accept_connection();
+    }
+    if (view.is_connected()) {
+      answer_probe();
+      deliver_message(StreamStatus{StreamState::kPaused});
+    }
+    advance_time(50ms);
+  }
+  EXPECT_THAT(connected_urls, ElementsAre("a", "b", "c", "d", "e"));
+}
+
 TEST_F(ViewSessionTest, SlowViewerStaysOnItsRouter) {
   deliver_snapshot(20, SnapshotReason::kSlowViewer);
   EXPECT_EQ(view.get_status(now), ViewStatus::kLive);
