@@ -135,7 +135,8 @@ void declare_minority_lost(Harness& harness) {
     harness.disk_damage.end_fault(*survivors[1]);
   }
   cluster.start_all_nodes();
-  harness.run_for(random.draw_duration(100ms, 1s));
+  // An isolated leader has resigned after this.
+  harness.run_for(random.draw_duration(500ms, 1s));
 
   const auto declare_and_check = [&] {
     const SimulatedNode& node = *draw_element(random, survivors);

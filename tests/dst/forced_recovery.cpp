@@ -79,6 +79,23 @@ void damage_running_copies(Harness& harness, const std::vector<std::string>& pat
   }
 }
 
+/// Restarts sequencers while the recovery takes effect. A survivor then forgets the command, so the
+/// operator may have to repeat it.
+void interrupt_recovery(Harness& harness) {
+  Random& random = harness.random;
+  for (const SimulatedNode* node :
+       draw_permutation(random, harness.cluster.select_nodes(NodeRole::kSequencer))) {
+    if (random.draw_below(2) == 0) {
+      harness.run_for(random.draw_duration(0s, draw_choice(random, {20ms, 200ms})));
+      harness.crash_node(*node);
+    }
+  }
+  harness.cluster.start_all_nodes();
+  if (!harness.run_until([&] { return !harness.cluster.find_leaderless_partition(); }, 4s)) {
+    force_leaderless_partitions(harness);
+  }
+}
+
 /// An arena without any copy of its scene must report that, unless the log still had the scene, and
 /// must be deletable.
 void check_damaged_arena(Harness& harness, AdminClient& admin, ArenaId arena_id) {
@@ -94,9 +111,7 @@ void check_damaged_arena(Harness& harness, AdminClient& admin, ArenaId arena_id)
   }
 }
 
-}  // namespace
-
-void force_recovery_of_lagging_survivor(Harness& harness) {
+void lose_majority(Harness& harness, bool is_interrupted) {
   Random& random = harness.random;
   SimulatedCluster& cluster = harness.cluster;
   AdminClient admin(harness, "operator");
@@ -175,6 +190,9 @@ void force_recovery_of_lagging_survivor(Harness& harness) {
     cluster.start_node(*node);
     harness.run_for(random.draw_duration(0s, draw_choice(random, {0ms, 1000ms})));
   }
+  if (is_interrupted) {
+    interrupt_recovery(harness);
+  }
   for (SimulatedMachine* machine : delayed_machines) {
     harness.run_for(random.draw_duration(0s, 1s));
     harness.set_isolated(*machine, false);
@@ -186,6 +204,16 @@ void force_recovery_of_lagging_survivor(Harness& harness) {
   } else if (loses_scene && harness.wait_for_recovery("with a lost blob")) {
     check_damaged_arena(harness, admin, empty_arena_id);
   }
+}
+
+}  // namespace
+
+void force_recovery_of_lagging_survivor(Harness& harness) {
+  lose_majority(harness, /*is_interrupted=*/false);
+}
+
+void restart_during_forced_recovery(Harness& harness) {
+  lose_majority(harness, /*is_interrupted=*/true);
 }
 
 }  // namespace tickarena::dst

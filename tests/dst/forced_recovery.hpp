@@ -9,4 +9,7 @@ namespace tickarena::dst {
 /// operator. Needs a recovered cluster without concurrent faults, and runs at most once.
 void force_recovery_of_lagging_survivor(Harness& harness);
 
+/// The same, while sequencers restart before the recovery is complete.
+void restart_during_forced_recovery(Harness& harness);
+
 }  // namespace tickarena::dst

@@ -7,6 +7,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "client/protocol/common_messages.hpp"
 #include "dst/availability_schedules.hpp"
 #include "dst/checkers.hpp"
 #include "dst/durability_schedules.hpp"
@@ -33,11 +34,12 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"catch_up", lose_leader_during_catch_up, ScheduleKind::kDurability, 7, true},
     {"outdated_majority", restart_outdated_majority, ScheduleKind::kDurability, 7},
     {"damage_in_turn", damage_members_in_turn, ScheduleKind::kDurability, 5},
-    {"link_cuts", cut_links_between_roles, ScheduleKind::kAvailability, 0},
+    {"link_cuts", cut_links_between_roles, ScheduleKind::kAvailability, 8},
     {"process_restart", restart_processes_without_minority, ScheduleKind::kAvailability, 5},
     {"declared_loss", declare_minority_lost, ScheduleKind::kAvailability, 5},
     {"suspension", crash_simulators_until_suspension, ScheduleKind::kAvailability, 3},
-    {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 10},
+    {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 8},
+    {"interrupted_recovery", restart_during_forced_recovery, ScheduleKind::kDataLoss, 0},
 });
 
 /// Returns null for a run with only random faults.
@@ -78,11 +80,13 @@ class Scenario {
   }
 
  private:
-  /// Records the error of `result`, if any, as a violation of `checker`.
+  /// Records the error of `result`, if any, as a violation.
   template <typename Value>
-  bool check_result(const std::string& checker, const Result<Value>& result) {
+  bool check_result(const Result<Value>& result) {
     if (!result) {
-      harness_.violations.push_back({checker, result.error().message});
+      harness_.violations.push_back(
+          {protocol::is_retryable(result.error().code) ? "progress" : "saved",
+           result.error().message});
     }
     return result.has_value();
   }
@@ -92,7 +96,7 @@ class Scenario {
       const Result<ArenaId> arena_id = admin_.create_arena(
           fmt::format(R"({{"kind": "{}", "bodies": 12, "rovers": 2, "seed": 1}})",
                       draw_choice(random_, {"field", "field", "pile", "chains"})));
-      if (!check_result("progress", arena_id)) {
+      if (!check_result(arena_id)) {
         return false;
       }
       ArenaRecord& arena = harness_.arenas.emplace_back(ArenaRecord{.arena_id = *arena_id});
@@ -119,7 +123,7 @@ class Scenario {
                        ParticipantOptions options) {
     Result<JoinResponse> join =
         admin_.join_arena(harness_.cluster.sign_token(role, arena.arena_id, subject));
-    if (!check_result("progress", join)) {
+    if (!check_result(join)) {
       return false;
     }
     // Viewers of one arena use different routers, as a large audience does.
@@ -224,8 +228,7 @@ class Scenario {
     }
     std::map<ArenaId, History> histories;
     for (const ArenaRecord& arena : harness_.arenas) {
-      if (Result<History> history = admin_.export_history(arena.arena_id);
-          check_result("saved", history)) {
+      if (Result<History> history = admin_.export_history(arena.arena_id); check_result(history)) {
         std::ranges::copy(check_promises(arena, *history), std::back_inserter(harness_.violations));
         histories[arena.arena_id] = std::move(*history);
       }

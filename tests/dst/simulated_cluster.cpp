@@ -172,19 +172,18 @@ SimulatedNode* SimulatedCluster::find_leader(PartitionId partition_id) {
   return leader;
 }
 
-PartitionId SimulatedCluster::get_last_partition_id() const {
-  int partition_count = 1;
+PartitionId SimulatedCluster::find_last_partition_id() {
   for (const SimulatedNode& node : nodes_) {
     if (node.is_running()) {
-      partition_count =
-          std::max(partition_count, node.node->get_cluster().get_map().partitions_size());
+      last_partition_id_.value = std::max<uint32_t>(
+          last_partition_id_.value, node.node->get_cluster().get_map().partitions_size());
     }
   }
-  return {static_cast<uint32_t>(partition_count)};
+  return last_partition_id_;
 }
 
 std::optional<std::string> SimulatedCluster::find_leaderless_partition() {
-  for (PartitionId id = kControllerPartitionId; id <= get_last_partition_id(); id = id.next()) {
+  for (PartitionId id = kControllerPartitionId; id <= find_last_partition_id(); id = id.next()) {
     if (find_leader(id) == nullptr) {
       return fmt::format("partition {} has no leader", id);
     }
@@ -201,7 +200,7 @@ std::optional<std::string> SimulatedCluster::find_recovery_obstacle() {
   if (auto obstacle = find_leaderless_partition()) {
     return obstacle;
   }
-  for (PartitionId id = kControllerPartitionId; id <= get_last_partition_id(); id = id.next()) {
+  for (PartitionId id = kControllerPartitionId; id <= find_last_partition_id(); id = id.next()) {
     const std::vector<NodeId> voter_ids = find_leader(id)->find_member_status(id)->voter_ids;
     const size_t healthy_count = std::ranges::count_if(voter_ids, [&](NodeId node_id) {
       const auto status = nodes_.at(node_id.value - 1).find_member_status(id);

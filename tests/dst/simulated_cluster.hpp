@@ -71,12 +71,13 @@ class SimulatedCluster {
 
  private:
   void add_nodes(NodeRole role, uint32_t count);
-  /// Returns the highest id in any running node's cluster map.
-  [[nodiscard]] PartitionId get_last_partition_id() const;
+  /// Returns the highest id that a running node's cluster map has had.
+  [[nodiscard]] PartitionId find_last_partition_id();
 
   Simulation& simulation_;
   ClusterShape shape_;
   std::deque<SimulatedNode> nodes_;
+  PartitionId last_partition_id_{1};
 };
 
 }  // namespace tickarena::dst

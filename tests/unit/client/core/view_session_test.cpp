@@ -182,7 +182,7 @@ TEST_F(ViewSessionTest, SteadyButLateFramesAreStaleAndLeadToAnotherRouter) {
 }
 
 TEST_F(ViewSessionTest, TriesEveryRouterBeforeItBacksOff) {
-  view.set_credentials("token", {"a", "b", "c", "d", "e"});
+  view.set_credentials("token", {"b", "c", "d", "e", "a"});
   for (const Instant deadline = now + 18s; now < deadline && connected_urls.size() < 5;) {
     if (is_connecting) {
       accept_connection();
