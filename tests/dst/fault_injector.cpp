@@ -342,6 +342,12 @@ void FaultInjector::diverge_replica() {
     if (simulator.inject_fault(fault, arena_id) && is_sleeping_fault) {
       sleeping_faults_[arena_id] = {node, *simulator.find_replica_id(arena_id)};
     }
+    // A router that starts now may get its snapshot from the corrupt replica.
+    if (SimulatedNode& router = draw_node(NodeRole::kRouter);
+        router.is_running() && random_.draw_below(3) == 0) {
+      Harness::kill_node(router);
+      cluster_.start_node(router);
+    }
   }
 }
 
