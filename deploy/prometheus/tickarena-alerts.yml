@@ -10,6 +10,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Partitions without a leader, whose arenas are paused: {{ $value }}"
+      - alert: TickarenaRecoveryBlocked
+        expr: max by (missing_node_id) (tickarena_recovery_blocked) == 1
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "Partitions are paused until sequencer {{ $labels.missing_node_id }} returns or is declared lost"
+      - alert: TickarenaNoClusterMap
+        expr: max(tickarena_partitions) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node has a cluster map, so no arena runs"
+      - alert: TickarenaNoGateway
+        expr: absent(tickarena_node_id{role="gateway"})
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway answers scrapes, so nobody can join or send commands"
+      - alert: TickarenaNoRouter
+        expr: absent(tickarena_node_id{role="router"})
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No router answers scrapes, so nobody sees an arena"
       - alert: TickarenaArenasStale
         expr: tickarena_stale_arenas > 0
         for: 30s

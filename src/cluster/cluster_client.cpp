@@ -240,7 +240,40 @@ void ClusterClient::send_report(Instant now) {
   }
 }
 
+std::set<NodeId> ClusterClient::get_sequencer_ids() const {
+  std::set<NodeId> node_ids;
+  for (const ControllerAddress& controller : controllers_) {
+    node_ids.insert(controller.node_id);
+  }
+  for (const pb::NodeEntry& node : map_.nodes()) {
+    if (node.description().role() == pb::NODE_ROLE_SEQUENCER) {
+      node_ids.insert({node.description().node_id()});
+    }
+  }
+  return node_ids;
+}
+
+std::string ClusterClient::describe_controller_outage() const {
+  std::vector<NodeId> missing_ids;
+  for (const ControllerAddress& controller : controllers_) {
+    if (!is_linked(controller.node_id)) {
+      missing_ids.push_back(controller.node_id);
+    }
+  }
+  if (missing_ids.empty()) {
+    return "the controller has no leader; see `tickarena log status`";
+  }
+  return fmt::format(
+      "the controller has no leader, and sequencers [{}] are unreachable; start them, or see "
+      "`tickarena log {}`",
+      fmt::join(missing_ids, ", "),
+      2 * missing_ids.size() < controllers_.size() ? "declare-lost" : "force-recovery");
+}
+
 std::string ClusterClient::find_problem() const {
+  if (map_.nodes().empty() && !find_leader(kControllerPartitionId)) {
+    return describe_controller_outage();
+  }
   if (find_node(NodeId{description_.node_id()}) == nullptr || map_.partitions().empty()) {
     return "the controller has not registered the node or created partitions yet";
   }

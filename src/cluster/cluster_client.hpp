@@ -52,6 +52,10 @@ class ClusterClient final : private PeerHandler, private Poller {
   [[nodiscard]] const std::vector<ControllerAddress>& get_controllers() const {
     return controllers_;
   }
+  /// Returns the controller hosts and the sequencers in the map.
+  [[nodiscard]] std::set<NodeId> get_sequencer_ids() const;
+  /// Says that the controller has no leader, and which of its hosts this node does not reach.
+  [[nodiscard]] std::string describe_controller_outage() const;
   /// Of the gateways, simulators or routers in the map.
   [[nodiscard]] const Neighborhoods& get_neighborhoods(pb::NodeRole role) const {
     return neighborhoods_.at(role);

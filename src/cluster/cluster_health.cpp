@@ -1,8 +1,9 @@
 #include "cluster/cluster_health.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 namespace tickarena {
 namespace {
@@ -63,6 +64,27 @@ std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map) {
       problems.push_back(fmt::format("partition_id={} has {} arenas that lack a replica",
                                      partition.partition_id(), count));
     }
+  }
+  return problems;
+}
+
+std::vector<std::string> find_cluster_problems(const ClusterClient& cluster) {
+  std::vector<std::string> problems = cluster.find_leader(kControllerPartitionId)
+                                          ? find_cluster_problems(cluster.get_map())
+                                          : std::vector{cluster.describe_controller_outage()};
+  std::map<std::set<uint32_t>, std::vector<uint32_t>> leaderless_ids;
+  for (const pb::PartitionEntry& partition : cluster.get_map().partitions()) {
+    if (!cluster.find_leader({partition.partition_id()})) {
+      std::set<uint32_t> missing_ids(partition.desired_node_ids().begin(),
+                                     partition.desired_node_ids().end());
+      std::erase_if(missing_ids, [&](uint32_t node_id) { return cluster.is_linked({node_id}); });
+      leaderless_ids[missing_ids].push_back(partition.partition_id());
+    }
+  }
+  for (const auto& [missing_ids, partition_ids] : leaderless_ids) {
+    problems.push_back(
+        fmt::format("partitions {} have no leader; their unreachable members are [{}]",
+                    fmt::join(partition_ids, ","), fmt::join(missing_ids, ", ")));
   }
   return problems;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "cluster/cluster_client.hpp"
 #include "proto/cluster.pb.h"
 
 namespace tickarena {
@@ -19,5 +20,8 @@ namespace tickarena {
 /// Returns what keeps the cluster from full redundancy. While the list is empty, any one node can
 /// stop without pausing an arena. A node that is drained and empty is ignored.
 [[nodiscard]] std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map);
+/// Also reports the partitions of which this node reaches no leader. While the controller is one of
+/// them, the node states in the map are out of date and ignored.
+[[nodiscard]] std::vector<std::string> find_cluster_problems(const ClusterClient& cluster);
 
 }  // namespace tickarena

@@ -52,6 +52,8 @@ class DeploymentTest(unittest.TestCase):
     def setUp(self) -> None:
         self.directory = Path(tempfile.mkdtemp(prefix="tickarena-operations-"))
         self.addCleanup(shutil.rmtree, self.directory)
+        self.runtime_directory = Path(tempfile.mkdtemp(prefix="tickarena-", dir="/dev/shm"))
+        self.addCleanup(shutil.rmtree, self.runtime_directory)
         self.subnet = f"127.{200 + secrets.randbelow(50)}.{secrets.randbelow(256)}"
         self.hosts = [f"{self.subnet}.{number}" for number in (1, 2, 3)]
         self.output_directory = self.directory / "academy"
@@ -90,6 +92,7 @@ class DeploymentTest(unittest.TestCase):
                 ["setpriv", "--pdeathsig", "KILL", *command],
                 stdout=output or log_file,
                 stderr=subprocess.STDOUT,
+                env={**os.environ, "RUNTIME_DIRECTORY": str(self.runtime_directory)},
             )
         self.addCleanup(process.wait)
         self.addCleanup(process.kill)

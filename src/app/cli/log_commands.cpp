@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "app/cli/table.hpp"
 #include "app/local_cluster/cluster_directory.hpp"
 #include "app/node/node.hpp"
@@ -92,6 +94,25 @@ Result<std::vector<uint32_t>> select_partitions(SequencerLink& link,
   return partition_ids;
 }
 
+Result<void> wait_for_leaders(SequencerLink& link) {
+  const Instant deadline = std::chrono::steady_clock::now() + OperatorService::kDeclarationDuration;
+  while (true) {
+    const auto reply = link.send_request({});
+    TICKARENA_RETURN_IF_ERROR(reply);
+    const auto member = std::ranges::find(reply->members(), 0, &pb::LogMemberStatus::leader_id);
+    if (member == reply->members().end()) {
+      return {};
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::kTimeout,
+                        "partition_id={} still has no leader ({}); see `tickarena log status`",
+                        member->partition_id(),
+                        member->problem().empty() ? member->role() : member->problem());
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 }  // namespace
 
 Result<void> show_log_status(const std::string& config_file, bool prints_json) {
@@ -115,6 +136,35 @@ Result<void> show_log_status(const std::string& config_file, bool prints_json) {
   } else {
     print_table(members, {"partition_id", "role", "term", "leader_id", "voter_ids", "last_index",
                           "commit_index", "problem"});
+  }
+  return {};
+}
+
+Result<void> declare_lost(const std::string& config_file, const RecoveryOptions& options,
+                          bool prints_json) {
+  const auto link = SequencerLink::open(config_file);
+  TICKARENA_RETURN_IF_ERROR(link);
+  pb::OperatorRequest request;
+  request.mutable_declare_lost()->mutable_node_ids()->Add(options.lost_node_ids.begin(),
+                                                          options.lost_node_ids.end());
+  request.mutable_declare_lost()->set_accepts_data_loss(options.accepts_data_loss);
+  const auto reply = (*link)->send_request(request);
+  TICKARENA_RETURN_IF_ERROR(reply);
+  if (reply->is_refused()) {
+    return make_error(ErrorCode::kInvalidArgument, "{}", reply->description());
+  }
+  if (options.accepts_data_loss) {
+    TICKARENA_RETURN_IF_ERROR(wait_for_leaders(**link));
+  }
+  if (prints_json) {
+    const Json result = {{"outcome", options.accepts_data_loss ? "resumed" : "dry_run"},
+                         {"description", reply->description()}};
+    fmt::print("{}\n", result.dump());
+  } else {
+    fmt::print("{}\n\n{}\n", reply->description(),
+               options.accepts_data_loss
+                   ? "The partitions of this sequencer have resumed."
+                   : "Nothing was changed. To proceed, repeat with --accept-data-loss.");
   }
   return {};
 }

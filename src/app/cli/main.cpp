@@ -378,6 +378,14 @@ class CommandLine {
                                  [this] { return dump_data_directory(storage_); });
     dump.add_option("directory", storage_.directory, "The sequencer's data directory")->required();
     dump.add_option("--partition", storage_.partition_id, "Default: all");
+    CLI::App& declare = add_log_command(
+        "declare-lost", "Resume partitions whose recovery waits for lost sequencers; may lose data",
+        [this] { return declare_lost(config_file_, recovery_, prints_json_); });
+    declare.add_option("nodes", recovery_.lost_node_ids, "Ids of the lost sequencers")
+        ->required()
+        ->delimiter(',');
+    declare.add_flag("--accept-data-loss", recovery_.accepts_data_loss,
+                     "Without this flag, only report the effect and the risk");
     CLI::App& recover = add_log_command(
         "force-recovery", "Continue partitions whose majority is lost for good; may lose data",
         [this] { return force_recovery(config_file_, recovery_, prints_json_); });

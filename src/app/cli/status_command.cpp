@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
 #include "app/cli/table.hpp"
 #include "base/ids.hpp"
@@ -72,38 +71,6 @@ std::string describe_lost_blob(const Json& blob) {
                      format_value(blob.at("name")));
 }
 
-Problems find_cluster_problems(const Json& cluster) {
-  Problems problems;
-  const Json& partitions = cluster.at("partitions");
-  if (partitions.at(0).at("leader_node_id").is_null()) {
-    problems.emplace_back("the controller has no leader, so the node table is out of date");
-  }
-  for (const Json& node : cluster.at("nodes")) {
-    if (!has_flag(node, "is_alive")) {
-      problems.push_back(
-          fmt::format("{} {} is down", format_value(node.at("role")), node.at("id").dump()));
-    } else if (has_flag(node, "is_draining")) {
-      problems.push_back(
-          fmt::format("{} {} is drained", format_value(node.at("role")), node.at("id").dump()));
-    }
-  }
-  std::map<std::string, std::vector<uint32_t>> partition_ids;
-  for (const Json& partition : partitions) {
-    if (const std::string problem = describe_partition_problem(partition); !problem.empty()) {
-      partition_ids[problem].push_back(partition.at("id"));
-    }
-    std::ranges::transform(partition.at("lost_blobs"), std::back_inserter(problems),
-                           describe_lost_blob);
-    if (partition.at("under_replicated_arena_count") != 0) {
-      partition_ids["arenas with fewer than three replicas"].push_back(partition.at("id"));
-    }
-  }
-  for (const auto& [problem, ids] : partition_ids) {
-    problems.push_back(fmt::format("partitions {} have {}", fmt::join(ids, ","), problem));
-  }
-  return problems;
-}
-
 void print_problems(const Problems& problems) {
   for (const std::string& problem : problems) {
     fmt::print("Problem: {}\n", problem);
@@ -165,17 +132,28 @@ void add_router_view(const Json& nodes, uint64_t arena_id, Json& status, Problem
 
 Result<void> show_cluster_status(ApiClient& client, bool prints_json) {
   auto cluster = fetch_cluster(client);
-  TICKARENA_RETURN_IF_ERROR(cluster);
   const auto readiness = client.send_request("GET", "/readyz");
-  const Problems problems = find_cluster_problems(*cluster);
+  if (!cluster && cluster.error().code == ErrorCode::kUnavailable) {
+    // A gateway without a cluster map accepts no token, but /readyz needs none and names the cause.
+    TICKARENA_RETURN_IF_ERROR(readiness);
+  }
+  TICKARENA_RETURN_IF_ERROR(cluster);
+  const auto redundancy = request_json(client, "GET", "/v1/cluster/redundancy");
+  TICKARENA_RETURN_IF_ERROR(redundancy);
+  Problems problems = redundancy->at("problems");
+  // Lost data is no reason for `tickarena wait` to fail, so it is not in that list.
+  for (const Json& partition : cluster->at("partitions")) {
+    std::ranges::transform(partition.at("lost_blobs"), std::back_inserter(problems),
+                           describe_lost_blob);
+  }
   if (prints_json) {
     cluster->update({{"is_ready", readiness.has_value()}, {"problems", problems}});
     fmt::print("{}\n", cluster->dump());
   } else {
     fmt::print("Nodes\n");
     print_table(cluster->at("nodes"),
-                {"id", "role", "zone", "peer_address", "is_alive", "is_degraded", "busy_core_count",
-                 "replica_count", "viewer_count"});
+                {"id", "role", "zone", "peer_address", "is_alive", "is_degraded", "is_draining",
+                 "busy_core_count", "replica_count", "viewer_count"});
     fmt::print("\nPartitions (0 is the controller)\n");
     print_table(cluster->at("partitions"),
                 {"id", "leader_node_id", "member_node_ids", "spare_member_count", "arena_count",

@@ -47,6 +47,20 @@ void write_leader_metrics(const pb::NodeReport& report, MetricWriter& writer) {
   add_sum(make_series("under_replicated"), &Load::under_replicated_arena_count);
 }
 
+void write_recovery_metrics(const ClusterClient& cluster, const pb::NodeReport& report,
+                            MetricWriter& writer) {
+  std::set<NodeId> node_ids = cluster.get_sequencer_ids();
+  for (const uint32_t node_id : report.missing_member_ids()) {
+    node_ids.insert({node_id});
+  }
+  for (const NodeId node_id : node_ids) {
+    writer.add_gauge({"recovery_blocked",
+                      "1 if a leaderless partition's recovery waits for the unreachable sequencer.",
+                      {"missing_node_id", std::to_string(node_id.value)}},
+                     std::ranges::count(report.missing_member_ids(), node_id.value));
+  }
+}
+
 void write_router_metrics(const pb::NodeLoad& load, MetricWriter& writer) {
   writer.add_gauge({"viewers", "Connected viewers."}, load.viewer_count());
   writer.add_gauge({"viewers_limit", "Viewers that the router accepts."}, load.viewer_capacity());
@@ -70,6 +84,7 @@ void write_cluster_metrics(const ClusterClient& cluster, const pb::NodeReport& r
   write_partition_metrics(cluster, writer);
   if (role == NodeRole::kSequencer) {
     write_leader_metrics(report, writer);
+    write_recovery_metrics(cluster, report, writer);
   } else if (role == NodeRole::kSimulator) {
     writer.add_gauge({"replicas", "Hosted replicas."}, report.load().replica_count());
   } else if (role == NodeRole::kRouter) {

@@ -89,7 +89,8 @@ Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resou
   auto log_host = LogHost::open(environment_, network_, resources.log_options);
   TICKARENA_RETURN_IF_ERROR(log_host);
   log_host_ = std::move(*log_host);
-  operator_service_ = std::make_unique<OperatorService>(network_, *log_host_);
+  operator_service_ =
+      std::make_unique<OperatorService>(environment_, network_, cluster_, *log_host_);
   if (std::ranges::count(config.cluster.controllers, config.node_id, &ControllerConfig::node_id) >
       0) {
     resources.controller_options.replication_factor = config.cluster.replication_factor;

@@ -38,16 +38,28 @@ Result<ForcedRecoveryReport> ForcedRecovery::make_report() const {
   return report;
 }
 
+bool ForcedRecovery::has_intact_majority() const {
+  return state_.log.get_configuration().has_quorum([&](NodeId node_id) {
+    const auto answer = recovery_.get_answers().find(node_id);
+    return node_id == state_.node_id
+               ? recovery_.is_complete()
+               : answer != recovery_.get_answers().end() && answer->second.is_intact &&
+                     answer->second.round >= *first_round_;
+  });
+}
+
 std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
                                                    const pb::RaftMessage& message) {
   if (!first_round_ || message.round() < *first_round_) {
     return std::nullopt;
   }
+  const bool is_unnecessary = message.recovery_response().has_leader() || has_intact_majority();
   first_round_.reset();
-  if (message.recovery_response().has_leader() || !check_best_log()) {
+  if (is_unnecessary || !check_best_log()) {
     record_coverage("recovery.force_cancelled");
     spdlog::warn(
-        "Partition {}: forced recovery is cancelled, because node {} has a leader or a "
+        "Partition {}: forced recovery is cancelled, because node {} has a leader or completes a "
+        "majority, or a "
         "member has a better log",
         state_.partition_id, sender_id);
     return std::nullopt;

@@ -28,6 +28,7 @@ class ForcedRecovery {
 
  private:
   [[nodiscard]] Result<void> check_best_log() const;
+  [[nodiscard]] bool has_intact_majority() const;
 
   const MemberState& state_;
   const Recovery& recovery_;

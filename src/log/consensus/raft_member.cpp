@@ -375,6 +375,10 @@ void RaftMember::handle_vote_request(NodeId sender_id, const pb::RaftMessage& me
   } else {
     adopt_term(term);
     is_granted = is_granted && election_.grant_vote(sender_id);
+    if (is_granted) {
+      // The candidate has won its pre-vote, so the majority is back.
+      forced_recovery_.cancel_request();
+    }
   }
   pb::VoteResponse& response =
       *durability_.add_response(sender_id, message).mutable_vote_response();

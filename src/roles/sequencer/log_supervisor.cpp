@@ -29,6 +29,11 @@ void LogSupervisor::add_load(pb::NodeReport& report) {
     const bool is_arena_partition = status.partition_id != kControllerPartitionId;
     load.set_member_count(load.member_count() + (is_arena_partition ? 1 : 0));
     load.set_leader_count(load.leader_count() + (status.role == MemberRole::kLeader ? 1 : 0));
+    for (const NodeId node_id : status.missing_ids) {
+      if (std::ranges::count(report.missing_member_ids(), node_id.value) == 0) {
+        report.add_missing_member_ids(node_id.value);
+      }
+    }
     if (const std::string problem = find_member_problem(status); !problem.empty()) {
       load.set_problem(fmt::format("partition_id={}: {}", status.partition_id, problem));
     }

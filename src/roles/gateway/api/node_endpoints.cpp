@@ -29,11 +29,7 @@ Result<void> NodeEndpoints::inspect_cluster(const CallPointer& call) {
 }
 
 Result<void> NodeEndpoints::inspect_redundancy(const CallPointer& call) {
-  // Without the controller, the map is out of date.
-  call->respond(api::make_redundancy_response(
-      cluster_.find_leader(kControllerPartitionId)
-          ? find_cluster_problems(cluster_.get_map())
-          : std::vector<std::string>{"the controller has no leader"}));
+  call->respond(api::make_redundancy_response(find_cluster_problems(cluster_)));
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/hash.hpp"
 #include "checked_cluster.hpp"
+#include "log/consensus/configuration.hpp"
 
 namespace tickarena {
 namespace {
@@ -309,6 +310,17 @@ TEST(ForcedRecovery, WorkingMajorityKeepsItsLogsWhenACutOffPairContinued) {
     EXPECT_THAT(status.problem, HasSubstr("recovered by force"));
     EXPECT_GE(status.last_index, commit_index);
   }
+}
+
+TEST(ForcedRecovery, IsCancelledByARestartedProcessThatCompletesTheMajority) {
+  CheckedCluster cluster;
+  cluster.kill_node(kNodeA);
+  cluster.kill_node(kNodeB);
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+  ASSERT_TRUE(cluster.start_node(kNodeA));
+  ASSERT_TRUE(cluster.commit_entries(1));
+  EXPECT_EQ(raft::get_generation(cluster.get_status(kNodeC)->term), 0);
 }
 
 TEST(ForcedRecovery, IsCancelledByAReturningMemberWithABetterLog) {
