@@ -166,7 +166,8 @@ void crash_simulators_until_suspension(Harness& harness) {
   const std::vector<SimulatedNode*> simulators = harness.cluster.select_nodes(NodeRole::kSimulator);
   harness.on_branch = [&](std::string_view name) {
     for (const SimulatedNode* node : simulators) {
-      if (name == "simulator.trial" && node->machine == harness.simulation.get_active_machine()) {
+      if (name == "simulator.isolated_run" &&
+          node->machine == harness.simulation.get_active_machine()) {
         harness.simulation.schedule(0s, [node] { Harness::kill_node(*node); });
       }
     }

@@ -31,6 +31,8 @@ class PlantedBug:
     replacement: str
     # Empty: each seed selects its schedule.
     schedule: str = ""
+    # The library that is compiled with the bug. Empty: the one that has `path`.
+    library_directory: str = ""
 
 
 PLANTED_BUGS = [
@@ -51,9 +53,10 @@ PLANTED_BUGS = [
     PlantedBug(
         "release_unmatched_frame",
         ("identical",),
-        "src/roles/router/frame_verifier.cpp",
-        "const Candidate* match = nullptr;",
-        "const Candidate own_candidate{}; const Candidate* match = &own_candidate;",
+        "src/cluster/replica_votes.hpp",
+        "if (vote.value != value) {",
+        "if (false) {",
+        library_directory="src/roles/router",
     ),
     PlantedBug(
         "skip_tick",
@@ -145,7 +148,7 @@ def build_mutant(bug, build_directory, output_directory):
 
     entries = json.loads((build_directory / "compile_commands.json").read_text())
     directive = f'#include "{source_path}"'
-    prefix = f'#include "{source_path.parent}/'
+    prefix = f'#include "{REPOSITORY / (bug.library_directory or source_path.parent)}/'
     entry = next(entry for entry in entries if prefix in pathlib.Path(entry["file"]).read_text())
     unity_source = output_directory / "unity.cpp"
     unity_source.write_text(

@@ -342,11 +342,25 @@ void FaultInjector::diverge_replica() {
     if (simulator.inject_fault(fault, arena_id) && is_sleeping_fault) {
       sleeping_faults_[arena_id] = {node, *simulator.find_replica_id(arena_id)};
     }
-    // A router that starts now may get its snapshot from the corrupt replica.
-    if (SimulatedNode& router = draw_node(NodeRole::kRouter);
-        router.is_running() && random_.draw_below(3) == 0) {
-      Harness::kill_node(router);
-      cluster_.start_node(router);
+    if (random_.draw_below(3) == 0) {
+      expose_corrupt_replica(*node);
+    }
+  }
+}
+
+void FaultInjector::expose_corrupt_replica(const SimulatedNode& simulator) {
+  const auto set_delay = [this, &simulator](Duration delay) {
+    for (const SimulatedNode* node : cluster_.select_nodes(NodeRole::kSequencer)) {
+      simulation_.get_network().set_delay(simulator.machine->get_host(), node->machine->get_host(),
+                                          delay);
+    }
+  };
+  set_delay(400ms);
+  schedule_undo([set_delay] { set_delay(0s); });
+  for (SimulatedNode* router : cluster_.select_nodes(NodeRole::kRouter)) {
+    if (router->is_running()) {
+      Harness::kill_node(*router);
+      cluster_.start_node(*router);
     }
   }
 }

@@ -70,6 +70,8 @@ class FaultInjector {
   /// Blocks both directions between `left_hosts` and `right_hosts` for a random time.
   void cut_links(const std::vector<std::string>& left_hosts,
                  const std::vector<std::string>& right_hosts);
+  /// Delays the fence of a replica on `simulator`, while restarted routers ask for snapshots.
+  void expose_corrupt_replica(const SimulatedNode& simulator);
   /// Asks the controller through a gateway, and ignores a refusal.
   void send_node_request(const SimulatedNode& node, pb::NodeAction action);
   /// Returns the node whose replica of `arena_id` may still count with a corrupt sleeping body.

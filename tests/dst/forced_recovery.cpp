@@ -90,6 +90,9 @@ void interrupt_recovery(Harness& harness) {
       harness.crash_node(*node);
     }
   }
+  for (const SimulatedNode* node : harness.cluster.select_nodes(NodeRole::kSequencer)) {
+    harness.disk_damage.save_image(*node);
+  }
   harness.cluster.start_all_nodes();
   if (!harness.run_until([&] { return !harness.cluster.find_leaderless_partition(); }, 4s)) {
     force_leaderless_partitions(harness);
@@ -203,6 +206,16 @@ void lose_majority(Harness& harness, bool is_interrupted) {
     harness.run_for(6s);
   } else if (loses_scene && harness.wait_for_recovery("with a lost blob")) {
     check_damaged_arena(harness, admin, empty_arena_id);
+  }
+  // The image may be of the time at which the survivor was the only voter.
+  if (SimulatedNode& survivor = *survivors.back();
+      is_interrupted && harness.wait_for_recovery("after an interrupted recovery") &&
+      harness.disk_damage.begin_fault(survivor)) {
+    harness.crash_node(survivor);
+    harness.disk_damage.apply_fault(survivor, DiskFault::kOldImage);
+    harness.disk_damage.end_fault(survivor);
+    harness.run_for(random.draw_duration(0s, 500ms));
+    cluster.start_node(survivor);
   }
 }
 

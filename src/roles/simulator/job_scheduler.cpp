@@ -106,7 +106,7 @@ void JobScheduler::submit_job(JobPlan plan, const Replica& replica, Task work, T
 }
 
 void JobScheduler::start_isolated_job() {
-  record_coverage("simulator.trial");
+  record_coverage("simulator.isolated_run");
   IsolatedJob& job = isolated_jobs_.front();
   leaders_.send_isolated_run_notice(job.key, false);
   environment_.run_task(TaskQueue::kHeavy, environment_.get_time(), std::move(job.work), [this] {
