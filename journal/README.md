@@ -8,6 +8,7 @@ describes the product as it is.
 
 - [replication-lessons](replication-lessons.md): what lockstep games and replicated logs taught this design.
 - [environment-and-simulation](environment-and-simulation.md): where to cut between logic and I/O, so that a seed reproduces a cluster.
+- [simulation-schedules](simulation-schedules.md): why the sweep missed data loss, and what directed fault schedules found.
 - [event-loop](event-loop.md): Asio, socket writes and a level-triggered epoll set.
 - [heap](heap.md): jemalloc on prefaulted huge pages.
 - [sequencer-memory](sequencer-memory.md): no leak, but fragmentation that khugepaged made resident.

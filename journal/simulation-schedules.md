@@ -1,0 +1,85 @@
+# Why the simulation missed data loss, and what replaced it
+
+Release 0.1.0 passed its simulation sweeps and still lost acknowledged commands in three ways: two of
+five members acknowledged after demotions, a member installed a snapshot before it had the blobs, and
+a forced recovery left abandoned ticks in replicas and routers.
+
+## Causes
+
+| Missed fault | Why |
+|---|---|
+| Two of five acknowledge | A quarter of the runs did have five members. But no checker asked who had acknowledged, so only an actual loss could show it. That needs three process exits over 2 s apart, none of them undone, and then both remaining disks wiped. Independent faults, most of which end within seconds, almost never line up that way. |
+| Snapshot without blobs | Segments had at least 32 ticks, so a lagging member lacked a few blobs and fetched them in one round trip. Only simulators were slowed down, so no member was behind with its blob writes. |
+| Ready with a corrupt blob | The harness hid it. It read the damaged file and kept the disk in the budget until the scrub had repaired it, whatever the node reported. An operator has only the report. |
+| Abandoned ticks | No run forced a recovery, because the checkers could not express an allowed loss. |
+| Outages with a healthy majority | Progress was demanded only after all faults had ended. |
+
+The common cause: the harness was written with the implementation, and took its limits for the promise.
+
+## Decisions
+
+**Schedules, then random faults.** More seeds do not help when a bug needs five faults in order. A
+schedule fixes the order and draws the members, delays and kinds of damage. Random faults follow each
+schedule, and overlap a third of the durability schedules. About 40% of the runs stay purely random, since
+a schedule finds only what is near it.
+
+**The budget uses the replication factor and `/readyz`.** A disk counts as repaired as soon as its
+node says so. A false report thus leads to the next damage, and to a real loss.
+
+**Check the invariant as well as the loss.** `quorum` fails if a command is acknowledged although no
+majority of the replication factor ran after it was sent. It needs no knowledge of voters.
+
+**A forced recovery's loss is bounded by its own report.** The harness samples the committed position
+every 10 ms. The survivor's last entry, which the command prints, gives the last time at which the
+survivor had everything. What clients saw before then must survive, what they sent after the majority
+died is checked in full, and the lost ticks in between must be a suffix.
+
+## Detection
+
+On the code of 0.1.0, with `--schedule NAME`:
+
+| Fault | Schedule | First failing seed | Failing seeds |
+|---|---|---|---|
+| Two of five acknowledge | `last_members` | 1 (`saved`), 6 (`quorum`) | 16 of 200 |
+| Snapshot without blobs | `catch_up` | 51 (history unreadable) | 5 of 200 |
+| Abandoned ticks | `forced_recovery` | 2 (`identical`) | 140 of 200 |
+| Restart while a minority is down | `process_restart` | | 52 of 60 |
+| Cut links freeze an arena | `link_cuts` | | 3 of 60 |
+
+1,005 seeds without these five schedules, but with all new random faults, found none of them.
+
+The first `catch_up` lost history in 2 of 400 seeds. It waited for a client's acknowledgement before
+it destroyed the leader's disk, by which time the backfill had usually ended, and had small segments in a
+quarter of the runs. Waiting for the commit index and always using small segments, changed together, gave
+the rate above.
+
+## New bugs
+
+| Bug | Found by | Rate |
+|---|---|---|
+| A corrupt blob that the partition had deleted kept its member unready for good: no peer had it, and orphans were removed only by a ready member. | Damaging many blobs at once, with archival and deletions | 1 of 1,005 |
+| Two replicas with different encoder faults disagreed on one tick and produced equal bytes for the next. The router kept that match, and viewers got a frame that did not decode. | Random faults | 1 of 1,005 |
+| A viewer doubled its timeout with each router, and could not pass four cut-off routers within 30 s. | `link_cuts` | 1 of 200 |
+| If the survivor restarted before a forced recovery was on disk, the empty replacements elected it in the old generation. Replicas kept the abandoned ticks, and a wrong hash was logged. | `interrupted_recovery` | 5 of 400, a third of them interrupted |
+| Two survivors without a link both accepted a forced recovery, and led the same term. | `forced_recovery`, with survivors restarted | 2 of 400 |
+| A survivor's old disk, from the time when it was the only voter, elected itself beside the real group. | A missing WAL file after `forced_recovery` | 1 of 4,000 |
+| Restarts during a forced recovery left a blob lost although a returning member had it. | `interrupted_recovery` | 2 of 400, a third of them interrupted |
+
+## Wrong guesses
+
+- The first checker told generations apart by the state hash, to avoid trusting the protocol. But a
+  command without effect changes a frame and not the hash, so 4 of 1,005 correct runs failed. Frames
+  are now compared per reported generation, and their command count is checked against the log too.
+- A forced recovery does not only lose commands. A deposed leader that survives has uncommitted entries,
+  which the old majority had fenced and reported as not saved; the recovery commits them. So a refusal
+  from the abandoned entries is void too, and a resent command can be applied twice (reached by 2 of
+  1,005 seeds). No survivor can know of that fence, so the checker allows exactly this.
+- After a failed wait for progress, commands scheduled for a later tick were reported as lost. A planted
+  bug could then count as detected by the wrong checker. They are now excused only in such runs and
+  in suspended arenas.
+
+## Not covered
+
+The disk budget counts sequencers, not members per partition, so it is not exhausted in clusters with
+spare sequencers. A run loses its majority at most once, and creates no arena or experiment in the
+abandoned entries. Abandoned ticks are compared between viewers, but not replayed: their log is destroyed.
