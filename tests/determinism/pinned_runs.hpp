@@ -28,15 +28,15 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 5, 150, 200, 0xb9005b955fd320f0},
     PinnedRun{CommandStream::Profile::kFloor, 6, 80, 300, 0xb7fdec90634b2ce9},
     PinnedRun{CommandStream::Profile::kExtreme, 7, 40, 100, 0xfdaed81f23768ae2},
-    PinnedRun{CommandStream::Profile::kHeap, 8, 300, 900, 0x364806524dbb1218, {2, 2}},
-    PinnedRun{CommandStream::Profile::kFloor, 9, 150, 1800, 0xfa3788b7c0979db2, {2, 2}},
-    PinnedRun{CommandStream::Profile::kExtreme, 10, 60, 600, 0xf2499aebb2aedce6, {2, 2}},
-    PinnedRun{CommandStream::Profile::kHeap, 11, 150, 200, 0xdaf086c3a6ffd25b, {2, 2}},
+    PinnedRun{CommandStream::Profile::kHeap, 8, 300, 900, 0xea5fbe4cf9707354, {2, 2}},
+    PinnedRun{CommandStream::Profile::kFloor, 9, 150, 1800, 0x507e10a6405be0f1, {2, 2}},
+    PinnedRun{CommandStream::Profile::kExtreme, 10, 60, 600, 0x209f5186f9e84f51, {2, 2}},
+    PinnedRun{CommandStream::Profile::kHeap, 11, 150, 200, 0x8594258888005810, {2, 2}},
     PinnedRun{CommandStream::Profile::kFloor, 12, 80, 300, 0xcb95c59e606aa8c2, {2, 2}},
-    PinnedRun{CommandStream::Profile::kExtreme, 13, 40, 100, 0xbebaeaceca116b94, {2, 2}},
+    PinnedRun{CommandStream::Profile::kExtreme, 13, 40, 100, 0x110010d4d9146bdc, {2, 2}},
     PinnedRun{CommandStream::Profile::kHeap, 14, 10, 300, 0xd29a08707af87fc3, {2, 2}},
-    PinnedRun{CommandStream::Profile::kHeap, 15, 60, 200, 0xdab727610b2da3e9, {1, 2}},
-    PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0x3aa9942abcd7582c, {1, 2}},
+    PinnedRun{CommandStream::Profile::kHeap, 15, 60, 200, 0x3fd193f358fc91bd, {1, 2}},
+    PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0xad65b8f6c39b8355, {1, 2}},
 };
 
 /// `verify-short` skips longer runs, which take minutes without optimization.

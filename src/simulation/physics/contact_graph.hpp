@@ -73,7 +73,7 @@ class ContactGraph {
   void reserve(uint32_t count);
 
   /// Returns the index of the new contact, whose manifold the caller must write. `is_open`
-  /// predicts that its gap stays open; it affects only speed.
+  /// predicts that its gap stays open.
   uint32_t add_contact(PairKind kind, uint32_t pair_index, const Pair& pair, int32_t share_a,
                        bool is_open) {
     const uint32_t mask_a = share_a == 0 ? 0 : UINT32_MAX;

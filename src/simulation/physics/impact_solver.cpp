@@ -16,8 +16,11 @@ constexpr int64_t kImpactBudget = 8192;
 constexpr int64_t kContactsPerSolve = 16;
 /// The least work that a round counts as, which bounds the number of rounds.
 constexpr int64_t kRoundCost = 32;
+constexpr int64_t kImpactSetupCost = 3;
 constexpr int64_t kIsolatedIterationCountMax = 16;
 constexpr int64_t kCoupledIterationCountMin = 4;
+/// A round with more impacts is a crowd, which gets no supports and the fewest iterations.
+constexpr size_t kCrowdImpactCount = 8;
 /// Iteration ends when no impulse changes by more than this.
 constexpr int64_t kImpactTolerance = 8;
 /// A contact carries a resting body below this separation and this speed.
@@ -222,6 +225,10 @@ void ImpactSolver::add_body(const Workspace& workspace, BodyIndex index) {
 
 void ImpactSolver::add_impact(const State& state, Workspace& workspace, uint32_t contact_index,
                               const std::array<ImpactPoint, 2>& points) {
+  if (!has_budget()) {
+    return;
+  }
+  budget_ -= kImpactSetupCost;
   const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
   const Manifold& manifold = workspace.graph.get_manifolds()[contact_index];
   const PairMaterial& material = state.pair_lists[contact.pair_kind].materials[contact.pair_index];
@@ -367,7 +374,8 @@ bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
     return false;
   }
   budget_ -= kRoundCost + state.contact_count / kContactsPerSolve;
-  if ((std::exchange(has_rebound_, false) || is_small_experiment(state)) &&
+  const bool is_crowd = impacts_.size() > kCrowdImpactCount && !is_small_experiment(state);
+  if ((std::exchange(has_rebound_, false) || is_small_experiment(state)) && !is_crowd &&
       state.settings.gravity != Vector2{}) {
     collect_supports(state, workspace);
   }
@@ -384,7 +392,7 @@ bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
   if (const int64_t size = std::ssize(coupled_impacts_) + std::ssize(joint_rows_); size != 0) {
     // Most of the budget stays for later rounds.
     iterate(workspace, coupled_impacts_, joint_rows_,
-            std::max(budget_ / (4 * size), kCoupledIterationCountMin));
+            std::max(is_crowd ? 0 : budget_ / (4 * size), kCoupledIterationCountMin));
   }
   for (const Impact& impact : impacts_) {
     correct_displacements(state, impact, workspace);

@@ -57,7 +57,7 @@ class ImpactSolver {
   /// Renews the budget that bounds the work of one substep.
   void begin_substep();
 
-  /// Adds an impact to this round. At least one of `points` must close.
+  /// Adds an impact to this round, if the budget allows. At least one of `points` must close.
   void add_impact(const State& state, Workspace& workspace, uint32_t contact_index,
                   const std::array<ImpactPoint, 2>& points);
 

@@ -22,6 +22,8 @@ constexpr Fixed kSweepApproachMin = to_fixed(0.0005);
 /// A sweep ends at this distance.
 constexpr Fixed kSweepTolerance = to_fixed(0.0001);
 constexpr int kSweepAdvanceCountMax = 8;
+/// Further contacts of one PairKind keep the geometry of the start of the step.
+constexpr size_t kSweepCountMax = 2048;
 /// The least speed of approach at which a corner of a body that is not static may be a seam.
 constexpr Fixed kMovableSeamSpeedMin = to_fixed(0.1);
 
@@ -314,6 +316,7 @@ bool is_exact_impact(const State& state, const ContactGraph& graph, ContactGraph
 template <PairKind kKind>
 void sweep_pairs(const State& state, Workspace& workspace) {
   std::vector<uint32_t>& contact_indices = workspace.closing_contacts[static_cast<size_t>(kKind)];
+  contact_indices.resize(std::min(contact_indices.size(), kSweepCountMax));
   for (size_t first = 0; first < contact_indices.size(); first += kLaneCount) {
     uint32_t targets[kLaneCount];
     uint16_t indices_a[kLaneCount];
