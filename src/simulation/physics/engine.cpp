@@ -36,6 +36,10 @@ const Settings& Engine::get_settings() const {
   return state_->settings;
 }
 
+uint64_t Engine::get_step_count() const {
+  return state_->step_count;
+}
+
 Statistics Engine::get_statistics() const {
   const State& state = *state_;
   size_t memory_bytes =

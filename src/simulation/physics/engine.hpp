@@ -128,6 +128,7 @@ class Engine {
   void visit_moved_poses(Visitor visit) const;
 
   [[nodiscard]] const Settings& get_settings() const;
+  [[nodiscard]] uint64_t get_step_count() const;
   [[nodiscard]] Statistics get_statistics() const;
   /// Returns false if a step would move nothing.
   [[nodiscard]] bool has_awake_bodies() const;
