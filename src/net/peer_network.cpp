@@ -160,6 +160,7 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
 
   void flush() {
     // Relayed links go first, because writing one appends its relay's link to `links_to_flush_`.
+    // NOLINTNEXTLINE(modernize-loop-convert): appending invalidates iterators.
     for (size_t index = 0, count = links_to_flush_.size(); index < count; ++index) {
       if (Link& link = *links_to_flush_[index]; link.is_relayed && !link.has_failed) {
         write_link(link);
