@@ -53,9 +53,7 @@ class ArenaCopier {
     for (int attempt = 1;; ++attempt) {
       arena = download_data("").and_then(parse_arena_record);
       if (!arena && arena.error().code == ErrorCode::kNotFound) {
-        // A complete backup has no entry without a record.
-        const bool has_files = !directory_.list_blobs(entry_).value_or(Names()).empty();
-        TICKARENA_RETURN_IF_ERROR(has_files ? directory_.retire_entry(entry_) : Result<void>());
+        TICKARENA_RETURN_IF_ERROR(retire_files());
         return std::nullopt;
       }
       TICKARENA_RETURN_IF_ERROR(arena);
@@ -72,9 +70,20 @@ class ArenaCopier {
     return std::move(*arena);
   }
 
+  /// Keeps the arena's previous copy, if there is one.
+  Result<void> skip_arena() {
+    return directory_.read_record(entry_) ? Result<void>() : retire_files();
+  }
+
   [[nodiscard]] uint64_t get_copied_bytes() const { return copied_bytes_; }
 
  private:
+  /// A complete backup has no entry without a record.
+  Result<void> retire_files() {
+    const bool has_files = !directory_.list_blobs(entry_).value_or(Names()).empty();
+    return has_files ? directory_.retire_entry(entry_) : Result<void>();
+  }
+
   Result<Bytes> download_data(const std::string& name) {
     Result<Bytes> data =
         send_with_retries(client_, "GET",
@@ -173,9 +182,16 @@ Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path
 
   BackupSummary summary{.deleted_arena_count = deleted_entries->size()};
   std::mutex mutex;
+  std::set<std::string> losses;
   const auto copy_arena = [&](ApiClient& worker, size_t index) -> Result<void> {
     ArenaCopier copier(worker, *directory, (*arenas)[index], verifies);
     const Result<std::optional<pb::ArenaRecord>> arena = copier.copy_arena();
+    if (!arena && arena.error().code == ErrorCode::kCorruptData) {
+      const std::lock_guard lock(mutex);
+      losses.insert(
+          fmt::format("arena_id={}: {}", (*arenas)[index].arena_id(), arena.error().message));
+      return copier.skip_arena();
+    }
     if (!arena) {
       return make_error(arena.error().code, "arena_id={}: {}", (*arenas)[index].arena_id(),
                         arena.error().message);
@@ -193,6 +209,11 @@ Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path
     TICKARENA_RETURN_IF_ERROR(directory->retire_entry(entry));
   }
   TICKARENA_RETURN_IF_ERROR(directory->set_complete(true));
+  if (!losses.empty()) {
+    return make_error(ErrorCode::kCorruptData,
+                      "the backup is complete except for {} arenas that have lost data; {}",
+                      losses.size(), *losses.begin());
+  }
   return directory->prune_retired_entries(deleted_retention).map([&](size_t pruned_count) {
     summary.pruned_arena_count = pruned_count;
     return summary;

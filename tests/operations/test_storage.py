@@ -1,0 +1,122 @@
+"""Corrupt blobs and full disks, on a cluster from `tickarena init`."""
+
+import http.client
+import json
+import os
+import ssl
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from unittest import mock
+
+from deployment import SEQUENCERS, DeploymentTest, wait_until
+
+
+class StorageTest(DeploymentTest):
+    def setUp(self):
+        # Thousands of files are synced, which takes minutes on a slow disk.
+        with mock.patch("tempfile.tempdir", "/dev/shm"):
+            super().setUp()
+        self.generate_cluster()
+
+    def get_data_directory(self, node_id):
+        return Path(tomllib.loads(self.config_files[node_id].read_text())["node"]["data_directory"])
+
+    def check_command(self, *arguments):
+        result = self.run_command(*arguments)
+        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+        return result.stdout
+
+    def get_failure(self, *arguments):
+        result = self.run_command(*arguments)
+        return result.stderr if result.returncode else ""
+
+    def create_arenas_until(self, condition):
+        headers = {"Authorization": f"Bearer {self.get_client_options()[-1]}"}
+        context = ssl.create_default_context(cafile=self.client_ca_file)
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        body = json.dumps({"name": "Class", "scene": {}})
+
+        def create_arenas(_):
+            connection = http.client.HTTPSConnection(self.hosts[0], 8443, context=context)
+            self.addCleanup(connection.close)
+            while not condition():
+                connection.request("POST", "/v1/arenas", body, headers)
+                response = connection.getresponse()
+                self.assertEqual(response.status, 201, response.read())
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(create_arenas, range(8)))
+
+    def restart_with_flipped_bit(self, node_ids, relative_path):
+        for node_id in node_ids:
+            self.processes[node_id].kill()
+            self.processes[node_id].wait()
+            path = self.get_data_directory(node_id) / relative_path
+            content = bytearray(path.read_bytes())
+            content[len(content) // 2] ^= 1
+            path.write_bytes(content)
+        for node_id in node_ids:
+            self.start_node(node_id)
+        for node_id in node_ids:
+            wait_until("readiness", lambda: self.fetch_from_node(node_id, "/readyz"))
+
+    def test_corrupt_blob_is_repaired_before_readiness_and_a_lost_one_is_reported(self):
+        self.start_cluster()
+        # Without a snapshot, a restart would derive the blob from the log again.
+        directories = [self.get_data_directory(node_id) for node_id in SEQUENCERS]
+        self.create_arenas_until(
+            lambda: all((directory / "log/partition-0001").exists() for directory in directories)
+        )
+        relative_path = "blobs/1/0/10001.scene"
+        expected_content = (directories[0] / relative_path).read_bytes()
+        for node_id, directory in zip(SEQUENCERS, directories):
+            self.restart_with_flipped_bit([node_id], relative_path)
+            self.assertEqual((directory / relative_path).read_bytes(), expected_content)
+
+        self.restart_with_flipped_bit(SEQUENCERS, relative_path)
+        self.check_command("wait")
+        problem = 'arena 10001 ("Class") has lost ticks 1 to 1'
+        wait_until("the report", lambda: problem in self.run_command("status").stdout)
+        [blob] = self.run_json_command("arena", "show", 10001)["lost_blobs"]
+        self.assertEqual(blob["name"], "10001.scene")
+        self.assertIn("intact copy of the blob 10001.scene", self.get_failure("replay", 10001))
+        self.check_command("arena", "pause", 20001)
+        self.assertIn(
+            "complete except for 1 arenas", self.get_failure("backup", self.directory / "backup")
+        )
+        self.check_command("arena", "delete", 10001)
+        wait_until("the end of the report", lambda: problem not in self.check_command("status"))
+
+    def test_arena_is_deleted_while_all_disks_are_full(self):
+        for node_id in SEQUENCERS:
+            directory = self.get_data_directory(node_id)
+            directory.mkdir(parents=True, exist_ok=True)
+            script = f'mount -t tmpfs -o size=64m,mode=700 disk {directory} && exec "$@"'
+            self.start_node(node_id, prefix=["unshare", "-Urm", "sh", "-c", script, "sh"])
+        self.start_cluster()
+        disks = [
+            Path(f"/proc/{self.processes[node_id].pid}/root{self.get_data_directory(node_id)}")
+            for node_id in SEQUENCERS
+        ]
+        creation = ("arena", "create", "Class", "--template", "pendulums")
+        arena_ids = [self.run_json_command(*creation)["id"] for _ in range(4)]
+        for arena_id in arena_ids:
+            self.check_command("arena", "resume", arena_id)
+        for disk in disks:
+            with self.assertRaises(OSError):
+                (disk / "filler").write_bytes(bytes(64 << 20))
+        wait_until(
+            "full disks",
+            lambda: all("The disk is full" in self.read_log(node_id) for node_id in SEQUENCERS),
+        )
+        wait_until("a refusal", lambda: "free disk space" in self.get_failure(*creation))
+
+        self.check_command("arena", "delete", arena_ids[0])
+        for node_id, disk in zip(SEQUENCERS, disks):
+            wait_until("free space", lambda: not list(disk.glob(f"blobs/*/*/{arena_ids[0]}.*")))
+            self.assertLess(self.read_log(node_id).count("No space left"), 30)
+            os.remove(disk / "filler")
+        self.check_command("wait")
+        self.check_command("arena", "pause", arena_ids[1])
+        self.check_command("replay", arena_ids[1])
