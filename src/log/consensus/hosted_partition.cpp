@@ -140,6 +140,9 @@ std::optional<PartitionStatus> HostedPartition::get_status() const {
     return std::nullopt;
   }
   PartitionStatus status = member_->get_status();
+  if (const SharedSnapshot& snapshot = member_->get_log().get_snapshot()) {
+    status.snapshot_term = snapshot->metadata.position.term;
+  }
   if (!failure_.empty()) {
     status.role = MemberRole::kFailed;
     status.problem = failure_;

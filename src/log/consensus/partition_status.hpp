@@ -48,6 +48,7 @@ struct PartitionStatus {
   LogIndex commit_index;
   LogIndex applied_index;
   LogIndex snapshot_index;
+  Term snapshot_term;
   /// True if the member has recovered and its state machine is backfilled.
   bool is_healthy = false;
   /// For operators: why the member is not healthy, such as the peers that it waits for.

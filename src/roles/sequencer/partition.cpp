@@ -39,6 +39,10 @@ Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_
       backfill_(node, state_.get_table(), *blobs_, blob_store, repairer, partition_id) {}
 
 void Partition::apply_entry(const CommittedEntry& entry) {
+  if (std::exchange(applied_term_, entry.term) != entry.term) {
+    // It must know of a new generation before that generation's first blob is written.
+    backfill_.poll();
+  }
   pb::SequencerEntry& parsed = node_.parsed_entry;
   TICKARENA_ASSERT(
       parsed.ParseFromArray(entry.payload.data(), static_cast<int>(entry.payload.size())));

@@ -56,6 +56,7 @@ class Partition final : public StateMachine {
   PartitionState state_;
   std::unique_ptr<PartitionLeader> leader_;
   PartitionBackfill backfill_;
+  Term applied_term_;
   /// The blobs' write count when the latest snapshot was begun.
   uint64_t snapshot_write_count_ = 0;
   /// Replaced to abandon the snapshot in progress.

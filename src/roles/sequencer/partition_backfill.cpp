@@ -51,13 +51,17 @@ void PartitionBackfill::poll() {
 void PartitionBackfill::stop_inheriting() {
   if (is_inheriting_) {
     is_inheriting_ = false;
+    node_.log_host.request_snapshot(partition_id_);
     repairer_.set_inherited_generation(partition_id_, std::nullopt);
   }
 }
 
 void PartitionBackfill::update_sources(const PartitionStatus& status) {
   const uint64_t generation = raft::get_generation(status.term);
-  // Only the survivor of a forced recovery keeps its state in a new generation.
+  if (!generation_ && status.snapshot_index != LogIndex{0}) {
+    generation_ = raft::get_generation(status.snapshot_term);
+  }
+  // This member survived a forced recovery, or has restarted from a snapshot that precedes one.
   if (generation_.value_or(generation) != generation) {
     is_inheriting_ = true;
     auditor_.reset();

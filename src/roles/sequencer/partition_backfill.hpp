@@ -62,7 +62,7 @@ class PartitionBackfill final : private RepairObserver {
   Lifetime verification_lifetime_;
   /// The log generation, once the member has a term.
   std::optional<uint64_t> generation_;
-  /// True from a forced recovery on this member until it has checked all its blobs.
+  /// True while the blobs of a state that precedes a forced recovery are being checked.
   bool is_inheriting_ = false;
 };
 

@@ -108,8 +108,11 @@ TEST_F(Members, CorruptBlobThatWasDeletedMeanwhileIsRemoved) {
   EXPECT_FALSE(branches.contains("blob.lost"));
 }
 
+/// The parameter is true if the survivor restarts before it has found the damage.
+class Quarantine : public Members, public testing::WithParamInterface<bool> {};
+
 // B has an intact copy of everything, C has one flipped bit, and A is gone.
-TEST_F(Members, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
+TEST_P(Quarantine, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
   start_members();
   const auto& handle = open_session({});
   submit_commands(handle, 1, 200);
@@ -118,11 +121,23 @@ TEST_F(Members, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
   simulation.run_for(200ms);
   get_machine(node_a).cut_power();
   simulation.run_for(5s);
-  ASSERT_TRUE(get_machine(node_c).get_disk().flip_random_bit(simulation.get_random(), ".scene"));
+  const auto corrupt_scene = [&] {
+    ASSERT_TRUE(get_machine(node_c).get_disk().flip_random_bit(simulation.get_random(), ".scene"));
+  };
+  if (!GetParam()) {
+    corrupt_scene();
+  }
   force_recovery(node_c);
 
   const size_t segment_count = count_files(node_b, ".history.");
   start_node(node_b);
+  if (GetParam()) {
+    wait_until([&] { return count_files(node_b, "quarantine/1/") > 0; });
+    simulation.run_for(10ms);
+    get_machine(node_c).kill_process();
+    corrupt_scene();
+    start_node(node_c);
+  }
   for (int step = 0; step < 3000; ++step) {
     simulation.run_for(1ms);
     ASSERT_GE(count_files(node_b, ".scene"), 1);
@@ -137,6 +152,8 @@ TEST_F(Members, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
   EXPECT_TRUE(are_members_healthy());
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
 }
+
+INSTANTIATE_TEST_SUITE_P(SurvivorRestarts, Quarantine, testing::Bool());
 
 class LostBlob : public Members {
  protected:
