@@ -25,6 +25,8 @@ describes the product as it is.
 - [log-recovery](log-recovery.md): recovery from an old, empty or damaged disk.
 - [forced-recovery](forced-recovery.md): making a forced recovery on the wrong member harmless.
 - [log-generations](log-generations.md): keeping abandoned ticks out of replicas, routers and clients.
+- [blob-durability](blob-durability.md): staged snapshots, lost blobs, quarantine and verification at start-up.
+- [full-disks](full-disks.md): keeping the WAL's reserve for deletions.
 - [stored-arenas](stored-arenas.md): archival, no blob index, backup and retention.
 - [experiments](experiments.md): experiments as references to history, forks and the file format.
 
