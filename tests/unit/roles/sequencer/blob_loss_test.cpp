@@ -117,7 +117,8 @@ TEST_P(Quarantine, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
   const auto& handle = open_session({});
   submit_commands(handle, 1, 200);
   simulation.run_for(3s);
-  get_machine(node_b).kill_process();
+  // With its restart marker, B would complete a majority and so cancel the forced recovery.
+  get_machine(node_b).cut_power();
   simulation.run_for(200ms);
   get_machine(node_a).cut_power();
   simulation.run_for(5s);
@@ -146,6 +147,7 @@ TEST_P(Quarantine, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
   get_machine(node_a).get_disk().restore_image({});
   start_node(node_a);
   simulation.run_for(15s);
+  EXPECT_TRUE(branches.contains("blob.quarantined"));
   for (const NodeId node_id : kSequencerIds) {
     EXPECT_EQ(count_files(node_id, ".scene"), 1);
   }

@@ -69,8 +69,11 @@ TEST_F(Replicas, NewLeaderKeepsTheReplicasAndContinuesWithoutABurst) {
   for (int index = 0; index < 60; ++index) {
     const uint64_t committed_tick = inspect_arena().committed_tick();
     EXPECT_GE(committed_tick, tick);
+    // A partial period may contain a deadline too.
+    const uint64_t deadline_count =
+        (simulation.get_time() - restarted_at + kTickPeriod - 1ns) / kTickPeriod;
     // One tick may have been in flight, and a new leader closes one at once.
-    EXPECT_LE(committed_tick, tick + 2 + (simulation.get_time() - restarted_at) / kTickPeriod);
+    EXPECT_LE(committed_tick, tick + 2 + deadline_count);
     simulation.run_for(100ms);
   }
   watch_arena();
