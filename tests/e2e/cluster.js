@@ -18,6 +18,9 @@ export function getRepositoryPath(path) {
 
 export const EXECUTABLE = process.env.TICKARENA ?? getRepositoryPath("build/release/bin/tickarena");
 
+// The SDKs store identities here, also in child processes.
+process.env.XDG_STATE_HOME = getRepositoryPath("build/e2e-state");
+
 /** Polls `getValue` and returns its first truthy result. */
 export async function waitUntil(getValue) {
   const deadline = performance.now() + TIMEOUT_MS;
@@ -50,6 +53,7 @@ export async function startCluster() {
     url,
     links,
     api,
+    nodes,
     directory,
     /** Runs `tickarena` as this cluster's admin and returns its JSON output. */
     async runCommand(...parameters) {

@@ -46,6 +46,8 @@ class Connection:
         self.tick_info = TickInfo(0, "", "")
         self.participant_id = 0
         self.has_sensors = False
+        #: Why a socket last failed to connect. A certificate error is never replaced.
+        self.socket_error: TickarenaError | None = None
         self._identity_link = Link(base_url, join["token"], join["arena_id"])
         self._lock = threading.RLock()
         self._core = Core("create_client", *_get_credentials(join), secrets.randbits(64))
@@ -223,6 +225,10 @@ class Connection:
 
     def _report_socket_event(self, socket: Socket, name: str, values: tuple[object, ...]) -> None:
         with self._lock:
+            if socket.error and not (
+                self.socket_error and self.socket_error.code == "bad_certificate"
+            ):
+                self.socket_error = socket.error
             now_ms = self._get_time_ms()
             self._core.call(name, socket.index, now_ms, *values)
             self._dispatch_events(now_ms)

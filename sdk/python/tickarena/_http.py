@@ -3,6 +3,8 @@
 import base64
 import http.client
 import json
+import re
+import ssl
 import time
 import urllib.error
 import urllib.parse
@@ -36,8 +38,13 @@ class Link(NamedTuple):
 
 
 def parse_link(link: str) -> Link:
-    url = urllib.parse.urlsplit(link.strip())
-    parameters = dict(urllib.parse.parse_qsl(url.fragment))
+    """Also undoes what mail software does: encoded separators and trailing punctuation."""
+    url = urllib.parse.urlsplit(link.strip().replace("%23token", "#token"))
+    fragment = url.fragment if "=" in url.fragment else urllib.parse.unquote(url.fragment)
+    parameters = {
+        key: re.sub(r"(?a)(?<=[\w-])[^\w-]+$", "", value)
+        for key, value in urllib.parse.parse_qsl(fragment.replace("&amp;", "&"))
+    }
     if url.scheme not in ("http", "https") or "token" not in parameters:
         raise TickarenaError("invalid_argument", "link must have the form http://host/#token=...")
 
@@ -51,7 +58,7 @@ def parse_link(link: str) -> Link:
         arena_id = json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "==")).get("arena")
     except (AttributeError, IndexError, ValueError):
         raise TickarenaError("unauthenticated", "token is not a JSON Web Token") from None
-    base_url = f"{url.scheme}://{url.netloc}"
+    base_url = f"{url.scheme}://{url.netloc}" + re.sub(r"/(index\.html)?$", "", url.path)
     return Link(base_url, token, arena_id or read_id("arena"), read_id("experiment"))
 
 
@@ -93,8 +100,17 @@ def send_request(
                 error = json.load(response)["error"]
             raise TickarenaError(error["code"], error["message"]) from None
     except (OSError, ValueError, KeyError, http.client.HTTPException) as cause:
-        code = "timeout" if isinstance(cause, TimeoutError) else "unavailable"
-        raise TickarenaError(code, f"cannot reach {link.base_url}: {cause}") from cause
+        raise create_network_error(link.base_url, cause) from cause
+
+
+def create_network_error(url: str, error: Exception) -> TickarenaError:
+    cause = error.reason if isinstance(error, urllib.error.URLError) else error
+    if isinstance(cause, ssl.SSLCertVerificationError):
+        advice = "to trust a further authority, set SSL_CERT_FILE to its PEM file"
+        message = f"the certificate of {url} was rejected: {cause.verify_message}; {advice}"
+        return TickarenaError("bad_certificate", message)
+    code = "timeout" if isinstance(cause, TimeoutError) else "unavailable"
+    return TickarenaError(code, f"cannot reach {url}: {cause}")
 
 
 def _split_body(body: bytes, on_upload: Callable[[float], None]) -> Iterator[bytes]:

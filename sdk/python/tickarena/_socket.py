@@ -12,6 +12,10 @@ from typing import cast
 from wsproto import ConnectionType, WSConnection, events
 from wsproto.utilities import ProtocolError
 
+from ._http import create_network_error
+from ._proxy import find_proxy, open_tunnel
+from .types import TickarenaError
+
 # Receives the socket, the name of a function of src/client/binding, and its last parameters.
 Listener = Callable[["Socket", str, tuple[object, ...]], None]
 
@@ -24,6 +28,8 @@ class Socket(asyncio.BufferedProtocol):
 
     def __init__(self, index: int, url: str, listener: Listener) -> None:
         self.index = index
+        #: Why the connection was not established.
+        self.error: TickarenaError | None = None
         self._url = url
         self._listener: Listener | None = listener
         self._websocket = WSConnection(ConnectionType.CLIENT)
@@ -67,10 +73,18 @@ class Socket(asyncio.BufferedProtocol):
         try:
             url = urllib.parse.urlsplit(self._url)
             is_secure = url.scheme == "wss"
-            await asyncio.get_running_loop().create_connection(
-                lambda: self, url.hostname or "", url.port or (80, 443)[is_secure], ssl=is_secure
-            )
+            host, port = url.hostname or "", url.port or (80, 443)[is_secure]
+            loop = asyncio.get_running_loop()
+            if proxy := find_proxy(url):
+                tunnel = await asyncio.to_thread(open_tunnel, proxy, host, port)
+                server_name = host if is_secure else None
+                await loop.create_connection(
+                    lambda: self, sock=tunnel, ssl=is_secure, server_hostname=server_name
+                )
+            else:
+                await loop.create_connection(lambda: self, host, port, ssl=is_secure)
         except (OSError, ValueError) as error:
+            self.error = create_network_error(self._url, error)
             self.connection_lost(error)
 
     def _handle_event(self, event: events.Event) -> None:

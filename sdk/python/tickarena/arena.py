@@ -3,9 +3,11 @@
 import asyncio
 import time
 from concurrent.futures import Future
+from functools import partial
 
 from ._connection import Connection
 from ._http import RETRYABLE_CODES, parse_link, request_join, retry_request
+from ._identity import join_with_stored_identity
 from ._participant import Participant
 from .types import CommandOutcome, SensorReading, TickarenaError, TickInfo
 
@@ -71,8 +73,8 @@ def join_arena(
 ) -> Arena:
     """Joins the arena of a share link, and returns once the view holds its first tick.
 
-    `name` is shown in the teacher's roster. By default a student also claims a rover. Raises
-    TickarenaError.
+    `name` is shown in the teacher's roster. A user account that joins with the same link and name
+    again is the same participant. By default a student also claims a rover. Raises TickarenaError.
     """
     return Arena(_open_connection(link, name, identity_token, claims_rover, timeout_s))
 
@@ -100,7 +102,10 @@ def _open_connection(
     deadline = time.monotonic() + timeout_s
     parsed_link = parse_link(link)
     parsed_link = parsed_link._replace(token=identity_token or parsed_link.token)
-    join = retry_request(lambda: request_join(parsed_link, name), deadline)
+    if name and not identity_token:
+        join = retry_request(partial(join_with_stored_identity, parsed_link, name), deadline)
+    else:
+        join = retry_request(partial(request_join, parsed_link, name), deadline)
     if claims_rover is None:
         claims_rover = join["role"] == "student"
     connection = Connection(parsed_link.base_url, join)
@@ -117,5 +122,7 @@ def _open_connection(
     except TimeoutError:
         message = f"status={connection.get_status()} after timeout_s={timeout_s}"
         connection.close()
-        raise TickarenaError("timeout", message) from None
+        cause = connection.socket_error
+        code = cause.code if cause and cause.code == "bad_certificate" else "timeout"
+        raise TickarenaError(code, f"{message}: {cause.message}" if cause else message) from None
     return connection

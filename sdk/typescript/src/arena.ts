@@ -95,6 +95,11 @@ export class Arena extends WorldView {
     return this.participant;
   }
 
+  /** Why a WebSocket last failed. Browsers do not reveal it. */
+  get socketError(): TickarenaError | undefined {
+    return this.connection.socketError;
+  }
+
   /** Returns a function that removes `listener`. */
   on<Name extends keyof ArenaEvents>(name: Name, listener: (value: ArenaEvents[Name]) => void) {
     this.listeners[name].add(listener);
@@ -314,8 +319,8 @@ export class Arena extends WorldView {
       return;
     }
     this.isRejoining = true;
-    const origins = this.gatewayUrls.map((url) => new URL(url.replace(/^ws/, "http")).origin);
-    for (const baseUrl of new Set([this.baseUrl, ...origins])) {
+    const baseUrls = this.gatewayUrls.map((url) => url.replace(/^ws(.*)\/v1\/.*$/, "http$1"));
+    for (const baseUrl of new Set([this.baseUrl, ...baseUrls])) {
       try {
         const join = await requestJson<JoinResponse>(
           { baseUrl, token: this.identityToken },

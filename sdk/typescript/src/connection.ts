@@ -1,6 +1,7 @@
 import { generateSeed, openSocket } from "#platform";
+import { createNetworkError } from "./http.js";
 import type { Socket } from "./socket.js";
-import type { ErrorCode, FailureCode, Role, TickInfo } from "./types.js";
+import type { ErrorCode, FailureCode, Role, TickarenaError, TickInfo } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
 
 /** The response of `POST /v1/join`. */
@@ -42,6 +43,9 @@ function getCredentials(join: JoinResponse): string[] {
 
 /** Gives the C++ client core its WebSockets, timers and clock. */
 export class Connection {
+  /** Why a socket last failed. A certificate error is never replaced. */
+  socketError?: TickarenaError;
+
   private readonly client: number;
   private readonly sockets = new Map<number, Socket>();
   private timer?: ReturnType<typeof setTimeout>;
@@ -188,7 +192,13 @@ export class Connection {
             const pointer = this.wasm.copyInput(message);
             exports.on_socket_message(this.client, index, now, pointer, message.length);
           }),
-        onClose: () => forward((now) => exports.on_socket_closed(this.client, index, now)),
+        onClose: (error) =>
+          forward((now) => {
+            if (error && this.socketError?.code !== "bad_certificate") {
+              this.socketError = createNetworkError(url, error);
+            }
+            exports.on_socket_closed(this.client, index, now);
+          }),
       });
       this.sockets.set(index, socket);
     } catch {

@@ -1,4 +1,4 @@
-import { trackUpload } from "#platform";
+import { fetchResponse, trackUpload } from "#platform";
 import { type ErrorCode, type Role, TickarenaError } from "./types.js";
 
 /** A save or a fork may replay for 30 s before it answers. */
@@ -25,10 +25,13 @@ export interface Link extends Endpoint {
   experimentId?: number;
 }
 
-/** Splits a link of the form "http://gateway/#token=...". */
+/**
+ * Splits a link of the form "http://gateway/#token=...". Undoes what mail software does to links:
+ * percent-encoded separators, and punctuation after the token or a number.
+ */
 export function parseLink(link: string): Link {
-  const url = parseUrl(link);
-  const parameters = new URLSearchParams(url?.hash.slice(1));
+  const url = parseUrl(link.replace(/%23(?=token)/, "#"));
+  const parameters = parseLinkFragment(url?.hash ?? "");
   const token = parameters.get("token");
   if (!url || !token) {
     // The message omits `link`, which may hold a token.
@@ -42,7 +45,21 @@ export function parseLink(link: string): Link {
     return text === null ? undefined : Number(text);
   };
   const arenaId = readTokenClaims(token).arenaId ?? readId("arena");
-  return { baseUrl: url.origin, token, arenaId, experimentId: readId("experiment") };
+  const baseUrl = url.origin + url.pathname.replace(/\/(index\.html)?$/, "");
+  return { baseUrl, token, arenaId, experimentId: readId("experiment") };
+}
+
+/** Returns the parameters in `fragment`, which begins with "#". */
+export function parseLinkFragment(fragment: string): URLSearchParams {
+  const isEncoded = !fragment.includes("=");
+  const text = isEncoded ? fragment.replace(/%(3D|26|25)/gi, decodeURIComponent) : fragment;
+  const parameters = new URLSearchParams(text.slice(1).replaceAll("&amp;", "&"));
+  for (const [key, value] of [...parameters]) {
+    if (key !== "name") {
+      parameters.set(key, value.replace(/(?<=[\w-])[^\w-]+$/, ""));
+    }
+  }
+  return parameters;
 }
 
 export function requireArenaId({ arenaId }: Link): number {
@@ -93,7 +110,7 @@ export async function sendRequest(
   let response: Response;
   let bytes: Uint8Array<ArrayBuffer>;
   try {
-    response = await fetch(baseUrl + path, {
+    response = await fetchResponse(baseUrl + path, {
       method,
       headers: { Authorization: `Bearer ${token}`, "Content-Type": contentType },
       ...(body instanceof Blob ? trackUpload(body, onUpload) : { body: JSON.stringify(body) }),
@@ -113,8 +130,7 @@ export async function sendRequest(
     );
     bytes = new Uint8Array(await new Response(parts).arrayBuffer());
   } catch (error) {
-    const code = (error as Error).name === "TimeoutError" ? "timeout" : "unavailable";
-    throw new TickarenaError(code, `cannot reach ${baseUrl}: ${(error as Error).message}`);
+    throw createNetworkError(baseUrl, error as Error);
   } finally {
     clearTimeout(timer);
   }
@@ -126,6 +142,21 @@ export async function sendRequest(
     error?.code ?? "unavailable",
     error?.message ?? `${baseUrl} answered with HTTP status ${response.status}`,
   );
+}
+
+/** Names the innermost cause of `error`, because fetch() itself says only "fetch failed". */
+export function createNetworkError(url: string, error: Error): TickarenaError {
+  if (error.cause instanceof Error) {
+    return createNetworkError(url, error.cause);
+  }
+  const { name, message, code } = error as Error & { code?: unknown };
+  if (/CERT|UNABLE_TO_VERIFY/.test(String(code))) {
+    const advice = "to trust a further authority, set NODE_EXTRA_CA_CERTS to its PEM file";
+    const text = `the certificate of ${url} was rejected: ${message}; ${advice}`;
+    return new TickarenaError("bad_certificate", text);
+  }
+  const text = `cannot reach ${url}: ${message || String(code)}`;
+  return new TickarenaError(name === "TimeoutError" ? "timeout" : "unavailable", text);
 }
 
 /** As sendRequest(), for a JSON response. Its snake_case keys become camelCase. */

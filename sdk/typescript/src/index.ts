@@ -19,6 +19,7 @@ export {
   isRetryable,
   type Link,
   parseLink,
+  parseLinkFragment,
   readTokenClaims,
   type TokenClaims,
 } from "./http.js";

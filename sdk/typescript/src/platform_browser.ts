@@ -8,13 +8,52 @@ export async function readWasmFile(): Promise<BufferSource> {
   return response.arrayBuffer();
 }
 
+export function fetchResponse(url: string, options: RequestInit): Promise<Response> {
+  return fetch(url, options);
+}
+
+/** The hosts whose latest WebSocket did not open. */
+const failedHosts = new Set<string>();
+
+/**
+ * Firefox delays a WebSocket to a host by up to 60 s, longer after each failure (RFC 6455, section
+ * 7.2.3). So after one failure, the next WebSocket waits until its URL answers an HTTP request.
+ */
 export function openSocket(url: string, listener: SocketListener): Socket {
-  const socket = new WebSocket(url);
-  socket.binaryType = "arraybuffer";
-  socket.onopen = listener.onOpen;
-  socket.onmessage = ({ data }) => listener.onMessage(new Uint8Array(data as ArrayBuffer));
-  socket.onclose = listener.onClose;
-  return socket;
+  const { host } = new URL(url);
+  const controller = new AbortController();
+  let socket: WebSocket | undefined;
+  const connect = () => {
+    controller.signal.throwIfAborted();
+    let hasOpened = false;
+    socket = new WebSocket(url);
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => {
+      hasOpened = true;
+      failedHosts.delete(host);
+      listener.onOpen();
+    };
+    socket.onmessage = ({ data }) => listener.onMessage(new Uint8Array(data as ArrayBuffer));
+    socket.onclose = () => {
+      if (!hasOpened) {
+        failedHosts.add(host);
+      }
+      listener.onClose();
+    };
+  };
+  if (failedHosts.has(host)) {
+    const { signal } = controller;
+    fetch(url.replace(/^ws/, "http"), { mode: "no-cors", cache: "no-store", signal })
+      // A proxy answers with 502 or 503 for a node that is down.
+      .then(({ status }) => (status < 500 ? connect() : listener.onClose()))
+      .catch(() => listener.onClose());
+  } else {
+    connect();
+  }
+  return {
+    send: (message) => socket?.send(message),
+    close: () => (socket ? socket.close() : controller.abort()),
+  };
 }
 
 /**
@@ -38,4 +77,12 @@ export function generateSeed(): bigint {
 export function trackUpload(blob: Blob, onUpload: (fraction: number) => void): RequestInit {
   onUpload(0);
   return { body: blob };
+}
+
+export function loadIdentity(key: string): Promise<string | null> {
+  return Promise.resolve(localStorage.getItem(`tickarena-identity:${key}`));
+}
+
+export function storeIdentity(key: string, token: string): Promise<void> {
+  return Promise.resolve(localStorage.setItem(`tickarena-identity:${key}`, token));
 }

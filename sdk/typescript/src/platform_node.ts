@@ -1,5 +1,9 @@
-import { randomBytes } from "node:crypto";
-import { readFile } from "node:fs/promises";
+import { createHash, randomBytes, randomUUID } from "node:crypto";
+import { mkdir, readFile, rename, writeFile } from "node:fs/promises";
+import { homedir } from "node:os";
+import { dirname, join } from "node:path";
+import { HttpsProxyAgent } from "https-proxy-agent";
+import { getProxyForUrl } from "proxy-from-env";
 import NodeWebSocket from "ws";
 import type { Socket, SocketListener } from "./socket.js";
 
@@ -7,14 +11,29 @@ export async function readWasmFile(): Promise<BufferSource> {
   return new Uint8Array(await readFile(new URL("./tickarena.wasm", import.meta.url)));
 }
 
+/** As fetch(), through the proxy that HTTPS_PROXY, HTTP_PROXY and NO_PROXY select. */
+export async function fetchResponse(url: string, options: RequestInit): Promise<Response> {
+  const proxyUrl = getProxyForUrl(url);
+  if (!proxyUrl) {
+    return fetch(url, options);
+  }
+  const undici = await import("undici");
+  // Without pipelining, the connection closes with its response.
+  const dispatcher = new undici.ProxyAgent({ uri: proxyUrl, pipelining: 0 });
+  return (await undici.fetch(url, { ...(options as object), dispatcher })) as unknown as Response;
+}
+
 export function openSocket(url: string, listener: SocketListener): Socket {
-  const socket = new NodeWebSocket(url, { perMessageDeflate: false });
+  const proxyUrl = getProxyForUrl(url.replace(/^ws/, "http"));
+  const agent = proxyUrl ? new HttpsProxyAgent(proxyUrl) : undefined;
+  const socket = new NodeWebSocket(url, { perMessageDeflate: false, agent });
+  let cause: Error | undefined;
   socket
     .on("open", listener.onOpen)
     .on("message", listener.onMessage)
-    .on("close", listener.onClose);
-  // A close event follows every error; without a listener the error would end the process.
-  socket.on("error", () => undefined);
+    // A close event follows every error.
+    .on("error", (error) => (cause = error))
+    .on("close", () => listener.onClose(cause));
   // terminate() skips the closing handshake, which a frozen server would hold open for 30 s.
   return { send: (message) => socket.send(message), close: () => socket.terminate() };
 }
@@ -44,4 +63,23 @@ export function trackUpload(blob: Blob, onUpload: (fraction: number) => void): R
     },
   });
   return { body, duplex: "half" } as RequestInit;
+}
+
+/** The Python SDK uses the same files. */
+function getIdentityPath(key: string): string {
+  const stateDirectory = process.env.XDG_STATE_HOME || join(homedir(), ".local", "state");
+  const fileName = createHash("sha256").update(key).digest("hex");
+  return join(stateDirectory, "tickarena", "identities", fileName);
+}
+
+export function loadIdentity(key: string): Promise<string | null> {
+  return readFile(getIdentityPath(key), "utf8");
+}
+
+export async function storeIdentity(key: string, token: string): Promise<void> {
+  const path = getIdentityPath(key);
+  const temporaryPath = `${path}.${randomUUID()}`;
+  await mkdir(dirname(path), { recursive: true, mode: 0o700 });
+  await writeFile(temporaryPath, token, { mode: 0o600 });
+  await rename(temporaryPath, path);
 }

@@ -7,5 +7,6 @@ export interface Socket {
 export interface SocketListener {
   onOpen: () => void;
   onMessage: (message: Uint8Array) => void;
-  onClose: () => void;
+  /** `error` is the cause, if the platform reveals it. */
+  onClose: (error?: Error) => void;
 }

@@ -190,6 +190,7 @@ export type ErrorCode =
   | "corrupt_data"
   | "io_error"
   | "timeout"
+  | "bad_certificate"
   | "conflict";
 
 /** Why the world could not carry out a saved command. */
