@@ -114,6 +114,32 @@ class RevocationTest(ClusterTest):
         await self.call(self.admin, "DELETE", f"{arena}/participants/2")
         self.assertIsNone((await self.open_session(tokens[2]))[1])
 
+    async def test_offline_students_leave_room_and_can_be_cleared(self):
+        arena = await self.create_arena(self.admin)
+        link = await self.create_link(self.admin, arena, "student", participant_limit=1)
+
+        async def wait_for_roster(*expected):
+            async def has_roster():
+                roster = await self.call(self.admin, "GET", f"{arena}/roster")
+                entries = tuple((entry["id"], entry["status"]) for entry in roster["participants"])
+                return entries == expected
+
+            await wait_until(has_roster)
+
+        first_token = await self.join(link)
+        await (await self.open_session(first_token))[0].close()
+        await wait_for_roster((1, "offline"))
+        second_socket, error = await self.open_session(await self.join(link))
+        self.assertIsNone(error)
+        self.assertEqual((await self.open_session(first_token))[1], "limit_exceeded")
+        await self.call(self.admin, "POST", f"{arena}/roster/clear", {"participant_ids": [2]})
+        await wait_for_roster((1, "offline"), (2, "stale"))
+        await self.call(self.admin, "POST", f"{arena}/roster/clear")
+        await second_socket.close()
+        await wait_for_roster((2, "offline"))
+        self.assertIsNone((await self.open_session(first_token))[1])
+        await wait_for_roster((1, "stale"), (2, "offline"))
+
     async def test_teacher_account_owns_at_most_200_arenas(self):
         owner = await self.create_account("cy")
         request = owner, "POST", "/v1/arenas", {"name": "a", "scene": {}}

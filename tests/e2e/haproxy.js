@@ -25,8 +25,11 @@ async function createCertificate(path) {
 async function setPublicUrl(node, publicUrl) {
   const parameters = (await readFile(`/proc/${node.process_id}/cmdline`, "utf8")).split("\0");
   const path = parameters[parameters.indexOf("--config") + 1];
-  const text = (await readFile(path, "utf8")).replace(/^public_url.*/m, "");
-  await writeFile(path, text.replace("[client]", `[client]\npublic_url = "${publicUrl}"`));
+  const text = (await readFile(path, "utf8")).replace(/^(public_url|behind_tls_proxy).*/gm, "");
+  await writeFile(
+    path,
+    text.replace("[client]", `[client]\nbehind_tls_proxy = true\npublic_url = "${publicUrl}"`),
+  );
   process.kill(node.process_id, "SIGKILL");
   return /^listen_address = .(.*).$/m.exec(text.slice(text.indexOf("[client]")))[1];
 }

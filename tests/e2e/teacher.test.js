@@ -62,10 +62,12 @@ test("a teacher creates an arena, shares it and controls the class", async (t) =
   const waitForPreset = (preset) =>
     teacher.waitForFunction((key) => document.getElementById("permissions").value === key, preset);
   await waitForPreset("scene");
-  await teacher.evaluate(() => arena.setPermissions({ canMoveUnowned: false }));
-  await teacher.reload();
+  await teacher.evaluate(() => arena.setPermissions({ canMoveUnowned: false, bodyQuota: 7 }));
   await waitForPreset("own");
-  await waitForStatus(teacher, "Live");
+  await teacher.getByLabel("Students may").selectOption("all");
+  const arenaId = await teacher.evaluate(() => arena.id);
+  await waitUntil(async () => (await cluster.api.getControls(arenaId)).canRemoveOthers);
+  assert.equal((await cluster.api.getControls(arenaId)).bodyQuota, 7);
 
   await teacher.getByLabel("Lock spawning").click();
   await student.waitForFunction(() => arena.getProperties()?.isSpawnLocked);
@@ -100,6 +102,10 @@ test("the roster shows who is stale and who has left", async (t) => {
   await row.getByText("Stale").waitFor();
   await session.send("Debugger.disable");
   await row.getByText("Live").waitFor();
+  await teacher.route("**/roster", () => undefined, { times: 1 });
+  await row.getByText("Unknown").waitFor();
+  assert.equal(await teacher.getByLabel("Students may").inputValue(), "");
+  await teacher.reload();
   await student.close();
   await row.getByText("Offline").waitFor();
 });
@@ -126,14 +132,18 @@ test("a scene file from Windows loads, and a bad one names its cause", async (t)
 test("a teacher replays the history, plots it, exports CSV and saves a range", async (t) => {
   const links = await cluster.createArena({ kind: "pendulums" }, "Pendulum lab");
   const [live] = await joinInBrowser(t, browser, [links.teacher]);
-  const seen = await live.evaluate(() => arena.waitForTick(200));
+  const seen = await live.evaluate(async () => {
+    await arena.waitForTick(200);
+    const [tick, hash] = ["tick", "hash"].map((id) => document.getElementById(id).textContent);
+    return { tick: Number(tick), hash };
+  });
   await waitUntil(async () => (await cluster.api.getArena(links.id)).verifiedTick > seen.tick);
   const page = await openWithButton(live, "Replay the last minutes…");
   await waitForStatus(page, /All \d+ hashes match/);
   await live.close();
 
   await page.getByLabel("Tick", { exact: true }).fill(`${seen.tick}`);
-  await page.locator("#hash").filter({ hasText: seen.stateHash }).waitFor();
+  await page.locator("#hash").filter({ hasText: seen.hash }).waitFor();
   const bobs = await page.evaluate(() =>
     replay.getBodies().filter(({ kind, shape }) => kind === "dynamic" && shape === "circle"),
   );
@@ -141,6 +151,10 @@ test("a teacher replays the history, plots it, exports CSV and saves a range", a
   await clickWorld(page, bobs[0]);
   await waitForText(page, "Energy (J)");
   await saveScreenshot(page, "replay");
+  await page.getByLabel("From tick").fill("100000");
+  await clickWorld(page, bobs[1]);
+  await waitForText(page, "Enter two whole ticks");
+  await waitUntil(async () => !/\d/.test(await page.locator("#plots").innerText()));
   await page.getByLabel("From tick").fill("100");
   await page.getByLabel("To tick", { exact: true }).fill("109");
   const lines = (await readFile(await downloadWithButton(page, "CSV"), "utf8"))

@@ -4,6 +4,7 @@ import { getElement, showHeading, showPage } from "./dom";
 import { ExperimentPanel } from "./experiment_panel";
 import { joinWithStoredIdentity } from "./join_page";
 import { makeRecentReplayLink, type PageLink } from "./links";
+import { PermissionsMenu } from "./permissions_menu";
 import { PointerTools } from "./pointer_tools";
 import { Playback } from "./render/playback";
 import { Renderer } from "./render/renderer";
@@ -35,13 +36,13 @@ function startPanels(link: PageLink, arena: Arena, camera: CameraControls) {
   const sectionIds = ["world-section", "share-section", "roster-section", "experiment-section"];
   showSidePanel("Controls", sectionIds, true);
   const api = new Api(link);
-  startWorldPanel(arena, api);
+  startWorldPanel(arena);
   startSharePanel(api, arena.id);
   experiments.addRecorder(arena);
   getElement("open-replay").hidden = false;
   getElement("open-replay").onclick = () =>
     openInNewTab(makeRecentReplayLink(link.token, arena.id, arena.tickInfo.tick));
-  return new RosterPanel(api, arena, camera);
+  return new RosterPanel(api, arena, camera, new PermissionsMenu(api, arena));
 }
 
 export async function openArenaPage(link: PageLink, arenaId: number): Promise<void> {

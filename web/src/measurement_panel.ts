@@ -5,7 +5,7 @@ import type { GestureHandler } from "./camera_controls";
 import { createButton, downloadFile, setAction } from "./controls";
 import { createElement, getElement, setText } from "./dom";
 import { MeasurementCache, type TickRange } from "./measurement_cache";
-import { reportError } from "./messages";
+import { describeError } from "./messages";
 
 /** `origin` has the first position and the least potential energy, so that small motions show. */
 type Series = Record<string, (row: Measurement, origin: Measurement) => number>;
@@ -124,6 +124,10 @@ export class MeasurementPanel implements GestureHandler {
 
   private getRange(): TickRange {
     const [firstTick, lastTick] = this.rangeInputs.map((input) => input.valueAsNumber);
+    if (!this.rangeInputs.every((input) => input.validity.valid) || !(firstTick <= lastTick)) {
+      const range = `${this.replay.firstTick} to ${this.replay.lastTick}`;
+      throw new Error(`Enter two whole ticks from ${range}, the earlier one first.`);
+    }
     return { firstTick, lastTick };
   }
 
@@ -131,30 +135,42 @@ export class MeasurementPanel implements GestureHandler {
     this.plotRequest.abort();
     const { signal } = (this.plotRequest = new AbortController());
     const { bodyId } = this;
+    this.drawRows([]);
+    setText("measurement-error", "");
     if (bodyId === undefined) {
       return setText("measurement-title", "Click a body to plot it");
     }
-    const range = this.getRange();
-    let drawTime = -Infinity;
-    const onProgress = (tick: number, rows: readonly Measurement[]) => {
-      if (performance.now() - drawTime > REDRAW_INTERVAL_MS) {
-        drawTime = performance.now();
-        setText("measurement-title", `Body ${bodyId}: measuring ${formatProgress(tick, range)}`);
-        this.drawRows(rows.filter((row) => row.bodyId === bodyId));
-      }
-    };
+    setText("measurement-title", `Body ${bodyId}: measuring`);
     try {
-      const options = { ...range, signal, onProgress, prefetchIds: this.bodyIds };
-      const rows = await this.cache.measure([bodyId], options);
+      const rows = await this.measureBody(bodyId, signal);
       signal.throwIfAborted();
       this.drawRows(rows);
     } catch (error) {
       if (signal.aborted) {
         return;
       }
-      reportError(error);
+      this.drawRows([]);
+      setText("measurement-error", describeError(error));
     }
     setText("measurement-title", `Body ${bodyId}`);
+  }
+
+  private measureBody(bodyId: number, signal: AbortSignal): Promise<Measurement[]> {
+    const range = this.getRange();
+    let drawTime = -Infinity;
+    const onProgress = (tick: number, rows: readonly Measurement[]) => {
+      if (!signal.aborted && performance.now() - drawTime > REDRAW_INTERVAL_MS) {
+        drawTime = performance.now();
+        setText("measurement-title", `Body ${bodyId}: measuring ${formatProgress(tick, range)}`);
+        this.drawRows(rows.filter((row) => row.bodyId === bodyId));
+      }
+    };
+    return this.cache.measure([bodyId], {
+      ...range,
+      signal,
+      onProgress,
+      prefetchIds: this.bodyIds,
+    });
   }
 
   private drawRows(rows: readonly Measurement[]): void {

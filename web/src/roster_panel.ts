@@ -2,34 +2,50 @@ import type { Api, Arena, RosterEntry } from "tickarena";
 import type { CameraControls } from "./camera_controls";
 import { createButton, createRow, formatCount, showRows } from "./controls";
 import { createElement, setText } from "./dom";
+import type { PermissionsMenu } from "./permissions_menu";
 import { getParticipantColor } from "./render/palette";
 import { pollWhileVisible } from "./side_panel";
 
 const POLL_INTERVAL_MS = 1000;
-const STATUS_LABELS = { live: "Live", stale: "Stale", offline: "Offline", removed: "Removed" };
+const STATUS_LABELS = {
+  live: "Live",
+  stale: "Stale",
+  offline: "Offline",
+  removed: "Removed",
+  unknown: "Unknown",
+};
+
+type Student = Omit<RosterEntry, "status"> & { status: keyof typeof STATUS_LABELS };
 
 /** Shows a teacher who has joined and whose view is current. */
 export class RosterPanel {
   /** By participant id. Replaced, not modified, when a name changes. */
   names: ReadonlyMap<number, string> = new Map();
+  private students: Student[] = [];
 
   constructor(
     private readonly api: Api,
     private readonly arena: Arena,
     private readonly camera: CameraControls,
+    private readonly permissions: PermissionsMenu,
   ) {
-    pollWhileVisible(() => this.refreshRoster(), POLL_INTERVAL_MS);
+    pollWhileVisible(
+      () => this.refreshRoster(),
+      POLL_INTERVAL_MS,
+      () => this.showOutdated(),
+    );
   }
 
   private async refreshRoster(): Promise<void> {
-    const { participants, spectatorCount } = await this.api.getRoster(this.arena.id);
+    const { participants, spectatorCount, controlsTick } = await this.api.getRoster(this.arena.id);
+    this.permissions.update(controlsTick);
     if (participants.some(({ id, name }) => this.names.get(id) !== name)) {
       this.names = new Map(participants.map(({ id, name }) => [id, name]));
     }
     const students = participants
       .filter(({ role, status }) => role === "student" && status !== "removed")
       .sort((first, second) => getName(first).localeCompare(getName(second)));
-    showRows("roster", students, (student) => this.createStudentRow(student));
+    this.showStudents(students);
     const counts = (["live", "stale", "offline"] as const)
       .map((status) => [students.filter((student) => student.status === status).length, status])
       .filter(([count]) => count !== 0)
@@ -38,7 +54,18 @@ export class RosterPanel {
     setText("roster-summary", [...counts, ...spectators].join(" · "));
   }
 
-  private createStudentRow(student: RosterEntry): HTMLElement {
+  private showOutdated(): void {
+    this.showStudents(this.students.map((student) => ({ ...student, status: "unknown" })));
+    setText("roster-summary", "Not up to date");
+    this.permissions.update(Infinity);
+  }
+
+  private showStudents(students: Student[]): void {
+    this.students = students;
+    showRows("roster", students, (student) => this.createStudentRow(student));
+  }
+
+  private createStudentRow(student: Student): HTMLElement {
     const name = getName(student);
     const removeStudent = async () => {
       if (confirm(`Remove ${name}, with their rover and everything that they added?`)) {
@@ -60,6 +87,6 @@ export class RosterPanel {
   }
 }
 
-function getName({ id, name }: RosterEntry): string {
+function getName({ id, name }: Student): string {
   return name || `Rover ${id}`;
 }

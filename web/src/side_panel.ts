@@ -2,6 +2,7 @@ import { getElement, setText } from "./dom";
 
 /** On a narrower window the panel starts closed. */
 const OPEN_WINDOW_WIDTH_MIN_PX = 700;
+const RESPONSE_TIMEOUT_MS = 2000;
 
 /** Shows the sections of the side panel that have one of `sectionIds`, and its toggle. */
 export function showSidePanel(label: string, sectionIds: string[], startsOpen: boolean): void {
@@ -17,16 +18,37 @@ export function showSidePanel(label: string, sectionIds: string[], startsOpen: b
   setOpen(startsOpen && innerWidth >= OPEN_WINDOW_WIDTH_MIN_PX);
 }
 
-/** While the panel is in view, calls `refresh`, and again `intervalMs` after each call. */
-export function pollWhileVisible(refresh: () => Promise<void>, intervalMs: number): void {
+/**
+ * While the panel is in view, calls `refresh`, and again `intervalMs` after each call. Calls
+ * `onOutdated` when the last successful call is too old to be shown as current.
+ */
+export function pollWhileVisible(
+  refresh: () => Promise<void>,
+  intervalMs: number,
+  onOutdated = (): void => undefined,
+): void {
+  let pollTimer: ReturnType<typeof setTimeout> | undefined;
+  let expiryTimer: typeof pollTimer;
+  let isPolling = false;
   const poll = async () => {
-    if (!document.hidden && !getElement("panel").hidden) {
-      // The status in the header already reports a lost connection, and the next poll recovers.
-      await refresh().catch(() => undefined);
+    if (isPolling || document.hidden || getElement("panel").hidden) {
+      return;
     }
-    setTimeout(() => void poll(), intervalMs);
+    isPolling = true;
+    clearTimeout(pollTimer);
+    try {
+      await refresh();
+      clearTimeout(expiryTimer);
+      expiryTimer = setTimeout(onOutdated, intervalMs + RESPONSE_TIMEOUT_MS);
+    } catch {
+      onOutdated();
+    }
+    isPolling = false;
+    pollTimer = setTimeout(startPoll, intervalMs);
   };
-  getElement("panel-toggle").addEventListener("click", () => void refresh().catch(() => undefined));
+  const startPoll = () => void poll();
+  getElement("panel-toggle").addEventListener("click", () => setTimeout(startPoll));
+  document.addEventListener("visibilitychange", startPoll);
   // After the caller has opened the panel. A closed one sends nothing, however large the audience.
-  queueMicrotask(() => void poll());
+  queueMicrotask(startPoll);
 }

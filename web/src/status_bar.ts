@@ -40,12 +40,12 @@ const TEACHER_PAUSE_TEXT: StatusText = {
 /** Slow enough to read, and to compare between two screens. */
 const FIGURE_INTERVAL_TICKS = 30;
 
-/** Keeps the tick, the view hash and the status in the page's header current. */
+/** Keeps the tick, the state hash and the status in the page's header current. */
 export function startStatusBar(arena: Arena): void {
   let closeText: string | undefined;
   const showFigures = () => {
     setText("tick", String(arena.tickInfo.tick));
-    setText("hash", arena.tickInfo.viewHash);
+    setText("hash", arena.tickInfo.stateHash);
   };
   const update = () => {
     const isTeacherPause = arena.status === "live" && arena.getProperties()?.isPaused;

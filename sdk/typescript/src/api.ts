@@ -46,6 +46,8 @@ export interface RosterEntry {
 export interface Roster {
   participants: RosterEntry[];
   spectatorCount: number;
+  /** ArenaControls whose `tick` is at least this one are current. */
+  controlsTick: number;
 }
 
 export interface ForkOptions {
@@ -78,6 +80,8 @@ export interface LinkRecord {
   participantCount: number;
   participantLimit: number;
   isRevoked: boolean;
+  /** The teacher link whose holder created this one. Revoking that one revokes this one. */
+  parentId: number | null;
 }
 
 /** What the teachers have set, as of `tick`. */
@@ -232,6 +236,15 @@ export class Api {
 
   getRoster(arenaId: number): Promise<Roster> {
     return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}/roster`);
+  }
+
+  /**
+   * Removes the rovers and objects of the students who are offline, or of those among
+   * `participantIds`. They may return.
+   */
+  async clearOfflineStudents(arenaId: number, participantIds?: number[]): Promise<void> {
+    const body = { participant_ids: participantIds };
+    await sendRequest(this.endpoint, "POST", `/v1/arenas/${arenaId}/roster/clear`, body);
   }
 
   /** Disconnects a student, revokes their identity, and removes their rover and objects. */

@@ -14,6 +14,9 @@ using Clock = std::chrono::steady_clock;
 /// The teacher account that owns the demo arena.
 constexpr const char* kDemoSubject = "demo";
 constexpr std::chrono::days kLinkLifetime{30};
+/// A restart prints a link again if it is younger than this, so that links do not accumulate.
+constexpr std::chrono::days kLinkReuseAge{1};
+constexpr int kLinkParticipantLimit = 1'000;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kStartTimeout = 120s;
 /// Shortest time between two starts of one node, so that a crash loop stays cheap.
@@ -41,18 +44,45 @@ class StopSignals {
 };
 
 /// Returns the demo account's first arena, which is created if the account has none.
-Result<Json> find_or_create_demo_arena(const ApiEndpoint& endpoint) {
-  const auto client = ApiClient::create(endpoint);
-  TICKARENA_RETURN_IF_ERROR(client);
-  const auto arenas = list_all_arenas(**client);
+Result<Json> find_or_create_demo_arena(ApiClient& client) {
+  const auto arenas = list_all_arenas(client);
   TICKARENA_RETURN_IF_ERROR(arenas);
   if (!arenas->empty()) {
     // Ids do not grow with time across partitions.
     return *std::ranges::min_element(*arenas, {},
                                      [](const Json& arena) { return arena.at("created_at"); });
   }
-  return request_json(**client, "POST", "/v1/arenas",
+  return request_json(client, "POST", "/v1/arenas",
                       {{"name", "Demo arena"}, {"scene", {{"kind", "demo"}}}});
+}
+
+/// Returns the token of a link that the arena lists, so that a teacher can revoke it.
+Result<std::string> issue_link_token(ApiClient& client, const NodeConfig& gateway, ArenaId arena_id,
+                                     Role role) {
+  const std::string path = fmt::format("/v1/arenas/{}/links", arena_id);
+  const auto list = request_json(client, "GET", path);
+  TICKARENA_RETURN_IF_ERROR(list);
+  const std::string role_name(get_role_name(role));
+  const int64_t ttl_s = std::chrono::seconds(kLinkLifetime + kLinkReuseAge).count();
+  const int64_t expiry_min =
+      std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + kLinkLifetime);
+  const Json& links = list->at("links");
+  const auto reusable = std::find_if(links.begin(), links.end(), [&](const Json& link) {
+    const int64_t expiry = link.at("expires_at");
+    return link.at("role") == role_name && !link.at("is_revoked").get<bool>() &&
+           expiry >= expiry_min && link.at("created_at") == expiry - ttl_s;
+  });
+  const Result<Json> link = reusable != links.end()
+                                ? Result<Json>(tl::in_place, *reusable)
+                                : request_json(client, "POST", path,
+                                               {{"role", role_name},
+                                                {"ttl_s", ttl_s},
+                                                {"participant_limit", kLinkParticipantLimit}});
+  TICKARENA_RETURN_IF_ERROR(link);
+  TokenClaims claims{.role = role, .arena_id = arena_id};
+  claims.link_id = link->at("id");
+  claims.grantor = kDemoSubject;
+  return issue_token(gateway, claims, kLinkLifetime);
 }
 
 Result<Json> describe_cluster(LocalCluster& cluster) {
@@ -63,14 +93,15 @@ Result<Json> describe_cluster(LocalCluster& cluster) {
   const auto account_token =
       issue_token(gateway, {.role = Role::kTeacher, .subject = kDemoSubject}, kLinkLifetime);
   TICKARENA_RETURN_IF_ERROR(account_token);
-  const auto arena =
-      find_or_create_demo_arena({url, *account_token, gateway.client.tls_certificate_file});
+  const auto client = ApiClient::create({url, *account_token, gateway.client.tls_certificate_file});
+  TICKARENA_RETURN_IF_ERROR(client);
+  const auto arena = find_or_create_demo_arena(**client);
   TICKARENA_RETURN_IF_ERROR(arena);
 
   Json description = {{"url", url}, {"arena_id", arena->at("id")}, {"name", arena->at("name")}};
   const ArenaId arena_id{arena->at("id").get<uint64_t>()};
   for (const Role role : {Role::kTeacher, Role::kStudent, Role::kSpectator}) {
-    const auto token = issue_token(gateway, {.role = role, .arena_id = arena_id}, kLinkLifetime);
+    const auto token = issue_link_token(**client, gateway, arena_id, role);
     TICKARENA_RETURN_IF_ERROR(token);
     description["links"][std::string(get_role_name(role))] = url + "/#token=" + *token;
   }

@@ -41,9 +41,16 @@ pb::SavedAction schedule_command(pb::ArenaRecord& arena, const Bytes& payload) {
   return action;
 }
 
-void schedule_object_removal(pb::ArenaRecord& arena, int participant_index) {
+void schedule_object_removal(pb::ArenaRecord& arena, int participant_index, bool is_blocked) {
   const ParticipantId participant_id{static_cast<uint32_t>(participant_index + 1)};
-  schedule_command(arena, world::encode_command(world::RemoveParticipantCommand{participant_id}));
+  schedule_command(
+      arena, world::encode_command(world::RemoveParticipantCommand{participant_id, is_blocked}));
+}
+
+void uncount_link_participant(pb::ArenaRecord& arena, uint64_t link_id) {
+  if (pb::ShareLink* link = find_link_to_change(arena, link_id)) {
+    link->set_participant_count(link->participant_count() - 1);
+  }
 }
 
 Result<pb::ShareLink> create_link(pb::ArenaRecord& arena, const pb::AccessChange& change) {
@@ -95,7 +102,7 @@ Result<void> revoke_link(pb::ArenaRecord& arena, const pb::LinkRevocation& revoc
     if (revoked_ids.contains(participant.link_id()) && !participant.is_teacher() &&
         !participant.is_removed()) {
       participant.set_is_removed(true);
-      schedule_object_removal(arena, index);
+      schedule_object_removal(arena, index, /*is_blocked=*/true);
     }
   }
   return {};
@@ -124,11 +131,26 @@ Result<void> remove_student(pb::ArenaRecord& arena, uint32_t participant_id) {
   participant.set_is_removed(true);
   arena.mutable_access()->add_removed_subjects(participant.subject());
   arena.mutable_access()->set_has_revocations(true);
-  if (pb::ShareLink* link = find_link_to_change(arena, participant.link_id())) {
-    link->set_participant_count(link->participant_count() - 1);
+  if (!participant.is_cleared()) {
+    uncount_link_participant(arena, participant.link_id());
   }
-  schedule_object_removal(arena, index);
+  schedule_object_removal(arena, index, /*is_blocked=*/true);
   return {};
+}
+
+void clear_students(pb::ArenaRecord& arena, const pb::ParticipantIdList& students) {
+  for (const uint32_t participant_id : students.ids()) {
+    if (participant_id == 0 || std::cmp_greater(participant_id, arena.participants_size())) {
+      continue;
+    }
+    const auto index = static_cast<int>(participant_id - 1);
+    pb::ParticipantRecord& participant = *arena.mutable_participants(index);
+    if (!participant.is_removed() && !participant.is_cleared()) {
+      participant.set_is_cleared(true);
+      uncount_link_participant(arena, participant.link_id());
+      schedule_object_removal(arena, index, /*is_blocked=*/false);
+    }
+  }
 }
 
 Result<pb::SavedAction> save_action(pb::ArenaRecord& arena, const pb::AccessChange& change) {
@@ -168,6 +190,8 @@ Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
     const Result<pb::SavedAction> action = save_action(arena, change);
     TICKARENA_RETURN_IF_ERROR(action);
     *result.mutable_action() = *action;
+  } else if (change.has_cleared_students()) {
+    clear_students(arena, change.cleared_students());
   } else if (change.has_link_revocation()) {
     TICKARENA_RETURN_IF_ERROR(revoke_link(arena, change.link_revocation()));
   } else {
@@ -188,19 +212,32 @@ Result<void> check_caller(const pb::ArenaRecord& arena, const pb::CallerIdentity
   return {};
 }
 
-Result<void> check_link_capacity(const pb::ArenaRecord& arena, uint64_t link_id) {
+Result<void> check_link_limit(const pb::ArenaRecord& arena, uint64_t link_id,
+                              size_t participant_count) {
   if (const pb::ShareLink* link = find_link(arena, link_id);
-      link != nullptr && link->participant_count() >= link->participant_limit()) {
+      link != nullptr && participant_count >= link->participant_limit()) {
     return make_error(ErrorCode::kLimitExceeded, "link_id={} has reached participant_limit={}",
                       link_id, link->participant_limit());
   }
   return {};
 }
 
-void count_link_participant(pb::ArenaRecord& arena, uint64_t link_id) {
-  if (pb::ShareLink* link = find_link_to_change(arena, link_id)) {
-    link->set_participant_count(link->participant_count() + 1);
+Result<void> count_link_participant(pb::ArenaRecord& arena, uint64_t link_id,
+                                    const pb::SessionOpening& opening) {
+  pb::ShareLink* link = find_link_to_change(arena, link_id);
+  if (link == nullptr) {
+    return {};
   }
+  if (!opening.limits_connected_participants()) {
+    TICKARENA_RETURN_IF_ERROR(check_link_limit(arena, link_id, link->participant_count()));
+  }
+  if (link->participant_count() >= kLinkParticipantCountMax) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "link_id={} has the maximum of {} participants; clear the offline students",
+                      link_id, kLinkParticipantCountMax);
+  }
+  link->set_participant_count(link->participant_count() + 1);
+  return {};
 }
 
 pb::ArenaRevocations describe_revocations(const pb::ArenaRecord& arena) {

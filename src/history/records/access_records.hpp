@@ -8,6 +8,9 @@ namespace tickarena {
 
 /// A further link replaces an expired or revoked one, or is refused with kLimitExceeded.
 inline constexpr int kLinkCountMax = 1'000;
+/// The participants of one link, offline ones included, so that its holder cannot use up the
+/// arena's ids. A further one is refused with kLimitExceeded.
+inline constexpr uint32_t kLinkParticipantCountMax = 4'096;
 /// As many as the world can block. A further removal is refused with kLimitExceeded.
 inline constexpr int kRemovedSubjectCountMax = 4'096;
 
@@ -19,10 +22,14 @@ Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
 /// Fails with kTokenRevoked if the caller was removed or its link was revoked.
 [[nodiscard]] Result<void> check_caller(const pb::ArenaRecord& arena,
                                         const pb::CallerIdentity& caller);
-/// Fails with kLimitExceeded if the link admits no further participant. Accepts `link_id` 0.
-[[nodiscard]] Result<void> check_link_capacity(const pb::ArenaRecord& arena, uint64_t link_id);
-/// Counts a new participant toward the limit of its link. Accepts `link_id` 0.
-void count_link_participant(pb::ArenaRecord& arena, uint64_t link_id);
+/// Fails with kLimitExceeded if `participant_count` has reached the link's participant_limit.
+/// Accepts `link_id` 0.
+[[nodiscard]] Result<void> check_link_limit(const pb::ArenaRecord& arena, uint64_t link_id,
+                                            size_t participant_count);
+/// Counts a new or returning participant of a link, or fails with kLimitExceeded. Accepts
+/// `link_id` 0.
+[[nodiscard]] Result<void> count_link_participant(pb::ArenaRecord& arena, uint64_t link_id,
+                                                  const pb::SessionOpening& opening);
 
 [[nodiscard]] pb::ArenaRevocations describe_revocations(const pb::ArenaRecord& arena);
 

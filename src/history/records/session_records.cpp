@@ -61,8 +61,7 @@ Result<ParticipantId> open_session(pb::ArenaRecord& arena, ParticipantIndex& par
       return make_error(ErrorCode::kLimitExceeded, "arena_id={} has the maximum of {} participants",
                         arena.arena_id(), count_max);
     }
-    TICKARENA_RETURN_IF_ERROR(check_link_capacity(arena, opening.link_id()));
-    count_link_participant(arena, opening.link_id());
+    TICKARENA_RETURN_IF_ERROR(count_link_participant(arena, opening.link_id(), opening));
     pb::ParticipantRecord& participant = *arena.add_participants();
     participant.set_link_id(opening.link_id());
     participant.set_subject(opening.subject());
@@ -70,6 +69,10 @@ Result<ParticipantId> open_session(pb::ArenaRecord& arena, ParticipantIndex& par
   }
 
   pb::ParticipantRecord& participant = *arena.mutable_participants(index);
+  if (participant.is_cleared()) {
+    TICKARENA_RETURN_IF_ERROR(count_link_participant(arena, participant.link_id(), opening));
+    participant.set_is_cleared(false);
+  }
   participant.set_name(opening.name());
   participant.set_is_teacher(opening.is_teacher());
   auto& sessions = *participant.mutable_sessions();

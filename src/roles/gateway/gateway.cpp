@@ -16,6 +16,8 @@ constexpr double kWebSocketFileShare = 0.7;
 /// Bounds the input that one client can deliver in one iteration of the event loop.
 constexpr size_t kReceiveBufferBytes = 32 << 10;
 constexpr size_t kSendBufferBytes = 128 << 10;
+/// The start of a link whose "#" mail software has encoded.
+constexpr std::string_view kEncodedFragment = "/%23";
 
 size_t get_file_share(const Environment& environment, double share) {
   return static_cast<size_t>(environment.get_process_usage().open_file_limit * share);
@@ -38,6 +40,24 @@ HttpResponse make_preflight_response() {
 HttpResponse make_health_response() {
   return {.headers = {{"Content-Type", "text/plain"}, {"Cache-Control", "no-store"}},
           .body = "ok\n"};
+}
+
+/// Returns the path of `url`, such as "/lab", or an empty string.
+std::string get_url_path(const std::string& url) {
+  return url.substr(std::min(url.size(), url.find('/', url.find("//") + 2)));
+}
+
+/// A proxy may or may not have removed `base_path` already.
+HttpRequest remove_base_path(HttpRequest request, const std::string& base_path) {
+  if (request.target.starts_with(base_path + "/")) {
+    request.target.erase(0, base_path.size());
+  }
+  return request;
+}
+
+HttpResponse make_redirect_response(std::string location) {
+  return {.status = 302,
+          .headers = {{"Location", std::move(location)}, {"Cache-Control", "no-store"}}};
 }
 
 Result<void> check_readiness(const ClusterClient& cluster) {
@@ -93,7 +113,7 @@ class Gateway::Implementation final : private HttpHandler {
  private:
   Result<BodyPolicy> admit_body(const HttpRequest& request,
                                 std::optional<uint64_t> body_size) override {
-    return api_.admit_body(request, body_size);
+    return api_.admit_body(remove_base_path(request, base_path_), body_size);
   }
 
   void on_http_request(StreamId stream_id, HttpRequest request) override {
@@ -101,6 +121,7 @@ class Gateway::Implementation final : private HttpHandler {
       server_.respond(stream_id,
                       response ? std::move(*response) : make_error_response(response.error()));
     };
+    request = remove_base_path(std::move(request), base_path_);
     const std::string_view path = request.get_path();
     const bool is_read = request.method == "GET" || request.method == "HEAD";
     if (request.method == "OPTIONS") {
@@ -116,12 +137,18 @@ class Gateway::Implementation final : private HttpHandler {
       respond(make_health_response());
     } else if (path == "/readyz") {
       respond(check_readiness(cluster_).map(make_health_response));
+    } else if (path == base_path_) {
+      respond(make_redirect_response(base_path_ + "/"));
+    } else if (path.starts_with(kEncodedFragment)) {
+      respond(make_redirect_response(base_path_ + "/#" +
+                                     request.target.substr(kEncodedFragment.size())));
     } else {
       respond(serve_static_file(options_.static_files, request));
     }
   }
 
   const ClusterClient& cluster_;
+  const std::string base_path_ = get_url_path(cluster_.get_description().client_url());
   const TokenAuthority authority_;
   const GatewayOptions options_;
   HttpServer server_;

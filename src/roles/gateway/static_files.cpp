@@ -16,6 +16,10 @@ constexpr const char* kContentSecurityPolicy =
     "img-src 'self' data: blob:; style-src 'self' 'unsafe-inline'; worker-src 'self' blob:; "
     "base-uri 'none'";
 
+/// The worker that runs a student's program may evaluate code, but has no network access.
+constexpr std::string_view kProgramWorkerPath = "/assets/program_worker-";
+constexpr const char* kProgramWorkerPolicy = "default-src 'none'; script-src 'unsafe-eval'";
+
 std::string get_content_type(std::string_view path) {
   static constexpr auto kContentTypes = std::to_array<std::pair<std::string_view, const char*>>({
       {".html", "text/html; charset=utf-8"},
@@ -93,7 +97,9 @@ HttpResponse serve_static_file(const StaticFiles& files, const HttpRequest& requ
   }
   return {.status = is_cached ? 304U : 200U,
           .headers = {{"Content-Type", get_content_type(path)},
-                      {"Content-Security-Policy", kContentSecurityPolicy},
+                      {"Content-Security-Policy", path.starts_with(kProgramWorkerPath)
+                                                      ? kProgramWorkerPolicy
+                                                      : kContentSecurityPolicy},
                       {"Cache-Control", "no-cache"},
                       {"ETag", entity_tag},
                       {"Content-Length", std::to_string(file->second.size())}},

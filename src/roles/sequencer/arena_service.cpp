@@ -263,8 +263,14 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
   } else if (request.has_inspect()) {
     const pb::InspectArenaRequest& inspect = request.inspect();
     const uint64_t joined_link_id = inspect.is_new_participant() ? inspect.caller().link_id() : 0;
+    const auto live = live_arenas_.find(arena_id);
     responder.send(check_caller(*arena, inspect.caller())
-                       .and_then([&] { return check_link_capacity(*arena, joined_link_id); })
+                       .and_then([&] {
+                         return live == live_arenas_.end()
+                                    ? Result<void>()
+                                    : live->second.get_sessions().check_link_capacity(
+                                          joined_link_id);
+                       })
                        .map([&] { return inspect_arena(*arena); }));
   } else if (request.has_roster_arena_id()) {
     roster_service_.request_roster(arena_id, responder);

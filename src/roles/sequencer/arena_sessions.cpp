@@ -9,6 +9,7 @@
 #include "history/records/session_records.hpp"
 #include "roles/sequencer/history_reader.hpp"
 #include "roles/sequencer/tick_schedule.hpp"
+#include "simulation/formats/command.hpp"
 
 namespace tickarena {
 namespace {
@@ -29,9 +30,22 @@ constexpr size_t kSearchesPerParticipantMax = 2;
 }  // namespace
 
 ArenaSessions::ArenaSessions(LeaderContext& context, const pb::ArenaRecord& arena)
-    : context_(context), arena_(arena) {}
+    : context_(context), arena_(arena), controls_tick_(get_committed_tick(arena)) {
+  for (const pb::LoggedTick& tick : arena.scheduled_ticks()) {
+    controls_tick_ = std::max(controls_tick_, Tick{tick.tick()});
+  }
+}
 
 void ArenaSessions::attach(SessionConnection& connection, ParticipantId participant_id) {
+  if (Result<void> admitted = check_link_capacity(connection.link_id);
+      !admitted && !is_connected(participant_id)) {
+    // A session that reconnects keeps trying, because it may have unresolved commands.
+    if (connection.epoch > 1) {
+      admitted.error().code = ErrorCode::kOverloaded;
+    }
+    context_.node.connections.close(connection, admitted.error());
+    return;
+  }
   const SessionKey key{participant_id, connection.session_id};
   if (const auto previous = connections_.find(key); previous != connections_.end()) {
     context_.node.connections.close(
@@ -155,6 +169,20 @@ bool ArenaSessions::is_connected(ParticipantId participant_id) const {
   return position != connections_.end() && position->first.first == participant_id;
 }
 
+Result<void> ArenaSessions::check_link_capacity(uint64_t link_id) const {
+  if (check_link_limit(arena_, link_id, connections_.size())) {
+    return {};
+  }
+  size_t participant_count = 0;
+  ParticipantId previous_id;
+  for (const auto& [key, connection] : connections_) {
+    if (connection->link_id == link_id && std::exchange(previous_id, key.first) != key.first) {
+      ++participant_count;
+    }
+  }
+  return check_link_limit(arena_, link_id, participant_count);
+}
+
 SessionConnection* ArenaSessions::find_connection(SessionKey key, uint32_t epoch) const {
   const auto position = connections_.find(key);
   return position != connections_.end() && position->second->epoch == epoch ? position->second
@@ -239,6 +267,10 @@ void ArenaSessions::take_commands(Tick tick, ProposedCommands& commands) {
     if (const Result<void> checked = check_target_tick(queued->target_tick, tick); !checked) {
       refuse_queued_command(*queued, checked.error());
       continue;
+    }
+    if (queued->is_teacher &&
+        world::decode_command(queued->payload).map(world::requires_teacher).value_or(false)) {
+      controls_tick_ = std::max({controls_tick_, tick, queued->target_tick});
     }
     pb::ProposedCommand& command = *commands.Add();
     command.set_epoch(queued->epoch);

@@ -44,6 +44,10 @@ class ArenaSessions {
 
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] bool is_connected(ParticipantId participant_id) const;
+  /// Fails with kLimitExceeded if the link's participant_limit of participants are connected.
+  [[nodiscard]] Result<void> check_link_capacity(uint64_t link_id) const;
+  /// No session's teacher command is saved for a later tick.
+  [[nodiscard]] Tick get_controls_tick() const { return controls_tick_; }
   [[nodiscard]] bool is_unused() const { return connections_.empty() && queue_.empty(); }
 
  private:
@@ -78,6 +82,7 @@ class ArenaSessions {
   std::vector<QueuedCommand> queue_;
   /// One element per outcome search in progress.
   std::multiset<ParticipantId> searching_participants_;
+  Tick controls_tick_;
   Lifetime lifetime_;
 };
 

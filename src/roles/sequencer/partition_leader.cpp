@@ -145,6 +145,7 @@ void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& 
   opening.set_is_teacher(request.is_teacher());
   opening.set_link_id(request.link_id());
   opening.set_name(request.name());
+  opening.set_limits_connected_participants(true);
 }
 
 bool PartitionLeader::defer_watch(NodeId router_id, ArenaId arena_id) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "history/records/history_chunk.hpp"
 
 namespace tickarena {
 
@@ -72,6 +73,12 @@ Result<pb::ArenaResponse> RosterService::build_roster(const pb::Presence& presen
   pb::ArenaResponse response;
   pb::Roster& roster = *response.mutable_roster();
   roster.set_spectator_count(presence.spectator_count());
+  const Tick session_tick = live == live_arenas_.end()
+                                ? get_committed_tick(*arena)
+                                : live->second.get_sessions().get_controls_tick();
+  const auto& actions = arena->access().recent_actions();
+  roster.set_controls_tick(
+      std::max(session_tick.value, actions.empty() ? 0 : actions.rbegin()->tick()));
   for (int index = arena->participants_size() - 1; index >= 0; --index) {
     const pb::ParticipantRecord& participant = arena->participants(index);
     const ParticipantId participant_id{static_cast<uint32_t>(index + 1)};
@@ -83,7 +90,8 @@ Result<pb::ArenaResponse> RosterService::build_roster(const pb::Presence& presen
                (live != live_arenas_.end() &&
                 live->second.get_sessions().is_connected(participant_id))) {
       status = pb::PARTICIPANT_STATUS_STALE;
-    } else if (roster.participants_size() >= kListedParticipantCountMax) {
+    } else if (participant.is_cleared() ||
+               roster.participants_size() >= kListedParticipantCountMax) {
       continue;
     }
     pb::RosterEntry& entry = *roster.add_participants();

@@ -123,6 +123,31 @@ Result<void> AccessEndpoints::remove_student(const CallPointer& call) {
   return {};
 }
 
+Result<void> AccessEndpoints::clear_offline_students(const CallPointer& call) {
+  const auto selection = api::parse_clear_request(call->request.body);
+  TICKARENA_RETURN_IF_ERROR(selection);
+  pb::ArenaRequest request;
+  request.set_roster_arena_id(call->arena_id.value);
+  requester_.send_request(
+      get_partition_id(call->arena_id), std::move(request),
+      [this, call, ids = *selection](const Result<pb::ArenaResponse>& response) {
+        if (!response) {
+          call->respond(tl::unexpected(response.error()));
+          return;
+        }
+        pb::AccessChange change;
+        pb::ParticipantIdList& students = *change.mutable_cleared_students();
+        for (const pb::RosterEntry& entry : response->roster().participants()) {
+          if (entry.status() == pb::PARTICIPANT_STATUS_OFFLINE && !entry.is_teacher() &&
+              (!ids || ids->contains(entry.participant_id()))) {
+            students.add_ids(entry.participant_id());
+          }
+        }
+        submit_access_change(call, std::move(change), make_empty_response);
+      });
+  return {};
+}
+
 Result<void> AccessEndpoints::submit_action(const CallPointer& call) {
   const Result<Bytes> command = api::parse_action_request(call->request.body);
   TICKARENA_RETURN_IF_ERROR(command);

@@ -24,6 +24,7 @@ class AccessEndpoints {
   Result<void> revoke_link(const CallPointer& call);
   Result<void> inspect_roster(const CallPointer& call);
   Result<void> remove_student(const CallPointer& call);
+  Result<void> clear_offline_students(const CallPointer& call);
   Result<void> submit_action(const CallPointer& call);
   Result<void> inspect_controls(const CallPointer& call);
 

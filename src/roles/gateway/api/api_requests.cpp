@@ -259,6 +259,20 @@ Result<std::string> parse_join_request(ByteView body) {
   });
 }
 
+Result<std::optional<std::set<uint64_t>>> parse_clear_request(ByteView body) {
+  const Result<json> object = parse_object(body.empty() ? "{}" : body, {"participant_ids"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const auto ids = object->find("participant_ids");
+  if (ids == object->end()) {
+    return std::nullopt;
+  }
+  if (!ids->is_array() || !std::all_of(ids->begin(), ids->end(),
+                                       [](const json& id) { return id.is_number_unsigned(); })) {
+    return make_error(ErrorCode::kInvalidArgument, "participant_ids must be an array of ids");
+  }
+  return ids->get<std::set<uint64_t>>();
+}
+
 Result<Bytes> parse_action_request(ByteView body) {
   const Result<json> object =
       parse_object(body, {"action", "can_move_unowned", "can_move_others", "can_remove_others",

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/token.hpp"
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
@@ -43,6 +45,8 @@ Result<void> validate_name(std::string name);
 
 /// Returns the display name, which is empty if the body is.
 [[nodiscard]] Result<std::string> parse_join_request(ByteView body);
+/// Returns `participant_ids`, or nothing if the body omits it.
+[[nodiscard]] Result<std::optional<std::set<uint64_t>>> parse_clear_request(ByteView body);
 /// Returns an encoded teacher command.
 [[nodiscard]] Result<Bytes> parse_action_request(ByteView body);
 /// The body names a subject, or has a token that `authority` accepts.

@@ -210,13 +210,15 @@ HttpResponse make_link_list_response(const pb::ShareLinkList& list,
   Json links = Json::array();
   for (const pb::ShareLink& link : list.links()) {
     if (link.expires_at_unix_s() > wall_time.time_since_epoch().count()) {
-      links.push_back({{"id", link.link_id()},
-                       {"role", link.role()},
-                       {"created_at", link.created_at_unix_s()},
-                       {"expires_at", link.expires_at_unix_s()},
-                       {"participant_limit", link.participant_limit()},
-                       {"participant_count", link.participant_count()},
-                       {"is_revoked", link.is_revoked()}});
+      links.push_back(
+          {{"id", link.link_id()},
+           {"role", link.role()},
+           {"created_at", link.created_at_unix_s()},
+           {"expires_at", link.expires_at_unix_s()},
+           {"participant_limit", link.participant_limit()},
+           {"participant_count", link.participant_count()},
+           {"is_revoked", link.is_revoked()},
+           {"parent_id", link.parent_link_id() == 0 ? Json() : Json(link.parent_link_id())}});
     }
   }
   return make_json_response(200, {{"links", links}});
@@ -225,7 +227,8 @@ HttpResponse make_link_list_response(const pb::ShareLinkList& list,
 HttpResponse make_roster_response(const pb::Roster& roster) {
   return make_json_response(
       200, {{"participants", format_array(roster.participants(), format_roster_entry)},
-            {"spectator_count", roster.spectator_count()}});
+            {"spectator_count", roster.spectator_count()},
+            {"controls_tick", roster.controls_tick()}});
 }
 
 Result<HttpResponse> make_action_response(const pb::SavedAction& action,

@@ -11,6 +11,8 @@ namespace {
 
 /// Leaves room for the escapes of a scene document that is sent as a JSON string.
 constexpr size_t kSceneBodyBytesMax = 2 * limits::kSceneBytesMax;
+/// Holds the participant ids of a whole roster.
+constexpr size_t kRosterBodyBytesMax = 32 << 10;
 /// Below the log's limit for uncommitted entries.
 constexpr size_t kRestoreBodyBytesMax = size_t{15} << 20;
 
@@ -44,6 +46,8 @@ std::span<const ApiRoute> get_api_routes() {
        call_member<&AccessEndpoints::revoke_link>},
       {"GET", "/v1/arenas/{id}/roster", kTeacher, kArena,
        call_member<&AccessEndpoints::inspect_roster>},
+      {"POST", "/v1/arenas/{id}/roster/clear", kTeacher, kArena,
+       call_member<&AccessEndpoints::clear_offline_students>, kNone, kRosterBodyBytesMax},
       {"DELETE", "/v1/arenas/{id}/participants/{participant_id}", kTeacher, kArena,
        call_member<&AccessEndpoints::remove_student>},
       {"POST", "/v1/arenas/{id}/actions", kTeacher, kArena,

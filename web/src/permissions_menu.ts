@@ -1,0 +1,81 @@
+import type { Api, Arena, ArenaControls, Permissions } from "tickarena";
+import { getElement } from "./dom";
+import { reportError, reportOutcome } from "./messages";
+
+const PRESETS: Record<string, Permissions> = {
+  own: { canMoveUnowned: false, canMoveOthers: false, canRemoveOthers: false },
+  scene: { canMoveUnowned: true, canMoveOthers: false, canRemoveOthers: false },
+  all: { canMoveUnowned: true, canMoveOthers: true, canRemoveOthers: true },
+};
+
+/** Returns the key of the preset that equals `controls`, or "custom". */
+function findPreset(controls: ArenaControls): string {
+  const isCurrent = (preset: Permissions) =>
+    Object.entries(preset).every(([key, value]) => controls[key as keyof Permissions] === value);
+  return Object.keys(PRESETS).find((key) => isCurrent(PRESETS[key])) ?? "custom";
+}
+
+/**
+ * The "Students may" menu. Frames do not carry the permissions, and reading them costs the gateway
+ * a replay, so they are read only when the roster reports a newer teacher command.
+ */
+export class PermissionsMenu {
+  private readonly select = getElement<HTMLSelectElement>("permissions");
+  private controls?: ArenaControls;
+  private controlsTick = Infinity;
+  private isReading = false;
+
+  constructor(
+    private readonly api: Api,
+    private readonly arena: Arena,
+  ) {
+    this.select.onchange = () => void this.applyPreset(PRESETS[this.select.value]);
+  }
+
+  /** `controlsTick` is that of the roster, or Infinity while the roster is outdated. */
+  update(controlsTick: number): void {
+    this.controlsTick = controlsTick;
+    const isReadable = Number.isFinite(controlsTick) && this.arena.status !== "suspended";
+    if (!this.showPreset() && !this.isReading && isReadable) {
+      // The next poll repeats a failed request.
+      this.readControls().then(
+        () => this.showPreset(),
+        () => undefined,
+      );
+    }
+  }
+
+  /** Returns false, and shows no preset, if the permissions may have changed. */
+  private showPreset(): boolean {
+    const { controls, select } = this;
+    const preset = controls && controls.tick >= this.controlsTick ? findPreset(controls) : "";
+    if (!select.disabled && select.value !== preset) {
+      select.value = preset;
+    }
+    return preset !== "";
+  }
+
+  private async readControls(): Promise<ArenaControls> {
+    this.isReading = true;
+    const request = this.api.getControls(this.arena.id);
+    return (this.controls = await request.finally(() => (this.isReading = false)));
+  }
+
+  private async applyPreset(preset: Permissions): Promise<void> {
+    this.select.blur();
+    this.select.disabled = true;
+    try {
+      // The command replaces the quotas too.
+      const { bodyQuota, jointQuota } = await this.readControls();
+      const outcome = this.arena.setPermissions({ ...preset, bodyQuota, jointQuota });
+      reportOutcome(outcome);
+      await outcome;
+      this.controls = undefined;
+      await this.readControls();
+    } catch (error) {
+      reportError(error);
+    }
+    this.select.disabled = false;
+    this.showPreset();
+  }
+}
