@@ -2,6 +2,7 @@ import { createHash, randomBytes, randomUUID } from "node:crypto";
 import { mkdir, readFile, rename, writeFile } from "node:fs/promises";
 import { homedir } from "node:os";
 import { dirname, join } from "node:path";
+import { checkServerIdentity, type PeerCertificate } from "node:tls";
 import { HttpsProxyAgent } from "https-proxy-agent";
 import { getProxyForUrl } from "proxy-from-env";
 import NodeWebSocket from "ws";
@@ -23,10 +24,22 @@ export async function fetchResponse(url: string, options: RequestInit): Promise<
   return (await undici.fetch(url, { ...(options as object), dispatcher })) as unknown as Response;
 }
 
+function getProxyOptions(socketUrl: string): object {
+  const proxyUrl = getProxyForUrl(socketUrl.replace(/^ws/, "http"));
+  if (!proxyUrl) {
+    return {};
+  }
+  const host = new URL(socketUrl).hostname.replace(/[[\]]/g, "");
+  return {
+    agent: new HttpsProxyAgent(proxyUrl),
+    // For an IP address, the agent would compare the certificate with the proxy's host name.
+    checkServerIdentity: (_host: string, certificate: PeerCertificate) =>
+      checkServerIdentity(host, certificate),
+  };
+}
+
 export function openSocket(url: string, listener: SocketListener): Socket {
-  const proxyUrl = getProxyForUrl(url.replace(/^ws/, "http"));
-  const agent = proxyUrl ? new HttpsProxyAgent(proxyUrl) : undefined;
-  const socket = new NodeWebSocket(url, { perMessageDeflate: false, agent });
+  const socket = new NodeWebSocket(url, { perMessageDeflate: false, ...getProxyOptions(url) });
   let cause: Error | undefined;
   socket
     .on("open", listener.onOpen)
