@@ -59,3 +59,19 @@ readings and no notice. A whole cluster with hundreds of sensors has not been me
 Besides the committed tests, I ran 300 simulation seeds once with a temporary change that gave every
 student a sensor. It required that each reading name a rover of that student, and that readings
 return after the faults heal. All passed. The committed simulation has no sensors.
+
+## The silent limit was a wrong answer
+
+With 70 students of 16 rays each, the ray limit above took the readings from the first six, while their
+status stayed `live` and `wait_for_reading()` hung. I had treated a documented limit as enough. It is
+gone, and so is the rule that served only a subject's two newest sensors, which was just as silent; the
+limit on an identity's connections now bounds those. What remains is 1,024 sensors per arena and router,
+and the sensor beyond it is refused. The refusal closes the connection, as an invalid `SetSensor` always
+did. A new message would have been gentler, but clients of protocol version 1 would have kept hanging.
+
+A reading's rays now share one query for their first 2 m, filtered by true distance, since the query's
+box is 2 m wider on each side than a ray needs. That gain was not timed alone.
+
+Check on `tickarena up`, with the SDK of 0.1.0 and a load average of 40: 300 students with 16 rays of
+100 m each, in `field` and in `pile` with 4,600 bodies. Every student got readings, and the slowest one's
+advanced at 59.2 ticks/s.

@@ -40,6 +40,11 @@ struct VerifiedReading {
 
 using SharedReading = std::shared_ptr<const VerifiedReading>;
 
+/// The arena has its maximum of sensors.
+struct SensorRefusal {
+  uint64_t sensor_serial_number = 0;
+};
+
 struct SensorRequest {
   /// From the viewer's verified token. It alone selects the rover.
   std::string subject;
@@ -49,7 +54,7 @@ struct SensorRequest {
 /// Main loop to viewer loop. A snapshot follows the frame of its tick.
 struct FeedUpdate {
   using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
-                             SharedRevocations, ArenaNotFound, StreamStart>;
+                             SharedRevocations, ArenaNotFound, StreamStart, SensorRefusal>;
 
   ArenaId arena_id;
   Event event;

@@ -132,8 +132,11 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
         feed.request_snapshot(request.tick);
         break;
       case FeedRequest::Kind::kAddSensor:
-        feed.get_sensors().add_sensor(context_.environment.generate_random(), loop_index,
-                                      request.sensor_serial_number, *request.sensor);
+        if (!feed.get_sensors().add_sensor(context_.environment.generate_random(), loop_index,
+                                           request.sensor_serial_number, *request.sensor)) {
+          context_.pending_updates[loop_index].push_back(
+              {request.arena_id, SensorRefusal{request.sensor_serial_number}});
+        }
         break;
       case FeedRequest::Kind::kRemoveSensor:
         feed.get_sensors().remove_sensor(loop_index, request.sensor_serial_number);

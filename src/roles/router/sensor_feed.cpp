@@ -7,12 +7,11 @@
 
 namespace tickarena {
 
-void SensorFeed::add_sensor(uint64_t key, size_t loop_index, uint64_t serial_number,
+bool SensorFeed::add_sensor(uint64_t key, size_t loop_index, uint64_t serial_number,
                             const SensorRequest& request) {
-  if (sensors_.try_emplace(key, Sensor{loop_index, serial_number, request}).second) {
-    keys_.push_back(key);
-    next_lookup_at_ = Instant::min();
-  }
+  next_lookup_at_ = Instant::min();
+  return sensors_.size() < kSensorCountMax &&
+         sensors_.try_emplace(key, Sensor{loop_index, serial_number, request}).second;
 }
 
 void SensorFeed::remove_sensor(size_t loop_index, uint64_t serial_number) {
@@ -20,7 +19,6 @@ void SensorFeed::remove_sensor(size_t loop_index, uint64_t serial_number) {
     return entry.second.loop_index == loop_index && entry.second.serial_number == serial_number;
   });
   if (found != sensors_.end()) {
-    std::erase(keys_, found->first);
     sensors_.erase(found);
     ++version_;
   }
@@ -62,22 +60,13 @@ void SensorFeed::set_participant(const std::string& subject, ParticipantId parti
 }
 
 void SensorFeed::append_sensors(pb::SensorSet& output) const {
-  std::map<ParticipantId, size_t> sensor_counts;
-  size_t ray_count = 0;
-  for (auto key = keys_.rbegin();
-       key != keys_.rend() && static_cast<size_t>(output.sensors_size()) < kSensorCountMax; ++key) {
-    const Sensor& sensor = sensors_.at(*key);
-    if (sensor.participant_id == ParticipantId{} ||
-        ++sensor_counts[sensor.participant_id] > kSensorsPerSubjectMax) {
+  for (const auto& [key, sensor] : sensors_) {
+    if (sensor.participant_id == ParticipantId{}) {
       continue;
     }
     const protocol::SensorSettings& settings = sensor.request.message.settings;
-    if (ray_count + settings.ray_angles.size() > kRayCountMax) {
-      continue;
-    }
-    ray_count += settings.ray_angles.size();
     pb::Sensor& entry = *output.add_sensors();
-    entry.set_key(*key);
+    entry.set_key(key);
     entry.set_participant_id(sensor.participant_id.value);
     entry.set_range_max(settings.range_max);
     entry.mutable_ray_angles()->Add(settings.ray_angles.begin(), settings.ray_angles.end());

@@ -15,11 +15,8 @@ namespace tickarena {
 /// participant, lists the sensors for the replicas, and matches their readings. Performs no I/O.
 class SensorFeed {
  public:
-  /// Bound the work of the replicas. Beyond any limit, the oldest sensors get no readings until
-  /// newer ones end: an old one may belong to a dead connection.
-  static constexpr size_t kSensorsPerSubjectMax = 2;
-  static constexpr size_t kSensorCountMax = 512;
-  static constexpr size_t kRayCountMax = 1024;
+  /// One for each rover of a full arena. A further sensor is refused.
+  static constexpr size_t kSensorCountMax = 1024;
   /// Bounds the unmatched readings of one sensor, of which the oldest is dropped.
   static constexpr size_t kCandidateCountMax = 64;
   /// A subject has no participant until its first command session opens.
@@ -31,8 +28,9 @@ class SensorFeed {
   };
 
   /// `key` must be random, so that no reading for an earlier process of this router can match it.
-  void add_sensor(uint64_t key, size_t loop_index, uint64_t serial_number,
-                  const SensorRequest& request);
+  /// Returns false at kSensorCountMax.
+  [[nodiscard]] bool add_sensor(uint64_t key, size_t loop_index, uint64_t serial_number,
+                                const SensorRequest& request);
   void remove_sensor(size_t loop_index, uint64_t serial_number);
 
   /// Forgets the participants and readings, which a new log generation may number differently.
@@ -64,8 +62,6 @@ class SensorFeed {
   };
 
   std::map<uint64_t, Sensor> sensors_;
-  /// The keys of `sensors_`, oldest first.
-  std::vector<uint64_t> keys_;
   uint64_t version_ = 0;
   Instant next_lookup_at_ = kNever;
 };

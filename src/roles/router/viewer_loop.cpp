@@ -1,6 +1,7 @@
 #include "roles/router/viewer_loop.hpp"
 
 #include "base/coverage.hpp"
+#include "roles/router/sensor_feed.hpp"
 
 namespace tickarena {
 namespace {
@@ -124,6 +125,8 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
       fan_out_.set_state(audience, *state);
     } else if (const auto* reading = std::get_if<SharedReading>(&event)) {
       send_reading(**reading);
+    } else if (const auto* refusal = std::get_if<SensorRefusal>(&event)) {
+      refuse_sensor(*refusal);
     } else if (std::holds_alternative<ArenaNotFound>(event)) {
       audience.is_arena_missing = true;
       next_sweep_at_ = Instant::min();
@@ -376,6 +379,15 @@ void ViewerLoop::remove_sensor(Viewer& viewer) {
     callbacks_.send_request({.kind = FeedRequest::Kind::kRemoveSensor,
                              .arena_id = viewer.audience->arena_id,
                              .sensor_serial_number = serial_number});
+  }
+}
+
+void ViewerLoop::refuse_sensor(const SensorRefusal& refusal) {
+  if (const auto found = sensor_stream_ids_.find(refusal.sensor_serial_number);
+      found != sensor_stream_ids_.end()) {
+    fail_viewer(found->second,
+                {ErrorCode::kLimitExceeded, fmt::format("the arena has its maximum of {} sensors",
+                                                        SensorFeed::kSensorCountMax)});
   }
 }
 

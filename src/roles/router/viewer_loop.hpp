@@ -86,6 +86,7 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   void move_due_viewers(Instant now);
   Result<void> set_sensor(Viewer& viewer, const protocol::SetSensor& message);
   void remove_sensor(Viewer& viewer);
+  void refuse_sensor(const SensorRefusal& refusal);
   void send_reading(const VerifiedReading& reading);
   void sweep_viewers(Instant now);
   void sweep_audiences(Instant now);

@@ -1,31 +1,14 @@
 #include "roles/simulator/rover_sensor.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "simulation/formats/physics_limits.hpp"
 
 namespace tickarena {
-namespace {
 
 static_assert(protocol::kSensorUnitsPerMeter == physics::kFixedOne);
 static_assert(protocol::kSensorRangeMax <= physics::kRayLengthMax);
-
-constexpr physics::Fixed kFirstRayLength = physics::to_fixed(2);
-
-/// The engine tests every body in a ray's bounding box, so a short ray goes first.
-protocol::RangeSample measure_range(const physics::Engine& engine, physics::Vector2 origin,
-                                    physics::Angle direction, physics::Fixed range_max) {
-  for (physics::Fixed length = kFirstRayLength;; length *= 2) {
-    if (const auto hit = engine.cast_ray(origin, direction, std::min(length, range_max))) {
-      return {hit->body_id, hit->distance};
-    }
-    if (length >= range_max) {
-      return {.distance = range_max};
-    }
-  }
-}
-
-}  // namespace
 
 protocol::RoverState measure_rover(const world::World& world, ParticipantId participant_id,
                                    const protocol::SensorSettings& settings) {
@@ -44,10 +27,17 @@ protocol::RoverState measure_rover(const world::World& world, ParticipantId part
                              .velocity_x = body.velocity.x,
                              .velocity_y = body.velocity.y,
                              .angular_velocity = body.angular_velocity};
-  state.ranges.reserve(settings.ray_angles.size());
-  for (const physics::Angle angle : settings.ray_angles) {
+  const size_t ray_count = settings.ray_angles.size();
+  std::array<physics::Angle, protocol::kSensorRayCountMax> directions{};
+  std::ranges::transform(settings.ray_angles, directions.begin(),
+                         [&](physics::Angle angle) { return body.pose.angle + angle; });
+  std::array<std::optional<physics::RayHit>, protocol::kSensorRayCountMax> hits;
+  engine.cast_rays(body.pose.position, std::span(directions).first(ray_count), settings.range_max,
+                   hits);
+  state.ranges.reserve(ray_count);
+  for (const std::optional<physics::RayHit>& hit : std::span(hits).first(ray_count)) {
     state.ranges.push_back(
-        measure_range(engine, body.pose.position, body.pose.angle + angle, settings.range_max));
+        {hit ? hit->body_id : BodyId{}, hit ? hit->distance : settings.range_max});
   }
   return state;
 }

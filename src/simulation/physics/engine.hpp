@@ -157,6 +157,9 @@ class Engine {
   /// kCoordinateMax). Bodies that
   /// contain `origin` are ignored, so a sensor can start at its rover's center.
   [[nodiscard]] std::optional<RayHit> cast_ray(Vector2 origin, Angle direction, Fixed length) const;
+  /// Writes cast_ray() of each of `directions` to `hits`, at a fraction of the cost.
+  void cast_rays(Vector2 origin, std::span<const Angle> directions, Fixed length,
+                 std::span<std::optional<RayHit>> hits) const;
 
   /// Returns true if the circle, whose `radius` is at most kMovingHalfExtentMax, overlaps any body.
   /// May also return true for a circle that only comes close to a corner.

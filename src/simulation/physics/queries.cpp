@@ -162,6 +162,35 @@ std::optional<RayHit> Engine::cast_ray(Vector2 origin, Angle direction, Fixed le
   return find_nearest_hit(*state_, query_bodies(*state_, box), ray);
 }
 
+void Engine::cast_rays(Vector2 origin, std::span<const Angle> directions, Fixed length,
+                       std::span<std::optional<RayHit>> hits) const {
+  // In a crowd most rays end nearby, so the first meters share one query.
+  const Fixed shared_length = std::clamp(length, 0, to_fixed(2));
+  const Vector2 margin{shared_length + kStepTravelMax, shared_length + kStepTravelMax};
+  std::vector<uint16_t> neighbors;
+  const auto candidates =
+      query_bodies(*state_, make_bounding_box(origin - margin, origin + margin));
+  neighbors.reserve(candidates.size());
+  for (const uint16_t index : candidates) {
+    const Body& body = state_->bodies[index];
+    const Vector2 offset = body.transform.position - origin;
+    const int64_t reach =
+        int64_t{shared_length} + body.extent.half_extents.x + body.extent.half_extents.y;
+    if (dot(offset, offset) <= reach * reach) {
+      neighbors.push_back(index);
+    }
+  }
+  for (size_t index = 0; index < directions.size(); ++index) {
+    hits[index] = find_nearest_hit(*state_, neighbors,
+                                   {origin, compute_rotation(directions[index]), shared_length});
+    // cast_ray() tests every body in the ray's bounding box, so shorter rays go first.
+    for (Fixed tested_length = shared_length;
+         !hits[index] && tested_length < std::min(length, kRayLengthMax); tested_length *= 2) {
+      hits[index] = cast_ray(origin, directions[index], std::min(2 * tested_length, length));
+    }
+  }
+}
+
 bool Engine::overlaps_circle(Vector2 center, Fixed radius) const {
   const Vector2 margin{radius + kStepTravelMax, radius + kStepTravelMax};
   return std::ranges::any_of(

@@ -7,7 +7,6 @@ namespace tickarena {
 namespace {
 
 using testing::IsEmpty;
-using testing::SizeIs;
 
 class Sensors : public RouterFixture {
  protected:
@@ -102,30 +101,23 @@ TEST_F(Sensors, LookupIsRepeatedAtANewLeaderUntilTheParticipantExists) {
   expect_readings(viewer, 3);
 }
 
-TEST_F(Sensors, OnlyTheNewestSensorsOfASubjectAreServed) {
+TEST_F(Sensors, EverySensorUpToTheLimitIsServedAndAFurtherOneIsRefused) {
   RecordingViewer& oldest = join_with_sensor("first");
-  join_with_sensor("first");
-  RecordingViewer& newest = join_with_sensor("first");
-  expect_readings(newest, 1);
-  expect_no_readings(oldest);
-  EXPECT_THAT(simulators_[kSimulatorA]->sensor_sets[kRouterA].sensors(), SizeIs(2));
-  newest.close();
-  simulation_.run_for(300ms);
-  expect_readings(oldest, 1);
-}
-
-TEST(SensorFeed, LimitsTheSensorsAndRaysOfAnArena) {
-  for (const auto& [ray_count, expected_sensor_count] : {std::pair{0, 512}, {16, 64}}) {
-    SensorFeed feed;
-    for (uint32_t id = 1; id <= 600; ++id) {
-      feed.add_sensor(id, 0, id, {std::to_string(id), {1, {1, std::vector<uint32_t>(ray_count)}}});
-      feed.set_participant(std::to_string(id), {id});
-    }
-    pb::SensorSet sensor_set;
-    feed.append_sensors(sensor_set);
-    ASSERT_EQ(sensor_set.sensors_size(), expected_sensor_count);
-    EXPECT_EQ(sensor_set.sensors(0).participant_id(), 600);
+  std::vector<RecordingViewer*> viewers;
+  for (uint32_t count = 1; count < SensorFeed::kSensorCountMax; ++count) {
+    const std::string subject = std::to_string(count / 4);
+    sequencers_[kLeaderId]->participant_ids[subject] = 7;
+    viewers.push_back(&connect_viewer({.role = Role::kStudent, .subject = subject}));
   }
+  simulation_.run_for(100ms);
+  for (RecordingViewer* viewer : viewers) {
+    viewer->send(protocol::encode(protocol::SetSensor{1, {100, std::vector<uint32_t>(16)}}));
+  }
+  simulation_.run_for(100ms);
+  EXPECT_EQ(join_with_sensor("second").error_code, ErrorCode::kLimitExceeded);
+  EXPECT_EQ(count_replica_sensors(), SensorFeed::kSensorCountMax);
+  expect_readings(oldest, 1);
+  expect_readings(*viewers.back(), 7);
 }
 
 }  // namespace
