@@ -4,7 +4,7 @@
  * A log is one node of a global tree of entries. A request and its response are one step, but the
  * requester decides in a later step, so a response outlives its sender's disk. Pre-votes, timeouts
  * and leadership transfer only remove behaviours and are left out. Not modelled: unsynced writes,
- * snapshots, requests that outlive their sender, and forced recovery.
+ * snapshots (see snapshots.pml), requests that outlive their sender, and forced recovery.
  *
  * `run` sets these bounds, and at most one macro that removes a safeguard:
  *   MEMBER_COUNT           nodes 0 to MEMBER_COUNT - 1
@@ -13,6 +13,8 @@
  *   CAMPAIGN_MAX           campaigns in all, by the nodes in the bit mask CAMPAIGNING_NODES
  *   RESTART_MAX            restarts in all, with any disk, of the nodes in RESTARTING_NODES
  *   DAMAGED_MAX            nodes that have lost data and not yet recovered, at a time
+ *   MARKED_NODES           bit mask of the nodes that also restart with a marker or change hosts
+ *   LOST_NODES             bit mask of at most one node that an operator may declare lost
  */
 
 #define BIT(node) (1 << (node))
@@ -54,22 +56,50 @@ bool has_voted[MEMBER_COUNT];
   (role[node] == Asking || role[node] == Candidate || \
    (role[node] == Leader && !CONTAINS(committed, log[node])))
 
-/* The current round of a node: who has responded, and whose stamp has changed since it began. */
+/* The current round of a node: who has responded, and whose crash vector has changed since. */
 byte responders[MEMBER_COUNT];
-byte restamped[MEMBER_COUNT];
+byte outdated[MEMBER_COUNT];
 /* The voters of a candidate, which repeat their vote in a later round. */
 byte supporters[MEMBER_COUNT];
-/* Of a recovering node: who has seen its nonce, and what the current round's answers say. */
+/* Of a recovering node: who has seen its incarnation, and what the round's answers say. */
 byte informed[MEMBER_COUNT];
 byte recovered_responders[MEMBER_COUNT];
 byte answered_term[MEMBER_COUNT];
 byte best_old_log[MEMBER_COUNT];
 byte best_new_log[MEMBER_COUNT];
 
+/* Bit masks: the recovering nodes with a valid marker, and those back on their former host. */
+byte marked;
+byte returned;
+byte intact_responders[MEMBER_COUNT];
+/* What a node left on its former host; term 0 if nothing. */
+byte former_log[MEMBER_COUNT];
+byte former_term[MEMBER_COUNT];
+byte former_crash_vector[MEMBER_COUNT];
+/* A node's bit: the incarnation of its former host is superseded. Merged by bitwise or. */
+byte crash_vector[MEMBER_COUNT];
+/* Further bits: the lost node is banned, and it has a new incarnation since. */
+#define BAN 32
+#define REJOINED 64
+bool is_ban_pending;
+#define IS_BANNED(node) (is_ban_pending && HAS(LOST_NODES, node))
+#define IGNORES(node, sender) (IS_BANNED(sender) && (crash_vector[node] & BAN) != 0)
+#ifdef WITHOUT_END_OF_LOSS
+#define WAIVED_NODES ((crash_vector[_pid] & BAN) != 0 -> LOST_NODES : 0)
+#else
+#define WAIVED_NODES ((crash_vector[_pid] & (BAN | REJOINED)) == BAN -> LOST_NODES : 0)
+#endif
+#ifdef WITHOUT_FULL_QUORUM
+#define QUORUM_NODES (responders[_pid] | BIT(_pid) | WAIVED_NODES)
+#else
+#define QUORUM_NODES (responders[_pid] | BIT(_pid))
+#endif
+
 /* For the fault assumptions and the checks only. */
 byte campaign_count;
 byte restart_count;
 byte damaged;
+bool has_declared_loss;
 byte led_terms = BIT(1);
 byte committed;
 
@@ -79,8 +109,9 @@ inline start_round(node) {
   best_old_log[node] = 0;
   best_new_log[node] = 0;
   responders[node] = 0;
-  restamped[node] = 0;
+  outdated[node] = 0;
   recovered_responders[node] = 0;
+  intact_responders[node] = 0;
   answered_term[node] = 0
 }
 
@@ -88,20 +119,38 @@ inline set_role(node, new_role) {
   role[node] = new_role;
   supporters[node] = 0;
   informed[node] = 0;
+  marked = marked & ~BIT(node);
+  returned = returned & ~BIT(node);
   start_round(node)
 }
 
-inline change_stamp(node) {
-#ifndef WITHOUT_STAMPS
+inline change_crash_vector(node) {
+#ifndef WITHOUT_CRASH_VECTORS
   for (other : 0 .. MEMBER_COUNT - 1) {
     if
     :: other != node && IS_COLLECTING(other) && !HAS(responders[other], node) ->
-      restamped[other] = restamped[other] | BIT(node)
+      outdated[other] = outdated[other] | BIT(node)
     :: else
     fi
   }
 #endif
   skip
+}
+
+inline merge_crash_vector(node, received) {
+  if
+  :: (received & ~crash_vector[node]) != 0 ->
+    crash_vector[node] = crash_vector[node] | received;
+    change_crash_vector(node);
+    start_round(node);
+#ifndef WITHOUT_INCARNATIONS
+    if
+    :: HAS(returned & crash_vector[node], node) -> set_role(node, Asking)
+    :: else
+    fi
+#endif
+  :: else
+  fi
 }
 
 inline adopt_term(node, new_term) {
@@ -118,7 +167,7 @@ inline check_floor(node) {
   if
   :: !IS_BETTER(log_floor[node], log[node]) ->
     log_floor[node] = 0;
-    damaged = damaged & ~BIT(node)
+    damaged = (IS_BANNED(node) -> damaged : damaged & ~BIT(node))
   :: else
   fi
 }
@@ -140,17 +189,55 @@ inline restart() {
   log_floor[_pid] = 0;
   has_voted[_pid] = true;
   set_role(_pid, Asking);
+  crash_vector[_pid] = crash_vector[_pid] | ((former_term[_pid] != 0) << _pid);
 #ifdef WITHOUT_SUSPICION
   if
   :: log[_pid] != 0 -> role[_pid] = Follower
   :: else
   fi;
 #endif
-  change_stamp(_pid)
+  change_crash_vector(_pid)
+}
+
+inline restart_with_marker() {
+  restart_count++;
+  log_floor[_pid] = 0;
+  has_voted[_pid] = true;
+  set_role(_pid, Asking);
+  marked = marked | BIT(_pid)
+}
+
+#ifdef WITHOUT_MARKER_AFTER_RECOVERY
+#define HAS_MARKER (HAS(MARKED_NODES, _pid) && IS_ACTIVE(_pid))
+#else
+#define HAS_MARKER (HAS(MARKED_NODES, _pid) && IS_RECOVERED(_pid))
+#endif
+#define CAN_DAMAGE(nodes) (COUNT(damaged | (nodes)) <= DAMAGED_MAX)
+#ifdef WITHOUT_LOSS_AS_DAMAGE
+#define DAMAGE_OF_LOSS 0
+#else
+#define DAMAGE_OF_LOSS LOST_NODES
+#endif
+
+/* The worst old disk has a ban that has ended, and no other incarnation. */
+inline restart_damaged(old_log) {
+#ifdef WITHOUT_MARKER_CHECK
+  best = HAS_MARKER;
+#else
+  best = false;
+#endif
+  damaged = damaged | BIT(_pid);
+  log[_pid] = old_log;
+  term[_pid] = entry_term[old_log];
+  crash_vector[_pid] = (crash_vector[_pid] & REJOINED ->
+                        BAN | REJOINED * HAS(LOST_NODES, _pid) : 0);
+  restart();
+  marked = marked | (best << _pid)
 }
 
 #define IS_COUNTABLE(peer) \
-  (peer < MEMBER_COUNT && peer != _pid && !HAS(responders[_pid] | restamped[_pid], peer))
+  (peer < MEMBER_COUNT && peer != _pid && !HAS(responders[_pid] | outdated[_pid], peer) && \
+   !IGNORES(_pid, peer) && !IGNORES(peer, _pid))
 
 #define CAN_VOTE(peer) \
   (HAS(supporters[_pid], peer) || \
@@ -189,31 +276,30 @@ inline record_answer(peer) {
   fi
 }
 
-#define ASK(peer) \
-  d_step { \
-    role[_pid] == Asking && IS_COUNTABLE(peer) -> \
-    if \
-    :: !HAS(informed[_pid], peer) -> \
-      informed[_pid] = informed[_pid] | BIT(peer); \
-      change_stamp(peer); \
-      restamped[_pid] = restamped[_pid] & ~BIT(peer) \
-    :: else \
-    fi; \
-    responders[_pid] = responders[_pid] | BIT(peer); \
-    recovered_responders[_pid] = recovered_responders[_pid] | \
-        ((IS_RECOVERED(peer)) << peer); \
-    record_answer(peer) \
-  }
+inline ask(peer) {
+  merge_crash_vector(peer, crash_vector[_pid]);
+  if
+  :: !HAS(informed[_pid], peer) && !HAS(marked, _pid) ->
+    informed[_pid] = informed[_pid] | BIT(peer);
+    change_crash_vector(peer)
+  :: else
+  fi;
+  outdated[_pid] = outdated[_pid] & ~BIT(peer);
+  responders[_pid] = responders[_pid] | BIT(peer);
+  recovered_responders[_pid] = recovered_responders[_pid] | ((IS_RECOVERED(peer)) << peer);
+  intact_responders[_pid] = (intact_responders[_pid] |
+                             ((HAS(marked, _pid) && (IS_RECOVERED(peer) || HAS(marked, peer))) << peer));
+  record_answer(peer);
+  merge_crash_vector(_pid, crash_vector[peer])
+}
+
+#define ASK(peer) d_step { role[_pid] == Asking && IS_COUNTABLE(peer) -> ask(peer) }
 
 /* A damaged disk may hold any log that has ever existed, the empty one included. */
 #define RESTORE(entry) \
   d_step { \
-    CAN_RESTART && entry < entry_count && IS_BETTER(log[_pid], entry) && \
-        COUNT(damaged | BIT(_pid)) <= DAMAGED_MAX -> \
-    damaged = damaged | BIT(_pid); \
-    log[_pid] = entry; \
-    term[_pid] = entry_term[entry]; \
-    restart() \
+    CAN_RESTART && entry < entry_count && IS_BETTER(log[_pid], entry) && CAN_DAMAGE(BIT(_pid)) -> \
+    restart_damaged(entry) \
   }
 
 #if defined(WITHOUT_ALL_ANSWERS)
@@ -225,7 +311,8 @@ inline record_answer(peer) {
 #define TRUSTED_RESPONDERS recovered_responders[_pid]
 #endif
 #define HAS_ENOUGH_ANSWERS(voters) \
-  (((voters) & ~(responders[_pid] | BIT(_pid))) == 0 || \
+  (((voters) & ~(responders[_pid] | BIT(_pid) | WAIVED_NODES)) == 0 || \
+   (HAS(marked, _pid) && IS_MAJORITY(intact_responders[_pid] | BIT(_pid), voters)) || \
    COUNT(TRUSTED_RESPONDERS & (voters)) + COUNT(voters) / 2 + 1 > COUNT(voters))
 #endif
 
@@ -243,6 +330,7 @@ inline try_to_finish_recovery() {
 #ifndef WITHOUT_FLOOR
     log_floor[_pid] = (configuration == JOINT -> best :
                        (configuration == OLD -> best_old_log[_pid] : best_new_log[_pid]));
+    log_floor[_pid] = (HAS(marked, _pid) -> 0 : log_floor[_pid]);
 #endif
     term[_pid] = (answered_term[_pid] > term[_pid] -> answered_term[_pid] : term[_pid]);
 #ifdef WITHOUT_SPENT_VOTE
@@ -288,7 +376,7 @@ end:
   }
   :: REQUEST_VOTE(0) :: REQUEST_VOTE(1) :: REQUEST_VOTE(2) :: REQUEST_VOTE(3) :: REQUEST_VOTE(4)
   :: d_step {
-    role[_pid] == Candidate && IS_QUORUM(responders[_pid] | BIT(_pid), CONFIGURATION(_pid)) ->
+    role[_pid] == Candidate && IS_QUORUM(QUORUM_NODES, CONFIGURATION(_pid)) ->
     assert(!HAS(led_terms, term[_pid]));
     assert(term[_pid] < entry_term[committed] || CONTAINS(log[_pid], committed));
     led_terms = led_terms | BIT(term[_pid]);
@@ -302,7 +390,7 @@ end:
   }
   :: REPLICATE(0) :: REPLICATE(1) :: REPLICATE(2) :: REPLICATE(3) :: REPLICATE(4)
   :: d_step {
-    role[_pid] == Leader && IS_QUORUM(responders[_pid] | BIT(_pid), CONFIGURATION(_pid)) &&
+    role[_pid] == Leader && IS_QUORUM(QUORUM_NODES, CONFIGURATION(_pid)) &&
         !CONTAINS(committed, log[_pid]) ->
     assert(CONTAINS(log[_pid], committed));
     /* A later leader must not have been elected without it. */
@@ -331,19 +419,58 @@ end:
     term[_pid] = (entry_term[committed] > term[_pid] -> entry_term[committed] : term[_pid]);
 #endif
     damaged = damaged & ~BIT(_pid);
-    change_stamp(_pid)
+    change_crash_vector(_pid)
   }
   :: d_step { CAN_RESTART -> restart() }
   :: RESTORE(0) :: RESTORE(1) :: RESTORE(2) :: RESTORE(3)
   :: d_step {
-    CAN_RESTART && term[_pid] > entry_term[log[_pid]] &&
-        COUNT(damaged | BIT(_pid)) <= DAMAGED_MAX ->
+    CAN_RESTART && term[_pid] > entry_term[log[_pid]] && CAN_DAMAGE(BIT(_pid)) ->
+    restart_damaged(log[_pid])
+  }
+  :: d_step { CAN_RESTART && HAS_MARKER -> restart_with_marker() }
+  /* The node moves to a new host with an empty disk. */
+  :: d_step {
+    CAN_RESTART && HAS_MARKER && former_term[_pid] == 0 && CAN_DAMAGE(BIT(_pid)) &&
+        restart_count + 1 < RESTART_MAX ->
+    former_log[_pid] = log[_pid];
+    former_term[_pid] = term[_pid];
+    former_crash_vector[_pid] = crash_vector[_pid];
+    restart_damaged(0)
+  }
+  /* It moves back, to a disk that matches the marker there. */
+  :: d_step {
+    CAN_RESTART && former_term[_pid] != 0 && CAN_DAMAGE(BIT(_pid)) ->
     damaged = damaged | BIT(_pid);
-    term[_pid] = entry_term[log[_pid]];
-    restart()
+    log[_pid] = former_log[_pid];
+    term[_pid] = former_term[_pid];
+    restart();
+    crash_vector[_pid] = former_crash_vector[_pid];
+    marked = marked | BIT(_pid);
+    returned = returned | BIT(_pid);
+    former_log[_pid] = 0;
+    former_term[_pid] = 0;
+    former_crash_vector[_pid] = 0
+  }
+  /* An operator declares a node lost, which may still be running. */
+  :: d_step {
+    LOST_NODES != 0 && !HAS(LOST_NODES, _pid) && role[_pid] == Asking && !has_declared_loss &&
+        CAN_DAMAGE(DAMAGE_OF_LOSS) ->
+    has_declared_loss = true;
+    is_ban_pending = true;
+    damaged = damaged | DAMAGE_OF_LOSS;
+    merge_crash_vector(_pid, BAN)
+  }
+  /* That node learns of its ban and quarantines its log. */
+  :: d_step {
+    IS_BANNED(_pid) ->
+    is_ban_pending = false;
+    log[_pid] = 0;
+    crash_vector[_pid] = BAN | REJOINED;
+    restart();
+    restart_count--
   }
   :: ASK(0) :: ASK(1) :: ASK(2) :: ASK(3) :: ASK(4)
   :: d_step { role[_pid] == Asking -> try_to_finish_recovery() }
-  :: d_step { restamped[_pid] != 0 -> start_round(_pid) }
+  :: d_step { outdated[_pid] != 0 -> start_round(_pid) }
   od
 }
