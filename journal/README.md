@@ -23,6 +23,8 @@ describes the product as it is.
 - [log-wal](log-wal.md): one write-ahead log for all partitions of a node.
 - [log-failover](log-failover.md): fast failover without false elections.
 - [log-recovery](log-recovery.md): recovery from an old, empty or damaged disk.
+- [full-member-set](full-member-set.md): why stopped voters are no longer demoted.
+- [restart-markers](restart-markers.md): rejoining after a process restart, incarnations, and declared loss.
 - [forced-recovery](forced-recovery.md): making a forced recovery on the wrong member harmless.
 - [log-generations](log-generations.md): keeping abandoned ticks out of replicas, routers and clients.
 - [blob-durability](blob-durability.md): staged snapshots, lost blobs, quarantine and verification at start-up.

@@ -31,17 +31,29 @@ class CrashVector {
   explicit CrashVector(const IncarnationList& list);
 
   [[nodiscard]] Incarnation get_incarnation(NodeId node_id) const;
-  /// Changes whenever an incarnation does.
+  /// Returns true if `node_id` has started on an empty disk more than once.
+  [[nodiscard]] bool has_replaced_disk(NodeId node_id) const;
+  /// Changes with the content.
   [[nodiscard]] uint64_t get_hash() const { return hash_; }
   void encode(IncarnationList& list) const;
 
-  /// Returns true if `incarnation` is greater than the known one, which it then replaces.
-  bool raise_incarnation(NodeId node_id, Incarnation incarnation);
+  /// Has no effect unless `incarnation` is greater than the known one.
+  void raise_incarnation(NodeId node_id, Incarnation incarnation);
+  /// `node_id` has started on an empty disk, for which it drew the random `disk_id`.
+  void record_empty_disk(NodeId node_id, uint64_t disk_id);
   /// Returns the members whose incarnation `other` has raised.
   std::vector<NodeId> merge(const CrashVector& other);
 
  private:
-  std::map<NodeId, Incarnation> incarnations_;
+  struct Element {
+    Incarnation incarnation;
+    uint64_t disk_id_min = UINT64_MAX;
+    uint64_t disk_id_max = 0;
+  };
+
+  void merge_element(NodeId node_id, const Element& other);
+
+  std::map<NodeId, Element> elements_;
   uint64_t hash_ = 0;
 };
 

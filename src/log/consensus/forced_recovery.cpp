@@ -5,6 +5,11 @@
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
+namespace {
+
+constexpr uint64_t kReplicationFactorMax = 5;
+
+}  // namespace
 
 Result<void> ForcedRecovery::check_best_log() const {
   for (const auto& [node_id, answer] : recovery_.get_answers()) {
@@ -53,23 +58,42 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
   if (!first_round_ || message.round() < *first_round_) {
     return std::nullopt;
   }
-  const bool is_unnecessary = message.recovery_response().has_leader() || has_intact_majority();
-  first_round_.reset();
-  if (is_unnecessary || !check_best_log()) {
+  const pb::RecoveryResponse& response = message.recovery_response();
+  // Of two survivors with equal logs, the one with the lower node id continues.
+  const bool is_outranked = response.has_forced_recovery_request() && sender_id < state_.node_id &&
+                            decode(response.last()) == state_.log.get_last();
+  const bool is_unnecessary = response.has_leader() || has_intact_majority() || is_outranked;
+  // The best survivor may be linked only to the sender.
+  if (is_unnecessary || decode(response.best_peer_last()) > state_.log.get_last() ||
+      !check_best_log()) {
+    cancel_request();
     record_coverage("recovery.force_cancelled");
     spdlog::warn(
-        "Partition {}: forced recovery is cancelled, because node {} has a leader or completes a "
-        "majority, or a "
-        "member has a better log",
+        "Partition {}: forced recovery is cancelled, because the answer of node {} shows a leader, "
+        "a majority or a better survivor",
         state_.partition_id, sender_id);
     return std::nullopt;
   }
+  // The desired voters come with the cluster map, and so do the links to other survivors.
+  if (state_.desired_ids.empty() ||
+      std::ranges::any_of(recovery_.find_missing_voters(),
+                          [&](NodeId node_id) { return state_.context.is_alive(node_id); })) {
+    return std::nullopt;
+  }
+  first_round_.reset();
   record_coverage("recovery.forced");
   Term term = state_.term;
   for (const auto& [node_id, answer] : recovery_.get_answers()) {
     term = std::max(term, answer.term);
   }
-  return Term{std::max(get_generation(term) + 1, generation_min_) << kGenerationShift};
+  // The remainder keeps two voters from ever starting the same generation.
+  const NodeSet voter_ids = state_.log.get_configuration().get_all_voters();
+  const uint64_t rank = std::distance(voter_ids.begin(), voter_ids.lower_bound(state_.node_id));
+  uint64_t generation = std::max(get_generation(term) + 1, generation_min_);
+  while (generation % kReplicationFactorMax != rank % kReplicationFactorMax) {
+    ++generation;
+  }
+  return Term{generation << kGenerationShift};
 }
 
 }  // namespace tickarena::raft

@@ -234,7 +234,9 @@ void RaftMember::become_leader(const Configuration& configuration) {
 bool RaftMember::admit_message(NodeId sender_id, const pb::RaftMessage& message) {
   if (const Term term{message.term()}; get_generation(term) > get_generation(state_.term)) {
     // A majority that still works was abandoned by mistake, and may hold acknowledged entries.
-    has_rival_generation_ = has_rival_generation_ || has_recent_leader();
+    const Configuration& configuration = state_.log.get_configuration();
+    has_rival_generation_ |=
+        has_recent_leader() && !configuration.is_empty() && !configuration.is_reduced;
     if (!has_rival_generation_) {
       // Only the tombstone may store `term`: next to this log or its stored data, it would make
       // them look current.
@@ -393,6 +395,7 @@ void RaftMember::handle_recovery_request(NodeId sender_id, const pb::RaftMessage
       *durability_.add_response(sender_id, message).mutable_recovery_response();
   recovery_.fill_response(response);
   response.set_has_leader(has_recent_leader());
+  response.set_has_forced_recovery_request(forced_recovery_.is_pending());
   const RaftLog& log = state_.log;
   if (log.get_commit_index() > LogIndex{0} &&
       !log.is_member_since(log.get_commit_index(), sender_id)) {
@@ -456,7 +459,11 @@ PartitionStatus RaftMember::get_status() const {
     std::ranges::copy(recovery_.find_unreachable_voters(), std::back_inserter(status.missing_ids));
   }
   if (forced_recovery_.is_pending()) {
-    status.problem = "forced recovery waits for a second node";
+    status.problem = "forced recovery waits for a second node and the cluster map";
+  } else if (!recovery_.has_floor() && !recovery_.find_wiped_majority().empty()) {
+    status.problem =
+        fmt::format("nodes [{}] have lost their logs; see `tickarena log force-recovery`",
+                    fmt::join(recovery_.find_wiped_majority(), ", "));
   } else if (!recovery_.has_floor()) {
     status.problem = fmt::format("recovery waits for answers from nodes [{}]",
                                  fmt::join(recovery_.find_missing_voters(), ", "));

@@ -5,23 +5,12 @@
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
-namespace {
-
-/// Returns all members if so few of them vote that a majority of the voters may be damaged within
-/// the fault assumptions, and otherwise none.
-NodeSet get_members_if_voters_are_too_few(const Configuration& configuration) {
-  NodeSet member_ids = configuration.get_members();
-  // The sole voter after a forced recovery has abandoned whatever the other members hold.
-  const size_t voter_count = configuration.voter_ids.size();
-  const bool are_too_few = configuration.is_reduced && voter_count > 1 &&
-                           2 * get_majority_size(voter_count) < member_ids.size();
-  return are_too_few ? member_ids : NodeSet{};
-}
-
-}  // namespace
 
 Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
     : state_(state), tombstone_(std::move(tombstone)) {
+  if (state_.crash_vector.get_incarnation(state_.node_id) == Incarnation{}) {
+    state_.crash_vector.record_empty_disk(state_.node_id, state_.context.generate_random());
+  }
   if (state_.marker) {
     state_.incarnation = state_.marker->incarnation;
   }
@@ -112,6 +101,13 @@ void Recovery::fill_response(pb::RecoveryResponse& response) const {
   response.set_is_recovered(answer.is_recovered);
   response.set_is_intact(answer.is_intact);
   response.set_has_log(answer.has_log);
+  Position best_peer_last;
+  for (const auto& [node_id, peer_answer] : answers_) {
+    if (peer_answer.has_log && state_.context.is_alive(node_id)) {
+      best_peer_last = std::max(best_peer_last, peer_answer.last);
+    }
+  }
+  encode(best_peer_last, *response.mutable_best_peer_last());
 }
 
 void Recovery::add_contact(NodeId node_id) {
@@ -138,10 +134,27 @@ const Recovery::Answer* Recovery::find_countable_answer(NodeId node_id) const {
                                                                                     : nullptr;
 }
 
+bool Recovery::is_unverified_survivor(const Configuration& configuration) const {
+  return configuration.is_reduced && configuration.voter_ids == NodeSet{state_.node_id} &&
+         !state_.marker;
+}
+
+NodeSet Recovery::get_full_member_set(const Configuration& configuration) const {
+  if (is_unverified_survivor(configuration)) {
+    return {state_.desired_ids.begin(), state_.desired_ids.end()};
+  }
+  NodeSet member_ids = configuration.get_members();
+  // The learners of a forced recovery's survivor must not wait for the members that it gave up.
+  const size_t voter_count = configuration.voter_ids.size();
+  const bool are_too_few = configuration.is_reduced && voter_count > 1 &&
+                           2 * get_majority_size(voter_count) < member_ids.size();
+  return are_too_few ? member_ids : NodeSet{};
+}
+
 NodeSet Recovery::find_missing_voters() const {
   const Configuration configuration = find_best_answer().configuration;
   NodeSet node_ids = configuration.get_all_voters();
-  node_ids.merge(get_members_if_voters_are_too_few(configuration));
+  node_ids.merge(get_full_member_set(configuration));
   std::erase_if(node_ids, [&](NodeId node_id) {
     return node_id == state_.node_id || is_lost(node_id) ||
            (find_countable_answer(node_id) != nullptr && state_.context.is_alive(node_id));
@@ -153,6 +166,19 @@ NodeSet Recovery::find_unreachable_voters() const {
   NodeSet node_ids = find_missing_voters();
   std::erase_if(node_ids, [&](NodeId node_id) { return state_.context.is_alive(node_id); });
   return node_ids;
+}
+
+NodeSet Recovery::find_wiped_majority() const {
+  const Answer best = select_best_answer(true);
+  NodeSet node_ids = best.configuration.voter_ids;
+  // An empty log alone may only have missed every entry.
+  std::erase_if(node_ids, [&](NodeId node_id) {
+    return has_entries(node_id) || !state_.crash_vector.has_replaced_disk(node_id);
+  });
+  const bool is_majority =
+      best.last != Position{} &&
+      node_ids.size() >= get_majority_size(best.configuration.voter_ids.size());
+  return is_majority ? node_ids : NodeSet{};
 }
 
 bool Recovery::has_enough_answers(const NodeSet& voter_ids) const {
@@ -208,9 +234,11 @@ std::optional<Term> Recovery::evaluate_answers() {
   }
   const Answer best = select_best_answer(true);
   const Configuration& configuration = best.configuration;
-  if (configuration.is_empty() || !has_enough_answers(configuration.voter_ids) ||
+  if (configuration.is_empty() ||
+      (is_unverified_survivor(configuration) && state_.desired_ids.empty()) ||
+      !has_enough_answers(configuration.voter_ids) ||
       !has_enough_answers(configuration.old_voter_ids) ||
-      !has_enough_answers(get_members_if_voters_are_too_few(configuration))) {
+      !has_enough_answers(get_full_member_set(configuration))) {
     return std::nullopt;
   }
   // A configuration that ended long ago looks like a new one if its members have since lost their
@@ -222,6 +250,10 @@ std::optional<Term> Recovery::evaluate_answers() {
                                 std::bind_front(&Recovery::has_entries, this)) <
           std::ssize(configuration.voter_ids) &&
       !std::ranges::all_of(state_.desired_ids, has_answered)) {
+    return std::nullopt;
+  }
+  if (!find_wiped_majority().empty()) {
+    record_coverage("recovery.majority_wiped");
     return std::nullopt;
   }
 

@@ -42,6 +42,9 @@ class Recovery {
   [[nodiscard]] NodeSet find_missing_voters() const;
   /// Returns those of find_missing_voters() that are down.
   [[nodiscard]] NodeSet find_unreachable_voters() const;
+  /// Returns the voters that have lost their disk, if they are a majority. The best remaining log
+  /// may then lack committed entries, so only a forced recovery continues it.
+  [[nodiscard]] NodeSet find_wiped_majority() const;
 
   /// Merges a peer's crash vector, and returns the members whose incarnation has changed.
   std::vector<NodeId> merge_crash_vector(const CrashVector& crash_vector);
@@ -73,6 +76,12 @@ class Recovery {
   [[nodiscard]] bool is_lost(NodeId node_id) const;
   /// Returns false only if the log of `node_id` is known to be empty.
   [[nodiscard]] bool has_entries(NodeId node_id) const;
+  /// Returns true if this member is the sole voter after a forced recovery, on a disk that may be
+  /// old.
+  [[nodiscard]] bool is_unverified_survivor(const Configuration& configuration) const;
+  /// Returns the nodes that must answer as if they voted, because `configuration` has so few voters
+  /// that their majority may be damaged. Usually none.
+  [[nodiscard]] NodeSet get_full_member_set(const Configuration& configuration) const;
   [[nodiscard]] Answer make_own_answer() const;
   [[nodiscard]] Answer select_best_answer(bool requires_countable) const;
   [[nodiscard]] const Answer* find_countable_answer(NodeId node_id) const;

@@ -121,9 +121,14 @@ TEST(Recovery, StaleDiskCannotReviveAnEarlierConfiguration) {
 TEST(Recovery, RepeatedCreationCannotElectOnAnEmptyLog) {
   LogCluster cluster;
   cluster.create_partition({kNodeA, kNodeB, kNodeC});
-  ASSERT_TRUE(cluster.wait_for_leader(kNodeA));
+  const auto has_recovered = [&](NodeId node_id) {
+    return cluster.get_status(node_id)->role != MemberRole::kRecovering;
+  };
+  ASSERT_TRUE(cluster.get_simulation().run_until(
+      [&] { return has_recovered(kNodeA) && has_recovered(kNodeB); }, 10s));
   cluster.isolate_node(kNodeC);
-  cluster.restart_node(kNodeC, DiskImage{});
+  cluster.restart_node(kNodeC);
+  ASSERT_EQ(cluster.get_status(kNodeC)->last_index, LogIndex{0});
   ASSERT_TRUE(cluster.commit_entries(1));
   cluster.isolate_node(kNodeA);
   cluster.restart_node(kNodeB, DiskImage{});
@@ -192,6 +197,63 @@ TEST(Recovery, PartitionFileOfUnknownVersionIsRefusedAndLeftUntouched) {
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().message, "log/partition-0001: version=2 is not the supported 1");
   EXPECT_TRUE(cluster.copy_disk(kNodeC) == image);
+}
+
+TEST(ForcedRecovery, IsRequiredAfterAMajorityIsWiped) {
+  CheckedCluster cluster;
+  cluster.isolate_node(kNodeC);
+  const LogIndex kept_index = cluster.get_status(kNodeC)->last_index;
+  ASSERT_TRUE(cluster.commit_entries(5));
+  for (const NodeId node_id : {kNodeA, kNodeB}) {
+    cluster.restart_node(node_id, DiskImage{});
+  }
+  cluster.reconnect_node(kNodeC);
+  for (const NodeId node_id : cluster.get_node_ids()) {
+    cluster.run_for(5s);
+    EXPECT_THAT(cluster.find_leaders(), IsEmpty());
+    EXPECT_THAT(cluster.get_status(kNodeA)->problem,
+                HasSubstr("nodes [1, 2] have lost their logs"));
+    cluster.restart_node(node_id);
+  }
+  cluster.run_for(5s);
+  cluster.get_checker().forget_after(kept_index);
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(ForcedRecovery, OnTwoSurvivorsContinuesOneLog) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    CheckedCluster cluster(make_five_voters(), {.node_count = 5, .simulation = {.seed = seed}});
+    for (const NodeId node_id : cluster.get_node_ids()) {
+      cluster.isolate_node(node_id);
+      cluster.restart_node(node_id, node_id > kNodeB ? std::optional(DiskImage{}) : std::nullopt);
+    }
+    cluster.run_for(3s);
+    ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+    ASSERT_TRUE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
+    cluster.get_network().heal();
+    EXPECT_TRUE(cluster.converge()) << "seed=" << seed;
+  }
+}
+
+TEST(ForcedRecovery, OldDiskOfTheSoleVoterElectsNobody) {
+  CheckedCluster cluster;
+  cluster.restart_node(kNodeB, DiskImage{});
+  cluster.restart_node(kNodeC, DiskImage{});
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  ASSERT_TRUE(cluster.get_simulation().run_until(
+      [&] { return !cluster.get_status(kNodeA)->learner_ids.empty(); }, 5s));
+  const DiskImage old_image = cluster.copy_disk(kNodeA);
+  ASSERT_TRUE(cluster.converge());
+
+  cluster.isolate_node(kNodeA);
+  cluster.restart_node(kNodeA, old_image);
+  ASSERT_TRUE(cluster.commit_entries(3));
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_status(kNodeA)->role, MemberRole::kRecovering);
+  cluster.reconnect_node(kNodeA);
+  EXPECT_TRUE(cluster.converge());
 }
 
 TEST(ForcedRecovery, IsRefusedWhileThePartitionWorks) {
