@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
+import { after, before } from "node:test";
 import { chromium } from "playwright-core";
-import { getRepositoryPath, TIMEOUT_MS } from "./cluster.js";
+import { getRepositoryPath, startCluster, TIMEOUT_MS } from "./cluster.js";
 
 export function launchBrowser(extraArguments = []) {
   const executablePath =
@@ -12,6 +13,16 @@ export function launchBrowser(extraArguments = []) {
       .find(existsSync);
   assert.ok(executablePath, "chromium is not on PATH; install it or set CHROMIUM");
   return chromium.launch({ executablePath, args: extraArguments });
+}
+
+/** Returns an object that holds a `cluster` and a `browser` while the tests of one file run. */
+export function useClusterAndBrowser() {
+  const fixture = {};
+  before(async () => {
+    [fixture.cluster, fixture.browser] = await Promise.all([startCluster(), launchBrowser()]);
+  });
+  after(() => Promise.all([fixture.browser.close(), fixture.cluster.stop()]));
+  return fixture;
 }
 
 /**
@@ -25,7 +36,10 @@ export async function createProfile(test, browser, options = {}) {
   context.on("weberror", (event) => problems.push(event.error().stack));
   context.on("console", (message) => {
     // Failed requests and connections are the subject of several tests.
-    if (message.type() === "error" && !/^(Failed to load|WebSocket)/.test(message.text())) {
+    if (
+      message.type() === "error" &&
+      !/^(Failed to load|WebSocket)|\/healthz/.test(message.text())
+    ) {
       problems.push(message.text());
     }
   });

@@ -35,13 +35,13 @@ const getBodies = (page) => page.evaluate(() => arena.getBodies());
 function recordHashes(page) {
   return page.evaluate(() => {
     window.hashes = {};
-    arena.on("tick", ({ tick, viewHash }) => {
+    arena.on("tick", ({ tick, viewHash, stateHash }) => {
       const [shownTick, shownHash] = ["#tick", "#hash"].map(
         (id) => document.querySelector(id).textContent,
       );
       window.hashes[tick] = {
         viewHash,
-        isShown: shownTick === `${tick}` && shownHash === viewHash,
+        isShown: shownTick === `${tick}` && shownHash === stateHash,
       };
     });
   });
@@ -226,7 +226,7 @@ test("the status reports lost servers, and the rover survives them", async (t) =
   const [page] = await joinPages(t, [cluster.links.student]);
   const roverId = (await getRover(page)).id;
   for (const [isSelected, pattern] of [
-    [isSequencer, /Paused|Stale/],
+    [isSequencer, /Paused/],
     [isRouter, /Reconnecting/],
   ]) {
     cluster.signalNodes(isSelected, "SIGSTOP");

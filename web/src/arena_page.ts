@@ -1,5 +1,6 @@
 import { Api, type Arena } from "tickarena";
 import { CameraControls } from "./camera_controls";
+import { setAction } from "./controls";
 import { getElement, showHeading, showPage } from "./dom";
 import { ExperimentPanel } from "./experiment_panel";
 import { joinWithStoredIdentity } from "./join_page";
@@ -45,6 +46,30 @@ function startPanels(link: PageLink, arena: Arena, camera: CameraControls) {
   return new RosterPanel(api, arena, camera, new PermissionsMenu(api, arena));
 }
 
+/** The editor is loaded on demand, so that joining a lesson does not download it. */
+function addCodeToggle(arena: Arena): void {
+  const [toggle, panel, otherToggle] = ["code-toggle", "code-panel", "panel-toggle"].map(
+    getElement<HTMLElement>,
+  );
+  const setOpen = (isOpen: boolean) => {
+    panel.hidden = !isOpen;
+    toggle.ariaExpanded = String(isOpen);
+  };
+  let isStarted = false;
+  toggle.hidden = false;
+  otherToggle.addEventListener("click", () => setOpen(false));
+  setAction("code-toggle", async () => {
+    if (!isStarted) {
+      (await import("./code/code_panel")).startCodePanel(arena);
+      isStarted = true;
+    }
+    if (otherToggle.ariaExpanded === "true") {
+      otherToggle.click();
+    }
+    setOpen(panel.hidden);
+  });
+}
+
 export async function openArenaPage(link: PageLink, arenaId: number): Promise<void> {
   const [arena, renderer] = await Promise.all([
     joinWithStoredIdentity(link, arenaId),
@@ -63,6 +88,7 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
     tools = new PointerTools(arena, renderer.camera);
     cameraControls.setGestureHandler(tools);
     startSteering(arena);
+    addCodeToggle(arena);
   }
   const roster = startPanels(link, arena, cameraControls);
 

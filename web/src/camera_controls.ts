@@ -11,8 +11,12 @@ export interface GestureHandler {
   movePointer?(point: Vector): void;
   /** `point` is undefined if the gesture was cancelled. */
   endGesture?(point?: Vector): void;
+  /** Gets a gesture that beginGesture() declined and that did not move the camera. */
+  handleClick?(point: Vector): void;
 }
 
+/** A pointer that moves less than this clicks, and does not pan. */
+const DRAG_DISTANCE_MIN_PX = 8;
 const ZOOM_STEP = 1.4;
 const WHEEL_PIXELS_PER_DOUBLING = 400;
 /** In an arena that is shown at a smaller scale, a rover is hard to find without following it. */
@@ -26,6 +30,7 @@ export class CameraControls {
   private readonly pointers = new Map<number, Vector>();
   private handler?: GestureHandler;
   private isHandlerActive = false;
+  private isClick = false;
   private followedParticipantId?: number;
   /** True until the user moves the camera; the view then also adapts to the window's size. */
   private isFitted = true;
@@ -114,7 +119,10 @@ export class CameraControls {
       canvas.setPointerCapture(event.pointerId);
       this.pointers.set(event.pointerId, getPoint(event));
       endGesture();
-      if (this.handler && this.pointers.size === 1 && event.button === 0) {
+      this.isClick = this.pointers.size === 1 && event.button === 0;
+      // Returns the keys from an editor to steering.
+      (document.activeElement as HTMLElement | null)?.blur();
+      if (this.handler && this.isClick) {
         this.isHandlerActive = this.handler.beginGesture(this.camera.toWorld(getPoint(event)));
       }
     };
@@ -126,15 +134,20 @@ export class CameraControls {
     };
     canvas.onpointerup = canvas.onpointercancel = (event) => {
       this.pointers.delete(event.pointerId);
+      if (this.isClick && !this.isHandlerActive && event.type === "pointerup") {
+        this.handler?.handleClick?.(this.camera.toWorld(getPoint(event)));
+      }
+      this.isClick = false;
       endGesture(event.type === "pointerup" ? getPoint(event) : undefined);
     };
   }
 
   private dragCamera(pointerId: number, point: Vector): void {
     const previous = this.pointers.get(pointerId);
-    if (!previous || getDistance(previous, point) === 0) {
+    if (!previous || getDistance(previous, point) <= (this.isClick ? DRAG_DISTANCE_MIN_PX : 0)) {
       return;
     }
+    this.isClick = false;
     this.pointers.set(pointerId, point);
     const other = [...this.pointers].find(([id]) => id !== pointerId)?.[1];
     if (other) {

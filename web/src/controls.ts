@@ -63,9 +63,18 @@ export function downloadFile(fileName: string, content: BlobPart): void {
 }
 
 export function formatDate(secondsSince1970: number): string {
-  return new Date(secondsSince1970 * 1000).toLocaleDateString(undefined, { dateStyle: "medium" });
+  return new Date(secondsSince1970 * 1000).toLocaleString(undefined, {
+    dateStyle: "medium",
+    timeStyle: "short",
+  });
 }
 
 export function formatCount(count: number, noun: string): string {
   return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Lists the first `countMax` of `names`, and counts the rest. */
+export function formatNames(names: string[], countMax = 10): string {
+  const rest = names.length > countMax ? ` and ${names.length - countMax} more` : "";
+  return names.slice(0, countMax).join(", ") + rest;
 }

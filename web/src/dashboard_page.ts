@@ -1,4 +1,4 @@
-import { Api, type ArenaSummary } from "tickarena";
+import { Api, type ArenaSummary, type TickarenaError } from "tickarena";
 import {
   createButton,
   createRow,
@@ -7,8 +7,8 @@ import {
   setSubmitAction,
   showRows,
 } from "./controls";
-import { createElement, getElement, setText, showHeading, showPage, showToast } from "./dom";
-import { copyLink, getShareToken, makeLink, makeRecentReplayLink, type PageLink } from "./links";
+import { createElement, getElement, setText, showHeading, showPage } from "./dom";
+import { copyShareLink, makeLink, makeRecentReplayLink, type PageLink } from "./links";
 import { describeError } from "./messages";
 
 const TEMPLATES = [
@@ -41,13 +41,20 @@ export async function openDashboardPage(link: PageLink): Promise<void> {
       createElement(
         "label",
         { onclick: () => (sceneInput.value = "") },
-        createElement("input", { type: "radio", name: "kind", value: kind, checked: index === 0 }),
-        createElement("img", { src: `/templates.svg#${kind}`, alt: "" }),
+        createElement("input", {
+          type: "radio",
+          name: "kind",
+          value: kind,
+          defaultChecked: index === 0,
+        }),
+        createElement("img", { src: `templates.svg#${kind}`, alt: "" }),
         createElement("b", {}, name),
         createElement("small", {}, summary),
       ),
     ),
   );
+  // Otherwise choosing the same path again keeps the outdated file.
+  sceneInput.onclick = () => (sceneInput.value = "");
   setSubmitAction("create-form", () => showErrorIn("create-error", () => createArena(api)));
   const importInput = getElement<HTMLInputElement>("import-file");
   importInput.onchange = () =>
@@ -63,7 +70,10 @@ async function showErrorIn(elementId: string, action: () => Promise<void>): Prom
 }
 
 async function readSceneFile(file: File): Promise<string> {
-  const bytes = await file.arrayBuffer();
+  const bytes = await file.arrayBuffer().catch(() => {
+    // Browsers refuse to read a file that was saved again after it was chosen.
+    throw new Error(`${file.name} has changed since you chose it. Choose it again.`);
+  });
   try {
     return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
   } catch {
@@ -86,11 +96,25 @@ async function importExperiment(api: Api, input: HTMLInputElement): Promise<void
   if (!file) {
     return;
   }
-  showToast(`Checking ${file.name}. A large arena may take minutes.`);
+  const onProgress = (stage: string, fraction: number) => {
+    const percent = Math.floor(100 * fraction);
+    setText("import-progress", `Importing ${file.name}: ${stage}, ${percent} %`);
+  };
+  setText("import-progress", `Importing ${file.name}`);
   input.disabled = true;
-  await api
-    .importExperiment(file)
-    .finally(() => Object.assign(input, { disabled: false, value: "" }));
+  try {
+    await api.importExperiment(file, { onProgress });
+  } catch (error) {
+    const { code, message } = error as TickarenaError;
+    throw code === "unsupported_version" || message.includes("not an experiment")
+      ? new Error(
+          `${file.name} is not an experiment file that these servers can read. Choose a file made with Export, not a CSV or a scene.`,
+        )
+      : error;
+  } finally {
+    Object.assign(input, { disabled: false, value: "" });
+    setText("import-progress", "");
+  }
   await refreshArenaList(api);
 }
 
@@ -108,8 +132,7 @@ function createArenaRow(api: Api, { id, name, state, createdAt }: ArenaSummary):
   };
   const openReplay = async () =>
     location.assign(makeRecentReplayLink(token, id, (await api.getArena(id)).tick));
-  const copyStudentLink = async () =>
-    copyLink(makeLink(await getShareToken(api, id, "student")), "student link");
+  const copyStudentLink = async () => void (await copyShareLink(api, id, "student"));
   const deleteArena = async () => {
     const { experimentCount } = await api.getArena(id);
     const deleteExperiments = experimentCount > 0;

@@ -59,7 +59,9 @@ export function showToast(text: string): void {
 /** Calls `listener` with each key press that is neither typing nor a browser shortcut. */
 export function addShortcutListener(listener: (event: KeyboardEvent) => void): void {
   addEventListener("keydown", (event) => {
-    const isTyping = (event.target as Element).matches("select, input:not([type=checkbox])");
+    const isTyping = (event.target as Element).matches(
+      "select, [contenteditable], input:not([type=checkbox])",
+    );
     if (!isTyping && !event.ctrlKey && !event.metaKey && !event.altKey) {
       listener(event);
     }

@@ -10,6 +10,7 @@ import { createButton, createRow, downloadFile, setSubmitAction, showRows } from
 import { getElement, setText, showToast } from "./dom";
 import { canTeach, makeLink, type PageLink } from "./links";
 import { pollWhileVisible } from "./side_panel";
+import { readJsonItem, writeItem } from "./storage";
 
 const POLL_INTERVAL_MS = 5000;
 
@@ -27,9 +28,12 @@ export class ExperimentPanel {
     pollWhileVisible(() => this.refreshList(), POLL_INTERVAL_MS);
   }
 
-  /** Offers to save the ticks between two presses of a button. */
+  /** Offers to save the ticks between two presses of a button, also across a reload. */
   addRecorder(arena: Arena): void {
-    let firstTick: number | undefined;
+    const key = `recording:${arena.id}`;
+    const stored = readJsonItem<{ firstTick?: number; name: string }>("sessionStorage", key);
+    let firstTick = stored?.firstTick;
+    this.nameInput.value = stored?.name ?? "";
     getElement("experiment-form").hidden = false;
     const showState = () => {
       const seconds = (arena.tickInfo.tick - (firstTick ?? 0)) / TICKS_PER_SECOND;
@@ -47,6 +51,7 @@ export class ExperimentPanel {
       } else if (await this.saveExperiment({ firstTick })) {
         firstTick = undefined;
       }
+      writeItem("sessionStorage", key, JSON.stringify({ firstTick, name: this.nameInput.value }));
       showState();
     });
   }

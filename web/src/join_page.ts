@@ -1,33 +1,35 @@
 import { Api, type Arena, isRetryable, joinArena, type TickarenaError } from "tickarena";
 import { getElement, setText, showNotice, showPage } from "./dom";
 import type { PageLink } from "./links";
+import { describeError } from "./messages";
+import { STATUS_TEXTS } from "./status_bar";
+import { readJsonItem, writeItem } from "./storage";
 
 const JOIN_TIMEOUT_MS = 60_000;
+/** After this time, the page says why it is waiting, or shows the form without the link's check. */
+const RESPONSE_TIMEOUT_MS = 2000;
 
 interface Identity {
   name?: string;
   identityToken?: string;
 }
 
-function readIdentity(storage: Storage, key: string): Identity | undefined {
-  return (JSON.parse(storage.getItem(key) ?? "null") as Identity | null) ?? undefined;
-}
-
-/** Classroom computers are shared, so `previous` is offered and never assumed. */
-async function askForIdentity(
-  link: PageLink,
-  arenaId: number,
-  previous?: Identity,
-): Promise<Identity> {
-  // Any request reports a damaged, expired or revoked link, before the student types a name.
-  await new Api(link).listExperiments(arenaId).catch((error: unknown) => {
+/** Reports a damaged, expired or revoked link, before the student types a name. */
+async function checkLink(link: PageLink, arenaId: number): Promise<void> {
+  const timeout = new Promise((resolve) => setTimeout(resolve, RESPONSE_TIMEOUT_MS));
+  await Promise.race([new Api(link).listExperiments(arenaId), timeout]).catch((error: unknown) => {
     if (!isRetryable(error)) {
       throw error;
     }
   });
+}
+
+/** Classroom computers are shared, so `previous` is offered and never assumed. */
+function askForIdentity(previous: Identity | undefined, problem: string): Promise<Identity> {
   const input = getElement<HTMLInputElement>("student-name");
   getElement("rejoin").hidden = !previous;
   setText("rejoin", `Continue as ${previous?.name}`);
+  setText("join-error", problem);
   showPage("join-page");
   input.focus();
   return new Promise((resolve) => {
@@ -39,27 +41,85 @@ async function askForIdentity(
   });
 }
 
-/** A tab keeps its identity through a reload. A student in a new tab may return to the last one. */
-export async function joinWithStoredIdentity(link: PageLink, arenaId: number): Promise<Arena> {
-  const key = `identity:${arenaId}:${link.token}`;
-  const isStudent = link.role === "student";
-  const identity =
-    readIdentity(sessionStorage, key) ??
-    (isStudent && !link.name
-      ? await askForIdentity(link, arenaId, readIdentity(localStorage, key))
-      : { name: link.name });
-  showNotice("Joining the arena…");
-  const arena = await joinArena(link.url, { ...identity, timeoutMs: JOIN_TIMEOUT_MS }).catch(
-    (error: TickarenaError) => {
-      throw error.code === "limit_exceeded"
-        ? new Error("This link or its arena is full. Ask your teacher for a new link.")
-        : error;
-    },
+/** Keeps trying for as long as the servers are unavailable. */
+async function joinWhenAvailable(link: PageLink, identity: Identity): Promise<Arena> {
+  const showReason = (reason = "") => showNotice("Joining the arena…", reason);
+  showReason();
+  const timer = setTimeout(
+    showReason,
+    RESPONSE_TIMEOUT_MS,
+    "Waiting for the servers. This page keeps trying.",
   );
-  const text = JSON.stringify({ name: identity.name, identityToken: arena.identityToken });
-  sessionStorage.setItem(key, text);
-  if (isStudent) {
-    localStorage.setItem(key, text);
+  try {
+    for (;;) {
+      try {
+        return await joinArena(link.url, {
+          ...identity,
+          storesIdentity: link.role === "student",
+          timeoutMs: JOIN_TIMEOUT_MS,
+          onStatus: (status) => {
+            if (status === "full" || status === "suspended" || status === "paused") {
+              clearTimeout(timer);
+              showReason(STATUS_TEXTS[status].banner);
+            }
+          },
+        });
+      } catch (error) {
+        if (!isRetryable(error)) {
+          throw error;
+        }
+      }
+    }
+  } finally {
+    clearTimeout(timer);
   }
-  return arena;
+}
+
+/** Returns the text for the name form, or undefined if no other name or identity would help. */
+function describeJoinProblem(error: TickarenaError, identity: Identity): string | undefined {
+  if (error.code === "token_revoked" && identity.identityToken) {
+    return "The teacher has removed you from this arena.";
+  }
+  if (error.code === "limit_exceeded") {
+    return "This link or its arena is full. Ask your teacher, and then try again.";
+  }
+  return ["invalid_argument", "malformed", "too_large"].includes(error.code)
+    ? describeError(error)
+    : undefined;
+}
+
+/** A tab keeps its identity through a reload, and the SDK keeps one for each name of a student. */
+export async function joinWithStoredIdentity(link: PageLink, arenaId: number): Promise<Arena> {
+  const browserKey = `identity:${arenaId}:${link.token}`;
+  const tabKey = browserKey + (link.name ?? "");
+  const isStudent = link.role === "student";
+  let identity = readJsonItem<Identity>("sessionStorage", tabKey);
+  identity ??= isStudent && !link.name ? undefined : { name: link.name };
+  for (let problem: string | undefined; ; identity = undefined) {
+    if (!identity) {
+      await checkLink(link, arenaId);
+      const previous = problem ? undefined : readJsonItem<Identity>("localStorage", browserKey);
+      identity = await askForIdentity(previous, problem ?? "");
+    }
+    try {
+      const arena = await joinWhenAvailable(link, identity);
+      const text = JSON.stringify({ name: identity.name, identityToken: arena.identityToken });
+      writeItem("sessionStorage", tabKey, text);
+      if (isStudent) {
+        const isStored = writeItem("localStorage", browserKey, text);
+        // The stored identity then leads a removed student to the form.
+        arena.on(
+          "close",
+          (error) => isStored && error?.code === "token_revoked" && location.reload(),
+        );
+      }
+      return arena;
+    } catch (error) {
+      problem = describeJoinProblem(error as TickarenaError, identity);
+      if (!isStudent || !problem) {
+        throw error;
+      }
+      getElement<HTMLInputElement>("student-name").value = identity.name ?? "";
+    }
+  }
 }

@@ -2,12 +2,19 @@ import {
   type Api,
   type Link,
   parseLink,
+  parseLinkFragment,
   readTokenClaims,
   type Role,
+  type ShareLink,
   TICKS_PER_SECOND,
 } from "tickarena";
-import { showToast } from "./dom";
+import { copyLink } from "./clipboard";
+import { formatDate } from "./controls";
+import { readItem, writeItem } from "./storage";
 
+const PAGE_URL = location.origin + location.pathname;
+/** The students of a busy arena. */
+const LINK_PARTICIPANT_LIMIT = 300;
 /** A link with less time left than this is not handed out again. */
 const LINK_REUSE_TTL_MIN_S = 24 * 3600;
 const RECENT_TICK_COUNT = 2 * 60 * TICKS_PER_SECOND;
@@ -34,13 +41,13 @@ interface LinkParameters {
  * bar to the history entry, where it survives a reload but is neither projected nor copied.
  */
 export function readPageLink(): PageLink | undefined {
-  const parameters = new URLSearchParams(location.hash.slice(1));
+  const parameters = parseLinkFragment(location.hash);
   const token = parameters.get("token") ?? (history.state as { token?: string } | null)?.token;
   if (!token) {
     return undefined;
   }
   parameters.set("token", token);
-  const url = `${location.origin}/#${parameters}`;
+  const url = `${PAGE_URL}#${parameters}`;
   const link = parseLink(url);
   const { role, arenaId } = readTokenClaims(token);
   if (link.arenaId !== undefined && canTeach(role)) {
@@ -61,7 +68,7 @@ export function makeLink(token: string, parameters: LinkParameters = {}): string
   const fields = Object.entries({ token, ...parameters }).filter(
     ([, value]) => value !== undefined,
   );
-  return `${location.origin}/#${fields.map((field) => field.join("=")).join("&")}`;
+  return `${PAGE_URL}#${fields.map((field) => field.join("=")).join("&")}`;
 }
 
 /** Returns a teacher's link to the replay of the ticks shortly before `newestTick`. */
@@ -73,34 +80,42 @@ function getStorageKey(arenaId: number, link: { id: number; expiresAt: number })
   return `link:${arenaId}:${link.id}:${link.expiresAt}`;
 }
 
+type SharedRole = Exclude<Role, "admin">;
+
 /**
- * Returns the token of a usable link that this browser created earlier, or else of a new one. A
- * teacher link is never stored.
+ * Returns a usable link that this browser created earlier, or else a new one. A teacher link is
+ * never stored.
  */
-export async function getShareToken(api: Api, arenaId: number, role: Exclude<Role, "admin">) {
+async function getShareLink(
+  api: Api,
+  arenaId: number,
+  role: SharedRole,
+): Promise<Omit<ShareLink, "url">> {
   for (const record of await api.listLinks(arenaId)) {
-    const token = localStorage.getItem(getStorageKey(arenaId, record));
+    const token = readItem("localStorage", getStorageKey(arenaId, record));
     const isUsable =
-      !record.isRevoked &&
-      record.participantCount < record.participantLimit &&
-      record.expiresAt - Date.now() / 1000 > LINK_REUSE_TTL_MIN_S;
+      !record.isRevoked && record.expiresAt - Date.now() / 1000 > LINK_REUSE_TTL_MIN_S;
     if (token && isUsable && record.role === role) {
-      return token;
+      return { ...record, token };
     }
   }
-  const link = await api.createLink(arenaId, role);
+  const link = await api.createLink(arenaId, role, { participantLimit: LINK_PARTICIPANT_LIMIT });
   if (role !== "teacher") {
-    localStorage.setItem(getStorageKey(arenaId, link), link.token);
+    writeItem("localStorage", getStorageKey(arenaId, link), link.token);
   }
-  return link.token;
+  return link;
 }
 
-export async function copyLink(url: string, description: string): Promise<void> {
-  try {
-    await navigator.clipboard.writeText(url);
-    showToast(`The ${description} is on your clipboard.`);
-  } catch {
-    // Browsers deny the clipboard to a page without HTTPS.
-    prompt(`Copy the ${description}:`, url);
-  }
+/** Copies a link for `role`, tells the user its lifetime, and returns it. */
+export async function copyShareLink(
+  api: Api,
+  arenaId: number,
+  role: SharedRole,
+  parameters?: LinkParameters,
+): Promise<string> {
+  const { token, expiresAt, notice } = await getShareLink(api, arenaId, role);
+  const url = makeLink(token, parameters);
+  const reason = notice ? ", when your own link expires" : "";
+  await copyLink(url, `${role} link`, `It works until ${formatDate(expiresAt)}${reason}.`);
+  return url;
 }

@@ -33,9 +33,30 @@ const FAILURE_TEXTS: Record<FailureCode, string> = {
   too_frequent: "Wait a second before resetting again.",
 };
 
+/** The servers' messages about these fields of a request, which a user fills in through a form. */
+const FIELD_TEXTS: [pattern: RegExp, text: string][] = [
+  [
+    /^(the )?name\b/,
+    "That name is empty, too long or has an invisible character. Type another one.",
+  ],
+  [/^(first|last)_tick=/, "The arena's history does not have that range of ticks."],
+];
+
 export function describeError(error: unknown): string {
-  const text = error instanceof TickarenaError ? ERROR_TEXTS[error.code] : undefined;
-  return text ?? (error as Error).message;
+  const { message } = error as Error;
+  if (!(error instanceof TickarenaError)) {
+    return message;
+  }
+  const text = ERROR_TEXTS[error.code] ?? FIELD_TEXTS.find(([field]) => field.test(message))?.[1];
+  if (text || !["limit_exceeded", "conflict"].includes(error.code)) {
+    // A message about a scene file keeps its field names, which the user must find in that file.
+    return text ?? message;
+  }
+  const sentence = message
+    .replace(/\b(\w+)_id=\d+/g, "this $1")
+    .replace(/\b(owner|subject)=\S+/g, "your account")
+    .replace(/\b(\w+)=/g, (_match, field: string) => `${field.replaceAll("_", " ")} `);
+  return `${sentence[0].toUpperCase()}${sentence.slice(1)}.`;
 }
 
 export function reportError(error: unknown): void {

@@ -1,6 +1,6 @@
 import { type Arena, type Body, type JointKind, TICKS_PER_SECOND, type Vector } from "tickarena";
 import type { GestureHandler } from "./camera_controls";
-import { addShortcutListener, getElement, setText } from "./dom";
+import { addShortcutListener, getElement, setText, showToast } from "./dom";
 import {
   getDistance,
   getMidpoint,
@@ -56,6 +56,12 @@ export class PointerTools implements GestureHandler {
     const jointKindSelect = getElement("joint-kind");
     jointKindSelect.onchange = () => jointKindSelect.blur();
     this.selectTool(this.tool);
+    arena.on("tick", () => {
+      if (this.tool === "link" && this.selection && !arena.getBody(this.selection.bodyId)) {
+        this.clearSelection();
+        showToast("The first object is gone. Click two objects to link them.");
+      }
+    });
   }
 
   getHighlight(): Highlight {
@@ -76,7 +82,7 @@ export class PointerTools implements GestureHandler {
       }
       this.selection ??= { bodyId: body.id, anchor: getAnchor(body, point) };
     }
-    return this.tool !== "pan" && this.tool !== "push";
+    return this.tool === "link";
   }
 
   movePointer(point: Vector): void {
@@ -84,16 +90,20 @@ export class PointerTools implements GestureHandler {
   }
 
   endGesture(point?: Vector): void {
-    if (!point || this.tool === "push") {
+    if (point && this.tool === "link") {
+      this.finishLink(point);
+    } else {
       this.clearSelection();
-    } else if (this.tool === "crate") {
+    }
+  }
+
+  handleClick(point: Vector): void {
+    if (this.tool === "crate") {
       const size = { width: CRATE_SIZE_M, height: CRATE_SIZE_M };
       reportOutcome(this.arena.spawnBody({ shape: "box", ...size, ...point }));
     } else if (this.tool === "ball") {
       const ball = { radius: BALL_RADIUS_M, restitution: 0.5 };
       reportOutcome(this.arena.spawnBody({ shape: "circle", ...ball, ...point }));
-    } else if (this.tool === "link") {
-      this.finishLink(point);
     } else if (this.tool === "remove") {
       this.removeObject(point);
     }

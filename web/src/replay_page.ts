@@ -1,9 +1,10 @@
 import { Api, loadReplay, type Replay, TICKS_PER_SECOND } from "tickarena";
 import { CameraControls } from "./camera_controls";
+import { copyLink } from "./clipboard";
 import { setAction } from "./controls";
 import { getElement, setText, showHeading, showNotice, showPage, showToast } from "./dom";
 import { ExperimentPanel } from "./experiment_panel";
-import { canTeach, copyLink, getShareToken, makeLink, type PageLink } from "./links";
+import { canTeach, copyShareLink, makeLink, type PageLink } from "./links";
 import { MeasurementPanel } from "./measurement_panel";
 import { Renderer } from "./render/renderer";
 import { showSidePanel } from "./side_panel";
@@ -92,11 +93,10 @@ function addTickActions(link: PageLink, arenaId: number, replay: Replay): void {
     if (!experiment) {
       return showToast("Others can replay only experiments. Save one that includes this tick.");
     }
-    const token = canTeach(link.role) ? await getShareToken(api, arenaId, "spectator") : link.token;
-    await copyLink(
-      makeLink(token, { experiment: experiment.id, replay: tick }),
-      "link to this tick",
-    );
+    const parameters = { experiment: experiment.id, replay: tick };
+    await (canTeach(link.role)
+      ? copyShareLink(api, arenaId, "spectator", parameters)
+      : copyLink(makeLink(link.token, parameters), "link to this tick"));
   });
 
   getElement("fork").hidden = !link.isAccount;

@@ -1,7 +1,7 @@
 import type { Api, Arena, RosterEntry } from "tickarena";
 import type { CameraControls } from "./camera_controls";
-import { createButton, createRow, formatCount, showRows } from "./controls";
-import { createElement, setText } from "./dom";
+import { createButton, createRow, formatCount, formatNames, setAction, showRows } from "./controls";
+import { createElement, getElement, setText } from "./dom";
 import type { PermissionsMenu } from "./permissions_menu";
 import { getParticipantColor } from "./render/palette";
 import { pollWhileVisible } from "./side_panel";
@@ -29,6 +29,7 @@ export class RosterPanel {
     private readonly camera: CameraControls,
     private readonly permissions: PermissionsMenu,
   ) {
+    setAction("clear-offline", () => this.clearOfflineStudents());
     pollWhileVisible(
       () => this.refreshRoster(),
       POLL_INTERVAL_MS,
@@ -54,6 +55,18 @@ export class RosterPanel {
     setText("roster-summary", [...counts, ...spectators].join(" · "));
   }
 
+  private async clearOfflineStudents(): Promise<void> {
+    const students = this.students.filter(({ status }) => status === "offline");
+    const names = formatNames(students.map(getName));
+    if (confirm(`Remove the rovers and objects of ${names}? They can join again.`)) {
+      await this.api.clearOfflineStudents(
+        this.arena.id,
+        students.map(({ id }) => id),
+      );
+      await this.refreshRoster();
+    }
+  }
+
   private showOutdated(): void {
     this.showStudents(this.students.map((student) => ({ ...student, status: "unknown" })));
     setText("roster-summary", "Not up to date");
@@ -62,6 +75,7 @@ export class RosterPanel {
 
   private showStudents(students: Student[]): void {
     this.students = students;
+    getElement("clear-offline").hidden = !students.some(({ status }) => status === "offline");
     showRows("roster", students, (student) => this.createStudentRow(student));
   }
 

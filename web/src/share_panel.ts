@@ -1,30 +1,56 @@
-import type { Api, LinkRecord } from "tickarena";
-import { createButton, createRow, formatDate, setAction, showRows } from "./controls";
+import { type Api, type LinkRecord, readTokenClaims } from "tickarena";
+import { createButton, createRow, formatDate, formatNames, setAction, showRows } from "./controls";
 import { getElement } from "./dom";
-import { copyLink, getShareToken, makeLink } from "./links";
+import { copyShareLink } from "./links";
 import { pollWhileVisible } from "./side_panel";
 
 const POLL_INTERVAL_MS = 5000;
+
+function getLinkName({ id, role }: LinkRecord): string {
+  return `${role[0].toUpperCase()}${role.slice(1)} link ${id}`;
+}
+
+/** Names the other links and the people that the revocation of `link` affects. */
+async function describeRevocation(api: Api, arenaId: number, link: LinkRecord): Promise<string> {
+  const [links, roster] = await Promise.all([api.listLinks(arenaId), api.getRoster(arenaId)]);
+  const revokedLinks = [link];
+  const isAffected = (linkId?: number | null) => revokedLinks.some(({ id }) => id === linkId);
+  // A link follows its parent in the list.
+  links.forEach(
+    (other) => !other.isRevoked && isAffected(other.parentId) && revokedLinks.push(other),
+  );
+  const people = roster.participants
+    .filter(({ linkId, status }) => isAffected(linkId) && (status === "live" || status === "stale"))
+    .map(({ name, role }) => name || `a ${role}`);
+  const childNames = revokedLinks.slice(1).map(getLinkName);
+  return [
+    `Revoke ${getLinkName(link)}? Nobody who joined with it can return.`,
+    childNames.length > 0 &&
+      `This also revokes the links made with it: ${formatNames(childNames)}.`,
+    people.length > 0 && `Disconnected now: ${formatNames(people)}.`,
+    revokedLinks.some(({ role }) => role === "spectator") && "Its spectators are disconnected.",
+    isAffected(readTokenClaims(api.endpoint.token).linkId) && "You will be disconnected too.",
+  ]
+    .filter(Boolean)
+    .join("\n\n");
+}
 
 /** Creates, lists and revokes an arena's share links. */
 export function startSharePanel(api: Api, arenaId: number): void {
   const output = getElement<HTMLInputElement>("share-link");
   output.onfocus = () => output.select();
 
-  const createLinkRow = ({ id, role, participantCount, expiresAt }: LinkRecord) => {
+  const createLinkRow = (link: LinkRecord) => {
     const revokeLink = async () => {
-      if (confirm(`Revoke this ${role} link? Everyone who joined with it is disconnected.`)) {
-        await api.revokeLink(arenaId, id);
+      if (confirm(await describeRevocation(api, arenaId, link))) {
+        await api.revokeLink(arenaId, link.id);
         output.hidden = true;
         await refreshList();
       }
     };
-    const usage = role === "spectator" ? "" : `${participantCount} joined · `;
-    return createRow(
-      `${role[0].toUpperCase()}${role.slice(1)} link ${id}`,
-      `${usage}until ${formatDate(expiresAt)}`,
-      createButton("Revoke", revokeLink, "danger"),
-    );
+    const usage = link.role === "spectator" ? "" : `${link.participantCount} joined · `;
+    const detail = `${usage}until ${formatDate(link.expiresAt)}`;
+    return createRow(getLinkName(link), detail, createButton("Revoke", revokeLink, "danger"));
   };
   const refreshList = async () => {
     const links = (await api.listLinks(arenaId)).filter(({ isRevoked }) => !isRevoked);
@@ -33,10 +59,10 @@ export function startSharePanel(api: Api, arenaId: number): void {
 
   for (const role of ["student", "spectator", "teacher"] as const) {
     setAction(`share-${role}`, async () => {
-      output.value = makeLink(await getShareToken(api, arenaId, role));
+      const url = await copyShareLink(api, arenaId, role);
       // The page may be on a projector.
       output.hidden = role === "teacher";
-      await copyLink(output.value, `${role} link`);
+      output.value = output.hidden ? "" : url;
       await refreshList();
     });
   }

@@ -8,7 +8,7 @@ interface StatusText {
   banner?: string;
 }
 
-const STATUS_TEXTS: Record<ArenaStatus, StatusText> = {
+export const STATUS_TEXTS: Record<ArenaStatus, StatusText> = {
   live: { label: "Live", level: "good" },
   stale: { label: "Stale", level: "warning", banner: "What you see is behind the arena." },
   connecting: { label: "Reconnecting", level: "bad", banner: "Connection lost. Reconnecting…" },

@@ -7,7 +7,7 @@ from tickarena import join_arena
 
 TARGET_X, TARGET_Y = 3, 2
 
-with join_arena(sys.argv[1], claims_rover=True) as arena:
+with join_arena(sys.argv[1], name="Ada", claims_rover=True) as arena:
     while rover := arena.get_rover():
         distance = math.hypot(TARGET_X - rover.x, TARGET_Y - rover.y)
         if distance < 0.2:

@@ -2,7 +2,7 @@
 // Drives 10 m, turning away from whatever the range sensor sees.
 import { joinArena } from "tickarena";
 
-const arena = await joinArena(process.argv[2], { claimsRover: true });
+const arena = await joinArena(process.argv[2], { name: "Ada", claimsRover: true });
 arena.enableSensors({ angles: [-0.6, 0, 0.6], rangeMax: 2 });
 let reading = await arena.waitForReading();
 let distance = 0;

@@ -1,7 +1,7 @@
 // Usage: node drive_to_point.js LINK
 import { joinArena } from "tickarena";
 
-const arena = await joinArena(process.argv[2], { claimsRover: true });
+const arena = await joinArena(process.argv[2], { name: "Ada", claimsRover: true });
 const target = { x: 3, y: 2 };
 for (;;) {
   const { x, y, angle } = arena.getRover();

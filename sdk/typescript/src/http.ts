@@ -16,6 +16,8 @@ export interface TokenClaims {
   role: Role;
   arenaId?: number;
   subject?: string;
+  /** The share link that the token is, or came from. */
+  linkId?: number;
 }
 
 export interface Link extends Endpoint {
@@ -72,9 +74,18 @@ export function requireArenaId({ arenaId }: Link): number {
 
 export function readTokenClaims(token: string): TokenClaims {
   try {
-    const payload = token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/");
-    const claims = JSON.parse(atob(payload)) as { role: Role; arena?: number; sub?: string };
-    return { role: claims.role, arenaId: claims.arena, subject: claims.sub };
+    // Any other character would make the Authorization header invalid.
+    const payload = /^[\w-]+\.([\w-]+)\.[\w-]+$/
+      .exec(token)![1]
+      .replaceAll("-", "+")
+      .replaceAll("_", "/");
+    const claims = JSON.parse(atob(payload)) as {
+      role: Role;
+      arena?: number;
+      sub?: string;
+      link?: number;
+    };
+    return { role: claims.role, arenaId: claims.arena, subject: claims.sub, linkId: claims.link };
   } catch {
     throw new TickarenaError("unauthenticated", "token is not a JSON Web Token");
   }

@@ -27,4 +27,4 @@ export { joinArena, type JoinOptions } from "./join.js";
 export { loadReplay, type ReplayOptions } from "./load_replay.js";
 export type { Measurement, MeasureOptions, Replay } from "./replay.js";
 export * from "./types.js";
-export { BODY_COLUMN_COUNT, BodyColumn, type WorldView } from "./world_view.js";
+export { BODY_COLUMN_COUNT, BodyColumn, WorldView } from "./world_view.js";

@@ -9,7 +9,7 @@ import {
   requireArenaId,
   retryRequest,
 } from "./http.js";
-import { type CommandOutcome, TickarenaError } from "./types.js";
+import { type ArenaStatus, type CommandOutcome, TickarenaError } from "./types.js";
 import { WasmInstance } from "./wasm.js";
 
 const JOIN_REQUEST_TIMEOUT_MS = 10_000;
@@ -28,6 +28,8 @@ export interface JoinOptions {
   claimsRover?: boolean;
   /** Default: 15 s. */
   timeoutMs?: number;
+  /** Gets each change of the status until the join has ended. */
+  onStatus?: (status: ArenaStatus) => void;
 }
 
 /**
@@ -40,10 +42,11 @@ export async function joinArena(link: string, options: JoinOptions = {}): Promis
   const { timeoutMs = 15_000 } = options;
   const deadline = performance.now() + timeoutMs;
   const [wasm, join] = await Promise.all([
-    WasmInstance.create(),
+    retryRequest(() => WasmInstance.create(), deadline),
     requestIdentity(parsedLink, options, deadline),
   ]);
   const arena = new Arena(wasm, parsedLink.baseUrl, join);
+  const removeListener = arena.on("status", (status) => options.onStatus?.(status));
   const waitUntilReady = async () => {
     await arena.waitForTick();
     if (options.claimsRover ?? arena.role === "student") {
@@ -70,6 +73,7 @@ export async function joinArena(link: string, options: JoinOptions = {}): Promis
     throw error;
   } finally {
     clearTimeout(timer);
+    removeListener();
   }
 }
 

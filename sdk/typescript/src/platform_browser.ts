@@ -1,11 +1,17 @@
 import type { Socket, SocketListener } from "./socket.js";
+import { TickarenaError } from "./types.js";
 
 export async function readWasmFile(): Promise<BufferSource> {
-  const response = await fetch(new URL("./tickarena.wasm", import.meta.url));
-  if (!response.ok) {
-    throw new Error(`cannot load ${response.url}: HTTP status ${response.status}`);
+  const url = new URL("./tickarena.wasm", import.meta.url);
+  try {
+    const response = await fetch(url);
+    if (!response.ok) {
+      throw new Error(`HTTP status ${response.status}`);
+    }
+    return await response.arrayBuffer();
+  } catch (error) {
+    throw new TickarenaError("unavailable", `cannot load ${url.href}: ${(error as Error).message}`);
   }
-  return response.arrayBuffer();
 }
 
 export function fetchResponse(url: string, options: RequestInit): Promise<Response> {

@@ -97,6 +97,22 @@ export abstract class WorldView {
     }));
   }
 
+  /** The results that the methods above need, by query, for a copy of the view in another thread. */
+  copyQueries(): Record<string, Float64Array> {
+    const names = ["get_properties", "get_bodies", "get_joints"];
+    const queries = Object.fromEntries(names.map((name) => [name, this.runQuery(name)]));
+    const table = queries.get_bodies;
+    const copyBody = (id: number) => (queries[`get_body ${id}`] = this.runQuery("get_body", id));
+    copyBody(0);
+    for (let offset = 0; offset < table.length; offset += BODY_COLUMN_COUNT) {
+      // Only a polygon has more than its row of the table.
+      if (SHAPES[table[offset + BodyColumn.shape]] === "polygon") {
+        copyBody(table[offset + BodyColumn.id]);
+      }
+    }
+    return queries;
+  }
+
   /** Returns the nearest body within `length`. A ray from inside a body hits it at distance 0. */
   castRay(origin: Vector, angle: number, length: number, ignoredBodyId = 0): RayHit | undefined {
     const hit = this.runQuery("cast_ray", origin.x, origin.y, angle, length, ignoredBodyId);

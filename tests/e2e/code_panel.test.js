@@ -1,0 +1,86 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { clickButton, joinInBrowser, saveScreenshot, useClusterAndBrowser } from "./browser.js";
+
+const fixture = useClusterAndBrowser();
+
+async function openCodePanel(t, kind) {
+  const links = await fixture.cluster.createArena({ kind }, "Period 3");
+  const [page] = await joinInBrowser(t, fixture.browser, [links.student]);
+  await clickButton(page, "Code");
+  return page;
+}
+
+async function waitForOutput(page, pattern) {
+  const output = page.getByLabel("Output");
+  await output.getByText(pattern).first().waitFor();
+  return output.innerText();
+}
+
+async function runProgram(page, source, pattern) {
+  await page.getByRole("textbox", { name: "Program" }).fill(source);
+  await clickButton(page, "Run");
+  return waitForOutput(page, pattern ?? /Finished|Error/);
+}
+
+test("an example drives the student's own rover, and the draft survives a reload", async (t) => {
+  const page = await openCodePanel(t, "empty");
+  await page.getByLabel("Examples").selectOption("Drive to a point");
+  await clickButton(page, "Run");
+  assert.match(await waitForOutput(page, /Finished|Error/), /Arrived at tick/);
+  const rovers = await page.evaluate(() => arena.getBodies().filter((body) => body.ownerId));
+  assert.deepEqual(
+    rovers.map(({ x, y }) => Math.hypot(x - 3, y - 2) < 1),
+    [true],
+  );
+  await page.getByRole("textbox", { name: "Program" }).fill("// was 1");
+  await page.reload();
+  await clickButton(page, "Code");
+  assert.equal(await page.getByRole("textbox", { name: "Program" }).innerText(), "// was 1");
+});
+
+test("errors name their line, and an endless loop can be stopped", async (t) => {
+  const page = await openCodePanel(t, "empty");
+  for (const [source, expected] of [
+    ["let a;\nlet = = 1;", /Line 2: SyntaxError/],
+    ['import { joinArena } from "tickarena";\nawait joinArena();\nfly();', /Line 3: .*fly/],
+    ["setTimeout(() => {\n\n\nnull.x; }, 200);", /Line 4: TypeError/],
+    ["\narena.removeBody(999);", /Line 2: removeBody.. had no effect: body not found/],
+    ["console.log('<b>', { a: 1 });", /<b> {"a":1}/],
+    ["for (;;) arena.drive({ left: 0, right: 0 });", /Line 1: .*too many commands/],
+  ]) {
+    assert.match(await runProgram(page, source), expected);
+  }
+  await runProgram(page, "for (;;) console.log(1);", /Too much output/);
+  await clickButton(page, "Stop");
+  await waitForOutput(page, "Stopped.");
+});
+
+test("a program has the SDK's queries, but no token, storage or network", async (t) => {
+  const page = await openCodePanel(t, "demo");
+  const vertices = [
+    { x: -1, y: -1 },
+    { x: 1, y: -1 },
+    { x: 0, y: 1 },
+  ];
+  await fixture.cluster.runCommand("arena", "pause", await page.evaluate(() => `${arena.id}`));
+  await page.waitForFunction(() => arena.getProperties().isPaused);
+  const options = { shape: "polygon", x: 3, y: 3, vertices };
+  assert.equal((await page.evaluate((body) => arena.spawnBody(body), options)).status, "applied");
+  const rays = `Array.from({ length: 60 }, (_, i) => arena.castRay({ x: i % 7 - 2.1, y: i % 5 }, i, 9)?.distance ?? 9)`;
+  const distances = JSON.parse((await runProgram(page, `console.log(${rays})`)).split("\n")[0]);
+  for (const [index, expected] of (await page.evaluate(rays)).entries()) {
+    assert.ok(Math.abs(distances[index] - expected) < 0.01, `${distances[index]} != ${expected}`);
+  }
+
+  const output = await runProgram(
+    page,
+    `console.log(typeof localStorage, typeof sessionStorage, typeof document, arena.identityToken);
+     console.log(await indexedDB.databases(), await caches.keys());
+     console.log((JSON.stringify(arena) + location.href).includes("eyJ"));
+     console.log(await fetch("/healthz").then(() => "fetched", () => "blocked"));`,
+  );
+  assert.equal(output, `${"undefined ".repeat(4).trim()}\n[] []\nfalse\nblocked\nFinished.`);
+  await page.getByLabel("Examples").selectOption("Drive a square");
+  await saveScreenshot(page, "code");
+});

@@ -1,0 +1,138 @@
+import assert from "node:assert/strict";
+import { utimes, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Api, joinArena, parseLink } from "tickarena";
+import {
+  clickButton,
+  clickWorld,
+  createProfile,
+  joinInBrowser,
+  saveScreenshot,
+  useClusterAndBrowser,
+  waitForText,
+} from "./browser.js";
+import { TIMEOUT_MS } from "./cluster.js";
+
+const fixture = useClusterAndBrowser();
+
+async function joinAs(t, role, options) {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  return [...(await joinInBrowser(t, fixture.browser, [links[role]], options)), links];
+}
+
+test("the dashboard creates arenas in a row, and names the cause of a bad file", async (t) => {
+  const page = await (await createProfile(t, fixture.browser))(fixture.cluster.links.dashboard);
+  const createArena = async (name, expectedText = name) => {
+    await page.getByLabel("Name", { exact: true }).fill(name);
+    await clickButton(page, "Create arena");
+    await waitForText(page, expectedText);
+  };
+  await createArena("Period 1");
+  await createArena("Period 2");
+  const path = join(fixture.cluster.directory, "scene.json");
+  await writeFile(path, "tick,time_s,body_id\r\n".repeat(9));
+  await page.locator("#import-file").setInputFiles(path);
+  await waitForText(page, "scene.json is not an experiment file");
+  await page.locator("#scene-file").setInputFiles(path);
+  await createArena("Period 4", "line 1");
+  await writeFile(path, "{}");
+  await utimes(path, 1, 1);
+  await createArena("Period 4", "scene.json has changed");
+  await page.locator("#scene-file").setInputFiles(path);
+  await createArena("Period 4");
+});
+
+test("dragging pans with Crate selected, and Link starts over without its body", async (t) => {
+  const [page] = await joinAs(t, "student");
+  const getCrates = () => arena.getBodies().filter(({ kind }) => kind === "dynamic");
+  await clickButton(page, "Crate");
+  const startX = await page.evaluate(() => camera.center.x);
+  await page.mouse.move(600, 300);
+  await page.mouse.down();
+  await page.mouse.move(660, 300);
+  await page.mouse.up();
+  assert.ok((await page.evaluate(() => camera.center.x)) < startX);
+  await page.evaluate(() => arena.spawnBody({ shape: "circle", radius: 1, x: 3, y: 3 }));
+  const [crate, ...others] = await page.evaluate(getCrates);
+  assert.deepEqual(others, []);
+  await clickButton(page, "Link");
+  await clickWorld(page, crate);
+  await page.evaluate((id) => arena.removeBody(id), crate.id);
+  await waitForText(page, "The first object is gone");
+});
+
+test("a recording survives a reload, a teacher link stays hidden, and offline students are cleared", async (t) => {
+  const [page, links] = await joinAs(t, "teacher");
+  await page.getByLabel("Experiment name").fill("Trial");
+  await clickButton(page, "Record");
+  const { tick } = await page.evaluate(() => arena.waitForTick());
+  await page.reload();
+  await page.getByRole("button", { name: /^Save \d+ s/ }).click();
+  await page.locator("#experiment-list").getByText("Trial").waitFor();
+  assert.ok((await fixture.cluster.api.listExperiments(links.id))[0].firstTick <= tick);
+
+  await page.evaluate(() => (navigator.clipboard.writeText = undefined));
+  await clickButton(page, "Teacher");
+  await waitForText(page, "It is hidden");
+  assert.doesNotMatch(await page.getByLabel("Link to copy").inputValue(), /token/);
+  await saveScreenshot(page, "copy");
+  await clickButton(page, "Copy");
+  await waitForText(page, "It works until");
+  await page.context().grantPermissions(["clipboard-read"]);
+  assert.match(await page.evaluate(() => navigator.clipboard.readText()), /#token=/);
+
+  const joinStudent = () => joinArena(links.student, { name: "Ada", timeoutMs: TIMEOUT_MS });
+  (await joinStudent()).close();
+  await clickButton(page, "Clear offline students");
+  await page.waitForFunction(() => arena.getBodies().every(({ kind }) => kind !== "rover"));
+  const student = await joinStudent();
+  t.after(() => student.close());
+  assert.ok(student.getRover());
+});
+
+test("the links of `up` can be revoked, and the confirmation names who is affected", async (t) => {
+  const { teacher } = fixture.cluster.links;
+  const { url } = await new Api(parseLink(teacher)).createLink(
+    parseLink(teacher).arenaId,
+    "student",
+  );
+  const student = await joinArena(url, { name: "Zoë", timeoutMs: TIMEOUT_MS });
+  t.after(() => student.close());
+  const [page] = await joinInBrowser(t, fixture.browser, [teacher]);
+  const row = page.locator("#link-list li").filter({ hasText: "Teacher link 1" });
+  const [dialog] = await Promise.all([page.waitForEvent("dialog"), clickButton(row, "Revoke")]);
+  assert.match(dialog.message(), /Student link 4.*Zoë.*You will be disconnected/s);
+  await waitForText(page, "revoked this link");
+});
+
+test("every control is on screen and uncovered on a small or landscape phone", async (t) => {
+  const [page, { id }] = await joinAs(t, "student", { hasTouch: true, isMobile: true });
+  await fixture.cluster.runCommand("arena", "pause", `${id}`);
+  await clickButton(page, "Link");
+  await waitForText(page, "Paused by the teacher");
+  for (const [width, height] of [
+    [844, 340],
+    [568, 280],
+    [320, 500],
+  ]) {
+    await page.setViewportSize({ width, height });
+    await saveScreenshot(page, `phone-${width}`);
+    const problems = await page.evaluate(() => {
+      const boxes = [...document.querySelectorAll("button, select, #joystick, #banner, #status")]
+        .map((element) => [element.id || element.innerText, element.getBoundingClientRect()])
+        .filter(([, box]) => box.width > 0);
+      const overlaps = (a, b) =>
+        a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
+      const isOutside = (box) =>
+        Math.min(box.left, box.top, innerWidth - box.right, innerHeight - box.bottom) < 0;
+      return boxes
+        .filter(
+          ([, box]) =>
+            isOutside(box) || boxes.some(([, other]) => other !== box && overlaps(box, other)),
+        )
+        .map(([name]) => name);
+    });
+    assert.deepEqual(problems, [], `${width} x ${height}`);
+  }
+});

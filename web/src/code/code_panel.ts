@@ -1,0 +1,108 @@
+import { javascript, javascriptLanguage, scopeCompletionSource } from "@codemirror/lang-javascript";
+import { setDiagnostics } from "@codemirror/lint";
+import { oneDark } from "@codemirror/theme-one-dark";
+import { keymap } from "@codemirror/view";
+import { basicSetup, EditorView } from "codemirror";
+import type { Arena } from "tickarena";
+import { createElement, getElement, showToast } from "../dom";
+import { readItem, writeItem } from "../storage";
+import "./code_panel.css";
+import { getExamples } from "./examples";
+import { ProgramRun } from "./program_run";
+import { FORWARDED_METHODS, type OutputLine } from "./protocol";
+
+/** The oldest line makes room for a further one. */
+const OUTPUT_LINE_COUNT_MAX = 1000;
+const QUERY_METHODS: (keyof Arena)[] = [
+  "castRay",
+  "getBodies",
+  "getBody",
+  "getJoints",
+  "getProperties",
+  "getReading",
+  "getRover",
+  "measureRange",
+  "on",
+  "waitForReading",
+  "waitForTick",
+];
+
+function createEditor(draftKey: string, defaultSource: string, runProgram: () => void): EditorView {
+  const methods = [...FORWARDED_METHODS, ...QUERY_METHODS].map(
+    (name) => [name, () => undefined] as const,
+  );
+  const scope = { arena: Object.fromEntries(methods), console, Math };
+  let hasWarned = false;
+  const saveDraft = (source: string) => {
+    if (!writeItem("localStorage", draftKey, source) && !hasWarned) {
+      hasWarned = true;
+      showToast("This browser does not keep your program. Copy it before you leave the page.");
+    }
+  };
+  return new EditorView({
+    parent: getElement("editor"),
+    doc: readItem("localStorage", draftKey) ?? defaultSource,
+    extensions: [
+      keymap.of([{ key: "Mod-Enter", run: () => (runProgram(), true) }]),
+      basicSetup,
+      javascript(),
+      javascriptLanguage.data.of({ autocomplete: scopeCompletionSource(scope) }),
+      oneDark,
+      EditorView.contentAttributes.of({ "aria-label": "Program" }),
+      EditorView.updateListener.of(
+        ({ docChanged, state }) => docChanged && saveDraft(state.sliceDoc()),
+      ),
+    ],
+  });
+}
+
+function printLine(editor: EditorView, { level, text, lineNumber }: OutputLine): void {
+  const output = getElement("program-output");
+  const row = createElement("div", {}, lineNumber ? `Line ${lineNumber}: ${text}` : text);
+  row.dataset.level = level;
+  output.append(row);
+  if (output.childElementCount > OUTPUT_LINE_COUNT_MAX) {
+    output.firstElementChild?.remove();
+  }
+  requestAnimationFrame(() => row.nextSibling ?? output.scrollTo(0, output.scrollHeight));
+  if (level === "error" && lineNumber && lineNumber <= editor.state.doc.lines) {
+    const { from, to } = editor.state.doc.line(lineNumber);
+    editor.dispatch(
+      setDiagnostics(editor.state, [{ from, to, severity: "error", message: text }]),
+      { effects: EditorView.scrollIntoView(from) },
+    );
+  }
+}
+
+/** Edits and runs a program. The browser keeps one draft for each name, across arenas. */
+export function startCodePanel(arena: Arena): void {
+  const examples = getExamples(arena.role === "teacher");
+  const stopButton = getElement<HTMLButtonElement>("stop-program");
+  let run: ProgramRun | undefined;
+  const runProgram = () => {
+    run?.stop();
+    getElement("program-output").replaceChildren();
+    editor.dispatch(setDiagnostics(editor.state, []));
+    stopButton.disabled = false;
+    run = new ProgramRun(
+      arena,
+      editor.state.sliceDoc(),
+      (line) => printLine(editor, line),
+      () => (stopButton.disabled = true),
+    );
+  };
+  const draftKey = `program:${arena.participantName.normalize().toLowerCase()}`;
+  const editor = createEditor(draftKey, examples[0][1], runProgram);
+  Object.assign(getElement("run-program"), { disabled: false, onclick: runProgram });
+  stopButton.onclick = () => run?.stop();
+
+  const select = getElement<HTMLSelectElement>("examples");
+  select.append(...examples.map(([title, source]) => new Option(title, source)));
+  select.onchange = () => {
+    const draft = editor.state.sliceDoc();
+    if (examples.some(([, source]) => source === draft) || confirm("Replace your program?")) {
+      editor.dispatch({ changes: { from: 0, to: draft.length, insert: select.value } });
+    }
+    select.value = "";
+  };
+}

@@ -1,0 +1,124 @@
+import {
+  BODY_COLUMN_COUNT,
+  BodyColumn,
+  type RayHit,
+  type SensorReading,
+  type TickInfo,
+  type Vector,
+  WorldView,
+} from "tickarena";
+import { FORWARDED_METHODS, type ForwardedMethod, type ViewCopy } from "./protocol";
+import { getRayDistance } from "./ray_cast";
+
+/** The SDK's Arena as a program sees it: queries read a copy of the view, and the page sends commands. */
+export class ProgramArena extends WorldView {
+  private readonly listeners = new Set<{ name: string; callback: (value: unknown) => void }>();
+  private hasSensors = false;
+
+  constructor(
+    private view: ViewCopy,
+    callPage: (method: ForwardedMethod, parameters: unknown[]) => Promise<unknown>,
+  ) {
+    super();
+    Object.assign(this, view.fields);
+    for (const method of FORWARDED_METHODS) {
+      const forward = (...parameters: unknown[]) => {
+        this.hasSensors =
+          method === "enableSensors" || (this.hasSensors && method !== "disableSensors");
+        return callPage(method, parameters);
+      };
+      Object.assign(this, { [method]: forward });
+    }
+  }
+
+  get hasListeners(): boolean {
+    return this.listeners.size > 0;
+  }
+
+  setView(view: ViewCopy): void {
+    const [previous, { status, tickInfo }] = [this.view.fields, view.fields];
+    this.view = view;
+    Object.assign(this, view.fields);
+    for (const { name, callback } of [...this.listeners]) {
+      if (name === "tick" && tickInfo.tick !== previous.tickInfo.tick) {
+        callback(tickInfo);
+      } else if (name === "status" && status !== previous.status) {
+        callback(status);
+      }
+    }
+  }
+
+  on(name: string, callback: (value: unknown) => void): () => void {
+    const listener = { name, callback };
+    this.listeners.add(listener);
+    return () => void this.listeners.delete(listener);
+  }
+
+  /** The page stays connected. */
+  close(): void {
+    this.listeners.clear();
+  }
+
+  waitForTick(tickCount = 1): Promise<TickInfo> {
+    const targetTick = this.view.fields.tickInfo.tick + tickCount;
+    return new Promise((resolve) => {
+      const removeListener = this.on("tick", () => {
+        if (this.view.fields.tickInfo.tick >= targetTick) {
+          removeListener();
+          resolve(this.view.fields.tickInfo);
+        }
+      });
+    });
+  }
+
+  getRover() {
+    return this.getBody(0);
+  }
+
+  getReading(): SensorReading | undefined {
+    return this.hasSensors ? this.view.reading : undefined;
+  }
+
+  async waitForReading(tickCount = 1): Promise<SensorReading> {
+    if (!this.hasSensors) {
+      throw new Error("waitForReading() needs enableSensors()");
+    }
+    await this.waitForTick(tickCount);
+    return this.getReading() ?? this.waitForReading();
+  }
+
+  measureRange(angle = 0, rangeMax = 100): number {
+    const rover = this.getRover();
+    return (
+      (rover && this.castRay(rover, rover.angle + angle, rangeMax, rover.id))?.distance ?? rangeMax
+    );
+  }
+
+  override castRay(origin: Vector, angle: number, length: number, ignoredBodyId = 0) {
+    let hit: RayHit | undefined;
+    for (const body of this.getBodies()) {
+      const distance = getRayDistance(body, origin, angle);
+      if (
+        body.id !== ignoredBodyId &&
+        distance <= length &&
+        distance < (hit?.distance ?? Infinity)
+      ) {
+        hit = { bodyId: body.id, distance };
+      }
+    }
+    return hit;
+  }
+
+  protected runQuery(name: string, ...values: number[]): Float64Array {
+    return this.view.queries[[name, ...values].join(" ")] ?? this.findBodyRow(values[0]);
+  }
+
+  private findBodyRow(bodyId: number): Float64Array {
+    const table = this.getBodyTable();
+    let offset = 0;
+    while (offset < table.length && table[offset + BodyColumn.id] !== bodyId) {
+      offset += BODY_COLUMN_COUNT;
+    }
+    return table.subarray(offset, offset + BODY_COLUMN_COUNT);
+  }
+}

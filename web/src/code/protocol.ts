@@ -1,0 +1,55 @@
+// The messages between the page and the worker that runs a student's program.
+
+import type { Arena, SensorReading } from "tickarena";
+
+/** The methods of the page's Arena that a program may call. None of them returns a token. */
+export const FORWARDED_METHODS = [
+  "claimRover",
+  "drive",
+  "applyForce",
+  "spawnBody",
+  "createJoint",
+  "removeBody",
+  "removeJoint",
+  "setPaused",
+  "stepOnce",
+  "resetWorld",
+  "setSpawnLocked",
+  "removeParticipant",
+  "setPermissions",
+  "enableSensors",
+  "disableSensors",
+  "resync",
+] as const satisfies (keyof Arena)[];
+export type ForwardedMethod = (typeof FORWARDED_METHODS)[number];
+
+export type ArenaFields = Pick<
+  Arena,
+  "id" | "name" | "role" | "participantId" | "participantName" | "status" | "tickInfo"
+>;
+
+/** What a program can read of one tick. */
+export interface ViewCopy {
+  fields: ArenaFields;
+  reading?: SensorReading;
+  /** The results of WorldView.runQuery(), by its arguments joined with spaces. */
+  queries: Record<string, Float64Array>;
+}
+
+export interface OutputLine {
+  level: "log" | "status" | "warning" | "error";
+  text: string;
+  /** Of the program, from 1. */
+  lineNumber?: number;
+}
+
+export type PageMessage =
+  | { type: "start"; source: string; view: ViewCopy }
+  | { type: "view"; view: ViewCopy }
+  | { type: "result"; callId: number; value?: unknown; error?: string };
+
+export type WorkerMessage =
+  | { type: "viewReceived" }
+  | { type: "call"; callId: number; method: ForwardedMethod; parameters: unknown[] }
+  | { type: "output"; line: OutputLine }
+  | { type: "exit"; error?: OutputLine };
