@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "dst/admin_client.hpp"
@@ -114,6 +117,25 @@ void check_damaged_arena(Harness& harness, AdminClient& admin, ArenaId arena_id)
   }
 }
 
+/// Creates arenas without waiting for the responses. No id may be given out twice, not even that of
+/// a lost arena: its links would open the new one.
+void create_arenas(Harness& harness, AdminClient& admin,
+                   const std::shared_ptr<std::set<uint64_t>>& arena_ids) {
+  for (int count = 0; count < 4; ++count) {
+    admin.send_request(
+        "POST", "/v1/arenas", R"({"name": "empty", "scene": {}})",
+        [&harness, arena_ids](const Result<Bytes>& response) {
+          if (!response) {
+            return;
+          }
+          if (const uint64_t id = nlohmann::json::parse(*response).at("id");
+              !arena_ids->insert(id).second) {
+            harness.violations.push_back({"saved", fmt::format("arena {} was created twice", id)});
+          }
+        });
+  }
+}
+
 void lose_majority(Harness& harness, bool is_interrupted) {
   Random& random = harness.random;
   SimulatedCluster& cluster = harness.cluster;
@@ -130,10 +152,12 @@ void lose_majority(Harness& harness, bool is_interrupted) {
     start_ticks[arena.arena_id] = arena.get_newest_tick();
   }
 
+  const auto arena_ids = std::make_shared<std::set<uint64_t>>();
   while (survivors.size() < survivor_count) {
     survivors.push_back(lost_nodes.back());
     lost_nodes.pop_back();
     harness.set_isolated(*survivors.back()->machine, true);
+    create_arenas(harness, admin, arena_ids);
     harness.run_for(random.draw_duration(0s, draw_choice(random, {100ms, 500ms, 2500ms})));
   }
   const std::vector<SimulatedMachine*> delayed_machines = draw_delayed_machines(harness);
@@ -207,10 +231,13 @@ void lose_majority(Harness& harness, bool is_interrupted) {
   } else if (loses_scene && harness.wait_for_recovery("with a lost blob")) {
     check_damaged_arena(harness, admin, empty_arena_id);
   }
+  if (!harness.wait_for_recovery("after a forced recovery")) {
+    return;
+  }
+  create_arenas(harness, admin, arena_ids);
   // The image may be of the time at which the survivor was the only voter.
   if (SimulatedNode& survivor = *survivors.back();
-      is_interrupted && harness.wait_for_recovery("after an interrupted recovery") &&
-      harness.disk_damage.begin_fault(survivor)) {
+      is_interrupted && harness.disk_damage.begin_fault(survivor)) {
     harness.crash_node(survivor);
     harness.disk_damage.apply_fault(survivor, DiskFault::kOldImage);
     harness.disk_damage.end_fault(survivor);

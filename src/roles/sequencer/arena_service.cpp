@@ -181,7 +181,7 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
 Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                                           const ArenaResponder& responder) {
   pb::SequencerEntry entry;
-  entry.set_format_version(kPartitionFormatVersion);
+  context_.set_entry_header(entry);
   TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
   const size_t size_bytes = entry.ByteSizeLong();
   if (!proposals_.empty() && proposed_bytes_ + size_bytes > kProposedBytesMax) {

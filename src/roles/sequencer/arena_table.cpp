@@ -49,6 +49,15 @@ ArenaId ArenaTable::allocate_arena_id(ArenaId preferred_id) {
   return make_arena_id(partition_id_, last_serial_number_);
 }
 
+void ArenaTable::raise_log_generation(LogGeneration generation) {
+  constexpr uint64_t kLostArenaCountMax = 100'000;
+  if (generation > log_generation_) {
+    log_generation_ = generation;
+    reserved_serial_number_ =
+        std::max(last_serial_number_, reserved_serial_number_) + kLostArenaCountMax;
+  }
+}
+
 pb::ArenaRecord& ArenaTable::insert_arena(pb::ArenaRecord arena) {
   const ArenaId arena_id{arena.arena_id()};
   if (snapshot_writer_) {
@@ -76,6 +85,7 @@ void ArenaTable::begin_snapshot() {
   header.set_format_version(kPartitionFormatVersion);
   header.set_last_serial_number(last_serial_number_);
   header.set_reserved_serial_number(reserved_serial_number_);
+  header.set_log_generation(log_generation_.value);
   snapshot_writer_.emplace(arenas_, header, catalog_.share_pages());
 }
 
@@ -107,6 +117,7 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
   catalog_ = std::move(*catalog);
   last_serial_number_ = parsed.last_serial_number();
   reserved_serial_number_ = parsed.reserved_serial_number();
+  log_generation_ = {parsed.log_generation()};
   snapshot_writer_.reset();
   arenas_.clear();
   created_arenas_.clear();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "base/log_generation.hpp"
 #include "history/records/participant_index.hpp"
 #include "roles/sequencer/arena_catalog.hpp"
 #include "roles/sequencer/snapshot_writer.hpp"
@@ -48,6 +49,10 @@ class ArenaTable {
   void reserve_serial_numbers(uint64_t last_number) {
     reserved_serial_number_ = std::max(reserved_serial_number_, last_number);
   }
+  /// If `generation` is new, reserves the ids of the arenas that its forced recovery may have lost.
+  /// Their tokens are still valid, and must not open new arenas.
+  void raise_log_generation(LogGeneration generation);
+  [[nodiscard]] LogGeneration get_log_generation() const { return log_generation_; }
   pb::ArenaRecord& insert_arena(pb::ArenaRecord arena);
   void erase_arena(pb::ArenaRecord& arena);
 
@@ -69,6 +74,7 @@ class ArenaTable {
   PartitionId partition_id_;
   uint64_t last_serial_number_ = 0;
   uint64_t reserved_serial_number_ = 0;
+  LogGeneration log_generation_;
   ArenaRecords arenas_;
   ArenaCatalog catalog_;
   /// Of the arenas that are not archived.

@@ -55,6 +55,13 @@ struct LeaderContext {
 
   [[nodiscard]] LogGeneration get_generation() const { return {raft::get_generation(term)}; }
 
+  void set_entry_header(pb::SequencerEntry& entry) const {
+    entry.set_format_version(kPartitionFormatVersion);
+    if (state.get_table().get_log_generation() < get_generation()) {
+      entry.set_log_generation(get_generation().value);
+    }
+  }
+
   pb::ControlRecord& add_record(ArenaId arena_id) {
     pb::ControlRecord& record = *pending_records.Add();
     record.set_arena_id(arena_id.value);

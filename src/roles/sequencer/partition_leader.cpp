@@ -92,7 +92,7 @@ void PartitionLeader::build_entry(Instant now) {
     }
   }
   entry_.mutable_records()->Swap(&context_.pending_records);
-  entry_.set_format_version(kPartitionFormatVersion);
+  context_.set_entry_header(entry_);
   entry_.set_deadline_ns(to_nanoseconds(deadline_));
   is_entry_unproposed_ = !entry_.records().empty() || !entry_.updates().empty();
 }

@@ -55,6 +55,7 @@ class PartitionState {
   void apply_entry(pb::SequencerEntry& entry, StateObserver* observer);
 
   /// These are described in ArenaTable.
+  void raise_log_generation(LogGeneration generation) { table_.raise_log_generation(generation); }
   void begin_snapshot() { table_.begin_snapshot(); }
   [[nodiscard]] std::optional<std::vector<Bytes>> continue_snapshot() {
     return table_.continue_snapshot();

@@ -157,6 +157,22 @@ TEST_P(Quarantine, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
 
 INSTANTIATE_TEST_SUITE_P(SurvivorRestarts, Quarantine, testing::Bool());
 
+TEST_F(Members, ForcedRecoveryDoesNotReuseTheIdOfALostArena) {
+  start_members();
+  get_machine(node_c).kill_process();
+  const uint64_t lost_id = create_arena("lost").arena().arena_id();
+  ASSERT_GT(lost_id, arena_id.value);
+  wipe_node(node_a);
+  wipe_node(node_b);
+  start_node(node_c);
+  simulation.run_for(5s);
+  force_recovery(node_c);
+  start_node(node_a);
+  start_node(node_b);
+  simulation.run_for(10s);
+  EXPECT_GT(create_arena("new").arena().arena_id(), lost_id);
+}
+
 class LostBlob : public Members {
  protected:
   /// Returns what the cluster map reports.
