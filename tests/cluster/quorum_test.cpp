@@ -1,9 +1,13 @@
 // Several overlapping failures of the members of one partition.
 
+#include "app/local_cluster/cluster_directory.hpp"
 #include "loaded_cluster.hpp"
 
 namespace tickarena {
 namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
 
 LocalClusterOptions make_options(uint32_t member_count) {
   return {.sequencer_count = member_count,
@@ -89,6 +93,54 @@ TEST_P(BareMajority, ResumesAfterProcessRestarts) {
       get_value(test.cluster->restart_node(node_id));
     }
   }
+  test.check_promises();
+}
+
+TEST_P(BareMajority, ResumesAfterAPowerLossOnceTheMissingNodeIsDeclaredLost) {
+  LocalClusterOptions options = make_options(GetParam());
+  options.sequencer_count = options.zone_count = 5;
+  options.uses_peer_tls = true;
+  LoadedCluster test(options);
+  constexpr NodeId kLostId{2};
+  std::vector<NodeId> node_ids;
+  for (const LocalNode& node : test.cluster->get_nodes()) {
+    node_ids.push_back(node.config.node_id);
+  }
+  test.kill_nodes(node_ids);
+  for (const NodeId node_id : node_ids) {
+    std::filesystem::remove(get_marker_file(test.cluster->get_node(node_id).config));
+    if (node_id != kLostId) {
+      get_value(test.cluster->restart_node(node_id));
+    }
+  }
+  const std::string gateway_file = test.cluster->get_nodes().back().config_file;
+  const auto declare_lost = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {"log", "declare-lost", "--config",
+                                         test.cluster->get_nodes().front().config_file});
+    return run_command(arguments).output;
+  };
+  wait_until("a status that names the missing node", [&] {
+    return run_command({"status", "--config", gateway_file})
+               .output.find("sequencers [2] are unreachable") != std::string::npos;
+  });
+  wait_until("a dry run",
+             [&] { return declare_lost({"2"}).find("these are [0") != std::string::npos; });
+  EXPECT_THAT(declare_lost({"2"}),
+              AllOf(HasSubstr("commands may be lost"), HasSubstr("Nothing was changed")));
+  EXPECT_THAT(declare_lost({"3", "--accept-data-loss"}), HasSubstr("node_id=3 is running"));
+
+  EXPECT_THAT(declare_lost({"2", "--accept-data-loss"}), HasSubstr("have resumed"));
+  get_value(test.cluster->wait_until_ready(kTestTimeout));
+  test.students->run_until_acknowledged(kCommandCount);
+  EXPECT_THAT(declare_lost({"77"}), HasSubstr("node_id=77 is not a sequencer"));
+
+  get_value(test.cluster->restart_node(kLostId));
+  test.run_under_load({"wait"});
+  const CommandResult dump =
+      run_command({"log", "dump",
+                   test.cluster->get_node(kLostId).config.data_directory + "/quarantine/lost-0-0"});
+  EXPECT_EQ(dump.exit_cause, "exit code 0");
+  EXPECT_THAT(dump.output, HasSubstr("\"index\":1"));
   test.check_promises();
 }
 

@@ -8,7 +8,17 @@ import subprocess
 from typing import Any
 from urllib.parse import urlencode
 
-from deployment import REPOSITORY, SEQUENCERS, SIMULATORS, DeploymentTest, fetch_text, wait_until
+from deployment import (
+    EXECUTABLE,
+    GATEWAYS,
+    REPOSITORY,
+    ROUTERS,
+    SEQUENCERS,
+    SIMULATORS,
+    DeploymentTest,
+    fetch_text,
+    wait_until,
+)
 
 SELECTOR = re.compile(r"\b(?:tickarena_\w+|up)\b(?:\{[^}]*\})?")
 STAGES_WITH_SAMPLES = "sum by (stage) (tickarena_tick_age_seconds_count) > 0"
@@ -105,6 +115,26 @@ class MonitoringTest(DeploymentTest):
         wait_until("the end of the pause alert", lambda: not self.is_firing("ArenasPaused"))
         wait_until("no problem", lambda: self.run_json_command("status").get("problems") == [])
 
+    def check_power_loss(self) -> None:
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+        for marker_file in self.runtime_directory.iterdir():
+            marker_file.unlink()
+        for node_id in SEQUENCERS[:2] + SIMULATORS:
+            self.start_node(node_id)
+        blocked = 'ALERTS{missing_node_id="3", severity="critical", alertstate="firing"}'
+        wait_until("the alert that names the missing node", lambda: self.query(blocked))
+        for alert, node_ids in (("NoGateway", GATEWAYS), ("NoRouter", ROUTERS)):
+            wait_until(alert, lambda: self.query(f'ALERTS{{alertname="Tickarena{alert}"}}'))
+            self.start_node(node_ids[0])
+        wait_until(
+            "the cause in status", lambda: "sequencers [3]" in self.run_command("status").stderr
+        )
+        options = ["--config", str(self.config_files[1]), "--accept-data-loss"]
+        subprocess.check_output([EXECUTABLE, "log", "declare-lost", "3", *options])
+        wait_until("a ready cluster", lambda: self.run_command("status").returncode == 0)
+
     def test_alerts_and_status_follow_real_faults(self) -> None:
         self.generate_cluster()
         self.edit_config(SIMULATORS[0], "fault_injection = false", "fault_injection = true")
@@ -119,3 +149,4 @@ class MonitoringTest(DeploymentTest):
         self.check_fence(arena_id)
         self.check_lost_simulators(arena_id)
         self.check_pause(arena_id)
+        self.check_power_loss()

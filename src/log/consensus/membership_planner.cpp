@@ -1,6 +1,7 @@
 #include "log/consensus/membership_planner.hpp"
 
 #include <iterator>
+#include <tuple>
 
 #include "base/coverage.hpp"
 
@@ -37,8 +38,8 @@ std::optional<Configuration> plan_restoration(const Configuration& current,
     return Configuration{current.voter_ids, {}, current.learner_ids};
   }
   std::vector<NodeId> learner_ids(current.learner_ids.begin(), current.learner_ids.end());
-  std::ranges::stable_sort(learner_ids, std::greater{}, [&](NodeId node_id) {
-    return std::pair(in_service_ids.contains(node_id), desired_ids.contains(node_id));
+  std::ranges::sort(learner_ids, std::greater{}, [&](NodeId node_id) {
+    return std::tuple(in_service_ids.contains(node_id), desired_ids.contains(node_id), node_id);
   });
   learner_ids.resize(desired_ids.size() - current.voter_ids.size());
   Configuration joint =

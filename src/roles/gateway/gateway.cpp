@@ -66,7 +66,8 @@ Result<void> check_readiness(const ClusterClient& cluster) {
     return cluster.check_readiness();
   }
   if (map.partitions().empty()) {
-    return make_error(ErrorCode::kUnavailable, "the gateway knows no partition yet");
+    return make_error(ErrorCode::kUnavailable, "the gateway knows no partition yet: {}",
+                      cluster.get_load().problem());
   }
   for (const pb::PartitionEntry& partition : map.partitions()) {
     if (!cluster.find_leader(PartitionId{partition.partition_id()})) {

@@ -4,7 +4,6 @@ namespace tickarena {
 namespace {
 
 using testing::HasSubstr;
-using testing::IsEmpty;
 
 TEST(Replication, CommitsWithOneFollowerDownAndCatchesItUpBySnapshot) {
   CheckedCluster cluster;
