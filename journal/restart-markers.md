@@ -79,3 +79,8 @@ fault assumptions exclude it.
 | Two survivors that had both been forced each took the other's answer, and led the same term. | The lower id wins a tie, generations differ by the voter's rank modulo 5, and a leader that has not served yet yields to a later generation. |
 | Long afterwards, the survivor restarted on a copy of its disk from when it was the only voter, and elected itself. | Without a marker, a sole voter needs the answers of the desired voters. |
 | Without a cluster map two survivors had no link, and the one with the shorter log won. | An answer names the best log that its sender reaches, which cancels a worse survivor's request. The request also waits for the map and for every live voter's answer. |
+
+I had dismissed one false positive of the wiped majority as negligible: a member that recovers on a second disk
+before the first entry, and then misses it. The sweep hit it once in 4,200 seeds, so the WAL now records a completed
+recovery. The pause also exposed that the five-member tests wiped two of only three controller hosts, which had
+continued silently from the third. A local cluster now has as many controller hosts as its replication factor.

@@ -203,15 +203,18 @@ class DirectoryBuilder {
     const auto cluster_id =
         load_or_create_file(root_ / "cluster_id", "local-" + generate_token_key().substr(0, 8));
     TICKARENA_RETURN_IF_ERROR(cluster_id);
-    ClusterConfig cluster{.id = *cluster_id,
-                          .ca_file = options_.uses_peer_tls ? root_ / "ca.crt" : ""};
-    for (const LocalNode& node : directory_.nodes | std::views::take(kControllerCount)) {
-      cluster.controllers.push_back({node.config.node_id, node.config.peer_address});
-    }
+    const ClusterConfig cluster{.id = *cluster_id,
+                                .ca_file = options_.uses_peer_tls ? root_ / "ca.crt" : ""};
     for (LocalNode& node : directory_.nodes) {
       node.config.cluster = cluster;
       if (options_.customize_config) {
         options_.customize_config(node.config);
+      }
+      // The controller must survive as many failures as the arenas.
+      for (const LocalNode& host :
+           directory_.nodes | std::views::take(std::min(node.config.cluster.replication_factor,
+                                                        options_.sequencer_count))) {
+        node.config.cluster.controllers.push_back({host.config.node_id, host.config.peer_address});
       }
       TICKARENA_RETURN_IF_ERROR(validate_node_config(node.config));
       TICKARENA_RETURN_IF_ERROR(make_directory(node.config.data_directory));

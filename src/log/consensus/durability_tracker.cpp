@@ -23,6 +23,7 @@ void DurabilityTracker::begin_write(pb::WalRecord& record, bool is_recovered) {
     state_.marker->written_crash_vector_hash = crash_vector_hash;
   }
   state_.committed = std::max(state_.committed, log.get_position(log.get_commit_index()));
+  record.set_is_recovered(is_recovered);
   record.set_term(state_.term.value);
   encode(state_.committed, *record.mutable_committed());
   log.begin_write(record);

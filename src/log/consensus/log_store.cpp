@@ -87,6 +87,7 @@ void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& pa
     stored.committed = decode(record.committed());
   }
   stored.term = std::max(stored.term, term);
+  stored.was_recovered |= record.is_recovered();
   stored.crash_vector.merge(CrashVector(record.crash_vector()));
   partition.pinned_sequence = partition.pinned_sequence.value_or(sequence);
 

@@ -38,6 +38,8 @@ struct StoredLog {
   /// The best position known to be committed. After damage the log may not reach it.
   Position committed;
   CrashVector crash_vector;
+  /// True if an earlier process completed recovery on this disk.
+  bool was_recovered = false;
   /// Empty unless it certifies the above.
   std::optional<RestartMarker> marker;
 };

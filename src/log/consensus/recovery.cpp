@@ -90,6 +90,7 @@ Recovery::Answer Recovery::make_own_answer() const {
               {state_.committed, tombstone_.position, log.get_position(log.get_commit_index())}),
           .is_recovered = is_complete_,
           .is_intact = is_complete_ || state_.marker.has_value(),
+          .has_recovered_on_disk = is_complete_ || state_.was_recovered,
           .has_log = !is_behind_tombstone};
 }
 
@@ -100,6 +101,7 @@ void Recovery::fill_response(pb::RecoveryResponse& response) const {
   encode(answer.committed, *response.mutable_committed());
   response.set_is_recovered(answer.is_recovered);
   response.set_is_intact(answer.is_intact);
+  response.set_has_recovered_on_disk(answer.has_recovered_on_disk);
   response.set_has_log(answer.has_log);
   Position best_peer_last;
   for (const auto& [node_id, peer_answer] : answers_) {
@@ -171,9 +173,11 @@ NodeSet Recovery::find_unreachable_voters() const {
 NodeSet Recovery::find_wiped_majority() const {
   const Answer best = select_best_answer(true);
   NodeSet node_ids = best.configuration.voter_ids;
+  const Answer own_answer = make_own_answer();
   // An empty log alone may only have missed every entry.
   std::erase_if(node_ids, [&](NodeId node_id) {
-    return has_entries(node_id) || !state_.crash_vector.has_replaced_disk(node_id);
+    return has_entries(node_id) || !state_.crash_vector.has_replaced_disk(node_id) ||
+           (node_id == state_.node_id ? own_answer : answers_.at(node_id)).has_recovered_on_disk;
   });
   const bool is_majority =
       best.last != Position{} &&
@@ -220,6 +224,7 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .committed = decode(response.committed()),
                        .is_recovered = response.is_recovered(),
                        .is_intact = response.is_intact(),
+                       .has_recovered_on_disk = response.has_recovered_on_disk(),
                        .has_log = response.has_log()};
   if (!floor_ && find_best_answer().configuration != previous_configuration) {
     record_coverage("recovery.newer_configuration");

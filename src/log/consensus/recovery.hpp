@@ -24,6 +24,7 @@ class Recovery {
     Position committed;
     bool is_recovered = false;
     bool is_intact = false;
+    bool has_recovered_on_disk = false;
     bool has_log = false;
   };
 

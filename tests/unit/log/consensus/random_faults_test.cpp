@@ -361,7 +361,8 @@ TEST(RandomFaults, SweepKeepsGuaranteesAndReachesRareBranches) {
 
 TEST(RandomFaults, SeedsThatFoundBugsPass) {
   // A learner was removed and invited in a loop, and its starts voided every recovery round.
-  for (const uint64_t seed : {61, 139}) {
+  // A member that had recovered on a new disk before the first entry counted as wiped.
+  for (const uint64_t seed : {61, 139, 20795}) {
     EXPECT_EQ(RandomRun(seed).run(), "") << "seed=" << seed;
   }
 }
