@@ -304,6 +304,13 @@ void BlobRepairer::check_quarantine(const BlobKey& key) {
         return inheritance;
       },
       [this, key](Inheritance inheritance) {
+        // A forced recovery came meanwhile. The blob must not count as lost without a marker.
+        if (const auto entry = repairs_.find(key); !inheritance.generation &&
+                                                   entry != repairs_.end() &&
+                                                   entry->second.inherited_generation) {
+          check_quarantine(key);
+          return;
+        }
         update_repair(
             key, [&](Repair& repair) { repair.has_inheritance_marker = inheritance.has_marker; });
         if (!inheritance.file.empty()) {

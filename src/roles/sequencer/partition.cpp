@@ -99,11 +99,16 @@ void Partition::finish_snapshot(std::vector<Bytes> pieces, SnapshotCallback call
         *snapshot = concatenate(std::move(pieces));
       },
       [this, token = snapshot_lifetime_.get_token(), snapshot, callback = std::move(callback)] {
-        if (!token.expired()) {
-          blobs_->wait_until_durable([snapshot, callback](const Result<void>& result) {
-            callback(result.map([&] { return std::move(*snapshot); }));
-          });
+        if (token.expired()) {
+          return;
         }
+        backfill_.wait_for_inheritance([this, token, snapshot, callback] {
+          if (!token.expired()) {
+            blobs_->wait_until_durable([snapshot, callback](const Result<void>& result) {
+              callback(result.map([&] { return std::move(*snapshot); }));
+            });
+          }
+        });
       });
 }
 

@@ -48,11 +48,25 @@ void PartitionBackfill::poll() {
   }
 }
 
+void PartitionBackfill::wait_for_inheritance(Task callback) {
+  if (const auto status = node_.log_host.get_status(partition_id_)) {
+    update_sources(*status);
+  }
+  if (is_inheriting_) {
+    on_inherited_ = std::move(callback);
+  } else {
+    callback();
+  }
+}
+
 void PartitionBackfill::stop_inheriting() {
   if (is_inheriting_) {
     is_inheriting_ = false;
     node_.log_host.request_snapshot(partition_id_);
     repairer_.set_inherited_generation(partition_id_, std::nullopt);
+    if (on_inherited_) {
+      std::exchange(on_inherited_, nullptr)();
+    }
   }
 }
 

@@ -20,6 +20,9 @@ class PartitionBackfill final : private RepairObserver {
 
   /// Call periodically.
   void poll();
+  /// Calls `callback` once each missing inherited blob is recorded on disk. Until then only the
+  /// generation of the stored snapshot shows the inheritance, so no snapshot may replace it.
+  void wait_for_inheritance(Task callback);
   /// Fetches the blobs of `staged_state` instead of the current state's, and deletes none.
   /// Implements StateMachine::prepare_snapshot().
   void stage_state(std::unique_ptr<ArenaTable> staged_state, std::set<NodeId> member_ids,
@@ -64,6 +67,7 @@ class PartitionBackfill final : private RepairObserver {
   std::optional<uint64_t> generation_;
   /// True while the blobs of a state that precedes a forced recovery are being checked.
   bool is_inheriting_ = false;
+  Task on_inherited_;
 };
 
 }  // namespace tickarena

@@ -157,6 +157,29 @@ TEST_P(Quarantine, ForcedRecoveryRepairsFromTheOtherMembersQuarantine) {
 
 INSTANTIATE_TEST_SUITE_P(SurvivorRestarts, Quarantine, testing::Bool());
 
+TEST_F(Members, SurvivorUsesTheQuarantineAfterASnapshotAndARestart) {
+  start_members();
+  log_hosts[node_c]->request_snapshot(kPartitionId);
+  simulation.run_for(1s);
+  get_machine(node_b).cut_power();
+  simulation.run_for(200ms);
+  wipe_node(node_a);
+  simulation.run_for(5s);
+  ASSERT_TRUE(get_machine(node_c).get_disk().flip_random_bit(simulation.get_random(), ".scene"));
+  force_recovery(node_c);
+  start_node(node_a);
+  const auto get_survivor_status = [&] { return *log_hosts[node_c]->get_status(kPartitionId); };
+  const LogIndex surviving_index = get_survivor_status().last_index;
+  wait_until([&] { return get_survivor_status().applied_index > surviving_index; });
+  log_hosts[node_c]->request_snapshot(kPartitionId);
+  wait_until([&] { return get_survivor_status().snapshot_index > surviving_index; });
+  get_machine(node_c).kill_process();
+  start_node(node_c);
+  start_node(node_b);
+  simulation.run_for(15s);
+  EXPECT_EQ(read_tick(1).error_message(), "");
+}
+
 TEST_F(Members, ForcedRecoveryDoesNotReuseTheIdOfALostArena) {
   start_members();
   get_machine(node_c).kill_process();
