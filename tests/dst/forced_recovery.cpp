@@ -42,7 +42,9 @@ SurvivingPositions force_leaderless_partitions(Harness& harness) {
       }
       node->machine->request_poll();
     }
-    std::erase_if(refusals, [&](const auto& entry) { return positions.contains(entry.first); });
+    std::erase_if(refusals, [&](const auto& entry) {
+      return positions.contains(entry.first) || harness.cluster.find_leader(entry.first) != nullptr;
+    });
   } while (!refusals.empty() && harness.get_time() < deadline);
   for (const auto& [id, message] : refusals) {
     harness.violations.push_back({"progress", "forced recovery stays refused: " + message});
@@ -82,8 +84,7 @@ void damage_running_copies(Harness& harness, const std::vector<std::string>& pat
   }
 }
 
-/// Restarts sequencers while the recovery takes effect. A survivor then forgets the command, so the
-/// operator may have to repeat it.
+/// Restarts sequencers while the recovery takes effect.
 void interrupt_recovery(Harness& harness) {
   Random& random = harness.random;
   for (const SimulatedNode* node :
@@ -97,9 +98,6 @@ void interrupt_recovery(Harness& harness) {
     harness.disk_damage.save_image(*node);
   }
   harness.cluster.start_all_nodes();
-  if (!harness.run_until([&] { return !harness.cluster.find_leaderless_partition(); }, 4s)) {
-    force_leaderless_partitions(harness);
-  }
 }
 
 /// An arena without any copy of its scene must report that, unless the log still had the scene, and
@@ -219,6 +217,10 @@ void lose_majority(Harness& harness, bool is_interrupted) {
   }
   if (is_interrupted) {
     interrupt_recovery(harness);
+  }
+  // A restart or a better survivor cancels the command, and the operator then repeats it.
+  if (!harness.run_until([&] { return !cluster.find_leaderless_partition(); }, 4s)) {
+    force_leaderless_partitions(harness);
   }
   for (SimulatedMachine* machine : delayed_machines) {
     harness.run_for(random.draw_duration(0s, 1s));

@@ -38,8 +38,8 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"process_restart", restart_processes_without_minority, ScheduleKind::kAvailability, 5},
     {"declared_loss", declare_minority_lost, ScheduleKind::kAvailability, 5},
     {"suspension", crash_simulators_until_suspension, ScheduleKind::kAvailability, 3},
-    {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 8},
-    {"interrupted_recovery", restart_during_forced_recovery, ScheduleKind::kDataLoss, 0},
+    {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 6},
+    {"interrupted_recovery", restart_during_forced_recovery, ScheduleKind::kDataLoss, 5},
 });
 
 /// Returns null for a run with only random faults.
