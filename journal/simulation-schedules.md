@@ -64,6 +64,8 @@ the rate above.
 | Two survivors without a link both accepted a forced recovery, and led the same term. | `forced_recovery`, with survivors restarted | 2 of 400 |
 | A survivor's old disk, from the time when it was the only voter, elected itself beside the real group. | A missing WAL file after `forced_recovery` | 1 of 4,000 |
 | Restarts during a forced recovery left a blob lost although a returning member had it. | `interrupted_recovery` | 2 of 400, a third of them interrupted |
+| The same through two further paths: a snapshot of the new generation erased the sign that blobs were inherited, and a fetch that the recovery had voided counted as proof of loss. | `interrupted_recovery` | 1 of 600 |
+| A forced recovery gave a lost arena's id to the next new arena, and tokens name only the id. A new generation now skips 100,000 serial numbers. The log records that, because deriving it from the term would renumber the arenas in a log of 0.1.0. | Suspected by reading, then a check in `forced_recovery` | 19 of 50 |
 
 ## Wrong guesses
 
@@ -77,9 +79,11 @@ the rate above.
 - After a failed wait for progress, commands scheduled for a later tick were reported as lost. A planted
   bug could then count as detected by the wrong checker. They are now excused only in such runs and
   in suspended arenas.
+- The first fix for reused ids passed its scenario test and failed 66 of 200 seeds. It put the generation
+  into tick entries only, and a partition without a live arena proposes none.
 
 ## Not covered
 
 The disk budget counts sequencers, not members per partition, so it is not exhausted in clusters with
-spare sequencers. A run loses its majority at most once, and creates no arena or experiment in the
+spare sequencers. A run loses its majority at most once, and saves no experiment in the
 abandoned entries. Abandoned ticks are compared between viewers, but not replayed: their log is destroyed.

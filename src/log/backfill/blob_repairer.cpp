@@ -304,13 +304,6 @@ void BlobRepairer::check_quarantine(const BlobKey& key) {
         return inheritance;
       },
       [this, key](Inheritance inheritance) {
-        // A forced recovery came meanwhile. The blob must not count as lost without a marker.
-        if (const auto entry = repairs_.find(key); !inheritance.generation &&
-                                                   entry != repairs_.end() &&
-                                                   entry->second.inherited_generation) {
-          check_quarantine(key);
-          return;
-        }
         update_repair(
             key, [&](Repair& repair) { repair.has_inheritance_marker = inheritance.has_marker; });
         if (!inheritance.file.empty()) {
@@ -333,7 +326,9 @@ void BlobRepairer::finish_fetch(const BlobKey& key, FetchResult result) {
   }
   update_repair(key, [&](Repair& repair) {
     repair.has_failed_fetch = true;
-    if (proves_loss(result, partitions_[key.partition_id].sources) &&
+    // An attempt that began before a forced recovery has written no marker.
+    const bool lacks_marker = repair.inherited_generation && !repair.has_inheritance_marker;
+    if (!lacks_marker && proves_loss(result, partitions_[key.partition_id].sources) &&
         !std::exchange(repair.is_lost, true) && !is_recomputable_(key.name)) {
       record_coverage("blob.lost");
       spdlog::error("Partition {}: {}", key.partition_id,
