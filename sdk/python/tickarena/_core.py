@@ -1,4 +1,4 @@
-"""The C interface of the client core and the stepper: src/client/binding and src/client/binding."""
+"""The C interface of the client core and the stepper: src/client/binding."""
 
 import ctypes
 import importlib.util
@@ -30,6 +30,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "get_body": (c_size_t, [c_double]),
     "get_joints": (c_size_t, []),
     "cast_ray": (c_size_t, [c_double] * 5),
+    "get_engine_version_max": (c_uint32, []),
     "add_page": (c_size_t, [c_char_p, c_size_t]),
     "get_tick_range": (c_size_t, []),
     "advance_cursor": (c_double, [c_uint32, c_double]),

@@ -120,16 +120,17 @@ def load_replay(link: str, experiment: int | str | None = None, from_tick: int =
         last_tick = saved.last_tick
     path = f"{get_source_path(arena_id, saved.id if saved else None)}/history"
     core = Core("create_replay")
+    path += f"?engine_version_max={core.call('get_engine_version_max')}"
 
     def add_page(query: str) -> int:
         page = _retry(lambda: send_request(parsed_link, "GET", path + query))
         core.call_or_raise("add_page", page, len(page))
         return int(core.call_for_numbers("get_tick_range")[1])
 
-    checkpoint_query = f"?from_tick={min(from_tick, last_tick or 1)}&from_checkpoint=true"
+    checkpoint_query = f"&from_tick={min(from_tick, last_tick or 1)}&from_checkpoint=true"
     loaded_tick = add_page(checkpoint_query if from_tick > 0 and not saved else "")
     while loaded_tick < last_tick:
-        previous_tick, loaded_tick = loaded_tick, add_page(f"?from_tick={loaded_tick + 1}")
+        previous_tick, loaded_tick = loaded_tick, add_page(f"&from_tick={loaded_tick + 1}")
         if loaded_tick == previous_tick:
             message = f"the history ends at tick={loaded_tick}, expected last_tick={last_tick}"
             raise TickarenaError("unavailable", message)

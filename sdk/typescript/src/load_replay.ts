@@ -34,15 +34,16 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
 
   const wasm = await WasmInstance.create();
   const handle = wasm.call("create_replay");
+  const versionQuery = `?engine_version_max=${wasm.call("get_engine_version_max", handle)}`;
   const addPage = async (query: string) => {
-    const path = `${getSourcePath(arenaId, experiment?.id)}/history${query}`;
+    const path = `${getSourcePath(arenaId, experiment?.id)}/history${versionQuery}${query}`;
     wasm.callOrThrow("add_page", handle, await retry(() => sendRequest(endpoint, "GET", path)));
     return wasm.callForNumbers("get_tick_range", handle);
   };
   const startsAtCheckpoint = !experiment && fromTick > 0;
   const firstRange = await addPage(
     startsAtCheckpoint
-      ? `?from_tick=${Math.min(fromTick, lastTick || 1)}&from_checkpoint=true`
+      ? `&from_tick=${Math.min(fromTick, lastTick || 1)}&from_checkpoint=true`
       : "",
   );
   const [firstTick] = firstRange;
@@ -50,7 +51,7 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
   while (loadedTick < lastTick) {
     onProgress?.((loadedTick - firstTick) / (lastTick - firstTick));
     const previousTick = loadedTick;
-    [, loadedTick] = await addPage(`?from_tick=${loadedTick + 1}`);
+    [, loadedTick] = await addPage(`&from_tick=${loadedTick + 1}`);
     if (loadedTick === previousTick) {
       const message = `the history ends at tick=${loadedTick}, expected lastTick=${lastTick}`;
       throw new TickarenaError("unavailable", message);

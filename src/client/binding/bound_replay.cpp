@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/binding/history_page.hpp"
+#include "simulation/formats/engine_upgrade.hpp"
 #include "simulation/world/frame_producer.hpp"
 
 namespace tickarena::binding {
@@ -10,6 +11,11 @@ namespace tickarena::binding {
 Result<void> BoundReplay::add_page(ByteView bytes) {
   const Result<HistoryPage> page = parse_history_page(bytes);
   TICKARENA_RETURN_IF_ERROR(page);
+  for (const auto& [tick, commands] : page->ticks) {
+    for (const world::TickCommand& command : commands) {
+      TICKARENA_RETURN_IF_ERROR(world::validate_engine_upgrade(command.sender, command.data));
+    }
+  }
   std::optional<world::World> start;
   if (cursors_.empty()) {
     auto world = page->checkpoint.empty() ? world::World::create(page->scene)

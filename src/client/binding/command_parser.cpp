@@ -181,6 +181,10 @@ world::Command read_joint(FieldReader& reader) {
   reader.read_choice("kind", {"distance", "spring", "revolute", "prismatic", "weld"}, joint.type);
   reader.read_integer("body_a", joint.body_a.value);
   reader.read_integer("body_b", joint.body_b.value);
+  const world::SpecifiedAnchors anchors{
+      reader.has_field("anchor_a_x") || reader.has_field("anchor_a_y"),
+      reader.has_field("anchor_b_x") || reader.has_field("anchor_b_y")};
+  const bool has_spring_fields = reader.has_field("frequency") || reader.has_field("damping_ratio");
   reader.read_vector("anchor_a_", joint.anchor_a);
   reader.read_vector("anchor_b_", joint.anchor_b);
   reader.read_fixed("length", joint.length);
@@ -192,7 +196,10 @@ world::Command read_joint(FieldReader& reader) {
   reader.read_fixed("upper_limit", joint.upper_limit);
   reader.read_fixed("motor_speed", joint.motor_speed);
   reader.read_force("motor_force_max", joint.motor_force_max);
-  return world::JointCommand{joint};
+  if (const auto result = physics::validate_joint_fields(joint, has_spring_fields); !result) {
+    reader.record_error(result.error().message);
+  }
+  return world::FittedJointCommand{joint, anchors};
 }
 
 world::Command read_permissions(FieldReader& reader) {

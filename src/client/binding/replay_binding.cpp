@@ -71,6 +71,10 @@ TickarenaHandle* tickarena_create_replay() {
   return new BoundReplay();
 }
 
+uint32_t tickarena_get_engine_version_max(TickarenaHandle* /*replay*/) {
+  return physics::kNewestEngineVersion;
+}
+
 size_t tickarena_add_page(TickarenaHandle* replay, const char* data, size_t size) {
   const auto result = get_replay(replay).add_page({data, size});
   return result ? 0 : replay->output_error(result.error());

@@ -7,8 +7,10 @@
 /// BoundReplay::kCursorCount.
 
 TICKARENA_EXPORT TickarenaHandle* tickarena_create_replay();
+/// Returns the newest engine version that the replay can run.
+TICKARENA_EXPORT uint32_t tickarena_get_engine_version_max(TickarenaHandle* replay);
 /// Appends an encoded HistoryPage; see BoundReplay::add_page(). Outputs nothing, or an error code,
-/// a line feed and a message. All other functions need a first page.
+/// a line feed and a message. The functions below need a first page.
 TICKARENA_EXPORT size_t tickarena_add_page(TickarenaHandle* replay, const char* data, size_t size);
 /// Outputs the tick of the starting state, and the last tick.
 TICKARENA_EXPORT size_t tickarena_get_tick_range(TickarenaHandle* replay);

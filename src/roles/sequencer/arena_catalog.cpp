@@ -177,6 +177,7 @@ pb::ArenaDescription summarize_arena(const pb::ArenaRecord& arena) {
   description.set_history_id(properties.history_id());
   description.set_is_imported(properties.is_imported());
   description.set_engine_version(properties.engine_version());
+  *description.mutable_engine_upgrades() = arena.engine_upgrades();
   description.set_created_at_unix_s(properties.created_at_unix_s());
   description.set_state(arena.is_suspended() ? pb::ARENA_STATE_SUSPENDED
                                              : pb::ARENA_STATE_HIBERNATED);

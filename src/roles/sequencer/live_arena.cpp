@@ -8,6 +8,7 @@
 #include "base/random.hpp"
 #include "history/records/access_records.hpp"
 #include "history/records/history_chunk.hpp"
+#include "simulation/formats/engine_version.hpp"
 
 namespace tickarena {
 namespace {
@@ -138,6 +139,9 @@ void LiveArena::close_tick(pb::ArenaUpdate& update, ProposedCommands& commands) 
   }
   closed_tick_ = closed_tick_.next();
   update.set_closes_tick(true);
+  if (arena_.properties().engine_version() < physics::kEngineVersion) {
+    update.set_engine_version(physics::kEngineVersion);
+  }
   const int previous_count = commands.size();
   sessions_.take_commands(closed_tick_, commands);
   update.set_command_count(commands.size() - previous_count);

@@ -6,6 +6,7 @@
 #include "base/coverage.hpp"
 #include "base/random.hpp"
 #include "history/records/access_records.hpp"
+#include "history/records/engine_records.hpp"
 #include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
 #include "history/records/session_records.hpp"
@@ -276,6 +277,7 @@ void PartitionState::apply_update(pb::ArenaRecord& arena, const pb::ArenaUpdate&
   for (const pb::ProposedCommand* command : commands) {
     save_command(arena, *command, observer);
   }
+  upgrade_engine(arena, update.engine_version(), closing_tick_);
   append_tick(tail, closing_tick_);
   arena.set_command_count(arena.command_count() + closing_tick_.commands_size());
   if (observer != nullptr) {

@@ -31,6 +31,8 @@ std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
       return RemoveBodyCommand{{reader.read<uint32_t>()}};
     case RemoveJointCommand::kType:
       return RemoveJointCommand{{reader.read<uint32_t>()}};
+    case FittedJointCommand::kType:
+      return FittedJointCommand{physics::read_joint(reader), {read_bool(reader), read_bool(reader)}};
     case SetPausedCommand::kType:
       return SetPausedCommand{read_bool(reader)};
     case SingleStepCommand::kType:
@@ -68,6 +70,11 @@ void write_fields(const Command& command, ByteWriter& writer) {
           [&](const JointCommand& joint) { physics::write_joint(writer, joint.joint); },
           [&](const RemoveBodyCommand& remove) { writer.write(remove.body_id.value); },
           [&](const RemoveJointCommand& remove) { writer.write(remove.joint_id.value); },
+          [&](const FittedJointCommand& fitted) {
+            physics::write_joint(writer, fitted.joint);
+            writer.write(fitted.anchors.has_anchor_a);
+            writer.write(fitted.anchors.has_anchor_b);
+          },
           [&](const SetPausedCommand& pause) { writer.write(pause.is_paused); },
           [](const SingleStepCommand&) {},
           [](const ResetCommand&) {},
@@ -151,6 +158,10 @@ Result<void> validate_command(const Command& command) {
           },
           [](const SpawnCommand& spawn) { return physics::validate_body(spawn.body); },
           [](const JointCommand& joint) { return physics::validate_joint(joint.joint); },
+          [](const FittedJointCommand& fitted) -> Result<void> {
+            TICKARENA_RETURN_IF_ERROR(physics::validate_joint(fitted.joint));
+            return physics::validate_joint_fields(fitted.joint);
+          },
           [](const RemoveParticipantCommand& remove) -> Result<void> {
             if (remove.participant_id.value == 0) {
               return make_error(ErrorCode::kInvalidArgument, "participant_id=0 names nobody");
@@ -168,6 +179,18 @@ bool requires_teacher(const Command& command) {
            exceeds_student_size(spawn->body.shape);
   }
   return get_type(command) >= SetPausedCommand::kType;
+}
+
+physics::EngineVersion get_first_version(const Command& command) {
+  return std::visit(
+      []<typename Fields>(const Fields& /*fields*/) {
+        if constexpr (requires { Fields::kFirstVersion; }) {
+          return Fields::kFirstVersion;
+        } else {
+          return physics::kOldestEngineVersion;
+        }
+      },
+      command);
 }
 
 void write_permissions(ByteWriter& writer, const Permissions& permissions) {

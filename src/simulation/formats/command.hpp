@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/ids.hpp"
 #include "simulation/formats/definitions.hpp"
+#include "simulation/formats/engine_version.hpp"
 #include "simulation/formats/world_limits.hpp"
 
 /// The commands of an arena, in the units of physics/units.hpp. docs/commands.md specifies their
@@ -74,7 +75,8 @@ struct SpawnCommand {
   bool operator==(const SpawnCommand&) const = default;
 };
 
-/// Creates a joint that the sender owns. The result's value is its id.
+/// Creates a joint that the sender owns. The result's value is its id. From engine version 2, two zero
+/// anchors count as omitted; see FittedJointCommand.
 struct JointCommand {
   static constexpr uint8_t kType = 5;
   physics::JointDefinition joint;
@@ -96,6 +98,25 @@ struct RemoveJointCommand {
   JointId joint_id;
 
   bool operator==(const RemoveJointCommand&) const = default;
+};
+
+/// States which anchors of a joint definition were specified.
+struct SpecifiedAnchors {
+  bool has_anchor_a = false;
+  bool has_anchor_b = false;
+
+  bool operator==(const SpecifiedAnchors&) const = default;
+};
+
+/// As JointCommand, but omitted anchors are computed so that the joint holds the bodies at their
+/// present poses, and a field without an effect is invalid.
+struct FittedJointCommand {
+  static constexpr uint8_t kType = 8;
+  static constexpr physics::EngineVersion kFirstVersion = 2;
+  physics::JointDefinition joint;
+  SpecifiedAnchors anchors;
+
+  bool operator==(const FittedJointCommand&) const = default;
 };
 
 // The commands below need the teacher role.
@@ -151,7 +172,7 @@ struct SetPermissionsCommand {
 using Command = std::variant<ClaimRoverCommand, ForceCommand, DriveCommand, SpawnCommand,
                              JointCommand, RemoveBodyCommand, RemoveJointCommand, SetPausedCommand,
                              SingleStepCommand, ResetCommand, SetSpawnLockedCommand,
-                             RemoveParticipantCommand, SetPermissionsCommand>;
+                             RemoveParticipantCommand, SetPermissionsCommand, FittedJointCommand>;
 
 /// The result of applying a saved command. A command that fails changes nothing. The values and
 /// their names are part of the client protocol: append only.
@@ -189,6 +210,9 @@ enum class CommandStatus : uint8_t {
 
 /// Returns true if only a teacher or an admin may send `command`. Students may send the others.
 [[nodiscard]] bool requires_teacher(const Command& command);
+
+/// Returns the oldest engine version that has `command`. An older world fails it with kInvalid.
+[[nodiscard]] physics::EngineVersion get_first_version(const Command& command);
 
 void write_permissions(ByteWriter& writer, const Permissions& permissions);
 [[nodiscard]] Permissions read_permissions(ByteReader& reader);

@@ -77,6 +77,11 @@ enum class JointType : uint8_t {
   kWeld = 4,
 };
 
+/// Returns true for the types that keep their anchors apart, at a rest length.
+constexpr bool has_rest_length(JointType type) {
+  return type == JointType::kDistance || type == JointType::kSpring;
+}
+
 /// Fields that do not apply to `type` are ignored.
 struct JointDefinition {
   JointType type = JointType::kDistance;
@@ -109,6 +114,10 @@ struct JointDefinition {
 [[nodiscard]] Result<void> validate_settings(const Settings& settings);
 [[nodiscard]] Result<void> validate_body(const BodyDefinition& definition);
 [[nodiscard]] Result<void> validate_joint(const JointDefinition& definition);
+/// Refuses a field that differs from its default but has no effect on the joint.
+/// `has_spring_fields` states that `frequency` or `damping_ratio` was given, whatever its value.
+[[nodiscard]] Result<void> validate_joint_fields(const JointDefinition& definition,
+                                                 bool has_spring_fields = false);
 [[nodiscard]] Result<void> validate_force(Vector2 force, Force torque);
 [[nodiscard]] Result<void> validate_drive(Fixed left_speed, Fixed right_speed);
 [[nodiscard]] Result<void> validate_velocity(Vector2 velocity, Fixed angular_velocity);

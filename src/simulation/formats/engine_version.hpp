@@ -13,7 +13,7 @@ using EngineVersion = uint32_t;
 inline constexpr EngineVersion kOldestEngineVersion = 1;
 inline constexpr EngineVersion kNewestEngineVersion = 2;
 /// The version of new arenas.
-inline constexpr EngineVersion kEngineVersion = 1;
+inline constexpr EngineVersion kEngineVersion = kNewestEngineVersion;
 
 [[nodiscard]] inline Result<void> validate_engine_version(EngineVersion version) {
   if (version < kOldestEngineVersion || version > kNewestEngineVersion) {

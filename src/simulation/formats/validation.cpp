@@ -1,3 +1,4 @@
+#include <array>
 #include <string_view>
 
 #include "simulation/formats/definitions.hpp"
@@ -144,6 +145,39 @@ Result<void> validate_joint(const JointDefinition& definition) {
   }
   return make_error(ErrorCode::kInvalidArgument, "joint_type={} is unknown",
                     static_cast<int>(definition.type));
+}
+
+Result<void> validate_joint_fields(const JointDefinition& definition, bool has_spring_fields) {
+  constexpr JointDefinition kDefaults;
+  const JointType type = definition.type;
+  const bool is_actuated = type == JointType::kRevolute || type == JointType::kPrismatic;
+  struct Field {
+    std::string_view name;
+    bool is_set;
+    bool has_effect;
+    std::string_view requirement;
+  };
+  constexpr std::string_view kActuatedTypes = "a revolute or prismatic joint";
+  const auto fields = std::to_array<Field>({
+      {"length", definition.length != 0, has_rest_length(type), "a distance or spring joint"},
+      {"frequency or damping_ratio",
+       has_spring_fields || definition.frequency != kDefaults.frequency ||
+           definition.damping_ratio != kDefaults.damping_ratio,
+       type == JointType::kSpring, "a spring joint"},
+      {"axis_angle", definition.axis_angle != 0, type == JointType::kPrismatic, "a prismatic joint"},
+      {"a limit", definition.has_limits, is_actuated, kActuatedTypes},
+      {"motor_speed", definition.motor_speed != 0, is_actuated, kActuatedTypes},
+      {"motor_force_max", definition.motor_force_max != 0, is_actuated, kActuatedTypes},
+      {"motor_speed", definition.motor_speed != 0, definition.motor_force_max > 0,
+       "a motor_force_max above 0"},
+  });
+  for (const Field& field : fields) {
+    if (field.is_set && !field.has_effect) {
+      return make_error(ErrorCode::kInvalidArgument, "{} would have no effect: it needs {}",
+                        field.name, field.requirement);
+    }
+  }
+  return {};
 }
 
 Result<void> validate_force(Vector2 force, Force torque) {

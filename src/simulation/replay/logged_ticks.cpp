@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/formats/engine_upgrade.hpp"
+
 namespace tickarena {
 
 void convert_commands(const LoggedCommands& logged_commands,
@@ -29,6 +31,21 @@ Result<void> validate_page(const pb::HistoryPage& page, Tick first_tick) {
                         tick.tick(), page.first_tick(), page.tick_count());
     }
     tick_min = tick.tick() + 1;
+  }
+  return {};
+}
+
+Result<void> check_engine_upgrades(const pb::HistoryPage& page, physics::EngineVersion version_max) {
+  for (const pb::LoggedTick& tick : page.ticks()) {
+    for (const pb::LoggedCommand& command : tick.commands()) {
+      const auto version = world::decode_engine_upgrade({command.participant_id()}, command.data());
+      if (version && *version > version_max) {
+        return make_error(ErrorCode::kUnsupportedVersion,
+                          "tick={} changes to engine_version={}, but the reader has "
+                          "engine_version_max={}; update the SDK or program",
+                          tick.tick(), *version, version_max);
+      }
+    }
   }
   return {};
 }

@@ -11,6 +11,7 @@ Result<void> Replayer::replay_page(const pb::HistoryPage& page) {
     world_.emplace(std::move(*world));
   }
   TICKARENA_RETURN_IF_ERROR(validate_page(page, get_tick().next()));
+  TICKARENA_RETURN_IF_ERROR(check_engine_upgrades(page, physics::kNewestEngineVersion));
   if (!world_) {
     Result<world::World> world = world::World::create(page.scene());
     TICKARENA_RETURN_IF_ERROR(world);

@@ -8,6 +8,7 @@
 #include "simulation/physics/engine.hpp"
 #include "simulation/scene/field_reader.hpp"
 #include "simulation/scene/generators.hpp"
+#include "simulation/world/population.hpp"
 
 namespace tickarena::scene {
 namespace {
@@ -20,6 +21,11 @@ world::Scene read_base_scene(const FieldReader& root) {
   const FieldReader bodies = root.get_member("bodies");
   const bool has_body_list = bodies.has_type(JsonNode::Type::kArray);
   if (!kind.is_present() && has_body_list) {
+    for (const std::string_view key : {"seed", "rovers"}) {
+      if (const FieldReader field = root.get_member(key); field.is_present()) {
+        field.fail("the field would have no effect: it needs a kind");
+      }
+    }
     const world::Rectangle bounds{physics::to_fixed(-10, -10), physics::to_fixed(10, 10)};
     return {.bounds = bounds, .rovers = {.area = bounds}};
   }
@@ -145,13 +151,17 @@ physics::BodyDefinition read_body(const FieldReader& field) {
       member.check_result(physics::validate_body(body));
     }
   }
+  if (const FieldReader density = field.get_member("density");
+      density.is_present() && body.type != physics::BodyType::kDynamic) {
+    density.fail("the field would have no effect: it needs a dynamic body");
+  }
   return body;
 }
 
-using BodyNames = std::map<std::string, BodyId>;
+using BodyIdsByName = std::map<std::string, BodyId>;
 
-BodyNames read_bodies(const FieldReader& bodies, world::Scene& scene) {
-  BodyNames names;
+BodyIdsByName read_bodies(const FieldReader& bodies, world::Scene& scene) {
+  BodyIdsByName names;
   if (!bodies.has_type(JsonNode::Type::kArray)) {
     return names;
   }
@@ -159,14 +169,21 @@ BodyNames read_bodies(const FieldReader& bodies, world::Scene& scene) {
     scene.bodies.push_back(read_body(field));
     const BodyId id{static_cast<uint32_t>(scene.bodies.size())};
     const FieldReader name = field.get_member("name");
-    if (name.is_present() && !names.emplace(name.read_string(), id).second) {
+    if (!name.is_present()) {
+      continue;
+    }
+    const std::string text = name.read_string();
+    if (text.size() > world::kBodyNameBytesMax) {
+      name.fail(fmt::format("the name has more than {} bytes", world::kBodyNameBytesMax));
+    } else if (!names.emplace(text, id).second) {
       name.fail("an earlier body has the same name");
     }
+    scene.body_names.emplace(id.value - 1, text);
   }
   return names;
 }
 
-physics::JointDefinition read_joint(const FieldReader& field, const BodyNames& names) {
+physics::JointDefinition read_joint(const FieldReader& field, const BodyIdsByName& names, const world::Scene& scene) {
   physics::JointDefinition joint;
   joint.type = static_cast<physics::JointType>(field.get_required_member("type").read_choice(
       {"distance", "spring", "revolute", "prismatic", "weld"}, 0));
@@ -193,20 +210,46 @@ physics::JointDefinition read_joint(const FieldReader& field, const BodyNames& n
   joint.upper_limit = limits.y;
   joint.motor_speed = field.get_member("motor_speed").read_fixed();
   joint.motor_force_max = field.get_member("motor_force_max").read_force();
-  field.check_result(physics::validate_joint(joint));
+  const Result<void> validation = physics::validate_joint(joint);
+  field.check_result(validation);
+  const auto has_member = [&](std::string_view key) { return field.get_member(key).is_present(); };
+  field.check_result(
+      physics::validate_joint_fields(joint, has_member("frequency") || has_member("damping_ratio")));
+  if (validation && joint.body_a.value != 0 && joint.body_b.value != 0) {
+    field.check_result(world::fit_anchors(scene.bodies[joint.body_a.value - 1],
+                                          scene.bodies[joint.body_b.value - 1],
+                                          {has_member("anchor_a"), has_member("anchor_b")}, joint));
+  }
   return joint;
 }
 
-/// Only an engine can tell whether a joint fits its bodies. `fields` are those of the last joints.
-void check_joints_fit(const world::Scene& scene, const std::vector<FieldReader>& fields) {
-  physics::Engine engine(scene.settings);
-  for (const physics::BodyDefinition& body : scene.bodies) {
-    fields.front().check_result(engine.create_body(body));
+/// Fails the element of `list` that defines object `index` of `count`. Generated objects come first
+/// and have no element.
+void fail_object(const FieldReader& list, size_t index, size_t count, std::string_view message) {
+  const std::vector<FieldReader> fields =
+      list.has_type(JsonNode::Type::kArray) ? list.get_elements(count) : std::vector<FieldReader>();
+  const size_t generated_count = count - fields.size();
+  (index < generated_count ? list : fields[index - generated_count]).fail(message);
+}
+
+/// Only an engine can tell whether each body has room and each joint fits its bodies.
+void check_objects_fit(const world::Scene& scene, const FieldReader& root) {
+  physics::Engine engine(scene.settings, scene.engine_version);
+  engine.reserve_bodies(static_cast<uint32_t>(scene.bodies.size()));
+  for (uint32_t index = 0; index < scene.bodies.size(); ++index) {
+    if (const auto body_id = engine.create_body(scene.bodies[index], scene.starts_asleep); !body_id) {
+      const auto name = scene.body_names.find(index);
+      const std::string prefix =
+          name != scene.body_names.end() ? fmt::format("body \"{}\": ", truncate_text(name->second)) : "";
+      fail_object(root.get_member("bodies"), index, scene.bodies.size(), prefix + body_id.error().message);
+      return;
+    }
   }
-  const size_t generated_count = scene.joints.size() - fields.size();
   for (size_t index = 0; index < scene.joints.size(); ++index) {
-    const FieldReader& field = fields[std::max(index, generated_count) - generated_count];
-    field.check_result(engine.create_joint(scene.joints[index]));
+    if (const auto joint_id = engine.create_joint(scene.joints[index]); !joint_id) {
+      fail_object(root.get_member("joints"), index, scene.joints.size(), joint_id.error().message);
+      return;
+    }
   }
 }
 
@@ -237,15 +280,15 @@ Result<Bytes> compile_scene(std::string_view document) {
   scene.bounds = read_rectangle(root.get_member("bounds"), scene.bounds);
   scene.permissions = read_permissions(root.get_member("permissions"));
   read_rover_placement(root, scene);
-  const BodyNames names = read_bodies(root.get_member("bodies"), scene);
+  const BodyIdsByName names = read_bodies(root.get_member("bodies"), scene);
   const std::vector<FieldReader> joints =
       root.get_member("joints").get_elements(physics::kJointCountMax);
   for (const FieldReader& field : joints) {
-    scene.joints.push_back(read_joint(field, names));
+    scene.joints.push_back(read_joint(field, names, scene));
   }
   root.check_result(world::validate_scene(scene));
-  if (!error && !joints.empty()) {
-    check_joints_fit(scene, joints);
+  if (!error) {
+    check_objects_fit(scene, root);
   }
   if (error) {
     return tl::unexpected(*error);

@@ -78,7 +78,7 @@ std::optional<std::string> find_ownership_difference(const Ownership& left,
 
 void World::save(Bytes& output) const {
   ByteWriter writer(output);
-  write_format_header(writer, kCheckpointMagic);
+  write_format_header(writer, kCheckpointMagic, state_.engine.get_version());
   writer.write_sized_bytes(state_.scene->bytes);
   writer.write(state_.tick.value);
   writer.write(state_.hash);
@@ -93,12 +93,16 @@ void World::save(Bytes& output) const {
   state_.ownership.rovers.write(writer);
   state_.ownership.blocked_participants.write(writer);
   state_.holds.write(writer);
+  if (state_.engine.get_version() >= 2) {
+    writer.write(state_.counters.first_scene_body_id.value);
+  }
   state_.engine.save(output);
 }
 
 Result<World> World::load(ByteView checkpoint) {
   ByteReader reader(checkpoint);
-  TICKARENA_RETURN_IF_ERROR(read_format_header(reader, kCheckpointMagic));
+  const Result<physics::EngineVersion> version = read_format_header(reader, kCheckpointMagic);
+  TICKARENA_RETURN_IF_ERROR(version);
   const ByteView scene_bytes = reader.read_sized_bytes();
   const Result<Scene> scene = decode_scene(scene_bytes);
   TICKARENA_RETURN_IF_ERROR(scene);
@@ -117,12 +121,20 @@ Result<World> World::load(ByteView checkpoint) {
   state.ownership.rovers.read(reader);
   state.ownership.blocked_participants.read(reader);
   state.holds.read(reader);
+  if (*version >= 2) {
+    state.counters.first_scene_body_id = {reader.read<uint32_t>()};
+  }
   if (reader.has_failed()) {
     return make_error(ErrorCode::kCorruptData,
                       "the checkpoint of size={} is truncated or malformed", checkpoint.size());
   }
   Result<physics::Engine> engine = physics::Engine::load(reader.get_remaining());
   TICKARENA_RETURN_IF_ERROR(engine);
+  if (engine->get_version() != *version || scene->engine_version > *version) {
+    return make_error(ErrorCode::kCorruptData,
+                      "the checkpoint has engine_version={}, but its stepper has {} and its scene {}",
+                      *version, engine->get_version(), scene->engine_version);
+  }
   state.engine = std::move(*engine);
   TICKARENA_RETURN_IF_ERROR(validate_references(state));
   return World(std::move(state));

@@ -45,7 +45,7 @@ void CommandExecutor::execute_command(const TickCommand& command) {
 
 CommandExecutor::Outcome CommandExecutor::decode_and_apply(ByteView data) {
   const Result<Command> command = decode_command(data);
-  if (!command || sender_.value == 0) {
+  if (!command || sender_.value == 0 || get_first_version(*command) > state_.engine.get_version()) {
     return unexpected(kInvalid);
   }
   if (!is_teacher_ && state_.ownership.blocked_participants.contains(sender_)) {
@@ -116,6 +116,22 @@ CommandExecutor::Outcome CommandExecutor::apply(const SpawnCommand& command) {
 }
 
 CommandExecutor::Outcome CommandExecutor::apply(const JointCommand& command) {
+  const physics::JointDefinition& joint = command.joint;
+  if (state_.engine.get_version() < 2) {
+    return apply(FittedJointCommand{joint, {.has_anchor_a = true, .has_anchor_b = true}});
+  }
+  // The other fields that a joint type ignores may hold any value in this command.
+  if (!physics::validate_joint_fields({.type = joint.type,
+                                       .has_limits = joint.has_limits,
+                                       .motor_speed = joint.motor_speed,
+                                       .motor_force_max = joint.motor_force_max})) {
+    return unexpected(kInvalid);
+  }
+  const bool has_anchors = joint.anchor_a != physics::Vector2{} || joint.anchor_b != physics::Vector2{};
+  return apply(FittedJointCommand{joint, {has_anchors, has_anchors}});
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const FittedJointCommand& command) {
   physics::JointDefinition joint = command.joint;
   for (BodyId* body_id : {&joint.body_a, &joint.body_b}) {
     const BodyLookup lookup = resolve_movable_body(*body_id);
@@ -128,6 +144,12 @@ CommandExecutor::Outcome CommandExecutor::apply(const JointCommand& command) {
       check_creation(state_.ownership.joint_owners, state_.controls.permissions.joint_quota);
   if (status != kOk) {
     return unexpected(status);
+  }
+  const auto get_definition = [&](BodyId body_id) {
+    return state_.engine.get_body_definition(*state_.engine.find_body(body_id));
+  };
+  if (!fit_anchors(get_definition(joint.body_a), get_definition(joint.body_b), command.anchors, joint)) {
+    return unexpected(kInvalid);
   }
   const Result<JointId> joint_id = state_.engine.create_joint(joint);
   if (!joint_id) {

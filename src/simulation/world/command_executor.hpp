@@ -26,6 +26,7 @@ class CommandExecutor {
   Outcome apply(const DriveCommand& command);
   Outcome apply(const SpawnCommand& command);
   Outcome apply(const JointCommand& command);
+  Outcome apply(const FittedJointCommand& command);
   Outcome apply(const RemoveBodyCommand& command);
   Outcome apply(const RemoveJointCommand& command);
   Outcome apply(const SetPausedCommand& command);

@@ -1,8 +1,10 @@
 #include "simulation/world/population.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/random.hpp"
+#include "simulation/formats/fixed_math.hpp"
 
 namespace tickarena::world {
 namespace {
@@ -38,10 +40,28 @@ StartPose select_start_pose(WorldState& state) {
   return pose;
 }
 
+/// Sets `target_anchor` to the point of `source_anchor` in the frame of `target`.
+Result<void> transform_anchor(const physics::BodyDefinition& source, physics::Vector2 source_anchor,
+                              const physics::BodyDefinition& target,
+                              physics::Vector2& target_anchor) {
+  const physics::Vector2 point =
+      source.position + physics::rotate(source_anchor, physics::compute_rotation(source.angle));
+  const physics::Vector2 offset = point - target.position;
+  // A longer offset could overflow in the rotation.
+  if (std::max(std::abs(offset.x), std::abs(offset.y)) > physics::kCoordinateMax) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the anchor at ({:g}, {:g}) is more than {:g} m from the other body",
+                      physics::to_double(point.x), physics::to_double(point.y),
+                      physics::to_double(physics::kCoordinateMax));
+  }
+  target_anchor = physics::rotate_inverse(offset, physics::compute_rotation(target.angle));
+  return {};
+}
+
 }  // namespace
 
 std::shared_ptr<const StoredScene> store_scene(ByteView bytes, const Scene& scene) {
-  return std::make_shared<const StoredScene>(StoredScene{Bytes(bytes), scene.bounds, scene.rovers});
+  return std::make_shared<const StoredScene>(StoredScene{Bytes(bytes), scene.bounds, scene.rovers, scene.body_names});
 }
 
 Result<void> populate_scene(const Scene& scene, WorldState& state) {
@@ -50,9 +70,15 @@ Result<void> populate_scene(const Scene& scene, WorldState& state) {
   state.engine.reserve_bodies(static_cast<uint32_t>(scene.bodies.size()));
   for (const physics::BodyDefinition& body : scene.bodies) {
     const Result<BodyId> body_id = state.engine.create_body(body, scene.starts_asleep);
-    TICKARENA_RETURN_IF_ERROR(body_id);
+    if (!body_id) {
+      return make_error(ErrorCode::kInvalidArgument, "bodies[{}]: {}", body_ids.size(),
+                        body_id.error().message);
+    }
     body_ids.push_back(*body_id);
     state.counters.non_dynamic_body_count += body.type != physics::BodyType::kDynamic ? 1 : 0;
+  }
+  if (!scene.body_names.empty()) {
+    state.counters.first_scene_body_id = body_ids.front();
   }
   for (size_t index = 0; index < scene.joints.size(); ++index) {
     physics::JointDefinition joint = scene.joints[index];
@@ -64,6 +90,17 @@ Result<void> populate_scene(const Scene& scene, WorldState& state) {
     }
   }
   return {};
+}
+
+Result<void> fit_anchors(const physics::BodyDefinition& body_a, const physics::BodyDefinition& body_b,
+                 SpecifiedAnchors anchors, physics::JointDefinition& joint) {
+  if (physics::has_rest_length(joint.type) || (anchors.has_anchor_a && anchors.has_anchor_b)) {
+    return {};
+  }
+  const bool is_pivot_on_a =
+      anchors.has_anchor_a || (!anchors.has_anchor_b && body_b.type != physics::BodyType::kDynamic);
+  return is_pivot_on_a ? transform_anchor(body_a, joint.anchor_a, body_b, joint.anchor_b)
+                       : transform_anchor(body_b, joint.anchor_b, body_a, joint.anchor_a);
 }
 
 Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
 #include "simulation/formats/field_codec.hpp"
 #include "simulation/physics/engine.hpp"
 
@@ -56,6 +57,27 @@ std::vector<physics::BodyDefinition> read_bodies(ByteReader& reader) {
     }
   }
   return bodies;
+}
+
+void write_body_names(ByteWriter& writer, const BodyNames& names) {
+  writer.write(static_cast<uint32_t>(names.size()));
+  for (const auto& [index, name] : names) {
+    writer.write_varint(index);
+    writer.write_sized_bytes(name);
+  }
+}
+
+BodyNames read_body_names(ByteReader& reader, size_t body_count) {
+  BodyNames names;
+  for (uint32_t count = read_count(reader, body_count); count > 0; --count) {
+    const uint64_t index = reader.read_varint();
+    const ByteView name = reader.read_sized_bytes();
+    if (index >= body_count || name.size() > kBodyNameBytesMax ||
+        !names.emplace(static_cast<uint32_t>(index), name).second) {
+      reader.fail();
+    }
+  }
+  return names;
 }
 
 Result<void> validate_count(std::string_view name, size_t count, size_t count_max) {
@@ -116,31 +138,38 @@ Result<void> validate_scene(const Scene& scene) {
   return {};
 }
 
-void write_format_header(ByteWriter& writer, ByteView magic) {
+void write_format_header(ByteWriter& writer, ByteView magic, physics::EngineVersion engine_version) {
   writer.write_bytes(magic);
   writer.write(kWorldVersion);
-  writer.write(physics::kEngineVersion);
+  writer.write(engine_version);
 }
 
-Result<void> read_format_header(ByteReader& reader, ByteView magic) {
+Result<physics::EngineVersion> read_format_header(ByteReader& reader, ByteView magic) {
   const ByteView actual_magic = reader.read_bytes(magic.size());
   const auto world_version = reader.read<uint32_t>();
   const auto engine_version = reader.read<uint32_t>();
   if (actual_magic != magic || reader.has_failed()) {
     return make_error(ErrorCode::kCorruptData, "the data does not start with a {} header", magic);
   }
-  if (world_version != kWorldVersion || engine_version != physics::kEngineVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "world_version={} and engine_version={} are not the supported {} and {}",
-                      world_version, engine_version, kWorldVersion, physics::kEngineVersion);
+  if (world_version != kWorldVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "world_version={} is not the supported {}",
+                      world_version, kWorldVersion);
   }
-  return {};
+  TICKARENA_RETURN_IF_ERROR(physics::validate_engine_version(engine_version));
+  return engine_version;
+}
+
+physics::EngineVersion read_engine_version(ByteView bytes) {
+  ByteReader reader(bytes);
+  const auto version = read_format_header(reader, bytes.substr(0, kSceneMagic.size()));
+  TICKARENA_ASSERT(version.has_value());
+  return *version;
 }
 
 Bytes encode_scene(const Scene& scene) {
   Bytes bytes;
   ByteWriter writer(bytes);
-  write_format_header(writer, kSceneMagic);
+  write_format_header(writer, kSceneMagic, scene.engine_version);
   physics::write_settings(writer, scene.settings);
   write_rectangle(writer, scene.bounds);
   write_permissions(writer, scene.permissions);
@@ -156,13 +185,17 @@ Bytes encode_scene(const Scene& scene) {
   for (const physics::JointDefinition& joint : scene.joints) {
     physics::write_joint(writer, joint);
   }
+  if (scene.engine_version >= 2) {
+    write_body_names(writer, scene.body_names);
+  }
   return bytes;
 }
 
 Result<Scene> decode_scene(ByteView bytes) {
   ByteReader reader(bytes);
-  TICKARENA_RETURN_IF_ERROR(read_format_header(reader, kSceneMagic));
-  Scene scene{.settings = physics::read_settings(reader),
+  const Result<physics::EngineVersion> engine_version = read_format_header(reader, kSceneMagic);
+  TICKARENA_RETURN_IF_ERROR(engine_version);
+  Scene scene{.engine_version = *engine_version, .settings = physics::read_settings(reader),
               .bounds = read_rectangle(reader),
               .permissions = read_permissions(reader),
               .starts_asleep = read_bool(reader),
@@ -175,6 +208,9 @@ Result<Scene> decode_scene(ByteView bytes) {
   scene.joints.resize(read_count(reader, physics::kJointCountMax));
   for (physics::JointDefinition& joint : scene.joints) {
     joint = physics::read_joint(reader);
+  }
+  if (scene.engine_version >= 2) {
+    scene.body_names = read_body_names(reader, scene.bodies.size());
   }
   if (!reader.is_complete()) {
     return make_error(ErrorCode::kCorruptData, "the scene of size={} is truncated or malformed",

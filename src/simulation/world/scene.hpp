@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -10,9 +12,14 @@
 
 namespace tickarena::world {
 
-/// Changes whenever a result of the world's rules or a byte of their formats changes. Scenes and
-/// checkpoints carry it beside physics::kEngineVersion.
+/// The version of the header of scenes and checkpoints. The engine version that follows it selects
+/// the rules of the world and of the stepper, and the remaining bytes.
 inline constexpr uint32_t kWorldVersion = 1;
+
+inline constexpr size_t kBodyNameBytesMax = 256;
+
+/// The keys are indexes into Scene::bodies.
+using BodyNames = std::map<uint32_t, std::string>;
 
 /// An axis-aligned rectangle, edges included.
 struct Rectangle {
@@ -43,6 +50,7 @@ struct RoverPlacement {
 
 /// The state of an arena at tick 0.
 struct Scene {
+  physics::EngineVersion engine_version = physics::kEngineVersion;
   physics::Settings settings;
   /// The region that viewers show and in which bodies may be spawned. It is not a wall.
   Rectangle bounds;
@@ -53,6 +61,8 @@ struct Scene {
   std::vector<physics::BodyDefinition> bodies;
   /// Their body ids are positions in `bodies`, counted from 1.
   std::vector<physics::JointDefinition> joints;
+  /// Empty in engine version 1.
+  BodyNames body_names;
 
   bool operator==(const Scene&) const = default;
 };
@@ -73,8 +83,10 @@ inline constexpr physics::BodyDefinition kRoverDefinition{
 [[nodiscard]] Result<void> validate_scene(const Scene& scene);
 [[nodiscard]] Result<void> validate_rectangle(std::string_view name, const Rectangle& rectangle);
 
-/// The prefix of scenes and checkpoints: `magic`, kWorldVersion and physics::kEngineVersion.
-void write_format_header(ByteWriter& writer, ByteView magic);
-[[nodiscard]] Result<void> read_format_header(ByteReader& reader, ByteView magic);
+/// The prefix of scenes and checkpoints: `magic`, kWorldVersion and the engine version.
+void write_format_header(ByteWriter& writer, ByteView magic, physics::EngineVersion engine_version);
+[[nodiscard]] Result<physics::EngineVersion> read_format_header(ByteReader& reader, ByteView magic);
+/// Returns the engine version of a valid scene or checkpoint.
+[[nodiscard]] physics::EngineVersion read_engine_version(ByteView bytes);
 
 }  // namespace tickarena::world

@@ -4,6 +4,7 @@
 
 #include "base/hash.hpp"
 #include "base/random.hpp"
+#include "simulation/formats/engine_upgrade.hpp"
 #include "simulation/world/command_executor.hpp"
 #include "simulation/world/population.hpp"
 
@@ -20,6 +21,10 @@ void clear_events(TickEvents& events) {
   events.added_joints.clear();
   events.removed_bodies.clear();
   events.removed_joints.clear();
+}
+
+uint64_t hash_words(std::span<const uint64_t> words) {
+  return hash_bytes({reinterpret_cast<const char*>(words.data()), words.size_bytes()});
 }
 
 uint64_t pack_controls(const Controls& controls) {
@@ -39,7 +44,7 @@ Result<World> World::create(ByteView scene_bytes) {
   Result<Scene> scene = decode_scene(scene_bytes);
   TICKARENA_RETURN_IF_ERROR(scene);
   WorldState state{.scene = store_scene(scene_bytes, *scene),
-                   .engine = physics::Engine(scene->settings),
+                   .engine = physics::Engine(scene->settings, scene->engine_version),
                    .hash = hash_bytes(scene_bytes),
                    .controls = {.permissions = scene->permissions}};
   TICKARENA_RETURN_IF_ERROR(populate_scene(*scene, state));
@@ -49,14 +54,33 @@ Result<World> World::create(ByteView scene_bytes) {
 void World::run_tick(std::span<const TickCommand> commands) {
   clear_events(events_);
   state_.tick = state_.tick.next();
+  const uint32_t upgrade_count = !commands.empty() && apply_upgrade(commands.back()) ? 1 : 0;
   CommandExecutor executor(state_, events_);
-  for (const TickCommand& command : commands) {
+  for (const TickCommand& command : commands.first(commands.size() - upgrade_count)) {
     executor.execute_command(command);
   }
+  events_.command_count += upgrade_count;
   if (!state_.controls.is_paused || executor.is_step_requested()) {
     step();
   }
   state_.hash = compute_hash();
+}
+
+bool World::apply_upgrade(const TickCommand& command) {
+  const auto version = decode_engine_upgrade(command.sender, command.data);
+  if (!version || !physics::validate_engine_version(*version)) {
+    return false;
+  }
+  if (*version > state_.engine.get_version()) {
+    state_.engine.upgrade_to(*version);
+  }
+  return true;
+}
+
+std::string_view World::get_body_name(BodyId body_id) const {
+  const BodyNames& names = state_.scene->body_names;
+  const auto entry = names.find(body_id.value - state_.counters.first_scene_body_id.value);
+  return entry != names.end() ? std::string_view(entry->second) : std::string_view();
 }
 
 void World::prefetch(PrefetchStage stage) const {
@@ -105,7 +129,11 @@ uint64_t World::compute_hash() const {
       hash_bytes(ownership.rovers.get_bytes()),
       hash_bytes(ownership.blocked_participants.get_bytes()),
       hash_bytes(state_.holds.get_bytes())};
-  return hash_bytes({reinterpret_cast<const char*>(words.data()), sizeof(words)});
+  const uint64_t hash = hash_words(words);
+  if (state_.engine.get_version() < 2) {
+    return hash;
+  }
+  return hash_words(std::to_array<uint64_t>({hash, counters.first_scene_body_id.value}));
 }
 
 bool World::is_idle() const {

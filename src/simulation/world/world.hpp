@@ -21,8 +21,9 @@ struct TickCommand {
   ByteView data;
 };
 
-/// The deterministic state machine of one arena. Its state is a function of the scene, the
-/// commands of each tick, kWorldVersion and physics::kEngineVersion alone.
+/// The deterministic state machine of one arena. Its state is a function of the scene and the
+/// commands of each tick alone. It runs every released engine version: a scene or checkpoint names
+/// its version, and a logged command (formats/engine_upgrade.hpp) raises it.
 ///
 /// One thread at a time may use a world. A copy is cheap, so save() can run on one elsewhere.
 class World {
@@ -50,6 +51,8 @@ class World {
   [[nodiscard]] bool is_idle() const;
 
   [[nodiscard]] const physics::Engine& get_engine() const { return state_.engine; }
+  /// Returns the name that the scene gives the body; empty if there is none.
+  [[nodiscard]] std::string_view get_body_name(BodyId body_id) const;
   [[nodiscard]] const Rectangle& get_bounds() const { return state_.scene->bounds; }
   [[nodiscard]] const Controls& get_controls() const { return state_.controls; }
   [[nodiscard]] const Ownership& get_ownership() const { return state_.ownership; }
@@ -67,6 +70,8 @@ class World {
   [[nodiscard]] static bool is_checkpoint(ByteView bytes);
   [[nodiscard]] static Result<World> create_fork(ByteView checkpoint);
 
+  /// Returns true if `command` is an upgrade to a supported version.
+  bool apply_upgrade(const TickCommand& command);
   void step();
   [[nodiscard]] uint64_t compute_hash() const;
 

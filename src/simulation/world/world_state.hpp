@@ -18,6 +18,7 @@ struct StoredScene {
   Bytes bytes;
   Rectangle bounds;
   RoverPlacement rovers;
+  BodyNames body_names;
 };
 
 /// What teachers set.
@@ -70,6 +71,9 @@ struct Counters {
   uint32_t placement_count = 0;
   /// The first tick at which a reset is allowed.
   Tick next_reset_tick;
+  /// The scene's bodies have consecutive ids from this one. From engine version 2, whose scenes
+  /// have names.
+  BodyId first_scene_body_id;
 
   bool operator==(const Counters&) const = default;
 };
