@@ -36,6 +36,10 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "advance_cursor": (c_double, [c_uint32, c_double]),
     "get_differing_tick": (c_double, []),
     "get_state_hash": (c_size_t, [c_uint32]),
+    "get_simulated_time": (c_double, [c_uint32]),
+    "get_body_name": (c_size_t, [c_uint32, c_uint32]),
+    "format_csv_header": (c_size_t, []),
+    "format_csv_row": (c_size_t, [c_char_p, c_size_t, c_char_p, c_char_p]),
     "measure_body": (c_size_t, [c_uint32, c_uint32]),
 }
 # The types of the parameters of the functions that return a handle.

@@ -1,7 +1,8 @@
 """Re-runs a history locally, with the same stepper as on the servers."""
 
-import csv
+import codecs
 import time
+from array import array
 from collections.abc import Callable, Iterable, Sequence
 from os import PathLike
 from typing import TypeVar
@@ -18,18 +19,22 @@ _Result = TypeVar("_Result")
 _VIEW_CURSOR, _VERIFICATION_CURSOR, _MEASUREMENT_CURSOR = range(3)
 # Each request is repeated for this long, so that a failover does not end a download.
 _RETRY_TIMEOUT_S = 15
-_CSV_COLUMNS = (
+# The numeric fields of a measurement, in the order of src/simulation/world/measurement.hpp.
+_MEASUREMENT_FIELDS = (
     "tick",
-    "time_s",
+    "time",
     "body_id",
-    "x_m",
-    "y_m",
-    "angle_rad",
-    "velocity_x_m_per_s",
-    "velocity_y_m_per_s",
-    "angular_velocity_rad_per_s",
-    "kinetic_energy_j",
-    "potential_energy_j",
+    "x",
+    "y",
+    "angle",
+    "velocity_x",
+    "velocity_y",
+    "angular_velocity",
+    "kinetic_energy",
+    "potential_energy",
+    "mass",
+    "owner_id",
+    "is_paused",
 )
 
 
@@ -52,6 +57,15 @@ class Replay(WorldView):
     @property
     def state_hash(self) -> str:
         return self._core.call_for_bytes("get_state_hash", _VIEW_CURSOR).decode()
+
+    @property
+    def time(self) -> float:
+        """The simulated seconds at `tick`."""
+        return float(self._core.call("get_simulated_time", _VIEW_CURSOR))
+
+    def get_body_name(self, body_id: int) -> str:
+        """Returns the body's name in the scene, or an empty string."""
+        return self._read_body_name(_VIEW_CURSOR, body_id)
 
     def seek(self, tick: int) -> None:
         self._check_tick("tick", tick, self.first_tick)
@@ -83,8 +97,19 @@ class Replay(WorldView):
             self._move_cursor(_MEASUREMENT_CURSOR, tick)
             for body_id in body_ids:
                 if values := self._run_query("measure_body", _MEASUREMENT_CURSOR, body_id):
-                    rows.append(Measurement(tick, body_id, *values))
+                    rows.append(self._read_measurement(body_id, values))
         return rows
+
+    def _read_measurement(self, body_id: int, values: Sequence[float]) -> Measurement:
+        types = Measurement.__annotations__
+        return Measurement(
+            **{name: types[name](value) for name, value in zip(_MEASUREMENT_FIELDS, values)},
+            body_name=self._read_body_name(_MEASUREMENT_CURSOR, body_id),
+            experiment_name=self.experiment.name if self.experiment else "",
+        )
+
+    def _read_body_name(self, cursor: int, body_id: int) -> str:
+        return self._core.call_for_bytes("get_body_name", cursor, body_id).decode(errors="replace")
 
     def _run_query(self, name: str, *values: float) -> Sequence[float]:
         return self._core.call_for_numbers(name, *values)
@@ -138,11 +163,16 @@ def load_replay(link: str, experiment: int | str | None = None, from_tick: int =
 
 
 def write_csv(output_file: str | PathLike[str], rows: Iterable[Measurement]) -> None:
-    """Writes the columns of the web app's CSV. Each number parses back to the same double."""
-    with open(output_file, "w", encoding="utf-8", newline="") as stream:
-        writer = csv.writer(stream)
-        writer.writerow(_CSV_COLUMNS)
-        writer.writerows((row.tick, row.time, *row[1:]) for row in rows)
+    """Writes `rows` as `tickarena experiment csv` does. Each number parses to the same double."""
+    core = Core("create_replay")
+    content = bytearray(core.call_for_bytes("format_csv_header"))
+    for row in rows:
+        values = array("d", [getattr(row, name) for name in _MEASUREMENT_FIELDS]).tobytes()
+        names = (row.body_name.encode(), row.experiment_name.encode())
+        content += core.call_for_bytes("format_csv_row", values, len(values), *names)
+    with open(output_file, "wb") as stream:
+        # The byte order mark makes spreadsheets read UTF-8.
+        stream.write(content if content.isascii() else codecs.BOM_UTF8 + content)
 
 
 def _retry(request: Callable[[], _Result]) -> _Result:

@@ -86,7 +86,10 @@ class SensorReading(NamedTuple):
 
 
 class Measurement(NamedTuple):
-    """The exact state of a body after `tick`. `potential_energy` is relative to the origin."""
+    """The exact state of a body after `tick`. `potential_energy` is relative to the origin.
+
+    `time` is simulated time, which does not advance in the ticks that have `is_paused`.
+    """
 
     tick: int
     body_id: int
@@ -98,10 +101,12 @@ class Measurement(NamedTuple):
     angular_velocity: float
     kinetic_energy: float
     potential_energy: float
-
-    @property
-    def time(self) -> float:
-        return self.tick / TICKS_PER_SECOND
+    time: float
+    mass: float
+    owner_id: int
+    is_paused: bool
+    body_name: str
+    experiment_name: str
 
     @property
     def speed(self) -> float:

@@ -1,22 +1,49 @@
 import type { Measurement } from "./replay.js";
-import { TICKS_PER_SECOND } from "./types.js";
+import { TickarenaError } from "./types.js";
+import { WasmInstance } from "./wasm.js";
 
-const CSV_COLUMNS: Record<string, (row: Measurement) => number> = {
-  tick: (row) => row.tick,
-  time_s: (row) => row.tick / TICKS_PER_SECOND,
-  body_id: (row) => row.bodyId,
-  x_m: (row) => row.x,
-  y_m: (row) => row.y,
-  angle_rad: (row) => row.angle,
-  velocity_x_m_per_s: (row) => row.velocityX,
-  velocity_y_m_per_s: (row) => row.velocityY,
-  angular_velocity_rad_per_s: (row) => row.angularVelocity,
-  kinetic_energy_j: (row) => row.kineticEnergy,
-  potential_energy_j: (row) => row.potentialEnergy,
-};
+/** The numeric fields of a measurement, in the order of src/simulation/world/measurement.hpp. */
+export const MEASUREMENT_FIELDS = [
+  "tick",
+  "time",
+  "bodyId",
+  "x",
+  "y",
+  "angle",
+  "velocityX",
+  "velocityY",
+  "angularVelocity",
+  "kineticEnergy",
+  "potentialEnergy",
+  "mass",
+  "ownerId",
+  "isPaused",
+] as const;
 
+let formatter: { wasm: WasmInstance; handle: number } | undefined;
+
+/** Gives formatCsv() an instance of its own, so that it keeps no replay's memory alive. */
+export async function loadCsvFormatter(): Promise<void> {
+  if (!formatter) {
+    const wasm = await WasmInstance.create();
+    formatter = { wasm, handle: wasm.call("create_replay") };
+  }
+}
+
+/**
+ * Formats rows of Replay.measure() as `tickarena experiment csv` does. Text that is not ASCII starts
+ * with a byte order mark, which makes spreadsheets read UTF-8.
+ */
 export function formatCsv(rows: Measurement[]): string {
-  const getters = Object.values(CSV_COLUMNS);
-  const lines = [Object.keys(CSV_COLUMNS), ...rows.map((row) => getters.map((get) => get(row)))];
-  return lines.map((cells) => `${cells.join()}\r\n`).join("");
+  if (!formatter) {
+    throw new TickarenaError("invalid_argument", "formatCsv() needs an earlier loadReplay()");
+  }
+  const { wasm, handle } = formatter;
+  const lines = rows.map((row) => {
+    const values = Float64Array.from(MEASUREMENT_FIELDS, (field) => Number(row[field]));
+    const bytes = new Uint8Array(values.buffer);
+    return wasm.callForText("format_csv_row", handle, bytes, row.bodyName, row.experimentName);
+  });
+  const text = wasm.callForText("format_csv_header", handle) + lines.join("");
+  return /\P{ASCII}/u.test(text) ? `\uFEFF${text}` : text;
 }

@@ -1,5 +1,6 @@
 import { scheduleTask } from "#platform";
 import type { Experiment } from "./api.js";
+import { MEASUREMENT_FIELDS } from "./csv.js";
 import { TickarenaError } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
 import { WorldView } from "./world_view.js";
@@ -13,7 +14,17 @@ const TIME_SLICE_MS = 12;
 /** The exact state of one body at one tick, in SI units. */
 export interface Measurement {
   tick: number;
+  /** Simulated seconds, which do not advance while the world is paused. */
+  time: number;
+  /** The world did not step in this tick. */
+  isPaused: boolean;
   bodyId: number;
+  /** The body's name in the scene, or empty. */
+  bodyName: string;
+  /** 0 for a body of the scene. */
+  ownerId: number;
+  /** 0 unless the body is dynamic. */
+  mass: number;
   x: number;
   y: number;
   angle: number;
@@ -23,6 +34,8 @@ export interface Measurement {
   kineticEnergy: number;
   /** Of gravity, relative to the origin. */
   potentialEnergy: number;
+  /** Empty in the replay of an arena. */
+  experimentName: string;
 }
 
 export interface MeasureOptions {
@@ -65,8 +78,18 @@ export class Replay extends WorldView {
     return this.viewTick;
   }
 
+  /** The simulated seconds at `tick`. */
+  get time(): number {
+    return this.wasm.call("get_simulated_time", this.handle, Cursor.view);
+  }
+
   get stateHash(): string {
     return this.wasm.callForText("get_state_hash", this.handle, Cursor.view);
+  }
+
+  /** Returns the body's name in the scene, or an empty string. */
+  getBodyName(bodyId: number): string {
+    return this.wasm.callForText("get_body_name", this.handle, Cursor.view, bodyId);
   }
 
   /** Moves the view toward `tick` for at most about `timeoutMs`, and returns whether it arrived. */
@@ -114,23 +137,22 @@ export class Replay extends WorldView {
       for (const bodyId of bodyIds) {
         const numbers = this.runQuery("measure_body", Cursor.measurement, bodyId);
         if (numbers.length > 0) {
-          const [x, y, angle, velocityX, velocityY, angularVelocity] = numbers;
-          const energies = { kineticEnergy: numbers[6], potentialEnergy: numbers[7] };
-          rows.push({
-            tick,
-            bodyId,
-            x,
-            y,
-            angle,
-            velocityX,
-            velocityY,
-            angularVelocity,
-            ...energies,
-          });
+          rows.push(this.readMeasurement(bodyId, numbers));
         }
       }
     }
     return rows;
+  }
+
+  private readMeasurement(bodyId: number, numbers: Float64Array): Measurement {
+    const values = {} as Record<(typeof MEASUREMENT_FIELDS)[number], number>;
+    MEASUREMENT_FIELDS.forEach((field, index) => (values[field] = numbers[index]));
+    return {
+      ...values,
+      isPaused: values.isPaused !== 0,
+      bodyName: this.wasm.callForText("get_body_name", this.handle, Cursor.measurement, bodyId),
+      experimentName: this.experiment?.name ?? "",
+    };
   }
 
   private checkTick(name: string, tick: number, tickMin = this.firstTick): void {

@@ -5,29 +5,13 @@
 
 #include "app/cli/json_api.hpp"
 #include "app/cli/output_file.hpp"
-#include "base/time.hpp"
+#include "simulation/world/measurement.hpp"
 
 namespace tickarena::cli {
 namespace {
 
-/// The byte order mark makes spreadsheets read UTF-8.
-constexpr ByteView kHeading =
-    "\xEF\xBB\xBF"
-    "tick,time_s,body_id,owner_id,x_m,y_m,angle_rad,velocity_x_m_per_s,velocity_y_m_per_s,"
-    "angular_velocity_rad_per_s,experiment\r\n";
-
-/// A spreadsheet evaluates a field that starts like a formula even if it is quoted, but not after
-/// an apostrophe.
-std::string format_text_field(std::string_view text) {
-  const size_t start = text.find_first_not_of(' ');
-  const bool is_formula =
-      start != std::string_view::npos && text.find_first_of("=+-@\t\r\n") == start;
-  std::string field = is_formula ? "\"'" : "\"";
-  for (const char character : text) {
-    field.append(character == '"' ? 2 : 1, character);
-  }
-  return field + '"';
-}
+/// Makes spreadsheets read UTF-8.
+constexpr ByteView kByteOrderMark = "\xEF\xBB\xBF";
 
 /// Returns the selected bodies that exist, in ascending order of id.
 std::vector<physics::BodyIndex> select_bodies(const physics::Engine& engine,
@@ -50,37 +34,25 @@ std::vector<physics::BodyIndex> select_bodies(const physics::Engine& engine,
   return indexes;
 }
 
-/// Each number is the shortest text that parses to the same double, which holds a Fixed exactly.
-std::string format_row(const world::World& world, physics::BodyIndex index,
-                       std::string_view name_field) {
-  using physics::to_double;
-  const BodyId body_id = world.get_engine().get_body_id(index);
-  const physics::BodyState state = world.get_engine().get_body_state(index);
-  return fmt::format("{},{},{},{},{},{},{},{},{},{},{}\r\n", world.get_tick(),
-                     static_cast<double>(world.get_tick().value) / kTicksPerSecond, body_id,
-                     world.get_ownership().body_owners.get_value(body_id),
-                     to_double(state.pose.position.x), to_double(state.pose.position.y),
-                     physics::to_radians(state.pose.angle), to_double(state.velocity.x),
-                     to_double(state.velocity.y), to_double(state.angular_velocity), name_field);
-}
-
 /// Returns the number of rows.
 Result<uint64_t> write_rows(const ExperimentSource& source, const CsvOptions& options,
                             Tick first_tick, Tick last_tick, const ByteConsumer& append_bytes) {
-  const std::string name_field = format_text_field(source.get_header().name());
   const std::set<uint32_t> body_ids(options.body_ids.begin(), options.body_ids.end());
   std::set<uint32_t> missing_body_ids = body_ids;
   uint64_t row_count = 0;
-  Result<void> write_result = append_bytes(kHeading);
+  Result<void> write_result = append_bytes(Bytes(kByteOrderMark) + world::format_csv_header());
   Replayer replayer([&](const world::World& world) {
     const Tick tick = world.get_tick();
     if (tick < first_tick || (tick.value - first_tick.value) % options.interval_ticks != 0) {
       return;
     }
     for (const physics::BodyIndex index : select_bodies(world.get_engine(), body_ids)) {
-      write_result =
-          write_result.and_then([&] { return append_bytes(format_row(world, index, name_field)); });
-      missing_body_ids.erase(world.get_engine().get_body_id(index).value);
+      const BodyId body_id = world.get_engine().get_body_id(index);
+      const std::string row =
+          world::format_csv_row(world::measure_body(world, index), world.get_body_name(body_id),
+                                source.get_header().name());
+      write_result = write_result.and_then([&] { return append_bytes(row); });
+      missing_body_ids.erase(body_id.value);
       ++row_count;
     }
   });

@@ -22,7 +22,17 @@ TICKARENA_EXPORT double tickarena_advance_cursor(TickarenaHandle* replay, uint32
 TICKARENA_EXPORT double tickarena_get_differing_tick(TickarenaHandle* replay);
 /// Outputs the state hash at `cursor` as 16 hexadecimal digits.
 TICKARENA_EXPORT size_t tickarena_get_state_hash(TickarenaHandle* replay, uint32_t cursor);
-/// Outputs x, y, angle, velocity (x, y), angular velocity, kinetic energy and potential energy of
-/// a body at `cursor`, from the exact state; nothing if there is no such body.
+/// Returns the simulated time at `cursor` in seconds.
+TICKARENA_EXPORT double tickarena_get_simulated_time(TickarenaHandle* replay, uint32_t cursor);
+/// Outputs the world::Measurement of a body at `cursor`; nothing if there is no such body.
 TICKARENA_EXPORT size_t tickarena_measure_body(TickarenaHandle* replay, uint32_t cursor,
                                                uint32_t body_id);
+/// Outputs the name that the scene gives a body at `cursor`.
+TICKARENA_EXPORT size_t tickarena_get_body_name(TickarenaHandle* replay, uint32_t cursor,
+                                                uint32_t body_id);
+
+/// Each outputs one line, and needs no page. `values` holds the `size` bytes of a measurement.
+TICKARENA_EXPORT size_t tickarena_format_csv_header(TickarenaHandle* handle);
+TICKARENA_EXPORT size_t tickarena_format_csv_row(TickarenaHandle* handle, const char* values,
+                                                 size_t size, const char* body_name,
+                                                 const char* experiment_name);

@@ -1,1 +1,2 @@
-tickarena_add_library(native_client tickarena::client tickarena::cluster tickarena::runtime)
+tickarena_add_library(native_client tickarena::client tickarena::cluster tickarena::runtime
+                      tickarena::formats)

@@ -5,6 +5,7 @@
 #include "base/assert.hpp"
 #include "client/protocol/common_messages.hpp"
 #include "net/api_message.hpp"
+#include "simulation/formats/engine_version.hpp"
 
 namespace tickarena {
 namespace {
@@ -125,8 +126,10 @@ void GatewayApi::get_arena(std::string_view token, ArenaId arena_id,
 void GatewayApi::get_history_page(std::string_view token, ArenaId arena_id, Tick from_tick,
                                   Callback<pb::HistoryPage> callback) {
   send_request(
-      make_api_request(
-          "GET", fmt::format("/v1/arenas/{}/history?from_tick={}", arena_id, from_tick), token),
+      make_api_request("GET",
+                       fmt::format("/v1/arenas/{}/history?from_tick={}&engine_version_max={}",
+                                   arena_id, from_tick, physics::kNewestEngineVersion),
+                       token),
       [callback = std::move(callback)](const Result<Bytes>& body) {
         callback(body.and_then(parse_history_page));
       });

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "net/api_message.hpp"
+#include "simulation/formats/engine_version.hpp"
 
 namespace tickarena {
 
@@ -18,8 +19,10 @@ Result<void> download_range(ApiClient& client, const std::string& path, Tick fir
   for (uint64_t next_tick = first_tick.value; !last_tick || next_tick <= *last_tick;) {
     const auto page =
         client
-            .send_request("GET", fmt::format("{}/history?from_tick={}&from_checkpoint={}", path,
-                                             next_tick, !last_tick))
+            .send_request(
+                "GET",
+                fmt::format("{}/history?from_tick={}&from_checkpoint={}&engine_version_max={}",
+                            path, next_tick, !last_tick, physics::kNewestEngineVersion))
             .and_then(parse_history_page);
     TICKARENA_RETURN_IF_ERROR(page);
     next_tick = last_tick ? next_tick : page->first_tick();

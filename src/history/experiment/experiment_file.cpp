@@ -130,7 +130,8 @@ Result<pb::ExperimentHeader> ExperimentFileReader::read_header() {
   TICKARENA_RETURN_IF_ERROR(read_record(header_));
   if (!physics::validate_engine_version(header_.engine_version())) {
     return make_error(ErrorCode::kUnsupportedVersion, "{} has engine_version={}, expected {} to {}",
-                      name_, header_.engine_version(), physics::kOldestEngineVersion, physics::kNewestEngineVersion);
+                      name_, header_.engine_version(), physics::kOldestEngineVersion,
+                      physics::kNewestEngineVersion);
   }
   if (header_.first_tick() == 0 || header_.first_tick() - 1 > header_.verified_tick() ||
       header_.verified_tick() > header_.last_tick() || header_.last_tick() > INT64_MAX) {

@@ -11,6 +11,7 @@ namespace tickarena {
 void upgrade_engine(pb::ArenaRecord& arena, physics::EngineVersion version, pb::LoggedTick& tick);
 
 /// Returns the newest engine version that a replay up to `tick` needs.
-[[nodiscard]] physics::EngineVersion get_engine_version(const pb::ArenaDescription& arena, Tick tick);
+[[nodiscard]] physics::EngineVersion get_engine_version(const pb::ArenaDescription& arena,
+                                                        Tick tick);
 
 }  // namespace tickarena

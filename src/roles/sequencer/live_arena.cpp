@@ -8,10 +8,14 @@
 #include "base/random.hpp"
 #include "history/records/access_records.hpp"
 #include "history/records/history_chunk.hpp"
+#include "net/peer_wire.hpp"
 #include "simulation/formats/engine_version.hpp"
 
 namespace tickarena {
 namespace {
+
+static_assert(peer_wire::kVersion >= physics::kEngineVersion,
+              "peer links must refuse the nodes that lack the version to which arenas change");
 
 /// No tick closes while this many committed ticks are unverified.
 constexpr uint64_t kUnverifiedTickCountMax = 8;

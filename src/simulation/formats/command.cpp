@@ -32,7 +32,8 @@ std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
     case RemoveJointCommand::kType:
       return RemoveJointCommand{{reader.read<uint32_t>()}};
     case FittedJointCommand::kType:
-      return FittedJointCommand{physics::read_joint(reader), {read_bool(reader), read_bool(reader)}};
+      return FittedJointCommand{physics::read_joint(reader),
+                                {read_bool(reader), read_bool(reader)}};
     case SetPausedCommand::kType:
       return SetPausedCommand{read_bool(reader)};
     case SingleStepCommand::kType:

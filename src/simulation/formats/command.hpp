@@ -75,8 +75,8 @@ struct SpawnCommand {
   bool operator==(const SpawnCommand&) const = default;
 };
 
-/// Creates a joint that the sender owns. The result's value is its id. From engine version 2, two zero
-/// anchors count as omitted; see FittedJointCommand.
+/// Creates a joint that the sender owns. The result's value is its id. From engine version 2, two
+/// zero anchors count as omitted; see FittedJointCommand.
 struct JointCommand {
   static constexpr uint8_t kType = 5;
   physics::JointDefinition joint;

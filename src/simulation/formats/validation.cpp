@@ -164,7 +164,8 @@ Result<void> validate_joint_fields(const JointDefinition& definition, bool has_s
        has_spring_fields || definition.frequency != kDefaults.frequency ||
            definition.damping_ratio != kDefaults.damping_ratio,
        type == JointType::kSpring, "a spring joint"},
-      {"axis_angle", definition.axis_angle != 0, type == JointType::kPrismatic, "a prismatic joint"},
+      {"axis_angle", definition.axis_angle != 0, type == JointType::kPrismatic,
+       "a prismatic joint"},
       {"a limit", definition.has_limits, is_actuated, kActuatedTypes},
       {"motor_speed", definition.motor_speed != 0, is_actuated, kActuatedTypes},
       {"motor_force_max", definition.motor_force_max != 0, is_actuated, kActuatedTypes},

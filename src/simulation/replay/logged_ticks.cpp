@@ -35,7 +35,8 @@ Result<void> validate_page(const pb::HistoryPage& page, Tick first_tick) {
   return {};
 }
 
-Result<void> check_engine_upgrades(const pb::HistoryPage& page, physics::EngineVersion version_max) {
+Result<void> check_engine_upgrades(const pb::HistoryPage& page,
+                                   physics::EngineVersion version_max) {
   for (const pb::LoggedTick& tick : page.ticks()) {
     for (const pb::LoggedCommand& command : tick.commands()) {
       const auto version = world::decode_engine_upgrade({command.participant_id()}, command.data());

@@ -16,7 +16,8 @@ void convert_commands(const LoggedCommands& logged_commands,
 /// Checks that `page` starts at `first_tick`, and that its ticks and hashes lie within its range.
 [[nodiscard]] Result<void> validate_page(const pb::HistoryPage& page, Tick first_tick);
 
-/// Returns kUnsupportedVersion if a tick of `page` changes to an engine version above `version_max`.
+/// Returns kUnsupportedVersion if a tick of `page` changes to an engine version above
+/// `version_max`.
 [[nodiscard]] Result<void> check_engine_upgrades(const pb::HistoryPage& page,
                                                  physics::EngineVersion version_max);
 

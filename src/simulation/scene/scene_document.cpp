@@ -183,7 +183,8 @@ BodyIdsByName read_bodies(const FieldReader& bodies, world::Scene& scene) {
   return names;
 }
 
-physics::JointDefinition read_joint(const FieldReader& field, const BodyIdsByName& names, const world::Scene& scene) {
+physics::JointDefinition read_joint(const FieldReader& field, const BodyIdsByName& names,
+                                    const world::Scene& scene) {
   physics::JointDefinition joint;
   joint.type = static_cast<physics::JointType>(field.get_required_member("type").read_choice(
       {"distance", "spring", "revolute", "prismatic", "weld"}, 0));
@@ -213,8 +214,8 @@ physics::JointDefinition read_joint(const FieldReader& field, const BodyIdsByNam
   const Result<void> validation = physics::validate_joint(joint);
   field.check_result(validation);
   const auto has_member = [&](std::string_view key) { return field.get_member(key).is_present(); };
-  field.check_result(
-      physics::validate_joint_fields(joint, has_member("frequency") || has_member("damping_ratio")));
+  field.check_result(physics::validate_joint_fields(
+      joint, has_member("frequency") || has_member("damping_ratio")));
   if (validation && joint.body_a.value != 0 && joint.body_b.value != 0) {
     field.check_result(world::fit_anchors(scene.bodies[joint.body_a.value - 1],
                                           scene.bodies[joint.body_b.value - 1],
@@ -237,11 +238,14 @@ void check_objects_fit(const world::Scene& scene, const FieldReader& root) {
   physics::Engine engine(scene.settings, scene.engine_version);
   engine.reserve_bodies(static_cast<uint32_t>(scene.bodies.size()));
   for (uint32_t index = 0; index < scene.bodies.size(); ++index) {
-    if (const auto body_id = engine.create_body(scene.bodies[index], scene.starts_asleep); !body_id) {
+    if (const auto body_id = engine.create_body(scene.bodies[index], scene.starts_asleep);
+        !body_id) {
       const auto name = scene.body_names.find(index);
-      const std::string prefix =
-          name != scene.body_names.end() ? fmt::format("body \"{}\": ", truncate_text(name->second)) : "";
-      fail_object(root.get_member("bodies"), index, scene.bodies.size(), prefix + body_id.error().message);
+      const std::string prefix = name != scene.body_names.end()
+                                     ? fmt::format("body \"{}\": ", truncate_text(name->second))
+                                     : "";
+      fail_object(root.get_member("bodies"), index, scene.bodies.size(),
+                  prefix + body_id.error().message);
       return;
     }
   }

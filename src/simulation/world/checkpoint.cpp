@@ -131,9 +131,10 @@ Result<World> World::load(ByteView checkpoint) {
   Result<physics::Engine> engine = physics::Engine::load(reader.get_remaining());
   TICKARENA_RETURN_IF_ERROR(engine);
   if (engine->get_version() != *version || scene->engine_version > *version) {
-    return make_error(ErrorCode::kCorruptData,
-                      "the checkpoint has engine_version={}, but its stepper has {} and its scene {}",
-                      *version, engine->get_version(), scene->engine_version);
+    return make_error(
+        ErrorCode::kCorruptData,
+        "the checkpoint has engine_version={}, but its stepper has {} and its scene {}", *version,
+        engine->get_version(), scene->engine_version);
   }
   state.engine = std::move(*engine);
   TICKARENA_RETURN_IF_ERROR(validate_references(state));

@@ -127,7 +127,8 @@ CommandExecutor::Outcome CommandExecutor::apply(const JointCommand& command) {
                                        .motor_force_max = joint.motor_force_max})) {
     return unexpected(kInvalid);
   }
-  const bool has_anchors = joint.anchor_a != physics::Vector2{} || joint.anchor_b != physics::Vector2{};
+  const bool has_anchors =
+      joint.anchor_a != physics::Vector2{} || joint.anchor_b != physics::Vector2{};
   return apply(FittedJointCommand{joint, {has_anchors, has_anchors}});
 }
 
@@ -148,7 +149,8 @@ CommandExecutor::Outcome CommandExecutor::apply(const FittedJointCommand& comman
   const auto get_definition = [&](BodyId body_id) {
     return state_.engine.get_body_definition(*state_.engine.find_body(body_id));
   };
-  if (!fit_anchors(get_definition(joint.body_a), get_definition(joint.body_b), command.anchors, joint)) {
+  if (!fit_anchors(get_definition(joint.body_a), get_definition(joint.body_b), command.anchors,
+                   joint)) {
     return unexpected(kInvalid);
   }
   const Result<JointId> joint_id = state_.engine.create_joint(joint);

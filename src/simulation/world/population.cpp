@@ -61,7 +61,8 @@ Result<void> transform_anchor(const physics::BodyDefinition& source, physics::Ve
 }  // namespace
 
 std::shared_ptr<const StoredScene> store_scene(ByteView bytes, const Scene& scene) {
-  return std::make_shared<const StoredScene>(StoredScene{Bytes(bytes), scene.bounds, scene.rovers, scene.body_names});
+  return std::make_shared<const StoredScene>(
+      StoredScene{Bytes(bytes), scene.bounds, scene.rovers, scene.body_names});
 }
 
 Result<void> populate_scene(const Scene& scene, WorldState& state) {
@@ -92,8 +93,9 @@ Result<void> populate_scene(const Scene& scene, WorldState& state) {
   return {};
 }
 
-Result<void> fit_anchors(const physics::BodyDefinition& body_a, const physics::BodyDefinition& body_b,
-                 SpecifiedAnchors anchors, physics::JointDefinition& joint) {
+Result<void> fit_anchors(const physics::BodyDefinition& body_a,
+                         const physics::BodyDefinition& body_b, SpecifiedAnchors anchors,
+                         physics::JointDefinition& joint) {
   if (physics::has_rest_length(joint.type) || (anchors.has_anchor_a && anchors.has_anchor_b)) {
     return {};
   }

@@ -11,11 +11,12 @@ namespace tickarena::world {
 /// joint that does not fit.
 [[nodiscard]] Result<void> populate_scene(const Scene& scene, WorldState& state);
 
-/// Sets the unspecified anchors of a revolute, prismatic or weld joint so that both are at one point:
-/// the specified anchor, or else the center of `body_b`, or of `body_a` if only that is dynamic.
-/// The definitions must be valid.
-[[nodiscard]] Result<void> fit_anchors(const physics::BodyDefinition& body_a, const physics::BodyDefinition& body_b,
-                 SpecifiedAnchors anchors, physics::JointDefinition& joint);
+/// Sets the unspecified anchors of a revolute, prismatic or weld joint so that both are at one
+/// point: the specified anchor, or else the center of `body_b`, or of `body_a` if only that is
+/// dynamic. The definitions must be valid.
+[[nodiscard]] Result<void> fit_anchors(const physics::BodyDefinition& body_a,
+                                       const physics::BodyDefinition& body_b,
+                                       SpecifiedAnchors anchors, physics::JointDefinition& joint);
 
 /// Creates the rover of `owner` at a free position, or at an occupied one if it finds none.
 [[nodiscard]] Result<BodyId> create_rover(ParticipantId owner, WorldState& state);

@@ -138,7 +138,8 @@ Result<void> validate_scene(const Scene& scene) {
   return {};
 }
 
-void write_format_header(ByteWriter& writer, ByteView magic, physics::EngineVersion engine_version) {
+void write_format_header(ByteWriter& writer, ByteView magic,
+                         physics::EngineVersion engine_version) {
   writer.write_bytes(magic);
   writer.write(kWorldVersion);
   writer.write(engine_version);
@@ -195,7 +196,8 @@ Result<Scene> decode_scene(ByteView bytes) {
   ByteReader reader(bytes);
   const Result<physics::EngineVersion> engine_version = read_format_header(reader, kSceneMagic);
   TICKARENA_RETURN_IF_ERROR(engine_version);
-  Scene scene{.engine_version = *engine_version, .settings = physics::read_settings(reader),
+  Scene scene{.engine_version = *engine_version,
+              .settings = physics::read_settings(reader),
               .bounds = read_rectangle(reader),
               .permissions = read_permissions(reader),
               .starts_asleep = read_bool(reader),

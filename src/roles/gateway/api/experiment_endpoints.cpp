@@ -1,8 +1,10 @@
 #include "roles/gateway/api/experiment_endpoints.hpp"
 
+#include "history/records/engine_records.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/api/arena_endpoints.hpp"
+#include "simulation/replay/logged_ticks.hpp"
 #include "simulation/world/world.hpp"
 
 namespace tickarena {
@@ -30,6 +32,15 @@ pb::ExperimentHeader make_header(const pb::ArenaDescription& arena) {
   header.set_last_tick(arena.committed_tick());
   header.set_verified_tick(arena.verified_tick());
   return header;
+}
+
+/// A reader that lacks an engine version would report the change to it as a hash mismatch.
+Result<void> check_page_version(const Bytes& bytes, physics::EngineVersion version_max) {
+  pb::HistoryPage page;
+  if (version_max >= physics::kNewestEngineVersion || !page.ParseFromString(bytes)) {
+    return {};
+  }
+  return check_engine_upgrades(page, version_max);
 }
 
 }  // namespace
@@ -154,6 +165,10 @@ Result<void> ExperimentEndpoints::export_history(const CallPointer& call) {
   TICKARENA_RETURN_IF_ERROR(tick_count);
   const Result<bool> is_from_checkpoint = api::parse_query_flag(call->request, "from_checkpoint");
   TICKARENA_RETURN_IF_ERROR(is_from_checkpoint);
+  // A page that starts with a newer scene or checkpoint states its version itself.
+  const Result<uint64_t> version_max = api::parse_query_integer(
+      call->request, "engine_version_max", physics::kOldestEngineVersion, INT32_MAX);
+  TICKARENA_RETURN_IF_ERROR(version_max);
   // The id 0 would select the whole arena, which the route's role may not read.
   if (call->has_item && call->item_id == 0) {
     return make_error(ErrorCode::kNotFound, "arena_id={} has no experiment_id=0", call->arena_id);
@@ -161,11 +176,17 @@ Result<void> ExperimentEndpoints::export_history(const CallPointer& call) {
   pb::ExportHistoryRequest request =
       HistoryOrigin{call->arena_id, call->item_id}.make_request({*first_tick}, *is_from_checkpoint);
   request.set_tick_count_max(*tick_count);
-  return exports_.export_page(call->claims, request, [call](Result<Bytes> page) {
-    call->respond(page.map([](Bytes& bytes) {
-      return api::make_binary_response("application/x-protobuf", std::move(bytes));
-    }));
-  });
+  return exports_.export_page(
+      call->claims, request, [call, version_max = *version_max](Result<Bytes> page) {
+        if (const Result<void> result =
+                page ? check_page_version(*page, version_max) : Result<void>();
+            !result) {
+          page = tl::unexpected(result.error());
+        }
+        call->respond(page.map([](Bytes& bytes) {
+          return api::make_binary_response("application/x-protobuf", std::move(bytes));
+        }));
+      });
 }
 
 Result<void> ExperimentEndpoints::export_file(const CallPointer& call) {
@@ -210,20 +231,20 @@ void ExperimentEndpoints::submit_fork(const CallPointer& call, const pb::Experim
     call->respond(tl::unexpected(fork.error()));
     return;
   }
-  replays_.compute_checkpoint(call->claims, {call->arena_id, call->item_id}, fork->tick,
-                              /*compresses=*/false,
-                              [this, call, name = fork->name](Result<Bytes> checkpoint) {
-                                const Result<void> result = checkpoint.and_then([&](Bytes& scene) {
-                                  pb::CreateArenaRequest creation;
-                                  creation.set_name(name);
-                                  creation.set_scene(std::move(scene));
-                                  creation.set_engine_version(physics::kEngineVersion);
-                                  return creator_.submit_creation(call, std::move(creation));
-                                });
-                                if (!result) {
-                                  call->respond(tl::unexpected(result.error()));
-                                }
-                              });
+  replays_.compute_checkpoint(
+      call->claims, {call->arena_id, call->item_id}, fork->tick,
+      /*compresses=*/false, [this, call, name = fork->name](Result<Bytes> checkpoint) {
+        const Result<void> result = checkpoint.and_then([&](Bytes& scene) {
+          pb::CreateArenaRequest creation;
+          creation.set_name(name);
+          creation.set_scene(std::move(scene));
+          creation.set_engine_version(world::read_engine_version(creation.scene()));
+          return creator_.submit_creation(call, std::move(creation));
+        });
+        if (!result) {
+          call->respond(tl::unexpected(result.error()));
+        }
+      });
 }
 
 void ExperimentEndpoints::find_range(const CallPointer& call,
@@ -235,6 +256,7 @@ void ExperimentEndpoints::find_range(const CallPointer& call,
   find_experiment(call, [call, on_found = std::move(on_found)](const pb::Experiment& experiment) {
     pb::ExperimentHeader header = make_header(call->arena);
     header.set_name(experiment.name());
+    header.set_engine_version(get_engine_version(call->arena, {experiment.last_tick()}));
     header.set_first_tick(experiment.first_tick());
     header.set_last_tick(experiment.last_tick());
     header.set_verified_tick(experiment.last_tick());

@@ -10,6 +10,8 @@
 #include "roles/controller/controller.hpp"
 #include "roles/sequencer/sequencer.hpp"
 
+#include "simulation/formats/engine_version.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -110,6 +112,7 @@ pb::ArenaResponse SequencerFixture::create_arena(const std::string& key, const s
   request.mutable_create()->set_name("arena " + key);
   request.mutable_create()->set_owner(owner);
   request.mutable_create()->set_scene(kScene);
+  request.mutable_create()->set_engine_version(physics::kEngineVersion);
   return call_leader(request);
 }
 
