@@ -40,6 +40,10 @@ void FaultAttribution::record_progress(std::span<const MonitoredReplica> replica
   }
 }
 
+void FaultAttribution::record_scene_failure(NodeId node_id, std::string description) {
+  scene_failures_[node_id] = std::move(description);
+}
+
 void FaultAttribution::record_isolated_run(NodeId node_id, const pb::IsolatedRunNotice& notice) {
   if (notice.is_finished()) {
     isolated_runs_.erase(node_id);
@@ -67,6 +71,9 @@ std::optional<std::string> FaultAttribution::find_suspension_reason(Tick verifie
         "rebuilds on two simulators did not reproduce the logged hash of tick {}; "
         "fork the arena at an earlier tick",
         *unreproducible_tick_);
+  }
+  if (scene_failures_.size() > 1) {
+    return fmt::format("its scene does not load: {}", scene_failures_.begin()->second);
   }
   if (crash_count_ >= kSuspensionCrashCount) {
     return fmt::format("its ticks after {} repeatedly crashed simulators", verified_tick);

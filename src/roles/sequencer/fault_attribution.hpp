@@ -18,13 +18,15 @@ class FaultAttribution {
   void record_divergence(const MonitoredReplica& replica, Tick tick, Instant now);
   /// Call it after each assessment. `is_suspect` is true while suspect ticks are unverified.
   void record_progress(std::span<const MonitoredReplica> replicas, bool is_suspect, Instant now);
+  void record_scene_failure(NodeId node_id, std::string description);
   void record_isolated_run(NodeId node_id, const pb::IsolatedRunNotice& notice);
   void record_disconnection(NodeId node_id, CloseReason reason, const ReplicaMonitor& monitor);
 
   /// Returns the simulator of a failed rebuild whose cause is still unknown.
   [[nodiscard]] std::optional<NodeId> find_suspected_simulator() const;
   /// Returns why the arena must be suspended: simulators repeatedly exited while they ran only its
-  /// suspect ticks, or rebuilds on two simulators did not reproduce the same logged hash.
+  /// suspect ticks, or rebuilds on two simulators did not reproduce the same logged hash or could
+  /// not load the scene.
   [[nodiscard]] std::optional<std::string> find_suspension_reason(Tick verified_tick) const;
 
  private:
@@ -39,6 +41,7 @@ class FaultAttribution {
   /// The replicas that are between the two notices of an isolated run.
   std::map<NodeId, ReplicaId> isolated_runs_;
   int crash_count_ = 0;
+  std::map<NodeId, std::string> scene_failures_;
   /// The newest one. It counts against its simulator once a later rebuild succeeds or fails at
   /// another tick.
   std::optional<RebuildFailure> rebuild_failure_;

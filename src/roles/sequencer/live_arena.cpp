@@ -212,7 +212,12 @@ void LiveArena::handle_message(NodeId node_id, pb::SimulatorMessage& message) {
     const pb::DivergenceReport& report = message.divergence_report();
     spdlog::warn("arena {}: replica {} on simulator {} reports for tick {}: {}", arena_.arena_id(),
                  report.replica_id(), node_id, report.tick(), report.description());
-    if (is_from_replica(node_id, report)) {
+    if (!is_from_replica(node_id, report)) {
+      return;
+    }
+    if (report.tick() == 0) {
+      supervisor_.get_fault_attribution().record_scene_failure(node_id, report.description());
+    } else {
       verifier_.mark_diverged({report.replica_id()}, {report.tick()});
     }
   }

@@ -228,7 +228,9 @@ void Replica::finish_load(Tick tick, Result<FrameProducer> loaded) {
   spdlog::error("arena={} replica={} cannot load its state at tick={}: {}", key_.arena_id,
                 key_.replica_id, tick, loaded.error().message);
   if (tick.value == 0) {
+    divergence_ = Divergence{tick, loaded.error().message};
     stop();
+    report_divergence();
   } else {
     record_coverage("simulator.older_base_state");
     fetch_base_state({tick.value - 1});

@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+
+#include "simulation/formats/engine_upgrade.hpp"
+#include "simulation/scene/scene_document.hpp"
+#include "simulation/world/world.hpp"
+
+namespace tickarena::world {
+namespace {
+
+World create_version_one_world() {
+  Scene scene =
+      decode_scene(scene::compile_scene(R"({"kind": "pile", "bodies": 30})").value()).value();
+  scene.engine_version = 1;
+  return World::create(encode_scene(scene)).value();
+}
+
+TEST(EngineUpgrade, PrecedesOtherCommandsOfItsTick) {
+  World world = create_version_one_world();
+  const Bytes joint = encode_command(FittedJointCommand{{.body_a = {5}, .body_b = {6}}, {}});
+  const Bytes upgrade = encode_engine_upgrade(2);
+  const std::array commands{TickCommand{{1}, true, joint}, TickCommand{{}, false, upgrade}};
+  world.run_tick(std::span(commands).first(1));
+  EXPECT_EQ(world.get_events().results.at(0).status, CommandStatus::kInvalid);
+  world.run_tick(commands);
+  EXPECT_EQ(world.get_engine().get_version(), 2);
+  EXPECT_EQ(world.get_events().command_count, 2);
+  ASSERT_EQ(world.get_events().results.size(), 1);
+  EXPECT_EQ(world.get_events().results[0].status, CommandStatus::kOk);
+}
+
+TEST(EngineUpgrade, ParticipantCannotSendIt) {
+  World world = create_version_one_world();
+  const Bytes upgrade = encode_engine_upgrade(2);
+  EXPECT_FALSE(decode_command(upgrade));
+  world.run_tick(std::array{TickCommand{{1}, true, upgrade}});
+  EXPECT_EQ(world.get_engine().get_version(), 1);
+}
+
+TEST(EngineUpgrade, CheckpointOfEveryTickContinuesToSameHash) {
+  World world = create_version_one_world();
+  const Bytes upgrade = encode_engine_upgrade(2);
+  const TickCommand command{{}, false, upgrade};
+  for (uint64_t tick = 1; tick <= 120; ++tick) {
+    Bytes checkpoint;
+    world.save(checkpoint);
+    ASSERT_EQ(read_engine_version(checkpoint), tick <= 60 ? 1 : 2);
+    World loaded = World::load(checkpoint).value();
+    const std::span commands(&command, tick == 60 ? 1 : 0);
+    world.run_tick(commands);
+    loaded.run_tick(commands);
+    ASSERT_EQ(loaded.find_difference(world), std::nullopt) << tick;
+  }
+}
+
+}  // namespace
+}  // namespace tickarena::world
