@@ -395,8 +395,11 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
       if (const std::string id = arena.at("id").dump(); arena.at("state") != "imported") {
         cluster.run_json({"arena", "pause", id});
         EXPECT_GE(cluster.run_json({"replay", id}).at("matched_hash_count"), arena.at("tick"));
+        EXPECT_EQ(cluster.run_json({"arena", "show", id}).at("engine_version"),
+                  physics::kEngineVersion);
       }
     }
+    EXPECT_EQ(cluster.replay_experiments(), expected_replays);
     cluster.nodes->stop();
 
     const StorageCluster target;
@@ -405,6 +408,34 @@ TEST(Storage, DataOfEveryReleaseOpensAndReplays) {
     const Json imported = target.run_json({"experiment", "import", release / "lesson.experiment"});
     EXPECT_EQ(target.run_json({"replay", imported.at("source")}),
               expected_replays.at(R"(["admin","Archived","Lesson"])"));
+  }
+}
+
+TEST(Storage, ExperimentAcrossEngineUpgradeIsExportedImportedAndForked) {
+  const StorageCluster cluster({}, fs::path(RELEASE_DIRECTORY) / "0.1.0" / "data.tar.xz");
+  const Json arenas = cluster.run_json({"arena", "list"});
+  const Json arena = *std::find_if(arenas.begin(), arenas.end(), [](const Json& entry) {
+    return entry.at("name") == "Archived";
+  });
+  const std::string id = arena.at("id").dump();
+  const std::string last_tick = cluster.run_json({"arena", "reset", id}).at("tick").dump();
+  const std::string source = cluster
+                                 .run_json({"experiment", "save", id, "Across", "--first-tick",
+                                            "10", "--last-tick", last_tick})
+                                 .at("source");
+  const Json replay = cluster.run_json({"replay", source});
+  EXPECT_EQ(replay.at("engine_version"), physics::kEngineVersion);
+  EXPECT_EQ(replay.at("matched_hash_count"), replay.at("tick_count"));
+
+  const std::string path = cluster.get_path("across.experiment");
+  cluster.run_json({"experiment", "export", source, path});
+  const std::string imported = cluster.run_json({"experiment", "import", path}).at("source");
+  EXPECT_EQ(cluster.run_json({"replay", imported}), replay);
+  for (const std::string& tick : {std::string("20"), last_tick}) {
+    const std::string fork_id =
+        cluster.run_json({"arena", "fork", imported, "--tick", tick}).at("id").dump();
+    cluster.run_json({"arena", "pause", fork_id});
+    EXPECT_EQ(cluster.run_json({"replay", fork_id}).at("engine_version"), physics::kEngineVersion);
   }
 }
 

@@ -206,9 +206,9 @@ TEST_F(ExperimentFile, CsvHasExactValuesAndKeepsAFormulaAsText) {
       (fields >> value).ignore();
     }
     ticks.insert(values[0]);
-    const bool is_match = values[0] == 40 && values[4] * 0x1p20 == last_state.pose.position.x &&
-                          values[5] * 0x1p20 == last_state.pose.position.y &&
-                          values[8] * 0x1p20 == last_state.velocity.y;
+    const bool is_match = values[0] == 40 && values[3] * 0x1p20 == last_state.pose.position.x &&
+                          values[4] * 0x1p20 == last_state.pose.position.y &&
+                          values[7] * 0x1p20 == last_state.velocity.y;
     match_count += is_match ? 1 : 0;
   }
   EXPECT_THAT(ticks, testing::ElementsAre(20, 40));

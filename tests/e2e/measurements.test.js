@@ -1,0 +1,52 @@
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { formatCsv, joinArena, loadReplay, parseLink } from "tickarena";
+import { getRepositoryPath, startCluster } from "./cluster.js";
+
+const cluster = await startCluster();
+after(() => cluster.stop());
+
+test("a pause does not change the measured gravity, and both CSV writers agree", async (t) => {
+  const ball = { name: "=Bäll,1", size: [1, 2], density: 3, position: [0, 400] };
+  const links = await cluster.createArena({ gravity: [0, -1], bodies: [ball] });
+  const teacher = await joinArena(links.teacher);
+  t.after(() => teacher.close());
+  const pause = await teacher.setPaused(true);
+  await teacher.waitForTick(20);
+  const resumption = await teacher.setPaused(false);
+  const { tick: lastTick } = await teacher.waitForTick(20);
+  const { id } = await cluster.api.saveExperiment(links.id, "Fall", { firstTick: 1, lastTick });
+
+  const replay = await loadReplay(links.student, { experiment: id });
+  const rows = await replay.measure([1], { firstTick: 1 });
+  const { velocityY, time, mass, bodyName } = rows.at(-1);
+  assert.ok(Math.abs(velocityY / time + 1) < 0.001, `velocityY=${velocityY} at time=${time}`);
+  assert.deepEqual([mass, bodyName], [6, ball.name]);
+  assert.equal(rows.filter((row) => row.isPaused).length, resumption.tick - pause.tick);
+
+  const path = join(cluster.directory, "fall.csv");
+  await cluster.runCommand("experiment", "csv", `${links.id}:${id}`, path);
+  assert.equal(await readFile(path, "utf8"), formatCsv(rows));
+  assert.ok(formatCsv(rows).endsWith(`,6,0,0,"'=Bäll,1","Fall"\r\n`));
+});
+
+test("a replay crosses an engine upgrade, which an older reader is refused", async (t) => {
+  const file = getRepositoryPath("tests/releases/0.1.0/lesson.experiment");
+  const imported = await cluster.runCommand("experiment", "import", file);
+  const importLink = (await cluster.api.createLink(imported.arena_id, "teacher")).url;
+  await (await loadReplay(importLink, { experiment: 1 })).verify();
+
+  const { id } = await cluster.runCommand("arena", "fork", imported.source);
+  const link = (await cluster.api.createLink(id, "teacher")).url;
+  const teacher = await joinArena(link);
+  t.after(() => teacher.close());
+  const { tick: lastTick } = await teacher.waitForTick(10);
+  await cluster.api.saveExperiment(id, "Across", { firstTick: 1, lastTick });
+  await (await loadReplay(link, { experiment: "Across" })).verify();
+
+  const headers = { Authorization: `Bearer ${parseLink(link).token}` };
+  const response = await fetch(`${cluster.url}/v1/arenas/${id}/history`, { headers });
+  assert.match(await response.text(), /unsupported_version/);
+});
