@@ -32,6 +32,37 @@ test("a pause does not change the measured gravity, and both CSV writers agree",
   assert.ok(formatCsv(rows).endsWith(`,6,0,0,"'=Bäll,1","Fall"\r\n`));
 });
 
+test("a student returns a rover, moves a motor, and can be limited to driving", async (t) => {
+  const links = await cluster.createArena({
+    bodies: [
+      { name: "post", type: "static", radius: 0.1, position: [0, 5] },
+      { name: "arm", size: [2, 0.5], position: [1, 5], angle: 0.3 },
+    ],
+    rover_starts: [{ position: [-5, 0] }],
+    permissions: { body_quota: 7 },
+  });
+  const student = await joinArena(links.student);
+  t.after(() => student.close());
+  const hinge = { kind: "revolute", bodyA: 1, bodyB: 2 };
+  assert.match((await student.createJoint({ ...hinge, motorSpeed: 1 })).message, /no effect/);
+  const { id: jointId } = await student.createJoint(hinge);
+  await student.setMotor(jointId, { target: 0.5, speed: 4, forceMax: 500 });
+  await student.drive({ left: 3, right: 3, durationTicks: 60 });
+  await student.waitForTick(60);
+  const arm = student.getBody(2);
+  assert.ok(Math.abs(arm.angle - 0.8) < 0.02 && Math.abs(arm.x - 1) < 0.01, JSON.stringify(arm));
+
+  await cluster.runCommand("arena", "permissions", links.id, "--drive-only");
+  await cluster.runCommand("arena", "permissions", links.id, "--no-move-unowned");
+  await cluster.runCommand("arena", "pause", links.id);
+  const { bodyQuota, canMoveUnowned, isDriveOnly } = await cluster.api.getControls(links.id);
+  assert.deepEqual([bodyQuota, canMoveUnowned, isDriveOnly], [7, false, true]);
+  assert.equal((await student.applyForce({ x: 100 })).code, "not_permitted");
+  assert.ok(student.getRover().x > -4);
+  assert.equal((await student.returnRover()).status, "applied");
+  assert.ok(Math.abs(student.getRover().x + 5) < 0.005);
+});
+
 test("a replay crosses an engine upgrade, which an older reader is refused", async (t) => {
   const file = getRepositoryPath("tests/releases/0.1.0/lesson.experiment");
   const imported = await cluster.runCommand("experiment", "import", file);

@@ -132,6 +132,17 @@ class Participant(WorldView, Generic[_Outcome]):
     def remove_joint(self, joint_id: int, tick: int = 0) -> _Outcome:
         return self._send_command("remove_joint", joint_id=joint_id, tick=tick)
 
+    def return_rover(self, body_id: int = 0, tick: int = 0) -> _Outcome:
+        """Puts the rover at its start, at rest and without joints. A teacher may name any rover."""
+        return self._send_command("return_rover", body_id=body_id, tick=tick)
+
+    def set_motor(self, joint_id: int, **fields: float) -> _Outcome:
+        """Runs a motor at `speed`, or moves it to `target` at up to `speed` (default 1).
+
+        `force_max` replaces the joint's `motor_force_max`.
+        """
+        return self._send_command("set_motor", joint_id=joint_id, **fields)
+
     # The commands below need the teacher role.
 
     def set_paused(self, is_paused: bool, tick: int = 0) -> _Outcome:
@@ -152,6 +163,7 @@ class Participant(WorldView, Generic[_Outcome]):
         )
 
     def set_permissions(self, **fields: int) -> _Outcome:
+        """Changes the named permissions, and keeps the others."""
         return self._send_command("set_permissions", **fields)
 
     def _run_query(self, name: str, *values: float) -> Sequence[float]:

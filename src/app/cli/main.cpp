@@ -248,21 +248,20 @@ class CommandLine {
 
   void add_permissions_command(CLI::App& arena) {
     CLI::App& command = add_arena_command(
-        arena, "permissions", "Set what students may do; an omitted option takes its default",
+        arena, "permissions", "Change what students may do; an omitted option keeps its value",
         [this](ApiClient& client) {
-          return send_teacher_command(client, arena_id_, world::SetPermissionsCommand{permissions_},
-                                      prints_json_);
+          return send_teacher_command(client, arena_id_, permissions_, prints_json_);
         });
-    command.add_flag("!--no-move-unowned", permissions_.can_move_unowned,
-                     "Forbid pushing and linking the bodies of the scene");
-    command.add_flag("--move-others", permissions_.can_move_others,
+    command.add_flag("--move-unowned,!--no-move-unowned", permissions_.can_move_unowned,
+                     "Allow pushing and linking the bodies of the scene");
+    command.add_flag("--move-others,!--no-move-others", permissions_.can_move_others,
                      "Allow pushing, driving and linking other participants' bodies");
-    command.add_flag("--remove-others", permissions_.can_remove_others,
+    command.add_flag("--remove-others,!--no-remove-others", permissions_.can_remove_others,
                      "Allow removing any body or joint except a rover");
-    command.add_option("--body-quota", permissions_.body_quota, "Bodies per student")
-        ->capture_default_str();
-    command.add_option("--joint-quota", permissions_.joint_quota, "Joints per student")
-        ->capture_default_str();
+    command.add_flag("--drive-only,!--no-drive-only", permissions_.is_drive_only,
+                     "Allow only driving one's own rover and returning it to its start");
+    command.add_option("--body-quota", permissions_.body_quota, "Bodies per student");
+    command.add_option("--joint-quota", permissions_.joint_quota, "Joints per student");
   }
 
   void add_access_commands(CLI::App& arena) {
@@ -537,7 +536,7 @@ class CommandLine {
   InitOptions init_;
   std::optional<uint64_t> status_arena_id_;
   CertificateOptions certificate_;
-  world::Permissions permissions_;
+  world::ChangePermissionsCommand permissions_;
   uint32_t participant_id_ = 0;
   uint64_t link_id_ = 0;
   bool removes_objects_ = false;

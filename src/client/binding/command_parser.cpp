@@ -12,6 +12,8 @@ namespace {
 
 using physics::Vector2;
 
+constexpr physics::Fixed kDefaultApproachSpeed = physics::to_fixed(1);
+
 /// Converts named fields to the engine's number formats, and keeps the first error.
 class FieldReader {
  public:
@@ -27,6 +29,13 @@ class FieldReader {
       if (value != *number) {
         record_error(fmt::format("{}={} must be an integer", name, *number));
       }
+    }
+  }
+
+  template <std::integral Integer>
+  void read_integer(std::string_view name, std::optional<Integer>& value) {
+    if (has_field(name)) {
+      read_integer(name, value.emplace());
     }
   }
 
@@ -203,13 +212,31 @@ world::Command read_joint(FieldReader& reader) {
 }
 
 world::Command read_permissions(FieldReader& reader) {
-  world::Permissions permissions;
+  world::ChangePermissionsCommand permissions;
   reader.read_integer("can_move_unowned", permissions.can_move_unowned);
   reader.read_integer("can_move_others", permissions.can_move_others);
   reader.read_integer("can_remove_others", permissions.can_remove_others);
   reader.read_integer("body_quota", permissions.body_quota);
   reader.read_integer("joint_quota", permissions.joint_quota);
-  return world::SetPermissionsCommand{permissions};
+  reader.read_integer("is_drive_only", permissions.is_drive_only);
+  return permissions;
+}
+
+world::Command read_motor(FieldReader& reader) {
+  if (!reader.has_field("speed") && !reader.has_field("target")) {
+    reader.record_error("set_motor needs speed or target");
+  }
+  world::SetMotorCommand command;
+  reader.read_integer("joint_id", command.joint_id.value);
+  if (reader.has_field("target")) {
+    reader.read_fixed("target", command.target.emplace());
+    command.speed = kDefaultApproachSpeed;
+  }
+  reader.read_fixed("speed", command.speed);
+  if (reader.has_field("force_max")) {
+    reader.read_force("force_max", command.force_max.emplace());
+  }
+  return command;
 }
 
 world::Command read_command(std::string_view name, FieldReader& reader) {
@@ -234,6 +261,12 @@ world::Command read_command(std::string_view name, FieldReader& reader) {
   }
   if (name == "remove_joint") {
     return world::RemoveJointCommand{{read_field("joint_id", 0U)}};
+  }
+  if (name == "return_rover") {
+    return world::ReturnRoverCommand{{read_field("body_id", 0U)}};
+  }
+  if (name == "set_motor") {
+    return read_motor(reader);
   }
   if (name == "set_paused") {
     return world::SetPausedCommand{read_field("is_paused", true)};

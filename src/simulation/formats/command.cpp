@@ -34,6 +34,13 @@ std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
     case FittedJointCommand::kType:
       return FittedJointCommand{physics::read_joint(reader),
                                 {read_bool(reader), read_bool(reader)}};
+    case ReturnRoverCommand::kType:
+      return ReturnRoverCommand{{reader.read<uint32_t>()}};
+    case SetMotorCommand::kType:
+      return SetMotorCommand{.joint_id = {reader.read<uint32_t>()},
+                             .speed = reader.read<physics::Fixed>(),
+                             .target = read_optional<physics::Fixed>(reader),
+                             .force_max = read_optional<physics::Force>(reader)};
     case SetPausedCommand::kType:
       return SetPausedCommand{read_bool(reader)};
     case SingleStepCommand::kType:
@@ -46,6 +53,11 @@ std::optional<Command> read_fields(uint8_t type, ByteReader& reader) {
       return RemoveParticipantCommand{{reader.read<uint32_t>()}, read_bool(reader)};
     case SetPermissionsCommand::kType:
       return SetPermissionsCommand{read_permissions(reader)};
+    case ChangePermissionsCommand::kType:
+      return ChangePermissionsCommand{
+          read_optional<bool>(reader),     read_optional<bool>(reader),
+          read_optional<bool>(reader),     read_optional<uint16_t>(reader),
+          read_optional<uint16_t>(reader), read_optional<bool>(reader)};
     default:
       return std::nullopt;
   }
@@ -76,6 +88,13 @@ void write_fields(const Command& command, ByteWriter& writer) {
             writer.write(fitted.anchors.has_anchor_a);
             writer.write(fitted.anchors.has_anchor_b);
           },
+          [&](const ReturnRoverCommand& rover) { writer.write(rover.body_id.value); },
+          [&](const SetMotorCommand& motor) {
+            writer.write(motor.joint_id.value);
+            writer.write(motor.speed);
+            write_optional(writer, motor.target);
+            write_optional(writer, motor.force_max);
+          },
           [&](const SetPausedCommand& pause) { writer.write(pause.is_paused); },
           [](const SingleStepCommand&) {},
           [](const ResetCommand&) {},
@@ -85,6 +104,14 @@ void write_fields(const Command& command, ByteWriter& writer) {
             writer.write(remove.is_blocked);
           },
           [&](const SetPermissionsCommand& set) { write_permissions(writer, set.permissions); },
+          [&](const ChangePermissionsCommand& change) {
+            write_optional(writer, change.can_move_unowned);
+            write_optional(writer, change.can_move_others);
+            write_optional(writer, change.can_remove_others);
+            write_optional(writer, change.body_quota);
+            write_optional(writer, change.joint_quota);
+            write_optional(writer, change.is_drive_only);
+          },
       },
       command);
 }
@@ -99,6 +126,18 @@ Result<void> validate_duration(uint8_t duration_ticks) {
                       duration_ticks, kHoldTicksMax);
   }
   return {};
+}
+
+Result<void> validate_motor(const SetMotorCommand& motor) {
+  if (motor.target && motor.speed <= 0) {
+    return make_error(ErrorCode::kInvalidArgument, "speed={:g} must be positive with a target",
+                      physics::to_double(motor.speed));
+  }
+  // A revolute joint has the widest range of speeds.
+  return physics::validate_joint({.type = physics::JointType::kRevolute,
+                                  .body_b = {1},
+                                  .motor_speed = motor.speed,
+                                  .motor_force_max = motor.force_max.value_or(0)});
 }
 
 bool exceeds_student_size(const physics::Shape& shape) {
@@ -163,6 +202,7 @@ Result<void> validate_command(const Command& command) {
             TICKARENA_RETURN_IF_ERROR(physics::validate_joint(fitted.joint));
             return physics::validate_joint_fields(fitted.joint);
           },
+          [](const SetMotorCommand& motor) { return validate_motor(motor); },
           [](const RemoveParticipantCommand& remove) -> Result<void> {
             if (remove.participant_id.value == 0) {
               return make_error(ErrorCode::kInvalidArgument, "participant_id=0 names nobody");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <variant>
 
@@ -119,6 +120,31 @@ struct FittedJointCommand {
   bool operator==(const FittedJointCommand&) const = default;
 };
 
+/// Puts a rover at its start, at rest and without its joints and held commands. It keeps its id.
+/// Only a teacher may name another participant's rover.
+struct ReturnRoverCommand {
+  static constexpr uint8_t kType = 9;
+  static constexpr physics::EngineVersion kFirstVersion = 2;
+  BodyId body_id = kOwnRover;
+
+  bool operator==(const ReturnRoverCommand&) const = default;
+};
+
+/// Sets the motor of a revolute or prismatic joint until the next such command.
+struct SetMotorCommand {
+  static constexpr uint8_t kType = 10;
+  static constexpr physics::EngineVersion kFirstVersion = 2;
+  JointId joint_id;
+  /// With a target, the positive maximum speed of the approach.
+  physics::Fixed speed = 0;
+  /// The angle or travel to reach and hold.
+  std::optional<physics::Fixed> target;
+  /// Unchanged if absent.
+  std::optional<physics::Force> force_max;
+
+  bool operator==(const SetMotorCommand&) const = default;
+};
+
 // The commands below need the teacher role.
 
 /// While the world is paused, ticks continue and commands apply, but nothing moves.
@@ -169,10 +195,26 @@ struct SetPermissionsCommand {
   bool operator==(const SetPermissionsCommand&) const = default;
 };
 
+/// Changes the permissions that are present, and keeps the others.
+struct ChangePermissionsCommand {
+  static constexpr uint8_t kType = 22;
+  static constexpr physics::EngineVersion kFirstVersion = 2;
+  std::optional<bool> can_move_unowned;
+  std::optional<bool> can_move_others;
+  std::optional<bool> can_remove_others;
+  std::optional<uint16_t> body_quota;
+  std::optional<uint16_t> joint_quota;
+  /// Students may only claim, drive and return their own rover.
+  std::optional<bool> is_drive_only;
+
+  bool operator==(const ChangePermissionsCommand&) const = default;
+};
+
 using Command = std::variant<ClaimRoverCommand, ForceCommand, DriveCommand, SpawnCommand,
                              JointCommand, RemoveBodyCommand, RemoveJointCommand, SetPausedCommand,
                              SingleStepCommand, ResetCommand, SetSpawnLockedCommand,
-                             RemoveParticipantCommand, SetPermissionsCommand, FittedJointCommand>;
+                             RemoveParticipantCommand, SetPermissionsCommand, FittedJointCommand,
+                             ReturnRoverCommand, SetMotorCommand, ChangePermissionsCommand>;
 
 /// The result of applying a saved command. A command that fails changes nothing. The values and
 /// their names are part of the client protocol: append only.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <type_traits>
+
 #include "base/bytes.hpp"
 #include "simulation/formats/units.hpp"
 
@@ -22,6 +25,27 @@ inline bool read_bool(ByteReader& reader) {
     reader.fail();
   }
   return value == 1;
+}
+
+/// An optional value is a `bool` that states its presence, followed by the value if it is present.
+template <typename Value>
+void write_optional(ByteWriter& writer, const std::optional<Value>& value) {
+  writer.write(value.has_value());
+  if (value) {
+    writer.write(*value);
+  }
+}
+
+template <typename Value>
+std::optional<Value> read_optional(ByteReader& reader) {
+  if (!read_bool(reader)) {
+    return std::nullopt;
+  }
+  if constexpr (std::is_same_v<Value, bool>) {
+    return read_bool(reader);
+  } else {
+    return reader.read<Value>();
+  }
 }
 
 /// Reads a 32-bit element count. Fails and returns 0 if it exceeds `count_max`.

@@ -70,8 +70,8 @@ void read_settings(const FieldReader& root, physics::Settings& settings) {
 }
 
 world::Permissions read_permissions(const FieldReader& field) {
-  field.expect_keys(
-      {"can_move_unowned", "can_move_others", "can_remove_others", "body_quota", "joint_quota"});
+  field.expect_keys({"can_move_unowned", "can_move_others", "can_remove_others", "body_quota",
+                     "joint_quota", "is_drive_only"});
   constexpr world::Permissions kDefaults;
   const auto read_quota = [&](std::string_view key, uint16_t default_value) {
     return static_cast<uint16_t>(field.get_member(key).read_integer(UINT16_MAX, default_value));
@@ -283,6 +283,7 @@ Result<Bytes> compile_scene(std::string_view document) {
           .read_bool(scene.starts_asleep && scene.settings.gravity == physics::Vector2{});
   scene.bounds = read_rectangle(root.get_member("bounds"), scene.bounds);
   scene.permissions = read_permissions(root.get_member("permissions"));
+  scene.is_drive_only = root.get_member("permissions").get_member("is_drive_only").read_bool(false);
   read_rover_placement(root, scene);
   const BodyIdsByName names = read_bodies(root.get_member("bodies"), scene);
   const std::vector<FieldReader> joints =

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/hash.hpp"
+#include "simulation/world/command_executor.hpp"
 #include "simulation/world/population.hpp"
 #include "simulation/world/world.hpp"
 
@@ -31,6 +32,18 @@ Result<void> validate_references(const WorldState& state) {
     if (owner.value == 0 || ownership.body_owners.get_value(body_id) != owner) {
       return make_error(ErrorCode::kCorruptData, "participant={} does not own its rover, body={}",
                         owner, body_id);
+    }
+  }
+  for (const auto& [joint_id, target] : state.motor_targets.get_entries()) {
+    if (const auto joint = state.engine.find_joint(joint_id);
+        !joint || !is_valid_motor_target(*joint, target)) {
+      return make_error(ErrorCode::kCorruptData, "the motor target of joint={} is invalid",
+                        joint_id);
+    }
+  }
+  for (const auto& [body_id, start] : state.rover_starts.get_entries()) {
+    if (!validate_rectangle("rover_start", {start.position, start.position})) {
+      return make_error(ErrorCode::kCorruptData, "the start of body={} is invalid", body_id);
     }
   }
   for (const auto& [key, hold] : state.holds.get_entries()) {
@@ -95,6 +108,9 @@ void World::save(Bytes& output) const {
   state_.holds.write(writer);
   if (state_.engine.get_version() >= 2) {
     writer.write(state_.counters.first_scene_body_id.value);
+    writer.write(state_.controls.is_drive_only);
+    state_.motor_targets.write(writer);
+    state_.rover_starts.write(writer);
   }
   state_.engine.save(output);
 }
@@ -123,6 +139,9 @@ Result<World> World::load(ByteView checkpoint) {
   state.holds.read(reader);
   if (*version >= 2) {
     state.counters.first_scene_body_id = {reader.read<uint32_t>()};
+    state.controls.is_drive_only = read_bool(reader);
+    state.motor_targets.read(reader);
+    state.rover_starts.read(reader);
   }
   if (reader.has_failed()) {
     return make_error(ErrorCode::kCorruptData,
@@ -154,6 +173,7 @@ Result<World> World::create_fork(ByteView checkpoint) {
   state.counters.next_reset_tick = {};
   state.ownership = {};
   state.holds = {};
+  state.rover_starts = {};
   return world;
 }
 
@@ -171,6 +191,12 @@ std::optional<std::string> World::find_difference(const World& other_world) cons
   if (const auto key = find_differing_key(state_.holds, other.holds)) {
     return fmt::format("body_id={}: the held command of participant_id={} differs", key->body_id,
                        key->sender);
+  }
+  if (const auto joint_id = find_differing_key(state_.motor_targets, other.motor_targets)) {
+    return fmt::format("joint_id={}: motor target differs", *joint_id);
+  }
+  if (const auto body_id = find_differing_key(state_.rover_starts, other.rover_starts)) {
+    return fmt::format("body_id={}: start differs", *body_id);
   }
   if (state_.controls != other.controls) {
     return "controls differ";

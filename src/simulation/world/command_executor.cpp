@@ -18,6 +18,15 @@ CommandStatus convert_engine_error(const Error& error) {
   return error.code == ErrorCode::kLimitExceeded ? kArenaFull : kInvalid;
 }
 
+/// Returns false if the motor or limits of `joint` are set but have no effect.
+bool has_effective_motor(const physics::JointDefinition& joint) {
+  return physics::validate_joint_fields({.type = joint.type,
+                                         .has_limits = joint.has_limits,
+                                         .motor_speed = joint.motor_speed,
+                                         .motor_force_max = joint.motor_force_max})
+      .has_value();
+}
+
 template <typename Id>
 std::vector<Id> collect_owned_ids(const FlatMap<Id, ParticipantId>& owners, ParticipantId owner) {
   std::vector<Id> ids;
@@ -30,6 +39,16 @@ std::vector<Id> collect_owned_ids(const FlatMap<Id, ParticipantId>& owners, Part
 }
 
 }  // namespace
+
+bool is_valid_motor_target(physics::JointDefinition joint, const MotorTarget& target) {
+  const physics::Fixed magnitude_max = joint.type == physics::JointType::kRevolute
+                                           ? physics::to_fixed(physics::kRadiansPerTurn / 2)
+                                           : physics::kJointLengthMax;
+  joint.motor_speed = target.speed_max;
+  return target.speed_max > 0 && physics::validate_joint(joint) && has_effective_motor(joint) &&
+         target.position >= (joint.has_limits ? joint.lower_limit : -magnitude_max) &&
+         target.position <= (joint.has_limits ? joint.upper_limit : magnitude_max);
+}
 
 void CommandExecutor::execute_command(const TickCommand& command) {
   sender_ = command.sender;
@@ -51,7 +70,8 @@ CommandExecutor::Outcome CommandExecutor::decode_and_apply(ByteView data) {
   if (!is_teacher_ && state_.ownership.blocked_participants.contains(sender_)) {
     return unexpected(kParticipantBlocked);
   }
-  if (!is_teacher_ && requires_teacher(*command)) {
+  if (!is_teacher_ && (requires_teacher(*command) ||
+                       (state_.controls.is_drive_only && !is_driving_command(*command)))) {
     return unexpected(kNotPermitted);
   }
   return std::visit([this](const auto& fields) { return apply(fields); }, *command);
@@ -121,10 +141,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const JointCommand& command) {
     return apply(FittedJointCommand{joint, {.has_anchor_a = true, .has_anchor_b = true}});
   }
   // The other fields that a joint type ignores may hold any value in this command.
-  if (!physics::validate_joint_fields({.type = joint.type,
-                                       .has_limits = joint.has_limits,
-                                       .motor_speed = joint.motor_speed,
-                                       .motor_force_max = joint.motor_force_max})) {
+  if (!has_effective_motor(joint)) {
     return unexpected(kInvalid);
   }
   const bool has_anchors =
@@ -188,6 +205,54 @@ CommandExecutor::Outcome CommandExecutor::apply(const RemoveJointCommand& comman
   return 0;
 }
 
+CommandExecutor::Outcome CommandExecutor::apply(const ReturnRoverCommand& command) {
+  return resolve_body(command.body_id).and_then([&](BodyId body_id) -> Outcome {
+    if (!state_.ownership.is_rover(body_id)) {
+      return unexpected(kInvalid);
+    }
+    if (!is_teacher_ && state_.ownership.body_owners.get_value(body_id) != sender_) {
+      return unexpected(kNotPermitted);
+    }
+    const physics::BodyIndex index = *state_.engine.find_body(body_id);
+    const StartPose start = select_return_pose(body_id, state_);
+    for (const JointId joint_id : state_.engine.get_joint_ids(index)) {
+      remove_joint(joint_id);
+    }
+    if (const auto result = state_.engine.set_pose(index, {start.position, start.angle}); !result) {
+      return unexpected(convert_engine_error(result.error()));
+    }
+    state_.holds.erase_if([&](const auto& entry) { return entry.key.body_id == body_id; });
+    // Viewers replace an added body that exists, also while the world is paused.
+    if (std::ranges::count(events_.added_bodies, body_id) == 0) {
+      events_.added_bodies.push_back(body_id);
+    }
+    return 0;
+  });
+}
+
+CommandExecutor::Outcome CommandExecutor::apply(const SetMotorCommand& command) {
+  std::optional<physics::JointDefinition> joint = state_.engine.find_joint(command.joint_id);
+  if (!joint) {
+    return unexpected(kJointNotFound);
+  }
+  if (!may_move(state_.ownership.joint_owners.get_value(command.joint_id))) {
+    return unexpected(kNotPermitted);
+  }
+  joint->motor_speed = command.speed;
+  joint->motor_force_max = command.force_max.value_or(joint->motor_force_max);
+  const MotorTarget target{command.target.value_or(0), command.speed};
+  if (!has_effective_motor(*joint) || (command.target && !is_valid_motor_target(*joint, target)) ||
+      !state_.engine.set_motor(command.joint_id, joint->motor_speed, joint->motor_force_max)) {
+    return unexpected(kInvalid);
+  }
+  if (command.target) {
+    state_.motor_targets.assign(command.joint_id, target);
+  } else {
+    state_.motor_targets.erase(command.joint_id);
+  }
+  return 0;
+}
+
 CommandExecutor::Outcome CommandExecutor::apply(const SetPausedCommand& command) {
   state_.controls.is_paused = command.is_paused;
   return 0;
@@ -221,6 +286,8 @@ CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/)
   const Ownership previous = std::exchange(state_.ownership, {});
   state_.ownership.blocked_participants = previous.blocked_participants;
   state_.holds = {};
+  state_.motor_targets = {};
+  state_.rover_starts = {};
   state_.counters = {.next_reset_tick = {state_.tick.value + kResetIntervalTicks}};
   events_.is_reset = true;
   // The scene fitted an empty engine before, so this fails only once the ids are exhausted.
@@ -262,6 +329,29 @@ CommandExecutor::Outcome CommandExecutor::apply(const SetPermissionsCommand& com
   return 0;
 }
 
+CommandExecutor::Outcome CommandExecutor::apply(const ChangePermissionsCommand& command) {
+  const auto assign_if_present = [](auto& value, const auto& change) {
+    value = change.value_or(value);
+  };
+  Permissions& permissions = state_.controls.permissions;
+  assign_if_present(permissions.can_move_unowned, command.can_move_unowned);
+  assign_if_present(permissions.can_move_others, command.can_move_others);
+  assign_if_present(permissions.can_remove_others, command.can_remove_others);
+  assign_if_present(permissions.body_quota, command.body_quota);
+  assign_if_present(permissions.joint_quota, command.joint_quota);
+  assign_if_present(state_.controls.is_drive_only, command.is_drive_only);
+  return 0;
+}
+
+bool CommandExecutor::is_driving_command(const Command& command) const {
+  if (const auto* drive = std::get_if<DriveCommand>(&command)) {
+    return drive->body_id == kOwnRover ||
+           drive->body_id == state_.ownership.rovers.get_value(sender_);
+  }
+  return std::holds_alternative<ClaimRoverCommand>(command) ||
+         std::holds_alternative<ReturnRoverCommand>(command);
+}
+
 CommandExecutor::BodyLookup CommandExecutor::resolve_body(BodyId body_id) const {
   if (body_id == kOwnRover) {
     const BodyId rover_id = state_.ownership.rovers.get_value(sender_);
@@ -275,11 +365,14 @@ CommandExecutor::BodyLookup CommandExecutor::resolve_movable_body(BodyId body_id
   if (!lookup || is_teacher_ || body_id == kOwnRover) {
     return lookup;
   }
+  return may_move(state_.ownership.body_owners.get_value(body_id)) ? lookup
+                                                                   : unexpected(kNotPermitted);
+}
+
+bool CommandExecutor::may_move(ParticipantId owner) const {
   const Permissions& permissions = state_.controls.permissions;
-  const ParticipantId owner = state_.ownership.body_owners.get_value(body_id);
-  const bool is_permitted = owner == sender_ || (owner.value == 0 ? permissions.can_move_unowned
-                                                                  : permissions.can_move_others);
-  return is_permitted ? lookup : unexpected(kNotPermitted);
+  return is_teacher_ || owner == sender_ ||
+         (owner.value == 0 ? permissions.can_move_unowned : permissions.can_move_others);
 }
 
 bool CommandExecutor::may_remove(ParticipantId owner) const {
@@ -340,6 +433,7 @@ void CommandExecutor::remove_body(BodyId body_id) {
     ownership.rovers.erase(ownership.body_owners.get_value(body_id));
   }
   ownership.body_owners.erase(body_id);
+  state_.rover_starts.erase(body_id);
   state_.holds.erase_if([&](const auto& entry) { return entry.key.body_id == body_id; });
   events_.removed_bodies.push_back(body_id);
 }
@@ -347,6 +441,7 @@ void CommandExecutor::remove_body(BodyId body_id) {
 void CommandExecutor::remove_joint(JointId joint_id) {
   state_.engine.remove_joint(joint_id);
   state_.ownership.joint_owners.erase(joint_id);
+  state_.motor_targets.erase(joint_id);
   events_.removed_joints.push_back(joint_id);
 }
 

@@ -4,6 +4,9 @@
 
 namespace tickarena::world {
 
+/// Returns true if `joint` has a motor that can reach `target`.
+[[nodiscard]] bool is_valid_motor_target(physics::JointDefinition joint, const MotorTarget& target);
+
 /// Applies the commands of one tick: the rules of ownership, permissions and quotas.
 class CommandExecutor {
  public:
@@ -29,17 +32,23 @@ class CommandExecutor {
   Outcome apply(const FittedJointCommand& command);
   Outcome apply(const RemoveBodyCommand& command);
   Outcome apply(const RemoveJointCommand& command);
+  Outcome apply(const ReturnRoverCommand& command);
+  Outcome apply(const SetMotorCommand& command);
   Outcome apply(const SetPausedCommand& command);
   Outcome apply(const SingleStepCommand& command);
   Outcome apply(const ResetCommand& command);
   Outcome apply(const SetSpawnLockedCommand& command);
   Outcome apply(const RemoveParticipantCommand& command);
   Outcome apply(const SetPermissionsCommand& command);
+  Outcome apply(const ChangePermissionsCommand& command);
 
   /// Resolves kOwnRover and checks that the body exists.
   [[nodiscard]] BodyLookup resolve_body(BodyId body_id) const;
   /// Also checks that the sender may push and link the body.
   [[nodiscard]] BodyLookup resolve_movable_body(BodyId body_id) const;
+  /// Returns true if `command` claims, drives or returns the sender's rover.
+  [[nodiscard]] bool is_driving_command(const Command& command) const;
+  [[nodiscard]] bool may_move(ParticipantId owner) const;
   [[nodiscard]] bool may_remove(ParticipantId owner) const;
   /// Returns the status that forbids the sender to create another object listed in `owners`.
   template <typename Id>

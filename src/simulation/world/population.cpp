@@ -19,12 +19,11 @@ StartPose draw_pose(const Rectangle& area, Random& random) {
            static_cast<physics::Fixed>(random.draw_between(area.minimum.y, area.maximum.y))}};
 }
 
-StartPose select_start_pose(WorldState& state) {
+StartPose select_start_pose(const WorldState& state, uint32_t& placement_count) {
   const RoverPlacement& placement = state.scene->rovers;
   const auto is_free = [&](const StartPose& pose) {
     return !state.engine.overlaps_circle(pose.position, kRoverClearance);
   };
-  uint32_t& placement_count = state.counters.placement_count;
   const auto pose_count = static_cast<uint32_t>(placement.start_poses.size());
   for (uint32_t attempt = 0; attempt < std::min(pose_count, kStartPoseAttemptCount); ++attempt) {
     const StartPose& pose = placement.start_poses[placement_count++ % pose_count];
@@ -106,7 +105,7 @@ Result<void> fit_anchors(const physics::BodyDefinition& body_a,
 }
 
 Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
-  const StartPose pose = select_start_pose(state);
+  const StartPose pose = select_start_pose(state, state.counters.placement_count);
   physics::BodyDefinition rover = kRoverDefinition;
   rover.position = pose.position;
   rover.angle = pose.angle;
@@ -114,8 +113,26 @@ Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
   if (body_id) {
     state.ownership.body_owners.assign(*body_id, owner);
     state.ownership.rovers.assign(owner, *body_id);
+    if (state.engine.get_version() >= 2) {
+      state.rover_starts.assign(*body_id, pose);
+    }
   }
   return body_id;
+}
+
+StartPose select_return_pose(BodyId rover_id, const WorldState& state) {
+  if (state.rover_starts.contains(rover_id)) {
+    const StartPose start = state.rover_starts.get_value(rover_id);
+    const physics::Vector2 position =
+        state.engine.get_pose(*state.engine.find_body(rover_id)).position;
+    // The overlap test cannot tell a rover that is this close from another body.
+    if (physics::compute_length(position - start.position) <= 3 * kRoverClearance ||
+        !state.engine.overlaps_circle(start.position, kRoverClearance)) {
+      return start;
+    }
+  }
+  uint32_t placement_count = state.counters.placement_count;
+  return select_start_pose(state, placement_count);
 }
 
 }  // namespace tickarena::world

@@ -21,4 +21,8 @@ namespace tickarena::world {
 /// Creates the rover of `owner` at a free position, or at an occupied one if it finds none.
 [[nodiscard]] Result<BodyId> create_rover(ParticipantId owner, WorldState& state);
 
+/// Returns the pose at which the rover was created. If another body is there, or the rover is older
+/// than engine version 2, returns the pose that a new rover would get.
+[[nodiscard]] StartPose select_return_pose(BodyId rover_id, const WorldState& state);
+
 }  // namespace tickarena::world

@@ -188,6 +188,7 @@ Bytes encode_scene(const Scene& scene) {
   }
   if (scene.engine_version >= 2) {
     write_body_names(writer, scene.body_names);
+    writer.write(scene.is_drive_only);
   }
   return bytes;
 }
@@ -213,6 +214,7 @@ Result<Scene> decode_scene(ByteView bytes) {
   }
   if (scene.engine_version >= 2) {
     scene.body_names = read_body_names(reader, scene.bodies.size());
+    scene.is_drive_only = read_bool(reader);
   }
   if (!reader.is_complete()) {
     return make_error(ErrorCode::kCorruptData, "the scene of size={} is truncated or malformed",

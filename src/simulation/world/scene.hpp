@@ -61,8 +61,9 @@ struct Scene {
   std::vector<physics::BodyDefinition> bodies;
   /// Their body ids are positions in `bodies`, counted from 1.
   std::vector<physics::JointDefinition> joints;
-  /// Empty in engine version 1.
+  // Engine version 1 stores none of the fields below.
   BodyNames body_names;
+  bool is_drive_only = false;
 
   bool operator==(const Scene&) const = default;
 };

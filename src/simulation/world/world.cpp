@@ -1,10 +1,13 @@
 #include "simulation/world/world.hpp"
 
 #include <array>
+#include <cstdlib>
+#include <tuple>
 
 #include "base/hash.hpp"
 #include "base/random.hpp"
 #include "simulation/formats/engine_upgrade.hpp"
+#include "simulation/formats/fixed_math.hpp"
 #include "simulation/world/command_executor.hpp"
 #include "simulation/world/population.hpp"
 
@@ -23,6 +26,26 @@ void clear_events(TickEvents& events) {
   events.removed_joints.clear();
 }
 
+/// Sets a speed in proportion to the remaining distance.
+void steer_motor(JointId joint_id, const MotorTarget& target, physics::Engine& engine) {
+  constexpr int64_t kGainPerSecond = 12;
+  // Within this distance the motor stops, so that its bodies can sleep.
+  constexpr int64_t kTolerance = physics::to_fixed(0.001);
+  constexpr int64_t kTurn = physics::to_fixed(physics::kRadiansPerTurn);
+  const physics::JointDefinition joint = *engine.find_joint(joint_id);
+  int64_t distance = int64_t{target.position} - *engine.find_joint_position(joint_id);
+  if (joint.type == physics::JointType::kRevolute && !joint.has_limits &&
+      std::abs(distance) > kTurn / 2) {
+    distance -= distance > 0 ? kTurn : -kTurn;
+  }
+  const physics::Fixed speed =
+      std::abs(distance) > kTolerance
+          ? physics::clamp_magnitude(distance * kGainPerSecond, target.speed_max)
+          : 0;
+  // Cannot fail, because the target passed is_valid_motor_target().
+  std::ignore = engine.set_motor(joint_id, speed, joint.motor_force_max);
+}
+
 uint64_t hash_words(std::span<const uint64_t> words) {
   return hash_bytes({reinterpret_cast<const char*>(words.data()), words.size_bytes()});
 }
@@ -32,7 +55,7 @@ uint64_t pack_controls(const Controls& controls) {
   return uint64_t{controls.is_paused} | uint64_t{controls.is_spawn_locked} << 1 |
          uint64_t{permissions.can_move_unowned} << 2 | uint64_t{permissions.can_move_others} << 3 |
          uint64_t{permissions.can_remove_others} << 4 | uint64_t{permissions.body_quota} << 16 |
-         uint64_t{permissions.joint_quota} << 32;
+         uint64_t{permissions.joint_quota} << 32 | uint64_t{controls.is_drive_only} << 5;
 }
 
 }  // namespace
@@ -43,10 +66,11 @@ Result<World> World::create(ByteView scene_bytes) {
   }
   Result<Scene> scene = decode_scene(scene_bytes);
   TICKARENA_RETURN_IF_ERROR(scene);
-  WorldState state{.scene = store_scene(scene_bytes, *scene),
-                   .engine = physics::Engine(scene->settings, scene->engine_version),
-                   .hash = hash_bytes(scene_bytes),
-                   .controls = {.permissions = scene->permissions}};
+  WorldState state{
+      .scene = store_scene(scene_bytes, *scene),
+      .engine = physics::Engine(scene->settings, scene->engine_version),
+      .hash = hash_bytes(scene_bytes),
+      .controls = {.permissions = scene->permissions, .is_drive_only = scene->is_drive_only}};
   TICKARENA_RETURN_IF_ERROR(populate_scene(*scene, state));
   return World(std::move(state));
 }
@@ -110,6 +134,9 @@ void World::step() {
     --hold.remaining_step_count;
   }
   state_.holds.erase_if([](const auto& entry) { return entry.value.remaining_step_count == 0; });
+  for (const auto& [joint_id, target] : state_.motor_targets.get_entries()) {
+    steer_motor(joint_id, target, engine);
+  }
   engine.step();
   events_.has_stepped = true;
 }
@@ -133,7 +160,9 @@ uint64_t World::compute_hash() const {
   if (state_.engine.get_version() < 2) {
     return hash;
   }
-  return hash_words(std::to_array<uint64_t>({hash, counters.first_scene_body_id.value}));
+  return hash_words(std::to_array<uint64_t>({hash, counters.first_scene_body_id.value,
+                                             hash_bytes(state_.motor_targets.get_bytes()),
+                                             hash_bytes(state_.rover_starts.get_bytes())}));
 }
 
 bool World::is_idle() const {

@@ -26,6 +26,8 @@ struct Controls {
   bool is_paused = false;
   bool is_spawn_locked = false;
   Permissions permissions;
+  /// From engine version 2.
+  bool is_drive_only = false;
 
   bool operator==(const Controls&) const = default;
 };
@@ -65,6 +67,14 @@ struct Hold {
   bool operator==(const Hold&) const = default;
 };
 
+/// The angle or travel toward which a motor moves.
+struct MotorTarget {
+  physics::Fixed position = 0;
+  physics::Fixed speed_max = 0;
+
+  bool operator==(const MotorTarget&) const = default;
+};
+
 struct Counters {
   uint32_t non_dynamic_body_count = 0;
   /// Selects the start pose of the next rover.
@@ -88,6 +98,9 @@ struct WorldState {
   Counters counters;
   Ownership ownership;
   FlatMap<HoldKey, Hold> holds;
+  // Empty in engine version 1.
+  FlatMap<JointId, MotorTarget> motor_targets;
+  FlatMap<BodyId, StartPose> rover_starts;
 };
 
 struct CommandResult {

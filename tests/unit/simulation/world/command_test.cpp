@@ -25,6 +25,10 @@ std::vector<Command> make_one_of_each() {
           ResetCommand{},
           SetSpawnLockedCommand{false},
           RemoveParticipantCommand{ParticipantId{5}, true},
+          FittedJointCommand{{.body_b = {4}}, {.has_anchor_b = true}},
+          ReturnRoverCommand{{7}},
+          SetMotorCommand{.joint_id = {2}, .speed = 5, .target = -3},
+          ChangePermissionsCommand{.can_move_others = false, .joint_quota = 4},
           SetPermissionsCommand{{.can_move_others = true, .body_quota = 3}}};
 }
 

@@ -83,6 +83,59 @@ TEST_F(Rules, ClaimingRoverIsIdempotent) {
   EXPECT_EQ(get_state(create_object(kBen, ClaimRoverCommand{})).pose.position, to_fixed(-5, 3));
 }
 
+TEST_F(Rules, RoverReturnsToItsStartUnlessThatIsOccupied) {
+  const BodyId rover = create_object(kAda, ClaimRoverCommand{});
+  create_object<JointId>(kAda, make_link(kOwnRover, kCrate));
+  send_command(kAda, make_push(kOwnRover, 120));
+  run_ticks(100);
+  EXPECT_EQ(send_command(kBen, ReturnRoverCommand{rover}), kNotPermitted);
+  EXPECT_EQ(send_command(kAda, ReturnRoverCommand{}), kOk);
+  EXPECT_EQ(send_command(kAda, ReturnRoverCommand{}), kOk);
+  run_ticks(10);
+  EXPECT_EQ(get_state(rover).pose.position, to_fixed(-5, 0));
+
+  send_command(kAda, make_push(kOwnRover, 120));
+  run_ticks(120);
+  create_object(kBen, make_spawn(-5, 0));
+  EXPECT_EQ(send_command(kTeacher, ReturnRoverCommand{rover}), kOk);
+  EXPECT_EQ(get_state(rover).pose.position, to_fixed(-5, 3));
+}
+
+TEST_F(Rules, MotorRunsAtSpeedOrHoldsTargetAcrossCheckpoint) {
+  for (const std::string_view type : {"revolute", "prismatic"}) {
+    load_scene(fmt::format(R"({{"bodies": [{{"name": "post", "type": "static", "radius": 0.1}},
+        {{"name": "arm", "size": [2, 0.2]}}],
+        "joints": [{{"type": "{}", "body_a": "post", "body_b": "arm"}}]}})",
+                           type));
+    const auto get_position = [&] {
+      return physics::to_double(world_.get_engine().find_joint_position({1}).value());
+    };
+    EXPECT_EQ(send_command(kAda, SetMotorCommand{.joint_id = {1}, .speed = to_fixed(1)}), kInvalid);
+    EXPECT_EQ(send_command(kAda, SetMotorCommand{{1}, to_fixed(1), {}, to_force(500)}), kOk);
+    run_ticks(59);
+    EXPECT_NEAR(get_position(), 1, 0.02);
+    EXPECT_EQ(send_command(kAda, SetMotorCommand{{1}, to_fixed(2), to_fixed(60), {}}), kInvalid);
+    EXPECT_EQ(send_command(kAda, SetMotorCommand{{1}, to_fixed(2), to_fixed(-0.5), {}}), kOk);
+    Bytes checkpoint;
+    world_.save(checkpoint);
+    world_ = World::load(checkpoint).value();
+    run_ticks(600);
+    EXPECT_NEAR(get_position(), -0.5, 0.002);
+    EXPECT_TRUE(world_.is_idle());
+  }
+}
+
+TEST_F(Rules, DriveOnlyLimitsStudentsAndKeepsOtherPermissions) {
+  send_command(kTeacher, ChangePermissionsCommand{.is_drive_only = true});
+  EXPECT_EQ(world_.get_controls().permissions.body_quota, 2);
+  create_object(kAda, ClaimRoverCommand{});
+  EXPECT_EQ(send_command(kAda, DriveCommand{}), kOk);
+  EXPECT_EQ(send_command(kAda, ReturnRoverCommand{}), kOk);
+  EXPECT_EQ(send_command(kAda, make_push(kOwnRover)), kNotPermitted);
+  EXPECT_EQ(send_command(kAda, make_spawn()), kNotPermitted);
+  EXPECT_EQ(send_command(kTeacher, make_push(kCrate)), kOk);
+}
+
 TEST_F(Rules, ForceIsHeldForItsDuration) {
   load_scene(R"({"bodies": [{"size": [1, 1], "density": 1}]})");
   ASSERT_EQ(send_command(kAda, make_push(kCrate, 6)), kOk);
