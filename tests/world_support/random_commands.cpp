@@ -20,6 +20,11 @@ BodyId draw_body_id(const World& world, Random& random) {
   return engine.get_body_id(random.draw_below(engine.get_body_index_limit()));
 }
 
+JointId draw_joint_id(const World& world, Random& random) {
+  const std::vector<JointId> ids = world.get_engine().get_joint_ids();
+  return ids.empty() ? JointId{1} : ids[random.draw_below(ids.size())];
+}
+
 SpawnCommand draw_spawn(const World& world, Random& random) {
   const auto size = static_cast<physics::Fixed>(random.draw_between(to_fixed(0.1), to_fixed(0.6)));
   const physics::Shape triangle{.type = physics::ShapeType::kPolygon,
@@ -50,6 +55,8 @@ Command draw_teacher_command(Random& random) {
           {1 + static_cast<uint32_t>(random.draw_below(kParticipantCount))}, draw_flag(4)};
     case 4:
       return SetPermissionsCommand{{!draw_flag(4), draw_flag(2), draw_flag(2), 8, 8}};
+    case 5:
+      return ChangePermissionsCommand{.is_drive_only = draw_flag(8)};
     default:
       return SetPausedCommand{draw_flag(4)};
   }
@@ -60,6 +67,15 @@ Command draw_fields(const World& world, Random& random) {
   const auto duration_ticks = static_cast<uint8_t>(random.draw_between(1, 30));
   if (choice < 10) {
     return ClaimRoverCommand{};
+  }
+  if (choice < 12) {
+    return ReturnRoverCommand{draw_body_id(world, random)};
+  }
+  if (choice < 17) {
+    return SetMotorCommand{
+        draw_joint_id(world, random), to_fixed(2),
+        random.draw_below(2) == 0 ? std::optional(draw_signed(random, to_fixed(4))) : std::nullopt,
+        physics::to_force(100)};
   }
   if (choice < 45) {
     const int32_t force = physics::to_force(200);
@@ -84,8 +100,7 @@ Command draw_fields(const World& world, Random& random) {
     return RemoveBodyCommand{draw_body_id(world, random)};
   }
   if (choice < 94) {
-    const std::vector<JointId> ids = world.get_engine().get_joint_ids();
-    return RemoveJointCommand{ids.empty() ? JointId{1} : ids[random.draw_below(ids.size())]};
+    return RemoveJointCommand{draw_joint_id(world, random)};
   }
   return draw_teacher_command(random);
 }

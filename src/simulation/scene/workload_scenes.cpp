@@ -196,7 +196,13 @@ void generate_maze(SceneSize size, SceneBuilder& builder) {
                        center.y + locate_cell(cell / 2, 2, kFieldPitch)});
     }
   }
-  fill_cells(cells, size, builder);
+  // Rovers start at the lower left corner of the maze, and objects fill the remaining cells.
+  std::ranges::stable_sort(cells, {}, [](Point cell) { return std::max(cell.x, cell.y); });
+  for (uint32_t index = 0; index < size.rover_count; ++index) {
+    builder.add_rover_start(cells[index], 0);
+  }
+  cells.erase(cells.begin(), cells.begin() + size.rover_count);
+  fill_cells(cells, {.body_count = size.body_count, .rover_count = 0}, builder);
 }
 
 }  // namespace tickarena::scene

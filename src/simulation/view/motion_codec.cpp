@@ -36,7 +36,7 @@ struct MotionScratch {
 
   std::vector<BodyId> woken_ids;
   /// Encoder only: the indices in TickChanges::poses of the bodies that it lists in the order of
-  /// ViewState::motions, and then UINT16_MAX. BodyIndex holds the indices of the other bodies.
+  /// ViewState::motions, and then UINT16_MAX. BodyTable holds the indices of the other bodies.
   std::vector<uint16_t> ordered_update_indices;
   std::vector<Event> events;
   std::vector<Event> resting_events;
@@ -278,7 +278,7 @@ void index_poses(ViewState& state, MotionScratch& scratch, std::span<const PoseU
       ordered_indices[ordered_count++] = static_cast<uint16_t>(i);
       continue;
     }
-    BodyIndex::Entry* entry = state.index.find(update.id);
+    BodyTable::Entry* entry = state.index.find(update.id);
     if (entry == nullptr) {
       continue;
     }

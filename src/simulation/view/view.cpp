@@ -96,12 +96,12 @@ const std::vector<Joint>& View::get_joints() const {
 }
 
 const Body* View::find_body(BodyId id) const {
-  const BodyIndex::Entry* entry = state_->index.find(id);
+  const BodyTable::Entry* entry = state_->index.find(id);
   return entry == nullptr ? nullptr : &state_->bodies[entry->slot].body;
 }
 
 std::optional<Pose> View::find_pose(BodyId id) const {
-  const BodyIndex::Entry* entry = state_->index.find(id);
+  const BodyTable::Entry* entry = state_->index.find(id);
   return entry == nullptr ? std::nullopt : std::optional(to_pose(state_->get_pose(*entry)));
 }
 

@@ -95,7 +95,7 @@ bool ViewState::add_joint(const Joint& joint) {
 }
 
 void ViewState::remove_body(BodyId id) {
-  const BodyIndex::Entry* entry = index.find(id);
+  const BodyTable::Entry* entry = index.find(id);
   if (entry == nullptr) {
     return;
   }
@@ -130,7 +130,7 @@ void ViewState::remove_all_objects() {
 
 bool ViewState::wake_bodies(std::span<const BodyId> ids) {
   const bool are_all_resting = std::all_of(ids.begin(), ids.end(), [this](BodyId id) {
-    const BodyIndex::Entry* entry = index.find(id);
+    const BodyTable::Entry* entry = index.find(id);
     return entry != nullptr && !entry->is_moving;
   });
   if (!are_all_resting) {
@@ -147,7 +147,7 @@ bool ViewState::wake_bodies(std::span<const BodyId> ids) {
     merged_begin = std::move_backward(position, unmerged_end, merged_begin);
     unmerged_end = position;
 
-    BodyIndex::Entry& entry = *index.find(id);
+    BodyTable::Entry& entry = *index.find(id);
     BodyRecord& record = bodies[entry.slot];
     *--merged_begin = {.id = id,
                        .anchor = record.resting_pose,
@@ -159,12 +159,12 @@ bool ViewState::wake_bodies(std::span<const BodyId> ids) {
 }
 
 void ViewState::rest_body(BodyId id, const Coordinates& pose) {
-  BodyIndex::Entry& entry = *index.find(id);
+  BodyTable::Entry& entry = *index.find(id);
   entry.is_moving = 0;
   set_resting_pose(bodies[entry.slot], pose, object_hash);
 }
 
-Coordinates ViewState::get_pose(const BodyIndex::Entry& entry) const {
+Coordinates ViewState::get_pose(const BodyTable::Entry& entry) const {
   return entry.is_moving ? predict(*find_by_id(motions, entry.id))
                          : bodies[entry.slot].resting_pose;
 }

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "simulation/view/body_index.hpp"
+#include "simulation/view/body_table.hpp"
 #include "simulation/view/frame_header.hpp"
 #include "simulation/view/frame_model.hpp"
 #include "simulation/view/predictor.hpp"
@@ -35,7 +35,7 @@ struct ViewState {
   /// The caller removes the body's Motion.
   void rest_body(BodyId id, const Coordinates& pose);
 
-  [[nodiscard]] Coordinates get_pose(const BodyIndex::Entry& entry) const;
+  [[nodiscard]] Coordinates get_pose(const BodyTable::Entry& entry) const;
   /// Reads all bodies and joints.
   [[nodiscard]] uint64_t compute_object_hash() const;
   /// Reads everything except the bodies and joints, for which `object_hash` stands.
@@ -47,7 +47,7 @@ struct ViewState {
   ArenaProperties properties;
   /// In an order that depends on this object's history and never reaches a hash or a format.
   std::vector<BodyRecord> bodies;
-  BodyIndex index;
+  BodyTable index;
   /// In ascending order of id.
   std::vector<Joint> joints;
   /// In ascending order of id.

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/random.hpp"
-#include "simulation/view/body_index.hpp"
+#include "simulation/view/body_table.hpp"
 
 namespace tickarena::view {
 namespace {
@@ -55,13 +55,13 @@ TEST(RangeCoder, PredictableBitsCostAlmostNothing) {
   EXPECT_LT(output.size(), 40);
 }
 
-TEST(BodyIndex, AgreesWithAnOrderedMap) {
+TEST(BodyTable, AgreesWithAnOrderedMap) {
   Random random(1);
-  BodyIndex index;
+  BodyTable index;
   std::map<BodyId, uint16_t> expected_slots;
   for (uint16_t slot = 0; slot < 30'000; ++slot) {
     const BodyId id{static_cast<uint32_t>(1 + random.draw_below(500) * 4099)};
-    const BodyIndex::Entry* entry = index.find(id);
+    const BodyTable::Entry* entry = index.find(id);
     ASSERT_EQ(entry != nullptr, expected_slots.contains(id));
     if (entry == nullptr) {
       index.insert(id).slot = expected_slots[id] = slot;

@@ -20,14 +20,14 @@ std::vector<Command> make_one_of_each() {
           JointCommand{{.type = physics::JointType::kSpring, .body_b = BodyId{4}}},
           RemoveBodyCommand{BodyId{9}},
           RemoveJointCommand{JointId{3}},
+          FittedJointCommand{{.body_b = {4}}, {.has_anchor_b = true}},
+          ReturnRoverCommand{{7}},
+          SetMotorCommand{.joint_id = {2}, .speed = 5, .target = -3},
           SetPausedCommand{true},
           SingleStepCommand{},
           ResetCommand{},
           SetSpawnLockedCommand{false},
           RemoveParticipantCommand{ParticipantId{5}, true},
-          FittedJointCommand{{.body_b = {4}}, {.has_anchor_b = true}},
-          ReturnRoverCommand{{7}},
-          SetMotorCommand{.joint_id = {2}, .speed = 5, .target = -3},
           ChangePermissionsCommand{.can_move_others = false, .joint_quota = 4},
           SetPermissionsCommand{{.can_move_others = true, .body_quota = 3}}};
 }
@@ -76,7 +76,7 @@ TEST(Command, OutOfRangeValuesAreNamed) {
 TEST(Command, ControlsAndUnusualSpawnsRequireTeacher) {
   const std::vector<Command> commands = make_one_of_each();
   for (size_t index = 0; index < commands.size(); ++index) {
-    EXPECT_EQ(requires_teacher(commands[index]), index >= 7) << index;
+    EXPECT_EQ(requires_teacher(commands[index]), index >= 10) << index;
   }
   const physics::Shape small = physics::make_circle(kStudentHalfExtentMax);
   EXPECT_FALSE(requires_teacher(SpawnCommand{{.shape = small}}));

@@ -1,10 +1,10 @@
-#include "simulation/view/body_index.hpp"
+#include "simulation/view/body_table.hpp"
 
 #include <utility>
 
 namespace tickarena::view {
 
-void BodyIndex::reserve(size_t count) {
+void BodyTable::reserve(size_t count) {
   // The multiplicative hash spreads consecutive ids evenly, so the load factor can be 3/4.
   while (4 * count > size_t{3} << bit_count_) {
     ++bit_count_;
@@ -18,12 +18,12 @@ void BodyIndex::reserve(size_t count) {
   }
 }
 
-BodyIndex::Entry& BodyIndex::insert(BodyId id) {
+BodyTable::Entry& BodyTable::insert(BodyId id) {
   reserve(++entry_count_);
   return entries_[find_position(id)] = {.id = id};
 }
 
-void BodyIndex::erase(BodyId id) {
+void BodyTable::erase(BodyId id) {
   --entry_count_;
   const uint32_t mask = get_mask();
   uint32_t gap = find_position(id);

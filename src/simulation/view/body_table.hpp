@@ -10,7 +10,7 @@ namespace tickarena::view {
 
 /// Maps body ids to storage slots, with open addressing: the WebAssembly build has no flat hash
 /// map.
-class BodyIndex {
+class BodyTable {
  public:
   struct Entry {
     /// 0 in an unused entry.
