@@ -42,3 +42,17 @@ the arena stayed awake without a running replica, and the cluster never counted 
 `time_s` was `tick / 60` in three separate CSV writers, and no test paused while measuring. Counting paused ticks
 during a replay would make the time depend on the checkpoint from which the replay starts. The stepper's own step count
 is in every checkpoint, those of 0.1.0 included, so time comes from that. The three writers became one in C++.
+
+## Lesson commands
+
+- **Permissions.** Reading the controls and sending all of them back would race with another teacher and cost a replay.
+  `change_permissions` has optional fields instead, so the world merges them.
+- **Motor targets.** The world sets the motor's speed before each step, in proportion to the remaining distance. The
+  solver needs no new constraint, and the motor stops within 0.001 so that the arena can hibernate.
+- **Names, masses and joint angles.** Putting them into frames needs a new codec version, which SDKs of 0.1.0 would refuse
+  live. They hardly change, so a gateway serves them on request, and the SDK derives the angle from the view.
+
+## FlatMap stays
+
+Its memory is the hashed and stored encoding of version 1. `std::flat_map` is not in C++20, and the WebAssembly build has
+no Boost. A library container would replace only the binary search and leave the byte view, reader and writer.

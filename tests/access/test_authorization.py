@@ -29,6 +29,7 @@ ENDPOINTS = [
     ("POST", ARENA + "/roster/clear", TEACHERS, None),
     ("POST", ARENA + "/actions", TEACHERS, {"action": "resume"}),
     ("GET", ARENA + "/controls", TEACHERS, None),
+    ("GET", ARENA + "/objects", MEMBERS - {"spectator"}, None),
     ("GET", ARENA + "/history", TEACHERS, None),
     ("GET", ARENA + "/file", TEACHERS, None),
     ("POST", ARENA + "/fork", OWNER, {}),

@@ -51,6 +51,9 @@ test("a student returns a rover, moves a motor, and can be limited to driving", 
   await student.waitForTick(60);
   const arm = student.getBody(2);
   assert.ok(Math.abs(arm.angle - 0.8) < 0.02 && Math.abs(arm.x - 1) < 0.01, JSON.stringify(arm));
+  const { bodies, joints } = await student.fetchDetails();
+  assert.deepEqual(bodies[1], { id: 2, name: "arm", mass: 5 });
+  assert.ok(Math.abs(student.getJointAngle(joints[0]) - 0.5) < 0.02);
 
   await cluster.runCommand("arena", "permissions", links.id, "--drive-only");
   await cluster.runCommand("arena", "permissions", links.id, "--no-move-unowned");

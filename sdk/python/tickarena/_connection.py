@@ -70,6 +70,9 @@ class Connection:
             status = self._core.call_for_bytes("get_status", self._get_time_ms()).decode()
             return "closed" if status == "failed" else status
 
+    def get_identity_link(self) -> Link:
+        return self._identity_link
+
     def run_query(self, name: str, *values: float) -> Sequence[float]:
         with self._lock:
             return self._core.call_for_numbers(name, *values)

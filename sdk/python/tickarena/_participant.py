@@ -1,16 +1,21 @@
 """The queries and commands that the blocking and the asyncio client share."""
 
+import time
 from abc import abstractmethod
 from collections.abc import Sequence
 from concurrent.futures import Future
 from typing import Generic, TypeVar
 
 from ._connection import Connection
+from ._http import parse_json, retry_request, send_request
 from ._world_view import WorldView, split_rows
 from .types import (
     Body,
+    BodyDetails,
     CommandOutcome,
+    JointDetails,
     JointKind,
+    ObjectDetails,
     RayHit,
     SensorReading,
     Shape,
@@ -22,6 +27,7 @@ _Outcome = TypeVar("_Outcome")
 
 # Long enough to bridge commands that are sent 10 times per second.
 _DEFAULT_DURATION_TICKS = 15
+_DETAILS_TIMEOUT_S = 15
 
 
 def _format_field(name: str, value: object) -> str:
@@ -74,6 +80,20 @@ class Participant(WorldView, Generic[_Outcome]):
         rover = self.get_rover()
         hit = rover and self.cast_ray((rover.x, rover.y), rover.angle + angle, range_max, rover.id)
         return hit.distance if hit else range_max
+
+    def fetch_details(self) -> ObjectDetails:
+        """Asks a server for names, masses and joint positions. Blocks, so do not call it per tick."""
+        link, path = self._connection.get_identity_link(), f"/v1/arenas/{self.id}/objects"
+        deadline = time.monotonic() + _DETAILS_TIMEOUT_S
+        details = parse_json(retry_request(lambda: send_request(link, "GET", path), deadline))
+        return ObjectDetails(
+            details["tick"],
+            [BodyDetails._make(map(body.get, BodyDetails._fields)) for body in details["bodies"]],
+            [
+                JointDetails._make(map(joint.get, JointDetails._fields))
+                for joint in details["joints"]
+            ],
+        )
 
     def enable_sensors(self, angles: Sequence[float] = (), range_max: float = 10) -> None:
         """Starts exact readings of the rover at every tick, with a ray at each of up to 16 angles.

@@ -1,10 +1,21 @@
 """The queries that a live client and a replay share."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from typing import get_args
 
-from .types import ArenaProperties, Body, BodyKind, Joint, JointKind, RayHit, Shape, Vector
+from .types import (
+    ArenaProperties,
+    Body,
+    BodyKind,
+    Joint,
+    JointDetails,
+    JointKind,
+    RayHit,
+    Shape,
+    Vector,
+)
 
 _Point = tuple[float, float]
 
@@ -56,6 +67,13 @@ class WorldView(ABC):
     def get_joints(self) -> list[Joint]:
         rows = split_rows(self._run_query("get_joints"), _JOINT_COLUMN_COUNT)
         return [_read_joint(row) for row in rows]
+
+    def get_joint_angle(self, joint: JointDetails) -> float | None:
+        """Returns the angle in [-pi, pi] of a joint of fetch_details(); None if a body is gone."""
+        first, second = self.get_body(joint.body_a), self.get_body(joint.body_b)
+        if not first or not second:
+            return None
+        return math.remainder(second.angle - first.angle - joint.zero_angle, math.tau)
 
     def cast_ray(
         self, origin: _Point, angle: float, length: float, ignored_body_id: int = 0

@@ -63,6 +63,30 @@ class Joint(NamedTuple):
     anchor_b: Vector
 
 
+class BodyDetails(NamedTuple):
+    """`name` is that in the scene, or empty. `mass` is 0 unless the body is dynamic."""
+
+    id: int
+    name: str
+    mass: float
+
+
+class JointDetails(NamedTuple):
+    """`position` is an angle (revolute, weld), a travel (prismatic) or else a length."""
+
+    id: int
+    body_a: int
+    body_b: int
+    position: float
+    zero_angle: float
+
+
+class ObjectDetails(NamedTuple):
+    tick: int
+    bodies: list[BodyDetails]
+    joints: list[JointDetails]
+
+
 class RayHit(NamedTuple):
     body_id: int
     distance: float

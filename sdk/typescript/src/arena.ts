@@ -1,7 +1,7 @@
 import { scheduleTask } from "#platform";
 import { formatCommand } from "./command_text.js";
 import { Connection, type CoreEvent, type JoinResponse } from "./connection.js";
-import { isRetryable, requestJson } from "./http.js";
+import { isRetryable, requestJson, retryRequest } from "./http.js";
 import type * as types from "./types.js";
 import { type CommandOutcome, TickarenaError } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
@@ -9,6 +9,7 @@ import { WorldView } from "./world_view.js";
 
 /** Long enough to bridge commands that are sent 10 times per second. */
 const DEFAULT_DURATION_TICKS = 15;
+const DETAILS_TIMEOUT_MS = 15_000;
 const REJOIN_TIMEOUT_MS = 3000;
 
 export interface ArenaEvents {
@@ -139,6 +140,15 @@ export class Arena extends WorldView {
     const rover = this.getRover();
     const hit = rover && this.castRay(rover, rover.angle + angle, rangeMax, rover.id);
     return hit?.distance ?? rangeMax;
+  }
+
+  /** Asks a server for names, masses and joint positions. Too slow to call at every tick. */
+  fetchDetails(): Promise<types.ObjectDetails> {
+    const endpoint = { baseUrl: this.baseUrl, token: this.identityToken };
+    return retryRequest(
+      () => requestJson(endpoint, "GET", `/v1/arenas/${this.id}/objects`),
+      performance.now() + DETAILS_TIMEOUT_MS,
+    );
   }
 
   /** Starts exact readings of this participant's rover at every tick, or changes their options. */

@@ -68,6 +68,24 @@ export interface Joint {
   anchorB: Vector;
 }
 
+export interface JointDetails {
+  id: number;
+  bodyA: number;
+  bodyB: number;
+  /** The angle of a revolute or weld joint, the travel of a prismatic one, or else the length. */
+  position: number;
+  /** The angle of `bodyB` relative to `bodyA` at which the joint's angle is 0. */
+  zeroAngle: number;
+}
+
+/** What the view omits, as of `tick`. */
+export interface ObjectDetails {
+  tick: number;
+  /** `name` is that in the scene, or empty. `mass` is 0 unless the body is dynamic. */
+  bodies: { id: number; name: string; mass: number }[];
+  joints: JointDetails[];
+}
+
 export interface RayHit {
   bodyId: number;
   distance: number;

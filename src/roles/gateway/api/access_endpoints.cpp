@@ -4,6 +4,7 @@
 
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
+#include "roles/gateway/api/object_details.hpp"
 #include "simulation/world/world.hpp"
 
 namespace tickarena {
@@ -190,6 +191,15 @@ void AccessEndpoints::resolve_action(const CallPointer& call, const pb::SavedAct
 }
 
 Result<void> AccessEndpoints::inspect_controls(const CallPointer& call) {
+  return inspect_world(call, api::format_controls);
+}
+
+Result<void> AccessEndpoints::inspect_objects(const CallPointer& call) {
+  return inspect_world(call, api::format_object_details);
+}
+
+Result<void> AccessEndpoints::inspect_world(const CallPointer& call,
+                                            const ReplayJobs::WorldReader& format) {
   const auto respond = [call](Result<Bytes> body) {
     call->respond(body.map([](Bytes& text) {
       return api::make_binary_response("application/json", std::move(text));
@@ -200,7 +210,7 @@ Result<void> AccessEndpoints::inspect_controls(const CallPointer& call) {
       call->arena_id, tick, [=, this](const Result<Tick>& verified_tick) {
         if (verified_tick) {
           replays_.read_world(call->claims, {call->arena_id}, *verified_tick,
-                              /*needs_events=*/false, api::format_controls, respond);
+                              /*needs_events=*/false, format, respond);
         } else {
           respond(tl::unexpected(verified_tick.error()));
         }

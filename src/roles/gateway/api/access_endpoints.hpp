@@ -27,8 +27,11 @@ class AccessEndpoints {
   Result<void> clear_offline_students(const CallPointer& call);
   Result<void> submit_action(const CallPointer& call);
   Result<void> inspect_controls(const CallPointer& call);
+  Result<void> inspect_objects(const CallPointer& call);
 
  private:
+  /// Responds with the JSON that `format` returns for the newest verified tick.
+  Result<void> inspect_world(const CallPointer& call, const ReplayJobs::WorldReader& format);
   using AccessFormatter = std::function<Result<HttpResponse>(const pb::AccessChangeResult&)>;
   /// Responds with the error, or calls `on_committed`.
   void commit_access_change(const CallPointer& call, pb::AccessChange change,

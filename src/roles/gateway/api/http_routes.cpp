@@ -54,6 +54,8 @@ std::span<const ApiRoute> get_api_routes() {
        call_member<&AccessEndpoints::submit_action>},
       {"GET", "/v1/arenas/{id}/controls", kTeacher, kArena,
        call_member<&AccessEndpoints::inspect_controls>},
+      {"GET", "/v1/arenas/{id}/objects", kStudent, kArena,
+       call_member<&AccessEndpoints::inspect_objects>},
       {"GET", "/v1/arenas/{id}/history", kTeacher, kArena,
        call_member<&ExperimentEndpoints::export_history>},
       {"POST", "/v1/arenas/{id}/experiments", kTeacher, kArena,
