@@ -217,6 +217,16 @@ export class Arena extends WorldView {
     return this.sendCommand("remove_joint", { jointId, ...options });
   }
 
+  /** Puts the rover at its start, at rest and without joints. A teacher may name any rover. */
+  returnRover(options?: types.CommandOptions & { bodyId?: number }) {
+    return this.sendCommand("return_rover", options);
+  }
+
+  /** Runs the motor of a revolute or prismatic joint at a speed, or moves it to a target. */
+  setMotor(jointId: number, options: types.MotorOptions) {
+    return this.sendCommand("set_motor", { jointId, ...options });
+  }
+
   // The commands below need the teacher role.
 
   setPaused(isPaused: boolean, options?: types.CommandOptions) {

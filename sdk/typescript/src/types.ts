@@ -177,13 +177,24 @@ export interface JointOptions extends CommandOptions {
   motorForceMax?: number;
 }
 
-/** What students may do. An omitted field returns to its default. */
+export interface MotorOptions extends CommandOptions {
+  /** In rad/s or m/s. With `target`, the maximum speed of the approach; default: 1. */
+  speed?: number;
+  /** The angle or travel to reach and hold. */
+  target?: number;
+  /** Default: the joint's present `motorForceMax`. */
+  forceMax?: number;
+}
+
+/** What students may do. An omitted field keeps its value. */
 export interface Permissions {
   canMoveUnowned?: boolean;
   canMoveOthers?: boolean;
   canRemoveOthers?: boolean;
   bodyQuota?: number;
   jointQuota?: number;
+  /** Students may only drive their own rover and return it to its start. */
+  isDriveOnly?: boolean;
 }
 
 export type ErrorCode =

@@ -192,7 +192,7 @@ Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
   pb::CreateArenaRequest request;
   request.set_name(*name);
   request.set_scene(std::move(*scene));
-  request.set_engine_version(physics::kEngineVersion);
+  request.set_engine_version(world::read_engine_version(request.scene()));
   return request;
 }
 

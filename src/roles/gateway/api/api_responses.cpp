@@ -3,6 +3,8 @@
 #include <cctype>
 #include <nlohmann/json.hpp>
 
+#include "history/records/engine_records.hpp"
+
 namespace tickarena::api {
 namespace {
 
@@ -49,7 +51,7 @@ Json format_experiment(const pb::ArenaDescription& arena, const pb::Experiment& 
           {"name", experiment.name()},
           {"first_tick", experiment.first_tick()},
           {"last_tick", experiment.last_tick()},
-          {"engine_version", arena.engine_version()},
+          {"engine_version", get_engine_version(arena, {experiment.last_tick()})},
           {"created_at", experiment.created_at_unix_s()}};
 }
 
@@ -248,6 +250,7 @@ Bytes format_controls(const world::World& world) {
   return Json{{"tick", world.get_tick().value},
               {"is_paused", controls.is_paused},
               {"is_spawn_locked", controls.is_spawn_locked},
+              {"is_drive_only", controls.is_drive_only},
               {"can_move_unowned", permissions.can_move_unowned},
               {"can_move_others", permissions.can_move_others},
               {"can_remove_others", permissions.can_remove_others},
