@@ -79,6 +79,7 @@ describes the product as it is.
 - [metrics](metrics.md): recording metrics, logging and the proxy.
 - [load-benchmark](load-benchmark.md): a benchmark that checks the promises while it times them.
 - [benchmark-blind-spots](benchmark-blind-spots.md): five checks that could not fail, and a lossy link under real TCP.
+- [engine-upgrades](engine-upgrades.md): changing an arena's engine version; scenes, simulated time and lesson commands.
 - [baseline](baseline.md): the commit against which later work is measured.
 - [release-measurements](release-measurements.md): the release against the baseline, run by run.
 - [faults-on-separate-machines](faults-on-separate-machines.md): power loss and partitions on real hosts.

@@ -4,6 +4,7 @@ import {
   BODY_KINDS,
   type Joint,
   JOINT_KINDS,
+  type JointDetails,
   type RayHit,
   SHAPES,
   type Vector,
@@ -111,6 +112,13 @@ export abstract class WorldView {
       }
     }
     return queries;
+  }
+
+  /** The angle in [-π, π] of a joint of Arena.fetchDetails(); undefined if a body is gone. */
+  getJointAngle({ bodyA, bodyB, zeroAngle }: JointDetails): number | undefined {
+    const [first, second] = [this.getBody(bodyA), this.getBody(bodyB)];
+    const angle = first && second && second.angle - first.angle - zeroAngle;
+    return angle && Math.atan2(Math.sin(angle), Math.cos(angle));
   }
 
   /** Returns the nearest body within `length`. A ray from inside a body hits it at distance 0. */
