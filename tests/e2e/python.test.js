@@ -43,13 +43,9 @@ test("Python examples build_bridge and plot_experiment, with the values of TypeS
   assert.equal((await readFile(outputFile, "latin1")).slice(1, 4), "PNG");
 
   const replay = await loadReplay(links.spectator, { experiment: "Мост" });
-  const parseCsv = (text) =>
-    text
-      .split("\r\n")
-      .map((line, index) => (index ? line.split(",").map((cell) => +cell + 0) : line));
-  assert.deepEqual(
-    parseCsv(await readFile(join(cluster.directory, "plot.csv"), "utf8")),
-    parseCsv(formatCsv(await replay.measure([Number(bodyId)]))),
+  assert.equal(
+    await readFile(join(cluster.directory, "plot.csv"), "utf8"),
+    formatCsv(await replay.measure([Number(bodyId)])),
   );
 });
 

@@ -34,6 +34,19 @@ class BlockingTest(unittest.TestCase):
         self.assertEqual(arena.remove_joint(joint.id).result().status, "applied")
         self.assertEqual(arena.remove_joint(joint.id).result().code, "joint_not_found")
 
+    def test_motor_reaches_its_target_and_details_describe_it(self):
+        arena = self.join("teacher")
+        post = arena.spawn_body("circle", 6, -6, radius=0.1, kind="static").result()
+        arm = arena.spawn_body("box", 7, -6, width=1, height=0.5, angle=1).result()
+        self.addCleanup(lambda: [arena.remove_body(body.id).result() for body in (post, arm)])
+        joint = arena.create_joint("revolute", post.id, arm.id, motor_force_max=100).result()
+        self.assertEqual(arena.set_motor(joint.id, target=-0.5, speed=5).result().status, "applied")
+        arena.wait_for_tick(40)
+        details = arena.fetch_details()
+        self.assertIn((arm.id, "", 2.5), details.bodies)
+        self.assertAlmostEqual(arena.get_joint_angle(details.joints[-1]), -0.5, delta=0.02)
+        self.assertEqual(arena.return_rover(arm.id).result().code, "invalid")
+
     def test_refusals_name_their_cause(self):
         arena = self.join("student")
         self.assertIn("x=nan", arena.apply_force(math.nan, 0).result().message)
