@@ -17,6 +17,7 @@
 #include "proto/controller.pb.h"
 #include "proto/partition.pb.h"
 #include "runtime/posix_file_system.hpp"
+#include "simulation/formats/engine_upgrade.hpp"
 #include "simulation/formats/replica_checkpoint.hpp"
 #include "simulation/replay/logged_ticks.hpp"
 
@@ -27,7 +28,8 @@ constexpr size_t kCheckpointFileBytesMax = size_t{64} << 20;
 /// In the order of world::Command.
 constexpr auto kCommandNames = std::to_array<std::string_view>(
     {"claim_rover", "force", "drive", "spawn", "joint", "remove_body", "remove_joint", "set_paused",
-     "single_step", "reset", "set_spawn_locked", "remove_participant", "set_permissions"});
+     "single_step", "reset", "set_spawn_locked", "remove_participant", "set_permissions",
+     "fitted_joint", "return_rover", "set_motor", "change_permissions"});
 static_assert(kCommandNames.size() == std::variant_size_v<world::Command>);
 
 ProgressObserver make_observer(const ProgressLine& progress) {
@@ -77,14 +79,21 @@ void dump_partition(PartitionId partition_id, const raft::RaftLog& log) {
   }
 }
 
+std::string_view get_command_name(const pb::LoggedCommand& command) {
+  if (world::decode_engine_upgrade({command.participant_id()}, command.data())) {
+    return "engine_upgrade";
+  }
+  const Result<world::Command> decoded = world::decode_command(command.data());
+  return decoded ? kCommandNames.at(decoded->index()) : "invalid";
+}
+
 Json format_tick(const pb::HistoryPage& page, Tick tick) {
   Json commands = Json::array();
   for (const pb::LoggedCommand& command : get_logged_commands(page, tick)) {
-    const Result<world::Command> decoded = world::decode_command(command.data());
     commands.push_back({{"participant_id", command.participant_id()},
                         {"is_teacher", command.is_teacher()},
                         {"sequence", command.sequence()},
-                        {"kind", decoded ? kCommandNames.at(decoded->index()) : "invalid"},
+                        {"kind", get_command_name(command)},
                         {"data", encode_base64(command.data())}});
   }
   const std::optional<uint64_t> hash = find_logged_hash(page, tick);
