@@ -68,11 +68,11 @@ test("a student returns a rover, moves a motor, and can be limited to driving", 
 
 test("a replay crosses an engine upgrade, which an older reader is refused", async (t) => {
   const file = getRepositoryPath("tests/releases/0.1.0/lesson.experiment");
-  const imported = await cluster.runCommand("experiment", "import", file);
-  const importLink = (await cluster.api.createLink(imported.arena_id, "teacher")).url;
+  const imported = await cluster.api.importExperiment(await readFile(file));
+  const importLink = (await cluster.api.createLink(imported.arenaId, "teacher")).url;
   await (await loadReplay(importLink, { experiment: 1 })).verify();
 
-  const { id } = await cluster.runCommand("arena", "fork", imported.source);
+  const { id } = await cluster.api.forkArena(imported.arenaId);
   const link = (await cluster.api.createLink(id, "teacher")).url;
   const teacher = await joinArena(link);
   t.after(() => teacher.close());

@@ -82,7 +82,7 @@ class Participant(WorldView, Generic[_Outcome]):
         return hit.distance if hit else range_max
 
     def fetch_details(self) -> ObjectDetails:
-        """Asks a server for names, masses and joint positions. Blocks, so do not call it per tick."""
+        """Asks a server for names, masses and joint positions. Too slow for every tick."""
         link, path = self._connection.get_identity_link(), f"/v1/arenas/{self.id}/objects"
         deadline = time.monotonic() + _DETAILS_TIMEOUT_S
         details = parse_json(retry_request(lambda: send_request(link, "GET", path), deadline))

@@ -252,14 +252,18 @@ class CommandLine {
         [this](ApiClient& client) {
           return send_teacher_command(client, arena_id_, permissions_, prints_json_);
         });
-    command.add_flag("--move-unowned,!--no-move-unowned", permissions_.can_move_unowned,
-                     "Allow pushing and linking the bodies of the scene");
-    command.add_flag("--move-others,!--no-move-others", permissions_.can_move_others,
-                     "Allow pushing, driving and linking other participants' bodies");
-    command.add_flag("--remove-others,!--no-remove-others", permissions_.can_remove_others,
-                     "Allow removing any body or joint except a rover");
-    command.add_flag("--drive-only,!--no-drive-only", permissions_.is_drive_only,
-                     "Allow only driving one's own rover and returning it to its start");
+    const auto add_permission = [&](const char* names, std::optional<bool>& value,
+                                    const char* description) {
+      command.add_flag_function(names, [&value](int64_t count) { value = count > 0; }, description);
+    };
+    add_permission("--move-unowned,!--no-move-unowned", permissions_.can_move_unowned,
+                   "Allow pushing and linking the bodies of the scene");
+    add_permission("--move-others,!--no-move-others", permissions_.can_move_others,
+                   "Allow pushing, driving and linking other participants' bodies");
+    add_permission("--remove-others,!--no-remove-others", permissions_.can_remove_others,
+                   "Allow removing any body or joint except a rover");
+    add_permission("--drive-only,!--no-drive-only", permissions_.is_drive_only,
+                   "Allow only driving one's own rover and returning it to its start");
     command.add_option("--body-quota", permissions_.body_quota, "Bodies per student");
     command.add_option("--joint-quota", permissions_.joint_quota, "Joints per student");
   }

@@ -1,6 +1,7 @@
 #include "base/compression.hpp"
 #include "proto/partition.pb.h"
 #include "sequencer_fixture.hpp"
+#include "simulation/formats/engine_version.hpp"
 
 namespace tickarena {
 namespace {
@@ -11,6 +12,7 @@ TEST_F(Restore, ArenaWithScheduledCommandStartsAfterLeaderChangeDuringUpload) {
   start_cluster();
   pb::ArenaRecord record;
   record.mutable_properties()->set_idempotency_key("restore");
+  record.mutable_properties()->set_engine_version(physics::kEngineVersion);
   record.set_first_tick(1);
   record.mutable_tail()->set_first_tick(1);
   record.add_scheduled_ticks()->set_tick(5);

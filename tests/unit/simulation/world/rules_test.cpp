@@ -136,6 +136,13 @@ TEST_F(Rules, DriveOnlyLimitsStudentsAndKeepsOtherPermissions) {
   EXPECT_EQ(send_command(kTeacher, make_push(kCrate)), kOk);
 }
 
+TEST_F(Rules, UntouchedRoverLetsFieldBecomeIdle) {
+  load_scene(R"({"kind": "field"})");
+  create_object(kAda, ClaimRoverCommand{});
+  run_ticks(300);
+  EXPECT_TRUE(world_.is_idle());
+}
+
 TEST_F(Rules, ForceIsHeldForItsDuration) {
   load_scene(R"({"bodies": [{"size": [1, 1], "density": 1}]})");
   ASSERT_EQ(send_command(kAda, make_push(kCrate, 6)), kOk);
