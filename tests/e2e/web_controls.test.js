@@ -8,11 +8,12 @@ import {
   clickWorld,
   createProfile,
   joinInBrowser,
+  openWithButton,
   saveScreenshot,
   useClusterAndBrowser,
   waitForText,
 } from "./browser.js";
-import { TIMEOUT_MS } from "./cluster.js";
+import { TIMEOUT_MS, waitUntil } from "./cluster.js";
 
 const fixture = useClusterAndBrowser();
 
@@ -135,4 +136,52 @@ test("every control is on screen and uncovered on a small or landscape phone", a
     });
     assert.deepEqual(problems, [], `${width} x ${height}`);
   }
+});
+
+test("a teacher adds a motor, returns their rover, limits students and plots a pause", async (t) => {
+  const [page, { id }] = await joinAs(t, "teacher");
+  await page.getByLabel("Students may").selectOption("drive");
+  await waitUntil(async () => (await fixture.cluster.api.getControls(id)).isDriveOnly);
+  const [start, wheelId] = await page.evaluate(async () => {
+    await arena.spawnBody({ shape: "circle", radius: 0.4, x: 1, y: 3, kind: "static" });
+    const wheel = await arena.spawnBody({ shape: "circle", radius: 0.5, x: 3, y: 3 });
+    await arena.claimRover();
+    const rover = arena.getRover();
+    await arena.drive({ left: 3, right: 3 });
+    await arena.waitForTick(20);
+    return [rover, wheel.id];
+  });
+  await clickButton(page, "Return my rover to its start");
+  await page.waitForFunction(
+    ({ x, y }) => Math.hypot(arena.getRover().x - x, arena.getRover().y - y) < 0.01,
+    start,
+  );
+  await clickButton(page, "Link");
+  await page.getByLabel("Kind of link").selectOption("motor");
+  await clickWorld(page, { x: 1, y: 3 });
+  await clickWorld(page, { x: 3, y: 3 });
+  await page.waitForFunction(
+    (bodyId) => Math.abs(Math.sin(arena.getBody(bodyId).angle)) > 0.2,
+    wheelId,
+  );
+  const tick = await page.evaluate(async () => {
+    const pause = await arena.setPaused(true);
+    await arena.waitForTick(30);
+    await arena.setPaused(false);
+    await arena.waitForTick(40);
+    return pause.tick;
+  });
+
+  const replayPage = await openWithButton(page, "Replay the last minutes…");
+  await page.close();
+  await replayPage.getByLabel("Tick", { exact: true }).fill(`${tick + 25}`);
+  await replayPage.waitForFunction((expected) => replay.tick === expected, tick + 25);
+  await clickWorld(
+    replayPage,
+    await replayPage.evaluate((bodyId) => replay.getBody(bodyId), wheelId),
+  );
+  const time = `${((tick - 1) / 60).toFixed(2)} s`;
+  assert.equal(await replayPage.locator("#timeline-time").textContent(), time);
+  await waitForText(replayPage, `Paused at ${time}`);
+  await saveScreenshot(replayPage, "pause");
 });

@@ -5,6 +5,7 @@ import { getElement, showHeading, showPage } from "./dom";
 import { ExperimentPanel } from "./experiment_panel";
 import { joinWithStoredIdentity } from "./join_page";
 import { makeRecentReplayLink, type PageLink } from "./links";
+import { reportOutcome } from "./messages";
 import { PermissionsMenu } from "./permissions_menu";
 import { PointerTools } from "./pointer_tools";
 import { Playback } from "./render/playback";
@@ -89,6 +90,8 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
     cameraControls.setGestureHandler(tools);
     startSteering(arena);
     addCodeToggle(arena);
+    getElement("return-rover").hidden = false;
+    getElement("return-rover").onclick = () => reportOutcome(arena.returnRover());
   }
   const roster = startPanels(link, arena, cameraControls);
 

@@ -1,8 +1,8 @@
-import { formatCsv, type Measurement, type Replay, TICKS_PER_SECOND, type Vector } from "tickarena";
+import { formatCsv, type Measurement, type Replay, type Vector } from "tickarena";
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
 import type { GestureHandler } from "./camera_controls";
-import { createButton, downloadFile, setAction } from "./controls";
+import { createButton, downloadFile, formatNames, setAction } from "./controls";
 import { createElement, getElement, setText } from "./dom";
 import { MeasurementCache, type TickRange } from "./measurement_cache";
 import { describeError } from "./messages";
@@ -26,7 +26,21 @@ const SERIES_COLORS = ["#4fd6c0", "#f0bf7a", "#b794ff"];
 /** A long measurement draws what it has this often. */
 const REDRAW_INTERVAL_MS = 500;
 
-function createPlot(title: string, series: Series): uPlot {
+/** Draws a dashed line at each of `times`. */
+function drawPauses(plot: uPlot, times: number[]): void {
+  const { ctx: context, bbox: box } = plot;
+  context.save();
+  context.strokeStyle = "#e8eef9";
+  context.setLineDash([4, 4]);
+  for (const x of times.map((time) => plot.valToPos(time, "x", true))) {
+    if (box.left <= x && x <= box.left + box.width) {
+      context.stroke(new Path2D(`M${x} ${box.top}v${box.height}`));
+    }
+  }
+  context.restore();
+}
+
+function createPlot(title: string, series: Series, getPauseTimes: () => number[]): uPlot {
   const container = getElement("plots");
   const axis = { stroke: "#93a2bd", grid: { stroke: "#1f2c45", width: 1 }, ticks: { show: false } };
   container.append(createElement("h3", {}, title));
@@ -40,6 +54,7 @@ function createPlot(title: string, series: Series): uPlot {
       { ...axis, size: 44, space: 22 },
     ],
     cursor: { y: false },
+    hooks: { draw: [(plot) => drawPauses(plot, getPauseTimes())] },
     series: [
       { label: "s" },
       ...Object.keys(series).map((label, index) => ({
@@ -55,8 +70,9 @@ function createPlot(title: string, series: Series): uPlot {
 /** Plots the exact state of the body that was clicked last, and exports all that were clicked. */
 export class MeasurementPanel implements GestureHandler {
   private bodyIds: number[] = [];
+  private pauseTimes: number[] = [];
   private readonly plots = Object.entries(PLOTS).map(([title, series]) => ({
-    plot: createPlot(title, series),
+    plot: createPlot(title, series, () => this.pauseTimes),
     getters: Object.values(series),
   }));
   private readonly rangeInputs = ["first-tick", "last-tick"].map(getElement<HTMLInputElement>);
@@ -102,7 +118,7 @@ export class MeasurementPanel implements GestureHandler {
     if (tick !== this.shownTick) {
       this.shownTick = tick;
       for (const { plot } of this.plots) {
-        plot.setCursor({ left: plot.valToPos(tick / TICKS_PER_SECOND, "x"), top: 0 });
+        plot.setCursor({ left: plot.valToPos(this.replay.time, "x"), top: 0 });
       }
     }
   }
@@ -112,7 +128,7 @@ export class MeasurementPanel implements GestureHandler {
     this.bodyIds = bodyIds;
     const createChip = (id: number) => {
       const deselect = () => this.selectBodies(bodyIds.filter((otherId) => otherId !== id));
-      const chip = createButton(`Body ${id} ×`, deselect);
+      const chip = createButton(`${this.getBodyLabel(id)} ×`, deselect);
       return Object.assign(chip, { title: "Deselect", ariaCurrent: String(id === this.bodyId) });
     };
     getElement("selected-bodies").replaceChildren(...bodyIds.map(createChip));
@@ -140,7 +156,7 @@ export class MeasurementPanel implements GestureHandler {
     if (bodyId === undefined) {
       return setText("measurement-title", "Click a body to plot it");
     }
-    setText("measurement-title", `Body ${bodyId}: measuring`);
+    setText("measurement-title", `${this.getBodyLabel(bodyId)}: measuring`);
     try {
       const rows = await this.measureBody(bodyId, signal);
       signal.throwIfAborted();
@@ -152,7 +168,7 @@ export class MeasurementPanel implements GestureHandler {
       this.drawRows([]);
       setText("measurement-error", describeError(error));
     }
-    setText("measurement-title", `Body ${bodyId}`);
+    setText("measurement-title", this.getBodyLabel(bodyId));
   }
 
   private measureBody(bodyId: number, signal: AbortSignal): Promise<Measurement[]> {
@@ -161,7 +177,10 @@ export class MeasurementPanel implements GestureHandler {
     const onProgress = (tick: number, rows: readonly Measurement[]) => {
       if (!signal.aborted && performance.now() - drawTime > REDRAW_INTERVAL_MS) {
         drawTime = performance.now();
-        setText("measurement-title", `Body ${bodyId}: measuring ${formatProgress(tick, range)}`);
+        setText(
+          "measurement-title",
+          `${this.getBodyLabel(bodyId)}: measuring ${formatProgress(tick, range)}`,
+        );
         this.drawRows(rows.filter((row) => row.bodyId === bodyId));
       }
     };
@@ -173,8 +192,17 @@ export class MeasurementPanel implements GestureHandler {
     });
   }
 
-  private drawRows(rows: readonly Measurement[]): void {
-    const times = rows.map(({ tick }) => tick / TICKS_PER_SECOND);
+  private getBodyLabel(bodyId: number): string {
+    return this.replay.getBodyName(bodyId) || `Body ${bodyId}`;
+  }
+
+  private drawRows(allRows: readonly Measurement[]): void {
+    this.pauseTimes = [...new Set(allRows.filter((row) => row.isPaused).map((row) => row.time))];
+    const pauses = formatNames(this.pauseTimes.map((time) => `${time.toFixed(2)} s`));
+    setText("pause-note", pauses && `Paused at ${pauses} (dashed). Pauses add no time.`);
+    // The rows of a pause repeat one time.
+    const rows = allRows.filter((row, index) => index === 0 || !row.isPaused);
+    const times = rows.map(({ time }) => time);
     const potentialEnergy = rows.reduce((min, row) => Math.min(min, row.potentialEnergy), Infinity);
     const origin = { ...rows[0], potentialEnergy };
     for (const { plot, getters } of this.plots) {

@@ -23,7 +23,7 @@ const FAILURE_TEXTS: Record<FailureCode, string> = {
   body_not_found: "That object is already gone.",
   joint_not_found: "That link is already gone.",
   no_rover: "You have no rover in this arena.",
-  not_permitted: "That object is not yours, so you cannot do that.",
+  not_permitted: "That object is not yours, or the teacher does not allow that.",
   quota_exceeded: "You have reached your limit. Remove some of your objects first.",
   arena_full: "There is no room for more here.",
   spawn_locked: "The teacher has locked spawning.",

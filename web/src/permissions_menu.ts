@@ -2,10 +2,18 @@ import type { Api, Arena, ArenaControls, Permissions } from "tickarena";
 import { getElement } from "./dom";
 import { reportError, reportOutcome } from "./messages";
 
+const DEFAULT_PRESET = {
+  isDriveOnly: false,
+  canMoveUnowned: true,
+  canMoveOthers: false,
+  canRemoveOthers: false,
+};
+/** They omit the quotas, which therefore keep their values. */
 const PRESETS: Record<string, Permissions> = {
-  own: { canMoveUnowned: false, canMoveOthers: false, canRemoveOthers: false },
-  scene: { canMoveUnowned: true, canMoveOthers: false, canRemoveOthers: false },
-  all: { canMoveUnowned: true, canMoveOthers: true, canRemoveOthers: true },
+  drive: { isDriveOnly: true },
+  own: { ...DEFAULT_PRESET, canMoveUnowned: false },
+  scene: DEFAULT_PRESET,
+  all: { ...DEFAULT_PRESET, canMoveOthers: true, canRemoveOthers: true },
 };
 
 /** Returns the key of the preset that equals `controls`, or "custom". */
@@ -65,9 +73,7 @@ export class PermissionsMenu {
     this.select.blur();
     this.select.disabled = true;
     try {
-      // The command replaces the quotas too.
-      const { bodyQuota, jointQuota } = await this.readControls();
-      const outcome = this.arena.setPermissions({ ...preset, bodyQuota, jointQuota });
+      const outcome = this.arena.setPermissions(preset);
       reportOutcome(outcome);
       await outcome;
       this.controls = undefined;

@@ -24,6 +24,7 @@ type Tool = keyof typeof TOOL_HINTS;
 
 const CRATE_SIZE_M = 0.7;
 const BALL_RADIUS_M = 0.35;
+const MOTOR_JOINT = { kind: "revolute", motorSpeed: 1, motorForceMax: 200 } as const;
 const JOINT_PICK_RADIUS_PX = 6;
 const PUSH_INTERVAL_MS = 80;
 /** A damped spring toward the pointer, soft enough to be stable with a delay of 150 ms. */
@@ -165,7 +166,8 @@ export class PointerTools implements GestureHandler {
     if (!this.selection || !first || !second || first.id === second.id) {
       return;
     }
-    const kind = getElement<HTMLSelectElement>("joint-kind").value as JointKind;
+    const choice = getElement<HTMLSelectElement>("joint-kind").value as JointKind | "motor";
+    const { kind, ...motor } = choice === "motor" ? MOTOR_JOINT : { kind: choice };
     let [anchorA, anchorB] = [this.selection.anchor, getAnchor(second, point)];
     if (kind === "revolute" || kind === "weld") {
       // These joints pull their anchors together, so both must be the same point of the world.
@@ -173,7 +175,7 @@ export class PointerTools implements GestureHandler {
       [anchorA, anchorB] = [toLocalPoint(first, pivot), toLocalPoint(second, pivot)];
     }
     const bodies = { bodyA: first.id, bodyB: second.id };
-    reportOutcome(this.arena.createJoint({ kind, ...bodies, anchorA, anchorB }));
+    reportOutcome(this.arena.createJoint({ kind, ...motor, ...bodies, anchorA, anchorB }));
     this.clearSelection();
   }
 

@@ -42,7 +42,7 @@ export class Timeline {
     this.isPlaying &&= this.tick < lastTick;
     this.slider.valueAsNumber = Math.floor(this.tick);
     setText("play", this.isPlaying ? "Pause" : "Play");
-    setText("timeline-time", `${(shownTick / TICKS_PER_SECOND).toFixed(2)} s`);
+    setText("timeline-time", `${this.replay.time.toFixed(2)} s`);
     return Math.floor(this.tick);
   }
 

@@ -17,6 +17,7 @@ const QUERY_METHODS: (keyof Arena)[] = [
   "castRay",
   "getBodies",
   "getBody",
+  "getJointAngle",
   "getJoints",
   "getProperties",
   "getReading",

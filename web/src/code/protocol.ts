@@ -5,7 +5,10 @@ import type { Arena, SensorReading } from "tickarena";
 /** The methods of the page's Arena that a program may call. None of them returns a token. */
 export const FORWARDED_METHODS = [
   "claimRover",
+  "returnRover",
   "drive",
+  "setMotor",
+  "fetchDetails",
   "applyForce",
   "spawnBody",
   "createJoint",
