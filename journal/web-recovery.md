@@ -25,3 +25,10 @@ and opens a WebSocket only after an answer below 500. A connection that was open
 without a probe, so a failover costs no further round trip.
 
 The test counts WebSockets during a short outage, and does not wait for a long one.
+
+Time from the end of a 90 s outage of HAProxy to "Live", in Firefox ESR on a loaded machine:
+
+| Client | Runs |
+|---|---|
+| Without the probe | 7.7 s (17 to 36 s were reported for 0.1.0) |
+| With it | 0.27, 0.48 and 0.76 s |
