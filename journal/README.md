@@ -65,6 +65,9 @@ describes the product as it is.
 
 - [client-core](client-core.md): the wire format, resends and detecting a frozen server.
 - [sdk-binding](sdk-binding.md): one client core for the browser, Node.js and Python.
+- [student-identity](student-identity.md): one rover per link and name, and what a link's limit counts.
+- [code-panel](code-panel.md): running a student's program without giving it the token.
+- [web-recovery](web-recovery.md): outdated panels, and Firefox's WebSocket backoff.
 - [web-rendering](web-rendering.md): drawing 5,000 bodies, and identities in the browser.
 - [usage-limits](usage-limits.md): sharing a node between identities, links and teachers.
 - [streamed-experiments](streamed-experiments.md): a 448 MB lesson through a gateway, and safe retries.

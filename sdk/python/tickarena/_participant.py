@@ -44,8 +44,8 @@ def _format_field(name: str, value: object) -> str:
 class Participant(WorldView, Generic[_Outcome]):
     """Each query reads the newest tick. Each command is sent at once and returns a future.
 
-    A command's `tick` names the tick at which to apply it, up to 2 s ahead. docs/commands.md
-    describes the further keyword fields.
+    A command's `tick` names the tick at which to apply it, up to 2 s ahead. Vectors are pairs, and
+    body id 0 is the rover.
     """
 
     def __init__(self, connection: Connection) -> None:
@@ -140,10 +140,18 @@ class Participant(WorldView, Generic[_Outcome]):
         return self._send_command("force", x=x, y=y, duration_ticks=duration_ticks, **fields)
 
     def spawn_body(self, shape: Shape, x: float, y: float, **fields: object) -> _Outcome:
-        """A circle needs `radius`, a box `width` and `height`, and a polygon `vertices`."""
+        """A circle needs `radius`, a box `width` and `height`, and a polygon `vertices`.
+
+        Optional: `angle`, `velocity`, `angular_velocity`, `density`, `friction`, `restitution` and,
+        for a teacher, `kind`.
+        """
         return self._send_command("spawn", shape=shape, x=x, y=y, **fields)
 
     def create_joint(self, kind: JointKind, body_a: int, body_b: int, **fields: object) -> _Outcome:
+        """Optional: `anchor_a` and `anchor_b`; `length` for a distance or spring joint; `frequency`
+        and `damping_ratio` for a spring; `axis_angle` for a prismatic joint; and `lower_limit`,
+        `upper_limit`, `motor_speed` and `motor_force_max` for a revolute or prismatic one.
+        """
         return self._send_command("joint", kind=kind, body_a=body_a, body_b=body_b, **fields)
 
     def remove_body(self, body_id: int, tick: int = 0) -> _Outcome:
@@ -183,7 +191,11 @@ class Participant(WorldView, Generic[_Outcome]):
         )
 
     def set_permissions(self, **fields: int) -> _Outcome:
-        """Changes the named permissions, and keeps the others."""
+        """Changes the named permissions, and keeps the others.
+
+        They are `can_move_unowned`, `can_move_others`, `can_remove_others`, `is_drive_only`,
+        `body_quota` and `joint_quota`.
+        """
         return self._send_command("set_permissions", **fields)
 
     def _run_query(self, name: str, *values: float) -> Sequence[float]:
