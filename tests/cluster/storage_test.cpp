@@ -451,8 +451,16 @@ TEST(Storage, VotersThatTheFirstReleaseDemotedAreRestored) {
   const std::vector<NodeId> node_ids = cluster.nodes->get_node_ids(NodeRole::kSequencer);
   for (const Json& member : run_json_command(
            {"log", "status", "--config", cluster.nodes->get_node(node_ids[0]).config_file})) {
-    EXPECT_EQ(member.at("voter_ids").size(), member.at("partition_id") == 0 ? 3 : 5);
+    EXPECT_TRUE(member.at("voter_ids").size() == 5 || member.at("partition_id") == 0) << member;
   }
+  wait_until("the growth of the controller from three voters to five", [&] {
+    const Json controller = run_json_command({"log", "status", "--config",
+                                              cluster.nodes->get_node(node_ids[4]).config_file})
+                                .at(0);
+    return controller.at("voter_ids").size() == 5 && controller.at("last_index") > 0 &&
+           controller.at("commit_index") == controller.at("last_index");
+  });
+  EXPECT_EQ(cluster.get_failure({"wait"}), "");
 
   for (const NodeId node_id : {node_ids[0], node_ids[1]}) {
     cluster.nodes->kill_node(node_id);
