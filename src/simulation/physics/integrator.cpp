@@ -55,6 +55,9 @@ struct BodyBatch {
   IntVector spin_max;
   PointVector start_position;
   IntVector start_angle;
+  /// The pose of the last update_transforms().
+  PointVector position;
+  IntVector angle;
   IntVector inverse_gyration_radius;
   IntVector spin_leverage;
   IntVector inner_radius;
@@ -109,6 +112,11 @@ HWY_INLINE IntVector accelerate(IntVector velocity, IntVector acceleration, IntV
 
 HWY_INLINE TwistVector compute_free_velocity(const BodyBatch& batch, const RowVectors& velocity,
                                              const Field& field) {
+  if ((field.linear_loss | field.angular_loss) == 0) {
+    return {clamp_magnitude(velocity.x + batch.acceleration.x, kSpeedMax),
+            clamp_magnitude(velocity.y + batch.acceleration.y, kSpeedMax),
+            clamp_magnitude(velocity.z + batch.acceleration.spin, batch.spin_max)};
+  }
   const IntVector linear_loss = batch.dynamic_mask & field.linear_loss;
   return {accelerate(velocity.x, batch.acceleration.x, linear_loss, field.dither, kSpeedMax),
           accelerate(velocity.y, batch.acceleration.y, linear_loss, field.dither, kSpeedMax),
@@ -278,24 +286,29 @@ void load_body_batches(const State& state, Workspace& workspace) {
     batch->inverse_gyration_radius = extent.z;
     batch->spin_leverage = extent.w;
     batch->free_velocity = {motion.x, motion.y, motion.z};
-    store_rows({motion.x, motion.y, motion.z, 0},
-               locate_rows(workspace.solver_bodies.data(), &SolverBody::velocity, indices));
+    if (workspace.has_restitution) {
+      store_rows({motion.x, motion.y, motion.z, 0},
+                 locate_rows(workspace.solver_bodies.data(), &SolverBody::velocity, indices));
+    }
   }
 }
 
-void accelerate_body_batches(const State& state, Workspace& workspace) {
+void accelerate_body_batches(const State& state, Workspace& workspace, bool is_first) {
   const Field field(state);
   auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
     const auto rows = locate_rows(workspace.solver_bodies.data(), &SolverBody::velocity,
                                   &state.moved_bodies[first]);
-    const RowVectors velocity = load_rows(rows);
+    const TwistVector previous = batch->free_velocity;
+    // Only a bounce changes a velocity before the first substep.
+    const RowVectors velocity = is_first && !workspace.has_restitution
+                                    ? RowVectors{previous.x, previous.y, previous.spin, 0}
+                                    : load_rows(rows);
     batch->start_velocity = {velocity.x, velocity.y, velocity.z};
     if (workspace.has_impacts) {
       store_rows(velocity, locate_rows(workspace.impact_bodies.data(), &ImpactBody::velocity,
                                        &state.moved_bodies[first]));
     }
-    const TwistVector previous = batch->free_velocity;
     const TwistVector next = batch->free_velocity = compute_free_velocity(*batch, velocity, field);
     store_rows({clamp_magnitude(next.x + velocity.x - previous.x, kSolverSpeedMax),
                 clamp_magnitude(next.y + velocity.y - previous.y, kSolverSpeedMax),
@@ -352,7 +365,7 @@ void move_body_batches(State& state, Workspace& workspace, bool is_final) {
   // Converts a sum of Q11.20 angular velocities to an Angle.
   constexpr int32_t kAngleFactor = to_q<28>(4096 / (kRadiansPerTurn * kSubstepsPerSecond));
   Body* const bodies = state.bodies.data();
-  const auto* batch = workspace.body_batches.get_elements<BodyBatch>();
+  auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
     if (!is_final && !batch->has_jointed_body) {
       continue;
@@ -364,11 +377,16 @@ void move_body_batches(State& state, Workspace& workspace, bool is_final) {
     const IntVector angle =
         add_wrapping(batch->start_angle, round_shift<28>(angular_sum * kAngleFactor));
     const PointVector rotation = compute_rotation(angle);
-    store_rows(
-        {clamp_magnitude(batch->start_position.x + scale(sum.x, kSubstepDuration), kCoordinateMax),
-         clamp_magnitude(batch->start_position.y + scale(sum.y, kSubstepDuration), kCoordinateMax),
-         rotation.x, rotation.y},
-        locate_rows(bodies, &Body::transform, indices));
+    batch->angle = angle;
+    batch->position = {
+        clamp_magnitude(batch->start_position.x + scale(sum.x, kSubstepDuration), kCoordinateMax),
+        clamp_magnitude(batch->start_position.y + scale(sum.y, kSubstepDuration), kCoordinateMax)};
+    store_rows({batch->position.x, batch->position.y, rotation.x, rotation.y},
+               locate_rows(bodies, &Body::transform, indices));
+    // Only joints read an angle before finish_integration() stores it.
+    if (!batch->has_jointed_body) {
+      continue;
+    }
     int32_t angles[kLaneCount];
     store_lanes(angle, angles);
     for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
@@ -385,21 +403,19 @@ void store_body_batches(State& state, Workspace& workspace) {
     const BodyIndex* const indices = &state.moved_bodies[first];
     const RowVectors velocity =
         load_rows(locate_rows(solver_bodies, &SolverBody::velocity, indices));
-    const RowVectors transform = load_rows(locate_rows(bodies, &Body::transform, indices));
-    const IntVector angle = load_rows(locate_rows(bodies, &Body::motion, indices)).w;
     for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
       solver_bodies[indices[lane]] = {};
     }
     const IntVector x =
-        select(abs(transform.x) < kCoordinateMax, clamp_magnitude(velocity.x, kSpeedMax), 0);
+        select(abs(batch->position.x) < kCoordinateMax, clamp_magnitude(velocity.x, kSpeedMax), 0);
     const IntVector y =
-        select(abs(transform.y) < kCoordinateMax, clamp_magnitude(velocity.y, kSpeedMax), 0);
+        select(abs(batch->position.y) < kCoordinateMax, clamp_magnitude(velocity.y, kSpeedMax), 0);
     const IntVector spin = clamp_magnitude(velocity.z, batch->spin_max);
-    store_rows({x, y, spin, angle}, locate_rows(bodies, &Body::motion, indices));
+    store_rows({x, y, spin, batch->angle}, locate_rows(bodies, &Body::motion, indices));
 
     // Half the speed of the displacement counts too: a body that is being pushed out of another
     // moves although its relaxed velocity is zero.
-    const PointVector travel = PointVector{transform.x, transform.y} - batch->start_position;
+    const PointVector travel = batch->position - batch->start_position;
     const IntVector distance = max(abs(travel.x), abs(travel.y));
     const IntVector linear_speed = estimate_length(x, y);
     const IntVector spin_speed = round_shift<kFixedFractionBits>(abs(spin) * batch->spin_leverage);
@@ -459,8 +475,8 @@ void begin_integration(const State& state, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(load_body_batches)(state, workspace);
 }
 
-void begin_substep(const State& state, Workspace& workspace) {
-  HWY_DYNAMIC_DISPATCH(accelerate_body_batches)(state, workspace);
+void begin_substep(const State& state, Workspace& workspace, bool is_first) {
+  HWY_DYNAMIC_DISPATCH(accelerate_body_batches)(state, workspace, is_first);
 }
 
 void toggle_warm_start_tracking(const State& state, Workspace& workspace) {

@@ -13,7 +13,7 @@ void begin_integration(const State& state, Workspace& workspace);
 
 /// Applies forces and damping, and repeats the velocity change that the
 /// constraints caused in the previous substep. That warm starts them without visiting them.
-void begin_substep(const State& state, Workspace& workspace);
+void begin_substep(const State& state, Workspace& workspace, bool is_first);
 
 /// Velocity changes between two calls count as part of the free motion: begin_substep() does not
 /// repeat them.

@@ -34,21 +34,26 @@ std::span<uint16_t> find_neighbors(const State& state, BodyIndex index, PairSear
 }
 
 void find_body_pairs(State& state, BodyIndex index, PairSearch& search) {
-  const std::span<uint16_t> neighbors = find_neighbors(state, index, search);
+  std::span<uint16_t> neighbors = find_neighbors(state, index, search);
+  // Removes the body itself without a branch, which would be mispredicted once per query.
+  size_t other_count = 0;
+  for (const uint16_t neighbor : neighbors) {
+    neighbors[other_count] = neighbor;
+    other_count += neighbor != index ? 1 : 0;
+  }
+  neighbors = neighbors.first(other_count);
   const BodyProperties& properties = state.properties[index];
   const bool may_lack_room = properties.pair_count >= kCrowdedPairCount ||
                              state.pair_keys.get_size() >= kDynamicPairCountMax;
   size_t new_count = 0;
   for (const uint16_t neighbor : neighbors) {
     // Rejecting here spares a crowd the lookups and the sorting.
-    if (may_lack_room && neighbor != index &&
-        !has_room_for_pair(state, properties, state.properties[neighbor])) {
+    if (may_lack_room && !has_room_for_pair(state, properties, state.properties[neighbor])) {
       search.deferred_bodies.insert(index);
       continue;
     }
     neighbors[new_count] = neighbor;
-    new_count +=
-        neighbor != index && !state.pair_keys.contains(get_pair_key(index, neighbor)) ? 1 : 0;
+    new_count += !state.pair_keys.contains(get_pair_key(index, neighbor)) ? 1 : 0;
   }
   std::sort(neighbors.begin(), neighbors.begin() + static_cast<ptrdiff_t>(new_count));
   for (const uint16_t neighbor : neighbors.first(new_count)) {

@@ -68,7 +68,7 @@ void solve_constraints(State& state, Workspace& workspace) {
   begin_integration(state, workspace);
   apply_bounces(state, workspace);
   for (int substep = 0; substep < kSubstepCount; ++substep) {
-    begin_substep(state, workspace);
+    begin_substep(state, workspace, substep == 0);
     if (substep == 0) {
       warm_start_contacts(workspace);
     }
