@@ -10,6 +10,7 @@ describes the product as it is.
 - [environment-and-simulation](environment-and-simulation.md): where to cut between logic and I/O, so that a seed reproduces a cluster.
 - [simulation-schedules](simulation-schedules.md): why the sweep missed data loss, and what directed fault schedules found.
 - [event-loop](event-loop.md): Asio, socket writes and a level-triggered epoll set.
+- [tls-records](tls-records.md): TLS libraries compared, and TLS 1.3 records without OpenSSL's record layer.
 - [heap](heap.md): jemalloc on prefaulted huge pages.
 - [sequencer-memory](sequencer-memory.md): no leak, but fragmentation that khugepaged made resident.
 - [peer-links](peer-links.md): the links between nodes.

@@ -25,9 +25,11 @@ Context make_context(const SSL_METHOD* method) {
   SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM:ECDHE+CHACHA20");
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
   // Resumption does not help a viewer that moves to another router, and tickets cost a write.
+  // TlsRecordLayer also relies on their absence: its first record has the sequence number 0.
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_keylog_callback(context.get(), TlsSession::capture_secret);
   return context;
 }
 
@@ -171,19 +173,66 @@ const BIO_METHOD* TlsSession::get_bio_method() {
   return method;
 }
 
+void TlsSession::capture_secret(const SSL* connection, const char* line) {
+  // The format is "LABEL CLIENT_RANDOM SECRET", with hexadecimal values.
+  const std::string_view text = line;
+  const bool is_client_secret = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  const auto& secrets = static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(connection)))->secrets_;
+  if (secrets && (is_client_secret || text.starts_with("SERVER_TRAFFIC_SECRET_0 "))) {
+    TlsTrafficSecret& secret = (is_client_secret ? secrets->client : secrets->server).emplace();
+    const int status = OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), nullptr,
+                                             line + text.rfind(' ') + 1, '\0');
+    TICKARENA_ASSERT_EQ(status, 1);
+  }
+}
+
+void TlsSession::finish_handshake() {
+  const SSL* connection = connection_.get();
+  has_completed_handshake_ = true;
+  if (const X509* certificate = SSL_get0_peer_certificate(connection)) {
+    peer_name_ = get_common_name(certificate);
+  }
+  const std::unique_ptr<CapturedSecrets> secrets = std::move(secrets_);
+  // TLS 1.2 has no such secrets. A client that limits the size of records stays on OpenSSL too.
+  if (!secrets->client || !secrets->server ||
+      SSL_SESSION_get_max_fragment_length(SSL_get_session(connection)) !=
+          TLSEXT_max_fragment_length_DISABLED) {
+    return;
+  }
+  // Without read-ahead, OpenSSL has taken nothing beyond the handshake's last record from `input_`.
+  const TlsCipherSuite suite{SSL_CIPHER_get_protocol_id(SSL_get_current_cipher(connection))};
+  record_layer_.emplace(suite, TlsRecordLayer::Secrets{*secrets->client, *secrets->server},
+                        SSL_is_server(connection) == 1);
+  connection_.reset();
+}
+
 Result<bool> TlsSession::receive(ByteView ciphertext, Bytes& plaintext, Bytes& output) {
+  if (record_layer_) {
+    return record_layer_->receive(ciphertext, plaintext, output);
+  }
   input_ = ciphertext;
   output_ = &output;
+  if (!has_completed_handshake_) {
+    if (SSL_do_handshake(connection_.get()) != 1) {
+      return take_library_status();
+    }
+    finish_handshake();
+    if (record_layer_) {
+      return record_layer_->receive(input_, plaintext, output);
+    }
+  }
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   size_t record_size = 0;
   while (SSL_read_ex(connection_.get(), record.data(), record.size(), &record_size) == 1) {
     plaintext.append(record.data(), record_size);
-    has_completed_handshake_ = true;
     if (input_.empty()) {
       return true;
     }
   }
-  has_completed_handshake_ |= SSL_is_init_finished(connection_.get()) == 1;
+  return take_library_status();
+}
+
+Result<bool> TlsSession::take_library_status() {
   const int status = SSL_get_error(connection_.get(), 0);
   if (status == SSL_ERROR_WANT_READ || status == SSL_ERROR_ZERO_RETURN) {
     return status == SSL_ERROR_WANT_READ;
@@ -195,12 +244,11 @@ Result<bool> TlsSession::receive(ByteView ciphertext, Bytes& plaintext, Bytes& o
   return make_error(ErrorCode::kProtocolViolation, "TLS failed: {}", reason);
 }
 
-std::string TlsSession::get_peer_name() const {
-  const X509* certificate = SSL_get0_peer_certificate(connection_.get());
-  return certificate == nullptr ? "" : get_common_name(certificate);
-}
-
 void TlsSession::encrypt(ByteView plaintext, Bytes& output) {
+  if (record_layer_) {
+    record_layer_->encrypt(plaintext, output);
+    return;
+  }
   output_ = &output;
   if (size_t size = 0;
       SSL_write_ex(connection_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
@@ -209,6 +257,10 @@ void TlsSession::encrypt(ByteView plaintext, Bytes& output) {
 }
 
 void TlsSession::close(Bytes& output) {
+  if (record_layer_) {
+    record_layer_->close(output);
+    return;
+  }
   output_ = &output;
   SSL_shutdown(connection_.get());
   ERR_clear_error();

@@ -4,38 +4,59 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/bytes.hpp"
 #include "runtime/openssl_support.hpp"
 #include "runtime/runtime.hpp"
 #include "runtime/task_pool.hpp"
+#include "runtime/tls_record_layer.hpp"
 
 namespace tickarena {
 
 /// One end of a TLS connection, as a transformation of bytes. Each method appends the bytes that
 /// must be sent to the peer to `output`. It holds no buffer between calls, except a partial record.
+///
+/// OpenSSL runs the handshake. With TLS 1.3, a TlsRecordLayer then replaces it.
 class TlsSession {
  public:
-  /// Takes ownership of `connection`.
+  /// Takes ownership of `connection`, whose context sends no session tickets and has
+  /// capture_secret() as its key log callback.
   explicit TlsSession(SSL* connection);
   TlsSession(const TlsSession&) = delete;
 
   /// Advances the handshake with all of `ciphertext` and appends what it decrypts to `plaintext`.
   /// A client starts by passing no bytes. Returns false once the peer has closed the connection.
   Result<bool> receive(ByteView ciphertext, Bytes& plaintext, Bytes& output);
-  /// Does nothing after a failure of receive().
+  /// Does nothing after close(), or after a failure of receive().
   void encrypt(ByteView plaintext, Bytes& output);
   void close(Bytes& output);
 
   [[nodiscard]] bool has_completed_handshake() const { return has_completed_handshake_; }
   /// As Environment::get_peer_name(), once the handshake has completed.
-  [[nodiscard]] std::string get_peer_name() const;
+  [[nodiscard]] std::string get_peer_name() const { return peer_name_; }
+
+  /// Keeps the application traffic secrets, which OpenSSL 3.0 reveals only as key log lines.
+  static void capture_secret(const SSL* connection, const char* line);
 
  private:
-  static const BIO_METHOD* get_bio_method();
+  struct CapturedSecrets {
+    std::optional<TlsTrafficSecret> client;
+    std::optional<TlsTrafficSecret> server;
+  };
 
+  static const BIO_METHOD* get_bio_method();
+  void finish_handshake();
+  /// Returns the result of receive() after an OpenSSL call that could not complete.
+  Result<bool> take_library_status();
+
+  /// Exactly one of these two is set.
+  std::optional<TlsRecordLayer> record_layer_;
   OpenSslPointer<SSL, SSL_free> connection_;
+  /// During the handshake.
+  std::unique_ptr<CapturedSecrets> secrets_ = std::make_unique<CapturedSecrets>();
+  std::string peer_name_;
   bool has_completed_handshake_ = false;
   /// The arguments of the current call, for the BIO.
   ByteView input_;

@@ -1,4 +1,4 @@
-tickarena_add_library(fuzz tickarena::dst tickarena::binding
+tickarena_add_library(fuzz tickarena::dst tickarena::binding tickarena::runtime
                       tickarena::support tickarena::world_support)
 
 # Other builds compile main.cpp only for the linter: they have no libFuzzer to link it with.

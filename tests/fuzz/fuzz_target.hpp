@@ -20,6 +20,7 @@ struct FuzzTarget {
 [[nodiscard]] std::vector<FuzzTarget> get_message_targets();
 [[nodiscard]] std::vector<FuzzTarget> get_stream_targets();
 [[nodiscard]] std::vector<FuzzTarget> get_text_targets();
+[[nodiscard]] std::vector<FuzzTarget> get_tls_targets();
 [[nodiscard]] std::vector<FuzzTarget> get_world_targets();
 [[nodiscard]] std::vector<FuzzTarget> get_view_targets();
 [[nodiscard]] std::vector<FuzzTarget> get_storage_targets();

@@ -24,8 +24,9 @@ uint64_t accepted_input_count = 0;
 
 std::vector<FuzzTarget> get_targets() {
   std::vector<FuzzTarget> targets = {get_cluster_target()};
-  for (const auto& group : {get_message_targets(), get_stream_targets(), get_text_targets(),
-                            get_world_targets(), get_view_targets(), get_storage_targets()}) {
+  for (const auto& group :
+       {get_message_targets(), get_stream_targets(), get_text_targets(), get_tls_targets(),
+        get_world_targets(), get_view_targets(), get_storage_targets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;

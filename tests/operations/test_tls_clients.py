@@ -1,0 +1,56 @@
+"""The TLS implementations of real clients against a gateway's record layer."""
+
+import html
+import http.client
+import ssl
+import subprocess
+
+from deployment import TIMEOUT_S, DeploymentTest
+
+PATH = "/v1/openapi.json"
+CIPHER_SUITES = ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"]
+NODE_SCRIPT = """
+const [url, caFile, ciphers] = process.argv.slice(1);
+https.get(url, { ca: fs.readFileSync(caFile), ciphers }, (body) => body.pipe(process.stdout));
+"""
+
+
+class TlsClientTest(DeploymentTest):
+    def run_client(self, *command) -> str:
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        return result.stdout
+
+    def fetch_with_python(self, version: ssl.TLSVersion) -> str:
+        context = ssl.create_default_context(cafile=self.client_ca_file)
+        context.minimum_version = context.maximum_version = version
+        client = http.client.HTTPSConnection(
+            self.hosts[0], 8443, timeout=TIMEOUT_S, context=context
+        )
+        self.addCleanup(client.close)
+        client.request("GET", PATH)
+        return client.getresponse().read().decode()
+
+    def test_clients_read_a_response_of_several_records(self) -> None:
+        self.generate_cluster()
+        self.start_cluster()
+        url = self.client_url + PATH
+        expected = self.fetch_with_python(ssl.TLSVersion.TLSv1_2)
+        self.assertGreater(len(expected), 1 << 14)
+        self.assertEqual(self.fetch_with_python(ssl.TLSVersion.TLSv1_3), expected)
+        for suite in CIPHER_SUITES:
+            body = self.run_client("node", "-e", NODE_SCRIPT, url, self.client_ca_file, suite)
+            self.assertEqual(body, expected, suite)
+        page = self.run_client(
+            "chromium",
+            "--headless",
+            "--no-sandbox",
+            f"--user-data-dir={self.directory / 'chromium'}",
+            "--no-proxy-server",
+            f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {self.hosts[0]}",
+            "--ignore-certificate-errors",
+            "--ssl-version-min=tls1.3",
+            "--dump-dom",
+            url,
+        )
+        self.assertIn(expected, html.unescape(page))
