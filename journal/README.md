@@ -44,6 +44,9 @@ describes the product as it is.
 ## Simulation
 
 - [stepper-design](stepper-design.md): the fixed-point SIMD stepper.
+- [engine-sleep](engine-sleep.md): letting piles sleep without freezing slow bodies.
+- [engine-impacts](engine-impacts.md): restitution that is symmetric and adds no energy.
+- [engine-seams](engine-seams.md): swept contacts, seams, and what engine version 2 costs.
 - [world-rules](world-rules.md): the world's rules, state hash and scenes.
 - [frame-codec](frame-codec.md): predicted, range-coded frames.
 - [rover-sensors](rover-sensors.md): exact sensor readings beside the frames.
