@@ -22,6 +22,10 @@ constexpr uint32_t kHandshakeResponseBytesMax = 8 << 10;
 /// Pings, pongs and non-final fragments between two checks. No handler sees or limits them, so a
 /// further one closes an accepted connection.
 constexpr uint32_t kOverheadFrameCountMax = 1024;
+/// Beyond this, held messages are written at once.
+constexpr size_t kHeldBytesMax = 512;
+/// An output buffer of this capacity is kept, so that an acknowledgement needs no allocation.
+constexpr size_t kRetainedBytesMax = 64;
 
 struct ClientHandshake {
   HttpRequest request;
@@ -50,6 +54,8 @@ struct Connection {
   /// The part of `output` that counts toward WebSocketOptions::queued_bytes_max.
   size_t queued_bytes = 0;
   OutputBuffer output;
+  /// Set while messages in `output` wait for the next write: the latest time for it.
+  std::optional<Instant> hold_deadline;
   Bytes partial_frame;
   Bytes partial_message;
   std::unique_ptr<ClientHandshake> handshake;
@@ -112,13 +118,18 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
     environment_.post([this, stream_id] { remove_connection(stream_id); });
   }
 
-  void send_with_next_write(StreamId stream_id, ByteView payload) {
-    Connection* connection = find_connection(stream_id);
+  void send_with_next_write(StreamId stream_id, ByteView payload, Instant deadline) {
+    auto* connection = find_connection(stream_id);
     if (connection == nullptr || connection->state != State::kOpen || connection->is_client ||
-        !connection->output.is_empty()) {
+        connection->output.get_size() > (connection->hold_deadline ? kHeldBytesMax : 0)) {
       send_frame(stream_id, WebSocketOpcode::kBinary, payload);
-    } else {
-      append_websocket_frame(connection->output.get_tail(), payload);
+      return;
+    }
+    append_websocket_frame(connection->output.get_tail(), payload);
+    const Instant old_deadline = connection->hold_deadline.value_or(kNever);
+    connection->hold_deadline = std::min(deadline, old_deadline);
+    if (deadline < old_deadline) {
+      holds_.push_back({deadline, stream_id});
     }
   }
 
@@ -223,6 +234,7 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
         check_timeouts(*connection);
       }
     }
+    const Instant hold_deadline = release_held_output(now);
     for (const StreamId stream_id : streams_to_flush_) {
       if (Connection* connection = find_connection(stream_id)) {
         connection->is_flush_scheduled = false;
@@ -232,7 +244,23 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
       }
     }
     streams_to_flush_.clear();
-    return checks_.empty() ? kNever : checks_.front().time + kCheckDelayMax;
+    return std::min(hold_deadline,
+                    checks_.empty() ? kNever : checks_.front().time + kCheckDelayMax);
+  }
+
+  /// Returns the next deadline of held output.
+  Instant release_held_output(Instant now) {
+    for (; !holds_.empty(); holds_.pop_front()) {
+      const auto [deadline, stream_id] = holds_.front();
+      if (auto* connection = find_connection(stream_id);
+          connection != nullptr && connection->hold_deadline == deadline) {
+        if (deadline > now) {
+          return deadline;
+        }
+        schedule_flush(*connection);
+      }
+    }
+    return kNever;
   }
 
   Connection& add_connection(StreamId stream_id) {
@@ -380,7 +408,8 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
 
   static void account_for_write(Connection& connection) {
     connection.queued_bytes = std::min(connection.queued_bytes, connection.output.get_size());
-    connection.output.trim(0);
+    connection.hold_deadline.reset();
+    connection.output.trim(kRetainedBytesMax);
   }
 
   Environment& environment_;
@@ -389,6 +418,8 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Connection>> connections_;
   /// One per connection, in order of time.
   std::deque<Check> checks_;
+  /// Deadlines of held output, in order of time. Most have been met by a write already.
+  std::deque<Check> holds_;
   std::vector<StreamId> streams_to_flush_;
   std::vector<ByteView> gathered_buffers_;
   Bytes unmasked_payload_;
@@ -412,8 +443,9 @@ void WebSocketTransport::send(StreamId stream_id, ByteView message) {
   implementation_->send_frame(stream_id, WebSocketOpcode::kBinary, message);
 }
 
-void WebSocketTransport::send_with_next_write(StreamId stream_id, ByteView message) {
-  implementation_->send_with_next_write(stream_id, message);
+void WebSocketTransport::send_with_next_write(StreamId stream_id, ByteView message,
+                                              Instant deadline) {
+  implementation_->send_with_next_write(stream_id, message, deadline);
 }
 
 size_t WebSocketTransport::write_frames(StreamId stream_id, std::span<const ByteView> buffers) {

@@ -7,7 +7,7 @@ using enum NodeRole;
 
 template <typename Instrument>
 struct CatalogEntry {
-  /// Nothing: every role.
+  /// Nothing: every role. Routers relay commands too, and so also have the series of kGateway.
   std::optional<NodeRole> role;
   Instrument Metrics::* member;
   Series series;
@@ -87,7 +87,7 @@ void write_recorded_metrics(NodeRole role, std::span<const Metrics* const> loops
                             MetricWriter& writer) {
   const auto write_entries = [&](const auto& entries) {
     for (const auto& entry : entries) {
-      if (entry.role.value_or(role) == role) {
+      if (entry.role.value_or(role) == role || (entry.role == kGateway && role == kRouter)) {
         write_entry(entry, loops, writer);
       }
     }

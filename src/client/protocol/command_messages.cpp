@@ -103,6 +103,21 @@ void encode(const EpochEnded& message, Bytes& output) {
   writer.write_varint(message.retry_after_ms);
 }
 
+void encode(const SessionError& message, Bytes& output) {
+  ByteWriter writer = start_message(MessageType::kSessionError, output);
+  writer.write(static_cast<uint8_t>(message.code));
+  writer.write_bytes(message.message);
+}
+
+void encode(const SessionGeneration& message, Bytes& output) {
+  start_message(MessageType::kSessionGeneration, output).write_varint(message.generation.value);
+}
+
+bool is_session_message(ByteView input) {
+  const MessageType type{ByteReader(input).read<uint8_t>()};
+  return type >= MessageType::kOpenEpoch && type < MessageType::kSubscribe;
+}
+
 Result<GatewayRequest> decode_gateway_request(ByteView input) {
   ByteReader reader(input);
   const auto finish = [&](auto message) {
@@ -145,6 +160,10 @@ Result<GatewayResponse> decode_gateway_response(ByteView input) {
                                .retry_after_ms = read_varint32(reader)});
     case MessageType::kGenerationNotice:
       return finish(GenerationNotice{{reader.read_varint()}});
+    case MessageType::kSessionError:
+      return finish(SessionError{read_connection_error(reader)});
+    case MessageType::kSessionGeneration:
+      return finish(SessionGeneration{{{reader.read_varint()}}});
     case MessageType::kProbeAnswer:
       return finish(read_probe_answer(reader));
     case MessageType::kConnectionError:

@@ -8,7 +8,8 @@
 #include "base/ids.hpp"
 #include "client/protocol/common_messages.hpp"
 
-/// The command WebSocket: `/v1/commands` on a gateway. A connection carries one session.
+/// Command sessions: on `/v1/view` of a router, or `/v1/commands` of a gateway. A connection
+/// carries one session.
 namespace tickarena::protocol {
 
 /// The first message, and the reply to EpochEnded. Goes through the log, which fences every command
@@ -82,9 +83,16 @@ struct EpochEnded {
   uint32_t retry_after_ms = 0;
 };
 
+/// On a view connection, in place of ConnectionError: ends the session, while the view continues.
+struct SessionError : ConnectionError {};
+
+/// On a view connection, in place of the session's GenerationNotice.
+struct SessionGeneration : GenerationNotice {};
+
 using GatewayRequest = std::variant<OpenEpoch, SubmitCommand, Probe>;
-using GatewayResponse = std::variant<EpochOpened, Acknowledgement, Refusal, EpochEnded, ProbeAnswer,
-                                     ConnectionError, GenerationNotice>;
+using GatewayResponse =
+    std::variant<EpochOpened, Acknowledgement, Refusal, EpochEnded, ProbeAnswer, ConnectionError,
+                 GenerationNotice, SessionError, SessionGeneration>;
 
 void encode(const OpenEpoch& message, Bytes& output);
 void encode(const SubmitCommand& message, Bytes& output);
@@ -92,6 +100,11 @@ void encode(const EpochOpened& message, Bytes& output);
 void encode(const Acknowledgement& message, Bytes& output);
 void encode(const Refusal& message, Bytes& output);
 void encode(const EpochEnded& message, Bytes& output);
+void encode(const SessionError& message, Bytes& output);
+void encode(const SessionGeneration& message, Bytes& output);
+
+/// Returns true if `input` has the type byte of one of this header's messages.
+[[nodiscard]] bool is_session_message(ByteView input);
 
 /// Returns kMalformed or kUnsupportedVersion for bad input. Does not inspect a command's payload,
 /// so that a bad payload can get a Refusal with its sequence.

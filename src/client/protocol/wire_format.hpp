@@ -20,6 +20,8 @@ enum class MessageType : uint8_t {
   kAcknowledgement = 0x13,
   kRefusal = 0x14,
   kEpochEnded = 0x15,
+  kSessionError = 0x16,
+  kSessionGeneration = 0x17,
   kSubscribe = 0x20,
   kSnapshot = 0x21,
   kFrame = 0x22,

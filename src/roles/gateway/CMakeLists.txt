@@ -1,5 +1,5 @@
 tickarena_add_subdirectories(*)
-tickarena_add_library(gateway tickarena::gateway_api tickarena::gateway_relay)
+tickarena_add_library(gateway tickarena::gateway_api tickarena::relay)
 
 file(READ openapi.json openapi_text)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS openapi.json)

@@ -5,7 +5,7 @@
 #include "net/http_server.hpp"
 #include "openapi_text.hpp"
 #include "roles/gateway/api/http_api.hpp"
-#include "roles/gateway/relay/command_relay.hpp"
+#include "roles/gateway/command_sockets.hpp"
 
 namespace tickarena {
 namespace {
@@ -102,8 +102,8 @@ class Gateway::Implementation final : private HttpHandler {
         server_(environment, make_server_options(environment), *this),
         api_(environment, network, cluster, authority_,
              get_file_share(environment, kHttpFileShare)),
-        relay_(environment, network, cluster, authority_,
-               get_file_share(environment, kWebSocketFileShare)) {}
+        sockets_(environment, network, cluster, authority_,
+                 get_file_share(environment, kWebSocketFileShare)) {}
 
   Result<void> listen() {
     return server_.listen(options_.listen_address, {.uses_tls = options_.uses_tls,
@@ -128,7 +128,7 @@ class Gateway::Implementation final : private HttpHandler {
     if (request.method == "OPTIONS") {
       respond(make_preflight_response());
     } else if (path == kCommandPath) {
-      server_.upgrade(stream_id, request, relay_.get_transport());
+      server_.upgrade(stream_id, request, sockets_.get_transport());
     } else if (path == "/v1/openapi.json" && is_read) {
       respond(
           HttpResponse{.headers = {{"Content-Type", "application/json"}}, .body = kOpenApiText});
@@ -154,7 +154,7 @@ class Gateway::Implementation final : private HttpHandler {
   const GatewayOptions options_;
   HttpServer server_;
   HttpApi api_;
-  CommandRelay relay_;
+  CommandSockets sockets_;
 };
 
 Gateway::Gateway(Environment& environment, PeerNetwork& network, ClusterClient& cluster,

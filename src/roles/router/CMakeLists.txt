@@ -1,2 +1,2 @@
-tickarena_add_library(router tickarena::cluster tickarena::net tickarena::protocol
+tickarena_add_library(router tickarena::cluster tickarena::relay
                       tickarena::view Boost::headers spdlog::spdlog)

@@ -40,7 +40,8 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       : context_{environment, network, cluster},
         token_authority_(std::move(token_authority)),
         options_(std::move(options)),
-        quota_(compute_viewer_capacity(options_, environment)) {
+        quota_(compute_viewer_capacity(options_, environment)),
+        session_links_(environment, network, cluster, quota_.get_capacity(kStudentPriority)) {
     for (Environment* event_loop : extra_event_loops) {
       add_viewer_loop(*event_loop, extra_event_loops.size());
     }
@@ -101,9 +102,10 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
                 loops_[index].viewer_counts = std::move(counts);
               });
             }};
-    loops_.push_back({std::make_unique<ViewerLoopQueue>(event_loop),
-                      std::make_unique<ViewerLoop>(event_loop, token_authority_, quota_, loop_count,
-                                                   std::move(callbacks))});
+    loops_.push_back(
+        {std::make_unique<ViewerLoopQueue>(event_loop),
+         std::make_unique<ViewerLoop>(event_loop, token_authority_, quota_, session_links_,
+                                      loop_count, std::move(callbacks))});
   }
 
   /// poll() closes the feed once it is unused.
@@ -383,6 +385,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   TokenAuthority token_authority_;
   RouterOptions options_;
   ViewerQuota quota_;
+  SessionLinks session_links_;
   std::vector<Loop> loops_;
   boost::unordered_flat_map<ArenaId, std::shared_ptr<ArenaFeed>, std::hash<ArenaId>> feeds_;
   /// Holds the parsed form of one message at a time, so that it stays in the cache.

@@ -76,7 +76,8 @@ uint32_t ViewerQuota::get_capacity(Priority priority) const {
 }
 
 ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_authority,
-                       ViewerQuota& quota, uint32_t loop_count, Callbacks callbacks)
+                       ViewerQuota& quota, SessionLinks& session_links, uint32_t loop_count,
+                       Callbacks callbacks)
     : environment_(environment),
       token_authority_(token_authority),
       quota_(quota),
@@ -87,6 +88,7 @@ ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_aut
                  *this),
       http_server_(environment, {.transfer_timeout = kSubscribeTimeout}, *this),
       fan_out_(transport_, environment.get_metrics(), callbacks_.send_request),
+      relay_(environment, session_links, token_authority, transport_, *this),
       handover_(environment.generate_random(), loop_count),
       loop_count_(loop_count),
       open_file_limit_(environment.get_process_usage().open_file_limit) {
@@ -270,7 +272,33 @@ Duration ViewerLoop::record_refusal(Instant now) {
   return std::clamp((now - first_refusal_at_) / 2, kRetryTimeMin, kRetryTimeMax);
 }
 
+Result<void> ViewerLoop::handle_session_request(Viewer& viewer, ByteView message) {
+  const Result<protocol::GatewayRequest> request = protocol::decode_gateway_request(message);
+  TICKARENA_RETURN_IF_ERROR(request);
+  Result<void> result = relay_.handle_request(viewer.stream_id, *request);
+  if (!result && std::holds_alternative<protocol::OpenEpoch>(*request)) {
+    fail_session(viewer.stream_id, result.error());
+    return {};
+  }
+  return result;
+}
+
+void ViewerLoop::fail_session(StreamId stream_id, const Error& error) {
+  transport_.send(stream_id, protocol::encode(protocol::SessionError{{error.code, error.message}}));
+}
+
+void ViewerLoop::send_generation(StreamId stream_id, LogGeneration generation) {
+  transport_.send(stream_id, protocol::encode(protocol::SessionGeneration{{generation}}));
+}
+
+bool ViewerLoop::awaits_tick(StreamId stream_id, Tick tick) const {
+  return viewers_.at(stream_id).next_tick <= tick;
+}
+
 Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
+  if (viewer.audience != nullptr && viewer.can_rewind && protocol::is_session_message(message)) {
+    return handle_session_request(viewer, message);
+  }
   const Result<protocol::RouterRequest> request = protocol::decode_router_request(message);
   TICKARENA_RETURN_IF_ERROR(request);
   viewer.heard_at = environment_.get_time();
@@ -482,17 +510,13 @@ void ViewerLoop::redirect_viewer(StreamId stream_id, const protocol::Redirect& r
 }
 
 void ViewerLoop::fail_viewer(StreamId stream_id, const Error& error) {
-  transport_.send(stream_id,
-                  protocol::encode(protocol::ConnectionError{error.code, error.message}));
-  transport_.close(stream_id,
-                   protocol::is_retryable(error.code) ? close_code::kTryAgainLater
-                                                      : close_code::kPolicyViolation,
-                   get_error_name(error.code));
+  close_with_error(transport_, stream_id, error);
   remove_viewer(stream_id);
 }
 
 void ViewerLoop::remove_viewer(StreamId stream_id) {
   Viewer& viewer = viewers_.at(stream_id);
+  relay_.remove_client(stream_id);
   remove_sensor(viewer);
   if (Audience* audience = viewer.audience) {
     spectator_count_ -= viewer.priority == kSpectatorPriority;

@@ -6,6 +6,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "cluster/relay/command_relay.hpp"
 #include "cluster/token.hpp"
 #include "net/http_server.hpp"
 #include "roles/router/fan_out.hpp"
@@ -38,9 +39,12 @@ class ViewerQuota {
   std::atomic<Instant> overloaded_until_ = Instant::min();
 };
 
-/// One event loop's share of a router's viewers: admission, timeouts and delivery. Every member
-/// function runs on that loop.
-class ViewerLoop final : private HttpHandler, private WebSocketHandler, private Poller {
+/// One event loop's share of a router's viewers: admission, timeouts, delivery and commands. Every
+/// member function runs on that loop.
+class ViewerLoop final : private HttpHandler,
+                         private WebSocketHandler,
+                         private RelayHost,
+                         private Poller {
  public:
   /// Both pass their argument to the router's main loop.
   struct Callbacks {
@@ -58,7 +62,7 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   static constexpr Duration kAudienceLingerTime = 5s;
 
   ViewerLoop(Environment& environment, const TokenAuthority& token_authority, ViewerQuota& quota,
-             uint32_t loop_count, Callbacks callbacks);
+             SessionLinks& session_links, uint32_t loop_count, Callbacks callbacks);
 
   Result<void> listen(const RouterOptions& options, bool shares_address);
   void apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at);
@@ -73,11 +77,15 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   void on_websocket_message(StreamId stream_id, ByteView message) override;
   void on_websocket_writable(StreamId stream_id) override;
   void on_websocket_closed(StreamId stream_id, uint16_t code) override;
+  void fail_session(StreamId stream_id, const Error& error) override;
+  void send_generation(StreamId stream_id, LogGeneration generation) override;
+  [[nodiscard]] bool awaits_tick(StreamId stream_id, Tick tick) const override;
   Instant poll() override;
 
   /// Precedes the other updates, so that a revoked viewer gets none of their frames.
   void apply_revocations(const std::vector<FeedUpdate>& updates);
   Result<void> handle_request(Viewer& viewer, ByteView message);
+  Result<void> handle_session_request(Viewer& viewer, ByteView message);
   Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);
   /// Redirects or refuses the viewer, and returns false, if the router cannot take it.
   bool admit_viewer(const Viewer& viewer, ArenaId arena_id);
@@ -104,6 +112,7 @@ class ViewerLoop final : private HttpHandler, private WebSocketHandler, private 
   WebSocketTransport transport_;
   HttpServer http_server_;
   FanOut fan_out_;
+  CommandRelay relay_;
   Handover handover_;
   std::unordered_map<ArenaId, Audience> audiences_;
   std::unordered_map<StreamId, Viewer> viewers_;

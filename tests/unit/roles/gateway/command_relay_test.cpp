@@ -1,4 +1,4 @@
-#include "roles/gateway/relay/command_relay.hpp"
+#include "cluster/relay/command_relay.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "roles/gateway/relay/session_batcher.hpp"
+#include "cluster/relay/session_batcher.hpp"
 
 #include "base/metrics.hpp"
 
@@ -12,21 +12,11 @@ void SessionBatcher::add_closed_handle(NodeId leader_id, uint64_t handle) {
   schedule_batch(leader_id, Instant::min()).add_closed_handles(handle);
 }
 
-pb::SubmitCommand& SessionBatcher::add_command(NodeId leader_id, Instant& tick_deadline) {
+pb::SubmitCommand& SessionBatcher::add_command(NodeId leader_id, Instant tick_deadline) {
   const Instant now = environment_.get_time();
-  // Converting a distant time is imprecise: each step cuts the error a thousandfold.
-  constexpr int kStepCountMax = 5;
-  Duration remaining_time{};
-  for (int step = 0; step < kStepCountMax; ++step) {
-    // The conversion errs early by about the one-way delay, so it gives the last time to send.
-    remaining_time = network_.convert_peer_time(leader_id, tick_deadline).value_or(now) - now;
-    const Duration offset = remaining_time + kMarginAfterDeadline;
-    const int64_t period_count = offset / kTickPeriod - (offset < 0ns ? 1 : 0);
-    if (period_count == 0) {
-      break;
-    }
-    tick_deadline -= period_count * kTickPeriod;
-  }
+  const Duration phase =
+      (tick_deadline + batches_[leader_id].clock_offset + kMarginAfterDeadline - now) % kTickPeriod;
+  const Duration remaining_time = (phase + kTickPeriod) % kTickPeriod - kMarginAfterDeadline;
   const Duration delay = std::min(kDelayMax, (remaining_time - kMarginBeforeDeadline) / 2);
   return *schedule_batch(leader_id, now + delay).add_commands();
 }
@@ -45,9 +35,7 @@ Instant SessionBatcher::flush() {
   Instant next_send_time = kNever;
   for (auto& [leader_id, batch] : batches_) {
     if (batch.send_time <= now) {
-      network_.send(leader_id, Channel::kSession, batch.requests);
-      // Commands race the tick's deadline, so they go ahead of this iteration's acknowledgements.
-      network_.flush();
+      send_requests_(leader_id, batch.requests);
       environment_.get_metrics().command_forward.record(now - batch.started_at);
       batch.requests.Clear();
       batch.send_time = kNever;

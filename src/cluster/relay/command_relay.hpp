@@ -1,52 +1,74 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
-#include <set>
 
 #include "base/token_bucket.hpp"
 #include "client/protocol/command_messages.hpp"
-#include "cluster/cluster_client.hpp"
+#include "cluster/relay/session_batcher.hpp"
+#include "cluster/relay/session_links.hpp"
 #include "cluster/token.hpp"
 #include "cluster/usage_limiter.hpp"
 #include "net/websocket_transport.hpp"
-#include "roles/gateway/relay/session_batcher.hpp"
 
 namespace tickarena {
 
-/// Relays sessions between command WebSockets and partition leaders.
+/// Sends ConnectionError and closes the connection.
+void close_with_error(WebSocketTransport& transport, StreamId stream_id, const Error& error);
+
+/// The owner of a CommandRelay's connections.
+class RelayHost {
+ public:
+  virtual ~RelayHost() = default;
+
+  /// Tells the client that its session has ended. May call CommandRelay::remove_client().
+  virtual void fail_session(StreamId stream_id, const Error& error) = 0;
+  virtual void send_generation(StreamId stream_id, LogGeneration generation) = 0;
+  /// Returns true if the frame of `tick` is still to be written to the connection.
+  [[nodiscard]] virtual bool awaits_tick(StreamId stream_id, Tick tick) const = 0;
+};
+
+/// Relays sessions between the WebSockets of one event loop and partition leaders.
 ///
 /// A command is forwarded at most once, under the handle of its epoch, or refused without being
 /// forwarded. Whenever an outcome can no longer arrive, the client is told that its epoch ended.
-class CommandRelay final : private WebSocketHandler,
-                           private PeerHandler,
-                           private ClusterObserver,
-                           private Poller {
+class CommandRelay final : private Poller {
  public:
-  /// The messages of one connection, of any type. This protects the gateway and its links; the
+  /// The messages of one connection, of any type. This protects the node and its links; the
   /// stricter limit per identity is the sequencer's.
   static constexpr double kMessagesPerSecondMax = 200;
   static constexpr double kMessageBurstMax = 1024;
 
-  CommandRelay(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-               const TokenAuthority& authority, size_t connection_count_max);
+  /// An acknowledgement waits this long for its tick's frame, to share that write.
+  static constexpr Duration kAcknowledgementDelayMax = 12ms;
 
-  [[nodiscard]] WebSocketTransport& get_transport() { return transport_; }
+  CommandRelay(Environment& environment, SessionLinks& links, const TokenAuthority& authority,
+               WebSocketTransport& transport, RelayHost& host);
+
+  /// An error ends the session, and the caller reports it.
+  Result<void> handle_request(StreamId stream_id, const protocol::GatewayRequest& request);
+  /// Follows the end of any connection.
+  void remove_client(StreamId stream_id);
+
+  // For SessionLinks.
+  void handle_responses(NodeId leader_id, Duration clock_offset,
+                        const pb::SessionResponseBatch& batch);
+  void set_leader(PartitionId partition_id, std::optional<NodeId> leader_id);
 
  private:
-  enum class Phase { kUnauthenticated, kIdle, kAwaitingLeader, kOpening, kOpen };
+  enum class Phase { kIdle, kAwaitingLeader, kOpening, kOpen };
 
   struct Client {
     StreamId stream_id;
-    Phase phase = Phase::kUnauthenticated;
+    Phase phase = Phase::kIdle;
     /// When the phase times out.
-    Instant deadline;
+    Instant deadline = kNever;
     std::chrono::sys_seconds expires_at = std::chrono::sys_seconds::max();
     /// The verified token, or empty.
     std::string token;
     Credential credential;
     UsageLease lease;
-    Instant connected_at;
     /// Describes the current or last epoch.
     pb::OpenSession open_request;
     /// The node that knows the handle of `open_request`, in kOpening and kOpen.
@@ -61,15 +83,8 @@ class CommandRelay final : private WebSocketHandler,
     [[nodiscard]] ArenaId get_arena_id() const { return {open_request.arena_id()}; }
   };
 
-  void on_websocket_opened(StreamId stream_id) override;
-  void on_websocket_message(StreamId stream_id, ByteView message) override;
-  void on_websocket_closed(StreamId stream_id, uint16_t code) override;
-  void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
-  void on_leader_changed(PartitionId partition_id) override;
-  void add_load(pb::NodeReport& report) override;
   Instant poll() override;
 
-  /// An error ends the connection.
   Result<void> authenticate_client(Client& client, std::string_view token);
   Result<void> handle_request(Client& client, const protocol::OpenEpoch& request);
   Result<void> handle_request(Client& client, const protocol::SubmitCommand& command);
@@ -83,33 +98,26 @@ class CommandRelay final : private WebSocketHandler,
   void send_open_request(Client& client);
   void release_handle(Client& client);
   void end_epoch(Client& client, ErrorCode code, uint32_t retry_after_ms = 0);
-  void disconnect_client(Client& client, const Error& error);
+  void reset_session(Client& client);
+  /// May destroy `client`.
+  void fail_session(Client& client, const Error& error);
   void check_clients(Instant now);
-  /// Sends a share of the clients to other gateways if this one drains.
-  void hand_over_clients();
 
   template <typename Message>
   void send_message(const Client& client, const Message& message);
 
   Environment& environment_;
-  PeerNetwork& network_;
-  ClusterClient& cluster_;
+  SessionLinks& links_;
   const TokenAuthority& authority_;
-  size_t connection_count_max_;
-  UsageLimiter connection_limiter_;
-  /// By time of connection. The oldest makes room when the transport is full.
-  std::set<std::pair<Instant, StreamId>> unauthenticated_clients_;
-  WebSocketTransport transport_;
+  WebSocketTransport& transport_;
+  RelayHost& host_;
+  std::map<PartitionId, std::optional<NodeId>> leader_ids_;
   boost::unordered_flat_map<StreamId, std::unique_ptr<Client>, std::hash<StreamId>> clients_;
   boost::unordered_flat_map<uint64_t, Client*> clients_by_handle_;
-  uint64_t last_handle_ = 0;
+  uint64_t last_handle_;
   SessionBatcher batcher_;
-  pb::SessionResponseBatch response_batch_;
   Bytes encoded_message_;
   Instant next_check_time_{};
-  Instant next_handover_time_{};
-  /// The clients per batch that empty a draining gateway in time; 0 unless it hands over.
-  size_t handover_batch_size_ = 0;
 };
 
 }  // namespace tickarena

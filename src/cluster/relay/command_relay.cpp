@@ -1,26 +1,19 @@
-#include "roles/gateway/relay/command_relay.hpp"
+#include "cluster/relay/command_relay.hpp"
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "base/metrics.hpp"
-#include "base/prefetch.hpp"
-#include "cluster/cluster_health.hpp"
 #include "simulation/formats/command.hpp"
 
 namespace tickarena {
 namespace {
 
 constexpr Duration kCheckInterval = 250ms;
-constexpr Duration kAuthenticationTimeout = 10s;
 /// An open waits this long for an election, so that it proceeds as soon as there is a leader.
 constexpr Duration kLeaderTimeout = 1s;
 constexpr Duration kOpenTimeout = 3s;
 /// An open verifies a token and appends to the log, so it counts as several messages.
 constexpr double kOpenMessageCount = 4;
-/// Spreads the handshakes that a drain causes on the other gateways.
-constexpr Duration kHandoverDuration = 3s;
-/// Short, because the clients of one batch wait for each other's handshakes and token checks.
-constexpr Duration kHandoverInterval = 5ms;
 constexpr uint32_t kOverloadRetryDelayMs = 500;
 
 Result<TokenClaims> authorize_session(const TokenAuthority& authority, std::string_view token,
@@ -53,22 +46,25 @@ Result<void> validate_payload(ByteView payload, bool is_teacher) {
 
 }  // namespace
 
-CommandRelay::CommandRelay(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
-                           const TokenAuthority& authority, size_t connection_count_max)
+void close_with_error(WebSocketTransport& transport, StreamId stream_id, const Error& error) {
+  transport.send(stream_id, protocol::encode(protocol::ConnectionError{error.code, error.message}));
+  transport.close(stream_id,
+                  protocol::is_retryable(error.code) ? close_code::kTryAgainLater
+                                                     : close_code::kPolicyViolation,
+                  get_error_name(error.code));
+}
+
+CommandRelay::CommandRelay(Environment& environment, SessionLinks& links,
+                           const TokenAuthority& authority, WebSocketTransport& transport,
+                           RelayHost& host)
     : environment_(environment),
-      network_(network),
-      cluster_(cluster),
+      links_(links),
       authority_(authority),
-      connection_count_max_(connection_count_max),
-      // The rest is for connections that have not sent their token yet.
-      connection_limiter_(make_connection_limits(connection_count_max - connection_count_max / 20)),
-      transport_(environment,
-                 {.message_bytes_max = protocol::kClientMessageBytesMax,
-                  .connection_count_max = connection_count_max},
-                 *this),
-      batcher_(environment, network) {
-  network_.add_handler(Channel::kSession, *this);
-  cluster_.add_observer(*this);
+      transport_(transport),
+      host_(host),
+      last_handle_(links.add_relay(environment, *this)),
+      batcher_(environment,
+               std::bind_front(&SessionLinks::send_requests, &links, std::ref(environment))) {
   environment_.add_poller(*this);
 }
 
@@ -83,41 +79,39 @@ void CommandRelay::send_message(const Client& client, const Message& message) {
   }
   encoded_message_.clear();
   protocol::encode(message, encoded_message_);
+  if constexpr (std::is_same_v<Message, protocol::Acknowledgement>) {
+    if (host_.awaits_tick(client.stream_id, message.command.tick)) {
+      transport_.send_with_next_write(client.stream_id, encoded_message_,
+                                      environment_.get_time() + kAcknowledgementDelayMax);
+      return;
+    }
+  }
   transport_.send(client.stream_id, encoded_message_);
 }
 
-void CommandRelay::on_websocket_opened(StreamId stream_id) {
-  const Instant now = environment_.get_time();
-  clients_[stream_id] = std::make_unique<Client>(Client{
-      .stream_id = stream_id, .deadline = now + kAuthenticationTimeout, .connected_at = now});
-  unauthenticated_clients_.emplace(now, stream_id);
-  if (clients_.size() >= connection_count_max_) {
-    disconnect_client(*clients_.at(unauthenticated_clients_.begin()->second),
-                      {ErrorCode::kOverloaded, "the gateway is full and no OpenEpoch arrived"});
+Result<void> CommandRelay::handle_request(StreamId stream_id,
+                                          const protocol::GatewayRequest& request) {
+  auto entry = clients_.find(stream_id);
+  if (entry == clients_.end()) {
+    if (!std::holds_alternative<protocol::OpenEpoch>(request)) {
+      return make_error(ErrorCode::kUnauthenticated, "the first message must be OpenEpoch");
+    }
+    entry = clients_.emplace(stream_id, std::make_unique<Client>(Client{stream_id})).first;
   }
-}
-
-void CommandRelay::on_websocket_message(StreamId stream_id, ByteView message) {
-  Client& client = *clients_.at(stream_id);
-  prefetch_object(&client);
-  const Result<void> result =
-      protocol::decode_gateway_request(message).and_then([&](const auto& request) -> Result<void> {
-        if (client.phase == Phase::kUnauthenticated &&
-            !std::holds_alternative<protocol::OpenEpoch>(request)) {
-          return make_error(ErrorCode::kUnauthenticated, "the first message must be OpenEpoch");
-        }
-        return std::visit([&](const auto& body) { return handle_request(client, body); }, request);
-      });
+  Client& client = *entry->second;
+  Result<void> result =
+      std::visit([&](const auto& body) { return handle_request(client, body); }, request);
   if (!result) {
-    disconnect_client(client, result.error());
+    reset_session(client);
   }
+  return result;
 }
 
-void CommandRelay::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
-  Client& client = *clients_.at(stream_id);
-  release_handle(client);
-  unauthenticated_clients_.erase({client.connected_at, stream_id});
-  clients_.erase(stream_id);
+void CommandRelay::remove_client(StreamId stream_id) {
+  if (const auto entry = clients_.find(stream_id); entry != clients_.end()) {
+    release_handle(*entry->second);
+    clients_.erase(entry);
+  }
 }
 
 Result<void> CommandRelay::authenticate_client(Client& client, std::string_view token) {
@@ -130,10 +124,9 @@ Result<void> CommandRelay::authenticate_client(Client& client, std::string_view 
       authorize_session(authority_, token, environment_.get_wall_time());
   TICKARENA_RETURN_IF_ERROR(claims);
   client.lease.reset();
-  Result<UsageLease> lease = connection_limiter_.acquire(*claims);
+  Result<UsageLease> lease = links_.get_limiter().acquire(*claims);
   TICKARENA_RETURN_IF_ERROR(lease);
   client.lease = std::move(*lease);
-  unauthenticated_clients_.erase({client.connected_at, client.stream_id});
   client.expires_at = claims->expires_at;
   client.credential = make_credential(*claims);
   client.open_request.set_link_id(claims->link_id);
@@ -146,9 +139,6 @@ Result<void> CommandRelay::authenticate_client(Client& client, std::string_view 
 }
 
 Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEpoch& request) {
-  if (handover_batch_size_ > 0) {
-    return make_error(ErrorCode::kUnavailable, "the gateway is draining");
-  }
   release_handle(client);
   client.open_request.set_epoch(request.epoch);
   if (!charge_messages(client, kOpenMessageCount)) {
@@ -218,15 +208,15 @@ bool CommandRelay::charge_messages(Client& client, double message_count) {
 }
 
 void CommandRelay::send_open_request(Client& client) {
-  const std::optional<NodeId> leader_id =
-      cluster_.find_leader(get_partition_id(client.get_arena_id()));
+  const std::optional<NodeId> leader_id = leader_ids_[get_partition_id(client.get_arena_id())];
   if (!leader_id) {
     return;
   }
   client.phase = Phase::kOpening;
   client.deadline = environment_.get_time() + kOpenTimeout;
   client.leader_id = *leader_id;
-  client.open_request.set_handle(++last_handle_);
+  last_handle_ += links_.get_relay_count();
+  client.open_request.set_handle(last_handle_);
   clients_by_handle_[last_handle_] = &client;
   batcher_.add_open(*leader_id, client.open_request);
 }
@@ -244,20 +234,22 @@ void CommandRelay::end_epoch(Client& client, ErrorCode code, uint32_t retry_afte
   send_message(client, protocol::EpochEnded{client.open_request.epoch(), code, retry_after_ms});
 }
 
-void CommandRelay::disconnect_client(Client& client, const Error& error) {
-  const uint16_t code = protocol::is_retryable(error.code) ? close_code::kTryAgainLater
-                                                           : close_code::kPolicyViolation;
-  send_message(client, protocol::ConnectionError{error.code, error.message});
-  transport_.close(client.stream_id, code, get_error_name(error.code));
-  on_websocket_closed(client.stream_id, code);
+void CommandRelay::reset_session(Client& client) {
+  release_handle(client);
+  client = {.stream_id = client.stream_id,
+            .message_bucket = client.message_bucket,
+            .is_throttled = client.is_throttled};
 }
 
-void CommandRelay::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView message) {
-  if (!response_batch_.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
-    network_.reset_link(node_id);
-    return;
-  }
-  const auto handle_responses = [&](const auto& responses) {
+void CommandRelay::fail_session(Client& client, const Error& error) {
+  reset_session(client);
+  host_.fail_session(client.stream_id, error);
+}
+
+void CommandRelay::handle_responses(NodeId leader_id, Duration clock_offset,
+                                    const pb::SessionResponseBatch& batch) {
+  batcher_.set_clock_offset(leader_id, clock_offset);
+  const auto dispatch = [&](const auto& responses) {
     for (const auto& response : responses) {
       if (const auto entry = clients_by_handle_.find(response.handle());
           entry != clients_by_handle_.end()) {
@@ -265,15 +257,9 @@ void CommandRelay::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView
       }
     }
   };
-  handle_responses(response_batch_.opened());
-  handle_responses(response_batch_.outcomes());
-  handle_responses(response_batch_.closed());
-  if (response_batch_.has_closed_at_ns()) {
-    record_tick_age(
-        environment_.get_metrics().tick_acknowledged,
-        network_.convert_peer_time(node_id, make_instant(response_batch_.closed_at_ns())),
-        environment_.get_time());
-  }
+  dispatch(batch.opened());
+  dispatch(batch.outcomes());
+  dispatch(batch.closed());
 }
 
 void CommandRelay::handle_response(Client& client, const pb::SessionOpened& opened) {
@@ -281,7 +267,7 @@ void CommandRelay::handle_response(Client& client, const pb::SessionOpened& open
   client.deadline = kNever;
   client.tick_deadline = make_instant(opened.tick_deadline_ns());
   if (opened.log_generation() != 0 && client.protocol_version >= protocol::kGenerationVersion) {
-    send_message(client, protocol::GenerationNotice{{opened.log_generation()}});
+    host_.send_generation(client.stream_id, {opened.log_generation()});
   }
   protocol::EpochOpened message{.epoch = client.open_request.epoch(),
                                 .arena_id = client.get_arena_id(),
@@ -314,12 +300,12 @@ void CommandRelay::handle_response(Client& client, const pb::SessionClosed& clos
   } else if (code == ErrorCode::kOverloaded || code == ErrorCode::kRateLimited) {
     end_epoch(client, code, kOverloadRetryDelayMs);
   } else {
-    disconnect_client(client, {code, closed.error_message()});
+    fail_session(client, {code, closed.error_message()});
   }
 }
 
-void CommandRelay::on_leader_changed(PartitionId partition_id) {
-  const bool has_leader = cluster_.find_leader(partition_id).has_value();
+void CommandRelay::set_leader(PartitionId partition_id, std::optional<NodeId> leader_id) {
+  leader_ids_[partition_id] = leader_id;
   for (const auto& entry : clients_) {
     Client& client = *entry.second;
     if (client.phase < Phase::kAwaitingLeader ||
@@ -330,7 +316,7 @@ void CommandRelay::on_leader_changed(PartitionId partition_id) {
       send_open_request(client);
     } else {
       record_coverage("gateway.leader_lost");
-      end_epoch(client, has_leader ? ErrorCode::kUnavailable : ErrorCode::kNoQuorum);
+      end_epoch(client, leader_id ? ErrorCode::kUnavailable : ErrorCode::kNoQuorum);
     }
   }
 }
@@ -340,30 +326,7 @@ Instant CommandRelay::poll() {
     next_check_time_ = now + kCheckInterval;
     check_clients(now);
   }
-  if (const Instant now = environment_.get_time(); now >= next_handover_time_) {
-    hand_over_clients();
-    next_handover_time_ = handover_batch_size_ > 0 ? now + kHandoverInterval : next_check_time_;
-  }
-  return std::min({next_check_time_, next_handover_time_, batcher_.flush()});
-}
-
-void CommandRelay::add_load(pb::NodeReport& report) {
-  report.mutable_load()->set_session_count(static_cast<uint32_t>(clients_.size()));
-}
-
-void CommandRelay::hand_over_clients() {
-  if (!cluster_.is_draining() || count_nodes_in_service(cluster_.get_map(), pb::NODE_ROLE_GATEWAY,
-                                                        network_.get_node_id()) == 0) {
-    handover_batch_size_ = 0;
-    return;
-  }
-  handover_batch_size_ =
-      std::max(handover_batch_size_, 1 + clients_.size() / (kHandoverDuration / kHandoverInterval));
-  for (size_t count = 0; count < handover_batch_size_ && !clients_.empty(); ++count) {
-    record_coverage("gateway.client_handed_over");
-    disconnect_client(*clients_.begin()->second,
-                      {ErrorCode::kUnavailable, "the gateway is draining"});
-  }
+  return std::min(clients_.empty() ? kNever : next_check_time_, batcher_.flush());
 }
 
 void CommandRelay::check_clients(Instant now) {
@@ -375,12 +338,10 @@ void CommandRelay::check_clients(Instant now) {
       transport_.set_reading(client.stream_id, true);
     }
     if (wall_time >= client.expires_at) {
-      disconnect_client(client, {ErrorCode::kTokenExpired, "the token expired"});
+      fail_session(client, {ErrorCode::kTokenExpired, "the token expired"});
     } else if (const auto checked = revocations->check_credential(client.credential);
                !checked && !client.token.empty()) {
-      disconnect_client(client, checked.error());
-    } else if (now >= client.deadline && client.phase == Phase::kUnauthenticated) {
-      disconnect_client(client, {ErrorCode::kTimeout, "no OpenEpoch arrived"});
+      fail_session(client, checked.error());
     } else if (now >= client.deadline) {
       record_coverage("gateway.open_timeout");
       end_epoch(client, ErrorCode::kNoQuorum);

@@ -1,7 +1,8 @@
-#include "roles/gateway/relay/session_batcher.hpp"
+#include "cluster/relay/session_batcher.hpp"
 
 #include <gtest/gtest.h>
 
+#include "cluster/relay/session_links.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {
@@ -35,7 +36,10 @@ struct Leader final : PeerHandler {
 
 struct Sender final : Poller {
   explicit Sender(Environment& environment)
-      : network(environment, NodeId{2}, "test"), batcher(environment, network) {
+      : network(environment, NodeId{2}, "test"),
+        batcher(environment, [this](NodeId leader_id, const auto& requests) {
+          network.send(leader_id, Channel::kSession, requests);
+        }) {
     environment.add_poller(*this);
     network.connect(kLeaderId, "leader:1");
   }
@@ -53,11 +57,15 @@ TEST(SessionBatcher, SharesWritesWithoutDelayingAnyCommandToALaterTick) {
     SimulatedMachine& leader_machine = simulation.add_machine("leader");
     SimulatedMachine& sender_machine = simulation.add_machine("sender");
     auto& leader = leader_machine.emplace<Leader>(leader_machine.start_process());
-    auto& sender = sender_machine.emplace<Sender>(sender_machine.start_process());
+    Environment& sender_environment = sender_machine.start_process();
+    auto& sender = sender_machine.emplace<Sender>(sender_environment);
     simulation.run_for(1s);
 
     std::vector<Instant> undelayed_arrival_times;
     for (uint64_t sequence = 0; sequence < 10'000; ++sequence) {
+      sender.batcher.set_clock_offset(
+          kLeaderId,
+          compute_clock_offset(sender.network, kLeaderId, sender_environment.get_time()));
       // As old as the leader's uptime.
       Instant tick_deadline{};
       sender.batcher.add_command(kLeaderId, tick_deadline).set_sequence(sequence);

@@ -1,1 +1,0 @@
-tickarena_add_library(gateway_relay tickarena::cluster tickarena::protocol tickarena::formats)

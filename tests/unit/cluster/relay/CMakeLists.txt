@@ -1,0 +1,1 @@
+tickarena_add_test(relay tickarena::relay tickarena::support)
