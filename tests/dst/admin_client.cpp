@@ -2,8 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "client/protocol/common_messages.hpp"
 #include "net/api_message.hpp"
+#include "net/base64.hpp"
+#include "simulation/scene/scene_document.hpp"
+#include "simulation/world/world.hpp"
 
 namespace tickarena::dst {
 namespace {
@@ -62,6 +67,18 @@ Result<Bytes> AdminClient::call_api(const std::string& method, const std::string
 Result<ArenaId> AdminClient::create_arena(const std::string& scene) {
   return repeat_request<ArenaId>(
       [&](const auto& callback) { api_.create_arena(token_, "arena", scene, callback); });
+}
+
+Result<ArenaId> AdminClient::create_old_engine_arena(const std::string& scene) {
+  world::Scene old_scene = scene::compile_scene(scene).and_then(world::decode_scene).value();
+  old_scene.engine_version = physics::kOldestEngineVersion;
+  old_scene.body_names.clear();
+  Bytes checkpoint;
+  world::World::create(world::encode_scene(old_scene)).value().save(checkpoint);
+  return call_api(
+             "POST", "/v1/arenas",
+             fmt::format(R"({{"name": "arena", "checkpoint": "{}"}})", encode_base64(checkpoint)))
+      .map([](const Bytes& body) { return ArenaId{nlohmann::json::parse(body).at("id")}; });
 }
 
 Result<JoinResponse> AdminClient::join_arena(const std::string& token) {

@@ -19,6 +19,8 @@ class AdminClient {
 
   // These repeat their requests as call_api() does.
   Result<ArenaId> create_arena(const std::string& scene);
+  /// The arena starts with the oldest engine version, and changes to the newest when it wakes.
+  Result<ArenaId> create_old_engine_arena(const std::string& scene);
   Result<JoinResponse> join_arena(const std::string& token);
   Result<History> export_history(ArenaId arena_id);
 

@@ -197,7 +197,8 @@ CommitTimes find_new_generation_commit_times(const ArenaRecord& record) {
 
 std::optional<Violation> check_saved_commands(const ArenaRecord& record, const History& history) {
   const LogIndexByCommand log = index_log(history);
-  size_t copy_count = 0;
+  // The sequencer logs the change of engine version as one command.
+  size_t copy_count = record.starts_with_old_engine && history.front().tick_count() > 0 ? 1 : 0;
   std::optional<Tick> first_lost_tick;
   Tick last_surviving_tick;
   for (const CommandRecord& command : record.commands) {
@@ -260,6 +261,13 @@ std::optional<Violation> check_identical_state(const ArenaRecord& record, const 
     }
     if (const Result<void> result = replayer.replay_page(page); !result) {
       return make_violation("identical", record, "replay failed: {}", result.error().message);
+    }
+  }
+  if (record.starts_with_old_engine && !replayed_ticks.empty()) {
+    record_coverage("dst.engine_upgrade_checked");
+    if (replayer.find_world()->get_engine().get_version() != physics::kEngineVersion) {
+      return make_violation("identical", record, "it did not change to engine version {}",
+                            physics::kEngineVersion);
     }
   }
   for (const ViewerRecord& viewer : record.viewers) {

@@ -405,6 +405,10 @@ void FaultInjector::skew_wall_clock() {
 
 // Clients.
 
+void FaultInjector::schedule_client_start(Participant& participant, Duration delay) {
+  undos_.emplace(simulation_.get_time() + delay, [&participant] { participant.start(); });
+}
+
 void FaultInjector::restart_client() {
   Participant& participant = draw_participant();
   spdlog::info("FAULT kill {}", participant.get_machine().get_host());
@@ -425,8 +429,7 @@ void FaultInjector::vacate_arena() {
   for (Participant& participant : participants_) {
     if (participant.get_arena_id() == arena_id) {
       participant.stop();
-      undos_.emplace(simulation_.get_time() + time_scale_ * random_.draw_duration(2s, 10s),
-                     [&participant] { participant.start(); });
+      schedule_client_start(participant, time_scale_ * random_.draw_duration(2s, 10s));
     }
   }
 }

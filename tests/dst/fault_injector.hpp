@@ -21,6 +21,8 @@ class FaultInjector {
   /// Ends every fault and starts every node and client.
   void heal();
 
+  /// Starts `participant` after `delay`, or in heal().
+  void schedule_client_start(Participant& participant, Duration delay);
   /// Cuts the power of all nodes and starts them again.
   void cycle_cluster_power();
 

@@ -82,6 +82,7 @@ struct ArenaRecord {
   /// The tick of the latest live sample.
   Tick live_tick;
   Instant newest_acknowledged_send_time;
+  bool starts_with_old_engine = false;
   /// False if the run ended before the clients had resolved their commands.
   bool is_complete = false;
   std::optional<Rollback> rollback;

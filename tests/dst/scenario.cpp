@@ -93,13 +93,17 @@ class Scenario {
 
   bool create_arenas() {
     for (int64_t count = random_.draw_between(1, 2); count > 0; --count) {
-      const Result<ArenaId> arena_id = admin_.create_arena(
+      const std::string scene =
           fmt::format(R"({{"kind": "{}", "bodies": 12, "rovers": 2, "seed": 1}})",
-                      draw_choice(random_, {"field", "field", "pile", "chains"})));
+                      draw_choice(random_, {"field", "field", "pile", "chains"}));
+      const bool has_old_engine = random_.draw_below(4) == 0;
+      const Result<ArenaId> arena_id =
+          has_old_engine ? admin_.create_old_engine_arena(scene) : admin_.create_arena(scene);
       if (!check_result(arena_id)) {
         return false;
       }
-      ArenaRecord& arena = harness_.arenas.emplace_back(ArenaRecord{.arena_id = *arena_id});
+      ArenaRecord& arena = harness_.arenas.emplace_back(
+          ArenaRecord{.arena_id = *arena_id, .starts_with_old_engine = has_old_engine});
       const std::array rates = {10.0, draw_choice(random_, {2.0, 10.0, 30.0, 30.0, 90.0})};
       // Two clients of one identity share its rate limit and its table of sessions.
       const bool shares_identity = random_.draw_below(5) == 0;
@@ -137,12 +141,23 @@ class Scenario {
     std::swap(urls.front(), draw_element(random_, urls));
     options.name = fmt::format("{}-{}", get_role_name(role), harness_.participants.size() + 1);
     options.join = std::move(*join);
-    harness_.participants.emplace_back(harness_.simulation, arena, std::move(options)).start();
+    harness_.participants.emplace_back(harness_.simulation, arena, std::move(options));
     return true;
   }
 
   void run_faults() {
     FaultInjector injector(harness_);
+    const Duration wake_delay = random_.draw_duration(0s, 3s);
+    for (Participant& participant : harness_.participants) {
+      // The change of engine version then happens during faults.
+      if (schedule_ == nullptr &&
+          std::ranges::find(harness_.arenas, participant.get_arena_id(), &ArenaRecord::arena_id)
+              ->starts_with_old_engine) {
+        injector.schedule_client_start(participant, wake_delay);
+      } else {
+        participant.start();
+      }
+    }
     harness_.on_step = [&] {
       if (injects_faults_) {
         injector.advance();
