@@ -84,6 +84,23 @@ void damage_running_copies(Harness& harness, const std::vector<std::string>& pat
   }
 }
 
+/// docs/log.md: a member that had a leader in the last 2 s refuses a new generation until its
+/// process restarts. That may happen only just after the loss, so any later refusal stays.
+void schedule_restart_of_failed_members(Harness& harness) {
+  harness.simulation.schedule(2600ms, [&harness] {
+    for (SimulatedNode* node : harness.cluster.select_nodes(NodeRole::kSequencer)) {
+      if (node->is_running() &&
+          std::ranges::any_of(
+              node->node->find_log_host()->get_statuses(), [](const PartitionStatus& status) {
+                return status.problem.starts_with("another member was recovered by force");
+              })) {
+        Harness::kill_node(*node);
+        harness.cluster.start_node(*node);
+      }
+    }
+  });
+}
+
 /// Restarts sequencers while the recovery takes effect.
 void interrupt_recovery(Harness& harness) {
   Random& random = harness.random;
@@ -172,6 +189,7 @@ void lose_majority(Harness& harness, bool is_interrupted) {
     harness.crash_node(*node);
   }
   const Instant loss_time = harness.get_time();
+  schedule_restart_of_failed_members(harness);
   for (const SimulatedNode* node : survivors) {
     harness.reset_all_streams(*node->machine);
     harness.set_isolated(*node->machine, false);
