@@ -94,6 +94,10 @@ struct Audience {
   ViewerLists viewers_awaiting_ring;
   ViewerLists viewers_awaiting_snapshot;
   uint32_t viewer_count = 0;
+  /// The spectators that were not blocked at the last sweep, and those who have joined since.
+  uint32_t reading_spectator_count = 0;
+  /// See FanOut::kLargeAudienceSizeMin.
+  bool is_large = false;
   /// When the last viewer left.
   Instant emptied_at{};
 };

@@ -159,6 +159,10 @@ void FanOut::start_stream(Audience& audience, LogGeneration generation) {
 
 void FanOut::add_frame(Audience& audience, SharedFrame frame) {
   audience.ring.add_frame(std::move(frame));
+  if (audience.is_large) {
+    large_audience_queue_.splice(large_audience_queue_.end(),
+                                 audience.current_viewers[kSpectatorPriority]);
+  }
   move_viewers(audience.current_viewers, live_queues_);
   move_viewers(audience.viewers_awaiting_ring, catch_up_queues_);
 }
@@ -185,43 +189,65 @@ void FanOut::schedule_catch_up(Viewer& viewer) {
   catch_up_queues_[viewer.priority].push_back(viewer);
 }
 
-Instant FanOut::write_slice(Instant now, uint32_t spectator_count) {
-  if (const ViewerList& spectators = live_queues_[kSpectatorPriority];
-      spectators.empty() || !has_waited(spectators.front(), kOverloadDelay, now)) {
+Instant FanOut::write_slice(Instant now, SpectatorCounts counts) {
+  if (!has_waiting_spectator(kOverloadDelay, now)) {
     kept_up_at_ = now;
   }
   for (size_t cost = 0; cost < kSliceCost;) {
     ViewerList* queue = select_queue(now);
     if (queue == nullptr) {
-      return live_queues_[kSpectatorPriority].empty()
-                 ? kNever
-                 : pacer_.get_next_write_time() + kPacedSliceInterval;
+      return std::min(live_queues_[kSpectatorPriority].empty()
+                          ? kNever
+                          : pacer_.get_next_write_time() + kPacedSliceInterval,
+                      large_audience_queue_.empty()
+                          ? kNever
+                          : large_audience_schedule_.get_next_write_time() + kPacedSliceInterval);
     }
     if (queue == &live_queues_[kSpectatorPriority]) {
-      pacer_.record_write(now, spectator_count);
+      pacer_.record_write(now, counts.in_small_audiences);
+    } else if (queue == &large_audience_queue_) {
+      large_audience_schedule_.record_write(now, kLargeAudienceCycle, counts.in_large_audiences);
     }
     Viewer& viewer = queue->front();
     queue->pop_front();
     const Tick first_tick = viewer.next_tick;
     cost += queue == &live_queues_[kStudentPriority] ? kLiveStudentWriteCost : kWriteCost;
     cost += serve_viewer(viewer, now) / kBytesPerCost;
-    if (queue == &live_queues_[viewer.priority]) {
+    if (queue == &live_queues_[viewer.priority] || queue == &large_audience_queue_) {
       record_written_ticks(metrics_, viewer, first_tick, now);
     }
   }
   return now;
 }
 
+bool FanOut::has_waiting_spectator(Duration delay, Instant now) const {
+  return std::ranges::any_of(std::array{&live_queues_[kSpectatorPriority], &large_audience_queue_},
+                             [&](const ViewerList* queue) {
+                               return !queue->empty() && has_waited(queue->front(), delay, now);
+                             });
+}
+
 bool FanOut::is_behind(Instant now) const {
-  const ViewerList& spectators = live_queues_[kSpectatorPriority];
-  return !spectators.empty() &&
-         has_waited(spectators.front(), SpectatorPacer::kCycleMax + kTickPeriod, now);
+  return has_waiting_spectator(kLargeAudienceCycle + kTickPeriod, now);
 }
 
 bool FanOut::is_overloaded(Instant now) const {
-  const ViewerList& spectators = live_queues_[kSpectatorPriority];
-  return now >= kept_up_at_ + kOverloadDelay && !spectators.empty() &&
-         has_waited(spectators.front(), kOverloadDelay, now);
+  return now >= kept_up_at_ + kOverloadDelay && has_waiting_spectator(kOverloadDelay, now);
+}
+
+ViewerList* FanOut::select_live_spectator_queue(Instant now) {
+  ViewerList& small_queue = live_queues_[kSpectatorPriority];
+  ViewerList& large_queue = large_audience_queue_;
+  const auto is_late = [&](const ViewerList& queue) {
+    return !queue.empty() && has_waited(queue.front(), kLargeAudienceCycle, now);
+  };
+  const bool is_large_queue_late = is_late(large_queue);
+  if (!small_queue.empty() && now >= pacer_.get_next_write_time() &&
+      (!is_large_queue_late || is_late(small_queue))) {
+    return &small_queue;
+  }
+  const bool is_due = !large_queue.empty() && now >= large_audience_schedule_.get_next_write_time();
+  return is_due || is_large_queue_late ? &large_queue : nullptr;
 }
 
 ViewerList* FanOut::select_queue(Instant now) {
@@ -230,16 +256,15 @@ ViewerList* FanOut::select_queue(Instant now) {
       return queue;
     }
   }
-  ViewerList& live_queue = live_queues_[kSpectatorPriority];
+  ViewerList* const live_queue = select_live_spectator_queue(now);
   ViewerList& catch_up_queue = catch_up_queues_[kSpectatorPriority];
-  const bool is_live_write_due = !live_queue.empty() && now >= pacer_.get_next_write_time();
   if (catch_up_queue.empty()) {
-    return is_live_write_due ? &live_queue : nullptr;
+    return live_queue;
   }
-  const bool serves_live_queue = is_live_write_due &&
-                                 has_waited(live_queue.front(), kSpectatorDelayMax, now) &&
+  const bool serves_live_queue = live_queue != nullptr &&
+                                 has_waited(live_queue->front(), kSpectatorDelayMax, now) &&
                                  ++overdue_write_count_ % kOverdueWritesPerCatchUp != 0;
-  return serves_live_queue ? &live_queue : &catch_up_queue;
+  return serves_live_queue ? live_queue : &catch_up_queue;
 }
 
 size_t FanOut::serve_viewer(Viewer& viewer, Instant now) {

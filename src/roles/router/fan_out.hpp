@@ -9,13 +9,24 @@
 
 namespace tickarena {
 
+/// The reading spectators of one loop, by the size of their audience.
+struct SpectatorCounts {
+  uint32_t in_small_audiences = 0;
+  uint32_t in_large_audiences = 0;
+};
+
 /// Decides which viewer of a loop is written next, and what it gets.
 ///
 /// A write costs the same whatever its size, and each one carries all the ticks that its viewer
-/// lacks. So spectators get one write per tick while there is CPU to spare, and otherwise several
-/// ticks per write, at evenly staggered times, without any setting.
+/// lacks. So a large audience gets as few writes as its latency target allows, at evenly staggered
+/// times. Other spectators get one write per tick while there is CPU to spare.
 class FanOut {
  public:
+  /// With this many spectators on one router, an audience is large.
+  static constexpr uint32_t kLargeAudienceSizeMin = 128;
+  /// Between two writes to a spectator of a large audience. With the wait for the tick and its way
+  /// here, a command is seen within 100 ms.
+  static constexpr Duration kLargeAudienceCycle = 76ms;
   /// A spectator whose next frame has waited this long goes before joining spectators, which
   /// therefore cannot push the others beyond four ticks per write.
   static constexpr Duration kSpectatorDelayMax = 3 * kTickPeriod;
@@ -40,8 +51,8 @@ class FanOut {
   void schedule_catch_up(Viewer& viewer);
 
   /// Makes the most urgent writes, few enough that a new tick is not kept waiting. Returns the time
-  /// of the next slice. `spectator_count` is the number of spectators on this loop.
-  Instant write_slice(Instant now, uint32_t spectator_count);
+  /// of the next slice.
+  Instant write_slice(Instant now, SpectatorCounts counts);
 
   /// Returns true if a spectator has waited longer than pacing explains.
   [[nodiscard]] bool is_behind(Instant now) const;
@@ -58,6 +69,9 @@ class FanOut {
     bool needs_snapshot = false;
   };
 
+  /// Returns the queue of the live spectator who is due next, or null.
+  ViewerList* select_live_spectator_queue(Instant now);
+  [[nodiscard]] bool has_waiting_spectator(Duration delay, Instant now) const;
   ViewerList* select_queue(Instant now);
   /// Returns the number of bytes offered to the transport.
   size_t serve_viewer(Viewer& viewer, Instant now);
@@ -74,6 +88,9 @@ class FanOut {
   std::array<Bytes, 5> state_messages_;
   /// Viewers that were current when a frame or state arrived, in order of waiting time.
   ViewerLists live_queues_;
+  /// Takes the place of `live_queues_` for the spectators of large audiences.
+  ViewerList large_audience_queue_;
+  WriteSchedule large_audience_schedule_;
   ViewerLists catch_up_queues_;
   uint32_t overdue_write_count_ = 0;
   /// When a spectator was last written within kOverloadDelay, or none was waiting.

@@ -7,8 +7,22 @@
 
 namespace tickarena {
 
-/// Limits the rate of a loop's writes to spectators while its machine is short of CPU. Performs no
-/// I/O.
+/// Spreads writes evenly, so that each of a number of viewers is written once per cycle.
+class WriteSchedule {
+ public:
+  void record_write(Instant now, Duration cycle, uint32_t viewer_count) {
+    next_write_at_ =
+        std::max(next_write_at_, now - kTickPeriod) + cycle / std::max(viewer_count, 1U);
+  }
+
+  [[nodiscard]] Instant get_next_write_time() const { return next_write_at_; }
+
+ private:
+  Instant next_write_at_ = Instant::min();
+};
+
+/// Limits the rate of a loop's writes to the spectators of small audiences while its machine is
+/// short of CPU. Performs no I/O.
 ///
 /// A loop with a core of its own needs no limit: it batches as soon as it cannot keep up. One that
 /// shares cores would take them from the threads that students wait for. The sign of that is a
@@ -33,10 +47,10 @@ class SpectatorPacer {
   /// Records a write to one of the loop's `spectator_count` spectators.
   void record_write(Instant now, uint32_t spectator_count) {
     const Duration cycle = now < longest_cycle_until_ ? cycle_max_ : cycle_;
-    next_write_at_ = std::max(next_write_at_, now - kTickPeriod) + cycle / spectator_count;
+    schedule_.record_write(now, cycle, spectator_count);
   }
 
-  [[nodiscard]] Instant get_next_write_time() const { return next_write_at_; }
+  [[nodiscard]] Instant get_next_write_time() const { return schedule_.get_next_write_time(); }
 
  private:
   static constexpr Duration kCycleIncrease = 8ms;
@@ -46,7 +60,7 @@ class SpectatorPacer {
   Duration cycle_{};
   Duration cycle_max_{};
   Instant longest_cycle_until_ = Instant::min();
-  Instant next_write_at_ = Instant::min();
+  WriteSchedule schedule_;
 };
 
 }  // namespace tickarena

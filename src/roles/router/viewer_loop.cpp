@@ -102,10 +102,8 @@ Result<void> ViewerLoop::listen(const RouterOptions& options, bool shares_addres
 }
 
 void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at) {
-  // Viewers are spread evenly over the loops, so this loop's share of spectators is the router's.
-  const auto router_spectator_count = static_cast<uint32_t>(
-      uint64_t{quota_.get_count()} * spectator_count_ / std::max<size_t>(viewers_.size(), 1));
-  fan_out_.get_pacer().record_delay(environment_.get_time() - posted_at, router_spectator_count);
+  fan_out_.get_pacer().record_delay(environment_.get_time() - posted_at,
+                                    spectator_counts_.in_small_audiences * loop_count_);
   apply_revocations(updates);
   for (const auto& [arena_id, event] : updates) {
     const auto found = audiences_.find(arena_id);
@@ -218,7 +216,7 @@ Instant ViewerLoop::poll() {
   if (environment_.has_handshake_backlog()) {
     fan_out_.get_pacer().record_handshake_backlog(now);
   }
-  Instant deadline = fan_out_.write_slice(now, spectator_count_);
+  Instant deadline = fan_out_.write_slice(now, spectator_counts_);
   environment_.set_accept_interval(fan_out_.is_behind(now) ? kAcceptIntervalWhileBehind : 0ms);
   if (fan_out_.is_overloaded(now)) {
     quota_.record_overload(now);
@@ -357,8 +355,8 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
     callbacks_.send_request({FeedRequest::Kind::kAddStudent, audience.arena_id});
   }
   ++audience.viewer_count;
-  spectator_count_ += viewer.priority == kSpectatorPriority;
   viewer.audience = &audience;
+  count_spectator(viewer);
   if (audience.is_arena_missing) {
     return make_missing_arena_error(audience.arena_id);
   }
@@ -460,16 +458,37 @@ ViewerPresence ViewerLoop::get_presence(ArenaId arena_id) const {
   return found == audiences_.end() ? ViewerPresence{} : found->second.presence;
 }
 
+void ViewerLoop::count_spectator(const Viewer& viewer) {
+  if (viewer.audience == nullptr || viewer.priority != kSpectatorPriority ||
+      viewer.blocked_since != kNever) {
+    return;
+  }
+  Audience& audience = *viewer.audience;
+  const auto get_total = [&]() -> uint32_t& {
+    return audience.is_large ? spectator_counts_.in_large_audiences
+                             : spectator_counts_.in_small_audiences;
+  };
+  get_total() -= audience.reading_spectator_count++;
+  // Viewers are spread evenly over the loops.
+  audience.is_large =
+      audience.reading_spectator_count * loop_count_ >= FanOut::kLargeAudienceSizeMin;
+  get_total() += audience.reading_spectator_count;
+}
+
 void ViewerLoop::sweep_viewers(Instant now) {
   const SharedRevocations revocations = token_authority_.get_revocations();
   for (auto& [arena_id, audience] : audiences_) {
     audience.presence.clear();
+    audience.reading_spectator_count = 0;
+    audience.is_large = false;
   }
+  spectator_counts_ = {};
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
   handover_.start_period(viewers_.size(), now, next_sweep_at_);
   for (auto entry = viewers_.begin(); entry != viewers_.end();) {
     Viewer& viewer = (entry++)->second;
     viewer.probe_count = 0;
+    count_spectator(viewer);
     record_presence(viewer, now);
     handover_.consider_viewer(viewer, now);
     if (const Result<void> result = check_timeouts(viewer, now, wall_time).and_then([&] {
@@ -519,7 +538,6 @@ void ViewerLoop::remove_viewer(StreamId stream_id) {
   relay_.remove_client(stream_id);
   remove_sensor(viewer);
   if (Audience* audience = viewer.audience) {
-    spectator_count_ -= viewer.priority == kSpectatorPriority;
     quota_.release();
     --audience->viewer_count;
     audience->emptied_at = environment_.get_time();

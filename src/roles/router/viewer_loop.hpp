@@ -96,6 +96,7 @@ class ViewerLoop final : private HttpHandler,
   void remove_sensor(Viewer& viewer);
   void refuse_sensor(const SensorRefusal& refusal);
   void send_reading(const VerifiedReading& reading);
+  void count_spectator(const Viewer& viewer);
   void sweep_viewers(Instant now);
   void sweep_audiences(Instant now);
   [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now,
@@ -123,7 +124,7 @@ class ViewerLoop final : private HttpHandler,
   /// By sensor serial number.
   std::unordered_map<uint64_t, StreamId> sensor_stream_ids_;
   uint64_t last_sensor_serial_number_ = 0;
-  uint32_t spectator_count_ = 0;
+  SpectatorCounts spectator_counts_;
   bool is_ready_ = false;
   /// Of the current series of refusals.
   Instant first_refusal_at_{};

@@ -138,7 +138,7 @@ TEST_F(Admission, SurgeOfJoinersCostsTheSimulatorsOneSnapshot) {
   }
   simulation_.run_for(200ms);
   for (const RecordingViewer* viewer : viewers) {
-    ASSERT_TRUE(viewer->is_live());
+    ASSERT_TRUE(viewer->is_live_among(viewers.size()));
   }
   EXPECT_EQ(count_source_snapshots(), 1);
 }

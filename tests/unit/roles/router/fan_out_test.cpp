@@ -50,6 +50,13 @@ TEST_F(FanOutLoad, SpectatorsGetEveryTickAtOnceWhileThereIsCapacity) {
   EXPECT_EQ(take_lag_ticks_max(spectators), 0);
 }
 
+TEST_F(FanOutLoad, LargeAudienceIsBatchedEvenWithCapacity) {
+  const Viewers spectators = connect_viewers(130);
+  warm_up({&spectators});
+  simulation_.run_for(1s);
+  EXPECT_EQ(take_lag_ticks_max(spectators), 4);
+}
+
 TEST_F(FanOutLoad, WithoutCapacitySpectatorsAreBatchedAndStudentsAreNot) {
   const Viewers spectators = connect_viewers(500);
   const Viewers students = connect_viewers(20, Role::kStudent);

@@ -26,7 +26,11 @@ class HandoverTest : public RouterFixture {
     Viewers viewers(count);
     std::ranges::generate(viewers, [&] { return &connect_viewer(options); });
     simulation_.run_for(300ms);
-    EXPECT_TRUE(std::ranges::all_of(viewers, &RecordingViewer::is_live));
+    const size_t audience_size =
+        options.role == Role::kSpectator ? spectator_counts_[options.router_id] += count : 1;
+    EXPECT_TRUE(std::ranges::all_of(viewers, [&](const RecordingViewer* viewer) {
+      return viewer->is_live_among(audience_size);
+    }));
     return viewers;
   }
 
@@ -44,6 +48,7 @@ class HandoverTest : public RouterFixture {
   }
 
   Router& router_;
+  std::map<NodeId, size_t> spectator_counts_;
 };
 
 TEST_F(HandoverTest, DrainMovesStudentsFirstAndEveryoneGraduallyWithoutASnapshot) {

@@ -30,9 +30,12 @@ class RecordingViewer final : private WebSocketHandler {
   void close() { transport_.close(stream_id_); }
 
   /// Returns true if the viewer is told that it is live and holds one of the two newest ticks.
-  [[nodiscard]] bool is_live() const {
-    return header && header->tick.next() >= stream_.get_newest_tick() && !is_closed &&
-           (states.empty() || states.back() == protocol::StreamState::kLive);
+  [[nodiscard]] bool is_live() const { return is_live_among(1); }
+  /// As is_live(), but an audience of 128 or more is written only every five ticks.
+  [[nodiscard]] bool is_live_among(size_t audience_size) const {
+    const uint64_t lag_tick_count = audience_size >= 128 ? 5 : 1;
+    return header && header->tick.value + lag_tick_count >= stream_.get_newest_tick().value &&
+           !is_closed && (states.empty() || states.back() == protocol::StreamState::kLive);
   }
 
   std::optional<view::FrameHeader> header;
