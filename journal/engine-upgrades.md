@@ -52,6 +52,14 @@ is in every checkpoint, those of 0.1.0 included, so time comes from that. The th
 - **Names, masses and joint angles.** Putting them into frames needs a new codec version, which SDKs of 0.1.0 would refuse
   live. They hardly change, so a gateway serves them on request, and the SDK derives the angle from the view.
 
+## A checkpoint that overtook its hashes
+
+An SDK test that waits for a hibernation checkpoint timed out once. The first guess, that a rover never sleeps under version
+2, was wrong. Of 40 small arenas that were joined and left, only 27 had a checkpoint 18 s later. Simulators batch hash reports
+for 8 ms but send digests at once, so a small checkpoint could be uploaded and stored before its tick was verified, and the
+leader then deleted it. The fake simulator always reported hashes first. The leader now keeps such an upload until the tick
+is verified: 40 of 40.
+
 ## FlatMap stays
 
 Its memory is the hashed and stored encoding of version 1. `std::flat_map` is not in C++20, and the WebAssembly build has

@@ -40,6 +40,10 @@ uint64_t Checkpointer::get_interval_tick_count(Duration tick_cost) const {
 }
 
 bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimum_tick) {
+  if (std::optional<pb::CheckpointUpload> upload =
+          std::exchange(round_.early_upload, std::nullopt)) {
+    add_upload(*upload);
+  }
   const Tick checkpoint_tick = get_checkpoint_tick(arena_);
   if (round_.tick > checkpoint_tick) {
     if (tick.value - round_.tick.value < round_timeout_tick_count_) {
@@ -80,6 +84,10 @@ void Checkpointer::add_digest(NodeId node_id, const pb::CheckpointDigest& digest
 
 void Checkpointer::add_upload(pb::CheckpointUpload& upload) {
   if (Tick{upload.tick()} != round_.tick || !round_.verified_digest || round_.has_upload) {
+    return;
+  }
+  if (verifier_.get_verified_tick() < round_.tick) {
+    round_.early_upload = std::move(upload);
     return;
   }
   round_.has_upload = true;

@@ -33,6 +33,8 @@ class Checkpointer {
     ReplicaVotes<uint64_t> digests{limits::kReplicaCount};
     std::optional<uint64_t> verified_digest;
     bool has_upload = false;
+    /// An upload that arrived before the hash reports that verify `tick`.
+    std::optional<pb::CheckpointUpload> early_upload;
   };
 
   [[nodiscard]] uint64_t get_interval_tick_count(Duration tick_cost) const;

@@ -86,7 +86,9 @@ void FakeSimulator::handle_tick(const pb::CommittedTick& tick) {
   if (is_next) {
     apply_tick(arena_id, replica, tick.commands());
   }
-  advance_replica(arena_id, replica);
+  if (!delays_checkpoint_hashes || !tick.requests_checkpoint()) {
+    advance_replica(arena_id, replica);
+  }
   if (is_next && tick.requests_checkpoint() && !has_crashed) {
     pb::SimulatorMessage message;
     pb::CheckpointDigest& digest = *message.mutable_checkpoint_digest();
@@ -104,6 +106,14 @@ void FakeSimulator::handle_response(const pb::FetchResponse& response) {
       continue;
     }
     replica.request_id = 0;
+    if (fails_scenes) {
+      pb::SimulatorMessage message;
+      message.mutable_divergence_report()->set_arena_id(arena_id.value);
+      message.mutable_divergence_report()->set_replica_id(replica.replica_id);
+      message.mutable_divergence_report()->set_description("bodies[32]");
+      network_.send(replica.leader_id, Channel::kReplica, message);
+      return;
+    }
     if (response.has_base_state()) {
       const pb::BaseState& base = response.base_state();
       replica.base_tick = base.tick();

@@ -51,6 +51,10 @@ class FakeSimulator final : public ClusterObserver, private PeerHandler {
   [[nodiscard]] Duration get_tick_cost(ArenaId arena_id) const {
     return tick_costs.contains(arena_id) ? tick_costs.at(arena_id) : tick_cost;
   }
+  /// Reports that no scene loads.
+  bool fails_scenes = false;
+  /// Reports the hash of a checkpoint's tick only with the next tick.
+  bool delays_checkpoint_hashes = false;
   bool has_wrong_digests = false;
   bool has_wrong_uploads = false;
   /// A command with this payload sets has_crashed, after which the test kills the process.

@@ -158,6 +158,17 @@ TEST_F(Placement, LeaderThatReachesOneSimulatorHandsOver) {
   EXPECT_NEAR(count_verified_ticks(10s), 600, 2);
 }
 
+TEST_F(Placement, SceneThatDoesNotLoadSuspendsTheArena) {
+  start_cluster(3);
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->fails_scenes = true;
+  }
+  wake_arenas(1);
+  simulation.run_for(1s);
+  EXPECT_THAT(inspect_arena().suspension_reason(), HasSubstr("scene does not load: bodies[32]"));
+  EXPECT_FALSE(branches.contains("sequencer.quarantine"));
+}
+
 TEST_F(Placement, HashThatNoRebuildReproducesSuspendsTheArenaAndBlamesNoSimulator) {
   start_cluster(3);
   watch_arena();

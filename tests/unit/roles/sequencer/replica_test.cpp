@@ -227,6 +227,18 @@ TEST_F(Replicas, ReplicaWithADifferentCheckpointDigestIsFenced) {
   EXPECT_EQ(arena.fences().at(0).node_id(), kFirstSimulatorId.value);
 }
 
+TEST_F(Replicas, UploadThatPrecedesItsHashReportsIsLogged) {
+  options.checkpoint_interval_ticks = 60;
+  start_cluster();
+  for (const auto& [node_id, simulator] : simulators) {
+    simulator->delays_checkpoint_hashes = true;
+  }
+  watch_arena();
+  simulation.run_for(6s);
+  EXPECT_GT(inspect_arena().checkpoint_tick(), 0);
+  EXPECT_FALSE(branches.contains("sequencer.checkpoint_retry"));
+}
+
 TEST_F(Replicas, UploadThatLacksTheVerifiedDigestIsNotLogged) {
   options.checkpoint_interval_ticks = 60;
   start_cluster();
