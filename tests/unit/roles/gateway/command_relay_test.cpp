@@ -128,6 +128,10 @@ TEST_F(CommandRelayTest, OnlyTeachersMaySendTeacherCommands) {
       {SetSpawnLockedCommand{}, true},
       {RemoveParticipantCommand{ParticipantId{1}}, true},
       {SetPermissionsCommand{}, true},
+      {FittedJointCommand{{.body_b = {1}}, {}}, false},
+      {ReturnRoverCommand{}, false},
+      {SetMotorCommand{}, false},
+      {ChangePermissionsCommand{}, true},
   };
   ASSERT_EQ(commands.size(), std::variant_size_v<Command>);
   TestClient& student = open_session(student_token);
