@@ -36,11 +36,6 @@ const CLOCK_JUMP_MIN_MS = 50;
 
 const decoder = new TextDecoder();
 
-function getCredentials(join: JoinResponse): string[] {
-  const gatewayUrls = join.role === "spectator" ? [] : join.gatewayUrls;
-  return [join.token, gatewayUrls.join(" "), join.routerUrls.join(" ")];
-}
-
 /** Gives the C++ client core its WebSockets, timers and clock. */
 export class Connection {
   /** Why a socket last failed. A certificate error is never replaced. */
@@ -60,7 +55,9 @@ export class Connection {
     join: JoinResponse,
     private readonly listener: (event: CoreEvent) => void,
   ) {
-    this.client = wasm.call("create_client", ...getCredentials(join), generateSeed());
+    const sendsCommands = Number(join.role !== "spectator");
+    const urls = join.routerUrls.join(" ");
+    this.client = wasm.call("create_client", join.token, sendsCommands, urls, generateSeed());
     this.requestDispatch();
   }
 
@@ -71,7 +68,7 @@ export class Connection {
   }
 
   setCredentials(join: JoinResponse): void {
-    this.wasm.call("set_credentials", this.client, ...getCredentials(join));
+    this.wasm.call("set_credentials", this.client, join.token, join.routerUrls.join(" "));
     this.requestDispatch();
   }
 

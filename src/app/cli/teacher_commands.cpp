@@ -28,7 +28,7 @@ Result<client::AppliedCommand> apply_command(const ApiEndpoint& endpoint, const 
   OutcomeObserver observer;
   NativeClient participant(
       host,
-      client::make_client_options(join.at("token"), join.at("gateway_urls"), join.at("router_urls"),
+      client::make_client_options(join.at("token"), /*sends_commands=*/true, join.at("router_urls"),
                                   environment.generate_random()),
       observer);
   // The result is in the frame of the command's tick, so the view must start before it.

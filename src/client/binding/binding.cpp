@@ -31,22 +31,19 @@ std::optional<BodyId> to_body_id(double number) {
 
 }  // namespace
 
-TickarenaHandle* tickarena_create_client(const char* token, const char* gateway_urls,
+TickarenaHandle* tickarena_create_client(const char* token, int sends_commands,
                                          const char* router_urls, uint64_t seed) {
-  return new BoundClient(client::make_client_options(token, split_words(gateway_urls),
-                                                     split_words(router_urls), seed));
+  return new BoundClient(
+      client::make_client_options(token, sends_commands != 0, split_words(router_urls), seed));
 }
 
 void tickarena_destroy(TickarenaHandle* handle) {
   delete handle;
 }
 
-void tickarena_set_credentials(TickarenaHandle* client, const char* token, const char* gateway_urls,
+void tickarena_set_credentials(TickarenaHandle* client, const char* token,
                                const char* router_urls) {
-  if (client::Session* commands = get_client(client).find_session(0)) {
-    commands->set_credentials(token, split_words(gateway_urls));
-  }
-  get_client(client).get_view_session().set_credentials(token, split_words(router_urls));
+  get_client(client).get_core().set_credentials(token, split_words(router_urls));
 }
 
 const void* tickarena_get_output(TickarenaHandle* handle) {
@@ -54,16 +51,16 @@ const void* tickarena_get_output(TickarenaHandle* handle) {
 }
 
 void tickarena_on_socket_opened(TickarenaHandle* client, int socket, double now) {
-  get_client(client).find_session(socket)->on_socket_opened(to_instant(now));
+  get_client(client).get_path(socket).on_socket_opened(to_instant(now));
 }
 
 void tickarena_on_socket_message(TickarenaHandle* client, int socket, double now, const char* data,
                                  size_t size) {
-  get_client(client).find_session(socket)->on_socket_message(to_instant(now), {data, size});
+  get_client(client).get_path(socket).on_socket_message(to_instant(now), {data, size});
 }
 
 void tickarena_on_socket_closed(TickarenaHandle* client, int socket, double now) {
-  get_client(client).find_session(socket)->on_socket_closed(to_instant(now));
+  get_client(client).get_path(socket).on_socket_closed(to_instant(now));
 }
 
 void tickarena_on_clock_suspended(TickarenaHandle* client, double now) {
@@ -99,7 +96,7 @@ size_t tickarena_enable_sensors(TickarenaHandle* client, double range_max, const
   Numbers numbers(size / sizeof(double));
   std::copy_n(angles, numbers.size() * sizeof(double), reinterpret_cast<char*>(numbers.data()));
   Result<protocol::SensorSettings> settings = make_sensor_settings(range_max, numbers);
-  if (get_client(client).find_session(0) == nullptr) {
+  if (get_client(client).get_core().get_command_session() == nullptr) {
     settings = make_error(ErrorCode::kPermissionDenied, "role=spectator has no rover sensors");
   }
   if (!settings) {

@@ -8,7 +8,7 @@
 /// events until there are none.
 ///
 /// Quantities are doubles in SI units, and times are milliseconds of the host's monotonic clock.
-/// Strings are UTF-8 and end with NUL. `socket` is 0 for the gateway and 1 for the router. A
+/// Strings are UTF-8 and end with NUL. `socket` is the index of a path, 0 or 1. A
 /// function that returns a size in bytes has put its result in tickarena_get_output().
 #define TICKARENA_EXPORT extern "C" __attribute__((visibility("default")))
 
@@ -20,13 +20,12 @@ class Handle;
 /// either.
 using TickarenaHandle = tickarena::binding::Handle;
 
-/// Each list of URLs is separated by spaces; `gateway_urls` is empty for a spectator.
-TICKARENA_EXPORT TickarenaHandle* tickarena_create_client(const char* token,
-                                                          const char* gateway_urls,
+/// `router_urls` is separated by spaces; `sends_commands` is 0 for a spectator.
+TICKARENA_EXPORT TickarenaHandle* tickarena_create_client(const char* token, int sends_commands,
                                                           const char* router_urls, uint64_t seed);
 TICKARENA_EXPORT void tickarena_destroy(TickarenaHandle* handle);
 TICKARENA_EXPORT void tickarena_set_credentials(TickarenaHandle* client, const char* token,
-                                                const char* gateway_urls, const char* router_urls);
+                                                const char* router_urls);
 /// Valid until the next call on `handle`.
 TICKARENA_EXPORT const void* tickarena_get_output(TickarenaHandle* handle);
 

@@ -8,23 +8,14 @@
 namespace tickarena::binding {
 
 BoundClient::BoundClient(client::ArenaClientOptions options)
-    : core_(gateway_socket_, router_socket_, std::move(options), *this) {}
-
-client::Session* BoundClient::find_session(int socket) {
-  if (socket == 0) {
-    return core_.get_command_session();
-  }
-  return &core_.get_view_session();
-}
+    : core_({&sockets_.front(), &sockets_.back()}, std::move(options), *this) {}
 
 Instant BoundClient::poll(Instant now) {
-  client::CommandSession* commands = core_.get_command_session();
-  const Instant command_deadline = commands != nullptr ? commands->poll(now) : kNever;
-  const Instant view_deadline = get_view_session().poll(now);
+  const Instant deadline = core_.poll(now);
   if (core_.take_rejoin_request()) {
     add_event("rejoin", "");
   }
-  return std::min(command_deadline, view_deadline);
+  return deadline;
 }
 
 uint64_t BoundClient::submit_command(Instant now, std::string_view text, double target_tick) {

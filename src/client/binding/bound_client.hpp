@@ -15,8 +15,10 @@ class BoundClient final : public Handle, private client::ArenaObserver {
  public:
   explicit BoundClient(client::ArenaClientOptions options);
 
-  /// Returns null for the gateway socket of a spectator.
-  [[nodiscard]] client::Session* find_session(int socket);
+  [[nodiscard]] client::ArenaClient& get_core() { return core_; }
+  [[nodiscard]] client::Session& get_path(int socket) {
+    return core_.get_path(static_cast<client::PathIndex>(socket));
+  }
   [[nodiscard]] client::ViewSession& get_view_session() { return core_.get_view_session(); }
   Instant poll(Instant now);
   uint64_t submit_command(Instant now, std::string_view text, double target_tick);
@@ -62,8 +64,7 @@ class BoundClient final : public Handle, private client::ArenaObserver {
   uint64_t last_host_id_ = 0;
   std::map<client::CommandId, uint64_t> host_ids_;
   BodyId rover_id_;
-  EventSocket gateway_socket_{*this, 0};
-  EventSocket router_socket_{*this, 1};
+  std::array<EventSocket, client::kPathCount> sockets_{{{*this, 0}, {*this, 1}}};
   client::ArenaClient core_;
 };
 

@@ -15,35 +15,47 @@ constexpr Duration kSpectatorProbeTimeout = 750ms;
 
 }  // namespace
 
-ArenaClientOptions make_client_options(const std::string& token,
-                                       std::vector<std::string> gateway_urls,
+ArenaClientOptions make_client_options(const std::string& token, bool sends_commands,
                                        std::vector<std::string> router_urls, uint64_t seed) {
   ArenaClientOptions options;
   options.view.session = {.urls = std::move(router_urls), .token = token, .seed = mix_bits(seed)};
-  if (gateway_urls.empty()) {
+  if (!sends_commands) {
     options.view.session.connect_timeout = kSpectatorConnectTimeout;
     options.view.session.reconnect_delay = kSpectatorReconnectDelay;
     options.view.session.reconnect_spread = kSpectatorReconnectSpread;
     options.view.session.probe_timeout = kSpectatorProbeTimeout;
   } else {
-    options.commands = {.session = {.urls = std::move(gateway_urls), .token = token, .seed = seed}};
+    options.commands = CommandSessionOptions{.seed = seed};
   }
   return options;
 }
 
-ArenaClient::ArenaClient(Socket& gateway_socket, Socket& router_socket, ArenaClientOptions options,
+ArenaClient::ArenaClient(const std::array<Socket*, kPathCount>& sockets, ArenaClientOptions options,
                          ArenaObserver& observer)
-    : observer_(observer), view_(router_socket, std::move(options.view), *this) {
+    : observer_(observer), view_(*sockets[0], std::move(options.view), *this) {
   if (options.commands) {
-    commands_.emplace(gateway_socket, std::move(*options.commands),
-                      static_cast<CommandObserver&>(*this));
+    view_.set_path_observer(
+        commands_.emplace(view_, *options.commands, static_cast<CommandObserver&>(*this)));
     result_matcher_.emplace();
   }
 }
 
-bool ArenaClient::take_rejoin_request() {
-  const bool is_requested_by_commands = commands_ && commands_->take_rejoin_request();
-  return view_.take_rejoin_request() || is_requested_by_commands;
+Instant ArenaClient::poll(Instant now) {
+  if (!commands_) {
+    return view_.poll(now);
+  }
+  // Either session can end a connection, which changes the deadline of the other.
+  view_.poll(now);
+  const Instant deadline = commands_->poll(now);
+  return std::min(deadline, view_.poll(now));
+}
+
+void ArenaClient::set_credentials(const std::string& token,
+                                  const std::vector<std::string>& router_urls) {
+  view_.set_credentials(token, router_urls);
+  if (commands_) {
+    commands_->clear_failure();
+  }
 }
 
 void ArenaClient::on_epoch_opened(const protocol::EpochOpened& opened) {
@@ -61,7 +73,8 @@ void ArenaClient::on_command_pending(CommandId id) {
 void ArenaClient::on_command_acknowledged(CommandId id,
                                           const protocol::Acknowledgement& acknowledgement) {
   observer_.on_command_acknowledged(id, acknowledgement);
-  report_applied_commands(result_matcher_->add_acknowledgement(id, acknowledgement.command));
+  report_applied_commands(result_matcher_->add_acknowledgement(id, acknowledgement.command,
+                                                               commands_->get_generation()));
 }
 
 void ArenaClient::on_command_refused(CommandId id, const Error& error) {

@@ -22,22 +22,25 @@ struct ArenaClientOptions {
   ViewSessionOptions view;
 };
 
-/// Returns the default options for the response of `POST /v1/arenas/{id}/join`. Pass no
-/// `gateway_urls` for a spectator. `seed` must be random.
-[[nodiscard]] ArenaClientOptions make_client_options(const std::string& token,
-                                                     std::vector<std::string> gateway_urls,
+/// Returns the default options for the response of `POST /v1/arenas/{id}/join`.
+/// `sends_commands` is false for a spectator. `seed` must be random.
+[[nodiscard]] ArenaClientOptions make_client_options(const std::string& token, bool sends_commands,
                                                      std::vector<std::string> router_urls,
                                                      uint64_t seed);
 
-/// One participant: a view, a command session, and the results of its commands. The driver runs
-/// the two sessions as Session describes.
+/// One participant: a view, a command session on the view's paths, and the results of its commands.
+/// The driver reports each socket's events to its path, and calls poll() as Session describes.
 class ArenaClient final : private CommandObserver, private ViewObserver {
  public:
-  ArenaClient(Socket& gateway_socket, Socket& router_socket, ArenaClientOptions options,
+  ArenaClient(const std::array<Socket*, kPathCount>& sockets, ArenaClientOptions options,
               ArenaObserver& observer);
 
-  /// See Session::take_rejoin_request(). One join serves both sessions.
-  [[nodiscard]] bool take_rejoin_request();
+  [[nodiscard]] Session& get_path(PathIndex /*path*/) { return view_; }
+  /// Runs due timers and returns the next deadline, or kNever.
+  Instant poll(Instant now);
+  /// See Session for these two.
+  void set_credentials(const std::string& token, const std::vector<std::string>& router_urls);
+  [[nodiscard]] bool take_rejoin_request() { return view_.take_rejoin_request(); }
 
   /// Returns null for a spectator.
   [[nodiscard]] CommandSession* get_command_session() { return commands_ ? &*commands_ : nullptr; }

@@ -9,18 +9,29 @@
 namespace tickarena::client {
 namespace {
 
-/// Delay before a failed open is repeated on the same connection, if the gateway names none. The
+/// Delay before a failed open is repeated on the same connection, if the router names none. The
 /// first repetition has none: in a handover, the first open often still reaches the old leader.
 constexpr Duration kReopenDelay = 20ms;
+/// Delay of the next open after a retryable SessionError.
+constexpr uint32_t kErrorRetryDelayMs = 100;
 
 }  // namespace
 
-CommandSession::CommandSession(Socket& socket, CommandSessionOptions options,
+template <typename Message>
+void CommandSession::send_message(PathIndex path, const Message& message) {
+  send_buffer_.clear();
+  encode(message, send_buffer_);
+  transport_.send_on_path(path, send_buffer_);
+}
+
+CommandSession::CommandSession(CommandTransport& transport, const CommandSessionOptions& options,
                                CommandObserver& observer)
-    : Session(socket, std::move(options.session)),
+    : transport_(transport),
       observer_(observer),
+      progress_timeout_(options.progress_timeout),
       send_timeout_(options.send_timeout),
-      session_id_{get_random().draw()} {
+      random_(options.seed),
+      session_id_{random_.draw()} {
   if (const auto& checkpoint = options.checkpoint) {
     session_id_ = checkpoint->session_id;
     epoch_ = checkpoint->epoch;
@@ -67,62 +78,72 @@ SessionCheckpoint CommandSession::save_checkpoint() const {
   return checkpoint;
 }
 
-void CommandSession::handle_connected(Instant now) {
-  generation_ = {};
-  closed_since_ = now;
-  open_epoch(now);
+void CommandSession::on_path_activated(Instant now, PathIndex path) {
+  is_path_active_.at(path) = true;
+  if (phase_ == Phase::kDisconnected) {
+    select_path(now);
+  }
 }
 
-void CommandSession::handle_message(Instant now, ByteView message) {
+void CommandSession::on_path_deactivated(Instant /*now*/, PathIndex path) {
+  is_path_active_.at(path) = false;
+  if (path == path_) {
+    phase_ = Phase::kDisconnected;
+    report_pending_commands();
+  }
+}
+
+Result<void> CommandSession::on_session_message(Instant now, PathIndex path, ByteView message) {
   const auto response = protocol::decode_gateway_response(message);
-  if (!response) {
-    reconnect(now);
+  TICKARENA_RETURN_IF_ERROR(response);
+  if (phase_ != Phase::kDisconnected && path == path_) {
+    std::visit(
+        [&](const auto& body) {
+          if constexpr (requires { this->handle(now, path, body); }) {
+            this->handle(now, path, body);
+          }
+        },
+        *response);
+  }
+  return {};
+}
+
+void CommandSession::on_paths_failed(Instant now, const Error& error) {
+  if (failure_) {
     return;
   }
-  std::visit([&](const auto& body) { handle(now, body); }, *response);
-}
-
-void CommandSession::handle_disconnected(Instant now) {
+  failure_ = error;
   phase_ = Phase::kDisconnected;
   report_pending_commands();
-  if (get_failure()) {
-    const Error failure = *get_failure();
-    refuse_expired_commands(now);
-    observer_.on_command_session_failed(failure);
-  }
+  refuse_expired_commands(now);
+  observer_.on_command_session_failed(error);
 }
 
-Instant CommandSession::handle_timers(Instant now) {
+Instant CommandSession::poll(Instant now) {
   if (now >= get_progress_deadline()) {
-    record_coverage("client.gateway_without_progress");
-    reconnect(now);
+    waiting_since_ = now;
+    transport_.report_stalled_path(now, path_);
   }
-  if (phase_ == Phase::kWaitingToOpen && now >= open_at_) {
-    open_epoch(now);
+  if (phase_ == Phase::kDisconnected) {
+    select_path(now);
+  } else if (phase_ == Phase::kWaitingToOpen && now >= open_at_) {
+    open_epoch();
   }
   refuse_expired_commands(now);
   return std::min({get_progress_deadline(), phase_ == Phase::kWaitingToOpen ? open_at_ : kNever,
                    unsent_.empty() ? kNever : unsent_.front().send_deadline});
 }
 
-Instant CommandSession::get_input_expected_since() const {
-  if (phase_ == Phase::kOpening) {
-    return open_at_;
-  }
-  return is_open() && !sent_.empty() ? sent_.begin()->second.sent_at : kNever;
-}
-
-void CommandSession::handle(Instant now, const protocol::EpochOpened& opened) {
+void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochOpened& opened) {
   if (phase_ != Phase::kOpening || opened.epoch != epoch_) {
     return;
   }
-  mark_established(now);
   participant_id_ = opened.participant_id;
   opened_tick_ = opened.tick;
   end_code_ = ErrorCode::kUnavailable;
   for (const protocol::SavedCommand& command : opened.saved_commands) {
     record_coverage("client.pending_command_saved");
-    handle(now, protocol::Acknowledgement{.arena_id = opened.arena_id, .command = command});
+    handle(now, path, protocol::Acknowledgement{.arena_id = opened.arena_id, .command = command});
   }
   while (!sent_.empty()) {
     record_coverage("client.pending_command_not_saved");
@@ -138,7 +159,8 @@ void CommandSession::handle(Instant now, const protocol::EpochOpened& opened) {
   observer_.on_epoch_opened(opened);
 }
 
-void CommandSession::handle(Instant /*now*/, const protocol::Acknowledgement& acknowledgement) {
+void CommandSession::handle(Instant /*now*/, PathIndex /*path*/,
+                            const protocol::Acknowledgement& acknowledgement) {
   if (const auto node = sent_.extract(acknowledgement.command.sequence)) {
     observer_.on_command_acknowledged(node.mapped().id, acknowledgement);
   } else {
@@ -146,7 +168,7 @@ void CommandSession::handle(Instant /*now*/, const protocol::Acknowledgement& ac
   }
 }
 
-void CommandSession::handle(Instant /*now*/, const protocol::Refusal& refusal) {
+void CommandSession::handle(Instant /*now*/, PathIndex /*path*/, const protocol::Refusal& refusal) {
   // Outside an open epoch a refusal could concern a copy that an earlier leader saved.
   if (!is_open()) {
     return;
@@ -158,52 +180,64 @@ void CommandSession::handle(Instant /*now*/, const protocol::Refusal& refusal) {
   }
 }
 
-void CommandSession::handle(Instant now, const protocol::EpochEnded& ended) {
+void CommandSession::handle(Instant now, PathIndex /*path*/, const protocol::EpochEnded& ended) {
   if (ended.epoch != epoch_ || phase_ == Phase::kWaitingToOpen) {
     return;
   }
   record_coverage("client.epoch_ended");
   Duration delay = std::chrono::milliseconds(ended.retry_after_ms);
   if (is_open()) {
-    closed_since_ = now;
+    waiting_since_ = now;
     may_reopen_at_once_ = true;
   } else if (!std::exchange(may_reopen_at_once_, false)) {
     delay = std::max(delay, kReopenDelay);
   }
   phase_ = Phase::kWaitingToOpen;
-  open_at_ = now + delay + get_random().draw_duration({}, delay / 2);
+  open_at_ = now + delay + random_.draw_duration({}, delay / 2);
   end_code_ = ended.code;
   report_pending_commands();
 }
 
-void CommandSession::handle(Instant now, const protocol::ProbeAnswer& answer) {
-  accept_probe_answer(now, answer);
+void CommandSession::handle(Instant now, PathIndex path, const protocol::SessionError& error) {
+  if (protocol::is_retryable(error.code)) {
+    handle(now, path, protocol::EpochEnded{epoch_, error.code, kErrorRetryDelayMs});
+  } else {
+    on_paths_failed(now, {error.code, std::string(error.message)});
+  }
 }
 
-void CommandSession::handle(Instant now, const protocol::ConnectionError& error) {
-  handle_error(now, error);
-}
-
-void CommandSession::handle(Instant /*now*/, const protocol::GenerationNotice& notice) {
+void CommandSession::handle(Instant /*now*/, PathIndex /*path*/,
+                            const protocol::SessionGeneration& notice) {
   generation_ = notice.generation;
 }
 
-void CommandSession::open_epoch(Instant now) {
+void CommandSession::select_path(Instant now) {
+  for (PathIndex path = 0; path < kPathCount && !failure_; ++path) {
+    if (is_path_active_.at(path)) {
+      path_ = path;
+      waiting_since_ = now;
+      open_epoch();
+      return;
+    }
+  }
+}
+
+void CommandSession::open_epoch() {
   phase_ = Phase::kOpening;
-  open_at_ = now;
-  send_message(
-      protocol::OpenEpoch{.session_id = session_id_,
+  generation_ = {};
+  send_message(path_, protocol::OpenEpoch{
+                          .session_id = session_id_,
                           .epoch = ++epoch_,
                           .first_unresolved_sequence = sent_.empty() ? 0 : sent_.begin()->first,
                           .opened_tick = opened_tick_,
-                          .token = get_options().token});
+                          .token = transport_.get_identity_token()});
 }
 
 void CommandSession::send_command(Instant now, Command command) {
   const uint64_t sequence = ++last_sequence_;
   command.sent_at = now;
   const Command& sent = sent_.emplace_hint(sent_.end(), sequence, std::move(command))->second;
-  send_message(protocol::SubmitCommand{sequence, sent.target_tick, sent.payload});
+  send_message(path_, protocol::SubmitCommand{sequence, sent.target_tick, sent.payload});
   observer_.on_command_sent(sent.id, sequence);
 }
 
@@ -231,8 +265,8 @@ Instant CommandSession::get_progress_deadline() const {
   if (phase_ == Phase::kDisconnected || (is_open() && sent_.empty())) {
     return kNever;
   }
-  return (is_open() ? sent_.begin()->second.sent_at : closed_since_) +
-         get_options().progress_timeout;
+  return std::max(waiting_since_, is_open() ? sent_.begin()->second.sent_at : waiting_since_) +
+         progress_timeout_;
 }
 
 }  // namespace tickarena::client

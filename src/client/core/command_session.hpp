@@ -1,10 +1,13 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
-#include "client/core/session.hpp"
+#include "base/random.hpp"
+#include "client/core/path_interfaces.hpp"
 #include "client/protocol/command_messages.hpp"
 
 namespace tickarena::client {
@@ -30,7 +33,7 @@ class CommandObserver {
   /// The server sent an outcome for a `sequence` that already had one. `tick` is absent for a
   /// refusal. For checkers: the two must agree.
   virtual void on_outcome_repeated(uint64_t /*sequence*/, std::optional<Tick> /*tick*/) {}
-  /// Pending commands stay unresolved until set_credentials() restarts the session.
+  /// Pending commands stay unresolved until new credentials restart the session.
   virtual void on_command_session_failed(const Error& /*error*/) {}
 };
 
@@ -46,7 +49,11 @@ struct SessionCheckpoint {
 };
 
 struct CommandSessionOptions {
-  SessionOptions session;
+  /// Must be random: it yields the jitter and the session id.
+  uint64_t seed = 0;
+  /// Time without an open epoch, or without the oldest command's outcome, after which the path is
+  /// reported as stalled.
+  Duration progress_timeout = 2s;
   /// A command that is known not to be saved this long after its submission is refused instead of
   /// sent. At the rate limit, the commands of this period fit into limits::kCommandBurstMax.
   Duration send_timeout = 2500ms;
@@ -54,10 +61,20 @@ struct CommandSessionOptions {
   std::optional<SessionCheckpoint> checkpoint;
 };
 
-/// Sends commands through any gateway, so that each is applied exactly once or refused.
-class CommandSession final : public Session {
+/// Sends commands over the active paths of a view, so that each is applied exactly once or refused.
+class CommandSession final : public PathObserver {
  public:
-  CommandSession(Socket& socket, CommandSessionOptions options, CommandObserver& observer);
+  CommandSession(CommandTransport& transport, const CommandSessionOptions& options,
+                 CommandObserver& observer);
+
+  void on_path_activated(Instant now, PathIndex path) override;
+  void on_path_deactivated(Instant now, PathIndex path) override;
+  Result<void> on_session_message(Instant now, PathIndex path, ByteView message) override;
+  void on_paths_failed(Instant now, const Error& error) override;
+  /// Runs due timers and returns the next deadline, or kNever.
+  Instant poll(Instant now);
+  /// Restarts a session that failed.
+  void clear_failure() { failure_.reset(); }
 
   /// Sends `payload` (world/command.hpp) for `target_tick`, or for the next tick if that is 0.
   /// Commands are applied in the order of submission, unless they name different ticks. Returns
@@ -65,6 +82,8 @@ class CommandSession final : public Session {
   /// session's failure; such a command is never applied.
   Result<CommandId> submit_command(Instant now, ByteView payload, Tick target_tick = {});
 
+  /// Returns the error that stopped the session, such as kTokenExpired.
+  [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
   /// Returns true while commands leave at once.
   [[nodiscard]] bool is_open() const { return phase_ == Phase::kOpen; }
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
@@ -89,28 +108,32 @@ class CommandSession final : public Session {
     bool is_pending = false;
   };
 
-  void handle_connected(Instant now) override;
-  void handle_message(Instant now, ByteView message) override;
-  void handle_disconnected(Instant now) override;
-  Instant handle_timers(Instant now) override;
-  [[nodiscard]] Instant get_input_expected_since() const override;
+  void handle(Instant now, PathIndex path, const protocol::EpochOpened& opened);
+  void handle(Instant now, PathIndex path, const protocol::Acknowledgement& acknowledgement);
+  void handle(Instant now, PathIndex path, const protocol::Refusal& refusal);
+  void handle(Instant now, PathIndex path, const protocol::EpochEnded& ended);
+  void handle(Instant now, PathIndex path, const protocol::SessionError& error);
+  void handle(Instant now, PathIndex path, const protocol::SessionGeneration& notice);
 
-  void handle(Instant now, const protocol::EpochOpened& opened);
-  void handle(Instant now, const protocol::Acknowledgement& acknowledgement);
-  void handle(Instant now, const protocol::Refusal& refusal);
-  void handle(Instant now, const protocol::EpochEnded& ended);
-  void handle(Instant now, const protocol::ProbeAnswer& answer);
-  void handle(Instant now, const protocol::ConnectionError& error);
-  void handle(Instant now, const protocol::GenerationNotice& notice);
-
-  void open_epoch(Instant now);
+  template <typename Message>
+  void send_message(PathIndex path, const Message& message);
+  /// Opens an epoch on an active path, if there is one and the session has not failed.
+  void select_path(Instant now);
+  void open_epoch();
   void send_command(Instant now, Command command);
   void report_pending_commands();
   void refuse_expired_commands(Instant now);
   [[nodiscard]] Instant get_progress_deadline() const;
 
+  CommandTransport& transport_;
   CommandObserver& observer_;
+  Duration progress_timeout_;
   Duration send_timeout_;
+  Random random_;
+  std::optional<Error> failure_;
+  std::array<bool, kPathCount> is_path_active_{};
+  /// The path of the epoch, unless `phase_` is kDisconnected.
+  PathIndex path_ = 0;
   SessionId session_id_;
   ParticipantId participant_id_;
   Phase phase_ = Phase::kDisconnected;
@@ -120,10 +143,10 @@ class CommandSession final : public Session {
   Tick opened_tick_;
   uint64_t last_sequence_ = 0;
   CommandId last_command_id_;
-  /// kWaitingToOpen: the time of the next OpenEpoch. kOpening: the time of the last one.
+  /// In kWaitingToOpen, the time of the next OpenEpoch.
   Instant open_at_;
-  /// The time since which this connection has had no open epoch.
-  Instant closed_since_;
+  /// The progress timeout counts from no earlier time.
+  Instant waiting_since_;
   /// True from the end of an open epoch until the first open that fails.
   bool may_reopen_at_once_ = false;
   /// Why the last epoch ended.
@@ -132,6 +155,7 @@ class CommandSession final : public Session {
   std::map<uint64_t, Command> sent_;
   /// Commands that are known not to be saved, in order of submission.
   std::deque<Command> unsent_;
+  Bytes send_buffer_;
 };
 
 }  // namespace tickarena::client

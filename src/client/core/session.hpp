@@ -33,7 +33,7 @@ struct SessionOptions {
   std::vector<std::string> urls;
   /// An identity token.
   std::string token;
-  /// Must be random: it yields the jitter and the session id.
+  /// Must be random: it yields the jitter.
   uint64_t seed = 0;
   /// The first attempt after a lost connection waits for `reconnect_delay` and a random part of
   /// `reconnect_spread`, so that the clients of a crashed server do not return at once.
@@ -79,7 +79,6 @@ class Session {
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
   /// Returns the URL of the current or most recent connection.
   [[nodiscard]] const std::string& get_url() const { return url_; }
-  [[nodiscard]] const std::string& get_token() const { return options_.token; }
   [[nodiscard]] bool is_connected() const { return state_ == State::kOpen; }
 
  protected:
@@ -101,6 +100,7 @@ class Session {
     socket_.send(send_buffer_);
   }
 
+  void send_bytes(ByteView message) { socket_.send(message); }
   /// Supersedes an unanswered probe.
   void send_probe(Instant now);
   /// Returns the time at which the answered probe was sent, or nothing if it was superseded.

@@ -5,6 +5,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "client/protocol/command_messages.hpp"
 
 namespace tickarena::client {
 namespace {
@@ -121,9 +122,25 @@ void ViewSession::handle_connected(Instant now) {
   if (sensor_.sensor_id != 0) {
     send_message(sensor_);
   }
+  if (path_observer_ != nullptr) {
+    path_observer_->on_path_activated(now, 0);
+  }
+}
+
+void ViewSession::report_stalled_path(Instant now, PathIndex /*path*/) {
+  if (progress_deadline_ == kNever && !is_link_slow_ && reported_status_ != ViewStatus::kPaused) {
+    record_coverage("client.commands_without_progress");
+    reconnect(now);
+  }
 }
 
 void ViewSession::handle_message(Instant now, ByteView message) {
+  if (path_observer_ != nullptr && protocol::is_session_message(message)) {
+    if (!path_observer_->on_session_message(now, 0, message)) {
+      reconnect(now);
+    }
+    return;
+  }
   const auto response = protocol::decode_router_response(message);
   Result<void> result;
   if (!response) {
@@ -159,6 +176,12 @@ void ViewSession::handle_disconnected(Instant now) {
   progress_deadline_ = kNever;
   is_link_slow_ = false;
   was_refused_ = std::exchange(is_being_refused_, false);
+  if (path_observer_ != nullptr) {
+    path_observer_->on_path_deactivated(now, 0);
+    if (get_failure()) {
+      path_observer_->on_paths_failed(now, Error(*get_failure()));
+    }
+  }
   report_status(now);
 }
 

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/clock_offset.hpp"
+#include "client/core/path_interfaces.hpp"
 #include "client/core/session.hpp"
 #include "client/protocol/view_messages.hpp"
 #include "simulation/view/view.hpp"
@@ -62,11 +63,19 @@ struct ViewSessionOptions {
 
 /// Follows an arena through any router: ticks in order without gaps, or an explicit snapshot. It
 /// judges staleness by its own clock, because a frozen router or a blocked connection cannot say.
-class ViewSession final : public Session {
+class ViewSession final : public Session, public CommandTransport {
  public:
   static constexpr uint64_t kReadingLagTicksMax = 6;
 
   ViewSession(Socket& socket, ViewSessionOptions options, ViewObserver& observer);
+
+  /// Shares the paths with `observer`. Precedes the first poll().
+  void set_path_observer(PathObserver& observer) { path_observer_ = &observer; }
+  void send_on_path(PathIndex /*path*/, ByteView message) override { send_bytes(message); }
+  void report_stalled_path(Instant now, PathIndex path) override;
+  [[nodiscard]] const std::string& get_identity_token() const override {
+    return get_options().token;
+  }
 
   /// Reports that the monotonic clock may have stopped while real time passed, as in a laptop's
   /// sleep. The view is stale until a new probe is answered.
@@ -115,6 +124,7 @@ class ViewSession final : public Session {
   Instant poll_progress(Instant now);
 
   ViewObserver& observer_;
+  PathObserver* path_observer_ = nullptr;
   bool decodes_frames_;
   std::optional<view::View> view_;
   std::optional<view::FrameHeader> header_;

@@ -24,26 +24,26 @@ ClientHost::ClientHost(Environment& environment)
 }
 
 void ClientHost::on_websocket_opened(StreamId stream_id) {
-  SessionDriver& driver = *drivers_.at(stream_id);
-  driver.session_->on_socket_opened(environment_.get_time());
-  driver.request_poll();
+  DriverSocket& socket = *sockets_.at(stream_id);
+  socket.get_session().on_socket_opened(environment_.get_time());
+  socket.driver_.request_poll();
 }
 
 void ClientHost::on_websocket_message(StreamId stream_id, ByteView message) {
-  SessionDriver& driver = *drivers_.at(stream_id);
+  DriverSocket& socket = *sockets_.at(stream_id);
   const Instant now = environment_.get_time();
   detect_clock_suspension(now);
-  driver.report_clock_suspension(now);
-  driver.session_->on_socket_message(now, message);
-  driver.poll_session(now);
+  socket.driver_.report_clock_suspension(now);
+  socket.get_session().on_socket_message(now, message);
+  socket.driver_.poll_client(now);
 }
 
 void ClientHost::on_websocket_closed(StreamId stream_id, uint16_t /*code*/) {
-  SessionDriver& driver = *drivers_.at(stream_id);
-  drivers_.erase(stream_id);
-  driver.stream_id_.reset();
-  driver.session_->on_socket_closed(environment_.get_time());
-  driver.request_poll();
+  DriverSocket& socket = *sockets_.at(stream_id);
+  sockets_.erase(stream_id);
+  socket.stream_id_.reset();
+  socket.get_session().on_socket_closed(environment_.get_time());
+  socket.driver_.request_poll();
 }
 
 Instant ClientHost::poll() {
@@ -66,81 +66,90 @@ void ClientHost::detect_clock_suspension(Instant now) {
   wall_clock_lead_ = std::min(wall_clock_lead_, lead);
 }
 
-SessionDriver::SessionDriver(ClientHost& host, StreamOptions stream_options)
+void DriverSocket::connect(const std::string& url) {
+  ClientHost& host = driver_.host_;
+  if (const Result<StreamId> stream_id = host.transport_.connect(url, driver_.stream_options_)) {
+    stream_id_ = *stream_id;
+    host.sockets_[*stream_id] = this;
+  } else {
+    has_connect_failed_ = true;
+    driver_.request_poll();
+  }
+}
+
+void DriverSocket::send(ByteView message) {
+  if (stream_id_) {
+    driver_.host_.transport_.send(*stream_id_, message);
+  }
+}
+
+void DriverSocket::close() {
+  has_connect_failed_ = false;
+  if (const std::optional<StreamId> stream_id = std::exchange(stream_id_, std::nullopt)) {
+    driver_.host_.sockets_.erase(*stream_id);
+    driver_.host_.transport_.close(*stream_id);
+  }
+}
+
+client::Session& DriverSocket::get_session() {
+  return driver_.client_->get_path(path_);
+}
+
+ClientDriver::ClientDriver(ClientHost& host, StreamOptions stream_options)
     : host_(host), stream_options_(stream_options), suspension_count_(host.suspension_count_) {}
 
-SessionDriver::~SessionDriver() {
-  close();
+ClientDriver::~ClientDriver() {
+  for (DriverSocket& socket : sockets_) {
+    socket.close();
+  }
   cancel_timer();
 }
 
-void SessionDriver::start(client::Session& session, client::ViewSession* view_session) {
-  session_ = &session;
-  view_session_ = view_session;
+void ClientDriver::start(client::ArenaClient& client) {
+  client_ = &client;
   request_poll();
 }
 
-void SessionDriver::set_reading(bool is_reading) {
-  if (stream_id_) {
-    host_.transport_.set_reading(*stream_id_, is_reading);
+void ClientDriver::set_reading(bool is_reading) {
+  for (const DriverSocket& socket : sockets_) {
+    if (socket.stream_id_) {
+      host_.transport_.set_reading(*socket.stream_id_, is_reading);
+    }
   }
 }
 
-void SessionDriver::connect(const std::string& url) {
-  if (const Result<StreamId> stream_id = host_.transport_.connect(url, stream_options_)) {
-    stream_id_ = *stream_id;
-    host_.drivers_[*stream_id] = this;
-  } else {
-    has_connect_failed_ = true;
-    request_poll();
-  }
-}
-
-void SessionDriver::send(ByteView message) {
-  if (stream_id_) {
-    host_.transport_.send(*stream_id_, message);
-  }
-}
-
-void SessionDriver::close() {
-  has_connect_failed_ = false;
-  if (const std::optional<StreamId> stream_id = std::exchange(stream_id_, std::nullopt)) {
-    host_.drivers_.erase(*stream_id);
-    host_.transport_.close(*stream_id);
-  }
-}
-
-void SessionDriver::handle_timer(Instant now) {
+void ClientDriver::handle_timer(Instant now) {
   cancel_timer();
   report_clock_suspension(now);
-  if (std::exchange(has_connect_failed_, false)) {
-    session_->on_socket_closed(now);
+  for (DriverSocket& socket : sockets_) {
+    if (std::exchange(socket.has_connect_failed_, false)) {
+      socket.get_session().on_socket_closed(now);
+    }
   }
-  poll_session(now);
+  poll_client(now);
 }
 
-void SessionDriver::poll_session(Instant now) {
-  schedule_poll(session_->poll(now));
-  if (session_->take_rejoin_request() && rejoin_task_) {
+void ClientDriver::poll_client(Instant now) {
+  schedule_poll(client_->poll(now));
+  if (client_->take_rejoin_request() && rejoin_task_) {
     rejoin_task_();
   }
 }
 
-void SessionDriver::report_clock_suspension(Instant now) {
-  if (std::exchange(suspension_count_, host_.suspension_count_) != host_.suspension_count_ &&
-      view_session_ != nullptr) {
-    view_session_->on_clock_suspended(now);
+void ClientDriver::report_clock_suspension(Instant now) {
+  if (std::exchange(suspension_count_, host_.suspension_count_) != host_.suspension_count_) {
+    client_->get_view_session().on_clock_suspended(now);
   }
 }
 
-void SessionDriver::schedule_poll(Instant deadline) {
-  if (session_ != nullptr && deadline < (timer_ ? (*timer_)->first : kNever)) {
+void ClientDriver::schedule_poll(Instant deadline) {
+  if (client_ != nullptr && deadline < (timer_ ? (*timer_)->first : kNever)) {
     cancel_timer();
     timer_ = host_.timers_.emplace(deadline, this);
   }
 }
 
-void SessionDriver::cancel_timer() {
+void ClientDriver::cancel_timer() {
   if (timer_) {
     host_.timers_.erase(*std::exchange(timer_, std::nullopt));
   }

@@ -11,7 +11,8 @@
 
 namespace tickarena {
 
-class SessionDriver;
+class ClientDriver;
+class DriverSocket;
 
 /// The WebSockets and timers of any number of NativeClients on one event loop. Its cost per
 /// iteration does not depend on their number.
@@ -24,10 +25,11 @@ class ClientHost final : private WebSocketHandler, private Poller {
   [[nodiscard]] Environment& get_environment() { return environment_; }
 
  private:
-  friend class SessionDriver;
+  friend class ClientDriver;
+  friend class DriverSocket;
 
   /// Timers with equal deadlines fire in the order of their creation.
-  using Timers = std::multimap<Instant, SessionDriver*>;
+  using Timers = std::multimap<Instant, ClientDriver*>;
 
   void on_websocket_opened(StreamId stream_id) override;
   void on_websocket_message(StreamId stream_id, ByteView message) override;
@@ -39,38 +41,59 @@ class ClientHost final : private WebSocketHandler, private Poller {
 
   Environment& environment_;
   WebSocketTransport transport_;
-  boost::unordered_flat_map<StreamId, SessionDriver*, std::hash<StreamId>> drivers_;
+  boost::unordered_flat_map<StreamId, DriverSocket*, std::hash<StreamId>> sockets_;
   Timers timers_;
   Duration wall_clock_lead_;
   uint32_t suspension_count_ = 0;
 };
 
-/// Connects one client::Session to a ClientHost.
-class SessionDriver final : public client::Socket {
+/// The WebSocket of one path of a ClientDriver.
+class DriverSocket final : public client::Socket {
  public:
-  SessionDriver(ClientHost& host, StreamOptions stream_options);
-  SessionDriver(const SessionDriver&) = delete;
-  SessionDriver& operator=(const SessionDriver&) = delete;
-  ~SessionDriver() override;
-
-  /// `view_session` is `session` if that is a view, and otherwise null.
-  void start(client::Session& session, client::ViewSession* view_session);
-  /// `task` runs when the session requests a join; see client::Session::take_rejoin_request().
-  void set_rejoin_task(Task task) { rejoin_task_ = std::move(task); }
-  /// Polls the session in this iteration of the event loop.
-  void request_poll() { schedule_poll(Instant::min()); }
-  /// See Environment::set_reading(). Applies to the current connection.
-  void set_reading(bool is_reading);
+  DriverSocket(ClientDriver& driver, client::PathIndex path) : driver_(driver), path_(path) {}
 
   void connect(const std::string& url) override;
   void send(ByteView message) override;
   void close() override;
 
  private:
+  friend class ClientDriver;
   friend class ClientHost;
 
+  [[nodiscard]] client::Session& get_session();
+
+  ClientDriver& driver_;
+  client::PathIndex path_;
+  std::optional<StreamId> stream_id_;
+  /// True if connect() was given an invalid URL and the session has yet to be told.
+  bool has_connect_failed_ = false;
+};
+
+/// Connects one client::ArenaClient to a ClientHost.
+class ClientDriver final {
+ public:
+  ClientDriver(ClientHost& host, StreamOptions stream_options);
+  ClientDriver(const ClientDriver&) = delete;
+  ClientDriver& operator=(const ClientDriver&) = delete;
+  ~ClientDriver();
+
+  [[nodiscard]] std::array<client::Socket*, client::kPathCount> get_sockets() {
+    return {&sockets_.front(), &sockets_.back()};
+  }
+  void start(client::ArenaClient& client);
+  /// `task` runs when the client requests a join; see client::Session::take_rejoin_request().
+  void set_rejoin_task(Task task) { rejoin_task_ = std::move(task); }
+  /// Polls the client in this iteration of the event loop.
+  void request_poll() { schedule_poll(Instant::min()); }
+  /// See Environment::set_reading(). Applies to the current connections.
+  void set_reading(bool is_reading);
+
+ private:
+  friend class ClientHost;
+  friend class DriverSocket;
+
   void handle_timer(Instant now);
-  void poll_session(Instant now);
+  void poll_client(Instant now);
   void report_clock_suspension(Instant now);
   /// Keeps an earlier timer, so that a deadline that recedes with every frame costs nothing.
   void schedule_poll(Instant deadline);
@@ -78,12 +101,9 @@ class SessionDriver final : public client::Socket {
 
   ClientHost& host_;
   StreamOptions stream_options_;
-  client::Session* session_ = nullptr;
-  client::ViewSession* view_session_ = nullptr;
+  std::array<DriverSocket, client::kPathCount> sockets_{{{*this, 0}, {*this, 1}}};
+  client::ArenaClient* client_ = nullptr;
   Task rejoin_task_;
-  std::optional<StreamId> stream_id_;
-  /// True if connect() was given an invalid URL and the session has yet to be told.
-  bool has_connect_failed_ = false;
   std::optional<ClientHost::Timers::iterator> timer_;
   uint32_t suspension_count_;
 };

@@ -28,15 +28,15 @@ class NativeClient {
   Result<client::CommandId> submit_command(ByteView payload, Tick target_tick = {});
   /// Applies a new join response, for example after the token expired.
   void set_credentials(const JoinResponse& join);
-  /// Joins again through `api`, which must outlive the client, whenever all routers or all gateways
+  /// Joins again through `api`, which must outlive the client, whenever all routers
   /// of the last join are unreachable.
   void enable_rejoin(GatewayApi& api);
   /// See client::ViewSession::request_snapshot().
   void request_snapshot();
   /// See client::ViewSession::set_decoding().
   void set_decoding(bool decodes_frames) { core_.get_view_session().set_decoding(decodes_frames); }
-  /// Stops or resumes reading from the current router connection, as a slow network would.
-  void set_view_reading(bool is_reading) { view_driver_.set_reading(is_reading); }
+  /// Stops or resumes reading from the current router connections, as a slow network would.
+  void set_view_reading(bool is_reading) { driver_.set_reading(is_reading); }
 
   [[nodiscard]] client::ViewStatus get_view_status() const;
   [[nodiscard]] const client::ViewSession& get_view_session() const {
@@ -51,8 +51,7 @@ class NativeClient {
   void rejoin(GatewayApi& api);
 
   Environment& environment_;
-  SessionDriver command_driver_;
-  SessionDriver view_driver_;
+  ClientDriver driver_;
   client::ArenaClient core_;
   /// Set during a join, whose callback holds it weakly because the client may be destroyed first.
   std::shared_ptr<NativeClient*> pending_join_;

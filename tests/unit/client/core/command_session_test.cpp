@@ -16,21 +16,31 @@ using ::testing::IsEmpty;
 
 constexpr ArenaId kArenaId{10001};
 
-class CommandSessionTest : public ::testing::Test, public SessionHarness, public CommandObserver {
+class CommandSessionTest : public ::testing::Test, public SessionHarness, public ArenaObserver {
  protected:
   CommandSessionTest() {
     start_session(std::nullopt);
     accept_connection();
     confirm_epoch();
+    deliver_snapshot();
+  }
+
+  void deliver_snapshot() {
+    view::View view;
+    Bytes frame;
+    view.encode_frame({.is_reset = true}, frame);
+    deliver_message(Snapshot{SnapshotReason::kJoin, now, view.save_snapshot()});
   }
 
   void start_session(std::optional<SessionCheckpoint> checkpoint, uint64_t seed = 1) {
     is_connecting = false;
-    session = &commands.emplace(
-        *this,
-        CommandSessionOptions{.session = {.urls = {"a", "b"}, .token = "token", .seed = seed},
-                              .checkpoint = std::move(checkpoint)},
+    client = &arena_client.emplace(
+        std::array<Socket*, kPathCount>{this, this},
+        ArenaClientOptions{
+            .commands = CommandSessionOptions{.seed = seed, .checkpoint = std::move(checkpoint)},
+            .view = {.session = {.urls = {"a", "b"}, .token = "token", .seed = seed}}},
         *this);
+    commands = client->get_command_session();
   }
 
   template <typename Message>
@@ -60,10 +70,12 @@ class CommandSessionTest : public ::testing::Test, public SessionHarness, public
     return sent;
   }
 
-  void run_with_responsive_gateway(Duration duration) {
+  void run_with_responsive_router(Duration duration) {
     for (const Instant end = now + duration; now < end && !is_connecting; advance_time(10ms)) {
-      if (const auto probes = get_requests<Probe>(); !probes.empty() && commands->is_connected()) {
+      if (const auto probes = get_requests<Probe>();
+          !probes.empty() && client->get_view_session().is_connected()) {
         deliver_message(ProbeAnswer{probes.back().probe_id, now});
+        deliver_snapshot();
       }
     }
   }
@@ -77,11 +89,15 @@ class CommandSessionTest : public ::testing::Test, public SessionHarness, public
   void on_command_refused(CommandId id, const Error& error) override {
     events.push_back(fmt::format("{} {}", id, get_error_name(error.code)));
   }
+  void on_command_applied(const AppliedCommand& command) override {
+    events.push_back(fmt::format("{} applied", command.id));
+  }
   void on_command_session_failed(const Error& error) override {
     events.push_back(fmt::format("failed {}", get_error_name(error.code)));
   }
 
-  std::optional<CommandSession> commands;
+  std::optional<ArenaClient> arena_client;
+  CommandSession* commands = nullptr;
   std::vector<std::string> events;
 };
 
@@ -95,7 +111,7 @@ TEST_F(CommandSessionTest, ReportsEachOutcomeOnce) {
   EXPECT_EQ(commands->get_unresolved_count(), 0);
 }
 
-TEST_F(CommandSessionTest, ResendsOnlyUnsavedCommandsInOrderAfterGatewayLoss) {
+TEST_F(CommandSessionTest, ResendsOnlyUnsavedCommandsInOrderAfterRouterLoss) {
   submit_commands({"v", "w", "x", "y"});
   deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
   drop_connection();
@@ -140,8 +156,8 @@ TEST_F(CommandSessionTest, CommandWithAnUnknownOutcomeIsNeitherRefusedNorResent)
   submit_commands({"x"});
   deliver_message(EpochEnded{2, ErrorCode::kUnavailable, 0});
   EXPECT_EQ(get_last_open().opened_tick, Tick{700});
-  deliver_message(ConnectionError{ErrorCode::kOutcomeUnknown, ""});
-  advance_time(1min);
+  deliver_message(SessionError{ErrorCode::kOutcomeUnknown, ""});
+  run_with_responsive_router(1min);
   EXPECT_THAT(events, ElementsAre("1 pending", "failed outcome_unknown"));
   EXPECT_THAT(connected_urls, ElementsAre("a"));
 }
@@ -160,8 +176,8 @@ TEST_F(CommandSessionTest, PendingCommandOutlastsAnyOutageButUnsentOneIsRefused)
   EXPECT_THAT(get_sent_commands(), IsEmpty());
 }
 
-TEST_F(CommandSessionTest, AbandonsFrozenGatewayWithinHalfASecond) {
-  advance_time(1min);
+TEST_F(CommandSessionTest, AbandonsFrozenRouterWithinHalfASecond) {
+  run_with_responsive_router(1min);
   EXPECT_THAT(connected_urls, ElementsAre("a"));
   submit_commands({"x"});
   advance_time(500ms);
@@ -169,21 +185,46 @@ TEST_F(CommandSessionTest, AbandonsFrozenGatewayWithinHalfASecond) {
   EXPECT_THAT(events, ElementsAre("1 pending"));
 }
 
-TEST_F(CommandSessionTest, AbandonsGatewayThatAnswersOnlyProbes) {
+TEST_F(CommandSessionTest, AbandonsRouterThatDeliversNoOutcomes) {
   submit_commands({"x"});
-  run_with_responsive_gateway(1900ms);
+  run_with_responsive_router(1900ms);
   EXPECT_THAT(connected_urls, ElementsAre("a"));
-  run_with_responsive_gateway(300ms);
+  run_with_responsive_router(300ms);
   EXPECT_THAT(connected_urls, ElementsAre("a", "b"));
 }
 
-TEST_F(CommandSessionTest, LocalStallIsNotBlamedOnTheGateway) {
+TEST_F(CommandSessionTest, LeavesAPausedArenaToTheTimeoutOfTheView) {
+  deliver_message(StreamStatus{StreamState::kPaused});
+  deliver_message(EpochEnded{1, ErrorCode::kNoQuorum, 0});
+  run_with_responsive_router(2900ms);
+  EXPECT_THAT(connected_urls, ElementsAre("a"));
+}
+
+TEST_F(CommandSessionTest, RetryableSessionErrorKeepsTheConnection) {
+  submit_commands({"x"});
+  deliver_message(SessionError{ErrorCode::kOverloaded, ""});
+  run_with_responsive_router(200ms);
+  confirm_epoch({{1, {10}, 0}});
+  EXPECT_THAT(events, ElementsAre("1 pending", "1 at 10"));
+  EXPECT_THAT(connected_urls, ElementsAre("a"));
+}
+
+TEST_F(CommandSessionTest, CommandOfANewerGenerationWaitsForItsTick) {
+  deliver_message(GenerationNotice{{7}});
+  deliver_snapshot();
+  deliver_message(SessionGeneration{{7}});
+  submit_commands({"x"});
+  deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
+  EXPECT_THAT(events, ElementsAre("1 at 10"));
+}
+
+TEST_F(CommandSessionTest, LocalStallIsNotBlamedOnTheRouter) {
   submit_commands({"x"});
   advance_time(160ms);
   now += 1s;
   advance_time({});
   deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
-  advance_time(1s);
+  run_with_responsive_router(1s);
   EXPECT_THAT(connected_urls, ElementsAre("a"));
 }
 
@@ -196,7 +237,7 @@ TEST_F(CommandSessionTest, NewCredentialsResolveWhatAFatalErrorLeftPending) {
   EXPECT_THAT(events, ElementsAre("1 pending", "2 token_expired", "failed token_expired"));
   EXPECT_EQ(commands->submit_command(now, "z").error().code, ErrorCode::kTokenExpired);
 
-  commands->set_credentials("renewed", {"c"});
+  client->set_credentials("renewed", {"c"});
   accept_connection();
   EXPECT_THAT(connected_urls, ElementsAre("a", "c"));
   EXPECT_EQ(get_last_open().token, "renewed");
@@ -224,7 +265,7 @@ TEST_F(CommandSessionTest, EnforcesSizeAndUnresolvedLimits) {
   EXPECT_EQ(commands->submit_command(now, "x").error().code, ErrorCode::kLimitExceeded);
 }
 
-TEST_F(CommandSessionTest, BacksOffWithJitterWhileEveryGatewayIsDown) {
+TEST_F(CommandSessionTest, BacksOffWithJitterWhileEveryRouterIsDown) {
   std::set<Duration> delays;
   for (int attempt = 0; attempt < 30; ++attempt) {
     const Instant dropped_at = now;

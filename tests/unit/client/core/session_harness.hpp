@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "client/core/session.hpp"
+#include "client/core/arena_client.hpp"
 
 namespace tickarena::client {
 
-/// Drives a session on a virtual clock, and records what it asks of its socket.
+/// Drives a client on a virtual clock, and records what it asks of its socket.
 class SessionHarness : public Socket {
  public:
   void connect(const std::string& url) override {
@@ -24,7 +24,7 @@ class SessionHarness : public Socket {
   /// Polls at every deadline, as a driver does.
   void advance_time(Duration duration) {
     const Instant end = now + duration;
-    for (Instant deadline = session->poll(now); deadline <= end; deadline = session->poll(now)) {
+    for (Instant deadline = client->poll(now); deadline <= end; deadline = client->poll(now)) {
       ASSERT_GT(deadline, now);
       now = deadline;
     }
@@ -37,19 +37,19 @@ class SessionHarness : public Socket {
       advance_time(1ms);
     }
     ASSERT_TRUE(std::exchange(is_connecting, false));
-    session->on_socket_opened(now);
+    client->get_path(0).on_socket_opened(now);
     advance_time({});
   }
 
   void drop_connection() {
     is_connecting = false;
-    session->on_socket_closed(now);
+    client->get_path(0).on_socket_closed(now);
     advance_time({});
   }
 
   template <typename Message>
   void deliver_message(const Message& message) {
-    session->on_socket_message(now, protocol::encode(message));
+    client->get_path(0).on_socket_message(now, protocol::encode(message));
     advance_time({});
   }
 
@@ -58,14 +58,15 @@ class SessionHarness : public Socket {
   std::vector<Message> get_sent_messages(Decoder decode) const {
     std::vector<Message> messages;
     for (const Bytes& bytes : sent_messages) {
-      if (const auto request = decode(bytes).value(); std::holds_alternative<Message>(request)) {
-        messages.push_back(std::get<Message>(request));
+      if (const auto request = decode(bytes);
+          request && std::holds_alternative<Message>(*request)) {
+        messages.push_back(std::get<Message>(*request));
       }
     }
     return messages;
   }
 
-  Session* session = nullptr;
+  ArenaClient* client = nullptr;
   Instant now = Instant(1h);
   bool is_connecting = false;
   std::vector<std::string> connected_urls;

@@ -36,10 +36,10 @@ class TestArena {
   std::vector<Bytes> snapshots;
 };
 
-class ViewSessionTest : public ::testing::Test, public SessionHarness, public ViewObserver {
+class ViewSessionTest : public ::testing::Test, public SessionHarness, public ArenaObserver {
  protected:
   ViewSessionTest() {
-    session = &view;
+    client = &arena_client;
     accept_connection();
     answer_probe();
     deliver_snapshot(10, SnapshotReason::kJoin);
@@ -85,7 +85,10 @@ class ViewSessionTest : public ::testing::Test, public SessionHarness, public Vi
   void on_view_error(const Error& error) override { errors.push_back(error.code); }
 
   TestArena arena;
-  ViewSession view{*this, {.session = {.urls = {"a", "b"}, .token = "token", .seed = 1}}, *this};
+  ArenaClient arena_client{{this, this},
+                           {.view = {.session = {.urls = {"a", "b"}, .token = "token", .seed = 1}}},
+                           *this};
+  ViewSession& view = arena_client.get_view_session();
   Duration router_clock_lead = 100h;
   std::vector<uint64_t> ticks;
   std::vector<std::string_view> statuses;
@@ -317,16 +320,15 @@ TEST_F(ViewSessionTest, TriesEveryUrlQuicklyAndThenRequestsAJoinEveryFewSeconds)
 /// Returns the time from the loss of an established connection to the next attempt.
 Duration measure_reconnect_delay(const TestArena& arena, bool is_student, uint64_t seed) {
   SessionHarness harness;
-  ViewObserver observer;
-  const std::vector<std::string> gateway_urls(is_student ? 1 : 0, "gateway");
-  ViewSession view(harness, make_client_options("token", gateway_urls, {"a", "b"}, seed).view,
-                   observer);
-  harness.session = &view;
+  ArenaObserver observer;
+  ArenaClient client({&harness, &harness},
+                     make_client_options("token", is_student, {"a", "b"}, seed), observer);
+  harness.client = &client;
   harness.accept_connection();
   harness.deliver_message(Snapshot{SnapshotReason::kJoin, std::nullopt, arena.snapshots[0]});
   harness.now += 1min;
-  view.on_socket_closed(harness.now);
-  return view.poll(harness.now) - harness.now;
+  client.get_path(0).on_socket_closed(harness.now);
+  return client.poll(harness.now) - harness.now;
 }
 
 // coder/coder#24096: synchronized reconnects amplified an outage.

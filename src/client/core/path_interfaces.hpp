@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "base/time.hpp"
+
+namespace tickarena::client {
+
+/// A path is one of a client's interchangeable connections to routers.
+using PathIndex = size_t;
+inline constexpr size_t kPathCount = 2;
+
+/// The paths of a view, as its command session uses them.
+class CommandTransport {
+ public:
+  virtual ~CommandTransport() = default;
+
+  /// `path` must be active.
+  virtual void send_on_path(PathIndex path, ByteView message) = 0;
+  /// Reports that `path` delivers no outcomes. It moves to another router, unless the view has the
+  /// same problem and therefore its own timeout.
+  virtual void report_stalled_path(Instant now, PathIndex path) = 0;
+  [[nodiscard]] virtual const std::string& get_identity_token() const = 0;
+};
+
+/// A command session, as the view whose paths it shares sees it.
+class PathObserver {
+ public:
+  virtual ~PathObserver() = default;
+
+  /// `path` can carry commands from now on.
+  virtual void on_path_activated(Instant now, PathIndex path) = 0;
+  virtual void on_path_deactivated(Instant now, PathIndex path) = 0;
+  /// Returns an error if `message` is malformed.
+  virtual Result<void> on_session_message(Instant now, PathIndex path, ByteView message) = 0;
+  /// No path will be activated until the credentials change.
+  virtual void on_paths_failed(Instant now, const Error& error) = 0;
+};
+
+}  // namespace tickarena::client
