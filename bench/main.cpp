@@ -145,11 +145,7 @@ class CommandLine {
           ->check(CLI::Range(0.0, 4e9))
           ->required();
       command
-          ->add_option("--gateway-url", generator_.pinned_urls.gateway_urls,
-                       "Use only these command WebSockets; repeatable")
-          ->allow_extra_args(false);
-      command
-          ->add_option("--router-url", generator_.pinned_urls.router_urls,
+          ->add_option("--router-url", generator_.router_urls,
                        "Use only these view WebSockets; repeatable")
           ->allow_extra_args(false);
     }

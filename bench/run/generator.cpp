@@ -75,7 +75,7 @@ Result<void> run_clients(const Plan& plan, size_t shard_index, const GeneratorOp
   const auto& urls = plan.message.gateway_urls();
   GatewayApi api(environment, {urls.begin(), urls.end()}, kJoinTimeout);
   RunClock clock(environment, start);
-  ShardContext shard{plan.workload, host, api, clock, record, options.pinned_urls, links->get()};
+  ShardContext shard{plan.workload, host, api, clock, record, options.router_urls, links->get()};
 
   size_t finished_count = 0;
   std::vector<std::unique_ptr<ClientBlock>> blocks;
@@ -191,10 +191,7 @@ Result<GeneratorProcesses> GeneratorProcesses::start(const Plan& plan,
                                         options.record_directory,
                                         "--start-at",
                                         fmt::format("{:.6f}", options.start_unix_time_s)};
-  for (const std::string& url : options.pinned_urls.gateway_urls) {
-    arguments.push_back("--gateway-url=" + url);
-  }
-  for (const std::string& url : options.pinned_urls.router_urls) {
+  for (const std::string& url : options.router_urls) {
     arguments.push_back("--router-url=" + url);
   }
   arguments.emplace_back();

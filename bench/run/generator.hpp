@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "app/local_cluster/child_process.hpp"
-#include "bench/node_urls.hpp"
 #include "bench/plan.hpp"
 
 namespace tickarena::bench {
@@ -18,7 +17,7 @@ struct GeneratorOptions {
   /// The start of the run, in seconds since 1970.
   double start_unix_time_s = 0;
   /// Unless empty, the nodes that this host's clients use, whatever the cluster proposes.
-  NodeUrls pinned_urls;
+  std::vector<std::string> router_urls;
 };
 
 /// Runs one shard in this process and writes its record.

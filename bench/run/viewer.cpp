@@ -136,12 +136,9 @@ void Viewer::create_client(JoinResponse join) {
   if (has_left_) {
     return;
   }
-  const NodeUrls& pinned = context_.shard.pinned_urls;
-  if (!pinned.gateway_urls.empty()) {
-    join.gateway_urls = pinned.gateway_urls;
-  }
-  if (!pinned.router_urls.empty()) {
-    join.router_urls = pinned.router_urls;
+  const std::vector<std::string>& pinned_urls = context_.shard.router_urls;
+  if (!pinned_urls.empty()) {
+    join.router_urls = pinned_urls;
     // Keeps an arena on one router, as the cluster would.
     const size_t first_index = context_.record.arena_index() % join.router_urls.size();
     std::ranges::rotate(join.router_urls, join.router_urls.begin() + std::ptrdiff_t(first_index));
@@ -162,7 +159,7 @@ void Viewer::create_client(JoinResponse join) {
   }
   client_ = std::make_unique<NativeClient>(
       host, std::move(options), static_cast<client::ArenaObserver&>(*this), stream_options);
-  if (pinned.gateway_urls.empty() && pinned.router_urls.empty()) {
+  if (pinned_urls.empty()) {
     client_->enable_rejoin(context_.shard.api);
   }
   handle_joined();

@@ -5,7 +5,6 @@
 
 #include "base/random.hpp"
 #include "bench/link_emulator.hpp"
-#include "bench/node_urls.hpp"
 #include "bench/run_clock.hpp"
 #include "bench/view_recorder.hpp"
 #include "client/native/native_client.hpp"
@@ -19,7 +18,7 @@ struct ShardContext {
   GatewayApi& api;
   RunClock& clock;
   pb::ShardRecord& record;
-  const NodeUrls& pinned_urls;
+  const std::vector<std::string>& router_urls;
   /// Null unless one of the blocks has a link.
   LinkEmulator* links;
 };

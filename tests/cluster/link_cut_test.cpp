@@ -6,7 +6,8 @@
 namespace tickarena {
 namespace {
 
-/// Drops all packets from the simulators to the routers, and from the leader to the gateways.
+/// Drops all packets from the simulators and the leader to the routers, and from the leader to the
+/// gateways.
 void check_progress_with_cut_links() {
   get_value(bench::enter_network_namespace());
   LoadedCluster test({.uses_distinct_addresses = true, .uses_peer_tls = true});
@@ -27,6 +28,7 @@ void check_progress_with_cut_links() {
   for (const NodeId simulator_id : cluster.get_node_ids(NodeRole::kSimulator)) {
     add_rules(simulator_id, NodeRole::kRouter);
   }
+  add_rules(test.find_leader(), NodeRole::kRouter);
   add_rules(test.find_leader(), NodeRole::kGateway);
   const TemporaryDirectory directory;
   get_value(bench::run_network_script({"/usr/sbin/nft", "--file"}, rules,

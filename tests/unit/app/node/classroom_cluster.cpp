@@ -71,9 +71,6 @@ ClassroomCluster::ClassroomCluster(uint64_t seed, const dst::ClusterShape& shape
       auto join =
           call_api<JoinResponse>([&](const auto& callback) { api_.join_arena(token, callback); });
       // One URL each, so that no client hides a fault by changing its server.
-      const std::vector<std::string> gateway_urls = cluster.get_client_urls(NodeRole::kGateway);
-      join.gateway_urls = {"ws" + gateway_urls[students.size() % gateway_urls.size()].substr(4) +
-                           "/v1/commands"};
       join.router_urls = {router_url + "/v1/view"};
       students.push_back(
           &client_machine.emplace<RecordingStudent>(simulation, host, arena_id, join));

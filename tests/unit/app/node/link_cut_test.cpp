@@ -43,7 +43,6 @@ class LinkFault : public testing::Test {
   Nodes leader_{test_.cluster.find_leader(get_partition_id(test_.arena_ids[0]))};
   Nodes simulators_ = select_nodes(NodeRole::kSimulator);
   Nodes routers_ = select_nodes(NodeRole::kRouter);
-  Nodes gateways_ = select_nodes(NodeRole::kGateway);
   std::map<std::string, int> event_counts_;
 };
 
@@ -85,8 +84,8 @@ TEST_P(LinkCut, LeaderFromSimulators) {
   expect_short_stall();
 }
 
-TEST_P(LinkCut, LeaderFromOneGateway) {
-  cut_links(leader_, {gateways_[0]});
+TEST_P(LinkCut, LeaderFromOneRouter) {
+  cut_links(leader_, {routers_[0]});
   expect_short_stall();
 }
 
