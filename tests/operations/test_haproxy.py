@@ -60,13 +60,13 @@ class HaproxyTest(DeploymentTest):
         self.connection_options += ["--ca-file", self.proxy_certificate]
 
     def kill_busiest_nodes(self) -> int:
-        """Kills a router and a gateway, and returns the gateway's id."""
+        """Kills a router and a gateway, and returns the router's id."""
         counts = self.count_proxied_connections()
         router_id = max(ROUTERS, key=lambda node_id: counts[f"router-{node_id}"])
         gateway_id = max(GATEWAYS, key=lambda node_id: counts[f"gateway-{node_id}"])
         self.signal_nodes([router_id, gateway_id], signal.SIGKILL)
         self.processes[router_id].wait()
-        return gateway_id
+        return router_id
 
     def test_promises_hold_through_router_and_gateway_failures(self) -> None:
         self.start_cluster()
@@ -75,8 +75,7 @@ class HaproxyTest(DeploymentTest):
         def has_commands_and_viewers() -> bool:
             """Does not wait for every client, which an overloaded machine may not have time for."""
             return any(
-                self.get_metric(node_id, "commands_acknowledged_total") >= 10
-                for node_id in GATEWAYS
+                self.get_metric(node_id, "commands_acknowledged_total") >= 10 for node_id in ROUTERS
             ) and any(self.get_metric(node_id, "viewers") for node_id in ROUTERS)
 
         wait_until("a class", lambda: has_commands_and_viewers() or clients.poll() is not None)
@@ -87,11 +86,11 @@ class HaproxyTest(DeploymentTest):
         self.start_cluster()
         self.start_class(duration_s=600)
         self.wait_for_proxied_viewers(66)
-        gateway_id = self.kill_busiest_nodes()
+        router_id = self.kill_busiest_nodes()
         self.wait_for_proxied_viewers(66)
 
         def count_acknowledgements() -> float:
-            survivors = set(GATEWAYS) - {gateway_id}
+            survivors = set(ROUTERS) - {router_id}
             return sum(self.get_metric(node, "commands_acknowledged_total") for node in survivors)
 
         expected_count = count_acknowledgements() + 100
@@ -107,7 +106,7 @@ class HaproxyTest(DeploymentTest):
         self.start_class(duration_s=600)
         self.signal_nodes(ROUTERS + GATEWAYS, signal.SIGKILL)
         wait_until("viewers", lambda: self.get_metric(204, "viewers") == 66)
-        wait_until("commands", lambda: self.get_metric(304, "commands_acknowledged_total") > 10)
+        wait_until("commands", lambda: self.get_metric(204, "commands_acknowledged_total") > 10)
 
     def test_full_router_redirects_through_proxy(self) -> None:
         self.start_node(201, prefix=["prlimit", "--nofile=200"])

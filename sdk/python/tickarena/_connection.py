@@ -23,9 +23,7 @@ _CLOCK_JUMP_MIN_S = 0.05
 
 
 def _get_credentials(join: dict[str, Any]) -> list[bytes]:
-    gateway_urls = [] if join["role"] == "spectator" else join["gateway_urls"]
-    texts = [join["token"], " ".join(gateway_urls), " ".join(join["router_urls"])]
-    return [text.encode() for text in texts]
+    return [join["token"].encode(), " ".join(join["router_urls"]).encode()]
 
 
 def _create_future() -> "Future[_Value]":
@@ -50,7 +48,9 @@ class Connection:
         self.socket_error: TickarenaError | None = None
         self._identity_link = Link(base_url, join["token"], join["arena_id"])
         self._lock = threading.RLock()
-        self._core = Core("create_client", *_get_credentials(join), secrets.randbits(64))
+        token, urls = _get_credentials(join)
+        sends_commands = join["role"] != "spectator"
+        self._core = Core("create_client", token, sends_commands, urls, secrets.randbits(64))
         self._closure: TickarenaError | None = None
         self._commands: dict[int, Future[CommandOutcome]] = {}
         self._saved_ticks: dict[int, int] = {}

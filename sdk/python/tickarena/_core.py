@@ -12,7 +12,7 @@ from .types import TickarenaError
 # The result type, and the types of the parameters that follow the handle.
 _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "destroy": (None, []),
-    "set_credentials": (None, [c_char_p] * 3),
+    "set_credentials": (None, [c_char_p] * 2),
     "get_output": (c_void_p, []),
     "on_socket_opened": (None, [c_int, c_double]),
     "on_socket_message": (None, [c_int, c_double, c_char_p, c_size_t]),
@@ -44,7 +44,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
 }
 # The types of the parameters of the functions that return a handle.
 _CONSTRUCTORS: dict[str, list[Any]] = {
-    "create_client": [c_char_p, c_char_p, c_char_p, c_uint64],
+    "create_client": [c_char_p, c_int, c_char_p, c_uint64],
     "create_replay": [],
 }
 
