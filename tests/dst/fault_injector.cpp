@@ -18,22 +18,39 @@ FaultInjector::FaultInjector(Harness& harness)
       fault_duration_max_(time_scale_ * random_.draw_duration(300ms, 6s)),
       next_fault_time_(simulation_.get_time() + random_.draw_duration(0s, 1s)) {
   constexpr std::array kFaults = {
-      &FaultInjector::kill_node,       &FaultInjector::kill_node,
-      &FaultInjector::kill_role,       &FaultInjector::cut_cluster_power,
-      &FaultInjector::pause_machine,   &FaultInjector::isolate_machine,
-      &FaultInjector::isolate_quorum,  &FaultInjector::block_direction,
-      &FaultInjector::split_network,   &FaultInjector::cut_roles,
-      &FaultInjector::delay_machine,   &FaultInjector::reset_streams,
-      &FaultInjector::wipe_disk,       &FaultInjector::restore_old_disk,
-      &FaultInjector::change_host,     &FaultInjector::damage_log_file,
-      &FaultInjector::damage_blobs,    &FaultInjector::fail_sync,
-      &FaultInjector::fill_disk,       &FaultInjector::hang_disk,
-      &FaultInjector::diverge_replica, &FaultInjector::corrupt_router_view,
-      &FaultInjector::slow_down_role,  &FaultInjector::skew_wall_clock,
-      &FaultInjector::restart_client,  &FaultInjector::evict_sessions,
-      &FaultInjector::vacate_arena,    &FaultInjector::stall_viewer,
-      &FaultInjector::stop_node,       &FaultInjector::drain_node,
+      &FaultInjector::kill_node,
+      &FaultInjector::kill_node,
+      &FaultInjector::kill_role,
+      &FaultInjector::cut_cluster_power,
+      &FaultInjector::pause_machine,
+      &FaultInjector::isolate_machine,
+      &FaultInjector::isolate_quorum,
+      &FaultInjector::block_direction,
+      &FaultInjector::split_network,
+      &FaultInjector::cut_roles,
+      &FaultInjector::delay_machine,
+      &FaultInjector::reset_streams,
+      &FaultInjector::wipe_disk,
+      &FaultInjector::restore_old_disk,
+      &FaultInjector::change_host,
+      &FaultInjector::damage_log_file,
+      &FaultInjector::damage_blobs,
+      &FaultInjector::fail_sync,
+      &FaultInjector::fill_disk,
+      &FaultInjector::hang_disk,
+      &FaultInjector::diverge_replica,
+      &FaultInjector::corrupt_router_view,
+      &FaultInjector::slow_down_role,
+      &FaultInjector::skew_wall_clock,
+      &FaultInjector::restart_client,
+      &FaultInjector::evict_sessions,
+      &FaultInjector::vacate_arena,
+      &FaultInjector::stall_viewer,
+      &FaultInjector::stop_node,
+      &FaultInjector::drain_node,
       &FaultInjector::add_node,
+      &FaultInjector::impair_client_paths,
+      &FaultInjector::jitter_client_paths,
   };
   enabled_faults_.resize(2 + random_.draw_below(10));
   for (Fault& fault : enabled_faults_) {
@@ -439,6 +456,40 @@ void FaultInjector::stall_viewer() {
   spdlog::info("FAULT {} stops reading", participant.get_machine().get_host());
   participant.set_view_reading(false);
   schedule_undo([&participant] { participant.set_view_reading(true); });
+}
+
+void FaultInjector::impair_client_paths() {
+  const std::string router_host = draw_node(NodeRole::kRouter).machine->get_host();
+  const bool is_outbound = random_.draw_below(2) == 0;
+  const bool is_blocked = random_.draw_below(2) == 0;
+  for (Participant& participant : participants_) {
+    const std::string source = is_outbound ? router_host : participant.get_machine().get_host();
+    const std::string target = is_outbound ? participant.get_machine().get_host() : router_host;
+    spdlog::info("FAULT {} {} -> {}", is_blocked ? "block" : "delay", source, target);
+    simulation_.get_network().set_blocked(source, target, is_blocked);
+    simulation_.get_network().set_delay(source, target, random_.draw_duration(30ms, 400ms));
+    schedule_undo([=, this] {
+      simulation_.get_network().set_blocked(source, target, false);
+      simulation_.get_network().set_delay(source, target, 0s);
+    });
+  }
+}
+
+void FaultInjector::jitter_client_paths() {
+  spdlog::info("FAULT add jitter between clients and routers");
+  const Duration duration = draw_fault_duration();
+  for (int64_t count = duration / 20ms; count > 0; --count) {
+    std::string source = draw_node(NodeRole::kRouter).machine->get_host();
+    std::string target = draw_participant().get_machine().get_host();
+    if (random_.draw_below(2) == 0) {
+      std::swap(source, target);
+    }
+    const Instant start = simulation_.get_time() + random_.draw_duration(0s, duration);
+    const Duration delay = random_.draw_duration(30ms, 200ms);
+    SimulatedNetwork& network = simulation_.get_network();
+    undos_.emplace(start, [=, &network] { network.set_delay(source, target, delay); });
+    undos_.emplace(start + 30ms, [=, &network] { network.set_delay(source, target, 0s); });
+  }
 }
 
 // Random choices.

@@ -64,6 +64,10 @@ class FaultInjector {
   void evict_sessions();
   void vacate_arena();
   void stall_viewer();
+  /// Blocks or delays one direction between a router and the clients.
+  void impair_client_paths();
+  /// Delays single directions between clients and routers briefly and often, as packet loss does.
+  void jitter_client_paths();
 
   /// Kills `node` or cuts its power, and restarts it later.
   void crash_node(SimulatedNode& node);
