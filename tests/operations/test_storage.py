@@ -88,6 +88,15 @@ class StorageTest(DeploymentTest):
         self.check_command("arena", "delete", 10001)
         wait_until("the end of the report", lambda: problem not in self.check_command("status"))
 
+        # Each backup copies this arena's intact start blob before it reaches the lost scene.
+        self.check_command("arena", "pause", 30001)
+        self.check_command("experiment", "save", 30001, "A", "--first-tick", 2, "--last-tick", 3)
+        self.restart_with_flipped_bit(SEQUENCERS, "blobs/1/0/30001.scene")
+        wait_until("the report", lambda: "arena 30001" in self.run_command("status").stdout)
+        for _ in range(2):
+            failure = self.get_failure("backup", self.directory / "new-backup")
+            self.assertIn("complete except for 1 arenas", failure)
+
     def test_arena_is_deleted_while_all_disks_are_full(self):
         for node_id in SEQUENCERS:
             directory = self.get_data_directory(node_id)

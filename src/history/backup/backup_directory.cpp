@@ -66,7 +66,19 @@ Result<std::vector<std::string>> BackupDirectory::list_entries() const {
 Result<void> BackupDirectory::retire_entry(const std::string& entry) const {
   // Creating a file also creates its directory.
   TICKARENA_RETURN_IF_ERROR(file_system_->open_file("deleted/.keep", OpenMode::kCreate));
-  return file_system_->rename_file(get_directory(entry), "deleted/" + entry);
+  // A rename replaces only an empty directory, so the files of an earlier retirement move back.
+  const std::string retired_directory = "deleted/" + entry;
+  const Result<std::vector<std::string>> names = file_system_->list_directory(retired_directory);
+  TICKARENA_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    const std::string retired_path = fmt::format("{}/{}", retired_directory, name);
+    const bool is_superseded = name == kDeletionTimeFile || read_blob(entry, name);
+    TICKARENA_RETURN_IF_ERROR(
+        is_superseded ? file_system_->remove_file(retired_path)
+                      : file_system_->rename_file(
+                            retired_path, fmt::format("{}/{}", get_directory(entry), name)));
+  }
+  return file_system_->rename_file(get_directory(entry), retired_directory);
 }
 
 std::string BackupDirectory::get_directory(const std::string& entry) const {

@@ -25,7 +25,8 @@ class BackupDirectory {
   /// forced recovery, may give the same id to other ticks.
   [[nodiscard]] static std::string get_entry_name(const pb::ArenaDescription& arena);
   Result<std::vector<std::string>> list_entries() const;
-  /// Moves the entry of a deleted arena to where a restore ignores it.
+  /// Moves the entry of a deleted arena to where a restore ignores it. An entry that was retired
+  /// before is merged, and its retention starts again.
   Result<void> retire_entry(const std::string& entry) const;
   /// Returns the entries of `arena_id`, also retired ones, and makes those readable.
   Result<std::vector<std::string>> select_entries(ArenaId arena_id);
