@@ -25,6 +25,10 @@ constexpr int32_t kPushSpeedMax = to_q<kImpulseFractionBits>(3);
 constexpr int32_t kGapSpeedMax = to_q<kImpulseFractionBits>(512);
 /// An approach below this speed is rounding noise, not an impact.
 constexpr int32_t kImpactSpeedMin = to_q<kImpulseFractionBits>(0.0002);
+/// A point joins an impact if it is at most this far from closing within the same substep. The
+/// first value is for the other point of that contact, the second for other contacts of its bodies.
+constexpr int32_t kFlatImpactGapMax = to_q<kImpulseFractionBits>(0.001 * kSubstepsPerSecond);
+constexpr int32_t kSimultaneousGapMax = to_q<kImpulseFractionBits>(0.0001 * kSubstepsPerSecond);
 /// Each pass carries an impact at least one body further along a row of touching bodies.
 constexpr int kBouncePassCountMax = 5;
 
@@ -488,6 +492,8 @@ struct BatchImpactFinder {
     const WideVector end_linear = project_linear(end, batch.normal);
     const IntVector load = sum_normal_impulses(batch);
     IntVector accelerations[kPointCount];
+    IntVector remaining_gaps[kPointCount];
+    IntVector closing_flags[kPointCount];
     for (int index = 0; index < kPointCount; ++index) {
       const PointConstraint& point = batch.points[index];
       const IntVector speed = speeds[index];
@@ -500,7 +506,16 @@ struct BatchImpactFinder {
       const IntVector reach =
           speed +
           min(max(accelerations[index], 0) + shift_right<5>(speed) + kImpactSpeedMin, speed);
-      speeds[index] = select(mask_and(speed > speed_min, point.separation < reach), speed, 0);
+      remaining_gaps[index] = point.separation - reach;
+      closing_flags[index] = select(mask_and(speed > speed_min, remaining_gaps[index] < 0), 1, 0);
+      speeds[index] =
+          select(speed > max(speed_min - shift_right<5>(speed_min), kImpactSpeedMin), speed, 0);
+    }
+    // Both thresholds have a tolerance, so that neither splits simultaneous impacts by rounding.
+    const IntVector gap_max = select((closing_flags[0] | closing_flags[kPointCount - 1]) > 0,
+                                     kFlatImpactGapMax, kSimultaneousGapMax);
+    for (int index = 0; index < kPointCount; ++index) {
+      speeds[index] = select(remaining_gaps[index] < gap_max, speeds[index], 0);
     }
     for (uint32_t bits = get_lane_bits((speeds[0] | speeds[kPointCount - 1]) > 0); bits != 0;
          bits &= bits - 1) {
@@ -515,7 +530,8 @@ struct BatchImpactFinder {
       std::array<ImpactPoint, 2> points;
       for (int index = 0; index < kPointCount; ++index) {
         points[index] = {read_speed(speeds[index]), read_speed(accelerations[index]),
-                         read_speed(batch.points[index].separation)};
+                         read_speed(batch.points[index].separation),
+                         get_lane(closing_flags[index], lane) != 0};
       }
       workspace.impact_solver.add_impact(state, workspace, contact_indices[lane], points);
     }

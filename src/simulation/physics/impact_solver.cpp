@@ -27,6 +27,7 @@ constexpr int64_t kImpactTolerance = 8;
 constexpr Fixed kSupportDistanceMax = to_fixed(0.0005);
 constexpr Fixed kSupportSpeedMax = to_fixed(0.1);
 constexpr size_t kSupportCountMax = 32;
+constexpr size_t kImminentImpactCountMax = 1024;
 /// Bound on the impulse and on the velocity of a row.
 constexpr Fixed kImpactValueMax = to_fixed(500);
 
@@ -225,6 +226,41 @@ void ImpactSolver::add_body(const Workspace& workspace, BodyIndex index) {
 
 void ImpactSolver::add_impact(const State& state, Workspace& workspace, uint32_t contact_index,
                               const std::array<ImpactPoint, 2>& points) {
+  Fixed delay = INT32_MAX;
+  for (const ImpactPoint& point : points) {
+    if (point.is_closing) {
+      delay = std::min(delay, compute_delay(state.settings, point));
+    }
+  }
+  if (delay != INT32_MAX) {
+    append_impact(state, workspace, contact_index, points, delay);
+  } else if (imminent_impacts_.size() < kImminentImpactCountMax) {
+    imminent_impacts_.push_back({contact_index, points});
+  }
+}
+
+Fixed ImpactSolver::find_delay(BodyIndex index) const {
+  return std::ranges::find_if(impacts_,
+                              [&](const Impact& impact) {
+                                return std::ranges::count(impact.tangent.body_indices, index) != 0;
+                              })
+      ->delay;
+}
+
+void ImpactSolver::collect_simultaneous_impacts(const State& state, Workspace& workspace) {
+  for (const auto& [contact_index, points] : imminent_impacts_) {
+    const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
+    const BodyIndex index =
+        struck_bodies_.contains(contact.index_a) ? contact.index_a : contact.index_b;
+    if (struck_bodies_.contains(index) && has_budget()) {
+      append_impact(state, workspace, contact_index, points, find_delay(index));
+    }
+  }
+  imminent_impacts_.clear();
+}
+
+void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint32_t contact_index,
+                                 const std::array<ImpactPoint, 2>& points, Fixed delay) {
   if (!has_budget()) {
     return;
   }
@@ -249,13 +285,8 @@ void ImpactSolver::add_impact(const State& state, Workspace& workspace, uint32_t
   }
   Impact impact = make_impact(state, workspace, contact_index);
   // A mechanism bounces at once: displacing one of its bodies would violate the joints.
-  impact.delay = is_jointed ? 0 : INT32_MAX;
+  impact.delay = is_jointed ? 0 : delay;
   has_rebound_ |= material.restitution > 0;
-  for (const ImpactPoint& point : points) {
-    if (point.speed != 0) {
-      impact.delay = std::min(impact.delay, compute_delay(state.settings, point));
-    }
-  }
   for (const int index : {0, 1}) {
     if (const ImpactPoint& point = points[index]; point.speed != 0) {
       ImpactRow& row =
@@ -295,9 +326,7 @@ void ImpactSolver::add_support(const State& state, Workspace& workspace, uint32_
   if (support.point_count == 0) {
     return;
   }
-  support.delay = std::ranges::find_if(impacts_, [&](const Impact& impact) {
-                    return std::ranges::count(impact.tangent.body_indices, upper_index) != 0;
-                  })->delay;
+  support.delay = find_delay(upper_index);
   impacts_.push_back(support);
   coupled_bodies_.insert(upper_index);
   if (state.properties[lower_index].type == BodyType::kDynamic) {
@@ -370,6 +399,7 @@ void ImpactSolver::iterate(Workspace& workspace, std::span<Impact* const> impact
 }
 
 bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
+  collect_simultaneous_impacts(state, workspace);
   if (impacts_.empty()) {
     return false;
   }

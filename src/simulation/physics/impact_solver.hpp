@@ -12,14 +12,16 @@ namespace tickarena::physics {
 
 struct Workspace;
 
-/// A contact point that closes within this substep. All three values are in m/s.
+/// A contact point that closes within this substep, or almost does. The values are in m/s.
 struct ImpactPoint {
-  /// The speed of approach; zero if the point does not close.
+  /// The speed of approach; zero if the point is not part of the impact.
   Fixed speed = 0;
   /// The increase of `speed` per substep.
   Fixed acceleration = 0;
   /// The separation per substep duration.
   Fixed gap = 0;
+  /// False if the point only almost closes.
+  bool is_closing = false;
 };
 
 /// One scalar constraint on the velocities of bodies A and B, in Q11.20 except for `share_a`.
@@ -57,7 +59,8 @@ class ImpactSolver {
   /// Renews the budget that bounds the work of one substep.
   void begin_substep();
 
-  /// Adds an impact to this round, if the budget allows. At least one of `points` must close.
+  /// Adds an impact to this round, if the budget allows. If none of `points` is closing, the impact
+  /// is solved only if one of its bodies has another impact in this round.
   void add_impact(const State& state, Workspace& workspace, uint32_t contact_index,
                   const std::array<ImpactPoint, 2>& points);
 
@@ -68,6 +71,17 @@ class ImpactSolver {
   [[nodiscard]] bool has_budget() const { return budget_ > 0; }
 
  private:
+  struct ImminentImpact {
+    uint32_t contact_index = 0;
+    std::array<ImpactPoint, 2> points;
+  };
+
+  void append_impact(const State& state, Workspace& workspace, uint32_t contact_index,
+                     const std::array<ImpactPoint, 2>& points, Fixed delay);
+  /// Appends those of `imminent_impacts_` that involve a struck body, at the time it is struck.
+  void collect_simultaneous_impacts(const State& state, Workspace& workspace);
+  /// Returns Impact::delay of the first impact of a struck body.
+  [[nodiscard]] Fixed find_delay(BodyIndex index) const;
   void add_body(const Workspace& workspace, BodyIndex index);
   /// Adds the contact as an inelastic impact if a struck body rests on it.
   void add_support(const State& state, Workspace& workspace, uint32_t contact_index);
@@ -80,6 +94,8 @@ class ImpactSolver {
                std::span<ImpactRow> joint_rows, int64_t iteration_count_max);
 
   std::vector<Impact> impacts_;
+  /// The contacts of this round that almost close.
+  std::vector<ImminentImpact> imminent_impacts_;
   std::vector<Impact*> coupled_impacts_;
   std::vector<ImpactRow> joint_rows_;
   /// The dynamic bodies that this round may accelerate, as a set and with their velocities.

@@ -103,7 +103,7 @@ HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideB
         mask_or(has_static_body,
                 max(relative_speed, approach_speed) >
                     min(min(a.shape.half_extents.x, b.shape.half_extents.x), kFixedOne / 2));
-    bits.closing = get_lane_bits(mask_and(mask_and(is_fast, manifold.distance > kSweepTolerance),
+    bits.closing = get_lane_bits(mask_and(mask_and(is_fast, manifold.distance > -1),
                                           approach > max(manifold.distance, kSweepApproachMin)));
     bits.contact |= bits.closing;
     // kEdgeOverlapMin already lets a box slide along a row of other boxes.
@@ -341,6 +341,18 @@ void sweep_pairs(const State& state, Workspace& workspace) {
   contact_indices.clear();
 }
 
+/// Selects ImpactSolver also for the open contacts that approach too slowly for a sweep.
+void mark_open_contacts(ContactGraph& graph) {
+  for (size_t index = 0; index < graph.get_contacts().size(); ++index) {
+    const auto kind = static_cast<PairKind>(graph.get_contacts()[index].pair_kind);
+    Manifold& manifold = graph.get_manifolds()[index];
+    if (manifold.first_point.separation >= 0 &&
+        (get_point_count(kind) == 1 || manifold.second_point.separation >= 0)) {
+      manifold.first_point.is_exact_impact = 1;
+    }
+  }
+}
+
 }  // namespace
 
 void collide_all_pairs(State& state, Workspace& workspace, PairCursors& cursors) {
@@ -357,6 +369,9 @@ void sweep_all_pairs(const State& state, Workspace& workspace) {
   sweep_pairs<PairKind::kCircles>(state, workspace);
   sweep_pairs<PairKind::kBoxAndCircle>(state, workspace);
   sweep_pairs<PairKind::kPolygonAndCircle>(state, workspace);
+  if (get_rules(state.version).has_impact_solver && is_small_experiment(state)) {
+    mark_open_contacts(workspace.graph);
+  }
 }
 
 }  // namespace tickarena::physics::HWY_NAMESPACE

@@ -13,7 +13,7 @@ constexpr int64_t kSurfaceSpeedRatio = 8;
 constexpr Fixed kDynamicSurfaceSpeedMin = to_fixed(0.5);
 /// Bounds the work per candidate.
 constexpr uint32_t kCoverCountMax = 48;
-/// A contact of two points carries weight if its normal is within 0.1 rad of the surface's.
+/// A contact of a box or polygon carries weight if its normal is within 0.1 rad of the surface's.
 constexpr int32_t kSupportCosineMin = to_q<30>(0.995);
 
 int64_t sum_speeds(const Body& body) {
@@ -47,14 +47,12 @@ struct Obstacle {
     const bool is_a = contact.index_b == moving_index;
     index = is_a ? contact.index_a : contact.index_b;
     normal = is_a ? manifold.frame.normal : -manifold.frame.normal;
-    has_two_points = get_point_count(static_cast<PairKind>(contact.pair_kind)) == 2;
     is_enabled = manifold.first_point.separation < kSeparationMax;
   }
 
   BodyIndex index;
   /// Points toward the moving body.
   Vector2 normal;
-  bool has_two_points;
   bool is_enabled;
 };
 
@@ -73,11 +71,12 @@ bool is_plane_fixed(const State& state, const Obstacle& surface, const Body& mov
 }
 
 bool is_covered(const State& state, const Obstacle& obstacle, const Obstacle& surface,
-                const Body& moving_body) {
+                BodyIndex moving_index) {
+  const bool has_edges = state.properties[moving_index].shape_type != ShapeType::kCircle;
   const int32_t cosine = project(obstacle.normal, surface.normal);
   if (!surface.is_enabled || obstacle.normal == surface.normal || cosine < -kUnitOne / 2 ||
-      (obstacle.has_two_points && cosine > kSupportCosineMin) ||
-      !is_plane_fixed(state, surface, moving_body)) {
+      (has_edges && cosine > kSupportCosineMin) ||
+      !is_plane_fixed(state, surface, state.bodies[moving_index])) {
     return false;
   }
   // If each lies behind the other's plane, the plane that fits both better is the surface.
@@ -139,7 +138,7 @@ void SeamFilter::disable_covered_contacts(const State& state, ContactGraph& grap
     uint32_t entry = first_entries_[moving_index];
     for (uint32_t count = 0; count < kCoverCountMax && entry != kEndOfList; ++count) {
       if (is_covered(state, obstacle, {graph, entries_[entry].contact_index, moving_index},
-                     state.bodies[moving_index])) {
+                     moving_index)) {
         covered_contacts_.push_back(contact_index);
         break;
       }
