@@ -68,7 +68,9 @@ void lose_leader_during_catch_up(Harness& harness) {
   std::vector<SimulatedNode*> members = harness.draw_members(arena);
   const PartitionId partition_id = get_partition_id(arena.arena_id);
   const SimulatedNode* leader = harness.cluster.find_leader(partition_id);
-  std::ranges::stable_partition(members, [&](const SimulatedNode* node) { return node != leader; });
+  if (const auto position = std::ranges::find(members, leader); position != members.end()) {
+    std::swap(*position, members.back());
+  }
   const size_t minority_size = harness.cluster.get_minority_size();
   const NodeSpan lagging_members = NodeSpan(members).first(minority_size);
 
