@@ -16,6 +16,7 @@ from pathlib import Path
 from checks.mutations import MUTATIONS_BY_CHECK, RESTORE_MUTATIONS_BY_CHECK, copy_record
 from harness.backups import MaintenanceScenario
 from harness.cluster import Cluster, ExistingCluster
+from harness.forced_recovery import ForcedRecoveryScenario
 from harness.scenario import FaultScenario, Scenario, run_scenario
 from record import Record
 
@@ -26,9 +27,12 @@ VARIANTS = {
     "maintenance": {"scenario_class": MaintenanceScenario, "member_count": 3, "spare_count": 1},
     "three": {"scenario_class": FaultScenario, "member_count": 3, "spare_count": 0},
     "five": {"scenario_class": FaultScenario, "member_count": 5, "spare_count": 0},
+    "forced": {"scenario_class": ForcedRecoveryScenario, "member_count": 3, "spare_count": 0},
 }
 # Without --variant, partitions of 5 get only the faults that hit several members at once.
-DEFAULT_FAULTS = {"five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes"}
+DEFAULT_FAULTS = {
+    "five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes|gradually kill|declare"
+}
 
 
 def parse_options():
@@ -63,10 +67,15 @@ def run_cluster(directory, record, options):
     record.add_expectation("crash", "(node id, exit code)", [], cluster.unexpected_exits)
 
 
-def run_checks(record):
-    """Yields the name and the violations of each check, and of each doctored record."""
+def run_checks(record, selected_checks):
+    """Yields the name and the violations of each check, and of each doctored record.
+
+    If `selected_checks` is None, all checks run.
+    """
     restore_checks = RESTORE_MUTATIONS_BY_CHECK if record.restore else {}
     for check, mutations in (MUTATIONS_BY_CHECK | restore_checks).items():
+        if selected_checks and check not in selected_checks:
+            continue
         yield check.__name__, list(itertools.islice(check(record), REPORTED_VIOLATIONS_MAX))
         for mutate in mutations:
             doctored = copy_record(record)
@@ -90,7 +99,7 @@ def check_cluster(options):
     reports = []
     try:
         run_cluster(directory, record, options)
-        reports += run_checks(record)
+        reports += run_checks(record, options.scenario_class.selected_checks)
     except Exception:
         reports.append(("run_scenario", [traceback.format_exc()]))
     (directory / "record.pickle").write_bytes(pickle.dumps(record))

@@ -4,9 +4,11 @@ import asyncio
 import json
 import os
 import secrets
+import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -67,6 +69,7 @@ class Cluster(ExistingCluster):
 
     def __enter__(self):
         (self.directory / "token.key").write_bytes(self.token_key)
+        self.runtime_root = Path(tempfile.mkdtemp(prefix="tickarena-independent-", dir="/dev/shm"))
         self.relay = subprocess.Popen(
             [*EXIT_WITH_PARENT, sys.executable, "-B", Path(__file__).with_name("relay.py")],
             stdin=subprocess.PIPE,
@@ -80,6 +83,7 @@ class Cluster(ExistingCluster):
         self.kill_processes(self.processes)
         self.relay.kill()
         self.relay.wait()
+        shutil.rmtree(self.runtime_root)
 
     def sign_token(self, **claims):
         return sign_token(self.token_key, **{"aud": CLUSTER_ID, **claims})
@@ -89,6 +93,9 @@ class Cluster(ExistingCluster):
 
     def get_data_directory(self, node_id):
         return self.directory / f"data-{node_id}"
+
+    def get_runtime_directory(self, node_id):
+        return self.runtime_root / str(node_id)
 
     def get_configuration_path(self, node_id):
         return self.directory / f"node-{node_id}.toml"
@@ -134,8 +141,12 @@ class Cluster(ExistingCluster):
                 continue
             path = self.get_configuration_path(node_id)
             command = [*prefix, self.binary, "node", "--config", path]
+            self.get_runtime_directory(node_id).mkdir(mode=0o700, exist_ok=True)
+            environment = os.environ | {"RUNTIME_DIRECTORY": self.get_runtime_directory(node_id)}
             with open(self.directory / f"node-{node_id}.log", "ab") as log:
-                process = subprocess.Popen(EXIT_WITH_PARENT + command, stdout=log, stderr=log)
+                process = subprocess.Popen(
+                    EXIT_WITH_PARENT + command, stdout=log, stderr=log, env=environment
+                )
             self.processes[node_id] = process
             host = f"{self.subnet}.{node_id}"
             self.call_relay("add_node", node_id, process.pid, host, RELAY_PORT, PEER_PORT)
@@ -152,6 +163,12 @@ class Cluster(ExistingCluster):
     def kill_nodes(self, node_ids):
         for node_id in self.kill_processes(node_ids):
             self.call_relay("remove_node", node_id)
+
+    def power_off_nodes(self, node_ids):
+        """Kills the nodes and deletes their restart markers. Unsynced writes are kept."""
+        self.kill_nodes(node_ids)
+        for node_id in node_ids:
+            shutil.rmtree(self.get_runtime_directory(node_id))
 
     def collect_exit_code(self, node_id):
         """Returns None while the process runs. After that, the node can be started again."""
@@ -188,6 +205,10 @@ class Cluster(ExistingCluster):
         self.signal_nodes(self.node_ids, signal.SIGCONT)
         self.start_nodes(self.node_ids)
 
+    async def run_log_command(self, node_id, *arguments):
+        path = self.get_configuration_path(node_id)
+        return await self.run_command("log", *arguments, "--config", path)
+
     async def find_repair_problem(self):
         """Returns None if the documented indicators say that all members are repaired."""
         for node_id, process in self.processes.items():
@@ -196,8 +217,7 @@ class Cluster(ExistingCluster):
         if self.sequencers != self.controllers:
             return await super().find_repair_problem()
         for node_id in self.sequencers:
-            path = self.get_configuration_path(node_id)
-            exit_code, partitions = await self.run_command("log", "status", "--config", path)
+            exit_code, partitions = await self.run_log_command(node_id, "status")
             if exit_code or not partitions:
                 return f"node_id={node_id}: {partitions}"
             for partition in partitions:

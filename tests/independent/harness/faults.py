@@ -11,6 +11,8 @@ from harness.workload import cancel_tasks
 # The router's 64 KB of unsent data, and the stalled viewer's receive buffer.
 BUFFERED_BYTES_MAX = 80_000
 RING_TICK_COUNT = 6 * 60
+# Longer than the 2 s after which release 0.1.0 stopped counting a dead member.
+FAILURE_INTERVAL_S = 3
 
 
 def name_calls(calls):
@@ -42,6 +44,10 @@ class Faults:
         calls += [(self.split_cluster,), (self.kill_simulators,), (self.overlap_faults,)]
         calls += [(self.stall_viewer,)]
         self.random.shuffle(calls)
+        calls += [(self.lose_majority_gradually, method) for method in ("kill", "partition")]
+        calls += [(self.restart_in_bare_majority, disk) for disk in ("intact", "old")]
+        calls += [(self.swap_dead_member,), (self.declare_member_lost,)]
+        calls += [(self.cut_roles, links) for links in ("frames", "both", "ticks", "commands")]
         # Last, because history segments and checkpoints exist only after a minute of load.
         calls += [(self.damage_each_member, f) for f in (disks.flip_bits, disks.wipe_disk)]
         return name_calls(calls)
@@ -118,6 +124,87 @@ class Faults:
             self.cluster.delay_links(others, others, 0)
             self.cluster.start_nodes(damaged)
             await asyncio.sleep(1.5)
+
+    async def lose_majority_gradually(self, method):
+        """Members fail one by one. The minority that is left must not commit, and is then wiped."""
+        cluster = self.cluster
+        last_members = self.select_nodes("leader")
+        last_failed_id, *first_failed_ids = self.members[cluster.minority_size :]
+        for node_id in first_failed_ids:
+            cluster.kill_nodes([node_id])
+            await asyncio.sleep(FAILURE_INTERVAL_S)
+            await self.observer.wait_for_progress()
+        (cluster.kill_nodes if method == "kill" else cluster.partition_nodes)([last_failed_id])
+        async with self.observer.expect_pause():
+            await asyncio.sleep(1)
+        cluster.kill_nodes(last_members)
+        for node_id in last_members:
+            disks.wipe_disk(cluster, node_id, self.random)
+
+    async def restart_in_bare_majority(self, disk):
+        """A process restarts while a minority is dead. Only an intact disk may count."""
+        cluster, restarted = self.cluster, self.members[:1]
+        disks.copy_disks(cluster, restarted)
+        cluster.kill_nodes(self.members[-cluster.minority_size :])
+        await self.observer.wait_for_progress()
+        cluster.kill_nodes(restarted)
+        if disk == "intact":
+            cluster.start_nodes(restarted)
+            await self.observer.wait_for_progress()
+            return
+        disks.restore_old_disk(cluster, restarted[0], self.random)
+        async with self.observer.expect_pause():
+            # The second start must not trust a marker that the first one wrote.
+            for _ in range(2):
+                cluster.kill_nodes(restarted)
+                cluster.start_nodes(restarted)
+                await asyncio.sleep(1)
+
+    async def swap_dead_member(self):
+        """A lagging member returns just as the leader dies."""
+        dead_ids = self.members[-self.cluster.minority_size :]
+        self.cluster.kill_nodes(dead_ids)
+        await asyncio.sleep(FAILURE_INTERVAL_S)
+        self.cluster.kill_nodes(self.members[:1])
+        self.cluster.start_nodes(dead_ids[:1])
+        await self.observer.wait_for_progress()
+
+    async def declare_member_lost(self):
+        """All hosts reboot, and the leader's returns only after it was declared lost."""
+        cluster, (missing_id, survivor_id, *_) = self.cluster, self.members
+
+        async def find_status_without_missing_id():
+            exit_code, status = await cluster.run_admin_command("status")
+            is_named = f"sequencers [{missing_id}]" in str(status) and "declare-lost" in str(status)
+            return None if exit_code and is_named else (exit_code, status)
+
+        async def find_refusal(*flags):
+            result = await cluster.run_log_command(survivor_id, "declare-lost", missing_id, *flags)
+            return result if result[0] else None
+
+        cluster.power_off_nodes(cluster.node_ids)
+        wait_until_resolved = functools.partial(self.observer.wait_until_resolved, "maintenance")
+        with self.observer.record_quorum_loss():
+            cluster.start_nodes([id for id in cluster.node_ids if id != missing_id])
+            await wait_until_resolved("missing node in status", find_status_without_missing_id)
+            await find_refusal()
+            await asyncio.sleep(1)
+        await wait_until_resolved("declaration", lambda: find_refusal("--accept-data-loss"))
+        await self.observer.wait_for_progress()
+
+    async def cut_roles(self, links):
+        """Cuts links between nodes that all remain reachable through a sequencer."""
+        cluster, leader = self.cluster, self.members[:1]
+        simulators = self.random.sample(cluster.simulators, len(cluster.simulators))
+        cuts = {
+            "frames": [(cluster.routers, simulators[:2])],
+            "both": [(leader, simulators[:1]), (cluster.routers, simulators[1:2])],
+            "ticks": [(leader, simulators)],
+            "commands": [(leader, self.select_nodes("gateway"))],
+        }[links]
+        for side, other_side in cuts:
+            cluster.partition_nodes(side, other_side)
+        await self.observer.wait_for_progress()
 
     async def damage_each_member(self, damage):
         """No original copy of any file remains, so each reported repair must be complete."""

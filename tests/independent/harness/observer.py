@@ -49,10 +49,19 @@ class Observer:
 
         await self.wait_until_resolved("progress", "progress", find_stuck_clients)
 
-    @contextlib.asynccontextmanager
-    async def expect_pause(self):
+    @contextlib.contextmanager
+    def record_quorum_loss(self):
         """Declares that no partition has a quorum from entry to exit."""
         started_at = time.monotonic()
+        try:
+            yield
+        finally:
+            loss = QuorumLoss(self.fault_name, started_at, time.monotonic())
+            self.record.quorum_losses.append(loss)
+
+    @contextlib.asynccontextmanager
+    async def expect_pause(self):
+        """Records a quorum loss, which lasts until every viewer has been told of it."""
         uninformed = set(self.workload.steady_viewers)
 
         async def find_uninformed_viewers():
@@ -61,12 +70,9 @@ class Observer:
             )
             return [(viewer.name, viewer.state) for viewer in uninformed]
 
-        try:
+        with self.record_quorum_loss():
             yield
             await self.wait_until_resolved("paused", "paused notice", find_uninformed_viewers)
-        finally:
-            loss = QuorumLoss(self.fault_name, started_at, time.monotonic())
-            self.record.quorum_losses.append(loss)
 
     async def get_fences(self):
         arena_ids = self.workload.arena_ids

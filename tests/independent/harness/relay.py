@@ -87,6 +87,12 @@ class Relay:
         del self.process_ids[node_id]
         self.servers.pop(node_id).close()
 
+    async def discard_held_bytes(self):
+        """Keeps only the ends of streams, as if the senders' hosts had died."""
+        for endpoint in self.endpoints:
+            if self.delays.get(endpoint.route, 0) is None:
+                endpoint.queue = collections.deque(x for x in endpoint.queue if x[1] is None)
+
     async def set_delays(self, delays):
         self.delays = {(source, destination): delay_s for source, destination, delay_s in delays}
         for endpoint in list(self.endpoints):

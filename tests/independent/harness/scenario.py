@@ -25,6 +25,9 @@ SLOW_EVENTS = (
 class Scenario:
     """Puts load on a cluster for `duration_s`, while others may inject faults."""
 
+    selected_checks = None
+    slow_events = SLOW_EVENTS
+
     def __init__(self, cluster, record, task_group, options):
         self.cluster, self.record, self.options = cluster, record, options
         self.workload = Workload(cluster, record, task_group, options.seed)
@@ -62,7 +65,7 @@ class Scenario:
         self.observer.fault_name = "end"
 
         async def find_missing_events():
-            return [name for name in SLOW_EVENTS if not self.record.event_counts[name]]
+            return [name for name in self.slow_events if not self.record.event_counts[name]]
 
         await self.observer.wait_until_resolved("progress", "slow events", find_missing_events)
         # The first call ends the senders that start further ones.
