@@ -203,10 +203,13 @@ TEST_F(BlobRepairerTest, AnotherGenerationSuppliesOnlyInheritedBlobsAlsoAfterARe
   EXPECT_TRUE(copy_disk(1).contains("quarantine/1/0/0/reused"));
 }
 
-TEST_F(BlobRepairerTest, ListingFollowsEarlierRemovals) {
+TEST_F(BlobRepairerTest, ListingHasTheBlobsOfOneShardAfterEarlierRemovals) {
   for (const char* name : {"1.a", "1.b", "2.a", "2.b", "21.a"}) {
     ASSERT_TRUE(store_blob(0, name, ""));
   }
+  const BlobKey other_shard_key{kPartitionId, 1, "3.a"};
+  stores[0]->write_file(other_shard_key, encode_blob_file(other_shard_key, ""),
+                        [](const auto& stored) { EXPECT_TRUE(stored); });
   stores[0]->remove_file(make_key("1.b"));
   stores[0]->remove_files(make_key("2."));
   std::vector<std::string> names;

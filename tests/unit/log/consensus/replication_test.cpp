@@ -298,9 +298,10 @@ TEST(Storage, FullDiskCostsLeadershipAndLosesNothing) {
 
 TEST(Storage, FailedSyncIsNotAcknowledgedUntilTheDataIsWrittenAgain) {
   CheckedCluster cluster;
+  // Once the spare segment is prepared, the next sync is that of the entry.
+  cluster.run_for(1s);
   cluster.isolate_node(kNodeC);
-  // The sync of a spare segment may precede that of the entry.
-  cluster.get_machine(kNodeB).get_disk().fail_syncs(2);
+  cluster.get_machine(kNodeB).get_disk().fail_syncs(1);
   const LogIndex index = *cluster.propose(kNodeA);
   cluster.run_for(100ms);
   EXPECT_LT(cluster.get_checker().get_last_index(), index);

@@ -180,6 +180,43 @@ TEST_F(Members, SurvivorUsesTheQuarantineAfterASnapshotAndARestart) {
   EXPECT_EQ(read_tick(1).error_message(), "");
 }
 
+// The same faults, but B keeps its restart marker.
+TEST_F(Members, CancelledForcedRecoveryKeepsTheOnlyIntactBlob) {
+  start_members();
+  const auto& handle = open_session({});
+  submit_commands(handle, 1, 200);
+  simulation.run_for(3s);
+  get_machine(node_b).kill_process();
+  simulation.run_for(200ms);
+  get_machine(node_a).cut_power();
+  simulation.run_for(5s);
+  const DiskImage intact_image = get_machine(node_b).get_disk().copy_image();
+  const std::string path =
+      get_machine(node_c).get_disk().flip_random_bit(simulation.get_random(), ".scene").value();
+  ASSERT_TRUE(log_hosts[node_c]->force_recovery(kPartitionId, false));
+  start_node(node_b);
+  simulation.run_for(3s);
+  get_machine(node_a).get_disk().restore_image({});
+  start_node(node_a);
+  simulation.run_for(60s);
+  EXPECT_TRUE(branches.contains("recovery.force_cancelled"));
+  for (const NodeId node_id : kSequencerIds) {
+    EXPECT_EQ(get_machine(node_id).get_disk().copy_image().at(path), intact_image.at(path));
+  }
+  EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+}
+
+TEST_F(Members, FirstWriteOfABlobLeavesItsMemberHealthy) {
+  start_members();
+  wait_until([&] { return are_members_healthy(); });
+  const size_t segment_count = count_files(node_b, ".history.");
+  for (int step = 0; step < 30'000; ++step) {
+    simulation.run_for(100us);
+    ASSERT_TRUE(are_members_healthy());
+  }
+  EXPECT_GT(count_files(node_b, ".history."), segment_count);
+}
+
 TEST_F(Members, ForcedRecoveryDoesNotReuseTheIdOfALostArena) {
   start_members();
   get_machine(node_c).kill_process();
