@@ -215,7 +215,7 @@ class Faults:
             await self.observer.wait_for_repair()
 
     async def kill_all_nodes(self, damage):
-        self.cluster.kill_nodes(self.cluster.node_ids)
+        self.cluster.power_off_nodes(self.cluster.node_ids)
         for node_id in self.select_nodes("leader"):
             damage(self.cluster, node_id, self.random)
         for node_id in self.random.sample(self.cluster.node_ids, len(self.cluster.node_ids)):
