@@ -29,9 +29,11 @@ VARIANTS = {
     "five": {"scenario_class": FaultScenario, "member_count": 5, "spare_count": 0},
     "forced": {"scenario_class": ForcedRecoveryScenario, "member_count": 3, "spare_count": 0},
 }
-# Without --variant, partitions of 5 get only the faults that hit several members at once.
+# Without --variant, partitions of 5 get only the faults that hit several members, and partitions of
+# 3 omit the slowest faults.
 DEFAULT_FAULTS = {
-    "five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes|gradually kill|declare"
+    "three": "^(?!lose_majority_gradually|swap_dead_member)",
+    "five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes|gradually kill",
 }
 
 
