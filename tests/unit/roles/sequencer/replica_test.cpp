@@ -65,13 +65,19 @@ TEST_F(Replicas, NewLeaderKeepsTheReplicasAndContinuesWithoutABurst) {
   for (const NodeId node_id : {NodeId{1}, NodeId{2}, NodeId{3}}) {
     start_node(node_id);
   }
-  const Instant restarted_at = simulation.get_time();
+  wait_until([&] {
+    return std::ranges::any_of(log_hosts, [](const auto& entry) {
+      const auto status = entry.second->get_status(kPartitionId);
+      return status && status->role == MemberRole::kLeader;
+    });
+  });
+  const Instant elected_at = simulation.get_time();
   for (int index = 0; index < 60; ++index) {
     const uint64_t committed_tick = inspect_arena().committed_tick();
     EXPECT_GE(committed_tick, tick);
     // A partial period may contain a deadline too.
     const uint64_t deadline_count =
-        (simulation.get_time() - restarted_at + kTickPeriod - 1ns) / kTickPeriod;
+        (simulation.get_time() - elected_at + kTickPeriod - 1ns) / kTickPeriod;
     // One tick may have been in flight, and a new leader closes one at once.
     EXPECT_LE(committed_tick, tick + 2 + deadline_count);
     simulation.run_for(100ms);
