@@ -275,6 +275,13 @@ void Engine::remove_body(BodyIndex index) {
   state.bounds[index] = {};
 }
 
+Result<void> Engine::validate_position(BodyIndex index, Vector2 position) const {
+  BodyDefinition definition = get_body_definition(index);
+  definition.position = position;
+  TICKARENA_RETURN_IF_ERROR(validate_body(definition));
+  return check_room(*state_, position);
+}
+
 Result<void> Engine::set_pose(BodyIndex index, const Pose& pose) {
   State& state = *state_;
   const BodyProperties& properties = state.properties[index];
@@ -283,10 +290,7 @@ Result<void> Engine::set_pose(BodyIndex index, const Pose& pose) {
                       properties.id,
                       properties.type == BodyType::kStatic ? "is static" : "has joints");
   }
-  BodyDefinition definition = get_body_definition(index);
-  definition.position = pose.position;
-  TICKARENA_RETURN_IF_ERROR(validate_body(definition));
-  TICKARENA_RETURN_IF_ERROR(check_room(state, pose.position));
+  TICKARENA_RETURN_IF_ERROR(validate_position(index, pose.position));
   Box& box = state.bounds[index].box;
   wake_region(state, box);
   Body& body = state.bodies[index];

@@ -106,9 +106,11 @@ class Engine {
   void apply_drive(BodyIndex index, Fixed left_speed, Fixed right_speed);
   /// Ignores a static body. The arguments must pass validate_velocity().
   void set_velocity(BodyIndex index, Vector2 velocity, Fixed angular_velocity);
+  /// Returns kInvalidArgument for a `position` beyond kCoordinateMax, and kLimitExceeded if too
+  /// many bodies cover it.
+  [[nodiscard]] Result<void> validate_position(BodyIndex index, Vector2 position) const;
   /// Moves the body, stops it, and wakes it and the bodies near its old and new position. Returns
-  /// kInvalidArgument for a static body, a body with joints or a position beyond kCoordinateMax,
-  /// and kLimitExceeded if too many bodies cover the position.
+  /// kInvalidArgument for a static body or one with joints, or the error of validate_position().
   [[nodiscard]] Result<void> set_pose(BodyIndex index, const Pose& pose);
 
   /// Advances the world by 1/60 s.

@@ -1,6 +1,7 @@
 #include "simulation/world/command_executor.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "simulation/world/population.hpp"
@@ -215,12 +216,14 @@ CommandExecutor::Outcome CommandExecutor::apply(const ReturnRoverCommand& comman
     }
     const physics::BodyIndex index = *state_.engine.find_body(body_id);
     const StartPose start = select_return_pose(body_id, state_);
+    if (const auto result = state_.engine.validate_position(index, start.position); !result) {
+      return unexpected(convert_engine_error(result.error()));
+    }
     for (const JointId joint_id : state_.engine.get_joint_ids(index)) {
       remove_joint(joint_id);
     }
-    if (const auto result = state_.engine.set_pose(index, {start.position, start.angle}); !result) {
-      return unexpected(convert_engine_error(result.error()));
-    }
+    // Cannot fail: the position is valid, and the rover is dynamic and has no joints.
+    std::ignore = state_.engine.set_pose(index, {start.position, start.angle});
     state_.holds.erase_if([&](const auto& entry) { return entry.key.body_id == body_id; });
     // Viewers replace an added body that exists, also while the world is paused.
     if (std::ranges::count(events_.added_bodies, body_id) == 0) {

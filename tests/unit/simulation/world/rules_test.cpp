@@ -101,6 +101,23 @@ TEST_F(Rules, RoverReturnsToItsStartUnlessThatIsOccupied) {
   EXPECT_EQ(get_state(rover).pose.position, to_fixed(-5, 3));
 }
 
+TEST_F(Rules, FailedReturnKeepsTheJoints) {
+  load_scene(R"({"rover_starts": [{"position": [-5, 0]}], "linear_damping": 2,
+      "rover_area": {"min": [-5.5, -0.5], "max": [-4.5, 0.5]},
+      "bodies": [{"size": [1, 1], "position": [5, 5]}]})");
+  create_object(kAda, ClaimRoverCommand{});
+  send_command(kAda, make_push(kOwnRover, 120));
+  run_ticks(120);
+  const auto joint_id = create_object<JointId>(kAda, make_link(kOwnRover, kCrate));
+  for (int index = 0; index < 32; ++index) {
+    create_object(kTeacher, SpawnCommand{{.type = physics::BodyType::kStatic,
+                                          .shape = physics::make_circle(to_fixed(1)),
+                                          .position = to_fixed(-5, 0)}});
+  }
+  EXPECT_EQ(send_command(kAda, ReturnRoverCommand{}), kArenaFull);
+  EXPECT_TRUE(world_.get_engine().find_joint(joint_id));
+}
+
 TEST_F(Rules, MotorRunsAtSpeedOrHoldsTargetAcrossCheckpoint) {
   for (const std::string_view type : {"revolute", "prismatic"}) {
     load_scene(fmt::format(R"({{"bodies": [{{"name": "post", "type": "static", "radius": 0.1}},
