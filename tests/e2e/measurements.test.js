@@ -8,9 +8,17 @@ import { getRepositoryPath, startCluster } from "./cluster.js";
 const cluster = await startCluster();
 after(() => cluster.stop());
 
+test("formatCsv needs no loaded replay, and accepts rows stored with release 0.1.0", () => {
+  const row = { tick: 30, bodyId: 1, x: 2 ** -16, y: -0, angle: 0, velocityX: 1, velocityY: 2 };
+  const csv = formatCsv([{ ...row, angularVelocity: 3, kineticEnergy: 4, potentialEnergy: 5 }]);
+  assert.equal(csv.split("\r\n")[1], '30,0.5,1,1.52587890625e-05,0,0,1,2,3,4,5,,,,"",""');
+});
+
 test("a pause does not change the measured gravity, and both CSV writers agree", async (t) => {
   const ball = { name: "=Bäll,1", size: [1, 2], density: 3, position: [0, 400] };
-  const links = await cluster.createArena({ gravity: [0, -1], bodies: [ball] });
+  // The drift gives values on both sides of the threshold of the exponent notation.
+  const bodies = [{ ...ball, velocity: [0.001, 0] }];
+  const links = await cluster.createArena({ gravity: [0, -1], bodies });
   const teacher = await joinArena(links.teacher);
   t.after(() => teacher.close());
   const pause = await teacher.setPaused(true);

@@ -1,5 +1,4 @@
 import { Api, type Experiment, getSourcePath } from "./api.js";
-import { loadCsvFormatter } from "./csv.js";
 import { parseLink, requireArenaId, retryRequest, sendRequest } from "./http.js";
 import { Replay } from "./replay.js";
 import { TickarenaError } from "./types.js";
@@ -33,7 +32,6 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
       : findExperiment(await retry(() => api.listExperiments(arenaId)), selector);
   const lastTick = experiment?.lastTick ?? (await retry(() => api.getArena(arenaId))).verifiedTick;
 
-  await loadCsvFormatter();
   const wasm = await WasmInstance.create();
   const handle = wasm.call("create_replay");
   const versionQuery = `?engine_version_max=${wasm.call("get_engine_version_max", handle)}`;

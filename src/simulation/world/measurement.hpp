@@ -7,7 +7,7 @@
 #include "simulation/world/world.hpp"
 
 /// The exact state of a body in SI units, and its CSV format (docs/experiments.md). The command
-/// line and the SDKs all use this implementation.
+/// line and the SDKs use this implementation; sdk/typescript/src/csv.ts repeats the CSV format.
 namespace tickarena::world {
 
 /// `time_s` is simulated time, which stands still in the ticks whose `is_paused` is 1.
