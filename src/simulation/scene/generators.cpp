@@ -13,6 +13,7 @@ namespace {
 struct Generator {
   std::string_view kind;
   void (*generate)(SceneSize, SceneBuilder&);
+  /// 0 if the contents are fixed.
   uint32_t default_body_count;
 };
 
@@ -40,6 +41,12 @@ Result<world::Scene> generate_scene(const GeneratorParameters& parameters) {
   if (generator == kGenerators.end()) {
     return make_error(ErrorCode::kInvalidArgument, "kind=\"{}\" is not one of {}", parameters.kind,
                       fmt::join(get_generator_kinds(), ", "));
+  }
+  const bool is_empty_as_requested = parameters.kind == "empty" && parameters.body_count == 0;
+  if (parameters.body_count && generator->default_body_count == 0 && !is_empty_as_requested) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "bodies={} would have no effect: kind=\"{}\" has fixed contents",
+                      *parameters.body_count, parameters.kind);
   }
   const SceneSize size{parameters.body_count.value_or(generator->default_body_count),
                        parameters.rover_count};

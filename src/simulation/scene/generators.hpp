@@ -14,7 +14,7 @@ namespace tickarena::scene {
 struct GeneratorParameters {
   /// One of get_generator_kinds().
   std::string kind;
-  /// Dynamic bodies, without rovers. Absent: the kind's default.
+  /// Dynamic bodies, without rovers. Absent: the kind's default. Refused if the kind is fixed.
   std::optional<uint32_t> body_count;
   /// The number of rovers for which the scene keeps free start poses. More can still join.
   uint32_t rover_count = 30;

@@ -25,6 +25,16 @@ std::string get_error(std::string_view document) {
   return bytes ? "no error" : bytes.error().message;
 }
 
+TEST(SceneDocument, FixedKindsRefuseABodyCount) {
+  for (const std::string_view kind : {"demo", "sumo", "empty", "pendulums"}) {
+    EXPECT_THAT(get_error(fmt::format(R"({{"kind": "{}", "bodies": 5}})", kind)),
+                HasSubstr("bodies=5 would have no effect"));
+  }
+  EXPECT_FALSE(compile_scene(R"({"kind": "demo", "bodies": 0})"));
+  EXPECT_TRUE(compile_scene(R"({"kind": "empty", "bodies": 0})"));
+  EXPECT_TRUE(compile_scene(R"({"kind": "sumo", "bodies": [{"radius": 1}]})"));
+}
+
 TEST(SceneDocument, KindSelectsAGenerator) {
   EXPECT_TRUE(compile_valid_scene(R"({"kind": "pile", "bodies": 40, "rovers": 2, "seed": 9})") ==
               generate_scene({"pile", 40, 2, 9}).value());
