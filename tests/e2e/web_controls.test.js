@@ -138,6 +138,23 @@ test("every control is on screen and uncovered on a small or landscape phone", a
   }
 });
 
+test("the arrow keys drive under gravity if students may only drive", async (t) => {
+  const links = await fixture.cluster.createArena({
+    gravity: [0, -10],
+    permissions: { is_drive_only: true },
+    rover_starts: [{ position: [0, 0.6] }],
+    bodies: [{ type: "static", size: [100, 1], position: [0, -0.5] }],
+  });
+  const [page] = await joinInBrowser(t, fixture.browser, [links.student]);
+  await page.waitForFunction(() => arena.getRover());
+  await page.keyboard.down("ArrowRight");
+  await page.waitForFunction(() => arena.getRover().x > 1);
+  await page.keyboard.up("ArrowRight");
+  await page.keyboard.down("ArrowLeft");
+  await page.waitForFunction(() => arena.getRover().x < 0);
+  assert.equal(await page.getByText("does not allow").count(), 0);
+});
+
 test("a teacher adds a motor, returns their rover, limits students and plots a pause", async (t) => {
   const [page, { id }] = await joinAs(t, "teacher");
   await page.getByLabel("Students may").selectOption("drive");

@@ -27,6 +27,7 @@ export function startSteering(arena: Arena): void {
   const pressedKeys = new Set<string>();
   let joystick: Vector = { x: 0, y: 0 };
   let wasSteering = false;
+  const thrusters = { isRefused: false };
 
   const sendInput = () => {
     const input = { ...joystick };
@@ -36,7 +37,7 @@ export function startSteering(arena: Arena): void {
     }
     const isSteering = input.x !== 0 || input.y !== 0;
     if (isSteering || wasSteering) {
-      sendSteeringCommand(arena, input, isSteering && !wasSteering);
+      sendSteeringCommand(arena, input, isSteering && !wasSteering, thrusters);
     }
     wasSteering = isSteering;
   };
@@ -61,8 +62,16 @@ export function startSteering(arena: Arena): void {
   addJoystickListener((direction) => (joystick = direction));
 }
 
-function sendSteeringCommand(arena: Arena, input: Vector, isFirst: boolean): void {
-  if (!arena.getRover()) {
+/** Views carry no permissions, so each key press tries the thrusters and drives if they are refused. */
+function sendSteeringCommand(
+  arena: Arena,
+  input: Vector,
+  isFirst: boolean,
+  thrusters: { isRefused: boolean },
+): void {
+  thrusters.isRefused &&= !isFirst;
+  const rover = arena.getRover();
+  if (!rover) {
     // A teacher gets a rover by starting to steer.
     if (isFirst) {
       reportOutcome(arena.claimRover());
@@ -71,15 +80,31 @@ function sendSteeringCommand(arena: Arena, input: Vector, isFirst: boolean): voi
   }
   const [x, y] = [input.x, input.y].map((value) => Math.max(-1, Math.min(1, value)));
   const gravity = arena.getProperties()?.gravity;
-  if (gravity?.x || gravity?.y) {
+  const hasGravity = Boolean(gravity?.x) || Boolean(gravity?.y);
+  if (hasGravity && !thrusters.isRefused) {
     const force = { x: x * THRUST_N, y: y * THRUST_N };
-    reportOutcome(arena.applyForce({ ...force, durationTicks: HOLD_TICKS }));
+    const command = arena.applyForce({ ...force, durationTicks: HOLD_TICKS });
+    void command.then((outcome) => {
+      if (outcome.status === "failed" && outcome.code === "not_permitted") {
+        thrusters.isRefused = true;
+      } else {
+        reportOutcome(command);
+      }
+    });
   } else {
-    const [speed, turn] = [y * SPEED_M_PER_S, x * TURN_SPEED_M_PER_S];
+    const control = hasGravity ? convertToDriveInput({ x, y }, rover.angle) : { x, y };
+    const [speed, turn] = [control.y * SPEED_M_PER_S, control.x * TURN_SPEED_M_PER_S];
     reportOutcome(
       arena.drive({ left: speed + turn, right: speed - turn, durationTicks: HOLD_TICKS }),
     );
   }
+}
+
+/** Returns the turn (x) and throttle (y) that move a rover at `angle` along the world's `direction`. */
+function convertToDriveInput(direction: Vector, angle: number): Vector {
+  const forward = direction.x * Math.cos(angle) + direction.y * Math.sin(angle);
+  const right = direction.x * Math.sin(angle) - direction.y * Math.cos(angle);
+  return { x: forward < 0 ? -right : right, y: forward };
 }
 
 /** Reports directions within the unit circle, with y up. */
