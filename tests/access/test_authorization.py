@@ -23,6 +23,7 @@ ENDPOINTS = [
     ("POST", "/v1/arenas", ACCOUNTS, {"name": "b", "scene": {}}),
     ("GET", "/v1/arenas", ACCOUNTS, None),
     ("GET", ARENA, TEACHERS, None),
+    ("POST", ARENA + "/settings", OWNER, {"keeps_running": True}),
     ("POST", ARENA + "/links", TEACHERS, {"role": "student"}),
     ("GET", ARENA + "/links", TEACHERS, None),
     ("GET", ARENA + "/roster", TEACHERS, None),

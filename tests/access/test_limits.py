@@ -8,7 +8,7 @@ from pathlib import Path
 import websockets
 import xxhash
 from client import messages, payloads
-from fixture import ClusterTest, receive_error
+from fixture import ClusterTest, receive_error, wait_until
 from harness.cluster import CLIENT_PORT
 
 ZSTD_BLOCK_BYTES = 128 << 10
@@ -51,6 +51,27 @@ class LimitTest(ClusterTest):
         ]
         writer.write("\r\n".join(lines).encode())
         return reader, writer
+
+    async def test_teacher_keeps_at_most_three_arenas_running(self):
+        owner = await self.create_account("grace")
+        arenas = [await self.create_arena(owner) for _ in range(5)]
+
+        def set_keep_running(token, arena, value):
+            return self.get_error(token, "POST", f"{arena}/settings", {"keeps_running": value})
+
+        async def has_verified_tick():
+            return (await self.call(owner, "GET", arenas[0]))["verified_tick"] > 0
+
+        self.assertEqual(await set_keep_running(owner, arenas[0], "yes"), "invalid_argument")
+        for arena in [*arenas[:3], arenas[0]]:
+            self.assertIsNone(await set_keep_running(owner, arena, True))
+        await wait_until(has_verified_tick)
+        self.assertEqual(await set_keep_running(owner, arenas[3], True), "limit_exceeded")
+        self.assertIsNone(await set_keep_running(owner, arenas[0], False))
+        self.assertIsNone(await set_keep_running(owner, arenas[3], True))
+        self.assertIsNone(await set_keep_running(self.admin, arenas[4], True))
+        settings = [(await self.call(owner, "GET", arena))["keeps_running"] for arena in arenas]
+        self.assertEqual(settings, [False, True, True, True, True])
 
     async def test_requests_in_every_form_of_rfc_9112_are_answered(self):
         async def get_status(start, *fields, body=""):

@@ -31,6 +31,22 @@ after(async () => {
 
 const findRow = (page, listId, text) => page.locator(`#${listId} li`).filter({ hasText: text });
 
+test("a teacher keeps an arena running without clients", async (t) => {
+  const page = await (await createProfile(t, browser))(cluster.links.dashboard);
+  await page.getByLabel("Name", { exact: true }).fill("Overnight");
+  await clickButton(page, "Create arena");
+  const checkbox = findRow(page, "arena-list", "Overnight").getByLabel("Keep running");
+  await checkbox.click();
+  const { id } = (await cluster.api.listArenas()).find(({ name }) => name === "Overnight");
+  await waitUntil(async () => (await cluster.api.getArena(id)).verifiedTick > 0);
+  await page.reload();
+  assert.equal(await checkbox.isChecked(), true);
+  await cluster.api.setKeepRunning(id, false);
+  await page.reload();
+  assert.equal(await checkbox.isChecked(), false);
+  await cluster.api.deleteArena(id);
+});
+
 test("a teacher creates an arena, shares it and controls the class", async (t) => {
   const name = "<b>Période 3</b> 教室";
   const studentName = "<img src=x>=1+1 ليلى";

@@ -9,7 +9,7 @@ import {
 } from "./controls";
 import { createElement, getElement, setText, showHeading, showPage } from "./dom";
 import { copyShareLink, makeLink, makeRecentReplayLink, type PageLink } from "./links";
-import { describeError } from "./messages";
+import { describeError, reportError } from "./messages";
 
 const TEMPLATES = [
   { kind: "demo", name: "Playground", summary: "Crates, balls and chains to push around" },
@@ -124,7 +124,23 @@ async function refreshArenaList(api: Api): Promise<void> {
   showRows("arena-list", arenas, (arena) => createArenaRow(api, arena));
 }
 
-function createArenaRow(api: Api, { id, name, state, createdAt }: ArenaSummary): HTMLElement {
+function createKeepRunningCheckbox(api: Api, { id, keepsRunning }: ArenaSummary): HTMLElement {
+  const checkbox = createElement("input", { type: "checkbox", checked: keepsRunning });
+  checkbox.onchange = async () => {
+    checkbox.disabled = true;
+    await api.setKeepRunning(id, checkbox.checked).catch((error: unknown) => {
+      checkbox.checked = !checkbox.checked;
+      reportError(error);
+    });
+    checkbox.disabled = false;
+    await refreshArenaList(api).catch(reportError);
+  };
+  const title = "Otherwise the arena stops a minute after everyone has left, until someone returns";
+  return createElement("label", { title }, checkbox, "Keep running");
+}
+
+function createArenaRow(api: Api, arena: ArenaSummary): HTMLElement {
+  const { id, name, state, createdAt } = arena;
   const { token } = api.endpoint;
   const openImport = async () => {
     const experiment = (await api.listExperiments(id)).at(0)?.id;
@@ -147,6 +163,7 @@ function createArenaRow(api: Api, { id, name, state, createdAt }: ArenaSummary):
     state === "imported"
       ? [createButton("Replay", openImport, "primary")]
       : [
+          createKeepRunningCheckbox(api, arena),
           createButton("Open", () => location.assign(makeLink(token, { arena: id })), "primary"),
           createButton("Student link", copyStudentLink),
           createButton("Replay", openReplay),

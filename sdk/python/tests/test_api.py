@@ -24,6 +24,11 @@ class ApiTest(unittest.TestCase):
             self.assertLess(time.monotonic(), deadline)
             time.sleep(0.02)
 
+    def test_teacher_keeps_an_arena_running(self):
+        for keeps_running in (True, False):
+            self.api.set_keep_running(self.arena_id, keeps_running)
+            self.assertIs(self.api.get_arena(self.arena_id).keeps_running, keeps_running)
+
     def test_teacher_removes_a_student_and_revokes_the_link(self):
         (entry,) = self.api.get_roster(self.arena_id)
         self.assertEqual((entry.id, entry.name), (self.student.participant_id, "أمل"))

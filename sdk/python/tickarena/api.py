@@ -29,6 +29,7 @@ class ArenaSummary:
     created_at: int
     state: str
     tick: int
+    keeps_running: bool
 
 
 @dataclass(frozen=True)
@@ -126,6 +127,11 @@ class Api:
 
     def get_arena(self, arena_id: int) -> ArenaDetails:
         return _read_record(ArenaDetails, self._request_json("GET", f"/v1/arenas/{arena_id}"))
+
+    def set_keep_running(self, arena_id: int, keeps_running: bool) -> None:
+        """Whether the arena runs without clients. An account's fourth raises "limit_exceeded"."""
+        body = {"keeps_running": keeps_running}
+        send_request(self._link, "POST", f"/v1/arenas/{arena_id}/settings", body)
 
     def delete_arena(self, arena_id: int, delete_experiments: bool = False) -> None:
         """Raises "conflict" if the arena has experiments, unless `delete_experiments` is set."""

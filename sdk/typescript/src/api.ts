@@ -26,6 +26,7 @@ export interface ArenaSummary {
   createdAt: number;
   /** "imported" is a read-only arena that holds one imported experiment. */
   state: "starting" | "live" | "overloaded" | "hibernated" | "suspended" | "imported";
+  keepsRunning: boolean;
   tick: number;
 }
 
@@ -134,6 +135,12 @@ export class Api {
   /** The gateway replays the arena from its newest checkpoint for each call, so do not poll it. */
   getControls(arenaId: number): Promise<ArenaControls> {
     return requestJson(this.endpoint, "GET", `/v1/arenas/${arenaId}/controls`);
+  }
+
+  /** Whether the arena runs without clients. Fails with "limit_exceeded" for an account's fourth. */
+  async setKeepRunning(arenaId: number, keepsRunning: boolean): Promise<void> {
+    const body = { keeps_running: keepsRunning };
+    await sendRequest(this.endpoint, "POST", `/v1/arenas/${arenaId}/settings`, body);
   }
 
   /** Fails with "conflict" if the arena has experiments, unless `deleteExperiments` is set. */

@@ -112,6 +112,14 @@ Result<void> show_arena(ApiClient& client, uint64_t arena_id, bool prints_json) 
   return print_object(request_json(client, "GET", get_arena_path(arena_id)), prints_json);
 }
 
+Result<void> set_keep_running(ApiClient& client, uint64_t arena_id, bool keeps_running,
+                              bool prints_json) {
+  const Json settings = {{"keeps_running", keeps_running}};
+  TICKARENA_RETURN_IF_ERROR(
+      request_json(client, "POST", get_arena_path(arena_id) + "/settings", settings));
+  return print_object(settings, prints_json);
+}
+
 Result<void> delete_arena(ApiClient& client, uint64_t arena_id, bool deletes_experiments,
                           bool prints_json) {
   TICKARENA_RETURN_IF_ERROR(client.send_request(

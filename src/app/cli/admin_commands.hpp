@@ -31,6 +31,8 @@ Result<void> submit_creation(ApiClient& client, const Json& body, uint32_t ttl_s
                              const std::string& path = "/v1/arenas");
 Result<void> list_arenas(ApiClient& client, bool prints_json);
 Result<void> show_arena(ApiClient& client, uint64_t arena_id, bool prints_json);
+Result<void> set_keep_running(ApiClient& client, uint64_t arena_id, bool keeps_running,
+                              bool prints_json);
 Result<void> delete_arena(ApiClient& client, uint64_t arena_id, bool deletes_experiments,
                           bool prints_json);
 Result<void> create_links(ApiClient& client, uint64_t arena_id, uint32_t ttl_s, bool prints_json);

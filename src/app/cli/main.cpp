@@ -215,6 +215,12 @@ class CommandLine {
     fork.add_option("name", fork_.name, "Name of the new arena; default: that of the source");
     fork.add_option("--tick", fork_.tick, "Default: the last verified tick");
     add_ttl_option(fork);
+    add_arena_command(arena, "keep-running", "Keep an arena running while it has no clients",
+                      [this](auto& client) {
+                        return set_keep_running(client, arena_id_, !allows_hibernation_,
+                                                prints_json_);
+                      })
+        .add_flag("--off", allows_hibernation_, "Let it hibernate again");
     add_arena_command(arena, "delete", "Delete an arena and its history, irreversibly",
                       [this](auto& client) {
                         return delete_arena(client, arena_id_, deletes_experiments_, prints_json_);
@@ -551,6 +557,7 @@ class CommandLine {
   std::string path_;
   std::string source_;
   bool deletes_experiments_ = false;
+  bool allows_hibernation_ = false;
   SaveExperimentOptions save_;
   ForkOptions fork_;
   CsvOptions csv_;

@@ -190,6 +190,12 @@ Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
     const Result<pb::SavedAction> action = save_action(arena, change);
     TICKARENA_RETURN_IF_ERROR(action);
     *result.mutable_action() = *action;
+  } else if (change.has_keeps_running()) {
+    if (change.keeps_running() && arena.is_suspended()) {
+      return make_error(ErrorCode::kConflict, "arena_id={} is {} and cannot run", arena.arena_id(),
+                        arena.properties().is_imported() ? "imported" : "suspended");
+    }
+    arena.set_keeps_running(change.keeps_running());
   } else if (change.has_cleared_students()) {
     clear_students(arena, change.cleared_students());
   } else if (change.has_link_revocation()) {

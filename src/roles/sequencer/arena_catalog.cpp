@@ -181,6 +181,7 @@ pb::ArenaDescription summarize_arena(const pb::ArenaRecord& arena) {
   description.set_created_at_unix_s(properties.created_at_unix_s());
   description.set_state(arena.is_suspended() ? pb::ARENA_STATE_SUSPENDED
                                              : pb::ARENA_STATE_HIBERNATED);
+  description.set_keeps_running(arena.keeps_running());
   description.set_first_tick(arena.first_tick());
   description.set_committed_tick(get_committed_tick(arena).value);
   description.set_verified_tick(get_verified_tick(arena).value);

@@ -44,6 +44,10 @@ void add_placements(const pb::ArenaRecord& arena,
   }
 }
 
+bool runs_without_clients(const pb::ArenaRecord& arena) {
+  return !arena.scheduled_ticks().empty() || (arena.keeps_running() && !arena.is_suspended());
+}
+
 LiveArena::LiveArena(LeaderContext& context, const pb::ArenaRecord& arena)
     : context_(context),
       arena_(arena),
@@ -60,7 +64,7 @@ void LiveArena::add_update(pb::SequencerEntry& entry, Instant now) {
   if (arena_.is_suspended() || pending_change_ == PendingChange::kStop) {
     return;
   }
-  if (!is_unused() || !is_idle_) {
+  if (!is_unused()) {
     hibernation_tick_ = {};
   }
   supervise(now);
@@ -119,7 +123,7 @@ bool LiveArena::is_waiting_for_capacity() const {
 }
 
 bool LiveArena::is_unused() const {
-  return sessions_.is_unused() && watcher_ids_.empty() && arena_.scheduled_ticks().empty();
+  return sessions_.is_unused() && watcher_ids_.empty() && !runs_without_clients(arena_);
 }
 
 bool LiveArena::is_ready_to_hibernate() const {
@@ -136,10 +140,14 @@ bool LiveArena::is_held(Instant now) const {
 }
 
 void LiveArena::close_tick(pb::ArenaUpdate& update, ProposedCommands& commands) {
-  if (hibernation_tick_.value == 0 && is_idle_ && is_unused()) {
+  if (is_unused()) {
     // The offset keeps the arenas of classes that end together from checkpointing together.
-    const uint64_t delay = context_.node.options.hibernation_delay_ticks;
-    hibernation_tick_ = {closed_tick_.value + delay + mix_bits(arena_.arena_id()) % delay};
+    const SequencerOptions& options = context_.node.options;
+    const uint64_t offset = mix_bits(arena_.arena_id()) % options.hibernation_delay_ticks;
+    const uint64_t delay =
+        is_idle_ ? options.hibernation_delay_ticks : options.moving_hibernation_delay_ticks;
+    const Tick tick{closed_tick_.value + delay + offset};
+    hibernation_tick_ = hibernation_tick_ == Tick{} ? tick : std::min(hibernation_tick_, tick);
   }
   closed_tick_ = closed_tick_.next();
   update.set_closes_tick(true);
@@ -187,6 +195,10 @@ void LiveArena::handle_hash_report(NodeId node_id, const pb::HashReport& report)
   const Tick previous_tick = verifier_.get_verified_tick();
   verifier_.add_report(report, get_committed_tick(arena_));
   if (verifier_.get_verified_tick() > previous_tick) {
+    if (is_idle_ && !report.is_idle()) {
+      // The last client's final command has set a body in motion.
+      hibernation_tick_ = {};
+    }
     is_idle_ = report.is_idle();
     tick_cost_ = report.tick_cost_us() * 1us;
   }

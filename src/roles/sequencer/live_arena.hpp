@@ -99,11 +99,14 @@ class LiveArena {
   /// From the newest hash report.
   bool is_idle_ = false;
   Duration tick_cost_{};
-  /// While the arena is unused and idle: the tick from which it hibernates. Otherwise 0.
+  /// While the arena is unused: the tick from which it hibernates. Otherwise 0.
   Tick hibernation_tick_;
 };
 
 using LiveArenas = std::map<ArenaId, LiveArena>;
+
+/// Returns true if `arena` has scheduled commands, or its owner keeps it running.
+[[nodiscard]] bool runs_without_clients(const pb::ArenaRecord& arena);
 
 /// Appends the replica set of `arena` to `placements`.
 void add_placements(const pb::ArenaRecord& arena,

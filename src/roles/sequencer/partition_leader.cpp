@@ -24,7 +24,7 @@ PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Te
       load_measured_at_(deadline_) {
   for (const auto& [arena_id, arena] : state.get_arenas()) {
     // An incomplete restore ignores replica changes, so a LiveArena would wait for one forever.
-    if (arena.missing_blob_count() == 0 && (arena.is_awake() || !arena.scheduled_ticks().empty())) {
+    if (arena.missing_blob_count() == 0 && (arena.is_awake() || runs_without_clients(arena))) {
       wake_arena(arena);
       feed_.update_replicas(arena, {}, {});
     }
@@ -242,6 +242,12 @@ pb::PartitionLoad PartitionLeader::measure_load(Instant now) {
 }
 
 void PartitionLeader::on_arena_created(const Result<pb::ArenaDescription>& arena) {
+  if (arena && arena->keeps_running()) {
+    // The record of a restored arena is found once its last blob is committed.
+    if (const pb::ArenaRecord* record = context_.state.find_arena({arena->arena_id()})) {
+      wake_arena(*record);
+    }
+  }
   arena_service_.finish_creation(arena);
 }
 

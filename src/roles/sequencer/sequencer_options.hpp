@@ -18,6 +18,9 @@ struct SequencerOptions {
   uint32_t checkpoint_interval_ticks = 120 * kTicksPerSecond;
   /// An unused, idle arena hibernates after between one and two times this many ticks.
   uint32_t hibernation_delay_ticks = 5 * kTicksPerSecond;
+  /// An unused arena whose bodies move hibernates after this many ticks, plus less than
+  /// `hibernation_delay_ticks`.
+  uint32_t moving_hibernation_delay_ticks = 60 * kTicksPerSecond;
   /// A stopped arena that gets no request for this long leaves memory.
   Duration archival_delay = 60s;
   /// The retention settings of docs/operations.md; 0 keeps everything. They bound disk use, and are

@@ -250,6 +250,17 @@ Result<bool> parse_query_flag(const HttpRequest& request, std::string_view name)
   return text == "true";
 }
 
+Result<bool> parse_settings_request(ByteView body) {
+  const Result<json> object = parse_object(body, {"keeps_running"});
+  TICKARENA_RETURN_IF_ERROR(object);
+  const json value = object->value("keeps_running", json());
+  if (!value.is_boolean()) {
+    return make_error(ErrorCode::kInvalidArgument, "keeps_running={:.40} is not true or false",
+                      value.dump());
+  }
+  return value.get<bool>();
+}
+
 Result<std::string> parse_join_request(ByteView body) {
   if (body.empty()) {
     return std::string();

@@ -47,6 +47,8 @@ Result<void> validate_name(std::string name);
 [[nodiscard]] Result<std::string> parse_join_request(ByteView body);
 /// Returns `participant_ids`, or nothing if the body omits it.
 [[nodiscard]] Result<std::optional<std::set<uint64_t>>> parse_clear_request(ByteView body);
+/// Returns `keeps_running`.
+[[nodiscard]] Result<bool> parse_settings_request(ByteView body);
 /// Returns an encoded teacher command.
 [[nodiscard]] Result<Bytes> parse_action_request(ByteView body);
 /// The body names a subject, or has a token that `authority` accepts.

@@ -42,6 +42,7 @@ Json format_arena_summary(const pb::ArenaDescription& arena) {
           {"state", arena.is_imported()
                         ? "imported"
                         : format_enum_name(pb::ArenaState_Name(arena.state()), "ARENA_STATE_")},
+          {"keeps_running", arena.keeps_running()},
           {"tick", arena.committed_tick()}};
 }
 

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <set>
-
-#include "roles/gateway/api/api_call.hpp"
+#include "roles/gateway/api/arena_quota.hpp"
 #include "roles/gateway/api/placement.hpp"
 #include "roles/gateway/jobs/arena_requester.hpp"
 
@@ -15,7 +13,9 @@ class ArenaCreator {
       : environment_(environment), cluster_(cluster), requester_(requester) {}
 
   /// Responds with the error, or calls `on_passed` if the caller may own one more arena.
-  void check_arena_quota(const CallPointer& call, const std::function<void()>& on_passed);
+  void check_arena_quota(const CallPointer& call, const std::function<void()>& on_passed) {
+    quota_.check_quota(call, on_passed);
+  }
   /// Returns the partition for a new arena.
   Result<PartitionId> select_partition();
   /// Responds with the new arena, unless it returns an error.
@@ -25,8 +25,11 @@ class ArenaCreator {
   Environment& environment_;
   ClusterClient& cluster_;
   ArenaRequester& requester_;
-  /// One element for each request of a teacher account that is creating an arena.
-  std::multiset<std::string> creating_owners_;
+  ArenaQuota quota_{cluster_,
+                    requester_,
+                    {.arena_count_max = 200,
+                     .is_counted = [](const pb::ArenaDescription& /*arena*/) { return true; },
+                     .error_suffix = "arenas; delete one first"}};
   PartitionSelector partition_selector_{environment_.generate_random()};
 };
 

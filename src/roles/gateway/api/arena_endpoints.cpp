@@ -106,6 +106,27 @@ Result<void> ArenaEndpoints::inspect_arena(const CallPointer& call) {
   return {};
 }
 
+Result<void> ArenaEndpoints::change_settings(const CallPointer& call) {
+  const Result<bool> keeps_running = api::parse_settings_request(call->request.body);
+  TICKARENA_RETURN_IF_ERROR(keeps_running);
+  pb::ArenaRequest request;
+  request.mutable_change_access()->set_arena_id(call->arena_id.value);
+  request.mutable_change_access()->mutable_change()->set_keeps_running(*keeps_running);
+  const auto submit_change = [this, call, request] {
+    requester_.send_request(get_partition_id(call->arena_id), request,
+                            [call](const Result<pb::ArenaResponse>& response) {
+                              call->respond(response ? HttpResponse{.status = 204}
+                                                     : make_error_response(response.error()));
+                            });
+  };
+  if (*keeps_running && !call->arena.keeps_running() && call->claims.role != Role::kAdmin) {
+    running_quota_.check_quota(call, submit_change);
+  } else {
+    submit_change();
+  }
+  return {};
+}
+
 Result<void> ArenaEndpoints::delete_arena(const CallPointer& call) {
   const Result<bool> deletes_experiments =
       api::parse_query_flag(call->request, "delete_experiments");

@@ -4,7 +4,7 @@
 
 namespace tickarena {
 
-/// Creates, lists, inspects and deletes arenas.
+/// Creates, lists, inspects, configures and deletes arenas.
 class ArenaEndpoints {
  public:
   ArenaEndpoints(Environment& environment, ClusterClient& cluster, ArenaRequester& requester,
@@ -14,6 +14,7 @@ class ArenaEndpoints {
   Result<void> create_arena(const CallPointer& call);
   Result<void> list_arenas(const CallPointer& call);
   Result<void> inspect_arena(const CallPointer& call);
+  Result<void> change_settings(const CallPointer& call);
   Result<void> delete_arena(const CallPointer& call);
 
  private:
@@ -21,6 +22,12 @@ class ArenaEndpoints {
   ClusterClient& cluster_;
   ArenaRequester& requester_;
   ArenaCreator& creator_;
+  ArenaQuota running_quota_{
+      cluster_,
+      requester_,
+      {.arena_count_max = 3,
+       .is_counted = &pb::ArenaDescription::keeps_running,
+       .error_suffix = "arenas that keep running; turn that off for another one first"}};
   size_t creation_count_ = 0;
 };
 

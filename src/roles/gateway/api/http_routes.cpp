@@ -39,6 +39,8 @@ std::span<const ApiRoute> get_api_routes() {
       {"GET", "/v1/arenas/{id}", kTeacher, kArena, call_member<&ArenaEndpoints::inspect_arena>},
       {"DELETE", "/v1/arenas/{id}", kTeacher, kOwnedArena,
        call_member<&ArenaEndpoints::delete_arena>},
+      {"POST", "/v1/arenas/{id}/settings", kTeacher, kOwnedArena,
+       call_member<&ArenaEndpoints::change_settings>},
       {"POST", "/v1/arenas/{id}/links", kTeacher, kArena,
        call_member<&AccessEndpoints::create_link>},
       {"GET", "/v1/arenas/{id}/links", kTeacher, kArena, call_member<&AccessEndpoints::list_links>},

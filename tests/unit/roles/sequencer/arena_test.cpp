@@ -129,6 +129,45 @@ TEST_F(Arenas, ArenaStaysAwakeWhileWatchedOrMoving) {
   EXPECT_LT(count_verified_ticks(5s), 100);
 }
 
+TEST_F(Arenas, MovingArenaHibernatesOneMinuteAfterItsLastClient) {
+  start_cluster();
+  for (int visit_index = 0; visit_index < 2; ++visit_index) {
+    watch_arena();
+    simulation.run_for(100ms);
+    get_gateway().set_watched(wait_for_leader(), arena_id, false);
+    simulation.run_for(59s);
+    EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_LIVE);
+  }
+  simulation.run_for(3s);
+  const pb::ArenaDescription hibernated = inspect_arena();
+  EXPECT_EQ(hibernated.state(), pb::ARENA_STATE_HIBERNATED);
+  EXPECT_EQ(hibernated.verified_tick(), hibernated.committed_tick());
+  EXPECT_NEAR(hibernated.checkpoint_tick(), hibernated.committed_tick(), 3);
+  watch_arena();
+  EXPECT_GT(count_verified_ticks(1s), 50);
+}
+
+TEST_F(Arenas, KeepRunningWakesTheArenaAndSurvivesPowerLossUntilItIsCleared) {
+  start_cluster();
+  run_lesson();
+  pb::ArenaRequest request;
+  request.mutable_change_access()->set_arena_id(arena_id.value);
+  request.mutable_change_access()->mutable_change()->set_keeps_running(true);
+  ASSERT_EQ(call_leader(request).error_code(), 0);
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).cut_power();
+    start_node(node_id);
+  }
+  simulation.run_for(70s);
+  EXPECT_TRUE(inspect_arena().keeps_running());
+  EXPECT_GT(count_verified_ticks(1s), 50);
+
+  request.mutable_change_access()->mutable_change()->set_keeps_running(false);
+  ASSERT_EQ(call_leader(request).error_code(), 0);
+  simulation.run_for(3s);
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
+}
+
 TEST_F(Arenas, SessionThatOpensAtAnyMomentOfHibernationGetsAnOutcomeOrIsClosed) {
   options.hibernation_delay_ticks = 1;
   start_cluster();
