@@ -213,6 +213,32 @@ ImpactRow& add_normal_row(const Manifold::Point& point, Impact& impact) {
              .arms = convert_arms(point.arm_a, point.arm_b)};
 }
 
+/// The support of a body that has just woken has no impulse yet, so the body was predicted to fall.
+/// Removes that acceleration along `support_normal` from the body's `impacts`, once for each.
+void cancel_predicted_fall(const Settings& settings, const Workspace& workspace, BodyIndex index,
+                           Vector2 support_normal, std::span<Impact> impacts) {
+  const Vector2 fall = workspace.solver_bodies[index].velocity.linear;
+  const Vector2 gravity = scale(settings.gravity, kSubstepDuration);
+  // The tolerance covers damping.
+  if (workspace.impact_bodies[index].velocity.linear != Vector2{} ||
+      dot(fall - gravity, fall - gravity) > dot(gravity, gravity) / 64) {
+    return;
+  }
+  const int64_t normal_fall = dot(fall, support_normal) / kFixedOne;
+  for (Impact& impact : impacts) {
+    const auto [index_a, index_b] = impact.tangent.body_indices;
+    if (index != index_a && index != index_b) {
+      continue;
+    }
+    const int64_t cosine = dot(support_normal, impact.normals[0].direction) / kFixedOne;
+    const int64_t change = (index == index_a ? -normal_fall : normal_fall) * cosine / kFixedOne *
+                           std::exchange(impact.acceleration_factor, 0) / kFixedOne;
+    for (ImpactRow& row : impact.normals) {
+      row.target_velocity = clamp_magnitude(row.target_velocity + change, kImpactValueMax);
+    }
+  }
+}
+
 }  // namespace
 
 void ImpactSolver::begin_substep() {
@@ -286,6 +312,8 @@ void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint3
   Impact impact = make_impact(state, workspace, contact_index);
   // A mechanism bounces at once: displacing one of its bodies would violate the joints.
   impact.delay = is_jointed ? 0 : delay;
+  impact.acceleration_factor =
+      narrow(int64_t{impact.delay} * (kFixedOne + material.restitution) / kFixedOne);
   has_rebound_ |= material.restitution > 0;
   for (const int index : {0, 1}) {
     if (const ImpactPoint& point = points[index]; point.speed != 0) {
@@ -327,6 +355,8 @@ void ImpactSolver::add_support(const State& state, Workspace& workspace, uint32_
     return;
   }
   support.delay = find_delay(upper_index);
+  cancel_predicted_fall(state.settings, workspace, upper_index, support.normals[0].direction,
+                        impacts_);
   impacts_.push_back(support);
   coupled_bodies_.insert(upper_index);
   if (state.properties[lower_index].type == BodyType::kDynamic) {

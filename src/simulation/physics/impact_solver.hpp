@@ -42,6 +42,8 @@ struct Impact {
   Fixed friction = 0;
   /// The time from the start of the substep until the shapes touch, in substeps.
   Fixed delay = 0;
+  /// The increase of each normal's `target_velocity` per unit of ImpactPoint::acceleration.
+  Fixed acceleration_factor = 0;
 };
 
 /// Returns true if the world is small and undamped, so that every impact is worth solving exactly.

@@ -329,7 +329,7 @@ TEST(ImpactProperty, BallBouncesOffABlockThatRestsOnTheFloor) {
     world.run_for(std::sqrt(2 * height / kGravity) * (1 + restitution) + 0.015);
     const Sample sample = world.get_sample(ball);
     trial.expect_close("height", sample.y - 0.7 + compute_kinetic_energy(sample, 0) / kGravity,
-                       height * restitution * restitution, 0.03 * height);
+                       height * restitution * restitution, 2e-3);
   });
 }
 

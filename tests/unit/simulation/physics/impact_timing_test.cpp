@@ -132,5 +132,22 @@ TEST(ImpactTiming, WeldedBodiesWithoutRestitutionStopAtEveryGap) {
   }
 }
 
+TEST(ImpactTiming, BallReboundsFromASleepingBlockAtEveryHeight) {
+  for (int height_mm = 1800; height_mm < 2400; height_mm += 2) {
+    const double height = height_mm / 1000.0;
+    TestWorld world(kSideView);
+    world.add_floor();
+    world.add_body({.shape = make_crate(0.5, 0.25), .position = to_fixed(0, 0.25)});
+    const BodyIndex ball = world.add_body({.shape = make_ball(0.2),
+                                           .position = to_fixed(0, 0.7 + height),
+                                           .restitution = to_fixed(0.5)});
+    world.run_for(std::sqrt(2 * height / kGravity) + 0.1);
+    const Sample sample = world.get_sample(ball);
+    ASSERT_NEAR((sample.y - 0.7 + std::pow(sample.velocity_y, 2) / (2 * kGravity)) / height, 0.25,
+                0.0025)
+        << "height " << height;
+  }
+}
+
 }  // namespace
 }  // namespace tickarena::physics
