@@ -73,9 +73,13 @@ export async function startHaproxy(cluster) {
   proxy.start();
   const headers = { Authorization: `Bearer ${parseLink(cluster.links.spectator).token}` };
   await waitUntil(async () => {
-    const response = await fetch(`${cluster.url}/v1/join`, { method: "POST", headers }).catch(
-      () => undefined,
-    );
+    // A request that meets the gateway's exit may never settle.
+    const signal = AbortSignal.timeout(5000);
+    const response = await fetch(`${cluster.url}/v1/join`, {
+      method: "POST",
+      headers,
+      signal,
+    }).catch(() => undefined);
     return response?.ok && !(await response.text()).includes("ws://");
   });
   return proxy;
