@@ -149,3 +149,64 @@ router. All 86 checks passed, over 57,284 commands and 28,361 ticks.
 Seeds from 3,274,000 on, 101,400 of them in 78 ranges, passed the simulation at commit 2884989.
 12,000 more passed at 5f28d9d. After the last product change, f142c77, the run on ten machines was repeated
 with the same faults: 86 checks passed, over 53,572 commands.
+
+## The check of 0.2.0
+
+The check passed on 0.1.0, which lost acknowledged commands. Its members failed together, never seconds apart, and it
+forced no recovery. With the new faults it fails on that release: two of five members keep committing in
+`lose_majority_gradually`, and the variant `forced` ends with suspended arenas.
+
+Two product changes had weakened the check without touching it. Restart markers turned `kill_all_nodes` into a
+restart of intact members, so it now deletes the runtime directories. The SDKs moved their commands to routers
+while the check used only gateways, so half of its sessions now use routers.
+
+### Recovery on real processes
+
+No run violated a promise. The times end when every student has saved a command and every viewer is live. They
+were taken on a loaded machine, through the Python relay, and are no benchmark.
+
+| Schedule | 3 members | 5 members |
+|---|---|---|
+| Members fail 5 s apart, or the last is cut off; the rest are wiped | No loss | No loss |
+| The leader's process restarts while a minority is dead | 0.27 s | 0.31 s |
+| The same on an old disk, twice | Pauses | Pauses |
+| A member returns after 5 s, as the leader dies | 0.36 s | 0.30 s |
+| `log declare-lost` after a reboot of all hosts | 0.8 to 1.4 s | 0.4 to 1.4 s |
+| Routers cut from two of five simulators | 0.10 to 0.15 s | 0.10 to 0.26 s |
+| The leader cut from all simulators, or from a gateway | 0.22 to 0.48 s | 0.36 to 0.75 s |
+| Forced recovery with lagging survivors, from the replacements' start | 1.2 to 1.4 s | 0.4 to 1.0 s |
+
+With 2,000 arenas, the leader was wiped while a lagging member had 322 scene files and the third was down; every
+arena stayed readable. About 30 blobs were then corrupted on each member in turn, and all were repaired whenever `wait` returned.
+
+One wrong guess: after a forced recovery, viewers received snapshots of abandoned ticks. They had resumed during the
+pause, and the router repeated their own tick with its old closing time. The check permits exactly that.
+
+### Physics through the command line
+
+Twenty kinds of experiment with random sizes, speeds, masses and four gravities ran on `tickarena up`, and their CSVs were
+compared with closed forms. One defect appeared, in one of about 300 glider collisions: an impact of two faces at the end of
+a substep bounced on one corner, with an error of 15 to 23%. Random values rarely meet such a boundary, but round ones do
+(a gap of 0.75 m at 0.4 m/s), so a sweep needs both. After the fix, the errors above 2% were 2.1% for a glider at 1.3 mm/s, 2.1% for a
+4 mm amplitude at 24.8 m/s², and a small disc that reached the limit of 100 rad/s.
+
+Arenas, forks and imports of 0.1.0 woke on engine 2. Replays, exports, imports and forks across that tick agreed, and both
+SDKs replayed to the command line's hash. A fall with 113 paused ticks gave g = 9.810.
+
+### Changed fault tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Storage.FailedSync…` | Two failed syncs | Weaker: an immediate second sync without a rewrite could pass. It fails one again, after the spare segment is ready |
+| `Replicas.NewLeader…WithoutABurst` | The bound rounds up | Correct, but one tick wider. It now counts from the election instead of the restart |
+| `BlobRepairerTest` | Dropped the first write of a blob, and the second shard | Both restored |
+| `Quarantine.*` | The other member loses power, not its process | Needed to reach the quarantine. The first schedule is `Members.CancelledForcedRecovery…` |
+| `Recovery.RepeatedCreation…` | One wiped disk instead of two | The same assertions, now within the fault assumptions |
+| `Membership.*` | No demotion | Stricter |
+| `Resume.ViewerAhead…`, `UpstreamFault.SteadyButLate…` | Relays are blocked | As strict: the relay would remove the fault |
+| `is_live_among` | Five ticks of lag from 128 viewers | Looser by design, for paced audiences only |
+| Damaged backup | Restores into an empty cluster | As strict: a merge now skips existing arenas |
+| Chunked responses in this client | New | As strict: a body without its last chunk is no response |
+| Spin | `markers` replaces `three`; two bounds moved to `--full` | `markers` has the same bounds and more transitions. The moved ones shrink the voter set, which the log no longer does |
+| `tests/dst` | Exceptions for abandoned ticks and suspension; a new budget | The exceptions need a forced recovery, a suspension or a failed run. The budget follows the replication factor and `/readyz` |
+| `tests/dst`, `LinkCut.*`, `CommandSessionTest`, HAProxy | Commands use routers | As strict for routers. Of the cluster-wide fault tests, only this check still sends commands through gateways, and it has no 0.5 s bound |

@@ -11,6 +11,7 @@ REQUIRED_EVENTS = (
     "command refused permission_denied",
     "delayed copy",
     "resume by frames",
+    "session on a router",
     "teacher action 200",
     "experiment saved",
     "experiment imported",

@@ -1,4 +1,4 @@
-"""A session of the command WebSocket (docs/protocol.md), which records all that it exchanges."""
+"""A command session on gateways or routers (docs/protocol.md), which records its messages."""
 
 import asyncio
 import contextlib
@@ -19,6 +19,7 @@ class Connection:
         self.epoch = 0
         self.is_epoch_open = False
         self.retry_after_s = 0
+        self.ignored_types = ()
         self.has_response = asyncio.Event()
 
     async def send_message(self, message):
@@ -32,7 +33,8 @@ class CommandSession:
         self.task_group = task_group
         self.identity = identity
         self.session_id = random.getrandbits(64)
-        self.gateway_index = random.randrange(len(identity["gateway_urls"]))
+        self.urls, self.version = identity["gateway_urls"], messages.VERSION
+        self.url_index = random.randrange(len(self.urls))
         self.url = self.connection = None
         self.epoch = self.sequence = self.participant_id = self.opened_tick = 0
         self.unresolved = {}
@@ -42,6 +44,10 @@ class CommandSession:
         self.newest_saved_sent_at = 0
         # Whether `token_revoked` is a permitted error, and whether it has arrived.
         self.may_be_revoked = self.is_revoked = False
+
+    def use_routers(self, keeps_gateways=False):
+        self.urls = self.identity["router_urls"] + (self.urls if keeps_gateways else [])
+        self.version = 2
 
     def is_usable(self):
         if not (self.connection and self.connection.is_epoch_open):
@@ -54,12 +60,16 @@ class CommandSession:
             transport = self.connection.websocket.transport
             asyncio.get_running_loop().call_later(linger_s, transport.abort)
         self.connection = None
-        self.gateway_index += 1
+        self.url_index += 1
 
-    async def connect_gateway(self):
-        urls = self.identity["gateway_urls"]
-        self.url = urls[self.gateway_index % len(urls)]
+    async def open_connection(self):
+        self.url = self.urls[self.url_index % len(self.urls)]
         connection = Connection(await messages.connect_websocket(self.url))
+        if self.url in self.identity["router_urls"]:
+            connection.ignored_types = (*messages.VIEW_RESPONSES, messages.SESSION_GENERATION)
+            token = self.identity["token"]
+            await connection.send_message(messages.encode_subscribe(0, 0, token, self.version))
+            self.record.event_counts["session on a router"] += 1
         self.task_group.create_task(self.read_messages(connection))
         return connection
 
@@ -72,7 +82,7 @@ class CommandSession:
             self.abandon_connection()
         while True:
             with contextlib.suppress(*messages.TRANSPORT_ERRORS):
-                self.connection = connection = self.connection or await self.connect_gateway()
+                self.connection = connection = self.connection or await self.open_connection()
                 self.epoch = connection.epoch = self.epoch + 1
                 connection.has_response.clear()
                 await connection.send_message(self.encode_open_epoch(self.epoch))
@@ -87,7 +97,7 @@ class CommandSession:
         first_sequence = min(self.unresolved, default=0)
         token = self.identity["token"]
         return messages.encode_open_epoch(
-            self.session_id, epoch, first_sequence, token, self.opened_tick
+            self.session_id, epoch, first_sequence, token, self.opened_tick, self.version
         )
 
     def prepare_command(self, payload, target_tick=0, permitted_refusals=(), is_valid=True):
@@ -131,15 +141,15 @@ class CommandSession:
                 connection.is_epoch_open = False
                 connection.retry_after_s = retry_after_ms / 1000
                 connection.has_response.set()
-        elif message_type == messages.CONNECTION_ERROR:
+        elif message_type in (messages.CONNECTION_ERROR, messages.SESSION_ERROR):
             code = messages.ERROR_NAMES[reader.read_u8()]
             if code == "token_revoked" and self.may_be_revoked:
                 self.is_revoked = True
             elif code not in messages.RETRYABLE_ERRORS and connection is self.connection:
                 subject = f"session_id={self.session_id}: {reader.read_tail()!r}"
                 self.record.add_expectation("api", subject, "a retryable error", code)
-        else:
-            raise DecodeError(f"a gateway sent message_type={message_type}")
+        elif message_type not in connection.ignored_types:
+            raise DecodeError(f"a session received message_type={message_type}")
 
     def handle_epoch_opened(self, connection, reader):
         epoch, arena_id, self.participant_id, tick, saved_count = reader.read_varints(5)

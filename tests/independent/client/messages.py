@@ -8,9 +8,11 @@ import websockets
 from client.wire import encode_varint
 
 VERSION = 1
-PROBE, PROBE_ANSWER, CONNECTION_ERROR = range(0x01, 0x04)
+PROBE, PROBE_ANSWER, CONNECTION_ERROR, GENERATION_NOTICE = range(0x01, 0x05)
 OPEN_EPOCH, SUBMIT_COMMAND, EPOCH_OPENED, ACKNOWLEDGEMENT, REFUSAL, EPOCH_ENDED = range(0x10, 0x16)
+SESSION_ERROR, SESSION_GENERATION = range(0x16, 0x18)
 SUBSCRIBE, SNAPSHOT, FRAME, STREAM_STATUS, REDIRECT = range(0x20, 0x25)
+VIEW_RESPONSES = PROBE_ANSWER, GENERATION_NOTICE, SNAPSHOT, FRAME, STREAM_STATUS, REDIRECT
 STATE_LIVE, STATE_STALE, STATE_PAUSED = 1, 2, 3
 
 ERROR_NAMES = (
@@ -33,15 +35,17 @@ def encode_probe(probe_id):
     return bytes([PROBE]) + encode_varint(probe_id)
 
 
-def encode_open_epoch(session_id, epoch, first_unresolved_sequence, token, opened_tick=0):
+def encode_open_epoch(
+    session_id, epoch, first_unresolved_sequence, token, opened_tick=0, version=VERSION
+):
     fields = b"".join(map(encode_varint, (epoch, first_unresolved_sequence, opened_tick)))
-    return struct.pack("<BBQ", OPEN_EPOCH, VERSION, session_id) + fields + token.encode()
+    return struct.pack("<BBQ", OPEN_EPOCH, version, session_id) + fields + token.encode()
 
 
 def encode_submit_command(sequence, target_tick, payload):
     return bytes([SUBMIT_COMMAND]) + encode_varint(sequence) + encode_varint(target_tick) + payload
 
 
-def encode_subscribe(next_tick, view_hash, token):
+def encode_subscribe(next_tick, view_hash, token, version=VERSION):
     position = encode_varint(next_tick) + (struct.pack("<Q", view_hash) if next_tick else b"")
-    return bytes([SUBSCRIBE, VERSION]) + position + token.encode()
+    return bytes([SUBSCRIBE, version]) + position + token.encode()

@@ -65,7 +65,8 @@ class Faults:
         if role == "simulator":
             return [self.random.choice(self.cluster.simulators)]
         # Earlier faults move the clients, and the failure of an unused node would test nothing.
-        clients = workload.steady_viewers if role == "router" else workload.steady_sessions
+        sessions = [s for s in workload.steady_sessions if s.url in s.identity["gateway_urls"]]
+        clients = workload.steady_viewers if role == "router" else sessions
         return [self.cluster.get_node_id(self.random.choice(clients).url)]
 
     async def sleep_randomly(self, maximum_s):

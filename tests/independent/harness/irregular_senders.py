@@ -25,8 +25,10 @@ BURST_SIZE = 100
 REOPENED_BURST_SIZE = 400
 
 
-async def send_invalid_commands(workload, arena_id):
+async def send_invalid_commands(workload, arena_id, uses_routers):
     session = await workload.join_student(arena_id)
+    if uses_routers:
+        session.use_routers()
     cases = [(payload, 0, code) for payload, code in INVALID_COMMANDS]
     cases += [(workload.generate_force(), 1, "tick_closed")]
     cases += [(workload.generate_force(), 2**40, "invalid_argument")]
@@ -40,13 +42,15 @@ async def send_invalid_commands(workload, arena_id):
 
 
 async def send_bursts(workload, arena_id):
-    """Exceeds the rate limit as one identity on both gateways."""
+    """Exceeds the rate limit as one identity on two gateways, or on a gateway and a router."""
     for burst_index in itertools.count():
         await asyncio.sleep(4)
         identity = await workload.api.join_arena(arena_id, "student")
         sessions = [workload.create_session(identity) for _ in range(2)]
-        for gateway_index, session in enumerate(sessions):
-            session.gateway_index = gateway_index
+        if burst_index % 3 == 0:
+            sessions[1].use_routers()
+        for url_index, session in enumerate(sessions):
+            session.url_index = url_index
             await session.open_epoch()
         if burst_index % 4 == 1:
             await sessions[0].open_epoch()
@@ -65,6 +69,7 @@ async def send_bursts(workload, arena_id):
 async def send_delayed_copies(workload, arena_id):
     """Delivers an epoch's messages during and after the opening of the next epoch."""
     session = await workload.join_student(arena_id)
+    session.use_routers(keeps_gateways=True)
     await session.open_epoch()
     while True:
         old_connection, old_open = session.connection, session.encode_open_epoch(session.epoch)

@@ -106,6 +106,8 @@ async def join_with_link(workload, arena_id):
     api = workload.api
     link = await api.fetch_json("POST", f"/v1/arenas/{arena_id}/links", {"role": "student"})
     session = workload.create_session(await api.fetch_json("POST", "/v1/join", token=link["token"]))
+    if workload.random.random() < 0.5:
+        session.use_routers()
     await session.open_epoch()
     return link["id"], session
 

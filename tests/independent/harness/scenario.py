@@ -48,7 +48,10 @@ class Scenario:
         await workload.start_class(quiet_id, 2)
         workload.start_viewer(workload.run_intermittent_viewer(busy_id))
         workload.start_sender(workload.run_administrator())
-        workload.start_sender(irregular_senders.send_invalid_commands(workload, busy_id))
+        for uses_routers in False, True:
+            workload.start_sender(
+                irregular_senders.send_invalid_commands(workload, busy_id, uses_routers)
+            )
         workload.start_sender(irregular_senders.send_bursts(workload, busy_id))
         workload.start_sender(irregular_senders.send_delayed_copies(workload, busy_id))
         workload.start_sender(revocations.send_teacher_actions(workload, managed_id))

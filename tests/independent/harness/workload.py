@@ -99,8 +99,10 @@ class Workload:
             viewer = await self.join_viewer(arena_id, role, router_index)
             self.steady_viewers.append(viewer)
             self.start_viewer(viewer.watch_arena())
-        for _ in range(student_count):
+        for student_index in range(student_count):
             session = await self.join_student(arena_id)
+            if student_index % 2:
+                session.use_routers()
             self.steady_sessions.append(session)
             self.start_sender(self.run_student(session, viewer))
 
