@@ -18,39 +18,23 @@ FaultInjector::FaultInjector(Harness& harness)
       fault_duration_max_(time_scale_ * random_.draw_duration(300ms, 6s)),
       next_fault_time_(simulation_.get_time() + random_.draw_duration(0s, 1s)) {
   constexpr std::array kFaults = {
-      &FaultInjector::kill_node,
-      &FaultInjector::kill_node,
-      &FaultInjector::kill_role,
-      &FaultInjector::cut_cluster_power,
-      &FaultInjector::pause_machine,
-      &FaultInjector::isolate_machine,
-      &FaultInjector::isolate_quorum,
-      &FaultInjector::block_direction,
-      &FaultInjector::split_network,
-      &FaultInjector::cut_roles,
-      &FaultInjector::delay_machine,
-      &FaultInjector::reset_streams,
-      &FaultInjector::wipe_disk,
-      &FaultInjector::restore_old_disk,
-      &FaultInjector::change_host,
-      &FaultInjector::damage_log_file,
-      &FaultInjector::damage_blobs,
-      &FaultInjector::fail_sync,
-      &FaultInjector::fill_disk,
-      &FaultInjector::hang_disk,
-      &FaultInjector::diverge_replica,
-      &FaultInjector::corrupt_router_view,
-      &FaultInjector::slow_down_role,
-      &FaultInjector::skew_wall_clock,
-      &FaultInjector::restart_client,
-      &FaultInjector::evict_sessions,
-      &FaultInjector::vacate_arena,
-      &FaultInjector::stall_viewer,
-      &FaultInjector::stop_node,
-      &FaultInjector::drain_node,
-      &FaultInjector::add_node,
-      &FaultInjector::impair_client_paths,
-      &FaultInjector::jitter_client_paths,
+      &FaultInjector::kill_node,           &FaultInjector::kill_node,
+      &FaultInjector::kill_role,           &FaultInjector::cut_cluster_power,
+      &FaultInjector::pause_machine,       &FaultInjector::isolate_machine,
+      &FaultInjector::isolate_quorum,      &FaultInjector::block_direction,
+      &FaultInjector::split_network,       &FaultInjector::cut_roles,
+      &FaultInjector::delay_machine,       &FaultInjector::reset_streams,
+      &FaultInjector::wipe_disk,           &FaultInjector::restore_old_disk,
+      &FaultInjector::change_host,         &FaultInjector::damage_log_file,
+      &FaultInjector::damage_blobs,        &FaultInjector::fail_sync,
+      &FaultInjector::fill_disk,           &FaultInjector::hang_disk,
+      &FaultInjector::diverge_replica,     &FaultInjector::diverge_replica,
+      &FaultInjector::corrupt_router_view, &FaultInjector::slow_down_role,
+      &FaultInjector::skew_wall_clock,     &FaultInjector::restart_client,
+      &FaultInjector::evict_sessions,      &FaultInjector::vacate_arena,
+      &FaultInjector::stall_viewer,        &FaultInjector::stop_node,
+      &FaultInjector::drain_node,          &FaultInjector::add_node,
+      &FaultInjector::impair_client_paths, &FaultInjector::jitter_client_paths,
   };
   enabled_faults_.resize(2 + random_.draw_below(10));
   for (Fault& fault : enabled_faults_) {
@@ -379,6 +363,11 @@ void FaultInjector::expose_corrupt_replica(const SimulatedNode& simulator) {
       Harness::kill_node(*router);
       cluster_.start_node(*router);
     }
+  }
+  // A new client needs a snapshot, and has no backoff.
+  for (Participant& participant : participants_) {
+    participant.stop();
+    schedule_client_start(participant, random_.draw_duration(20ms, 60ms));
   }
 }
 
