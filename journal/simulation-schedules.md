@@ -66,6 +66,7 @@ the rate above.
 | Restarts during a forced recovery left a blob lost although a returning member had it. | `interrupted_recovery` | 2 of 400, a third of them interrupted |
 | The same through two further paths: a snapshot of the new generation erased the sign that blobs were inherited, and a fetch that the recovery had voided counted as proof of loss. | `interrupted_recovery` | 1 of 600 |
 | A forced recovery gave a lost arena's id to the next new arena, and tokens name only the id. A new generation now skips 100,000 serial numbers. The log records that, because deriving it from the term would renumber the arenas in a log of 0.1.0. | Suspected by reading, then a check in `forced_recovery` | 19 of 50 |
+| A gateway that was cut off from the controller answered 404 for an arena of a new partition. It now answers 503 once it has noticed the cut. | The `experiment` checker | 1 of 1,010 |
 
 ## Wrong guesses
 

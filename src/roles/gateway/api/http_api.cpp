@@ -186,7 +186,13 @@ void HttpApi::load_arena(const std::shared_ptr<Call>& call) {
     return;
   }
   if (cluster_.find_partition(partition_id) == nullptr) {
-    call->respond(make_error(ErrorCode::kNotFound, "arena_id={} does not exist", call->arena_id));
+    // Without a link to the controller, the map may lack a new partition.
+    call->respond(
+        cluster_.find_leader(kControllerPartitionId)
+            ? make_error(ErrorCode::kNotFound, "arena_id={} does not exist", call->arena_id)
+            : make_error(ErrorCode::kUnavailable,
+                         "partition_id={} is unknown, and the controller is unreachable",
+                         partition_id));
     return;
   }
   pb::ArenaRequest request;

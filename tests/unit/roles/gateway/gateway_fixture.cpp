@@ -76,6 +76,7 @@ void ScriptedSequencer::publish_map() {
 
 void ScriptedSequencer::set_leadership(bool is_leader) {
   term_ = is_leader ? term_.next() : term_;
+  cluster_.announce_leadership(kControllerPartitionId, term_, is_leader);
   cluster_.announce_leadership(kFirstPartition, term_, is_leader);
   cluster_.announce_leadership(kSecondPartition, term_, is_leader);
 }

@@ -267,6 +267,12 @@ TEST_F(HttpApiTest, RefusesBadInputAndNamesIt) {
   EXPECT_EQ(sequencer.arenas.size(), 2);
 }
 
+TEST_F(HttpApiTest, UnknownPartitionIsNotDeniedWithoutTheController) {
+  sequencer.set_leadership(false);
+  simulation.run_for(100ms);
+  EXPECT_EQ(call_api(admin_token, "GET", "/v1/arenas/10009").get_error_code(), "unavailable");
+}
+
 TEST_F(HttpApiTest, CreationIsRepeatedAtANewLeaderWithTheSameKey) {
   sequencer.is_answering = false;
   simulation.schedule(1s, [&] {
