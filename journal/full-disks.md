@@ -23,6 +23,10 @@ A single full member keeps following until its reserve is gone, and then cannot 
 from it would save the reserve, but it would then need a snapshot, for which it has no space either. It needs space
 from the operator, or an empty directory.
 
+The first test on real processes removed its filler file after the deletion, so it did not show that deleting suffices.
+It now keeps the filler and deletes an arena of over 9 MiB. A node resumes once it can create a WAL segment of 8 MiB, so
+deleting one small arena is not enough.
+
 ## Failing snapshots
 
 Only the leader limited its log, so a follower with a working WAL and failing snapshots grew without bound. Ignoring

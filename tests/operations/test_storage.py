@@ -1,8 +1,9 @@
 """Corrupt blobs and full disks, on a cluster from `tickarena init`."""
 
 import http.client
+import itertools
 import json
-import os
+import secrets
 import ssl
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +19,7 @@ class StorageTest(DeploymentTest):
         with mock.patch("tempfile.tempdir", "/dev/shm"):
             super().setUp()
         self.generate_cluster()
+        self.experiment_ticks = itertools.count(2)
 
     def get_data_directory(self, node_id):
         return Path(tomllib.loads(self.config_files[node_id].read_text())["node"]["data_directory"])
@@ -97,7 +99,27 @@ class StorageTest(DeploymentTest):
             failure = self.get_failure("backup", self.directory / "new-backup")
             self.assertIn("complete except for 1 arenas", failure)
 
-    def test_arena_is_deleted_while_all_disks_are_full(self):
+    def make_save_command(self, arena_id):
+        """Each experiment starts at a new tick, so each stores a checkpoint."""
+        tick = next(self.experiment_ticks)
+        return "experiment", "save", arena_id, tick, "--first-tick", tick, "--last-tick", tick
+
+    def create_large_arena(self, disk, byte_count):
+        """Returns the id of an arena whose experiments take at least `byte_count` on `disk`."""
+        bodies = [
+            {"name": secrets.token_urlsafe(190), "radius": 0.2, "position": divmod(index, 40)}
+            for index in range(5000)
+        ]
+        scene_file = self.directory / "scene.json"
+        scene_file.write_text(json.dumps({"starts_asleep": True, "bodies": bodies}))
+        arena_id = self.run_json_command("arena", "create", "Large", "--scene", scene_file)["id"]
+        self.check_command("arena", "resume", arena_id)
+        pattern = f"blobs/*/*/{arena_id}.start.*[0-9]"
+        while sum(path.stat().st_size for path in disk.glob(pattern)) < byte_count:
+            self.check_command(*self.make_save_command(arena_id))
+        return arena_id
+
+    def test_deleting_an_arena_resumes_a_cluster_whose_disks_are_full(self):
         for node_id in SEQUENCERS:
             directory = self.get_data_directory(node_id)
             directory.mkdir(parents=True, exist_ok=True)
@@ -108,6 +130,7 @@ class StorageTest(DeploymentTest):
             Path(f"/proc/{self.processes[node_id].pid}/root{self.get_data_directory(node_id)}")
             for node_id in SEQUENCERS
         ]
+        large_id = self.create_large_arena(disks[0], 9 << 20)
         creation = ("arena", "create", "Class", "--template", "pendulums")
         arena_ids = [self.run_json_command(*creation)["id"] for _ in range(4)]
         for arena_id in arena_ids:
@@ -115,17 +138,19 @@ class StorageTest(DeploymentTest):
         for disk in disks:
             with self.assertRaises(OSError):
                 (disk / "filler").write_bytes(bytes(64 << 20))
+        # The preallocated WAL segments still have room, which these checkpoints use up.
+        wait_until("a failed save", lambda: self.get_failure(*self.make_save_command(large_id)))
         wait_until(
             "full disks",
             lambda: all("The disk is full" in self.read_log(node_id) for node_id in SEQUENCERS),
         )
         wait_until("a refusal", lambda: "free disk space" in self.get_failure(*creation))
 
-        self.check_command("arena", "delete", arena_ids[0])
+        self.check_command("arena", "delete", large_id, "--delete-experiments")
         for node_id, disk in zip(SEQUENCERS, disks):
-            wait_until("free space", lambda: not list(disk.glob(f"blobs/*/*/{arena_ids[0]}.*")))
+            wait_until("free space", lambda: not list(disk.glob(f"blobs/*/*/{large_id}.*")))
             self.assertLess(self.read_log(node_id).count("No space left"), 30)
-            os.remove(disk / "filler")
         self.check_command("wait")
+        self.check_command(*creation)
         self.check_command("arena", "pause", arena_ids[1])
         self.check_command("replay", arena_ids[1])
