@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <sstream>
 
 #include "net/peer_relay.hpp"
 #include "net/peer_wire.hpp"
@@ -208,6 +212,24 @@ TEST_F(PeerNetworkTest, RejectsInvalidHandshakesWithoutDisturbingTheOpenLink) {
   EXPECT_TRUE(is_rejected(make_frame(peer_wire::FrameType::kHello, hello)));
   EXPECT_THAT(node_a->events, ElementsAre("connected"));
   EXPECT_THAT(node_a->messages, IsEmpty());
+}
+
+/// Such a node lacks engine version 2.
+TEST_F(PeerNetworkTest, RejectsTheFirstReleaseAndLogsBothVersions) {
+  Bytes hello = peer_wire::encode_hello({"test", kNodeB, Incarnation{5}});
+  hello[ByteView("tickarena").size()] = 1;
+  Bytes frame;
+  peer_wire::append_frame(frame, {peer_wire::FrameType::kHello, 0, hello});
+  std::ostringstream log;
+  const auto previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "test", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
+  EXPECT_TRUE(is_rejected(frame));
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_THAT(log.str(),
+              testing::HasSubstr(fmt::format("peer protocol version=1 differs from the local "
+                                             "version {}; all nodes must run the same release",
+                                             peer_wire::kVersion)));
 }
 
 /// Nodes A and B are also linked to node C, and the path from A to B is cut.
