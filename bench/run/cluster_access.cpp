@@ -49,9 +49,9 @@ Result<pb::PlannedArena> ClusterAccess::create_arena(const std::string& admin_to
   const ArenaLoad& load = workload.arenas[arena_index];
   const ArenaGroup& group = workload.get_group(arena_index);
   const std::string name = fmt::format("{} {}", group.name, arena_index);
-  const std::string scene =
-      fmt::format(R"({{"kind": "{}", "bodies": {}, "rovers": {}, "seed": {}}})", group.scene_kind,
-                  load.body_count, load.student_count, load.seed >> 40);
+  const std::string scene = fmt::format(
+      R"({{"kind": "{}", "bodies": {}, "rovers": {}, "seed": {}}})", group.scene_kind,
+      group.scene_kind == "empty" ? 0 : load.body_count, load.student_count, load.seed >> 40);
   // A repeated request can leave an unused arena behind, which costs the cluster nothing.
   const Result<ArenaId> arena_id = call_api<ArenaId>(
       [&](auto callback) { api_.create_arena(admin_token, name, scene, std::move(callback)); });
