@@ -104,6 +104,21 @@ class RevocationTest(ClusterTest):
 
         await wait_until(has_permissions)
 
+    async def test_token_of_an_arena_without_a_subject_is_a_revocable_link(self):
+        arena = await self.create_arena(self.admin)
+        body = {"role": "student", "arena_id": int(arena.rsplit("/", 1)[1])}
+        link = await self.call(self.admin, "POST", "/v1/tokens", body)
+        [listed_link] = (await self.call(self.admin, "GET", f"{arena}/links"))["links"]
+        self.assertEqual((listed_link["id"], listed_link["role"]), (link["id"], "student"))
+        _, session, _ = await self.connect_student(link)
+        await self.call(self.admin, "DELETE", f"{arena}/links/{link['id']}")
+        self.assertEqual(await receive_error(session), "token_revoked")
+        for arena_id in (990001, 999999, 0):
+            error = await self.get_error(
+                self.admin, "POST", "/v1/tokens", body | {"arena_id": arena_id}
+            )
+            self.assertEqual(error, "not_found", arena_id)
+
     async def test_link_admits_its_limit_and_a_removal_makes_room(self):
         arena = await self.create_arena(self.admin)
         link = await self.create_link(self.admin, arena, "student", participant_limit=2)

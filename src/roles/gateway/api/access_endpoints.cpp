@@ -58,23 +58,29 @@ Result<void> AccessEndpoints::create_link(const CallPointer& call) {
         (creator.expires_at - wall_time).count(), (claims.expires_at - wall_time).count());
     claims.expires_at = creator.expires_at;
   }
+  return store_link(call, claims, request->participant_limit, notice);
+}
+
+Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims claims,
+                                         uint32_t participant_limit, const std::string& notice) {
   // Invalid claims must fail before the link is stored.
   TICKARENA_RETURN_IF_ERROR(authority_.sign_token(claims));
   pb::AccessChange change;
   pb::ShareLink& link = *change.mutable_created_link();
   link.set_role(std::string(get_role_name(claims.role)));
-  link.set_created_at_unix_s(wall_time.time_since_epoch().count());
+  link.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
   link.set_expires_at_unix_s(claims.expires_at.time_since_epoch().count());
-  link.set_participant_limit(request->participant_limit);
-  link.set_parent_link_id(creator.link_id);
-  submit_access_change(call, std::move(change),
-                       [this, claims, notice](const pb::AccessChangeResult& result) mutable {
-                         claims.link_id = result.link().link_id();
-                         return authority_.sign_token(claims).map([&](const std::string& token) {
-                           return api::make_token_response(
-                               token, claims, cluster_.get_description().client_url(), notice);
-                         });
-                       });
+  link.set_participant_limit(participant_limit);
+  link.set_parent_link_id(call->claims.link_id);
+  submit_access_change(
+      call, std::move(change),
+      [this, claims = std::move(claims), notice](const pb::AccessChangeResult& result) mutable {
+        claims.link_id = result.link().link_id();
+        return authority_.sign_token(claims).map([&](const std::string& token) {
+          return api::make_token_response(token, claims, cluster_.get_description().client_url(),
+                                          notice);
+        });
+      });
   return {};
 }
 

@@ -20,6 +20,9 @@ class AccessEndpoints {
         verification_waiter_(verification_waiter) {}
 
   Result<void> create_link(const CallPointer& call);
+  /// Commits a link of `call->arena_id`, and responds with its token.
+  Result<void> store_link(const CallPointer& call, TokenClaims claims, uint32_t participant_limit,
+                          const std::string& notice = {});
   Result<void> list_links(const CallPointer& call);
   Result<void> revoke_link(const CallPointer& call);
   Result<void> inspect_roster(const CallPointer& call);

@@ -27,7 +27,7 @@ struct Endpoints {
         experiments(environment, requester, creator, replays, verification_waiter),
         imports(environment, cluster, requester),
         backups(environment, cluster, requester),
-        tokens(environment, cluster, authority),
+        tokens(environment, cluster, authority, access),
         nodes(cluster) {}
 
   template <typename Group>

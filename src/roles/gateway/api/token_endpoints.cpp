@@ -2,6 +2,7 @@
 
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
+#include "simulation/formats/world_limits.hpp"
 
 namespace tickarena {
 
@@ -10,6 +11,13 @@ Result<void> TokenEndpoints::create_token(const CallPointer& call) {
   Result<TokenClaims> claims = api::parse_token_request(call->request.body, wall_time);
   TICKARENA_RETURN_IF_ERROR(claims);
   claims->issued_at = authority_.get_revocations()->get_issue_time(claims->subject, wall_time);
+  if (claims->arena_id && claims->subject.empty()) {
+    call->arena_id = *claims->arena_id;
+    if (cluster_.find_partition(get_partition_id(call->arena_id)) == nullptr) {
+      return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", call->arena_id);
+    }
+    return access_.store_link(call, *claims, world::kRoverCountMax);
+  }
   call->respond(authority_.sign_token(*claims).map([&](const std::string& token) {
     return api::make_token_response(token, *claims, cluster_.get_description().client_url());
   }));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/gateway/api/access_endpoints.hpp"
 #include "roles/gateway/api/api_call.hpp"
 #include "roles/gateway/api/subject_revoker.hpp"
 
@@ -8,8 +9,9 @@ namespace tickarena {
 /// Issues tokens and revokes subjects, for an admin.
 class TokenEndpoints {
  public:
-  TokenEndpoints(Environment& environment, ClusterClient& cluster, const TokenAuthority& authority)
-      : environment_(environment), cluster_(cluster), authority_(authority) {}
+  TokenEndpoints(Environment& environment, ClusterClient& cluster, const TokenAuthority& authority,
+                 AccessEndpoints& access)
+      : environment_(environment), cluster_(cluster), authority_(authority), access_(access) {}
 
   Result<void> create_token(const CallPointer& call);
   Result<void> revoke_subject(const CallPointer& call);
@@ -19,6 +21,7 @@ class TokenEndpoints {
   Environment& environment_;
   ClusterClient& cluster_;
   const TokenAuthority& authority_;
+  AccessEndpoints& access_;
   SubjectRevoker revoker_{environment_, cluster_};
 };
 
