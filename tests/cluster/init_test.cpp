@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "app/local_cluster/cluster_directory.hpp"
+#include "base/config_file.hpp"
 #include "base/text_file.hpp"
 #include "generated_cluster.hpp"
 #include "student_group.hpp"
@@ -71,11 +72,28 @@ TEST(Init, RoleOptionsOverrideHostsAndTokenKeyStaysOnClientHosts) {
   }
 }
 
+TEST(Init, ReplicationFactorSetsTheControllersAlsoOfAddedNodes) {
+  const TemporaryDirectory directory;
+  const fs::path root = directory.get_path() / "cluster";
+  run_json_command({"init", "--output-directory", root, "--replication-factor", "5", "a", "b", "c",
+                    "d", "e", "f"});
+  run_json_command({"init", "--output-directory", root, "--add", "g"});
+  for (const char* path :
+       {"hosts/a/sequencer.toml", "hosts/f/gateway.toml", "hosts/g/sequencer.toml"}) {
+    const ClusterConfig cluster = get_value(load_node_config(root / path)).cluster;
+    EXPECT_EQ(cluster.replication_factor, 5);
+    EXPECT_EQ(cluster.controllers.size(), 5);
+  }
+}
+
 TEST(Init, InvalidHostsCreateNothing) {
   const TemporaryDirectory directory;
   const fs::path root = directory.get_path() / "cluster";
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases = {
       {{"a", "b"}, "sequencer_count=2"},
+      {{"a", "b", "c", "d", "--replication-factor", "5"}, "sequencer_count=4"},
+      {{"a", "b", "c", "d", "--replication-factor", "4"}, "4 not in {3,5}"},
+      {{"a", "--add", "--replication-factor", "5"}, "excludes"},
       {{"a", "b", "a"}, "address=a:7001 would be used twice"},
       {{"a", "b", "../c"}, "host=\"../c\""},
       {{"a", "b", "c:80"}, "host=\"c:80\""},

@@ -139,8 +139,15 @@ Result<std::vector<PlannedNode>> plan_nodes(const InitOptions& options) {
       nodes.push_back({host, make_node_config(options, role, number++, host)});
     }
   }
+  if (const size_t count = get_role_hosts(options, NodeRole::kSequencer).size();
+      count < options.replication_factor) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "sequencer_count={} is less than --replication-factor={}", count,
+                      options.replication_factor);
+  }
   ClusterConfig cluster{.id = "cluster-" + generate_token_key().substr(0, 8), .ca_file = "ca.crt"};
-  for (const PlannedNode& node : nodes | std::views::take(kControllerCount)) {
+  cluster.replication_factor = options.replication_factor;
+  for (const PlannedNode& node : nodes | std::views::take(options.replication_factor)) {
     cluster.controllers.push_back({node.config.node_id, node.config.peer_address});
   }
   for (PlannedNode& node : nodes) {

@@ -16,6 +16,8 @@ struct InitOptions {
   /// The hosts of every role whose list in `role_hosts` is missing or empty.
   std::vector<std::string> hosts;
   std::map<NodeRole, std::vector<std::string>> role_hosts;
+  /// Also the number of sequencers that host the controller.
+  uint32_t replication_factor = 3;
   std::string state_directory = "/var/lib/tickarena";
   /// A sequencer's peer port. Simulators, routers and gateways use the next three.
   uint16_t peer_port = 7001;

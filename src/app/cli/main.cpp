@@ -482,6 +482,10 @@ class CommandLine {
           ->allow_extra_args(false);
     }
     command.option_defaults()->always_capture_default();
+    command
+        .add_option("--replication-factor", init_.replication_factor,
+                    "Members of each partition and of the controller")
+        ->check(CLI::IsMember({3, 5}));
     command.add_option("--state-directory", init_.state_directory,
                        "Parent of each sequencer's data directory, on its host");
     command
@@ -501,7 +505,7 @@ class CommandLine {
                          "Add the nodes to the cluster in --output-directory, with its settings");
     for (const char* name :
          {"--state-directory", "--peer-port", "--metrics-port", "--metrics-trusted-network",
-          "--gateway-port", "--router-port", "--proxy-address"}) {
+          "--gateway-port", "--router-port", "--proxy-address", "--replication-factor"}) {
       adds_nodes->excludes(name);
     }
     add_json_flag(command);
