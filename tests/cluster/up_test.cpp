@@ -165,6 +165,17 @@ TEST_F(Up, ExperimentSurvivesARestartAndIsExportedForkedAndImported) {
   StudentGroup(get_student_endpoint(imported_fork), 1).run_until_acknowledged(5);
 }
 
+TEST_F(Up, TokenOfAnArenaIsListedAndRevocable) {
+  const std::string id = start_up().at("arena_id").dump();
+  const std::string token =
+      run_json_command(add_directory({"token", "--role", "teacher", "--arena", id})).at("token");
+  const Json links = run_json_command(add_directory({"arena", "list-links", id})).at("links");
+  run_json_command(add_directory({"arena", "show", id, "--token", token}));
+  run_json_command(add_directory({"arena", "revoke-link", id, links.back().at("id").dump()}));
+  expect_failure(run_command(add_directory({"arena", "show", id, "--token", token})),
+                 "was revoked");
+}
+
 TEST_F(Up, ExperimentsAreReadByTheirArenaAndChangedByItsTeachers) {
   const Json description = start_up();
   const std::string id = description.at("arena_id").dump();
@@ -187,9 +198,10 @@ TEST_F(Up, ExperimentsAreReadByTheirArenaAndChangedByItsTeachers) {
                  "permission_denied");
 
   using Arguments = std::vector<std::string>;
-  for (const Arguments& token_options : {Arguments{"--role", "teacher", "--subject", "bob"},
-                                         Arguments{"--role", "teacher", "--arena", "990001"},
-                                         Arguments{"--role", "student", "--arena", "990001"}}) {
+  for (const Arguments& token_options :
+       {Arguments{"--role", "teacher", "--subject", "bob"},
+        Arguments{"--role", "teacher", "--arena", "990001", "--subject", "eve"},
+        Arguments{"--role", "student", "--arena", "990001", "--subject", "eve"}}) {
     for (const Arguments& command :
          {Arguments{"experiment", "save", id, "b"}, Arguments{"experiment", "list", id},
           Arguments{"experiment", "show", source}, Arguments{"experiment", "delete", source},

@@ -134,8 +134,11 @@ Result<void> create_links(ApiClient& client, uint64_t arena_id, uint32_t ttl_s, 
 
 Result<void> create_token(const ConnectionOptions& connection, const TokenOptions& options,
                           uint32_t ttl_s, bool prints_json) {
-  const auto token = connection.url.empty() ? sign_token_locally(connection, options, ttl_s)
-                                            : request_token(connection, options, ttl_s);
+  // The cluster stores a link, so that it can be listed and revoked.
+  const bool is_link = options.arena_id && options.subject.empty();
+  const auto token = connection.url.empty() && !is_link
+                         ? sign_token_locally(connection, options, ttl_s)
+                         : request_token(connection, options, ttl_s);
   TICKARENA_RETURN_IF_ERROR(token);
   fmt::print("{}\n", prints_json ? Json{{"token", *token}}.dump() : *token);
   return {};
