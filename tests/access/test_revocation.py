@@ -103,6 +103,11 @@ class RevocationTest(ClusterTest):
             return controls["is_paused"] and permissions.items() <= controls.items()
 
         await wait_until(has_permissions)
+        for fields in ({}, {"is_drive_only": 1}):
+            self.assertEqual(await submit_action("set_permissions", **fields), 400)
+        self.assertEqual(await submit_action("set_permissions", is_drive_only=True), 200)
+        permissions["is_drive_only"] = True
+        await wait_until(has_permissions)
 
     async def test_token_of_an_arena_without_a_subject_is_a_revocable_link(self):
         arena = await self.create_arena(self.admin)

@@ -138,26 +138,46 @@ Result<TokenClaims> read_claims(const json& object, std::chrono::sys_seconds wal
       .expires_at = wall_time + std::chrono::seconds(*time_to_live)};
 }
 
-/// Every field is required, so that a request never resets a permission by omission.
-Result<world::Permissions> read_permissions(const json& object) {
-  world::Permissions permissions;
-  for (const auto& [name, flag] :
-       {std::pair("can_move_unowned", &permissions.can_move_unowned),
-        std::pair("can_move_others", &permissions.can_move_others),
-        std::pair("can_remove_others", &permissions.can_remove_others)}) {
-    if (!object.value(name, json()).is_boolean()) {
+/// An omitted permission keeps its value.
+Result<world::ChangePermissionsCommand> read_permissions(const json& object) {
+  world::ChangePermissionsCommand permissions;
+  for (const auto& [name, flag] : {std::pair("can_move_unowned", &permissions.can_move_unowned),
+                                   std::pair("can_move_others", &permissions.can_move_others),
+                                   std::pair("can_remove_others", &permissions.can_remove_others),
+                                   std::pair("is_drive_only", &permissions.is_drive_only)}) {
+    if (!object.contains(name)) {
+      continue;
+    }
+    if (!object.at(name).is_boolean()) {
       return make_error(ErrorCode::kInvalidArgument, "{} must be true or false", name);
     }
     *flag = object.at(name).get<bool>();
   }
   for (const auto& [name, quota] : {std::pair("body_quota", &permissions.body_quota),
                                     std::pair("joint_quota", &permissions.joint_quota)}) {
-    const Result<uint64_t> value =
-        parse_integer(name, object.value(name, json()).dump(), UINT16_MAX);
+    if (!object.contains(name)) {
+      continue;
+    }
+    const Result<uint64_t> value = parse_integer(name, object.at(name).dump(), UINT16_MAX);
     TICKARENA_RETURN_IF_ERROR(value);
     *quota = static_cast<uint16_t>(*value);
   }
+  if (permissions == world::ChangePermissionsCommand{}) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "action=set_permissions needs a permission, such as can_move_unowned");
+  }
   return permissions;
+}
+
+/// Prefers the command that every engine version, and so every reader of the history, knows.
+Bytes encode_permissions(const world::ChangePermissionsCommand& change) {
+  if (change.can_move_unowned && change.can_move_others && change.can_remove_others &&
+      change.body_quota && change.joint_quota && !change.is_drive_only.has_value()) {
+    return world::encode_command(world::SetPermissionsCommand{
+        {*change.can_move_unowned, *change.can_move_others, *change.can_remove_others,
+         *change.body_quota, *change.joint_quota}});
+  }
+  return world::encode_command(change);
 }
 
 }  // namespace
@@ -287,14 +307,12 @@ Result<std::optional<std::set<uint64_t>>> parse_clear_request(ByteView body) {
 Result<Bytes> parse_action_request(ByteView body) {
   const Result<json> object =
       parse_object(body, {"action", "can_move_unowned", "can_move_others", "can_remove_others",
-                          "body_quota", "joint_quota"});
+                          "body_quota", "joint_quota", "is_drive_only"});
   TICKARENA_RETURN_IF_ERROR(object);
   const Result<std::string> action = read_string(*object, "action");
   TICKARENA_RETURN_IF_ERROR(action);
   if (*action == "set_permissions") {
-    return read_permissions(*object).map([](const world::Permissions& permissions) {
-      return world::encode_command(world::SetPermissionsCommand{permissions});
-    });
+    return read_permissions(*object).map(encode_permissions);
   }
   TICKARENA_RETURN_IF_ERROR(parse_object(body, {"action"}));
   using Entry = std::pair<std::string_view, world::Command>;
