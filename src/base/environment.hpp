@@ -86,7 +86,7 @@ enum class TaskQueue {
 };
 
 struct ProcessUsage {
-  /// The cores on which the process may run.
+  /// The cores on which the process may run or, if lower, its CPU quota rounded up.
   uint32_t core_count = 1;
   /// Consumed by all threads since the process started.
   Duration cpu_time{};
@@ -94,6 +94,10 @@ struct ProcessUsage {
   uint32_t open_file_limit = 0;
   /// Consumed by the calling thread.
   Duration thread_cpu_time{};
+  /// The part of `core_count` that exceeds the CPU quota; below 1.
+  float throttled_core_count = 0;
+  /// The used share of the control group's memory limit, or 0 without one.
+  float memory_utilization = 0;
 };
 
 /// One event loop: everything that a core may use of the outside world. Production runs cores on

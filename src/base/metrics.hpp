@@ -6,7 +6,7 @@
 
 namespace tickarena {
 
-/// What the cores of one event loop record; see Environment::get_metrics(). Nothing in a core may
+/// What the cores of one event loop record; see Environment::get_metrics(). Only load reports may
 /// depend on these values. src/app/monitoring/metric_catalog.cpp names and describes each member,
 /// and a scrape sums them over the loops of the node.
 struct Metrics {

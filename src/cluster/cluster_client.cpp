@@ -219,6 +219,9 @@ void ClusterClient::send_report(Instant now) {
         usage.thread_cpu_time - last_thread_cpu_time_.value_or(usage.thread_cpu_time);
     main_loop_utilization_ += (loop_time / elapsed - main_loop_utilization_) *
                               (elapsed / (elapsed + kUtilizationTimeConstant));
+    const Metrics& metrics = environment_.get_metrics();
+    tick_lateness_.add_samples(get_tick_ages(metrics, description_.role()), now - last_usage_time_);
+    sync_lateness_.add_samples(metrics.wal_sync, now - last_usage_time_);
     last_thread_cpu_time_ = usage.thread_cpu_time;
     last_usage_time_ = now;
     last_cpu_time_ = usage.cpu_time;
@@ -229,6 +232,10 @@ void ClusterClient::send_report(Instant now) {
   report.mutable_load()->set_core_count(usage.core_count);
   report.mutable_load()->set_busy_core_count(busy_core_count_);
   report.mutable_load()->set_main_loop_utilization(main_loop_utilization_);
+  report.mutable_load()->set_throttled_core_count(usage.throttled_core_count);
+  report.mutable_load()->set_memory_utilization(usage.memory_utilization);
+  report.mutable_load()->set_late_tick_share(tick_lateness_.get_late_share());
+  report.mutable_load()->set_slow_sync_share(sync_lateness_.get_late_share());
   report.mutable_load()->set_is_stopping(is_stopping_);
   report.mutable_load()->set_problem(find_problem());
   for (ClusterObserver* observer : observers_) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/lateness.hpp"
 #include "cluster/neighborhood.hpp"
 #include "net/peer_network.hpp"
 #include "proto/cluster.pb.h"
@@ -150,6 +151,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Empty before the first report, because the constructor may run on another thread.
   std::optional<Duration> last_thread_cpu_time_;
   float main_loop_utilization_ = 0;
+  LatenessMeter tick_lateness_{kTickAgeMax};
+  LatenessMeter sync_lateness_{kSyncDurationMax};
 };
 
 }  // namespace tickarena

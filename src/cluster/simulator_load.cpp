@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/resource_limits.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -24,21 +26,21 @@ void add_replica_load(pb::NodeLoad& load, Duration tick_cost) {
 
 Result<void> check_simulator_capacity(const pb::ClusterMap& map) {
   double used_core_count = 0;
-  uint32_t core_count = 0;
+  double core_count = 0;
   for (const pb::NodeEntry& node : map.nodes()) {
     if (node.description().role() == pb::NODE_ROLE_SIMULATOR && node.is_alive()) {
       // A replica's cost is elapsed time, which a busy host inflates; CPU time is not inflated.
       used_core_count += std::min(node.load().replica_core_count(), node.load().busy_core_count());
-      core_count += node.is_drain_requested() ? 0 : node.load().core_count();
+      core_count += node.is_drain_requested() ? 0 : get_usable_core_count(node.load());
     }
   }
   if (used_core_count > kAdmissionUtilizationMax * core_count) {
     return make_error(ErrorCode::kOverloaded,
-                      "the cluster is at capacity: running arenas use {:.1f} of {} simulator "
+                      "the cluster is at capacity: running arenas use {:.1f} of {:g} simulator "
                       "cores, and further ones start only below {:.0f}%",
                       used_core_count, core_count, 100 * kAdmissionUtilizationMax);
   }
-  return {};
+  return check_memory_capacity(map);
 }
 
 }  // namespace tickarena

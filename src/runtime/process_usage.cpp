@@ -5,14 +5,20 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ctime>
 #include <limits>
+
+#include "runtime/control_group.hpp"
 
 namespace tickarena {
 
 ProcessUsage measure_process_usage() {
+  static const ControlGroup kControlGroup("/proc/self/cgroup", "/sys/fs/cgroup");
   cpu_set_t cores{};
   sched_getaffinity(getpid(), sizeof(cores), &cores);
+  const double core_count =
+      std::min<double>(std::max(1, CPU_COUNT(&cores)), kControlGroup.get_cpu_quota());
   timespec cpu_time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
   timespec thread_time{};
@@ -20,11 +26,13 @@ ProcessUsage measure_process_usage() {
   rlimit file_limit{};
   getrlimit(RLIMIT_NOFILE, &file_limit);
   return {
-      .core_count = static_cast<uint32_t>(std::max(1, CPU_COUNT(&cores))),
+      .core_count = static_cast<uint32_t>(std::ceil(core_count)),
       .cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec),
       .open_file_limit = static_cast<uint32_t>(
           std::min<rlim_t>(file_limit.rlim_cur, std::numeric_limits<int32_t>::max())),
-      .thread_cpu_time = std::chrono::seconds(thread_time.tv_sec) + Duration(thread_time.tv_nsec)};
+      .thread_cpu_time = std::chrono::seconds(thread_time.tv_sec) + Duration(thread_time.tv_nsec),
+      .throttled_core_count = static_cast<float>(std::ceil(core_count) - core_count),
+      .memory_utilization = static_cast<float>(kControlGroup.measure_memory_utilization())};
 }
 
 void use_hard_open_file_limit() {

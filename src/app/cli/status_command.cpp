@@ -161,6 +161,9 @@ Result<void> show_cluster_status(ApiClient& client, bool prints_json) {
     fmt::print("\n");
     print_problems(problems);
     fmt::print("The cluster is {}.\n", readiness ? "ready" : "not ready");
+    for (const Json& warning : cluster->at("warnings")) {
+      fmt::print("Warning: {}\n", format_value(warning));
+    }
   }
   TICKARENA_RETURN_IF_ERROR(readiness);
   return {};

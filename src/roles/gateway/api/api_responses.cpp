@@ -3,6 +3,7 @@
 #include <cctype>
 #include <nlohmann/json.hpp>
 
+#include "cluster/load_warnings.hpp"
 #include "history/records/engine_records.hpp"
 
 namespace tickarena::api {
@@ -280,7 +281,8 @@ HttpResponse make_cluster_response(const ClusterClient& cluster) {
         format_array(partition.desired_node_ids(), std::identity()), partition.load()));
   }
   return make_json_response(200, {{"nodes", format_array(cluster.get_map().nodes(), format_node)},
-                                  {"partitions", partitions}});
+                                  {"partitions", partitions},
+                                  {"warnings", find_load_warnings(cluster.get_map())}});
 }
 
 HttpResponse make_drain_response(const pb::NodeEntry& node, size_t remaining_count) {

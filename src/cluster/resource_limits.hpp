@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/error.hpp"
+#include "proto/cluster.pb.h"
+
+namespace tickarena {
+
+/// The rest of a memory limit is for running arenas that grow, and for the work of a lost node.
+inline constexpr float kMemoryUtilizationMax = 0.85F;
+
+/// Returns the cores that a node's affinity mask and CPU quota allow.
+[[nodiscard]] inline double get_usable_core_count(const pb::NodeLoad& load) {
+  return static_cast<double>(load.core_count()) - load.throttled_core_count();
+}
+
+/// Fails with kOverloaded if half of the nodes in service of any role exceed kMemoryUtilizationMax.
+[[nodiscard]] Result<void> check_memory_capacity(const pb::ClusterMap& map);
+
+}  // namespace tickarena
