@@ -234,7 +234,6 @@ void ClusterClient::send_report(Instant now) {
   report.mutable_load()->set_main_loop_utilization(main_loop_utilization_);
   report.mutable_load()->set_throttled_core_count(usage.throttled_core_count);
   report.mutable_load()->set_memory_utilization(usage.memory_utilization);
-  report.mutable_load()->set_cpu_set_id(usage.cpu_set_id);
   report.mutable_load()->set_late_tick_share(tick_lateness_.get_late_share());
   report.mutable_load()->set_slow_sync_share(sync_lateness_.get_late_share());
   report.mutable_load()->set_is_stopping(is_stopping_);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/admission.hpp"
 #include "cluster/resource_limits.hpp"
 
 namespace tickarena {
@@ -41,7 +40,6 @@ Result<void> check_simulator_capacity(const pb::ClusterMap& map) {
                       "cores, and further ones start only below {:.0f}%",
                       used_core_count, core_count, 100 * kAdmissionUtilizationMax);
   }
-  TICKARENA_RETURN_IF_ERROR(estimate_spare_arena_count(map));
   return check_memory_capacity(map);
 }
 

@@ -113,9 +113,6 @@ void LiveArena::supervise(Instant now) {
     context_.add_record(arena_id).mutable_hibernation();
     pending_change_ = PendingChange::kStop;
   } else if (std::optional<pb::ReplicaChange> change = supervisor_.plan_change(tick_cost_, now)) {
-    if (!arena_.is_awake()) {
-      context_.node.simulators.record_start();
-    }
     *context_.add_record(arena_id).mutable_replica_change() = std::move(*change);
     pending_change_ = PendingChange::kReplicas;
   }

@@ -8,8 +8,6 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
-#include "cluster/admission.hpp"
-#include "cluster/cluster_health.hpp"
 #include "cluster/simulator_load.hpp"
 
 namespace tickarena {
@@ -58,12 +56,6 @@ void SimulatorDirectory::update() {
     }
   }
   simulators_ = std::move(simulators);
-  // A class takes seconds to reach its full load, and a map arrives twice a second.
-  unreported_start_count_ *= 0.8;
-  const size_t sequencer_count =
-      count_nodes_in_service(cluster_.get_map(), pb::NODE_ROLE_SEQUENCER);
-  start_count_max_ = estimate_spare_arena_count(cluster_.get_map()).value_or(0) /
-                     static_cast<double>(std::max<size_t>(sequencer_count, 1));
   has_capacity_ = check_simulator_capacity(cluster_.get_map()).has_value();
 }
 

@@ -38,11 +38,7 @@ class SimulatorDirectory {
   void update();
   [[nodiscard]] std::vector<NodeId> get_node_ids() const;
   /// Returns false while further arenas must not wake.
-  [[nodiscard]] bool has_capacity() const {
-    return has_capacity_ && unreported_start_count_ < start_count_max_;
-  }
-  /// Counts an arena that wakes against the capacity, until load reports show it.
-  void record_start() { ++unreported_start_count_; }
+  [[nodiscard]] bool has_capacity() const { return has_capacity_; }
   [[nodiscard]] bool is_draining(NodeId node_id) const { return cluster_.is_draining(node_id); }
 
   /// Returns the least loaded connected simulator that satisfies `request`.
@@ -89,9 +85,6 @@ class SimulatorDirectory {
   Random random_;
   std::map<NodeId, Simulator> simulators_;
   bool has_capacity_ = true;
-  double unreported_start_count_ = 0;
-  /// This sequencer's part of the cluster's spare capacity.
-  double start_count_max_ = 1;
   MoveSlot move_slots_ = std::make_shared<bool>();
 };
 
