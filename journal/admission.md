@@ -1,0 +1,36 @@
+# Admission under overload
+
+## Problem
+
+At 2 and 4 times the capacity on shared cores, 0.1.0 admitted every class, and running ones had a p99 of 443
+and 1,417 ms. Each process compared its own CPU time with all cores of the host, so none reached its threshold.
+`status` said "ready". **Admission on shared cores is still open.**
+
+## What the product has
+
+- Control groups. A CPU quota lowers a node's cores, and memory is admitted up to 85% of the limit. Anonymous
+  pages count, not `memory.current`, which the WAL's page cache drives to any limit. Nodes that share one
+  quota each count all of it.
+- Each node reports the share of its recent ticks that are over 16 ms old, and of WAL syncs over 8 ms. Both come
+  from the existing histograms, four times a second, so the tick path has no new work. A router reports the
+  verification, not its viewer loops' writes.
+- `status` prints these as warnings. They are not problems, because a rolling restart waits for an empty list of
+  problems, and an overloaded cluster must remain restartable.
+
+Checked with `tickarena up`, mock control group files, and 20 ms added to each `fdatasync`: `status` named the
+three disks within 3 s, and a creation was refused at 90% of the memory limit and accepted again at 10%.
+
+## The prototype
+
+The commit "Try admission by tick lateness and shared cores" has it, with `bench/admission_sweep.py`. The next
+commit removes it.
+
+- Processes with the same boot id and affinity mask form a CPU set, whose utilization is the sum of theirs.
+- It refuses when over 2% of a role's ticks are late, or its CPU sets are over 80% utilized.
+- It always admits below 16 arenas or 30% utilization, where refusing helps nobody.
+- A start counts as 0.05 cores, decaying over about 2 s, until the reports show it.
+
+On 4 CPUs of a machine that was also compiling, 30 classes used 2.1 cores, 46% of their ticks were late, and
+admission closed. Their p99 was 202 ms, so that is the specified behavior, but any test with more than 16
+arenas would then depend on the machine's other load. Lateness alone also cannot tell overload from a constant
+delay: with the slow disks above, a cluster at 30% would refuse classes although that gains nothing.
