@@ -71,11 +71,14 @@ STUDENT_COMMANDS = [
     payloads.encode_spring(0, 1),
     payloads.encode_remove_body(1),
     bytes([7, 1, 0, 0, 0]),
+    bytes([8, *payloads.encode_spring(0, 1)[1:], 1, 1]),
+    bytes([9, 0, 0, 0, 0]),
+    bytes([10, 1, 0, 0, 0]) + bytes(6),
 ]
 TEACHER_COMMANDS = [
     bytes(payload)
     for payload in ([16, 0], [17], [18], [19, 0], [20, 99, 0, 0, 0, 0], [21, 1, 0, 0, 9, 0, 9, 0])
-]
+] + [bytes([22]) + bytes(6)]
 
 
 class AuthorizationTest(ClusterTest):
