@@ -2,9 +2,7 @@
 
 #include <openssl/rand.h>
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/post.hpp>
-#include <csignal>
+#include <thread>
 
 #include "base/assert.hpp"
 #include "runtime/process_usage.hpp"
@@ -17,87 +15,53 @@ EventLoop::EventLoop(const RuntimeOptions& options, const TlsContext& tls_contex
       task_queues_(task_queues),
       file_system_(file_system),
       runtime_memory_(options.runtime_memory),
-      streams_(context_, tls_context, resolver, options.source_ip_address,
-               [this] { schedule_poll(); }) {}
+      reactor_([this](Duration lag) { metrics_.event_loop_lag.record(lag); }),
+      streams_(reactor_, tls_context, resolver, options.source_ip_address) {}
 
 bool EventLoop::run(const std::function<bool()>& is_done, Instant deadline) {
-  is_done_ = is_done;
-  run_deadline_ = deadline;
-  has_finished_ = false;
-  const auto work_guard = boost::asio::make_work_guard(context_);
-  context_.restart();
-  schedule_poll();
-  while (!is_stopped_ && !context_.stopped()) {
-    if (input_poll_interval_ == Duration::zero()) {
-      context_.run();
-    } else if (context_.poll(); !context_.stopped()) {
-      std::this_thread::sleep_until(std::min(get_time() + input_poll_interval_, timer_deadline_));
+  if (!is_stopped_) {
+    reactor_.dispatch_batch(/*may_wait=*/false);
+  }
+  while (!is_stopped_) {
+    const Instant poll_time = std::min(deadline, run_pollers());
+    const Instant now = get_time();
+    if (is_done && is_done()) {
+      return true;
+    }
+    if (now >= deadline || is_stopped_) {
+      break;
+    }
+    if (poll_time <= now) {
+      reactor_.dispatch_batch(/*may_wait=*/false);
+    } else {
+      reactor_.set_timer(poll_time);
+      wait_for_input();
     }
   }
-  return has_finished_;
+  return false;
+}
+
+void EventLoop::wait_for_input() {
+  const bool may_wait = input_poll_interval_ == Duration::zero();
+  while (!reactor_.dispatch_batch(may_wait) && !may_wait) {
+    std::this_thread::sleep_until(
+        std::min(get_time() + input_poll_interval_, reactor_.get_timer_deadline()));
+  }
 }
 
 void EventLoop::stop() {
   is_stopped_ = true;
-  context_.stop();
+  reactor_.post([] {});
 }
 
-void EventLoop::handle_signals(Task task) {
-  signals_.emplace(context_, SIGINT, SIGTERM);
-  signals_->async_wait([task = std::move(task)](const boost::system::error_code& error, int) {
-    if (!error) {
-      task();
-    }
-  });
-}
-
-void EventLoop::schedule_poll() {
-  if (!std::exchange(is_poll_scheduled_, true)) {
-    // The context runs this after the inputs that it has already collected.
-    boost::asio::post(context_, [this] { run_pollers(); });
-  }
-}
-
-void EventLoop::run_pollers() {
-  is_poll_scheduled_ = false;
-  Instant deadline = std::min(run_deadline_, streams_.poll());
+Instant EventLoop::run_pollers() {
+  Instant deadline = streams_.poll();
   // By index, because a poller may add another.
   const size_t poller_count = pollers_.size();
   for (size_t index = poller_count; index-- > 0;) {
     deadline = std::min(deadline, pollers_[index]->poll());
   }
-  const Instant now = get_time();
-  has_finished_ = is_done_ && is_done_();
-  if (has_finished_ || now >= run_deadline_) {
-    context_.stop();
-  } else if (deadline <= now || pollers_.size() > poller_count) {
-    schedule_poll();
-  } else {
-    set_timer(deadline);
-  }
-}
-
-void EventLoop::set_timer(Instant deadline) {
-  // A timer that is too early costs one idle iteration; moving it costs a system call each time.
-  if (deadline >= timer_deadline_) {
-    return;
-  }
-  timer_deadline_ = deadline;
-  timer_.expires_at(deadline);
-  timer_.async_wait([this, deadline](const boost::system::error_code& error) {
-    if (!error) {
-      metrics_.event_loop_lag.record(get_time() - deadline);
-      timer_deadline_ = kNever;
-      schedule_poll();
-    }
-  });
-}
-
-void EventLoop::post(Task task) {
-  boost::asio::post(context_, [this, task = std::move(task)] {
-    task();
-    schedule_poll();
-  });
+  return pollers_.size() > poller_count ? Instant{} : deadline;
 }
 
 void EventLoop::run_task(TaskQueue queue, Instant deadline, Task work, Task completion) {

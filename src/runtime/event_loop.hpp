@@ -2,8 +2,6 @@
 
 #include <array>
 #include <atomic>
-#include <boost/asio/signal_set.hpp>
-#include <boost/asio/steady_timer.hpp>
 
 #include "base/metrics.hpp"
 #include "runtime/socket_streams.hpp"
@@ -11,7 +9,7 @@
 
 namespace tickarena {
 
-/// An Environment on one Asio context. An iteration handles the inputs that are ready, admits new
+/// An Environment on one Reactor. An iteration handles the inputs that are ready, admits new
 /// connections for a bounded time, and then runs the pollers.
 class EventLoop final : public Environment {
  public:
@@ -24,8 +22,6 @@ class EventLoop final : public Environment {
   bool run(const std::function<bool()>& is_done, Instant deadline);
   /// Final and thread-safe.
   void stop();
-  /// Runs `task` on the first SIGINT or SIGTERM.
-  void handle_signals(Task task);
 
   [[nodiscard]] Instant get_time() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] std::chrono::sys_seconds get_wall_time() const override;
@@ -62,35 +58,27 @@ class EventLoop final : public Environment {
   }
   void set_accept_interval(Duration interval) override { streams_.set_accept_interval(interval); }
 
-  void post(Task task) override;
+  void post(Task task) override { reactor_.post(std::move(task)); }
   void run_task(TaskQueue queue, Instant deadline, Task work, Task completion) override;
   FileSystem& get_file_system() override;
   std::span<char> get_runtime_memory() override { return runtime_memory_; }
   Metrics& get_metrics() override { return metrics_; }
 
  private:
-  void schedule_poll();
-  void run_pollers();
-  void set_timer(Instant deadline);
+  /// Returns when they must run again.
+  Instant run_pollers();
+  /// Handles at least one event or task, unless a signal interrupts the wait.
+  void wait_for_input();
 
   const Duration input_poll_interval_;
   TaskQueues& task_queues_;
   FileSystem* const file_system_;
   const std::span<char> runtime_memory_;
-  boost::asio::io_context context_{1};
-  boost::asio::steady_timer timer_{context_};
-  std::optional<boost::asio::signal_set> signals_;
+  Reactor reactor_;
   SocketStreams streams_;
   std::vector<Poller*> pollers_;
   Metrics metrics_;
-  bool is_poll_scheduled_ = false;
-  Instant timer_deadline_ = kNever;
   std::atomic<bool> is_stopped_ = false;
-
-  /// The arguments and result of the current run().
-  std::function<bool()> is_done_;
-  Instant run_deadline_ = kNever;
-  bool has_finished_ = false;
 
   std::array<uint64_t, 64> random_values_{};
   size_t random_value_count_ = 0;

@@ -2,7 +2,11 @@
 
 #include <pthread.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
 #include <random>
+#include <thread>
 
 #include "runtime/event_loop.hpp"
 #include "runtime/posix_file_system.hpp"
@@ -16,6 +20,22 @@ size_t get_worker_thread_count(const RuntimeOptions& options) {
   return options.live_thread_count > 0 ? options.live_thread_count
                                        : measure_process_usage().core_count;
 }
+
+/// Runs a task on its own thread at the first SIGINT or SIGTERM.
+class SignalWatcher {
+ public:
+  explicit SignalWatcher(Task task) {
+    signals_.async_wait(
+        [task = std::move(task)](const boost::system::error_code&, int) { task(); });
+    thread_ = std::jthread([this] { context_.run(); });
+  }
+  ~SignalWatcher() { context_.stop(); }
+
+ private:
+  boost::asio::io_context context_;
+  boost::asio::signal_set signals_{context_, SIGINT, SIGTERM};
+  std::jthread thread_;
+};
 
 }  // namespace
 
@@ -53,6 +73,10 @@ class Runtime::Implementation {
     }
   }
 
+  void stop_on_signals() {
+    signal_watcher_.emplace([this] { stop(); });
+  }
+
   void shut_down() {
     stop();
     threads_.clear();
@@ -72,6 +96,7 @@ class Runtime::Implementation {
   TaskQueues task_queues_;
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::vector<std::jthread> threads_;
+  std::optional<SignalWatcher> signal_watcher_;
 };
 
 Result<std::unique_ptr<Runtime>> Runtime::create(const RuntimeOptions& options) {
@@ -128,7 +153,7 @@ Result<void> Runtime::resolve_host(const std::string& host) {
 }
 
 void Runtime::stop_on_signals() {
-  implementation_->get_loops().front()->handle_signals([this] { stop(); });
+  implementation_->stop_on_signals();
 }
 
 void Runtime::shut_down() {

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/post.hpp>
-
 #include "runtime/socket_support.hpp"
 
 namespace tickarena {
@@ -56,14 +54,12 @@ size_t count_bytes(std::span<const ByteView> buffers) {
 
 }  // namespace
 
-SocketStreams::SocketStreams(asio::io_context& context, const TlsContext& tls_context,
-                             NameResolver& resolver, std::string source_ip_address, Task on_input)
-    : context_(context),
+SocketStreams::SocketStreams(Reactor& reactor, const TlsContext& tls_context,
+                             NameResolver& resolver, std::string source_ip_address)
+    : reactor_(reactor),
       tls_context_(tls_context),
       source_ip_address_(std::move(source_ip_address)),
-      on_input_(std::move(on_input)),
       resolver_(resolver),
-      sockets_(context, std::bind_front(&SocketStreams::handle_events, this)),
       input_buffer_(kInputBufferSize) {}
 
 template <typename Callback>
@@ -71,7 +67,6 @@ auto SocketStreams::bind_stream(const Stream& stream, Callback callback) {
   return [this, stream_id = stream.id, callback](const auto&... results) {
     if (Stream* found = find_stream(stream_id)) {
       callback(*found, results...);
-      on_input_();
     }
   };
 }
@@ -138,32 +133,31 @@ Result<void> SocketStreams::listen(const std::string& address, const StreamOptio
 SocketStreams::SystemError SocketStreams::listen_on_endpoint(const tcp::endpoint& endpoint,
                                                              const StreamOptions& options,
                                                              StreamHandler& handler) {
-  Listener listener{decltype(Listener::acceptor)(context_), options, handler};
-  try {
-    listener.acceptor.open(endpoint.protocol());
-    const int socket = listener.acceptor.native_handle();
-    set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-    set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, options.shares_address ? 1 : 0);
-    set_socket_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-    apply_stream_options(socket, options);
-    listener.acceptor.bind(endpoint);
-    listener.acceptor.listen(kListenBacklog);
-    listener.acceptor.non_blocking(true);
-    // Otherwise Asio answers an aborted connection by blocking until the next one arrives.
-    listener.acceptor.set_option(asio::socket_base::enable_connection_aborted(true));
-  } catch (const boost::system::system_error& error) {
-    return error.code();
+  const int socket = open_socket(endpoint);
+  if (socket < 0) {
+    return get_last_system_error();
   }
-  wait_for_connection(listeners_.emplace_back(std::move(listener)));
-  return {};
-}
-
-void SocketStreams::wait_for_connection(Listener& listener) {
-  listener.next_accept_time = kNever;
-  listener.acceptor.async_wait(TcpSocket::wait_read, [this, &listener](const SystemError&) {
-    listener.next_accept_time = {};
-    on_input_();
+  Listener& listener = listeners_.emplace_back(options, handler);
+  listener.socket.emplace(reactor_, socket, [&listener](Reactor::Events) {
+    if (listener.next_accept_time == kNever) {
+      listener.next_accept_time = {};
+    }
   });
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, options.shares_address ? 1 : 0);
+  set_socket_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  apply_stream_options(socket, options);
+  SystemError error;
+  if (::bind(socket, endpoint.data(), endpoint.size()) != 0 ||
+      ::listen(socket, kListenBacklog) != 0) {
+    error = get_last_system_error();
+  } else if (!listener.socket->select_events({.input = true, .is_edge_triggered = true})) {
+    error = asio::error::no_memory;
+  }
+  if (error) {
+    listeners_.pop_back();
+  }
+  return error;
 }
 
 bool SocketStreams::can_accept(const Listener& listener) const {
@@ -179,11 +173,10 @@ bool SocketStreams::has_handshake_backlog() const {
 }
 
 void SocketStreams::accept_connection(Listener& listener) {
-  SystemError error;
-  TcpSocket socket(context_);
-  error = listener.acceptor.accept(socket, error);
+  const int socket = accept4(listener.socket->get_descriptor(), nullptr, nullptr, SOCK_CLOEXEC);
+  const SystemError error = socket < 0 ? get_last_system_error() : SystemError();
   if (error == asio::error::would_block) {
-    wait_for_connection(listener);
+    listener.next_accept_time = kNever;
     return;
   }
   if (is_connection_failure(error)) {
@@ -198,8 +191,8 @@ void SocketStreams::accept_connection(Listener& listener) {
   const bool was_at_limit = get_time() < handshake_limit_reached_at_ + kBacklogDelayMax;
   const bool is_throttled = accept_interval_ > Duration::zero();
   if ((listener.options.uses_tls || is_throttled) &&
-      is_handshake_futile(socket.native_handle(),
-                          was_at_limit ? kHandshakeTimeout : kBacklogDelayMax)) {
+      is_handshake_futile(socket, was_at_limit ? kHandshakeTimeout : kBacklogDelayMax)) {
+    ::close(socket);
     return;
   }
   if (is_throttled) {
@@ -214,7 +207,7 @@ void SocketStreams::accept_connection(Listener& listener) {
     ++server_handshake_count_;
     handshake_timeouts_.push_back({get_time() + kHandshakeTimeout, stream.id});
   }
-  start_stream(stream, socket.release());
+  start_stream(stream, socket);
 }
 
 StreamId SocketStreams::connect(const std::string& address, const StreamOptions& options,
@@ -222,12 +215,11 @@ StreamId SocketStreams::connect(const std::string& address, const StreamOptions&
   Stream& stream = add_stream(handler);
   const std::optional<HostAndPort> parts = parse_host_and_port(address);
   if (!parts || (options.uses_mutual_tls && !tls_context_.has_node_certificate())) {
-    asio::post(context_, bind_stream(stream, [this, is_valid = parts.has_value()](Stream& failed) {
-                 fail_connect(
-                     failed,
-                     is_valid ? "mutual TLS needs a certificate" : "the address is not host:port",
-                     asio::error::invalid_argument);
-               }));
+    reactor_.post(bind_stream(stream, [this, is_valid = parts.has_value()](Stream& failed) {
+      fail_connect(failed,
+                   is_valid ? "mutual TLS needs a certificate" : "the address is not host:port",
+                   asio::error::invalid_argument);
+    }));
     return stream.id;
   }
   stream.uses_mutual_tls = options.uses_mutual_tls;
@@ -248,7 +240,7 @@ StreamId SocketStreams::connect(const std::string& address, const StreamOptions&
   if (options.source_ip_address.empty()) {
     request.options.source_ip_address = source_ip_address_;
   }
-  stream.dial = std::make_shared<TcpDial>(context_, std::move(request));
+  stream.dial = std::make_shared<TcpDial>(reactor_, std::move(request));
   stream.dial->start(resolver_);
   return stream.id;
 }
@@ -266,7 +258,9 @@ std::string SocketStreams::get_connect_problem(StreamId stream_id) {
 }
 
 void SocketStreams::start_stream(Stream& stream, int descriptor) {
-  stream.socket.emplace(sockets_, descriptor, stream.id);
+  stream.socket.emplace(
+      reactor_, descriptor,
+      [this, stream_id = stream.id](Reactor::Events events) { handle_events(stream_id, events); });
   if (stream.tls && stream.is_accepted) {
     read_input(stream);
   } else if (stream.tls) {
@@ -299,7 +293,6 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
       wait_for_input(*found);
       handle_tls_result(*found, step->has_more, step->plaintext);
     }
-    on_input_();
   };
   // Handshakes that have begun go first.
   const Instant order = stream.has_sent_handshake ? Instant{} : kNever;
@@ -307,7 +300,7 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
     if (const std::shared_ptr<TlsSession> session = step->session.lock()) {
       step->has_more = session->receive(step->input, step->plaintext, step->output);
     }
-    asio::post(context_, finish_step);
+    reactor_.post(finish_step);
   });
 }
 
@@ -358,7 +351,7 @@ void SocketStreams::select_events(Stream& stream) {
       {.input = stream.is_waiting_for_input, .room = stream.is_waiting_for_room});
 }
 
-void SocketStreams::handle_events(StreamId stream_id, SocketSet::Events events) {
+void SocketStreams::handle_events(StreamId stream_id, Reactor::Events events) {
   // Each step may end the stream.
   Stream* stream = find_stream(stream_id);
   if (stream != nullptr && events.room && std::exchange(stream->is_waiting_for_room, false)) {
@@ -372,7 +365,6 @@ void SocketStreams::handle_events(StreamId stream_id, SocketSet::Events events) 
   if (stream != nullptr) {
     select_events(*stream);
   }
-  on_input_();
 }
 
 void SocketStreams::wait_for_input(Stream& stream) {

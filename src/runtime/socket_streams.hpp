@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
@@ -8,7 +7,7 @@
 #include <optional>
 
 #include "base/environment.hpp"
-#include "runtime/socket_set.hpp"
+#include "runtime/reactor.hpp"
 #include "runtime/tcp_dial.hpp"
 #include "runtime/tls.hpp"
 
@@ -19,9 +18,8 @@ namespace tickarena {
 /// Streams wait for readiness and then share one input buffer, so an idle one holds no buffer.
 class SocketStreams final : public Poller {
  public:
-  /// `on_input` is called after each event, so that the loop can schedule its pollers.
-  SocketStreams(boost::asio::io_context& context, const TlsContext& tls_context,
-                NameResolver& resolver, std::string source_ip_address, Task on_input);
+  SocketStreams(Reactor& reactor, const TlsContext& tls_context, NameResolver& resolver,
+                std::string source_ip_address);
 
   Result<void> listen(const std::string& address, const StreamOptions& options,
                       StreamHandler& handler);
@@ -41,7 +39,6 @@ class SocketStreams final : public Poller {
 
  private:
   using Tcp = boost::asio::ip::tcp;
-  using Executor = boost::asio::io_context::executor_type;
   using SystemError = boost::system::error_code;
 
   struct Stream {
@@ -57,20 +54,20 @@ class SocketStreams final : public Poller {
     /// A write() fell short, so the handler expects on_stream_writable().
     bool is_writer_blocked = false;
     bool has_sent_handshake = false;
-    /// Until a connect() has its `socket`.
-    std::shared_ptr<TcpDial> dial;
-    std::optional<SocketSet::Socket> socket;
     /// Shared with the handshake thread that advances it, during which the stream is not read.
     std::shared_ptr<TlsSession> tls;
     Bytes unsent_ciphertext;
+    std::optional<Reactor::Socket> socket;
+    /// Until a connect() has its `socket`.
+    std::shared_ptr<TcpDial> dial;
   };
 
   struct Listener {
-    boost::asio::basic_socket_acceptor<Tcp, Executor> acceptor;
     StreamOptions options;
     StreamHandler& handler;
     /// kNever while no connection is known to be pending.
     Instant next_accept_time = kNever;
+    std::optional<Reactor::Socket> socket;
   };
 
   struct Timeout {
@@ -84,7 +81,6 @@ class SocketStreams final : public Poller {
 
   SystemError listen_on_endpoint(const Tcp::endpoint& endpoint, const StreamOptions& options,
                                  StreamHandler& handler);
-  void wait_for_connection(Listener& listener);
   [[nodiscard]] bool can_accept(const Listener& listener) const;
   void accept_connection(Listener& listener);
   void fail_connect(Stream& stream, std::string problem, const SystemError& error);
@@ -95,7 +91,7 @@ class SocketStreams final : public Poller {
   Instant expire_streams(std::deque<Timeout>& timeouts, Instant now, bool is_open);
 
   static void select_events(Stream& stream);
-  void handle_events(StreamId stream_id, SocketSet::Events events);
+  void handle_events(StreamId stream_id, Reactor::Events events);
 
   static void wait_for_input(Stream& stream);
   void read_input(Stream& stream);
@@ -113,12 +109,10 @@ class SocketStreams final : public Poller {
   template <typename Callback>
   auto bind_stream(const Stream& stream, Callback callback);
 
-  boost::asio::io_context& context_;
+  Reactor& reactor_;
   const TlsContext& tls_context_;
   const std::string source_ip_address_;
-  const Task on_input_;
   NameResolver& resolver_;
-  SocketSet sockets_;
   std::list<Listener> listeners_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Stream>> streams_;
   StreamId last_stream_id_;

@@ -9,6 +9,14 @@ namespace tickarena {
 
 namespace asio = boost::asio;
 
+boost::system::error_code get_last_system_error() {
+  return {errno, boost::system::system_category()};
+}
+
+int open_socket(const asio::ip::tcp::endpoint& endpoint) {
+  return ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+}
+
 void set_socket_option(int socket, int level, int name, size_t value) {
   const int integer = static_cast<int>(value);
   setsockopt(socket, level, name, &integer, sizeof(integer));

@@ -1,14 +1,16 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/environment.hpp"
 
 namespace tickarena {
 
-using TcpSocket =
-    boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
+/// Returns `errno`.
+[[nodiscard]] boost::system::error_code get_last_system_error();
+
+/// Returns a non-blocking TCP socket in the family of `endpoint`, or -1.
+[[nodiscard]] int open_socket(const boost::asio::ip::tcp::endpoint& endpoint);
 
 void set_socket_option(int socket, int level, int name, size_t value);
 

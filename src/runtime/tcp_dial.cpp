@@ -1,11 +1,16 @@
 #include "runtime/tcp_dial.hpp"
 
-#include <boost/asio/post.hpp>
-
 namespace tickarena {
 namespace {
 
 constexpr Duration kConnectionAttemptDelay = 250ms;
+
+boost::system::error_code take_socket_error(int socket) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size);
+  return {error_number, boost::system::system_category()};
+}
 
 }  // namespace
 
@@ -21,8 +26,8 @@ auto TcpDial::bind_weakly(Callback callback) {
 void TcpDial::start(NameResolver& resolver) {
   lookup_problem_ = fmt::format("no name server has answered for host={}", request_.address.host);
   const auto handler = bind_weakly(std::bind_front(&TcpDial::handle_answer, this));
-  resolver.resolve(request_.address.host, [&context = context_, handler](const auto& answer) {
-    boost::asio::post(context, [handler, answer] { handler(answer); });
+  resolver.resolve(request_.address.host, [&reactor = reactor_, handler](const auto& answer) {
+    reactor.post([handler, answer] { handler(answer); });
   });
 }
 
@@ -47,40 +52,60 @@ void TcpDial::start_attempt() {
   if (next == remaining_addresses_.end()) {
     next = remaining_addresses_.begin();
   }
-  Attempt& attempt = attempts_.emplace_back(Attempt{*next, TcpSocket(context_)});
+  Attempt& attempt = attempts_.emplace_back();
+  attempt.address = *next;
   remaining_addresses_.erase(next);
   if (!remaining_addresses_.empty()) {
-    timer_.expires_after(kConnectionAttemptDelay);
-    timer_.async_wait(bind_weakly([this](const boost::system::error_code& error) {
-      if (!error) {
-        start_attempt();
-      }
-    }));
+    reactor_.post_at(std::chrono::steady_clock::now() + kConnectionAttemptDelay,
+                     bind_weakly([this, &attempt] {
+                       if (&attempt == &attempts_.back()) {
+                         start_attempt();
+                       }
+                     }));
   }
-  const auto handler = bind_weakly(
-      [this, &attempt](const boost::system::error_code& error) { finish_attempt(attempt, error); });
+  if (const boost::system::error_code error = connect_socket(attempt)) {
+    reactor_.post(bind_weakly([this, &attempt, error] { finish_attempt(attempt, error); }));
+  }
+}
+
+boost::system::error_code TcpDial::connect_socket(Attempt& attempt) {
   const boost::asio::ip::tcp::endpoint endpoint(attempt.address, request_.address.port);
-  try {
-    attempt.socket.open(endpoint.protocol());
-    apply_stream_options(attempt.socket.native_handle(), request_.options);
-    if (!request_.options.source_ip_address.empty()) {
-      const auto source = boost::asio::ip::make_address(request_.options.source_ip_address);
-      if (source.is_v4() == attempt.address.is_v4()) {
-        set_socket_option(attempt.socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-        attempt.socket.bind({source, 0});
-      }
-    }
-    attempt.socket.async_connect(endpoint, handler);
-  } catch (const boost::system::system_error& error) {
-    boost::asio::post(context_, [handler, code = error.code()] { handler(code); });
+  const int socket = open_socket(endpoint);
+  if (socket < 0) {
+    return get_last_system_error();
   }
+  attempt.socket.emplace(reactor_, socket, bind_weakly([this, &attempt, socket](Reactor::Events) {
+                           finish_attempt(attempt, take_socket_error(socket));
+                         }));
+  apply_stream_options(socket, request_.options);
+  if (!request_.options.source_ip_address.empty()) {
+    boost::system::error_code error;
+    const boost::asio::ip::tcp::endpoint source(
+        boost::asio::ip::make_address(request_.options.source_ip_address, error), 0);
+    if (error) {
+      return error;
+    }
+    set_socket_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    if (source.protocol() == endpoint.protocol() &&
+        ::bind(socket, source.data(), source.size()) != 0) {
+      return get_last_system_error();
+    }
+  }
+  if (::connect(socket, endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+    return get_last_system_error();
+  }
+  if (!attempt.socket->select_events({.room = true})) {
+    return boost::asio::error::no_memory;
+  }
+  return {};
 }
 
 void TcpDial::finish_attempt(Attempt& attempt, const boost::system::error_code& error) {
   if (!error) {
-    finish(attempt.socket.release(), error);
+    finish(attempt.socket->release_descriptor(), error);
     return;
   }
+  attempt.socket.reset();
   attempt.error = error;
   start_attempt();
   if (std::ranges::all_of(attempts_, [](const Attempt& other) { return other.error.failed(); })) {

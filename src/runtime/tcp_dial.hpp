@@ -1,11 +1,11 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <list>
+#include <optional>
 
 #include "base/address.hpp"
 #include "runtime/name_resolver.hpp"
+#include "runtime/reactor.hpp"
 #include "runtime/socket_support.hpp"
 
 namespace tickarena {
@@ -23,8 +23,7 @@ class TcpDial : public std::enable_shared_from_this<TcpDial> {
     std::function<void(int descriptor, const boost::system::error_code&)> on_finished;
   };
 
-  TcpDial(boost::asio::io_context& context, Request request)
-      : context_(context), request_(std::move(request)), timer_(context) {}
+  TcpDial(Reactor& reactor, Request request) : reactor_(reactor), request_(std::move(request)) {}
 
   /// Never finishes during this call.
   void start(NameResolver& resolver);
@@ -34,21 +33,21 @@ class TcpDial : public std::enable_shared_from_this<TcpDial> {
  private:
   struct Attempt {
     boost::asio::ip::address address;
-    TcpSocket socket;
+    std::optional<Reactor::Socket> socket;
     boost::system::error_code error;
   };
 
   void handle_answer(const Result<IpAddresses>& answer);
   void start_attempt();
+  boost::system::error_code connect_socket(Attempt& attempt);
   void finish_attempt(Attempt& attempt, const boost::system::error_code& error);
   /// Returns a handler that calls `callback` unless the dial has finished or was destroyed.
   template <typename Callback>
   auto bind_weakly(Callback callback);
   void finish(int descriptor, const boost::system::error_code& error);
 
-  boost::asio::io_context& context_;
+  Reactor& reactor_;
   const Request request_;
-  boost::asio::steady_timer timer_;
   std::string lookup_problem_;
   IpAddresses remaining_addresses_;
   std::list<Attempt> attempts_;

@@ -1,0 +1,77 @@
+#include "runtime/reactor.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <thread>
+
+namespace tickarena {
+namespace {
+
+class ReactorTest : public testing::Test {
+ protected:
+  int expiry_count = 0;
+  Reactor reactor{[this](Duration) { ++expiry_count; }};
+  Instant start = std::chrono::steady_clock::now();
+};
+
+TEST_F(ReactorTest, SkipsTheEventsOfSocketsThatAHandlerDestroyed) {
+  std::array<std::unique_ptr<Reactor::Socket>, 3> sockets;
+  int call_count = 0;
+  for (auto& socket : sockets) {
+    socket = std::make_unique<Reactor::Socket>(reactor, eventfd(1, 0), [&](Reactor::Events) {
+      sockets = {};
+      ++call_count;
+    });
+    socket->select_events({.input = true});
+  }
+  EXPECT_TRUE(reactor.dispatch_batch(/*may_wait=*/false));
+  EXPECT_FALSE(reactor.dispatch_batch(/*may_wait=*/false));
+  EXPECT_EQ(call_count, 1);
+}
+
+TEST_F(ReactorTest, LosesNoWakeUpFromAnotherThread) {
+  constexpr int kTaskCount = 2000;
+  reactor.set_timer(start + 60s);
+  std::atomic<int> run_count = 0;
+  const std::jthread poster([&] {
+    for (int index = 0; index < kTaskCount; ++index) {
+      reactor.post([&] {
+        ++run_count;
+        run_count.notify_one();
+      });
+      run_count.wait(index);
+    }
+  });
+  while (run_count < kTaskCount) {
+    reactor.dispatch_batch(/*may_wait=*/expiry_count == 0);
+  }
+  EXPECT_EQ(expiry_count, 0);
+}
+
+TEST_F(ReactorTest, TaskPostedByATaskRunsInTheNextBatchWithoutAWait) {
+  std::string order;
+  reactor.post([&] { reactor.post([&] { order += "2"; }); });
+  reactor.post([&] { order += "1"; });
+  reactor.dispatch_batch(/*may_wait=*/true);
+  EXPECT_EQ(order, "1");
+  reactor.dispatch_batch(/*may_wait=*/true);
+  EXPECT_EQ(order, "12");
+}
+
+TEST_F(ReactorTest, TimedTasksSurviveAnEarlierExpiry) {
+  std::string order;
+  reactor.post_at(start + 20ms, [&] { order += "2"; });
+  reactor.post_at(start + 10ms, [&] { order += "1"; });
+  reactor.set_timer(Instant{});
+  while (order.size() < 2) {
+    reactor.dispatch_batch(/*may_wait=*/true);
+  }
+  EXPECT_EQ(order, "12");
+  EXPECT_GE(std::chrono::steady_clock::now(), start + 20ms);
+  EXPECT_FALSE(reactor.dispatch_batch(/*may_wait=*/false));
+}
+
+}  // namespace
+}  // namespace tickarena
