@@ -100,3 +100,26 @@ was 0.6 cores: with cold caches its tree lookup costs over 1 us. `async_read_som
 a buffer per socket, and still makes a second, empty read. Open sockets are now in a level-triggered
 epoll set whose descriptor Asio waits on, so Asio keeps connects, accepts, timers and posting. An
 iteration with one event makes one more system call than before, and one with 64 makes 62 fewer.
+
+## One epoll set for everything
+
+On `class_period` the servers' threads sleep 50,000 times per second. With the nested sets, a wake-up
+for input made four system calls: Asio's `epoll_wait`, ours, an `epoll_ctl` to wait again, and Asio's
+empty `epoll_wait` before the pollers. `Reactor` now has sockets, listeners, dials, a `timerfd` and an
+`eventfd` in one set. The last two are edge-triggered and never read, and a post writes the `eventfd`
+only if the loop sleeps. Asio keeps addresses, name lookups and, on a thread of its own, signals.
+
+Cores on `class_period.json --tls`, measured with the runs of [tls-records](tls-records.md#result):
+
+| | Gateways | Sequencers | Routers | Simulators | Student p99, ms |
+|---|---|---|---|---|---|
+| Nested sets | 1.49, 1.51, 1.54 | 1.24, 1.26, 1.29 | 6.12, 6.10, 6.33 | 2.59, 2.61, 2.64 | 29, 24, 24 |
+| One set | 1.38, 1.45, 1.48 | 1.13, 1.21, 1.26 | 6.04, 6.24, 6.33 | 2.62, 2.51, 2.66 | 43, 23, 24 |
+
+That is 4% for the roles that mostly wait, and nothing measurable for the others. The guest's CPUs
+waited longest for their host in the first round, which probably explains its 29 and 43 ms.
+
+I expected more. A wake-up costs mainly the context switch, which remains. Gateways and routers now
+spend 75% of their samples in the kernel: 60% under `sendto`, 9% under `epoll_wait`, 2% under
+`recvfrom` and 0.5% under `timerfd_settime`. The runtime's own write path has 3%, and `memmove` 0.3%,
+so neither prefetching streams nor removing the copy before encryption was built.

@@ -58,3 +58,31 @@ bytes of the record layer's state. Servers, links between nodes and the load gen
 The tests are the records of RFC 8448 at every read size, a flip of each bit, one case per alert, both roles and
 all three suites against OpenSSL (padding, tickets, key updates), Python, Node and Chromium against a gateway, and
 the fuzz target `tls_records`.
+
+## Result
+
+An otherwise idle 32-core AMD EPYC guest, three runs. CPU time in us per 600-byte message, with the system call:
+
+    openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout - -subj /CN=test >tls.pem
+    cmake --build build/release --target tls-record-cost && build/release/bin/tls-record-cost tls.pem
+
+| | Write | Read |
+|---|---|---|
+| Plain TCP | 6.2, 6.6, 6.7 | 5.6, 5.8, 5.9 |
+| OpenSSL, releasing its buffers | 10.2, 11.3, 11.4 | 7.4, 7.4, 7.8 |
+| OpenSSL, keeping them | 11.0, 12.1, 11.7 | 7.8, 7.5, 7.8 |
+| `TlsRecordLayer` | 7.7, 7.9, 8.0 | 6.8, 7.0, 7.4 |
+
+TLS now adds 1.3 us to a write instead of 4.7, and 1.2 to a read instead of 1.9.
+
+`class_period.json --tls`, shortened to 16 s, alternating, with the same generator and before commands moved to
+the routers' connections. The guest's CPUs waited 2 to 8% of the time for their host, which the latencies show.
+
+| | Router cores | Gateway cores | Router memory, MiB | Student p99, ms |
+|---|---|---|---|---|
+| OpenSSL | 7.25, 7.18, 7.41 | 1.60, 1.56, 1.64 | 383, 393, 383 | 34, 46, 34 |
+| `TlsRecordLayer` | 6.12, 6.10, 6.33 | 1.49, 1.51, 1.54 | 209, 203, 197 | 29, 24, 24 |
+
+Sealing with ipsec-mb instead of EVP added -0.2, 0.7 and 1.1 us to a plain write; the first figure shows the
+noise. Half a microsecond is 6% of a write. It was not kept: the library is 12 MB and only for x86, and EVP
+would have to stay beside it.

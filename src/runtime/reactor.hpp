@@ -18,7 +18,7 @@ namespace tickarena {
 
 /// What one event loop waits for, in one epoll set: sockets, a timer and posted tasks.
 ///
-/// An iteration makes one system call of its own, where Asio's made four (journal/event-loop.md).
+/// A wake-up for input costs one system call; through Asio it costs four (journal/event-loop.md).
 class Reactor {
  public:
   struct Events {

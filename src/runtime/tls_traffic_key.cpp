@@ -92,7 +92,7 @@ void TlsTrafficKey::update_secret() {
   derive_key();
 }
 
-EVP_CIPHER_CTX* TlsTrafficKey::start_record(const char* header, bool is_sealing) {
+EVP_CIPHER_CTX* TlsTrafficKey::start_record(ByteView record, bool is_sealing) {
   std::array<unsigned char, 12> nonce = initialization_vector_;
   for (size_t index = 0; index < sizeof(sequence_number_); ++index) {
     nonce[nonce.size() - 1 - index] ^= static_cast<unsigned char>(sequence_number_ >> (8 * index));
@@ -103,8 +103,8 @@ EVP_CIPHER_CTX* TlsTrafficKey::start_record(const char* header, bool is_sealing)
   const bool has_started =
       EVP_CipherInit_ex2(context, nullptr, key_.data(), nonce.data(), is_sealing ? 1 : 0,
                          nullptr) == 1 &&
-      EVP_CipherUpdate(context, nullptr, &size, reinterpret_cast<const unsigned char*>(header),
-                       kTlsHeaderSize) == 1;
+      EVP_CipherUpdate(context, nullptr, &size,
+                       reinterpret_cast<const unsigned char*>(record.data()), kTlsHeaderSize) == 1;
   TICKARENA_ASSERT(has_started);
   return context;
 }
@@ -117,7 +117,7 @@ void TlsTrafficKey::seal_record(TlsContentType type, ByteView content, Bytes& ou
   output.append(header.data(), header.size());
   const size_t text_offset = output.size();
   output.append(content).push_back(static_cast<char>(type));
-  EVP_CIPHER_CTX* const context = start_record(header.data(), /*is_sealing=*/true);
+  EVP_CIPHER_CTX* const context = start_record({header.data(), header.size()}, /*is_sealing=*/true);
   std::array<char, kTlsTagSize> tag{};
   const bool is_sealed =
       transform_text(context, std::span(output).subspan(text_offset)) &&
@@ -132,7 +132,7 @@ std::optional<TlsContentType> TlsTrafficKey::open_record(ByteView record, Bytes&
   output.append(record.substr(kTlsHeaderSize));
   const std::span text(&output[text_offset], record.size() - kTlsHeaderSize - kTlsTagSize);
   char* const tag = text.data() + text.size();
-  EVP_CIPHER_CTX* const context = start_record(record.data(), /*is_sealing=*/false);
+  EVP_CIPHER_CTX* const context = start_record(record, /*is_sealing=*/false);
   if (EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTlsTagSize, tag) != 1 ||
       !transform_text(context, text)) {
     ERR_clear_error();

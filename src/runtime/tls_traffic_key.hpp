@@ -58,7 +58,8 @@ class TlsTrafficKey {
 
  private:
   void derive_key();
-  EVP_CIPHER_CTX* start_record(const char* header, bool is_sealing);
+  /// Sets the key and the next nonce, and authenticates the header that `record` starts with.
+  EVP_CIPHER_CTX* start_record(ByteView record, bool is_sealing);
 
   TlsCipherSuite suite_;
   SecretBytes<12> initialization_vector_{};
