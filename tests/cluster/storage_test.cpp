@@ -126,8 +126,10 @@ TEST(Storage, ExperimentFileIsDownloadedImportedAndForkedThroughTheApi) {
   }
 }
 
-/// Writes a lesson in which each student steers 30 times a second.
-void write_lesson_file(const std::string& path, uint64_t tick_count, uint32_t student_count) {
+/// Writes a lesson in which each student steers 30 times a second. A `variant_tick` changes all
+/// speeds from that tick on.
+void write_lesson_file(const std::string& path, uint64_t tick_count, uint32_t student_count,
+                       uint64_t variant_tick = 0) {
   constexpr uint32_t kPageTickCount = 100;
   pb::HistoryPage page;
   page.set_scene(get_value(scene::compile_scene(
@@ -145,6 +147,9 @@ void write_lesson_file(const std::string& path, uint64_t tick_count, uint32_t st
   Random random(1);
   const auto draw_speed = [&] { return static_cast<physics::Fixed>(random.draw_below(2 << 20)); };
   for (uint64_t tick = 1; tick <= tick_count; ++tick) {
+    if (tick == variant_tick) {
+      random = Random(2);
+    }
     pb::LoggedTick& logged_tick = *page.add_ticks();
     logged_tick.set_tick(tick);
     for (uint32_t student = 1 + tick % 2; student <= student_count; student += 2) {
@@ -179,6 +184,11 @@ TEST(Storage, ImportOfSeveralSegmentsResumesAndIsNotDuplicated) {
   EXPECT_THAT(cluster.get_failure({"experiment", "import", cluster.get_path("part")}),
               HasSubstr("truncated"));
   EXPECT_EQ(cluster.run_json({"arena", "list"}).size(), 0);
+
+  const std::string variant_path = cluster.get_path("variant");
+  write_lesson_file(variant_path, /*tick_count=*/13'000, /*student_count=*/4, /*variant_tick=*/200);
+  EXPECT_THAT(cluster.get_failure({"experiment", "import", variant_path}),
+              HasSubstr("the same beginning"));
 
   const Json imported = cluster.run_json({"experiment", "import", path});
   EXPECT_EQ(cluster.run_json({"experiment", "import", path}), imported);

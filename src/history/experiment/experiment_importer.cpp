@@ -121,10 +121,12 @@ Result<void> ExperimentImporter::convert_page() {
 void ExperimentImporter::write_segment() {
   pb::UploadBlobRequest& blob = blobs_.emplace_back();
   blob.set_name(get_segment_name({}, {chunk_.first_tick()}));
+  blob.set_previous_state_hash(std::exchange(segment_state_hash_, *chunk_.state_hashes().rbegin()));
   blob.set_frame(compress_blob(cut_segment(chunk_)));
   blob.set_command_count(std::exchange(command_count_, 0));
   if (chunk_.first_tick() < record_.tail().first_tick()) {
     blob.set_next_segment_first_tick(chunk_.first_tick());
+    blob.set_state_hash(segment_state_hash_);
   }
 }
 

@@ -67,6 +67,8 @@ class ExperimentImporter {
   /// The ticks of the next segment, and their number of commands.
   pb::HistoryChunk chunk_;
   uint64_t command_count_ = 0;
+  /// At the end of the previous segment.
+  uint64_t segment_state_hash_ = 0;
   std::deque<pb::UploadBlobRequest> blobs_;
 };
 

@@ -98,6 +98,7 @@ void record_uploaded_blob(pb::ArenaRecord& arena, const pb::UploadBlobRequest& u
     arena.set_missing_blob_count(arena.missing_blob_count() - 1);
   }
   arena.set_command_count(arena.command_count() + upload.command_count());
+  arena.set_uploaded_state_hash(upload.state_hash());
 }
 
 Bytes serialize_arena_record(const pb::ArenaRecord& arena) {

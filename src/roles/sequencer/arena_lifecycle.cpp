@@ -51,6 +51,12 @@ Result<pb::ArenaDescription> ArenaLifecycle::add_uploaded_blob(pb::UploadBlobReq
     return make_arena_not_found_error(arena_id);
   }
   if (arena->missing_blob_count() != 0 && upload.name() == get_next_blob_name(*arena)) {
+    if (upload.previous_state_hash() != arena->uploaded_state_hash()) {
+      return make_error(ErrorCode::kConflict,
+                        "arena_id={} is an interrupted import of a file with the same beginning "
+                        "and other ticks; it is deleted after a day",
+                        arena_id);
+    }
     blobs_.write_frame(upload.name(), std::move(*upload.mutable_frame()));
     record_uploaded_blob(*arena, upload);
     arena->set_change_count(arena->change_count() + 1);
