@@ -94,5 +94,6 @@ describes the product as it is.
 - [full-scale](full-scale.md): the full load on 114 hosts, and what limits its latency.
 - [independent-check](independent-check.md): a client and checkers written from the docs alone.
 - [release-review](release-review.md): defects found by reading, and assumptions about libraries and the kernel.
+- [second-release-review](second-release-review.md): joined imports, a blocked backup, and what else was read.
 - [fuzzing](fuzzing.md): fuzzing, ThreadSanitizer and RFC 6455 conformance.
 - [release-timing](release-timing.md): new workloads, each feature through each interface, and the main job under TLS.
