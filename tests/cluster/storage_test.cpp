@@ -224,7 +224,7 @@ TEST(Storage, SaveWaitsForTheNewestTickAndMayBeRepeated) {
 
 TEST(Storage, SavesAndForksReplayFromAReplicasCheckpoint) {
   StorageCluster cluster;
-  const Json arena = cluster.run_json({"arena", "create", "A", "--bodies", "10"});
+  const Json arena = cluster.run_json({"arena", "create", "A"});
   const std::string id = arena.at("id").dump();
   cluster.run_json({"arena", "pause", id});
   uint64_t tick = 0;
@@ -254,7 +254,7 @@ TEST(Storage, BackupUnderLoadRestoresIntoASmallerClusterAfterInterruptions) {
   StorageCluster source({.sequencer_count = 5});
   std::vector<Json> arenas;
   for (int index = 0; index < 12; ++index) {
-    arenas.push_back(source.run_json({"arena", "create", std::to_string(index), "--bodies", "20"}));
+    arenas.push_back(source.run_json({"arena", "create", std::to_string(index)}));
     source.run_json({"arena", "pause", arenas.back().at("id").dump()});
   }
   const std::string id = arenas[0].at("id").dump();

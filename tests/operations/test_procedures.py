@@ -35,7 +35,7 @@ class ProcedureTest(DeploymentTest):
         super().setUp()
         self.generate_cluster()
         self.start_cluster()
-        self.arena_id = self.check_command("arena", "create", "Class", "--bodies", 20)["id"]
+        self.arena_id = self.check_command("arena", "create", "Class")["id"]
         self.check_arena()
 
     def check_command(self, *arguments: Any) -> Any:
