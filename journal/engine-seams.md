@@ -50,6 +50,17 @@ from +10.5% to +7%; `scrum` is at +4%. That profile had understated `field`, and
 `-mtune-ctrl=^inter_unit_moves_to_vec`, which makes g++ 12 load vector constants, gained 1.5 to 3.5% in one profile;
 I left it out because it is a debugging option of one compiler.
 
+The fix for [split impacts](engine-impacts.md#thresholds-that-split-an-impact) moved the maximum on `pile` from 248 to
+177 mm, and the frames of `scrum` from 701 to 733 bytes. Neither is evidence of a real change. With the scenes' seed
+set to 1 to 8, the means and ranges are:
+
+| | Version 1 | Version 2 |
+|---|---|---|
+| `pile`: maximum penetration, mm | 231 (202-271) | 244 (152-391) |
+| `pile`: frame bytes | 1,482 (1,466-1,505) | 1,550 (1,513-1,596) |
+| `scrum`: maximum penetration, mm | 90 (73-119) | 73 (59-81) |
+| `scrum`: frame bytes | 697 (659-814) | 715 (668-768) |
+
 ## KeySet or a library
 
 `boost::unordered_flat_set` 1.81 is deterministic here, because nothing iterates. It was 1 to 2% of a step faster on

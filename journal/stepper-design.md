@@ -140,3 +140,42 @@ Iterating the two points against each other in registers fixed that.
 | Tunneling | `NothingPassesThroughAThinWallAtTheMaximumSpeed` |
 | Inverse mass underflows; inertia inversion overflows (2) | `HeaviestBodyMovesAndLightestSpinsAtTheExpectedRate` |
 | A single 32-bit format overflows | The `checked` variant of tests/determinism/run |
+
+## Figures of 0.1.0 on a loaded machine
+
+One core of an AMD EPYC (family 26) virtual machine under other load, g++ 12. Step times are in ms:
+the median and range of five runs, alternating between the engines. Box2D is native, with AVX2 and
+four substeps; "main" is commit 617d32a.
+
+| Scene | AVX-512 | AVX2 | Box2D 3.1.1 | Box2D main |
+|---|---|---|---|---|
+| `field` | 0.20 (0.18-0.30) | 0.27 (0.24-0.66) | 1.29 (1.10-5.91) | 1.39 (1.16-3.03) |
+| `scrum` | 0.99 (0.85-1.35) | 1.39 (1.12-2.82) | 8.50 (6.48-15.9) | 4.59 (3.64-8.03) |
+| `pile` | 1.46 (1.06-2.02) | 1.62 (1.23-2.02) | 10.1 (6.77-18.1) | 5.99 (4.41-8.52) |
+| `classroom` | 0.016 (0.015-0.027) | 0.021 (0.019-0.046) | 0.058 (0.046-0.101) | 0.075 (0.052-0.125) |
+
+By the medians, the three large scenes step 6.4 to 8.6 times as fast as in Box2D 3.1.1 and 4.1 to 7.0
+times as fast as in main. With AVX2 on both sides the factors are 4.7 to 6.2 and 3.3 to 5.1.
+
+| Scene | Awake bodies (Box2D 3.1.1) | Mean / maximum penetration, mm (Box2D 3.1.1) | Hash, ms | Median / maximum checkpoint copy, ms |
+|---|---|---|---|---|
+| `field` | 2,346 (2,440) | 0.5 / 26 (1.4 / 46) | 0.021 | 0.15 / 1.0 |
+| `scrum` | 4,316 (4,308) | 8.8 / 83 (12.5 / 112) | 0.036 | 0.21 / 1.5 |
+| `pile` | 5,000 (4,999) | 10.7 / 208 (14.9 / 294) | 0.045 | 0.27 / 1.7 |
+
+Hash plus encoding takes 54 to 63% of the same run's step on `field`, 22 to 23%
+on `scrum` and 21 to 26% on `pile`. A checkpoint copy is slow when it needs fresh pages from the kernel.
+
+With commands, hash and encoding, a tick of `asleep` takes 1.0 us and one of `two_rovers` 8 us; the
+engine then holds 0.9 MiB. `classroom` replays at 22 us per tick, 750 times real time.
+
+Heavier loads, timed with a separate driver (mean and worst step, AVX-512):
+
+| Load | Step, ms |
+|---|---|
+| 4,500 revolute joints in swinging chains | 1.0, 1.5 |
+| `pile` made of octagons | 2.2, 3.4 |
+| 8,000 octagons forced into one corner | 6.1, 10 |
+
+`field` takes 0.5 ms per step on SSE4, 1.2 ms on the scalar kernels and 0.7 ms in WebAssembly (Node
+20), where decoding its frames takes 0.11 ms. `pile` takes 2.9, 7.6 and 4.3 ms.
