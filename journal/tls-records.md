@@ -83,6 +83,10 @@ the routers' connections. The guest's CPUs waited 2 to 8% of the time for their 
 | OpenSSL | 7.25, 7.18, 7.41 | 1.60, 1.56, 1.64 | 383, 393, 383 | 34, 46, 34 |
 | `TlsRecordLayer` | 6.12, 6.10, 6.33 | 1.49, 1.51, 1.54 | 209, 203, 197 | 29, 24, 24 |
 
+A session now holds 387 bytes of heap, so I expected a viewer to take 1.5 KiB. `bench/routers/viewer_costs.py memory
+--tls` gave 6.25 KiB of resident memory, twice. The rest is probably what the handshakes of the initial surge
+leave in the heap; that was not traced.
+
 Sealing with ipsec-mb instead of EVP added -0.2, 0.7 and 1.1 us to a plain write; the first figure shows the
 noise. Half a microsecond is 6% of a write. It was not kept: the library is 12 MB and only for x86, and EVP
 would have to stay beside it.
