@@ -63,6 +63,7 @@ describes the product as it is.
 - [fan-out](fan-out.md): batching and pacing under load.
 - [shared-connection](shared-connection.md): commands on the router's connection, and pacing by the latency target.
 - [fan-out-peers](fan-out-peers.md): fan-out against uWebSockets, NATS and `ws`.
+- [other-transports](other-transports.md): why neither WebTransport nor TCP on AF_XDP is built.
 - [reconnect-surges](reconnect-surges.md): TLS handshakes, overload and moving viewers.
 - [school-day](school-day.md): 2,000 arenas on one machine, and flow control from routers.
 
