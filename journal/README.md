@@ -75,6 +75,8 @@ describes the product as it is.
 - [code-panel](code-panel.md): running a student's program without giving it the token.
 - [web-recovery](web-recovery.md): outdated panels, and Firefox's WebSocket backoff.
 - [web-rendering](web-rendering.md): drawing 5,000 bodies, and identities in the browser.
+- [unattended-arenas](unattended-arenas.md): hibernation with moving bodies, and the owner's exception.
+- [admission](admission.md): cgroup limits, overload warnings, and a prototype of admission by lateness.
 - [usage-limits](usage-limits.md): sharing a node between identities, links and teachers.
 - [streamed-experiments](streamed-experiments.md): a 448 MB lesson through a gateway, and safe retries.
 - [standards-review](standards-review.md): tokens and HTTP against their RFCs.

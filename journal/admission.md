@@ -34,3 +34,7 @@ On 4 CPUs of a machine that was also compiling, 30 classes used 2.1 cores, 46% o
 admission closed. Their p99 was 202 ms, so that is the specified behavior, but any test with more than 16
 arenas would then depend on the machine's other load. Lateness alone also cannot tell overload from a constant
 delay: with the slow disks above, a cluster at 30% would refuse classes although that gains nothing.
+
+It has not run on a quiet machine, so its thresholds are guesses. To calibrate them on 32 CPUs, find the capacity
+with `admission_sweep.py 40 55 70 85` on the parent commit's binaries, and compare it with what the prototype admits
+of `20:200:10` (gradual) and `20:200:1` (at once). It also needs tests, and a baseline per node for constant delays.
