@@ -217,10 +217,9 @@ std::optional<Violation> check_saved_commands(const ArenaRecord& record, const H
         last_surviving_tick = std::max(saved.tick, last_surviving_tick);
       }
     }
-    // The arena was suspended, or the run failed, before a scheduled tick.
+    // The run failed before a scheduled tick.
     const bool is_tick_open =
-        (record.suspension != Suspension::kForbidden || !record.is_complete) &&
-        command.target_tick.value > history.front().committed_tick();
+        !record.is_complete && command.target_tick.value > history.front().committed_tick();
     if (copies.empty() && (is_revocable || is_tick_open)) {
       continue;
     }

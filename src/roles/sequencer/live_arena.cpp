@@ -106,7 +106,9 @@ void LiveArena::supervise(Instant now) {
                      verifier_.get_verified_tick())) {
     record_coverage("sequencer.suspension");
     spdlog::error("arena {} is suspended: {}", arena_id, *reason);
-    context_.add_record(arena_id).mutable_suspension()->set_reason(*reason);
+    pb::ArenaSuspension& suspension = *context_.add_record(arena_id).mutable_suspension();
+    suspension.set_reason(*reason);
+    suspension.set_closes_scheduled_ticks(true);
     pending_change_ = PendingChange::kStop;
   } else if (is_ready_to_hibernate() && get_verified_tick(arena_) == closed_tick_) {
     record_coverage("sequencer.hibernation");

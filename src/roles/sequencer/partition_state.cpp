@@ -156,6 +156,12 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
       change_replicas(*arena, record.replica_change());
     } else {
       TICKARENA_ASSERT(record.has_hibernation() || record.has_suspension());
+      while (record.suspension().closes_scheduled_ticks() && !arena->scheduled_ticks().empty()) {
+        pb::ArenaUpdate update;
+        update.set_closes_tick(true);
+        // No replica runs these ticks, so the observer does not receive them.
+        apply_update(*arena, update, {}, nullptr);
+      }
       stop_arena(*arena);
       arena->set_is_suspended(record.has_suspension());
       arena->set_suspension_reason(record.suspension().reason());

@@ -257,25 +257,47 @@ TEST_F(Replicas, UploadThatLacksTheVerifiedDigestIsNotLogged) {
   EXPECT_EQ(inspect_arena().checkpoint_tick(), 0);
 }
 
-TEST_F(Replicas, ArenaThatCrashesItsReplicasIsSuspendedAndOthersContinue) {
+class FatalCommand : public Replicas {
+ protected:
+  void crash_replicas_until_suspension() {
+    wait_until(
+        [&] {
+          for (auto& [node_id, simulator] : simulators) {
+            if (simulator->has_crashed) {
+              get_machine(node_id).kill_process();
+              start_node(node_id);
+            }
+            simulator->fatal_payload = "fatal";
+          }
+          return get_status().state() == pb::ARENA_STATE_SUSPENDED;
+        },
+        60s);
+  }
+};
+
+TEST_F(FatalCommand, SuspensionKeepsAScheduledCommandInTheHistoryAtItsTick) {
+  start_cluster();
+  watch_arena();
+  const auto& handle = open_session({});
+  simulation.run_for(1s);
+  const uint64_t target_tick = inspect_arena().committed_tick() + 118;
+  get_gateway().submit_command(handle, 1, "fatal");
+  get_gateway().submit_command(handle, 2, "scheduled", target_tick);
+  crash_replicas_until_suspension();
+
+  ASSERT_EQ(handle.outcomes.at(2).tick(), target_tick);
+  EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+  EXPECT_EQ(inspect_arena().committed_tick(), target_tick);
+}
+
+TEST_F(FatalCommand, ArenaThatCrashesItsReplicasIsSuspendedAndOthersContinue) {
   start_cluster();
   const ArenaId healthy_arena_id = arena_id;
   open_session({});
   arena_id = {create_arena("fatal").arena().arena_id()};
   watch_arena();
   get_gateway().submit_command(open_session({}), 1, "fatal");
-  wait_until(
-      [&] {
-        for (auto& [node_id, simulator] : simulators) {
-          if (simulator->has_crashed) {
-            get_machine(node_id).kill_process();
-            start_node(node_id);
-          }
-          simulator->fatal_payload = "fatal";
-        }
-        return get_status().state() == pb::ARENA_STATE_SUSPENDED;
-      },
-      60s);
+  crash_replicas_until_suspension();
 
   const auto& handle = open_session({.epoch = 2, .first_unresolved_sequence = 1});
   EXPECT_THAT(get_resolved_commands(handle), SizeIs(1));
