@@ -99,6 +99,33 @@ void ClusterClient::announce_stop() {
 
 void ClusterClient::send_node_request(NodeId node_id, pb::NodeAction action,
                                       NodeRequestCallback callback) {
+  pb::ControllerMessage message;
+  pb::NodeRequest& request = *message.mutable_node_request();
+  request.set_request_id(++last_request_id_);
+  request.set_node_id(node_id.value);
+  request.set_action(action);
+  send_controller_request(message, std::move(callback));
+}
+
+void ClusterClient::explain_unknown_partition(PartitionId partition_id,
+                                              std::string not_found_message,
+                                              std::function<void(tl::unexpected<Error>)> callback) {
+  pb::ControllerMessage message;
+  message.mutable_partition_query()->set_request_id(++last_request_id_);
+  message.mutable_partition_query()->set_partition_id(partition_id.value);
+  send_controller_request(message, [partition_id, not_found_message = std::move(not_found_message),
+                                    callback = std::move(callback)](const Result<void>& result) {
+    if (!result && result.error().code == ErrorCode::kNotFound) {
+      callback(make_error(ErrorCode::kNotFound, "{}", not_found_message));
+    } else {
+      callback(make_error(ErrorCode::kUnavailable, "partition_id={} is not in this node's map: {}",
+                          partition_id, result ? "the map is outdated" : result.error().message));
+    }
+  });
+}
+
+void ClusterClient::send_controller_request(const pb::ControllerMessage& message,
+                                            NodeRequestCallback callback) {
   const std::optional<NodeId> controller_id = find_leader(kControllerPartitionId);
   if (!controller_id) {
     callback(make_error(ErrorCode::kNoQuorum, "the controller has no leader"));
@@ -109,11 +136,6 @@ void ClusterClient::send_node_request(NodeId node_id, pb::NodeAction action,
                         pending_requests_.size()));
     return;
   }
-  pb::ControllerMessage message;
-  pb::NodeRequest& request = *message.mutable_node_request();
-  request.set_request_id(++last_request_id_);
-  request.set_node_id(node_id.value);
-  request.set_action(action);
   network_.send(*controller_id, Channel::kController, message);
   pending_requests_[last_request_id_] = {environment_.get_time() + kRequestTimeout,
                                          std::move(callback)};

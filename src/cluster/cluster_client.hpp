@@ -89,6 +89,11 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Asks the controller to apply `action`. On success, get_map() shows the effect. `callback` may
   /// run during the call.
   void send_node_request(NodeId node_id, pb::NodeAction action, NodeRequestCallback callback);
+  /// For a partition that get_map() lacks, which may be outdated. Calls `callback` with kNotFound
+  /// and `not_found_message` only if the controller confirms that `partition_id` does not exist,
+  /// and otherwise with kUnavailable. `callback` may run during the call.
+  void explain_unknown_partition(PartitionId partition_id, std::string not_found_message,
+                                 std::function<void(tl::unexpected<Error>)> callback);
   /// Tells all nodes, this one included, that this sequencer gained or lost leadership.
   void announce_leadership(PartitionId partition_id, Term term, bool is_leader);
   /// Sends the controller's `map` to all nodes, this one included.
@@ -116,6 +121,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   void send_report(Instant now);
   /// Returns what keeps a node of any role from being ready, or an empty string.
   [[nodiscard]] std::string find_problem() const;
+  /// `message` must carry `last_request_id_`.
+  void send_controller_request(const pb::ControllerMessage& message, NodeRequestCallback callback);
   void finish_node_request(const pb::NodeResponse& response);
   void install_map(NodeId sender_id, pb::ClusterMap&& map);
   /// Sends the map to the linked gateways and routers that the controller does not reach. They

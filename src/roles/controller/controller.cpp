@@ -49,6 +49,21 @@ void write_revocations(const std::map<std::string, int64_t>& times, Revocations&
   }
 }
 
+tl::unexpected<Error> make_no_leader_error() {
+  return make_error(ErrorCode::kNoQuorum, "the controller is changing its leader");
+}
+
+pb::ClusterMessage make_response(uint64_t request_id, const Result<void>& result) {
+  pb::ClusterMessage message;
+  pb::NodeResponse& response = *message.mutable_node_response();
+  response.set_request_id(request_id);
+  if (!result) {
+    response.set_error_code(static_cast<uint32_t>(result.error().code));
+    response.set_error_message(result.error().message);
+  }
+  return message;
+}
+
 }  // namespace
 
 Controller::Controller(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
@@ -186,6 +201,8 @@ void Controller::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView m
     network_.reset_link(node_id);
   } else if (parsed.has_node_request()) {
     queue_request(node_id, parsed.node_request());
+  } else if (parsed.has_partition_query()) {
+    answer_partition_query(node_id, parsed.partition_query());
   } else if (parsed.has_report() && leadership_) {
     record_report(node_id, parsed.report());
   }
@@ -195,8 +212,7 @@ void Controller::queue_request(NodeId gateway_id, const pb::NodeRequest& request
   QueuedRequest queued{gateway_id, request};
   const auto sender = nodes_.find(gateway_id);
   if (!leadership_) {
-    send_response(queued,
-                  make_error(ErrorCode::kNoQuorum, "the controller is changing its leader"));
+    send_response(queued, make_no_leader_error());
   } else if (sender == nodes_.end() || sender->second.role() != pb::NODE_ROLE_GATEWAY) {
     send_response(queued, make_error(ErrorCode::kUnavailable,
                                      "node_id={} is not a registered gateway", gateway_id));
@@ -208,6 +224,21 @@ void Controller::queue_request(NodeId gateway_id, const pb::NodeRequest& request
     leadership_->queued_requests.push_back(std::move(queued));
     schedule_update();
   }
+}
+
+void Controller::answer_partition_query(NodeId node_id, const pb::PartitionQuery& query) {
+  if (!leadership_) {
+    network_.send(node_id, Channel::kCluster,
+                  make_response(query.request_id(), make_no_leader_error()));
+    return;
+  }
+  log_host_.request_read_index(kControllerPartitionId, [this, node_id, query](Result<void> result) {
+    if (result && !partitions_.contains({query.partition_id()})) {
+      result =
+          make_error(ErrorCode::kNotFound, "partition_id={} does not exist", query.partition_id());
+    }
+    network_.send(node_id, Channel::kCluster, make_response(query.request_id(), result));
+  });
 }
 
 void Controller::add_next_request(pb::ControllerUpdate& update) {
@@ -235,14 +266,8 @@ void Controller::add_next_request(pb::ControllerUpdate& update) {
 }
 
 void Controller::send_response(const QueuedRequest& queued, const Result<void>& result) {
-  pb::ClusterMessage message;
-  pb::NodeResponse& response = *message.mutable_node_response();
-  response.set_request_id(queued.request.request_id());
-  if (!result) {
-    response.set_error_code(static_cast<uint32_t>(result.error().code));
-    response.set_error_message(result.error().message);
-  }
-  network_.send(queued.gateway_id, Channel::kCluster, message);
+  network_.send(queued.gateway_id, Channel::kCluster,
+                make_response(queued.request.request_id(), result));
 }
 
 void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {

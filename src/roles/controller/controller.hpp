@@ -81,6 +81,7 @@ class Controller final : private StateMachineProvider,
   Result<void> apply_update(ByteView bytes);
   void record_report(NodeId node_id, const pb::NodeReport& report);
   void queue_request(NodeId gateway_id, const pb::NodeRequest& request);
+  void answer_partition_query(NodeId node_id, const pb::PartitionQuery& query);
   /// Adds the first valid queued request to `update`, and refuses the invalid ones before it.
   void add_next_request(pb::ControllerUpdate& update);
   void send_response(const QueuedRequest& queued, const Result<void>& result);

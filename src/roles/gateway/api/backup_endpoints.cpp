@@ -9,13 +9,6 @@
 namespace tickarena {
 namespace {
 
-Result<PartitionId> check_partition(const ClusterClient& cluster, PartitionId partition_id) {
-  if (partition_id == kControllerPartitionId || cluster.find_partition(partition_id) == nullptr) {
-    return make_error(ErrorCode::kNotFound, "partition_id={} has no arenas", partition_id);
-  }
-  return partition_id;
-}
-
 Result<PartitionId> parse_partition_id(const HttpRequest& request) {
   return api::parse_query_integer(request, "partition_id", 0, kPartitionIdLimit - 1)
       .map([](uint64_t id) { return PartitionId{static_cast<uint32_t>(id)}; });
@@ -43,8 +36,9 @@ void BackupEndpoints::submit_backup_request(const CallPointer& call, PartitionId
     call->respond(tl::unexpected(api::blame_request(request.error())));
     return;
   }
-  if (const Result<PartitionId> checked = check_partition(cluster_, partition_id); !checked) {
-    call->respond(tl::unexpected(checked.error()));
+  if (cluster_.find_partition(partition_id) == nullptr) {
+    cluster_.explain_unknown_partition(
+        partition_id, fmt::format("partition_id={} has no arenas", partition_id), call->respond);
     return;
   }
   requester_.send_request(

@@ -186,13 +186,8 @@ void HttpApi::load_arena(const std::shared_ptr<Call>& call) {
     return;
   }
   if (cluster_.find_partition(partition_id) == nullptr) {
-    // Without a link to the controller, the map may lack a new partition.
-    call->respond(
-        cluster_.find_leader(kControllerPartitionId)
-            ? make_error(ErrorCode::kNotFound, "arena_id={} does not exist", call->arena_id)
-            : make_error(ErrorCode::kUnavailable,
-                         "partition_id={} is unknown, and the controller is unreachable",
-                         partition_id));
+    cluster_.explain_unknown_partition(
+        partition_id, fmt::format("arena_id={} does not exist", call->arena_id), call->respond);
     return;
   }
   pb::ArenaRequest request;

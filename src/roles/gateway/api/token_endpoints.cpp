@@ -13,8 +13,11 @@ Result<void> TokenEndpoints::create_token(const CallPointer& call) {
   claims->issued_at = authority_.get_revocations()->get_issue_time(claims->subject, wall_time);
   if (claims->arena_id && claims->subject.empty()) {
     call->arena_id = *claims->arena_id;
-    if (cluster_.find_partition(get_partition_id(call->arena_id)) == nullptr) {
-      return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", call->arena_id);
+    if (const PartitionId partition_id = get_partition_id(call->arena_id);
+        cluster_.find_partition(partition_id) == nullptr) {
+      cluster_.explain_unknown_partition(
+          partition_id, fmt::format("arena_id={} does not exist", call->arena_id), call->respond);
+      return {};
     }
     return access_.store_link(call, *claims, world::kRoverCountMax);
   }

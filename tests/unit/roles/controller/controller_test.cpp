@@ -87,6 +87,21 @@ TEST_F(ControllerTest, NodesRegisterAndOpenTheLinksOfTheirRole) {
   EXPECT_EQ(nodes[4].network->get_connected_nodes().size(), 5);
 }
 
+TEST_F(ControllerTest, OnlyALeaderWithAQuorumDeniesAPartition) {
+  const uint32_t leader_id = get_router_view().find_leader(kControllerPartitionId).value().value;
+  const auto query_partition = [&](PartitionId partition_id) {
+    std::optional<ErrorCode> code;
+    nodes[leader_id].cluster->explain_unknown_partition(
+        partition_id, "absent", [&](const auto& error) { code = error.value().code; });
+    simulation.run_for(4s);
+    return code;
+  };
+  EXPECT_EQ(query_partition({1}), ErrorCode::kUnavailable);
+  EXPECT_EQ(query_partition({99}), ErrorCode::kNotFound);
+  simulation.get_network().set_isolated(std::to_string(leader_id), true);
+  EXPECT_EQ(query_partition({99}), ErrorCode::kUnavailable);
+}
+
 TEST_F(ControllerTest, LostLeaderIsReplacedAfterTheDelay) {
   const NodeId leader_id = get_router_view().find_leader(kControllerPartitionId).value();
   nodes[leader_id.value].machine->cut_power();

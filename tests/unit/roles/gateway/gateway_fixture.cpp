@@ -50,6 +50,7 @@ ScriptedSequencer::ScriptedSequencer(Environment& environment)
   EXPECT_TRUE(network_.listen("sequencer:1"));
   network_.add_handler(Channel::kArena, *this);
   network_.add_handler(Channel::kSession, *this);
+  network_.add_handler(Channel::kController, *this);
   add_arena(kFirstPartition, "Period 1", "ada");
   add_arena(kSecondPartition, "Period 2", "bob");
 }
@@ -90,6 +91,17 @@ void ScriptedSequencer::close_session(uint64_t handle, ErrorCode code) {
 }
 
 void ScriptedSequencer::on_peer_message(NodeId node_id, Channel channel, ByteView message) {
+  if (channel == Channel::kController) {
+    pb::ControllerMessage request;
+    ASSERT_TRUE(request.ParseFromString(Bytes(message)));
+    if (request.has_partition_query() && is_answering) {
+      pb::ClusterMessage response;
+      response.mutable_node_response()->set_request_id(request.partition_query().request_id());
+      response.mutable_node_response()->set_error_code(static_cast<uint32_t>(ErrorCode::kNotFound));
+      network_.send(node_id, Channel::kCluster, response);
+    }
+    return;
+  }
   if (channel == Channel::kArena) {
     ASSERT_TRUE(arena_requests.emplace_back().ParseFromString(Bytes(message)));
     if (is_answering) {

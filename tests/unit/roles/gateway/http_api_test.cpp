@@ -146,6 +146,18 @@ TEST_F(HttpApiTest, CreatesInspectsAndDeletesAnArena) {
   EXPECT_EQ(call_api(owner_token, "GET", target).status, 404);
 }
 
+TEST_F(HttpApiTest, UnknownPartitionIsNotFoundOnlyIfTheControllerConfirmsIt) {
+  for (const bool is_answering : {false, true}) {
+    sequencer.is_answering = is_answering;
+    const unsigned expected_status = is_answering ? 404 : 503;
+    EXPECT_EQ(call_api(admin_token, "GET", "/v1/arenas/10009").status, expected_status);
+    EXPECT_EQ(
+        call_api(admin_token, "POST", "/v1/tokens", R"({"role": "student", "arena_id": 10009})")
+            .status,
+        expected_status);
+  }
+}
+
 TEST_F(HttpApiTest, CreatesAnArenaOnlyFromAValidCheckpoint) {
   Bytes checkpoint;
   world::World::create(scene::compile_scene("{}").value())->save(checkpoint);
