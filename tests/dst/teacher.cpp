@@ -128,7 +128,13 @@ void Teacher::check_resources(const std::map<ArenaId, History>& histories) {
   // A late response may add a resource, which invalidates iterators.
   for (size_t count = resources_.size(); count > 0; --count) {
     Resource& resource = resources_[count - 1];
-    const Result<Bytes> last_file = admin_.call_api("GET", resource.path + "/file");
+    const bool was_deleted = resource.deletion == Deletion::kConfirmed;
+    Result<Bytes> last_file = admin_.call_api("GET", resource.path + "/file");
+    if (last_file && !was_deleted && resource.deletion == Deletion::kConfirmed) {
+      // The export overlapped the deletion. Its file must be valid, and the next export must fail.
+      resource.files.insert(*last_file);
+      last_file = admin_.call_api("GET", resource.path + "/file");
+    }
     if (last_file && resource.deletion == Deletion::kConfirmed) {
       report_violation(resource, "it was exported after its deletion");
     } else if (last_file) {
