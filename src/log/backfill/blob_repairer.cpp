@@ -66,14 +66,19 @@ void BlobRepairer::set_inherited_generation(PartitionId partition_id,
 }
 
 void BlobRepairer::require_blob(const BlobKey& key) {
-  update_repair(key, [](Repair& repair) { repair.is_required = true; });
+  update_repair(key, [](Repair& repair) {
+    repair.is_required = true;
+    repair.is_superseded = false;
+  });
 }
 
 void BlobRepairer::cancel_repair(const BlobKey& key) {
-  update_repair(key, [](Repair& repair) { repair = {}; });
   if (PartitionRepairs& partition = partitions_[key.partition_id]; partition.inherited_generation) {
     partition.new_names.insert(key.name);
   }
+  update_repair(key, [](Repair& repair) {
+    repair = {.is_damaged = repair.is_damaged, .is_superseded = true};
+  });
 }
 
 void BlobRepairer::cancel_repairs(const BlobKey& prefix) {
@@ -85,7 +90,10 @@ void BlobRepairer::cancel_repairs(const BlobKey& prefix) {
 }
 
 void BlobRepairer::clear_requirements(PartitionId partition_id) {
-  update_repairs(partition_id, [](Repair& repair) { repair.is_required = false; });
+  update_repairs(partition_id, [](Repair& repair) {
+    repair.is_required = false;
+    repair.is_superseded = false;
+  });
 }
 
 void BlobRepairer::update_repairs(PartitionId partition_id,
@@ -241,10 +249,15 @@ void BlobRepairer::answer_query(const BlobQuery& query, const BlobExchange::Resp
 
 pb::BlobAbsence BlobRepairer::get_absence(const BlobKey& key) const {
   const auto repair = repairs_.find(key);
-  if (repair == repairs_.end()) {
+  if (repair == repairs_.end() || repair->second.is_superseded) {
     return pb::BLOB_ABSENCE_UNKNOWN;
   }
   return repair->second.is_lost ? pb::BLOB_ABSENCE_LOST : pb::BLOB_ABSENCE_MISSING;
+}
+
+bool BlobRepairer::needs_copy(const BlobKey& key) const {
+  const auto repair = repairs_.find(key);
+  return repair != repairs_.end() && !repair->second.is_superseded;
 }
 
 Instant BlobRepairer::poll() {
@@ -273,7 +286,7 @@ void BlobRepairer::check_local_file(const BlobKey& key) {
         repair = {};
       }
     });
-    if (repairs_.contains(key)) {
+    if (needs_copy(key)) {
       check_quarantine(key);
     } else {
       finish_attempt(key);
@@ -316,7 +329,7 @@ void BlobRepairer::check_quarantine(const BlobKey& key) {
 }
 
 void BlobRepairer::finish_fetch(const BlobKey& key, FetchResult result) {
-  if (!repairs_.contains(key)) {
+  if (!needs_copy(key)) {
     finish_attempt(key);
     return;
   }

@@ -77,11 +77,12 @@ class BlobRepairer final : private Poller {
 
   /// Fetches the blob unless its file is intact.
   void require_blob(const BlobKey& key);
-  /// Ends the repair of a blob that the caller writes or deletes.
+  /// Ends the repair of a blob that the caller writes or deletes. A damaged file counts as missing
+  /// until it is replaced or gone.
   void cancel_repair(const BlobKey& key);
   /// As cancel_repair(), for the blobs of a shard whose names begin with `prefix.name`.
   void cancel_repairs(const BlobKey& prefix);
-  /// Undoes every require_blob() of the partition.
+  /// Undoes every require_blob() of the partition, and resumes the repair of damaged files.
   void clear_requirements(PartitionId partition_id);
 
   [[nodiscard]] const RepairCounts& get_counts(PartitionId partition_id) const {
@@ -97,6 +98,8 @@ class BlobRepairer final : private Poller {
     bool is_required = false;
     /// A read of the file failed. It is repaired for as long as it exists.
     bool is_damaged = false;
+    /// A pending write or removal will end the damage, so nothing is fetched.
+    bool is_superseded = false;
     /// A readable file may not be durable.
     bool has_failed_write = false;
     bool has_failed_fetch = false;
@@ -121,6 +124,7 @@ class BlobRepairer final : private Poller {
   void update_repair(const BlobKey& key, const std::function<void(Repair&)>& change);
   void update_repairs(PartitionId partition_id, const std::function<void(Repair&)>& change);
   void count_repair(const BlobKey& key, const Repair& repair, int increment);
+  [[nodiscard]] bool needs_copy(const BlobKey& key) const;
   void record_read_error(const BlobKey& key, const Error& error);
 
   void read_local_file(const BlobKey& key, std::function<void(Result<Bytes>)> on_read);

@@ -148,6 +148,34 @@ TEST_F(Archival, DeletionRemovesTheFilesOfAMemberThatWasDown) {
   }
 }
 
+TEST_F(Archival, MemberIsHealthyOnlyOnceItsCorruptDeletedBlobIsRemoved) {
+  options.archival_delay = 60s;
+  start_cluster();
+  simulation.run_for(1s);
+  for (const NodeId node_id : kSequencerIds) {
+    log_hosts[node_id]->request_snapshot(kPartitionId);
+  }
+  simulation.run_for(1s);
+  // The only intact copy is unreachable.
+  get_machine({2}).kill_process();
+  get_machine({3}).kill_process();
+  for (const NodeId node_id : {NodeId{1}, NodeId{3}}) {
+    ASSERT_TRUE(get_machine(node_id).get_disk().flip_random_bit(simulation.get_random(), ".scene"));
+  }
+  start_node({3});
+  simulation.run_for(3s);
+  const auto is_healthy = [&] { return log_hosts[NodeId{3}]->is_healthy(); };
+  ASSERT_FALSE(is_healthy());
+
+  pb::ArenaRequest request;
+  request.set_partition_id(kPartitionId.value);
+  request.mutable_deletion()->set_arena_id(arena_id.value);
+  get_gateway().send_request(wait_for_leader(), request);
+  wait_until(is_healthy);
+  EXPECT_EQ(count_arena_files({3}), 0);
+  EXPECT_FALSE(branches.contains("blob.lost"));
+}
+
 TEST_F(Archival, ManySmallEntriesThatWriteBlobsCauseASnapshot) {
   log_options.snapshot_interval_bytes = 1 << 20;
   start_cluster();
