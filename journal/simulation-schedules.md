@@ -66,7 +66,23 @@ the rate above.
 | Restarts during a forced recovery left a blob lost although a returning member had it. | `interrupted_recovery` | 2 of 400, a third of them interrupted |
 | The same through two further paths: a snapshot of the new generation erased the sign that blobs were inherited, and a fetch that the recovery had voided counted as proof of loss. | `interrupted_recovery` | 1 of 600 |
 | A forced recovery gave a lost arena's id to the next new arena, and tokens name only the id. A new generation now skips 100,000 serial numbers. The log records that, because deriving it from the term would renumber the arenas in a log of 0.1.0. | Suspected by reading, then a check in `forced_recovery` | 19 of 50 |
-| A gateway that was cut off from the controller answered 404 for an arena of a new partition. It now answers 503 once it has noticed the cut. | The `experiment` checker | 1 of 1,010 |
+| A gateway that was cut off from the controller answered 404 for an arena of a new partition. Answering 503 once it had noticed the cut was not enough: another seed asked within 0.6 s of the cut. A 404 now needs a linearizable read from the controller. A time limit on the map's age would only have narrowed the window. | The `experiment` checker | 1 of 1,010, then 2 of 60,000 |
+| A member was ready with a corrupt blob on its disk. Its removal had ended the repair, but the file stays until the commit index is durable. Damage now counts until the file is replaced or gone. Waiting for all pending removals instead would make each deletion flap `/readyz`. | The `repaired` checker | 1 of 60,000 |
+| A suspension left acknowledged scheduled commands out of the history (see below). | `suspension`, once `saved` no longer excused it | 14 of 18 |
+
+## Scheduled commands of a suspended arena
+
+They stayed in the arena's record, where no export showed them. At first the checker and the guarantee
+were changed to allow that, which fitted the promise to the implementation once more.
+
+| Option | Outcome |
+|---|---|
+| Acknowledge a scheduled command only at its tick | Delays the acknowledgement by up to 2 s, and changes the protocol's meaning |
+| Export them in a new field of the last page | Every reader and the file format must learn the field, and the page has no size bound |
+| Delay the suspension until their ticks have closed | An arena without verification holds its ticks, and crashes more simulators meanwhile |
+| The suspension closes the remaining ticks, at most 120 (chosen) | They are ordinary unverified ticks, like those after the fatal one, so no reader changes |
+
+The suspension record has a flag for this, so that a log of 0.1.0 yields the same state on each replay.
 
 ## Wrong guesses
 
@@ -78,8 +94,10 @@ the rate above.
   from the abandoned entries is void too, and a resent command can be applied twice (reached by 2 of
   1,005 seeds). No survivor can know of that fence, so the checker allows exactly this.
 - After a failed wait for progress, commands scheduled for a later tick were reported as lost. A planted
-  bug could then count as detected by the wrong checker. They are now excused only in such runs and
-  in suspended arenas.
+  bug could then count as detected by the wrong checker. They are now excused only in such runs.
+- "Exported after its deletion" (1 of 60,000) was the checker's error. It had sent its final export
+  before a pending deletion was answered, so either order was linearizable. It now validates that file,
+  and demands 404 from a second export.
 - The first fix for reused ids passed its scenario test and failed 66 of 200 seeds. It put the generation
   into tick entries only, and a partition without a live arena proposes none.
 
