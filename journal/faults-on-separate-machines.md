@@ -45,3 +45,15 @@ All 13 partitions stayed in term 1, and all 4,557,891 commands were acknowledged
 33.9 ms in the busy arena (4,600 bodies, 150 students) and 31.1 ms in the others; commit p99 6.0 ms,
 maximum 68 ms. The same test on one shared development machine had elections whenever its disk
 stalled for more than a second, which is the intended response.
+
+## Five members, without demotion
+
+At 1dfa12e, five hosts of 4 cores ran all roles with `init --replication-factor 5`, and a sixth ran 24 classes of
+12 students for 75 s. In turn: two hosts lost power; a third's processes were killed and restarted; the first two
+returned with empty disks; two hosts were cut off for 7 s; all five lost power. Power loss dropped unsynced writes.
+Of 171,441 commands, 147,737 were acknowledged and the rest refused. There was no violation, and the cluster
+ended fully redundant. One run.
+
+The third host's restart paused the arenas for 8 s, until another host returned. I took that for a fault of the
+restart marker, but it was my setup: `RUNTIME_DIRECTORY` was on a disk, and a node refuses a marker that could
+outlive a reboot. The same schedule on one machine stays paused with such a directory, and resumes with a tmpfs.
