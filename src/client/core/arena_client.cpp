@@ -25,6 +25,7 @@ ArenaClientOptions make_client_options(const std::string& token, bool sends_comm
     options.view.session.reconnect_spread = kSpectatorReconnectSpread;
     options.view.session.probe_timeout = kSpectatorProbeTimeout;
   } else {
+    options.view.has_standby = true;
     options.commands = CommandSessionOptions{.seed = seed};
   }
   return options;
@@ -32,7 +33,7 @@ ArenaClientOptions make_client_options(const std::string& token, bool sends_comm
 
 ArenaClient::ArenaClient(const std::array<Socket*, kPathCount>& sockets, ArenaClientOptions options,
                          ArenaObserver& observer)
-    : observer_(observer), view_(*sockets[0], std::move(options.view), *this) {
+    : observer_(observer), view_(sockets, std::move(options.view), *this) {
   if (options.commands) {
     view_.set_path_observer(
         commands_.emplace(view_, *options.commands, static_cast<CommandObserver&>(*this)));

@@ -35,7 +35,7 @@ class ArenaClient final : private CommandObserver, private ViewObserver {
   ArenaClient(const std::array<Socket*, kPathCount>& sockets, ArenaClientOptions options,
               ArenaObserver& observer);
 
-  [[nodiscard]] Session& get_path(PathIndex /*path*/) { return view_; }
+  [[nodiscard]] Session& get_path(PathIndex path) { return view_.get_path(path); }
   /// Runs due timers and returns the next deadline, or kNever.
   Instant poll(Instant now);
   /// See Session for these two.

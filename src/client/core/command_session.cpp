@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kReopenDelay = 20ms;
 /// Delay of the next open after a retryable SessionError.
 constexpr uint32_t kErrorRetryDelayMs = 100;
+constexpr Duration kJoinInterval = 1s;
+/// An outcome is late this long after its round trip.
+constexpr Duration kOutcomeDelayMax = 4 * kTickPeriod;
 
 }  // namespace
 
@@ -79,15 +82,15 @@ SessionCheckpoint CommandSession::save_checkpoint() const {
 }
 
 void CommandSession::on_path_activated(Instant now, PathIndex path) {
-  is_path_active_.at(path) = true;
+  paths_.at(path) = {.is_active = true};
   if (phase_ == Phase::kDisconnected) {
     select_path(now);
   }
 }
 
 void CommandSession::on_path_deactivated(Instant /*now*/, PathIndex path) {
-  is_path_active_.at(path) = false;
-  if (path == path_) {
+  paths_.at(path).is_active = false;
+  if (!leave_epoch(path) && path == path_) {
     phase_ = Phase::kDisconnected;
     report_pending_commands();
   }
@@ -96,7 +99,7 @@ void CommandSession::on_path_deactivated(Instant /*now*/, PathIndex path) {
 Result<void> CommandSession::on_session_message(Instant now, PathIndex path, ByteView message) {
   const auto response = protocol::decode_gateway_response(message);
   TICKARENA_RETURN_IF_ERROR(response);
-  if (phase_ != Phase::kDisconnected && path == path_) {
+  if (is_open() ? paths_.at(path).is_in_epoch : phase_ != Phase::kDisconnected && path == path_) {
     std::visit(
         [&](const auto& body) {
           if constexpr (requires { this->handle(now, path, body); }) {
@@ -124,17 +127,29 @@ Instant CommandSession::poll(Instant now) {
     waiting_since_ = now;
     transport_.report_stalled_path(now, path_);
   }
+  if (now >= get_outcome_deadline()) {
+    late_sequence_ = last_sequence_;
+    transport_.report_late_outcome(now);
+  }
   if (phase_ == Phase::kDisconnected) {
     select_path(now);
   } else if (phase_ == Phase::kWaitingToOpen && now >= open_at_) {
     open_epoch();
   }
   refuse_expired_commands(now);
-  return std::min({get_progress_deadline(), phase_ == Phase::kWaitingToOpen ? open_at_ : kNever,
+  return std::min({poll_join(now), get_outcome_deadline(), get_progress_deadline(),
+                   phase_ == Phase::kWaitingToOpen ? open_at_ : kNever,
                    unsent_.empty() ? kNever : unsent_.front().send_deadline});
 }
 
 void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochOpened& opened) {
+  if (is_open() && opened.epoch == epoch_) {
+    // The answer to a join says nothing about the commands that it does not list.
+    paths_.at(path).first_covered_sequence = last_sequence_ + 1;
+    for (const protocol::SavedCommand& command : opened.saved_commands) {
+      handle(now, path, protocol::Acknowledgement{.arena_id = opened.arena_id, .command = command});
+    }
+  }
   if (phase_ != Phase::kOpening || opened.epoch != epoch_) {
     return;
   }
@@ -151,6 +166,10 @@ void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochOp
   }
   refuse_expired_commands(now);
   phase_ = Phase::kOpen;
+  for (Path& entry : paths_) {
+    entry = {.is_active = entry.is_active};
+  }
+  paths_.at(path).is_in_epoch = true;
   while (!unsent_.empty()) {
     Command command = std::move(unsent_.front());
     unsent_.pop_front();
@@ -180,10 +199,11 @@ void CommandSession::handle(Instant /*now*/, PathIndex /*path*/, const protocol:
   }
 }
 
-void CommandSession::handle(Instant now, PathIndex /*path*/, const protocol::EpochEnded& ended) {
-  if (ended.epoch != epoch_ || phase_ == Phase::kWaitingToOpen) {
+void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochEnded& ended) {
+  if (ended.epoch != epoch_ || phase_ == Phase::kWaitingToOpen || leave_epoch(path)) {
     return;
   }
+  path_ = path;
   record_coverage("client.epoch_ended");
   Duration delay = std::chrono::milliseconds(ended.retry_after_ms);
   if (is_open()) {
@@ -199,7 +219,7 @@ void CommandSession::handle(Instant now, PathIndex /*path*/, const protocol::Epo
 }
 
 void CommandSession::handle(Instant now, PathIndex path, const protocol::SessionError& error) {
-  if (protocol::is_retryable(error.code)) {
+  if (protocol::is_retryable(error.code) || (is_open() && paths_.at(1 - path).is_in_epoch)) {
     handle(now, path, protocol::EpochEnded{epoch_, error.code, kErrorRetryDelayMs});
   } else {
     on_paths_failed(now, {error.code, std::string(error.message)});
@@ -213,7 +233,7 @@ void CommandSession::handle(Instant /*now*/, PathIndex /*path*/,
 
 void CommandSession::select_path(Instant now) {
   for (PathIndex path = 0; path < kPathCount && !failure_; ++path) {
-    if (is_path_active_.at(path)) {
+    if (paths_.at(path).is_active) {
       path_ = path;
       waiting_since_ = now;
       open_epoch();
@@ -225,19 +245,66 @@ void CommandSession::select_path(Instant now) {
 void CommandSession::open_epoch() {
   phase_ = Phase::kOpening;
   generation_ = {};
-  send_message(path_, protocol::OpenEpoch{
-                          .session_id = session_id_,
-                          .epoch = ++epoch_,
-                          .first_unresolved_sequence = sent_.empty() ? 0 : sent_.begin()->first,
-                          .opened_tick = opened_tick_,
-                          .token = transport_.get_identity_token()});
+  ++epoch_;
+  send_open_request(path_, /*is_join=*/false);
+}
+
+void CommandSession::send_open_request(PathIndex path, bool is_join) {
+  send_message(path, protocol::OpenEpoch{
+                         .session_id = session_id_,
+                         .epoch = epoch_,
+                         .first_unresolved_sequence = sent_.empty() ? 0 : sent_.begin()->first,
+                         .opened_tick = opened_tick_,
+                         .token = transport_.get_identity_token(),
+                         .is_join = is_join});
+}
+
+Instant CommandSession::poll_join(Instant now) {
+  const PathIndex index = 1 - path_;
+  Path& path = paths_.at(index);
+  if (!is_open() || !path.is_active || path.is_in_epoch) {
+    return kNever;
+  }
+  if (now < path.next_join_at) {
+    return path.next_join_at;
+  }
+  path.is_in_epoch = true;
+  path.first_covered_sequence = UINT64_MAX;
+  path.next_join_at = now + kJoinInterval;
+  send_open_request(index, /*is_join=*/true);
+  for (const auto& [sequence, command] : sent_) {
+    send_message(index, protocol::SubmitCommand{sequence, command.target_tick, command.payload});
+  }
+  return kNever;
+}
+
+bool CommandSession::leave_epoch(PathIndex path) {
+  paths_.at(path).is_in_epoch = false;
+  const Path& other = paths_.at(1 - path);
+  if (!is_open() || !other.is_in_epoch ||
+      (path == path_ && !sent_.empty() && sent_.begin()->first < other.first_covered_sequence)) {
+    return false;
+  }
+  path_ = 1 - path;
+  return true;
+}
+
+Instant CommandSession::get_outcome_deadline() const {
+  if (!is_open() || sent_.empty() || sent_.begin()->first <= late_sequence_) {
+    return kNever;
+  }
+  return sent_.begin()->second.sent_at + transport_.get_round_trip_time() + kOutcomeDelayMax;
 }
 
 void CommandSession::send_command(Instant now, Command command) {
   const uint64_t sequence = ++last_sequence_;
   command.sent_at = now;
   const Command& sent = sent_.emplace_hint(sent_.end(), sequence, std::move(command))->second;
-  send_message(path_, protocol::SubmitCommand{sequence, sent.target_tick, sent.payload});
+  for (PathIndex path = 0; path < kPathCount; ++path) {
+    if (paths_.at(path).is_in_epoch) {
+      send_message(path, protocol::SubmitCommand{sequence, sent.target_tick, sent.payload});
+    }
+  }
   observer_.on_command_sent(sent.id, sequence);
 }
 

@@ -98,6 +98,15 @@ class CommandSession final : public PathObserver {
  private:
   enum class Phase : uint8_t { kDisconnected, kWaitingToOpen, kOpening, kOpen };
 
+  struct Path {
+    bool is_active = false;
+    /// True while the path has been sent every unresolved command of the open epoch, in order.
+    bool is_in_epoch = false;
+    /// The outcomes of lower sequences may have been sent to the other path alone.
+    uint64_t first_covered_sequence = 0;
+    Instant next_join_at = Instant::min();
+  };
+
   struct Command {
     CommandId id;
     Bytes payload;
@@ -120,6 +129,13 @@ class CommandSession final : public PathObserver {
   /// Opens an epoch on an active path, if there is one and the session has not failed.
   void select_path(Instant now);
   void open_epoch();
+  void send_open_request(PathIndex path, bool is_join);
+  /// Adds the other active path to the open epoch. Returns the time of the next attempt, or kNever.
+  Instant poll_join(Instant now);
+  /// Returns true if the open epoch continues on the other path.
+  bool leave_epoch(PathIndex path);
+  /// Returns the time at which the oldest command's outcome is late, or kNever.
+  [[nodiscard]] Instant get_outcome_deadline() const;
   void send_command(Instant now, Command command);
   void report_pending_commands();
   void refuse_expired_commands(Instant now);
@@ -131,8 +147,10 @@ class CommandSession final : public PathObserver {
   Duration send_timeout_;
   Random random_;
   std::optional<Error> failure_;
-  std::array<bool, kPathCount> is_path_active_{};
-  /// The path of the epoch, unless `phase_` is kDisconnected.
+  std::array<Path, kPathCount> paths_{};
+  /// The last sequence whose outcome was reported as late.
+  uint64_t late_sequence_ = 0;
+  /// A path of the epoch, unless `phase_` is kDisconnected.
   PathIndex path_ = 0;
   SessionId session_id_;
   ParticipantId participant_id_;

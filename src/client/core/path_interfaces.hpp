@@ -22,6 +22,9 @@ class CommandTransport {
   /// Reports that `path` delivers no outcomes. It moves to another router, unless the view has the
   /// same problem and therefore its own timeout.
   virtual void report_stalled_path(Instant now, PathIndex path) = 0;
+  /// Reports an outcome that is late enough for a second path to help.
+  virtual void report_late_outcome(Instant now) = 0;
+  [[nodiscard]] virtual Duration get_round_trip_time() const = 0;
   [[nodiscard]] virtual const std::string& get_identity_token() const = 0;
 };
 

@@ -110,6 +110,9 @@ void Session::handle_error(Instant now, const protocol::ConnectionError& error) 
 }
 
 void Session::open_socket(Instant now) {
+  if (redirect_url_ == get_excluded_url()) {
+    redirect_url_.clear();
+  }
   if (!redirect_url_.empty()) {
     url_ = std::exchange(redirect_url_, {});
     // Otherwise the next URL could be this one, and a silent server would cost a connect timeout.
@@ -117,6 +120,9 @@ void Session::open_socket(Instant now) {
       next_url_index_ = static_cast<size_t>(entry - options_.urls.begin()) + 1;
     }
   } else if (!options_.urls.empty()) {
+    if (options_.urls[next_url_index_ % options_.urls.size()] == get_excluded_url()) {
+      ++next_url_index_;
+    }
     url_ = options_.urls[next_url_index_++ % options_.urls.size()];
   } else {
     failure_ = Error{ErrorCode::kUnavailable, "urls is empty: no server is available"};
@@ -180,6 +186,9 @@ Instant Session::poll_connection(Instant now) {
   }
   if (state_ == State::kConnecting && now >= attempt_deadline_) {
     handle_timeout(now);
+  }
+  if (state_ == State::kWaiting && now < deferred_until_) {
+    return deferred_until_;
   }
   if (state_ == State::kWaiting && now >= attempt_deadline_) {
     open_socket(now);

@@ -75,11 +75,19 @@ class Session {
   /// that lasts. The driver should then join again and call set_credentials().
   [[nodiscard]] bool take_rejoin_request() { return std::exchange(needs_rejoin_, false); }
 
+  /// Starts no connection before `time`.
+  void defer_attempts(Instant time) { deferred_until_ = time; }
+
   /// Returns the error that stopped the session, such as kTokenExpired.
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
   /// Returns the URL of the current or most recent connection.
   [[nodiscard]] const std::string& get_url() const { return url_; }
   [[nodiscard]] bool is_connected() const { return state_ == State::kOpen; }
+  /// Returns true while a connection is open or being opened.
+  [[nodiscard]] bool has_socket() const { return is_connected() || state_ == State::kConnecting; }
+  [[nodiscard]] bool is_established() const { return established_at_.has_value(); }
+  /// Returns 0 until a probe is answered.
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
 
  protected:
   Session(Socket& socket, SessionOptions options);
@@ -92,6 +100,8 @@ class Session {
   virtual Instant handle_timers(Instant now) = 0;
   /// Returns the time since which the server owes a message, or kNever.
   [[nodiscard]] virtual Instant get_input_expected_since() const = 0;
+  /// Returns a URL that is skipped unless it is the only one.
+  [[nodiscard]] virtual std::string_view get_excluded_url() const = 0;
 
   template <typename Message>
   void send_message(const Message& message) {
@@ -137,6 +147,7 @@ class Session {
   size_t next_url_index_ = 0;
   /// The start of the next attempt, or the end of the current one.
   Instant attempt_deadline_ = Instant::min();
+  Instant deferred_until_ = Instant::min();
   std::optional<Instant> established_at_;
   uint32_t failure_count_ = 0;
   uint32_t timeout_count_ = 0;

@@ -12,10 +12,11 @@ namespace {
 
 /// Leaves time for a late timer, so that the observer is told within limits::kStaleAge.
 constexpr Duration kLiveAgeMax = limits::kStaleAge - 20ms;
-/// ClockOffset's bound loosens by 1 ms per second between probes.
-constexpr Duration kLiveProbeInterval = 5s;
-/// A delayed probe makes frames look older than they are, so a stale view probes more often.
-constexpr Duration kStaleProbeInterval = 500ms;
+/// A standby connects this long after the view is live, behind the viewers that have no connection.
+constexpr Duration kStandbyDelayMin = 500ms;
+constexpr Duration kStandbyDelayMax = 2s;
+/// Alternating paths are one tick apart, and three once a write is late by two ticks.
+constexpr uint64_t kOvertakeTickCount = 3;
 constexpr uint32_t kProgressDoublingsMax = 4;
 
 }  // namespace
@@ -42,25 +43,48 @@ std::string_view get_status_name(ViewStatus status) {
   return "unknown";
 }
 
-ViewSession::ViewSession(Socket& socket, ViewSessionOptions options, ViewObserver& observer)
-    : Session(socket, std::move(options.session)),
-      observer_(observer),
-      decodes_frames_(options.decodes_frames) {}
+ViewSession::ViewSession(const std::array<Socket*, kPathCount>& sockets, ViewSessionOptions options,
+                         ViewObserver& observer)
+    : observer_(observer),
+      paths_{{{0, *sockets[0], options.session, *this},
+              {1, *sockets[1], std::move(options.session), *this}}},
+      has_standby_(options.has_standby),
+      cursor_(options.decodes_frames) {}
+
+Instant ViewSession::poll(Instant now) {
+  Instant deadline = kNever;
+  for (has_lost_connection_ = true; std::exchange(has_lost_connection_, false);) {
+    report_status(now);
+    deadline = poll_progress(now);
+    if (has_standby_) {
+      deadline = std::min(deadline, redundancy_.poll(now, reported_status_ == ViewStatus::kLive));
+      schedule_standby(now);
+      update_deliveries(now);
+      deadline = std::min(deadline, get_secondary().poll(now));
+    }
+    deadline = std::min(deadline, get_primary().poll(now));
+  }
+  return std::min(deadline, reported_status_ == ViewStatus::kLive ? get_live_until() : kNever);
+}
+
+void ViewSession::set_credentials(const std::string& token, const std::vector<std::string>& urls) {
+  for (RouterPath& path : paths_) {
+    path.set_credentials(token, urls);
+  }
+}
 
 void ViewSession::on_clock_suspended(Instant now) {
-  record_coverage("client.clock_suspended");
-  clock_offset_ = {};
-  closed_at_.reset();
   redirected_live_until_ = Instant::min();
-  if (is_connected()) {
-    send_clock_probe(now);
+  for (RouterPath& path : paths_) {
+    path.on_clock_suspended(now);
   }
 }
 
 void ViewSession::request_snapshot(Instant now) {
-  can_resume_ = false;
+  cursor_.require_snapshot();
+  close_secondary(now);
   if (is_connected()) {
-    reconnect(now, {}, get_url());
+    get_primary().reconnect(now, {}, get_url());
   }
 }
 
@@ -71,15 +95,17 @@ void ViewSession::set_sensor(std::optional<protocol::SensorSettings> settings) {
   sensor_ = settings ? protocol::SetSensor{++last_sensor_id_, std::move(*settings)}
                      : protocol::SetSensor{};
   reading_.reset();
-  if (is_connected()) {
-    send_message(sensor_);
+  for (RouterPath& path : paths_) {
+    if (path.is_active()) {
+      path.send_message(sensor_);
+    }
   }
 }
 
 const protocol::RoverState* ViewSession::find_reading() const {
-  const bool is_usable = reading_ && header_ && stream_generation_ == generation_ &&
+  const bool is_usable = reading_ && get_header() && stream_generation_ == get_generation() &&
                          reading_->rover_id != BodyId{} &&
-                         reading_->tick.value + kReadingLagTicksMax >= header_->tick.value;
+                         reading_->tick.value + kReadingLagTicksMax >= get_header()->tick.value;
   return is_usable ? &*reading_ : nullptr;
 }
 
@@ -87,10 +113,11 @@ ViewStatus ViewSession::get_status(Instant now) const {
   if (get_failure()) {
     return ViewStatus::kFailed;
   }
-  if (!stream_state_ && now >= redirected_live_until_) {
+  const std::optional<protocol::StreamState> stream_state = get_primary().get_stream_state();
+  if (!stream_state && now >= redirected_live_until_) {
     return was_refused_ ? ViewStatus::kFull : ViewStatus::kConnecting;
   }
-  switch (stream_state_.value_or(protocol::StreamState::kLive)) {
+  switch (stream_state.value_or(protocol::StreamState::kLive)) {
     case protocol::StreamState::kLive:
       return now < get_live_until() ? ViewStatus::kLive : ViewStatus::kStale;
     case protocol::StreamState::kPaused:
@@ -105,39 +132,35 @@ ViewStatus ViewSession::get_status(Instant now) const {
   return ViewStatus::kStale;
 }
 
-void ViewSession::handle_connected(Instant now) {
-  connected_at_ = now;
-  if (std::exchange(stream_generation_, generation_) != generation_) {
-    reading_.reset();
-  }
-  protocol::Subscribe subscribe{.token = get_options().token, .resume_generation = generation_};
-  if (header_) {
-    record_coverage("client.view_resume");
-    subscribe.resume_tick = header_->tick;
-    // A hash that cannot match asks for a snapshot that is not older than the tick.
-    subscribe.resume_view_hash = can_resume_ ? header_->view_hash : ~header_->view_hash;
-  }
-  send_message(subscribe);
-  send_clock_probe(now);
-  if (sensor_.sensor_id != 0) {
-    send_message(sensor_);
-  }
-  if (path_observer_ != nullptr) {
-    path_observer_->on_path_activated(now, 0);
-  }
-}
-
-void ViewSession::report_stalled_path(Instant now, PathIndex /*path*/) {
+void ViewSession::report_stalled_path(Instant now, PathIndex path) {
   if (progress_deadline_ == kNever && !is_link_slow_ && reported_status_ != ViewStatus::kPaused) {
     record_coverage("client.commands_without_progress");
-    reconnect(now);
+    paths_.at(path).reconnect(now);
   }
 }
 
-void ViewSession::handle_message(Instant now, ByteView message) {
+void ViewSession::report_late_outcome(Instant now) {
+  if (reported_status_ == ViewStatus::kLive) {
+    is_primary_suspect_ = !uses_both_paths();
+    redundancy_.record_delay(now);
+    update_deliveries(now);
+  }
+}
+
+void ViewSession::on_path_connected(Instant now, RouterPath& path) {
+  if (std::exchange(stream_generation_, get_generation()) != get_generation()) {
+    reading_.reset();
+  }
+  path.subscribe(now, cursor_, !is_primary(path));
+  if (path.is_active()) {
+    handle_activation(now, path);
+  }
+}
+
+void ViewSession::on_path_message(Instant now, RouterPath& path, ByteView message) {
   if (path_observer_ != nullptr && protocol::is_session_message(message)) {
-    if (!path_observer_->on_session_message(now, 0, message)) {
-      reconnect(now);
+    if (!path_observer_->on_session_message(now, path.get_index(), message)) {
+      path.reconnect(now);
     }
     return;
   }
@@ -146,15 +169,20 @@ void ViewSession::handle_message(Instant now, ByteView message) {
   if (!response) {
     result = tl::unexpected(response.error());
   } else if (const auto* frame = std::get_if<protocol::Frame>(&*response)) {
-    result = handle_frame(now, *frame, message.size());
+    result = handle_update(now, path, {.payload = frame->payload, .message_size = message.size()},
+                           frame->closed_at);
   } else if (const auto* snapshot = std::get_if<protocol::Snapshot>(&*response)) {
-    result = handle_snapshot(now, *snapshot, message.size());
+    result = handle_update(now, path,
+                           {.snapshot_reason = snapshot->reason,
+                            .payload = snapshot->payload,
+                            .message_size = message.size()},
+                           snapshot->closed_at);
   } else if (const auto* reading = std::get_if<protocol::SensorReading>(&*response)) {
     result = handle_reading(*reading);
   } else if (const auto* notice = std::get_if<protocol::GenerationNotice>(&*response)) {
-    result = handle_generation(*notice);
+    result = handle_generation(now, path, *notice);
   } else {
-    handle_control_message(now, *response);
+    handle_control_message(now, path, *response);
   }
   if (!result) {
     record_coverage("client.view_error");
@@ -162,111 +190,161 @@ void ViewSession::handle_message(Instant now, ByteView message) {
     if (error.code != ErrorCode::kProtocolViolation) {
       error.code = ErrorCode::kCorruptData;
     }
-    reconnect(now);
+    if (cursor_.can_resume()) {
+      path.reconnect(now);
+    } else {
+      close_secondary(now);
+      get_primary().reconnect(now);
+    }
     observer_.on_view_error(error);
   }
   report_status(now);
 }
 
-void ViewSession::handle_disconnected(Instant now) {
-  stream_state_.reset();
-  clock_offset_ = {};
-  router_closed_at_.reset();
-  closed_at_.reset();
-  progress_deadline_ = kNever;
-  is_link_slow_ = false;
-  was_refused_ = std::exchange(is_being_refused_, false);
+void ViewSession::on_path_disconnected(Instant now, RouterPath& path) {
+  has_lost_connection_ = true;
+  standby_at_ = kNever;
+  if (is_primary(path)) {
+    progress_deadline_ = kNever;
+    is_link_slow_ = false;
+    was_refused_ = std::exchange(is_being_refused_, false);
+    if (!get_failure() && get_secondary().is_established()) {
+      record_coverage("client.standby_promoted");
+      swap_paths();
+    } else {
+      close_secondary(now);
+    }
+  }
+  get_secondary().defer_attempts(kNever);
   if (path_observer_ != nullptr) {
-    path_observer_->on_path_deactivated(now, 0);
+    path_observer_->on_path_deactivated(now, path.get_index());
     if (get_failure()) {
       path_observer_->on_paths_failed(now, Error(*get_failure()));
     }
   }
+  update_deliveries(now);
   report_status(now);
 }
 
-Instant ViewSession::handle_timers(Instant now) {
-  report_status(now);
-  const Instant stale_at = reported_status_ == ViewStatus::kLive ? get_live_until() : kNever;
-  if (!is_connected()) {
-    return stale_at;
-  }
-  const Duration interval =
-      reported_status_ == ViewStatus::kStale ? kStaleProbeInterval : kLiveProbeInterval;
-  if (!has_unanswered_probe() && now >= clock_probe_sent_at_ + interval) {
-    send_clock_probe(now);
-  }
-  const Instant probe_at = has_unanswered_probe() ? kNever : clock_probe_sent_at_ + interval;
-  return std::min({probe_at, stale_at, poll_progress(now)});
+std::string_view ViewSession::get_excluded_url(const RouterPath& path) const {
+  return is_primary(path) ? std::string_view() : get_url();
 }
 
-Result<void> ViewSession::handle_frame(Instant now, const protocol::Frame& frame,
-                                       size_t message_size) {
-  const auto header = view::parse_frame_header(frame.payload);
-  TICKARENA_RETURN_IF_ERROR(header);
-  if (!can_resume_) {
-    return make_error(ErrorCode::kProtocolViolation, "frame with tick={} precedes the snapshot",
-                      header->tick);
+void ViewSession::swap_paths() {
+  primary_index_ = 1 - primary_index_;
+  is_primary_suspect_ = false;
+  get_primary().defer_attempts(Instant::min());
+}
+
+void ViewSession::close_secondary(Instant now) {
+  if (get_secondary().has_socket()) {
+    get_secondary().reconnect(now);
   }
-  if (header->tick != header_->tick.next()) {
-    return make_error(ErrorCode::kProtocolViolation, "frame with tick={} follows tick={}",
-                      header->tick, header_->tick);
+}
+
+void ViewSession::schedule_standby(Instant now) {
+  if (reported_status_ != ViewStatus::kLive || !cursor_.can_resume() || !is_connected() ||
+      get_primary().get_options().urls.size() < 2) {
+    standby_at_ = kNever;
+  } else if (standby_at_ == kNever) {
+    standby_at_ =
+        now + get_secondary().get_random().draw_duration(kStandbyDelayMin, kStandbyDelayMax);
   }
-  if (view_) {
-    if (auto result = view_->apply_frame(frame.payload); !result) {
-      view_.reset();
-      can_resume_ = false;
-      return result;
+  get_secondary().defer_attempts(standby_at_);
+}
+
+void ViewSession::update_deliveries(Instant now) {
+  using protocol::Delivery;
+  const bool is_redundant = redundancy_.is_redundant(now) && get_secondary().is_established();
+  for (RouterPath& path : paths_) {
+    if (!path.is_connected()) {
+      continue;
+    }
+    const Delivery shared = path.get_index() == 0 ? Delivery::kEvenTicks : Delivery::kOddTicks;
+    const Delivery single = is_primary(path) ? Delivery::kEveryTick : Delivery::kStandby;
+    const bool was_active = path.is_active();
+    path.set_delivery(now, is_redundant ? shared : single, cursor_);
+    if (path.is_active() && !was_active) {
+      record_coverage("client.standby_activated");
+      handle_activation(now, path);
+    } else if (!path.is_active() && was_active && path_observer_ != nullptr) {
+      record_coverage("client.standby_restored");
+      path_observer_->on_path_deactivated(now, path.get_index());
     }
   }
-  deliver_update(now,
-                 {.header = *header,
-                  .payload = frame.payload,
-                  .message_size = message_size,
-                  .generation = generation_},
-                 frame.closed_at);
-  return {};
 }
 
-Result<void> ViewSession::handle_snapshot(Instant now, const protocol::Snapshot& snapshot,
-                                          size_t message_size) {
-  const auto header = view::parse_frame_header(snapshot.payload);
+void ViewSession::handle_activation(Instant now, RouterPath& path) {
+  if (sensor_.sensor_id != 0) {
+    path.send_message(sensor_);
+  }
+  if (path_observer_ != nullptr) {
+    path_observer_->on_path_activated(now, path.get_index());
+  }
+}
+
+Result<void> ViewSession::handle_update(Instant now, RouterPath& path, ViewUpdate update,
+                                        std::optional<Instant> router_closed_at) {
+  const auto header = view::parse_frame_header(update.payload);
   TICKARENA_RETURN_IF_ERROR(header);
-  if (header_ && stream_generation_ == generation_ && header->tick < header_->tick) {
-    return make_error(ErrorCode::kProtocolViolation, "snapshot with tick={} follows tick={}",
-                      header->tick, header_->tick);
+  const bool is_snapshot = update.snapshot_reason.has_value();
+  if (get_header() && stream_generation_ == get_generation()) {
+    if (header->tick < (is_snapshot ? path.get_stream_tick() : path.get_stream_tick().next())) {
+      return make_error(ErrorCode::kProtocolViolation, "{} with tick={} follows tick={}",
+                        is_snapshot ? "snapshot" : "frame", header->tick, path.get_stream_tick());
+    }
+    const Tick tick = get_header()->tick;
+    if (header->tick < (is_snapshot && is_primary(path) ? tick : tick.next())) {
+      TICKARENA_RETURN_IF_ERROR(cursor_.check_duplicate(*header));
+      path.record_update(now, header->tick, router_closed_at);
+      return {};
+    }
   }
-  if (decodes_frames_) {
-    auto view = view::View::load_snapshot(snapshot.payload);
-    TICKARENA_RETURN_IF_ERROR(view);
-    view_ = std::move(*view);
+  if (!is_snapshot) {
+    TICKARENA_RETURN_IF_ERROR(cursor_.apply_frame(*header, update.payload));
+  } else if (is_primary(path)) {
+    TICKARENA_RETURN_IF_ERROR(cursor_.load_snapshot(*header, update.payload, stream_generation_));
+    is_link_slow_ = update.snapshot_reason == protocol::SnapshotReason::kSlowViewer;
   } else {
-    view_.reset();
+    // The snapshot would skip command results that the primary path can still deliver.
+    path.reconnect(now);
+    return {};
   }
-  if (header_) {
-    record_coverage("client.view_resync");
+  path.record_update(now, header->tick, router_closed_at);
+  if (has_standby_) {
+    compare_paths(now, path);
   }
-  can_resume_ = true;
-  generation_ = stream_generation_;
-  is_link_slow_ = snapshot.reason == protocol::SnapshotReason::kSlowViewer;
-  deliver_update(now,
-                 {.header = *header,
-                  .snapshot_reason = snapshot.reason,
-                  .payload = snapshot.payload,
-                  .message_size = message_size,
-                  .generation = generation_},
-                 snapshot.closed_at);
+  update.header = *header;
+  update.generation = stream_generation_;
+  observer_.on_view_update(update);
   return {};
 }
 
-Result<void> ViewSession::handle_generation(const protocol::GenerationNotice& notice) {
+void ViewSession::compare_paths(Instant now, const RouterPath& path) {
+  const std::optional<Instant> closed_at = path.get_closed_at();
+  redundancy_.record_update(now, closed_at ? std::optional(now - *closed_at) : std::nullopt);
+  if (path.get_stream_tick().value >= get_primary().get_stream_tick().value + kOvertakeTickCount) {
+    record_coverage("client.primary_overtaken");
+    redundancy_.record_hidden_delay(now);
+    swap_paths();
+  } else if (is_primary_suspect_ && !is_primary(path)) {
+    swap_paths();
+  }
+}
+
+Result<void> ViewSession::handle_generation(Instant now, RouterPath& path,
+                                            const protocol::GenerationNotice& notice) {
   if (notice.generation < stream_generation_) {
     return make_error(ErrorCode::kProtocolViolation, "log_generation={} follows log_generation={}",
                       notice.generation, stream_generation_);
   }
   if (std::exchange(stream_generation_, notice.generation) != notice.generation) {
-    can_resume_ = false;
+    cursor_.require_snapshot();
     reading_.reset();
+    if (!is_primary(path)) {
+      swap_paths();
+    }
+    close_secondary(now);
   }
   return {};
 }
@@ -281,62 +359,42 @@ Result<void> ViewSession::handle_reading(const protocol::SensorReading& reading)
   return {};
 }
 
-void ViewSession::handle_control_message(Instant now, const protocol::RouterResponse& response) {
+void ViewSession::handle_control_message(Instant now, RouterPath& path,
+                                         const protocol::RouterResponse& response) {
   if (const auto* status = std::get_if<protocol::StreamStatus>(&response)) {
-    stream_state_ = status->state;
+    path.set_stream_state(status->state);
   } else if (const auto* answer = std::get_if<protocol::ProbeAnswer>(&response)) {
-    if (const std::optional<Instant> sent_at = accept_probe_answer(now, *answer)) {
-      clock_probe_sent_at_ = *sent_at;
-      clock_offset_.add_probe(*sent_at, answer->server_time, now);
-      convert_closed_at(now);
-    }
+    path.handle_probe_answer(now, *answer);
   } else if (const auto* redirect = std::get_if<protocol::Redirect>(&response)) {
-    handle_redirect(now, *redirect);
+    handle_redirect(now, path, *redirect);
   } else if (const auto* error = std::get_if<protocol::ConnectionError>(&response)) {
-    handle_error(now, *error);
+    path.handle_error(now, *error);
   }
 }
 
-void ViewSession::handle_redirect(Instant now, const protocol::Redirect& redirect) {
-  record_coverage("client.view_redirect");
-  if (get_status(now) == ViewStatus::kLive) {
-    redirected_live_until_ = get_live_until();
+void ViewSession::handle_redirect(Instant now, RouterPath& path,
+                                  const protocol::Redirect& redirect) {
+  if (is_primary(path)) {
+    record_coverage("client.view_redirect");
+    if (get_status(now) == ViewStatus::kLive) {
+      redirected_live_until_ = get_live_until();
+    }
+    is_being_refused_ = redirect.url.empty() && redirect.retry_after_ms > 0;
   }
-  is_being_refused_ = redirect.url.empty() && redirect.retry_after_ms > 0;
-  reconnect(now, std::chrono::milliseconds(redirect.retry_after_ms), redirect.url);
+  path.reconnect(now, std::chrono::milliseconds(redirect.retry_after_ms), redirect.url);
 }
 
 Instant ViewSession::get_live_until() const {
-  return std::max(redirected_live_until_, closed_at_ ? *closed_at_ + kLiveAgeMax : Instant::min());
-}
-
-void ViewSession::deliver_update(Instant now, const ViewUpdate& update,
-                                 std::optional<Instant> router_closed_at) {
-  mark_established(now);
-  stream_state_ = stream_state_.value_or(protocol::StreamState::kLive);
-  header_ = update.header;
-  router_closed_at_ = router_closed_at;
-  convert_closed_at(now);
-  observer_.on_view_update(update);
-}
-
-void ViewSession::send_clock_probe(Instant now) {
-  clock_probe_sent_at_ = now;
-  send_probe(now);
-}
-
-void ViewSession::convert_closed_at(Instant now) {
-  closed_at_ =
-      router_closed_at_ ? clock_offset_.convert_to_local(*router_closed_at_) : std::nullopt;
-  // The conversion is a lower bound of a past time, unless the local clock has stopped.
-  if (closed_at_ && *closed_at_ > now + kTickPeriod) {
-    on_clock_suspended(now);
-  }
+  const std::optional<Instant> closed_at = get_primary().get_closed_at();
+  return std::max(redirected_live_until_, closed_at ? *closed_at + kLiveAgeMax : Instant::min());
 }
 
 void ViewSession::report_status(Instant now) {
   const ViewStatus status = get_status(now);
   if (std::exchange(reported_status_, status) != status) {
+    for (RouterPath& path : paths_) {
+      path.set_stale(status == ViewStatus::kStale);
+    }
     observer_.on_view_status(status);
   }
 }
@@ -350,18 +408,19 @@ Instant ViewSession::poll_progress(Instant now) {
   const bool may_be_cut_off =
       reported_status_ == ViewStatus::kConnecting || reported_status_ == ViewStatus::kFull ||
       reported_status_ == ViewStatus::kStale || reported_status_ == ViewStatus::kPaused;
-  if (!may_be_cut_off || is_link_slow_ || get_options().urls.size() < 2) {
+  RouterPath& path = get_primary();
+  if (!may_be_cut_off || is_link_slow_ || path.get_options().urls.size() < 2) {
     progress_deadline_ = kNever;
   } else if (progress_deadline_ == kNever) {
     // The timeout grows only once the other routers were tried too, since any of them may work.
-    const size_t round_count = abandoned_count_ / (get_options().urls.size() - 1);
-    const Duration timeout = get_options().progress_timeout *
+    const size_t round_count = abandoned_count_ / (path.get_options().urls.size() - 1);
+    const Duration timeout = path.get_options().progress_timeout *
                              (1 << std::min<size_t>(round_count, kProgressDoublingsMax));
-    progress_deadline_ = now + timeout + get_random().draw_duration(timeout / 2, timeout);
+    progress_deadline_ = now + timeout + path.get_random().draw_duration(timeout / 2, timeout);
   } else if (now >= progress_deadline_) {
     record_coverage("client.router_without_progress");
     ++abandoned_count_;
-    reconnect(now);
+    path.reconnect(now);
   }
   return progress_deadline_;
 }

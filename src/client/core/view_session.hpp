@@ -3,11 +3,8 @@
 #include <optional>
 #include <string_view>
 
-#include "base/clock_offset.hpp"
-#include "client/core/path_interfaces.hpp"
-#include "client/core/session.hpp"
-#include "client/protocol/view_messages.hpp"
-#include "simulation/view/view.hpp"
+#include "client/core/redundancy_policy.hpp"
+#include "client/core/router_path.hpp"
 
 namespace tickarena::client {
 
@@ -59,29 +56,47 @@ struct ViewSessionOptions {
   SessionOptions session;
   /// Maintains get_view(). Without it, only the order and age of ticks are checked.
   bool decodes_frames = true;
+  /// Keeps a second path to another router.
+  bool has_standby = false;
 };
 
 /// Follows an arena through any router: ticks in order without gaps, or an explicit snapshot. It
 /// judges staleness by its own clock, because a frozen router or a blocked connection cannot say.
-class ViewSession final : public Session, public CommandTransport {
+///
+/// The primary path is always active. The secondary one is a standby unless RedundancyPolicy asks
+/// for both, and is connected only while the cursor can resume, so both are of one log generation.
+class ViewSession final : public CommandTransport, private PathOwner {
  public:
   static constexpr uint64_t kReadingLagTicksMax = 6;
 
-  ViewSession(Socket& socket, ViewSessionOptions options, ViewObserver& observer);
+  ViewSession(const std::array<Socket*, kPathCount>& sockets, ViewSessionOptions options,
+              ViewObserver& observer);
+
+  [[nodiscard]] Session& get_path(PathIndex path) { return paths_.at(path); }
+  /// See Session for these three.
+  Instant poll(Instant now);
+  void set_credentials(const std::string& token, const std::vector<std::string>& urls);
+  [[nodiscard]] bool take_rejoin_request() { return get_primary().take_rejoin_request(); }
 
   /// Shares the paths with `observer`. Precedes the first poll().
   void set_path_observer(PathObserver& observer) { path_observer_ = &observer; }
-  void send_on_path(PathIndex /*path*/, ByteView message) override { send_bytes(message); }
+  void send_on_path(PathIndex path, ByteView message) override {
+    paths_.at(path).send_bytes(message);
+  }
   void report_stalled_path(Instant now, PathIndex path) override;
+  void report_late_outcome(Instant now) override;
+  [[nodiscard]] Duration get_round_trip_time() const override {
+    return get_primary().get_round_trip_time();
+  }
   [[nodiscard]] const std::string& get_identity_token() const override {
-    return get_options().token;
+    return get_primary().get_options().token;
   }
 
   /// Reports that the monotonic clock may have stopped while real time passed, as in a laptop's
   /// sleep. The view is stale until a new probe is answered.
-  void on_clock_suspended(Instant now);
+  void on_clock_suspended(Instant now) override;
   /// Changes `decodes_frames` from the next snapshot on.
-  void set_decoding(bool decodes_frames) { decodes_frames_ = decodes_frames; }
+  void set_decoding(bool decodes_frames) { cursor_.set_decoding(decodes_frames); }
   /// Reconnects and continues from a current snapshot, skipping any backlog.
   void request_snapshot(Instant now);
   /// Asks for readings of the participant's rover, on this and every later connection, or ends
@@ -94,68 +109,83 @@ class ViewSession final : public Session, public CommandTransport {
   /// Exact at `now`, even if poll() is overdue.
   [[nodiscard]] ViewStatus get_status(Instant now) const;
   /// Returns the header of the last update, if any.
-  [[nodiscard]] const std::optional<view::FrameHeader>& get_header() const { return header_; }
+  [[nodiscard]] const std::optional<view::FrameHeader>& get_header() const {
+    return cursor_.get_header();
+  }
   /// Returns the log generation of the last update.
-  [[nodiscard]] LogGeneration get_generation() const { return generation_; }
+  [[nodiscard]] LogGeneration get_generation() const { return cursor_.get_generation(); }
   /// Returns null without `decodes_frames`, before the first snapshot, and from a kCorruptData
   /// error until the next one.
-  [[nodiscard]] const view::View* get_view() const { return view_ ? &*view_ : nullptr; }
+  [[nodiscard]] const view::View* get_view() const { return cursor_.get_view(); }
+  /// These three describe the primary path; see Session.
+  [[nodiscard]] const std::optional<Error>& get_failure() const {
+    return get_primary().get_failure();
+  }
+  [[nodiscard]] const std::string& get_url() const { return get_primary().get_url(); }
+  [[nodiscard]] bool is_connected() const { return get_primary().is_connected(); }
+  [[nodiscard]] bool uses_both_paths() const {
+    return paths_[0].is_active() && paths_[1].is_active();
+  }
 
  private:
-  void handle_connected(Instant now) override;
-  void handle_message(Instant now, ByteView message) override;
-  void handle_disconnected(Instant now) override;
-  Instant handle_timers(Instant now) override;
-  [[nodiscard]] Instant get_input_expected_since() const override { return connected_at_; }
+  void on_path_connected(Instant now, RouterPath& path) override;
+  void on_path_message(Instant now, RouterPath& path, ByteView message) override;
+  void on_path_disconnected(Instant now, RouterPath& path) override;
+  [[nodiscard]] std::string_view get_excluded_url(const RouterPath& path) const override;
 
-  Result<void> handle_frame(Instant now, const protocol::Frame& frame, size_t message_size);
-  Result<void> handle_snapshot(Instant now, const protocol::Snapshot& snapshot,
-                               size_t message_size);
-  Result<void> handle_generation(const protocol::GenerationNotice& notice);
+  [[nodiscard]] RouterPath& get_primary() { return paths_[primary_index_]; }
+  [[nodiscard]] const RouterPath& get_primary() const { return paths_[primary_index_]; }
+  [[nodiscard]] RouterPath& get_secondary() { return paths_[1 - primary_index_]; }
+  [[nodiscard]] bool is_primary(const RouterPath& path) const {
+    return path.get_index() == primary_index_;
+  }
+  void swap_paths();
+  /// Follows a new tick on `path`.
+  void compare_paths(Instant now, const RouterPath& path);
+  void close_secondary(Instant now);
+  void schedule_standby(Instant now);
+  void update_deliveries(Instant now);
+  void handle_activation(Instant now, RouterPath& path);
+
+  Result<void> handle_update(Instant now, RouterPath& path, ViewUpdate update,
+                             std::optional<Instant> router_closed_at);
+  Result<void> handle_generation(Instant now, RouterPath& path,
+                                 const protocol::GenerationNotice& notice);
   Result<void> handle_reading(const protocol::SensorReading& reading);
-  void handle_control_message(Instant now, const protocol::RouterResponse& response);
-  void deliver_update(Instant now, const ViewUpdate& update,
-                      std::optional<Instant> router_closed_at);
-  void send_clock_probe(Instant now);
-  void convert_closed_at(Instant now);
-  void handle_redirect(Instant now, const protocol::Redirect& redirect);
+  void handle_control_message(Instant now, RouterPath& path,
+                              const protocol::RouterResponse& response);
+  void handle_redirect(Instant now, RouterPath& path, const protocol::Redirect& redirect);
   [[nodiscard]] Instant get_live_until() const;
   void report_status(Instant now);
   Instant poll_progress(Instant now);
 
   ViewObserver& observer_;
   PathObserver* path_observer_ = nullptr;
-  bool decodes_frames_;
-  std::optional<view::View> view_;
-  std::optional<view::FrameHeader> header_;
-  /// Of `header_`.
-  LogGeneration generation_;
-  /// True if frames may follow `header_` without a snapshot.
-  bool can_resume_ = false;
+  std::array<RouterPath, kPathCount> paths_;
+  PathIndex primary_index_ = 0;
+  bool has_standby_;
+  /// An outcome was late on the primary path alone, so the next path to deliver a tick replaces it.
+  bool is_primary_suspect_ = false;
+  /// The earliest time of the secondary path's next connection; kNever until the view is live.
+  Instant standby_at_ = kNever;
+  /// Set when a connection ends, which may change the deadlines of both paths.
+  bool has_lost_connection_ = false;
+  RedundancyPolicy redundancy_;
+  ViewCursor cursor_;
+  /// Of the frames, snapshots and readings that arrive.
+  LogGeneration stream_generation_;
   ViewStatus reported_status_ = ViewStatus::kConnecting;
   /// Connections abandoned for lack of progress since the view was last live.
   uint32_t abandoned_count_ = 0;
   /// The view stays as recent as its previous router left it while it moves to another.
   Instant redirected_live_until_ = Instant::min();
-  /// Set while the current connection ends with a refusal, and if the previous one did.
+  /// Set while the primary connection ends with a refusal, and if the previous one did.
   bool is_being_refused_ = false;
   bool was_refused_ = false;
   /// Its id is 0 without a sensor.
   protocol::SetSensor sensor_;
   uint32_t last_sensor_id_ = 0;
   std::optional<protocol::RoverState> reading_;
-
-  // The remaining members describe the current connection.
-  Instant connected_at_;
-  /// Of the frames, snapshots and readings that arrive.
-  LogGeneration stream_generation_;
-  /// Absent until the router sends an update or a status.
-  std::optional<protocol::StreamState> stream_state_;
-  ClockOffset clock_offset_;
-  Instant clock_probe_sent_at_;
-  /// When the tick of `header_` closed, on the router's clock and on the local one.
-  std::optional<Instant> router_closed_at_;
-  std::optional<Instant> closed_at_;
   /// The time at which a view that is not live moves to another router.
   Instant progress_deadline_ = kNever;
   /// The router blames this viewer's link for the delay, so another router would not help.

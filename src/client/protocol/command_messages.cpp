@@ -17,13 +17,14 @@ SavedCommand read_saved_command(ByteReader& reader) {
           .index = read_varint32(reader)};
 }
 
-OpenEpoch read_open_epoch(ByteReader& reader, uint8_t version) {
+OpenEpoch read_open_epoch(ByteReader& reader, uint8_t version, bool is_join) {
   const OpenEpoch message{.session_id = {reader.read<uint64_t>()},
                           .epoch = read_varint32(reader),
                           .first_unresolved_sequence = reader.read_varint(),
                           .opened_tick = {reader.read_varint()},
                           .token = read_tail(reader),
-                          .version = version};
+                          .version = version,
+                          .is_join = is_join};
   if (message.epoch == 0) {
     reader.fail();
   }
@@ -54,7 +55,8 @@ EpochOpened read_epoch_opened(ByteReader& reader) {
 }  // namespace
 
 void encode(const OpenEpoch& message, Bytes& output) {
-  ByteWriter writer = start_message(MessageType::kOpenEpoch, output);
+  ByteWriter writer =
+      start_message(message.is_join ? MessageType::kJoinEpoch : MessageType::kOpenEpoch, output);
   writer.write(message.version);
   writer.write(message.session_id.value);
   writer.write_varint(message.epoch);
@@ -123,11 +125,12 @@ Result<GatewayRequest> decode_gateway_request(ByteView input) {
   const auto finish = [&](auto message) {
     return finish_message<GatewayRequest>(message, reader, input);
   };
-  switch (MessageType{reader.read<uint8_t>()}) {
-    case MessageType::kOpenEpoch: {
+  switch (const MessageType type{reader.read<uint8_t>()}; type) {
+    case MessageType::kOpenEpoch:
+    case MessageType::kJoinEpoch: {
       const Result<uint8_t> version = read_version(reader);
       TICKARENA_RETURN_IF_ERROR(version);
-      return finish(read_open_epoch(reader, *version));
+      return finish(read_open_epoch(reader, *version, type == MessageType::kJoinEpoch));
     }
     case MessageType::kSubmitCommand:
       return finish(read_submit_command(reader));

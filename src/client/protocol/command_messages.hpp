@@ -25,6 +25,9 @@ struct OpenEpoch {
   Tick opened_tick;
   std::string_view token;
   uint8_t version = kVersion;
+  /// JoinEpoch: adds this view connection to `epoch`, which is open on another one. Commands may
+  /// follow at once. Its EpochOpened says nothing about the commands that it does not list.
+  bool is_join = false;
 };
 
 /// Valid only between EpochOpened and EpochEnded. A gateway discards one that arrives after it sent

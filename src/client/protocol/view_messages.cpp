@@ -24,8 +24,8 @@ std::optional<Instant> read_closed_at(ByteReader& reader) {
   return closed_at == Instant{} ? std::nullopt : std::optional(closed_at);
 }
 
-Subscribe read_subscribe(ByteReader& reader, uint8_t version) {
-  Subscribe message{.version = version};
+Subscribe read_subscribe(ByteReader& reader, uint8_t version, bool is_standby) {
+  Subscribe message{.version = version, .is_standby = is_standby};
   if (const uint64_t next_tick = reader.read_varint(); next_tick != 0) {
     message.resume_tick = Tick{next_tick - 1};
     message.resume_view_hash = reader.read<uint64_t>();
@@ -49,7 +49,8 @@ Enum read_enum(ByteReader& reader, Enum last_value) {
 }  // namespace
 
 void encode(const Subscribe& message, Bytes& output) {
-  ByteWriter writer = start_message(MessageType::kSubscribe, output);
+  ByteWriter writer = start_message(
+      message.is_standby ? MessageType::kSubscribeStandby : MessageType::kSubscribe, output);
   writer.write(message.version);
   writer.write_varint(message.resume_tick ? message.resume_tick->value + 1 : 0);
   if (message.resume_tick) {
@@ -59,6 +60,14 @@ void encode(const Subscribe& message, Bytes& output) {
     }
   }
   writer.write_bytes(message.token);
+}
+
+void encode(const SetDelivery& message, Bytes& output) {
+  ByteWriter writer = start_message(MessageType::kSetDelivery, output);
+  writer.write(static_cast<uint8_t>(message.delivery));
+  writer.write_varint(message.resume_tick.value);
+  writer.write(message.resume_view_hash);
+  writer.write_varint(message.resume_generation.value);
 }
 
 void encode(const Snapshot& message, Bytes& output) {
@@ -89,12 +98,18 @@ Result<RouterRequest> decode_router_request(ByteView input) {
   const auto finish = [&](auto message) {
     return finish_message<RouterRequest>(std::move(message), reader, input);
   };
-  switch (MessageType{reader.read<uint8_t>()}) {
-    case MessageType::kSubscribe: {
+  switch (const MessageType type{reader.read<uint8_t>()}; type) {
+    case MessageType::kSubscribe:
+    case MessageType::kSubscribeStandby: {
       const Result<uint8_t> version = read_version(reader);
       TICKARENA_RETURN_IF_ERROR(version);
-      return finish(read_subscribe(reader, *version));
+      return finish(read_subscribe(reader, *version, type == MessageType::kSubscribeStandby));
     }
+    case MessageType::kSetDelivery:
+      return finish(SetDelivery{.delivery = read_enum(reader, Delivery::kStandby),
+                                .resume_tick = {reader.read_varint()},
+                                .resume_view_hash = reader.read<uint64_t>(),
+                                .resume_generation = {reader.read_varint()}});
     case MessageType::kSetSensor:
       return finish(read_set_sensor(reader));
     case MessageType::kProbe:

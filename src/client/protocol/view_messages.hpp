@@ -23,6 +23,25 @@ struct Subscribe {
   /// The generation of `resume_tick`; not sent without it, or in version 1.
   LogGeneration resume_generation;
   uint8_t version = kVersion;
+  /// SubscribeStandby: the connection starts with Delivery::kStandby.
+  bool is_standby = false;
+};
+
+/// The ticks at which a router writes the frames that a connection lacks.
+enum class Delivery : uint8_t {
+  kEveryTick = 1,
+  kEvenTicks = 2,
+  kOddTicks = 3,
+  /// None. The connection also leaves its epoch and loses its sensor.
+  kStandby = 4,
+};
+
+/// A connection that leaves Delivery::kStandby resumes as after Subscribe, but repeats no tick.
+struct SetDelivery {
+  Delivery delivery = Delivery::kEveryTick;
+  Tick resume_tick;
+  uint64_t resume_view_hash = 0;
+  LogGeneration resume_generation;
 };
 
 enum class SnapshotReason : uint8_t {
@@ -83,11 +102,12 @@ struct Redirect {
   std::string_view url;
 };
 
-using RouterRequest = std::variant<Subscribe, Probe, SetSensor>;
+using RouterRequest = std::variant<Subscribe, Probe, SetSensor, SetDelivery>;
 using RouterResponse = std::variant<Frame, Snapshot, StreamStatus, Redirect, ProbeAnswer,
                                     ConnectionError, SensorReading, GenerationNotice>;
 
 void encode(const Subscribe& message, Bytes& output);
+void encode(const SetDelivery& message, Bytes& output);
 void encode(const Snapshot& message, Bytes& output);
 void encode(const Frame& message, Bytes& output);
 void encode(const StreamStatus& message, Bytes& output);

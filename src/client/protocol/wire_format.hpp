@@ -22,6 +22,7 @@ enum class MessageType : uint8_t {
   kEpochEnded = 0x15,
   kSessionError = 0x16,
   kSessionGeneration = 0x17,
+  kJoinEpoch = 0x18,
   kSubscribe = 0x20,
   kSnapshot = 0x21,
   kFrame = 0x22,
@@ -29,6 +30,8 @@ enum class MessageType : uint8_t {
   kRedirect = 0x24,
   kSetSensor = 0x25,
   kSensorReading = 0x26,
+  kSubscribeStandby = 0x27,
+  kSetDelivery = 0x28,
 };
 
 /// Appends the type byte and returns a writer for the fields.

@@ -107,6 +107,14 @@ Result<void> CommandRelay::handle_request(StreamId stream_id,
   return result;
 }
 
+void CommandRelay::leave_epoch(StreamId stream_id) {
+  if (const auto entry = clients_.find(stream_id); entry != clients_.end()) {
+    release_handle(*entry->second);
+    entry->second->phase = Phase::kIdle;
+    entry->second->deadline = kNever;
+  }
+}
+
 void CommandRelay::remove_client(StreamId stream_id) {
   if (const auto entry = clients_.find(stream_id); entry != clients_.end()) {
     release_handle(*entry->second);
@@ -139,6 +147,9 @@ Result<void> CommandRelay::authenticate_client(Client& client, std::string_view 
 }
 
 Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEpoch& request) {
+  if (request.is_join && !host_.supports_joins()) {
+    return make_error(ErrorCode::kProtocolViolation, "JoinEpoch needs a connection to a router");
+  }
   release_handle(client);
   client.open_request.set_epoch(request.epoch);
   if (!charge_messages(client, kOpenMessageCount)) {
@@ -149,6 +160,8 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEp
   client.open_request.set_session_id(request.session_id.value);
   client.open_request.set_first_unresolved_sequence(request.first_unresolved_sequence);
   client.open_request.set_opened_tick(request.opened_tick.value);
+  client.open_request.set_is_joinable(host_.supports_joins());
+  client.open_request.set_is_join(request.is_join);
   client.last_sequence = 0;
   client.protocol_version = request.version;
   client.phase = Phase::kAwaitingLeader;
@@ -177,7 +190,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
           ? validate_payload(command.payload, client.open_request.is_teacher())
           : make_error(ErrorCode::kRateLimited, "the connection exceeds {} messages per second",
                        kMessagesPerSecondMax);
-  if (!validation) {
+  if (!validation && !client.open_request.is_joinable()) {
     send_message(client, protocol::Refusal{command.sequence, validation.error().code,
                                            validation.error().message});
     return {};
@@ -186,7 +199,12 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
   forwarded.set_handle(client.open_request.handle());
   forwarded.set_sequence(command.sequence);
   forwarded.set_target_tick(command.target_tick.value);
-  forwarded.mutable_payload()->assign(command.payload);
+  if (validation) {
+    forwarded.mutable_payload()->assign(command.payload);
+  } else {
+    forwarded.set_refusal_code(static_cast<uint32_t>(validation.error().code));
+    forwarded.set_refusal_message(validation.error().message);
+  }
   return {};
 }
 
@@ -210,9 +228,13 @@ bool CommandRelay::charge_messages(Client& client, double message_count) {
 void CommandRelay::send_open_request(Client& client) {
   const std::optional<NodeId> leader_id = leader_ids_[get_partition_id(client.get_arena_id())];
   if (!leader_id) {
+    if (client.open_request.is_join()) {
+      end_epoch(client, ErrorCode::kNoQuorum);
+    }
     return;
   }
-  client.phase = Phase::kOpening;
+  // The leader handles a join at once, so commands may follow it.
+  client.phase = client.open_request.is_join() ? Phase::kOpen : Phase::kOpening;
   client.deadline = environment_.get_time() + kOpenTimeout;
   client.leader_id = *leader_id;
   last_handle_ += links_.get_relay_count();

@@ -27,12 +27,15 @@ class RelayHost {
   virtual void send_generation(StreamId stream_id, LogGeneration generation) = 0;
   /// Returns true if the frame of `tick` is still to be written to the connection.
   [[nodiscard]] virtual bool awaits_tick(StreamId stream_id, Tick tick) const = 0;
+  /// Returns true if an epoch may span two connections.
+  [[nodiscard]] virtual bool supports_joins() const { return false; }
 };
 
 /// Relays sessions between the WebSockets of one event loop and partition leaders.
 ///
 /// A command is forwarded at most once, under the handle of its epoch, or refused without being
-/// forwarded. Whenever an outcome can no longer arrive, the client is told that its epoch ended.
+/// forwarded; if a copy could take another path, the leader decides on that refusal. Whenever an
+/// outcome can no longer arrive, the client is told that its epoch ended.
 class CommandRelay final : private Poller {
  public:
   /// The messages of one connection, of any type. This protects the node and its links; the
@@ -48,6 +51,8 @@ class CommandRelay final : private Poller {
 
   /// An error ends the session, and the caller reports it.
   Result<void> handle_request(StreamId stream_id, const protocol::GatewayRequest& request);
+  /// Ends the part of the connection in its epoch, without telling the client.
+  void leave_epoch(StreamId stream_id);
   /// Follows the end of any connection.
   void remove_client(StreamId stream_id);
 

@@ -37,6 +37,7 @@ struct Viewer
   /// Set until the ring has confirmed the view that a resuming viewer holds.
   std::optional<uint64_t> resume_view_hash;
   protocol::StreamState sent_state = protocol::StreamState::kLive;
+  protocol::Delivery delivery = protocol::Delivery::kEveryTick;
   Priority priority = kSpectatorPriority;
   /// The viewer can reach no other router, so it is not moved for balance.
   bool is_pinned = false;
@@ -93,7 +94,9 @@ struct Audience {
   /// Viewers that wait for the ring to reach their resume tick.
   ViewerLists viewers_awaiting_ring;
   ViewerLists viewers_awaiting_snapshot;
+  /// Without the standby connections.
   uint32_t viewer_count = 0;
+  uint32_t standby_count = 0;
   /// The spectators that were not blocked at the last sweep, and those who have joined since.
   uint32_t reading_spectator_count = 0;
   /// See FanOut::kLargeAudienceSizeMin.

@@ -117,6 +117,16 @@ ByteView get_snapshot_message(Audience& audience, SnapshotReason reason) {
   return message;
 }
 
+/// Returns true if all that the viewer lacks is one frame, which its other path writes now.
+bool skips_write(const Viewer& viewer) {
+  const protocol::Delivery other_parity = viewer.next_tick.value % 2 == 0
+                                              ? protocol::Delivery::kOddTicks
+                                              : protocol::Delivery::kEvenTicks;
+  return viewer.delivery == other_parity &&
+         viewer.next_tick.next() == viewer.audience->ring.get_end_tick() &&
+         viewer.sent_state == viewer.audience->state;
+}
+
 bool has_waited(const Viewer& viewer, Duration delay, Instant now) {
   const FrameRing& ring = viewer.audience->ring;
   return !ring.contains(viewer.next_tick) ||
@@ -185,6 +195,9 @@ void FanOut::set_state(Audience& audience, StreamState state) {
 }
 
 void FanOut::schedule_catch_up(Viewer& viewer) {
+  if (viewer.delivery == protocol::Delivery::kStandby) {
+    return;
+  }
   viewer.unlink();
   catch_up_queues_[viewer.priority].push_back(viewer);
 }
@@ -210,6 +223,10 @@ Instant FanOut::write_slice(Instant now, SpectatorCounts counts) {
     }
     Viewer& viewer = queue->front();
     queue->pop_front();
+    if (queue == &live_queues_[kStudentPriority] && skips_write(viewer)) {
+      viewer.audience->current_viewers[kStudentPriority].push_back(viewer);
+      continue;
+    }
     const Tick first_tick = viewer.next_tick;
     cost += queue == &live_queues_[kStudentPriority] ? kLiveStudentWriteCost : kWriteCost;
     cost += serve_viewer(viewer, now) / kBytesPerCost;

@@ -308,7 +308,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
 
   void add_load(pb::NodeReport& report) override {
     pb::NodeLoad& load = *report.mutable_load();
-    load.set_viewer_count(quota_.get_count());
+    load.set_viewer_count(quota_.get_viewer_count());
     load.set_viewer_capacity(quota_.get_capacity(kSpectatorPriority));
     load.set_viewer_loop_count(loops_.size());
     load.set_is_overloaded(quota_.is_overloaded(context_.environment.get_time()));

@@ -19,6 +19,7 @@ constexpr Duration kAcceptIntervalWhileBehind = 500us;
 /// but the retries of a crowd twice the capacity must fit into that quarter.
 constexpr Duration kRetryTimeMin = 250ms;
 constexpr Duration kRetryTimeMax = 3s;
+constexpr Duration kStandbyRetryTime = 10s;
 
 tl::unexpected<Error> make_missing_arena_error(ArenaId arena_id) {
   return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
@@ -38,8 +39,12 @@ Result<void> check_revocations(const Viewer& viewer, const RevocationSet& cluste
   return cluster_revocations.check_credential(viewer.credential);
 }
 
+bool is_standby(const Viewer& viewer) {
+  return viewer.delivery == protocol::Delivery::kStandby;
+}
+
 void record_presence(const Viewer& viewer, Instant now) {
-  if (viewer.audience == nullptr) {
+  if (viewer.audience == nullptr || is_standby(viewer)) {
     return;
   }
   ViewerPresence& presence = viewer.audience->presence;
@@ -313,6 +318,9 @@ Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
                       "more than {} probes and sensor changes arrived within {} ms",
                       kProbesPerSweepMax, to_milliseconds(kSweepInterval));
   }
+  if (const auto* delivery = std::get_if<protocol::SetDelivery>(&*request)) {
+    return set_delivery(viewer, *delivery);
+  }
   if (const auto* sensor = std::get_if<protocol::SetSensor>(&*request)) {
     return set_sensor(viewer, *sensor);
   }
@@ -336,6 +344,16 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
                       "the token names no arena; exchange it at POST /v1/arenas/{{id}}/join");
   }
   viewer.priority = claims->role == Role::kSpectator ? kSpectatorPriority : kStudentPriority;
+  if (!quota_.has_standby_room()) {
+    const protocol::Redirect refusal{.retry_after_ms = kStandbyRetryTime / 1ms};
+    if (subscribe.is_standby) {
+      redirect_viewer(viewer.stream_id, refusal);
+      return {};
+    }
+    if (!standby_viewers_.empty()) {
+      redirect_viewer(standby_viewers_.front().stream_id, refusal);
+    }
+  }
   Result<UsageLease> lease = quota_.get_limiter().acquire(*claims);
   if (!lease && lease.error().code != ErrorCode::kOverloaded) {
     return tl::unexpected(lease.error());
@@ -376,8 +394,46 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   } else {
     viewer.snapshot_reason = protocol::SnapshotReason::kJoin;
   }
+  if (subscribe.is_standby) {
+    return set_delivery(viewer, {.delivery = protocol::Delivery::kStandby});
+  }
   fan_out_.schedule_catch_up(viewer);
   return {};
+}
+
+Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDelivery& message) {
+  if (viewer.priority != kStudentPriority) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "SetDelivery and SubscribeStandby need role=student or role=teacher");
+  }
+  const bool was_standby = is_standby(viewer);
+  viewer.delivery = message.delivery;
+  if (is_standby(viewer) && !was_standby) {
+    count_standby(*viewer.audience, 1);
+    relay_.leave_epoch(viewer.stream_id);
+    remove_sensor(viewer);
+    viewer.unlink();
+    standby_viewers_.push_back(viewer);
+  } else if (was_standby && !is_standby(viewer)) {
+    count_standby(*viewer.audience, -1);
+    // Restarts kResumeTimeout.
+    viewer.connected_at = environment_.get_time();
+    if (message.resume_generation == viewer.generation &&
+        message.resume_tick.next() > viewer.next_tick) {
+      viewer.next_tick = message.resume_tick.next();
+      if (!viewer.snapshot_reason) {
+        viewer.resume_view_hash = message.resume_view_hash;
+      }
+    }
+  }
+  fan_out_.schedule_catch_up(viewer);
+  return {};
+}
+
+void ViewerLoop::count_standby(Audience& audience, int count) {
+  quota_.add_standby_count(count);
+  audience.standby_count += count;
+  audience.viewer_count -= count;
 }
 
 Result<void> ViewerLoop::set_sensor(Viewer& viewer, const protocol::SetSensor& message) {
@@ -496,8 +552,8 @@ void ViewerLoop::sweep_viewers(Instant now) {
         });
         !result) {
       fail_viewer(viewer.stream_id, result.error());
-    } else if (viewer.resume_view_hash && !viewer.audience->ring.is_empty() &&
-               now >= viewer.connected_at + kResumeTimeout) {
+    } else if (viewer.resume_view_hash && !is_standby(viewer) &&
+               !viewer.audience->ring.is_empty() && now >= viewer.connected_at + kResumeTimeout) {
       record_coverage("router.viewer_ahead");
       redirect_viewer(viewer.stream_id, {});
     } else if (now >= viewer.next_snapshot_at) {
@@ -514,7 +570,7 @@ void ViewerLoop::sweep_audiences(Instant now) {
     const ArenaId arena_id = audience.arena_id;
     if (audience.viewer_count > 0) {
       viewer_counts[arena_id] = audience.viewer_count;
-    } else if (now >= audience.emptied_at + kAudienceLingerTime) {
+    } else if (audience.standby_count == 0 && now >= audience.emptied_at + kAudienceLingerTime) {
       callbacks_.send_request({FeedRequest::Kind::kClose, arena_id});
       audiences_.erase(arena_id);
     }
@@ -538,6 +594,9 @@ void ViewerLoop::remove_viewer(StreamId stream_id) {
   relay_.remove_client(stream_id);
   remove_sensor(viewer);
   if (Audience* audience = viewer.audience) {
+    if (is_standby(viewer)) {
+      count_standby(*audience, -1);
+    }
     quota_.release();
     --audience->viewer_count;
     audience->emptied_at = environment_.get_time();

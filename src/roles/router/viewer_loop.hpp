@@ -26,16 +26,25 @@ class ViewerQuota {
   void release() { --count_; }
   [[nodiscard]] UsageLimiter& get_limiter() { return limiter_; }
 
+  void add_standby_count(int count) { standby_count_ += count; }
   void record_overload(Instant now) { overloaded_until_ = now + 1s; }
 
   [[nodiscard]] bool is_overloaded(Instant now) const { return now < overloaded_until_.load(); }
   [[nodiscard]] uint32_t get_count() const { return count_; }
+  /// As get_count(), without the standby connections.
+  [[nodiscard]] uint32_t get_viewer_count() const {
+    const uint32_t count = count_;
+    return count - std::min<uint32_t>(count, standby_count_);
+  }
+  /// Beyond this share of the capacity, standby connections make room for viewers.
+  [[nodiscard]] bool has_standby_room() const { return count_ < capacity_ - capacity_ / 4; }
   [[nodiscard]] uint32_t get_capacity(Priority priority) const;
 
  private:
   uint32_t capacity_;
   UsageLimiter limiter_;
   std::atomic<uint32_t> count_ = 0;
+  std::atomic<int> standby_count_ = 0;
   std::atomic<Instant> overloaded_until_ = Instant::min();
 };
 
@@ -80,6 +89,7 @@ class ViewerLoop final : private HttpHandler,
   void fail_session(StreamId stream_id, const Error& error) override;
   void send_generation(StreamId stream_id, LogGeneration generation) override;
   [[nodiscard]] bool awaits_tick(StreamId stream_id, Tick tick) const override;
+  [[nodiscard]] bool supports_joins() const override { return true; }
   Instant poll() override;
 
   /// Precedes the other updates, so that a revoked viewer gets none of their frames.
@@ -92,6 +102,9 @@ class ViewerLoop final : private HttpHandler,
   /// Returns the time after which the refused viewer should try again.
   Duration record_refusal(Instant now);
   void move_due_viewers(Instant now);
+  Result<void> set_delivery(Viewer& viewer, const protocol::SetDelivery& message);
+  /// Adds `count` to the standby connections, and subtracts it from the viewers.
+  void count_standby(Audience& audience, int count);
   Result<void> set_sensor(Viewer& viewer, const protocol::SetSensor& message);
   void remove_sensor(Viewer& viewer);
   void refuse_sensor(const SensorRefusal& refusal);
@@ -116,6 +129,7 @@ class ViewerLoop final : private HttpHandler,
   CommandRelay relay_;
   Handover handover_;
   std::unordered_map<ArenaId, Audience> audiences_;
+  ViewerList standby_viewers_;
   std::unordered_map<StreamId, Viewer> viewers_;
   /// By time of connection. Beyond half of the free open files, the oldest is closed.
   std::set<std::pair<Instant, StreamId>> unsubscribed_viewers_;

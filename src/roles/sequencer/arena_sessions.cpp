@@ -139,8 +139,44 @@ void ArenaSessions::confirm_connection(SessionConnection& connection,
   opened.mutable_saved_commands()->Add(outcomes.begin(), outcomes.end());
 }
 
+Result<void> ArenaSessions::join_epoch(NodeId gateway_id, const pb::OpenSession& request) {
+  const std::optional<ParticipantId> participant_id =
+      context_.state.find_participant({request.arena_id()}, request.subject());
+  SessionConnection* twin =
+      participant_id ? find_connection({*participant_id, {request.session_id()}}, request.epoch())
+                     : nullptr;
+  if (twin == nullptr || !twin->is_open || !twin->is_joinable || twin->twin != nullptr ||
+      twin->is_teacher != request.is_teacher() || twin->link_id != request.link_id()) {
+    record_coverage("sequencer.join_refused");
+    return make_error(ErrorCode::kUnavailable,
+                      "epoch={} is not open on exactly one router connection of this identity",
+                      request.epoch());
+  }
+  record_coverage("sequencer.epoch_joined");
+  SessionConnection& connection = context_.node.connections.add(gateway_id, request);
+  connection.sessions = this;
+  connection.participant_id = twin->participant_id;
+  connection.last_sequence = twin->last_sequence;
+  connection.twin = twin;
+  twin->twin = &connection;
+  connection.has_had_twin = twin->has_had_twin = true;
+  const pb::SessionRecord* session =
+      find_session(arena_, connection.participant_id, connection.session_id);
+  const auto outcomes = session != nullptr && connection.first_unresolved_sequence != 0
+                            ? find_recent_outcomes(*session, connection.first_unresolved_sequence)
+                            : std::nullopt;
+  confirm_connection(connection, outcomes.value_or(std::vector<pb::SavedCommand>{}));
+  return {};
+}
+
 void ArenaSessions::detach(const SessionConnection& connection) {
-  connections_.erase({connection.participant_id, connection.session_id});
+  const SessionKey key{connection.participant_id, connection.session_id};
+  if (connection.twin != nullptr) {
+    connection.twin->twin = nullptr;
+    connections_[key] = connection.twin;
+  } else {
+    connections_.erase(key);
+  }
 }
 
 void ArenaSessions::close_all(const Error& error) {
@@ -196,6 +232,10 @@ SessionConnection* ArenaSessions::find_sender(const pb::ProposedCommand& command
 void ArenaSessions::submit_command(SessionConnection& connection, const pb::SubmitCommand& command,
                                    Instant now) {
   if (command.sequence() <= connection.last_sequence) {
+    if (connection.has_had_twin) {
+      record_coverage("sequencer.command_copy_ignored");
+      return;
+    }
     record_coverage("sequencer.duplicate_sequence");
     context_.node.connections.close(
         connection, {ErrorCode::kProtocolViolation,
@@ -204,6 +244,9 @@ void ArenaSessions::submit_command(SessionConnection& connection, const pb::Subm
     return;
   }
   connection.last_sequence = command.sequence();
+  if (connection.twin != nullptr) {
+    connection.twin->last_sequence = command.sequence();
+  }
   if (const Result<void> admitted = admit_command(connection, command, now); !admitted) {
     context_.node.connections.refuse_command(connection, command.sequence(), admitted.error());
     return;
@@ -219,6 +262,10 @@ void ArenaSessions::submit_command(SessionConnection& connection, const pb::Subm
 
 Result<void> ArenaSessions::admit_command(const SessionConnection& connection,
                                           const pb::SubmitCommand& command, Instant now) {
+  if (command.refusal_code() != 0) {
+    return tl::unexpected(
+        Error{static_cast<ErrorCode>(command.refusal_code()), command.refusal_message()});
+  }
   if (arena_.is_suspended()) {
     return make_error(ErrorCode::kSuspended, "arena_id={} is suspended", arena_.arena_id());
   }
@@ -308,18 +355,24 @@ void ArenaSessions::refuse_queued_command(const QueuedCommand& command, const Er
 
 void ArenaSessions::acknowledge_command(const pb::ProposedCommand& command, Tick tick,
                                         uint32_t index, Duration commit_latency) {
-  const SessionConnection* connection = find_sender(command);
-  if (connection == nullptr) {
+  SessionConnection* sender = find_sender(command);
+  if (sender == nullptr) {
     return;
   }
-  pb::SessionResponseBatch& batch = context_.node.connections.get_responses(connection->gateway_id);
-  batch.set_closed_at_ns(to_nanoseconds(context_.applied_deadline));
-  pb::CommandOutcome& outcome = *batch.add_outcomes();
-  outcome.set_handle(connection->handle);
-  outcome.set_sequence(command.sequence());
-  outcome.set_tick(tick.value);
-  outcome.set_index(index);
-  outcome.set_commit_latency_us(commit_latency / 1us);
+  for (const SessionConnection* connection : {sender, sender->twin}) {
+    if (connection == nullptr) {
+      continue;
+    }
+    pb::SessionResponseBatch& batch =
+        context_.node.connections.get_responses(connection->gateway_id);
+    batch.set_closed_at_ns(to_nanoseconds(context_.applied_deadline));
+    pb::CommandOutcome& outcome = *batch.add_outcomes();
+    outcome.set_handle(connection->handle);
+    outcome.set_sequence(command.sequence());
+    outcome.set_tick(tick.value);
+    outcome.set_index(index);
+    outcome.set_commit_latency_us(commit_latency / 1us);
+  }
 }
 
 void ArenaSessions::fence_command(const pb::ProposedCommand& command) {

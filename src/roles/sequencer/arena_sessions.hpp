@@ -24,6 +24,8 @@ class ArenaSessions {
   /// Takes over `connection`, whose epoch was just committed, and closes the previous epoch's.
   /// Confirms it once the outcomes of its unresolved commands are known.
   void attach(SessionConnection& connection, ParticipantId participant_id);
+  /// Makes `request` the second connection of its open epoch, or returns kUnavailable.
+  Result<void> join_epoch(NodeId gateway_id, const pb::OpenSession& request);
   /// Only for ConnectionTable. The connection's queued commands stay queued.
   void detach(const SessionConnection& connection);
   void close_all(const Error& error);

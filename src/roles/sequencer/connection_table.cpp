@@ -1,5 +1,7 @@
 #include "roles/sequencer/connection_table.hpp"
 
+#include <array>
+
 #include "roles/sequencer/arena_sessions.hpp"
 
 namespace tickarena {
@@ -16,6 +18,7 @@ SessionConnection& ConnectionTable::add(NodeId gateway_id, const pb::OpenSession
       .link_id = request.link_id(),
       .first_unresolved_sequence = request.first_unresolved_sequence(),
       .opened_tick = {request.opened_tick()},
+      .is_joinable = request.is_joinable(),
   });
   return *connection;
 }
@@ -35,6 +38,10 @@ void ConnectionTable::remove(SessionConnection& connection) {
 }
 
 void ConnectionTable::close(SessionConnection& connection, const Error& error) {
+  if (SessionConnection* twin = connection.twin) {
+    reject_handle(twin->gateway_id, twin->handle, error);
+    remove(*twin);
+  }
   reject_handle(connection.gateway_id, connection.handle, error);
   remove(connection);
 }
@@ -52,7 +59,9 @@ void ConnectionTable::close_partition(PartitionId partition_id, const Error& err
     for (auto position = connections.begin(); position != connections.end();) {
       SessionConnection& connection = *(position++)->second;
       if (get_partition_id(connection.arena_id) == partition_id) {
-        close(connection, error);
+        // close() could remove the twin at `position`.
+        reject_handle(gateway_id, connection.handle, error);
+        remove(connection);
       }
     }
   }
@@ -67,11 +76,17 @@ void ConnectionTable::reject_handle(NodeId gateway_id, uint64_t handle, const Er
 
 void ConnectionTable::refuse_command(const SessionConnection& connection, uint64_t sequence,
                                      const Error& error) {
-  pb::CommandOutcome& outcome = *get_responses(connection.gateway_id).add_outcomes();
-  outcome.set_handle(connection.handle);
-  outcome.set_sequence(sequence);
-  outcome.set_error_code(static_cast<uint32_t>(error.code));
-  outcome.set_error_message(error.message);
+  for (const SessionConnection* target :
+       std::array<const SessionConnection*, 2>{&connection, connection.twin}) {
+    if (target == nullptr) {
+      continue;
+    }
+    pb::CommandOutcome& outcome = *get_responses(target->gateway_id).add_outcomes();
+    outcome.set_handle(target->handle);
+    outcome.set_sequence(sequence);
+    outcome.set_error_code(static_cast<uint32_t>(error.code));
+    outcome.set_error_message(error.message);
+  }
 }
 
 }  // namespace tickarena

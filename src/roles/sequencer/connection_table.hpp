@@ -25,6 +25,7 @@ struct SessionConnection {
   uint64_t link_id = 0;
   uint64_t first_unresolved_sequence = 0;
   Tick opened_tick;
+  bool is_joinable = false;
 
   /// Both are set once the epoch is committed.
   ArenaSessions* sessions = nullptr;
@@ -33,6 +34,10 @@ struct SessionConnection {
   bool is_open = false;
   /// The highest sequence number received or saved.
   uint64_t last_sequence = 0;
+  /// The other connection of the epoch, which has the same `last_sequence`.
+  SessionConnection* twin = nullptr;
+  /// If set, a sequence up to `last_sequence` is a copy.
+  bool has_had_twin = false;
 };
 
 /// The connections of all gateways to this node's leaders, and the responses queued for them. The
@@ -45,15 +50,16 @@ class ConnectionTable {
   SessionConnection& add(NodeId gateway_id, const pb::OpenSession& request);
   [[nodiscard]] SessionConnection* find(NodeId gateway_id, uint64_t handle);
 
-  /// Removes `connection` from the table and from its arena.
+  /// Removes `connection` from the table and from its arena, where its twin replaces it.
   void remove(SessionConnection& connection);
-  /// As remove(), and tells the gateway.
+  /// Removes `connection` and its twin, and tells their gateways.
   void close(SessionConnection& connection, const Error& error);
   void remove_gateway(NodeId gateway_id);
   void close_partition(PartitionId partition_id, const Error& error);
 
   /// Sends SessionClosed for a handle that is not in the table.
   void reject_handle(NodeId gateway_id, uint64_t handle, const Error& error);
+  /// Tells the twin too.
   void refuse_command(const SessionConnection& connection, uint64_t sequence, const Error& error);
   pb::SessionResponseBatch& get_responses(NodeId gateway_id) {
     return responses_.get_message(gateway_id);

@@ -215,6 +215,12 @@ class Sequencer::Implementation final : private StateMachineProvider,
     if (leader == nullptr) {
       return make_not_leader_error(partition_id);
     }
+    if (request.is_join()) {
+      LiveArena* arena = leader->find_live_arena({request.arena_id()});
+      return arena != nullptr ? arena->get_sessions().join_epoch(gateway_id, request)
+                              : make_error(ErrorCode::kUnavailable, "arena_id={} has no open epoch",
+                                           request.arena_id());
+    }
     Partition& partition = partitions_.at(partition_id);
     TICKARENA_RETURN_IF_ERROR(
         check_can_wake(partition.get_state(), partition.get_blobs(), {request.arena_id()}));

@@ -1,0 +1,71 @@
+#include "client/core/redundancy_policy.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/coverage.hpp"
+
+namespace tickarena::client {
+namespace {
+
+/// The link is full once every tick for kQueueDuration was kQueueDelayMin older than the base age.
+/// After a loss, in contrast, the retransmission is followed by a recent tick.
+constexpr Duration kQueueDelayMin = 50ms;
+constexpr Duration kQueueDuration = 250ms;
+/// Per tick, so that the base age follows a lasting change of route.
+constexpr Duration kBaseAgeIncrease = 50us;
+constexpr Duration kBackoffMin = 2s;
+constexpr uint32_t kBackoffDoublingsMax = 6;
+/// The backoff is reset this long after it last ended.
+constexpr Duration kBackoffResetAge = 1min;
+/// Time to read the frames that arrived while the client itself did not run.
+constexpr Duration kReadTime = 5ms;
+
+}  // namespace
+
+void RedundancyPolicy::record_update(Instant now, std::optional<Duration> age) {
+  silence_deadline_ = now + kSilenceMax;
+  was_stalled_ = false;
+  if (age) {
+    detect_full_link(now, *age);
+  }
+}
+
+Instant RedundancyPolicy::poll(Instant now, bool is_view_live) {
+  if (now - kTickPeriod >= silence_deadline_ && !std::exchange(was_stalled_, true)) {
+    silence_deadline_ = now + kReadTime;
+  } else if (now >= silence_deadline_) {
+    silence_deadline_ = kNever;
+    if (is_view_live) {
+      record_delay(now);
+    }
+  }
+  return std::min(silence_deadline_, is_redundant(now) ? redundant_until_ : kNever);
+}
+
+void RedundancyPolicy::extend_redundancy(Instant now, Duration duration) {
+  if (now >= suppressed_until_) {
+    redundant_until_ = std::max(redundant_until_, now + duration);
+  }
+}
+
+void RedundancyPolicy::detect_full_link(Instant now, Duration age) {
+  base_age_ = std::min(base_age_ + kBaseAgeIncrease, age);
+  queued_since_ = age < base_age_ + kQueueDelayMin ? kNever : std::min(queued_since_, now);
+  if (queued_since_ > now - kQueueDuration) {
+    return;
+  }
+  Duration backoff = kBackoffMin;
+  if (is_redundant(now)) {
+    record_coverage("client.full_link");
+    redundant_until_ = now;
+    if (now >= suppressed_until_ + kBackoffResetAge) {
+      backoff_count_ = 0;
+    }
+    backoff *= 1 << backoff_count_;
+    backoff_count_ = std::min(backoff_count_ + 1, kBackoffDoublingsMax);
+  }
+  suppressed_until_ = std::max(suppressed_until_, now + backoff);
+}
+
+}  // namespace tickarena::client
