@@ -14,10 +14,10 @@ constexpr Duration kQueueDelayMin = 50ms;
 constexpr Duration kQueueDuration = 250ms;
 /// Per tick, so that the base age follows a lasting change of route.
 constexpr Duration kBaseAgeIncrease = 50us;
-constexpr Duration kBackoffMin = 2s;
-constexpr uint32_t kBackoffDoublingsMax = 6;
+constexpr Duration kSuppressionMin = 2s;
+constexpr uint32_t kSuppressionDoublingsMax = 6;
 /// The backoff is reset this long after it last ended.
-constexpr Duration kBackoffResetAge = 1min;
+constexpr Duration kSuppressionResetAge = 1min;
 /// Time to read the frames that arrived while the client itself did not run.
 constexpr Duration kReadTime = 5ms;
 
@@ -55,15 +55,15 @@ void RedundancyPolicy::detect_full_link(Instant now, Duration age) {
   if (queued_since_ > now - kQueueDuration) {
     return;
   }
-  Duration backoff = kBackoffMin;
+  Duration backoff = kSuppressionMin;
   if (is_redundant(now)) {
     record_coverage("client.full_link");
     redundant_until_ = now;
-    if (now >= suppressed_until_ + kBackoffResetAge) {
+    if (now >= suppressed_until_ + kSuppressionResetAge) {
       backoff_count_ = 0;
     }
     backoff *= 1 << backoff_count_;
-    backoff_count_ = std::min(backoff_count_ + 1, kBackoffDoublingsMax);
+    backoff_count_ = std::min(backoff_count_ + 1, kSuppressionDoublingsMax);
   }
   suppressed_until_ = std::max(suppressed_until_, now + backoff);
 }

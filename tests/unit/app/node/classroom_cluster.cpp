@@ -98,6 +98,21 @@ void ClassroomCluster::run_until(const std::function<bool()>& condition, Duratio
   }
 }
 
+double ClassroomCluster::measure_gap_ms(Duration duration) {
+  const Instant start_time = simulation.get_time();
+  simulation.run_for(duration);
+  Duration gap{};
+  for (const RecordingStudent* student : students) {
+    for (std::vector<Instant> times : {student->update_times, student->acknowledgement_times}) {
+      times.push_back(simulation.get_time());
+      for (auto time = std::ranges::upper_bound(times, start_time); time != times.end(); ++time) {
+        gap = std::max(gap, *time - *std::prev(time));
+      }
+    }
+  }
+  return to_milliseconds(gap);
+}
+
 void ClassroomCluster::set_blocked(const Nodes& sources, const Nodes& targets, bool is_blocked) {
   for (const dst::SimulatedNode* source : sources) {
     for (const dst::SimulatedNode* target : targets) {

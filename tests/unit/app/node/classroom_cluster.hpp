@@ -41,6 +41,9 @@ class ClassroomCluster {
 
   /// Throws if `condition` is still false after `timeout`.
   void run_until(const std::function<bool()>& condition, Duration timeout = 30s);
+  /// Runs for `duration`. Returns the longest time for which a student got no tick, or no
+  /// acknowledgement, in milliseconds.
+  double measure_gap_ms(Duration duration);
   /// Blocks or unblocks the direction from each of `sources` to each of `targets`.
   void set_blocked(const Nodes& sources, const Nodes& targets, bool is_blocked = true);
   [[nodiscard]] bool are_all_students_live() const;

@@ -20,23 +20,6 @@ class LinkFault : public testing::Test {
   }
   ~LinkFault() override { set_coverage_observer({}); }
 
-  /// Runs for `duration`. Returns the longest time for which a student got no tick, or no
-  /// acknowledgement, in milliseconds.
-  double measure_gap_ms(Duration duration) {
-    const Instant start_time = test_.simulation.get_time();
-    test_.simulation.run_for(duration);
-    Duration gap{};
-    for (const RecordingStudent* student : test_.students) {
-      for (std::vector<Instant> times : {student->update_times, student->acknowledgement_times}) {
-        times.push_back(test_.simulation.get_time());
-        for (auto time = std::ranges::upper_bound(times, start_time); time != times.end(); ++time) {
-          gap = std::max(gap, *time - *std::prev(time));
-        }
-      }
-    }
-    return to_milliseconds(gap);
-  }
-
   Nodes select_nodes(NodeRole role) { return test_.cluster.select_nodes(role); }
 
   ClassroomCluster test_{1, {.simulator_count = 5}, 12};
@@ -55,14 +38,14 @@ class LinkCut : public LinkFault, public testing::WithParamInterface<Direction> 
 
   /// Expects one short stall, no further change while the cut lasts, and a smooth return.
   void expect_short_stall() {
-    const double gap_ms = measure_gap_ms(1500ms);
+    const double gap_ms = test_.measure_gap_ms(1500ms);
     RecordProperty("gap_ms", static_cast<int>(gap_ms));
     EXPECT_LE(gap_ms, 500);
     const int relayed_count = event_counts_["peer.link_relayed"];
     EXPECT_GT(relayed_count, 0);
-    EXPECT_LE(measure_gap_ms(6s), 70);
+    EXPECT_LE(test_.measure_gap_ms(6s), 70);
     test_.simulation.get_network().heal();
-    EXPECT_LE(measure_gap_ms(3s), 150);
+    EXPECT_LE(test_.measure_gap_ms(3s), 150);
     EXPECT_EQ(event_counts_["peer.link_relayed"], relayed_count);
     EXPECT_EQ(event_counts_["sequencer.replica_disconnected"], 0);
   }
@@ -96,7 +79,7 @@ TEST_P(LinkCut, LeaderFromRouters) {
 
 TEST_P(LinkCut, TwoSimulatorsFromEverySequencerAreReplaced) {
   cut_links(select_nodes(NodeRole::kSequencer), {simulators_[0], simulators_[1]});
-  const double gap_ms = measure_gap_ms(5s);
+  const double gap_ms = test_.measure_gap_ms(5s);
   RecordProperty("gap_ms", static_cast<int>(gap_ms));
   EXPECT_LE(gap_ms, 2'000);
 }
@@ -110,7 +93,7 @@ TEST_F(LinkFault, TunnelsSurviveTheLossOfEachRelay) {
   for (dst::SimulatedNode* relay : select_nodes(NodeRole::kSequencer)) {
     test_.simulation.run_for(3s);
     relay->machine->kill_process();
-    EXPECT_LE(measure_gap_ms(3s), 1'000);
+    EXPECT_LE(test_.measure_gap_ms(3s), 1'000);
     test_.cluster.start_node(*relay);
   }
 }
