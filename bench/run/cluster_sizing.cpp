@@ -66,8 +66,9 @@ Result<ClusterLayout> choose_cluster_layout(const Workload& workload,
       std::max(count_processes(student_count, capacity / 2),
                std::min<uint32_t>(count_processes(commands_per_s, kCommandsPerGatewayPerSecond),
                                   machine.cpus.size() / kCoresPerGateway));
+  // A student also has a standby connection.
   const uint32_t router_count =
-      std::max(count_processes(viewer_count, capacity),
+      std::max(count_processes(viewer_count + student_count, capacity),
                std::min<uint32_t>(count_processes(workload.arenas.size(), kArenasPerRouter),
                                   machine.cpus.size() / kCoresPerRouter));
 

@@ -43,13 +43,16 @@ class HaproxyTest(DeploymentTest):
             with connection.makefile() as lines:
                 return {row["svname"]: int(row["scur"]) for row in csv.DictReader(lines)}
 
-    def wait_for_proxied_viewers(self, viewer_count: int) -> None:
+    def wait_for_proxied_viewers(self, viewer_count: int, standby_count: int = 6) -> None:
         def count_viewers() -> int:
             counts = self.count_proxied_connections()
             return sum(counts[f"router-{router_id}"] for router_id in ROUTERS)
 
         self.wait_for_viewers(viewer_count)
-        wait_until(f"{viewer_count} proxied viewers", lambda: count_viewers() == viewer_count)
+        wait_until(
+            f"{viewer_count} proxied viewers",
+            lambda: count_viewers() == viewer_count + standby_count,
+        )
 
     def setUp(self) -> None:
         super().setUp()
@@ -126,5 +129,5 @@ class HaproxyTest(DeploymentTest):
             [BENCHMARK, "generate", plan_file, "--host-index", "0", "--router-url", router_url]
             + ["--start-at", str(int(time.time()) + 5), "--records", self.directory / "records"],
         )
-        self.wait_for_proxied_viewers(176)
+        self.wait_for_proxied_viewers(176, standby_count=0)
         self.assertLess(self.get_metric(201, "viewers"), 176)

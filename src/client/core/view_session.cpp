@@ -409,7 +409,7 @@ Instant ViewSession::poll_progress(Instant now) {
       reported_status_ == ViewStatus::kConnecting || reported_status_ == ViewStatus::kFull ||
       reported_status_ == ViewStatus::kStale || reported_status_ == ViewStatus::kPaused;
   RouterPath& path = get_primary();
-  if (!may_be_cut_off || is_link_slow_ || path.get_options().urls.size() < 2) {
+  if (!may_be_cut_off || !is_connected() || is_link_slow_ || path.get_options().urls.size() < 2) {
     progress_deadline_ = kNever;
   } else if (progress_deadline_ == kNever) {
     // The timeout grows only once the other routers were tried too, since any of them may work.

@@ -91,6 +91,18 @@ std::vector<std::string> RouterSelector::select_routers(const pb::ClusterMap& ma
     order.emplace_back(-std::log1p(-random_.draw_fraction()) / core_count, index);
   }
   std::sort(order.begin(), order.begin() + static_cast<ptrdiff_t>(spread_count));
+  if (!is_spectator && order.size() > 1) {
+    // The second URL becomes the standby, which should not fail together with the first.
+    const RankedRouter& first = routers[order.front().second];
+    const auto standby = std::find_if(order.begin() + 1, order.end(), [&](const auto& entry) {
+      const RankedRouter& router = routers[entry.second];
+      return entry.second < kFirstTierRouterCount && router.health == first.health &&
+             router.node->description().zone() != first.node->description().zone();
+    });
+    if (standby != order.end()) {
+      std::iter_swap(order.begin() + 1, standby);
+    }
+  }
   order.resize(std::min(order.size(), kUrlCountMax));
 
   std::vector<std::string> urls;

@@ -31,8 +31,7 @@ class TwoPaths : public testing::TestWithParam<uint64_t> {
   void expect_short_wait() {
     const double gap_ms = test_.measure_gap_ms(10s);
     RecordProperty("gap_ms", static_cast<int>(gap_ms));
-    // An acknowledgement is due only every 40 ms.
-    EXPECT_LE(gap_ms, 100 + 40);
+    EXPECT_LE(gap_ms, 100);
   }
 
   ClassroomCluster test_{GetParam(), {}, 1};
@@ -66,13 +65,14 @@ TEST_P(TwoPaths, HidesAFrozenRouter) {
 TEST_P(TwoPaths, LeavesAPathThatCarriesOnlyFrames) {
   test_.simulation.get_network().set_blocked(test_.client_machine.get_host(), router_.get_host(),
                                              true);
+  // A command is due only every 40 ms.
   EXPECT_LE(test_.measure_gap_ms(1s), 100 + 40);
   EXPECT_LE(test_.measure_gap_ms(10s), 70);
 }
 
 TEST_P(TwoPaths, CopiesCostNoRateTokenAndEndWithTheDelays) {
   SimulatedNetwork& network = test_.simulation.get_network();
-  for (int round = 0; round < 15; ++round) {
+  for (int round = 0; round < 14; ++round) {
     network.set_delay(router_.get_host(), test_.client_machine.get_host(), 80ms);
     test_.simulation.run_for(40ms);
     network.set_delay(router_.get_host(), test_.client_machine.get_host(), 0ms);

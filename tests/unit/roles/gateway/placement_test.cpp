@@ -51,6 +51,16 @@ TEST(RouterSelector, GatewaysKeepAClassOnTheSameRouter) {
   EXPECT_EQ(counts, join_viewers(second_gateway, map, 30));
 }
 
+TEST(RouterSelector, SecondRouterOfAStudentIsInAnotherZone) {
+  pb::ClusterMap map = make_router_map(3);
+  map.mutable_nodes(2)->mutable_description()->set_zone("other");
+  RouterSelector selector(1);
+  for (uint64_t serial_number = 1; serial_number <= 20; ++serial_number) {
+    const ArenaId arena_id = make_arena_id(PartitionId{1}, serial_number);
+    EXPECT_NE(selector.select_routers(map, {}, arena_id, false, {}).at(2), "2");
+  }
+}
+
 TEST(RouterSelector, SpreadsArenasEvenly) {
   const pb::ClusterMap map = make_router_map(10);
   RouterSelector selector(1);

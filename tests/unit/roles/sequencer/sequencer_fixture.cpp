@@ -158,6 +158,8 @@ FakeGateway::Handle& SequencerFixture::open_session(const SessionOptions& sessio
   request.set_epoch(session.epoch);
   request.set_first_unresolved_sequence(session.first_unresolved_sequence);
   request.set_opened_tick(session.opened_tick);
+  request.set_is_joinable(session.is_joinable);
+  request.set_is_join(session.is_join);
   FakeGateway::Handle& handle =
       get_gateway(session.gateway_id).open_session(wait_for_leader(), request);
   wait_until([&] { return handle.opened || handle.closed; });

@@ -32,6 +32,8 @@ class SequencerFixture : public testing::Test {
     uint64_t first_unresolved_sequence = 0;
     uint64_t opened_tick = 0;
     NodeId gateway_id = kGatewayId;
+    bool is_joinable = false;
+    bool is_join = false;
   };
 
   struct ExportedCommand {

@@ -31,6 +31,41 @@ TEST_F(Sessions, AcknowledgedCommandsAreLoggedOnceAtTheirTickAndIndex) {
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
 }
 
+TEST_F(Sessions, FirstCopyOfACommandDecidesItForBothPaths) {
+  start_cluster();
+  const auto& first = open_session({.is_joinable = true});
+  submit_commands(first, 1, 2);
+  const auto& second = open_session({.first_unresolved_sequence = 2, .is_join = true});
+  EXPECT_THAT(second.opened->saved_commands(), SizeIs(1));
+  submit_commands(second, 2, 3);
+  get_gateway().submit_command(first, 3);
+  get_gateway().submit_command(first, 4, Bytes(limits::kCommandBytesMax + 1, 'x'));
+  submit_commands(second, 4, 5);
+  for (const auto* handle : {&first, &second}) {
+    EXPECT_EQ(get_refusal(*handle, 4), ErrorCode::kTooLarge);
+  }
+  EXPECT_THAT(export_commands(), SizeIs(4));
+  EXPECT_EQ(export_commands(), get_acknowledged_commands(first));
+
+  get_gateway().close_session(first);
+  submit_commands(second, 6, 6);
+  EXPECT_THAT(export_commands(), SizeIs(5));
+}
+
+TEST_F(Sessions, OnlyTheOpenEpochOfARouterCanBeJoined) {
+  start_cluster();
+  open_session({});
+  EXPECT_TRUE(open_session({.is_join = true}).closed);
+  const auto& first = open_session({.epoch = 2, .is_joinable = true});
+  EXPECT_TRUE(open_session({.epoch = 1, .is_join = true}).closed);
+  EXPECT_TRUE(open_session({.subject = "bob", .epoch = 2, .is_join = true}).closed);
+  const auto& second = open_session({.epoch = 2, .is_join = true});
+  EXPECT_TRUE(open_session({.epoch = 2, .is_join = true}).closed);
+  EXPECT_FALSE(first.closed || second.closed);
+  open_session({.epoch = 3});
+  EXPECT_TRUE(first.closed && second.closed);
+}
+
 TEST_F(Sessions, SubjectKeepsItsParticipantAcrossSessions) {
   start_cluster();
   EXPECT_EQ(open_session({.subject = "ada"}).opened->participant_id(), 1);
