@@ -1,0 +1,44 @@
+# Two paths for each student
+
+## Problem
+
+TCP delivers in order, so one lost packet holds back every later frame for about two round trips. At a 30 ms round trip,
+the student p99 of `school_wifi.json` was 52, 106, 133 and 167 ms at no loss, 1%, 2% and 2% in bursts. A frozen router
+stalled its students for 0.4 s. The prototypes had shown that a second TCP connection with alternating writes removes most
+of the first effect, at twice the bytes.
+
+## Step 1: one connection
+
+The command session no longer owns a socket. It uses the paths of the view, and so inherits its probes and failover.
+
+- The session's 2 s progress timeout would now also drop the view, every 2 s while an arena has no quorum. It therefore
+  changes router only while the view itself is healthy.
+- With that rule, none of 156 simulated runs reached the timeout: a router that cannot reach the leader also reports a
+  pause. What remains is a connection that carries frames but no commands, a fault that the simulation lacked. With it, 3
+  of 120 runs do.
+- The client did not pass an acknowledgement's log generation to the result matcher, so after a forced recovery commands
+  were reported early and without results. The matcher's own tests passed the argument themselves.
+
+## Step 2: the standby
+
+| Question | Chosen | Rejected, by reasoning unless stated |
+|---|---|---|
+| How does the second path get commands? | It joins the open epoch at the leader, without a log entry, and commands follow at once | A new epoch per switch costs a commit and a round trip, and cannot carry copies |
+| When does it join? | On activation | An idle member would get a write for every acknowledgement |
+| Who refuses? | Only the leader; a router forwards its refusal as a request | A router's rate limit can refuse a copy whose twin was saved. It cannot know of a twin, because the join may come later |
+| A copy of a decided command | Ignored. The join lists recent saved commands; if the first path then dies with an older command unresolved, the next epoch resolves it | Storing refusals per session |
+| Does an idle standby's router follow the arena? | Yes | It would start with a snapshot, which is slow and skips command results |
+| How long are both used? | 4 s after a delay, 15 s once the second path overtook the first | One long period: a leader change looks like loss to every student at once |
+| Which path remains? | The one that last overtook the other | Returning to the first would stall again on a slow or half-dead router |
+| A full link | 250 ms of ticks that are all 50 ms late end the redundancy, with exponential backoff | Counting losses cannot tell a queue from radio loss |
+
+The two paths never hold different log generations: whenever the view needs a snapshot, the second path is closed. That
+removed all per-path generation state.
+
+One defect of the rewrite was caught by an old test: the progress timer also ran while no connection was open, and turned
+the status `full` into `connecting`.
+
+## Results
+
+In virtual time (`node_test --gtest_filter='*TwoPaths*'`, three seeds), the longest interval between a student's ticks or
+acknowledgements, at one command per 40 ms, is 51 ms when its router is killed and 77 to 79 ms when it is frozen.
