@@ -64,6 +64,7 @@ describes the product as it is.
 - [shared-connection](shared-connection.md): commands on the router's connection, and pacing by the latency target.
 - [fan-out-peers](fan-out-peers.md): fan-out against uWebSockets, NATS and `ws`.
 - [other-transports](other-transports.md): why neither WebTransport nor TCP on AF_XDP is built.
+- [two-paths](two-paths.md): commands on the view's connection, and a standby against loss and frozen routers.
 - [reconnect-surges](reconnect-surges.md): TLS handshakes, overload and moving viewers.
 - [school-day](school-day.md): 2,000 arenas on one machine, and flow control from routers.
 

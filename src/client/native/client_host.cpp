@@ -96,7 +96,9 @@ client::Session& DriverSocket::get_session() {
 }
 
 ClientDriver::ClientDriver(ClientHost& host, StreamOptions stream_options)
-    : host_(host), stream_options_(stream_options), suspension_count_(host.suspension_count_) {}
+    : host_(host),
+      stream_options_(std::move(stream_options)),
+      suspension_count_(host.suspension_count_) {}
 
 ClientDriver::~ClientDriver() {
   for (DriverSocket& socket : sockets_) {
