@@ -187,7 +187,7 @@ pause, and the router repeated their own tick with its old closing time. The che
 Twenty kinds of experiment with random sizes, speeds, masses and four gravities ran on `tickarena up`, and their CSVs were
 compared with closed forms. One defect appeared, in one of about 300 glider collisions: an impact of two faces at the end of
 a substep bounced on one corner, with an error of 15 to 23%. Random values rarely meet such a boundary, but round ones do
-(a gap of 0.75 m at 0.4 m/s), so a sweep needs both. After the fix, the errors above 2% were 2.1% for a glider at 1.3 mm/s, 2.1% for a
+(a gap of 0.75 m at 0.4 m/s), so a sweep needs both. After the fix, the errors above 2% were up to 2.7% for gliders at 1 to 1.3 mm/s, 2.1% for a
 4 mm amplitude at 24.8 m/s², and a small disc that reached the limit of 100 rad/s.
 
 Arenas, forks and imports of 0.1.0 woke on engine 2. Replays, exports, imports and forks across that tick agreed, and both
