@@ -48,7 +48,7 @@ void ArenaFeed::repeat_stream(size_t loop_index) {
   }
   updates.push_back({arena_id_, published_state_});
   if (arena_state_ == pb::ARENA_STATE_NOT_FOUND) {
-    updates.push_back({arena_id_, ArenaNotFound{}});
+    updates.push_back({arena_id_, watch_error_});
   }
 }
 
@@ -143,7 +143,11 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
     start_generation(generation);
   }
   if (status.state() == pb::ARENA_STATE_NOT_FOUND) {
-    publish(ArenaNotFound{});
+    watch_error_ = std::make_shared<const Error>(
+        status.loss_message().empty()
+            ? Error{ErrorCode::kNotFound, fmt::format("arena_id={} does not exist", arena_id_)}
+            : Error{ErrorCode::kCorruptData, status.loss_message()});
+    publish(watch_error_);
   } else if (status.replica_set_version() < replica_set_version_) {
     return;
   }

@@ -108,6 +108,8 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   boost::container::small_vector<size_t, 4> loop_indices_;
   std::optional<NodeId> leader_id_;
   pb::ArenaState arena_state_ = pb::ARENA_STATE_STARTING;
+  /// Set if `arena_state_` is ARENA_STATE_NOT_FOUND.
+  SharedError watch_error_;
   uint64_t replica_set_version_ = 0;
   std::vector<CountedReplica> logged_replicas_;
   bool has_had_student_ = false;

@@ -76,7 +76,8 @@ struct Audience {
   Bytes generation_message;
   FrameRing ring;
   protocol::StreamState state = protocol::StreamState::kLive;
-  bool is_arena_missing = false;
+  /// Null while the arena can be watched.
+  SharedError watch_error;
   /// Null if the arena has revoked nothing.
   SharedRevocations revocations;
   ViewerPresence presence;

@@ -20,7 +20,8 @@ struct VerifiedSnapshot {
 
 using SharedSnapshot = std::shared_ptr<const VerifiedSnapshot>;
 
-struct ArenaNotFound {};
+/// Why the arena cannot be watched. It closes every viewer.
+using SharedError = std::shared_ptr<const Error>;
 
 /// Precedes the frames of `generation`. It also starts each repetition of the stream for a loop
 /// that may have missed updates.
@@ -54,7 +55,7 @@ struct SensorRequest {
 /// Main loop to viewer loop. A snapshot follows the frame of its tick.
 struct FeedUpdate {
   using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
-                             SharedRevocations, ArenaNotFound, StreamStart, SensorRefusal>;
+                             SharedRevocations, SharedError, StreamStart, SensorRefusal>;
 
   ArenaId arena_id;
   Event event;

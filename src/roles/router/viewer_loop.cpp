@@ -21,10 +21,6 @@ constexpr Duration kRetryTimeMin = 250ms;
 constexpr Duration kRetryTimeMax = 3s;
 constexpr Duration kStandbyRetryTime = 10s;
 
-tl::unexpected<Error> make_missing_arena_error(ArenaId arena_id) {
-  return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
-}
-
 /// A client probes every 5 s, so a longer silence means a sleeping device or a broken path.
 constexpr Duration kLiveSilenceMax = 6500ms;
 
@@ -132,8 +128,8 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
       send_reading(**reading);
     } else if (const auto* refusal = std::get_if<SensorRefusal>(&event)) {
       refuse_sensor(*refusal);
-    } else if (std::holds_alternative<ArenaNotFound>(event)) {
-      audience.is_arena_missing = true;
+    } else if (const auto* error = std::get_if<SharedError>(&event)) {
+      audience.watch_error = *error;
       next_sweep_at_ = Instant::min();
     }
   }
@@ -375,8 +371,8 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   ++audience.viewer_count;
   viewer.audience = &audience;
   count_spectator(viewer);
-  if (audience.is_arena_missing) {
-    return make_missing_arena_error(audience.arena_id);
+  if (audience.watch_error) {
+    return tl::unexpected(*audience.watch_error);
   }
   viewer.token_expires_at = claims->expires_at;
   viewer.credential = make_credential(*claims);
@@ -494,8 +490,8 @@ Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
     }
     return {};
   }
-  if (viewer.audience->is_arena_missing) {
-    return make_missing_arena_error(viewer.audience->arena_id);
+  if (viewer.audience->watch_error) {
+    return tl::unexpected(*viewer.audience->watch_error);
   }
   if (wall_time >= viewer.token_expires_at) {
     return make_error(ErrorCode::kTokenExpired, "the token expired at Unix time {}",

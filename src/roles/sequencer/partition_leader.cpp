@@ -6,6 +6,7 @@
 #include "base/coverage.hpp"
 #include "base/metrics.hpp"
 #include "base/prefetch.hpp"
+#include "roles/sequencer/lost_blobs.hpp"
 #include "roles/sequencer/tick_schedule.hpp"
 
 namespace tickarena {
@@ -177,8 +178,8 @@ void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
   if (defer_watch(router_id, arena_id)) {
     return;
   }
-  if (const pb::ArenaRecord* arena = context_.state.find_arena(arena_id)) {
-    wake_arena(*arena).add_watcher(router_id);
+  if (context_.state.find_arena(arena_id) != nullptr) {
+    answer_watch(router_id, arena_id);
     return;
   }
   // A deposed leader does not know the arenas that its successor created.
@@ -189,17 +190,27 @@ void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
             defer_watch(router_id, arena_id)) {
           return;
         }
-        if (const pb::ArenaRecord* arena = context_.state.find_arena(arena_id)) {
-          wake_arena(*arena).add_watcher(router_id);
-        } else {
-          pb::WatchedArena& status =
-              *context_.node.watch_updates.get_message(router_id).add_arenas();
-          status.set_arena_id(arena_id.value);
-          status.set_log_generation(context_.get_generation().value);
-          status.set_state(pb::ARENA_STATE_NOT_FOUND);
-        }
+        answer_watch(router_id, arena_id);
         context_.node.flush();
       });
+}
+
+void PartitionLeader::answer_watch(NodeId router_id, ArenaId arena_id) {
+  const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
+  const Result<void> result = arena != nullptr
+                                  ? check_can_wake(context_.state, context_.blobs, arena_id)
+                                  : context_.state.make_lookup_error(arena_id);
+  if (result) {
+    wake_arena(*arena).add_watcher(router_id);
+    return;
+  }
+  pb::WatchedArena& status = *context_.node.watch_updates.get_message(router_id).add_arenas();
+  status.set_arena_id(arena_id.value);
+  status.set_log_generation(context_.get_generation().value);
+  status.set_state(pb::ARENA_STATE_NOT_FOUND);
+  if (result.error().code == ErrorCode::kCorruptData) {
+    status.set_loss_message(result.error().message);
+  }
 }
 
 void PartitionLeader::answer_participant_lookup(NodeId router_id,

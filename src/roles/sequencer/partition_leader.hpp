@@ -68,6 +68,8 @@ class PartitionLeader final : public StateObserver {
   void propose_opening(NodeId gateway_id, const pb::OpenSession& request);
   /// Returns true if the watch has to wait until the arena is loaded.
   bool defer_watch(NodeId router_id, ArenaId arena_id);
+  /// Wakes the arena, or ends the watch if the arena is missing or needs a lost blob.
+  void answer_watch(NodeId router_id, ArenaId arena_id);
   LiveArenas::iterator remove_live_arena(LiveArenas::iterator position);
   [[nodiscard]] LiveArena& get_live_arena(ArenaId arena_id) {
     return *live_arena_index_.at(arena_id.value);

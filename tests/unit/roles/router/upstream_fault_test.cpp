@@ -211,6 +211,19 @@ TEST_F(UpstreamFault, OverloadAndSuspensionArePassedOn) {
               ElementsAre(StreamState::kOverloaded, StreamState::kSuspended, StreamState::kLive));
 }
 
+TEST_F(UpstreamFault, LostBlobClosesTheViewersWithCorruptData) {
+  RecordingViewer& viewer = join_viewer();
+  status_.set_state(pb::ARENA_STATE_NOT_FOUND);
+  status_.set_loss_message("arena_id=10001 has lost ticks 1 to 1");
+  status_.clear_replicas();
+  publish_status();
+  simulation_.run_for(100ms);
+  RecordingViewer& late_viewer = connect_viewer();
+  simulation_.run_for(100ms);
+  EXPECT_EQ(viewer.error_code, ErrorCode::kCorruptData);
+  EXPECT_EQ(late_viewer.error_code, ErrorCode::kCorruptData);
+}
+
 TEST_F(UpstreamFault, DeletedArenaClosesItsViewers) {
   RecordingViewer& viewer = join_viewer();
   status_.set_state(pb::ARENA_STATE_NOT_FOUND);

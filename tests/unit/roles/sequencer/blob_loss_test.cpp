@@ -265,6 +265,15 @@ class LostBlob : public Members {
     }
   }
 
+  /// Starts a watch, and returns the `loss_message` of its answer.
+  std::string fetch_loss_message() {
+    get_gateway().statuses.clear();
+    get_gateway().set_watched(wait_for_leader(), arena_id, true);
+    wait_until([&] { return !get_gateway().statuses.empty(); });
+    EXPECT_EQ(get_status().state(), pb::ARENA_STATE_NOT_FOUND);
+    return get_status().loss_message();
+  }
+
   void check_deletion() {
     EXPECT_EQ(delete_arena().error_message(), "");
     wait_until([&] { return get_lost_blobs().empty(); });
@@ -309,13 +318,14 @@ TEST_F(LostBlob, LaggingMemberCatchesUpWhileAnotherIsDown) {
   EXPECT_EQ(create_arena("next").error_message(), "");
 }
 
-TEST_F(LostBlob, ArenaThatCannotWakeRefusesSessions) {
+TEST_F(LostBlob, ArenaThatCannotWakeRefusesSessionsAndWatches) {
   start_cluster();
   std::tie(node_a, node_b, node_c) = std::tuple(NodeId{1}, NodeId{2}, NodeId{3});
   // Pushes the creation, from which a member would derive the scene, out of the log.
   fill_log();
   recover_without_blob("/10001.scene");
   EXPECT_THAT(open_session({}).closed.value().error_message(), HasSubstr("10001.scene"));
+  EXPECT_THAT(fetch_loss_message(), HasSubstr("10001.scene"));
 }
 
 TEST_F(LostBlob, ArchivedArenaWithoutItsRecordNamesTheCauseAndIsDeletable) {
@@ -329,6 +339,7 @@ TEST_F(LostBlob, ArchivedArenaWithoutItsRecordNamesTheCauseAndIsDeletable) {
   const std::string name = recover_without_blob(".record.");
   ASSERT_EQ(get_lost_blobs().size(), 1);
   EXPECT_THAT(read_tick(1).error_message(), HasSubstr(name));
+  EXPECT_THAT(fetch_loss_message(), HasSubstr(name));
   EXPECT_EQ(ErrorCode(open_session({}).closed.value().error_code()), ErrorCode::kCorruptData);
   check_deletion();
 }
