@@ -331,7 +331,8 @@ protocol::StreamState ArenaFeed::compute_state(Instant now) const {
   if (arena_state_ == pb::ARENA_STATE_SUSPENDED) {
     return StreamState::kSuspended;
   }
-  if (arena_state_ == pb::ARENA_STATE_OVERLOADED) {
+  // Without a leader, nothing would report the end of an overload.
+  if (arena_state_ == pb::ARENA_STATE_OVERLOADED && leader_id_) {
     return StreamState::kOverloaded;
   }
   return is_late ? StreamState::kStale : StreamState::kLive;

@@ -224,6 +224,16 @@ TEST_F(UpstreamFault, LostBlobClosesTheViewersWithCorruptData) {
   EXPECT_EQ(late_viewer.error_code, ErrorCode::kCorruptData);
 }
 
+TEST_F(UpstreamFault, TimelyFramesAreLiveAfterTheLeaderThatReportedOverloadIsLost) {
+  RecordingViewer& viewer = join_viewer();
+  status_.set_state(pb::ARENA_STATE_OVERLOADED);
+  publish_status();
+  simulation_.run_for(100ms);
+  kill_node(kLeaderId);
+  simulation_.run_for(1s);
+  EXPECT_THAT(viewer.states, ElementsAre(StreamState::kOverloaded, StreamState::kLive));
+}
+
 TEST_F(UpstreamFault, DeletedArenaClosesItsViewers) {
   RecordingViewer& viewer = join_viewer();
   status_.set_state(pb::ARENA_STATE_NOT_FOUND);
