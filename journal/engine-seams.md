@@ -61,6 +61,12 @@ set to 1 to 8, the means and ranges are:
 | `scrum`: maximum penetration, mm | 90 (73-119) | 73 (59-81) |
 | `scrum`: frame bytes | 697 (659-814) | 715 (668-768) |
 
+Six alternating runs of the final version on an idle virtual machine decided nothing, because its host was busy: `field`
+took 0.27-0.46 ms at db7d8ba and 0.44-0.96 ms after, `scrum` 1.1-3.5 and 1.3-6.9, `pile` 1.4-4.4 and 2.0-6.5, and the
+time of the hash varied with them. Ticks are deterministic, so I also took each tick's least time over repeated runs
+(40 of `field`, 14 of the others) on a loaded machine with AVX2. The means of those were 0.241 and 0.254 ms, 1.06 and
+1.10, and 1.38 and 1.44: 4 to 5% more.
+
 ## KeySet or a library
 
 `boost::unordered_flat_set` 1.81 is deterministic here, because nothing iterates. It was 1 to 2% of a step faster on
