@@ -197,7 +197,8 @@ void generate_maze(SceneSize size, SceneBuilder& builder) {
     }
   }
   // Rovers start at the lower left corner of the maze, and objects fill the remaining cells.
-  std::ranges::stable_sort(cells, {}, [](Point cell) { return std::max(cell.x, cell.y); });
+  std::ranges::sort(
+      cells, {}, [](Point cell) { return std::tuple(std::max(cell.x, cell.y), cell.y, cell.x); });
   for (uint32_t index = 0; index < size.rover_count; ++index) {
     builder.add_rover_start(cells[index], 0);
   }
