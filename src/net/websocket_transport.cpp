@@ -432,7 +432,7 @@ WebSocketTransport::WebSocketTransport(Environment& environment, WebSocketOption
 WebSocketTransport::~WebSocketTransport() = default;
 
 Result<StreamId> WebSocketTransport::connect(std::string_view url, StreamOptions options) {
-  return implementation_->connect(url, options);
+  return implementation_->connect(url, std::move(options));
 }
 
 Result<void> WebSocketTransport::accept(StreamId stream_id, const HttpRequest& request) {
