@@ -67,6 +67,11 @@ time of the hash varied with them. Ticks are deterministic, so I also took each 
 (40 of `field`, 14 of the others) on a loaded machine with AVX2. The means of those were 0.241 and 0.254 ms, 1.06 and
 1.10, and 1.38 and 1.44: 4 to 5% more.
 
+A second idle machine contradicted that. With three processes of each commit at once, 18 runs each, the medians were
+0.289 and 0.395 ms, 1.19 and 1.28, and 1.46 and 1.81; the fastest runs differed by 13, 8 and 13%. So `field` and `pile`
+exceed the budget of 10%. I did not find why the methods disagree. The per-tick minima came from a separate driver, which
+lacks the rest of the benchmark program, and they hide any greater sensitivity to contention for caches.
+
 ## KeySet or a library
 
 `boost::unordered_flat_set` 1.81 is deterministic here, because nothing iterates. It was 1 to 2% of a step faster on
