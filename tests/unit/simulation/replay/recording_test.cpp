@@ -34,7 +34,9 @@ TEST(Recording, EveryStoredHistoryReplaysToItsHashes) {
 /// Records the present versions: `replay_test --gtest_also_run_disabled_tests`.
 TEST(Recording, DISABLED_WriteHistoriesOfThePresentVersion) {
   for (const std::string_view kind : {"demo", "pile"}) {
-    RecordedArena arena(fmt::format(R"({{"kind": "{}", "bodies": 60, "rovers": 6}})", kind), 1);
+    RecordedArena arena(fmt::format(R"({{"kind": "{}", "rovers": 6{}}})", kind,
+                                    kind == "pile" ? R"(, "bodies": 60)" : ""),
+                        1);
     while (arena.get_tick() < kLastTick) {
       arena.run_tick(/*command_count_max=*/2);
     }
