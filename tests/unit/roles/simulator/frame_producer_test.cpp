@@ -26,7 +26,8 @@ void expect_view_shows_world(const view::View& view, const world::World& world) 
 TEST(FrameProducer, DecodedViewFollowsTheWorldUnderRandomCommands) {
   uint64_t seed = 10;
   for (const std::string_view kind : {"field", "pile", "chains", "demo"}) {
-    RecordedArena arena(fmt::format(R"({{"kind": "{}", "bodies": 40, "rovers": 4}})", kind),
+    RecordedArena arena(fmt::format(R"({{"kind": "{}", "rovers": 4{}}})", kind,
+                                    kind == "demo" ? "" : R"(, "bodies": 40)"),
                         ++seed);
     view::View view =
         view::View::load_snapshot(arena.get_producer().get_view().save_snapshot()).value();

@@ -48,7 +48,8 @@ TEST(Checkpoint, WorldReloadedAtAnyTickStaysEqualUnderRandomCommands) {
   std::set<CommandStatus> statuses;
   uint64_t seed = 0;
   for (const std::string_view kind : {"field", "pile", "chains", "maze", "demo"}) {
-    RecordedArena arena(fmt::format(R"({{"kind": "{}", "bodies": 40, "rovers": 4}})", kind),
+    RecordedArena arena(fmt::format(R"({{"kind": "{}", "rovers": 4{}}})", kind,
+                                    kind == "demo" ? "" : R"(, "bodies": 40)"),
                         ++seed);
     World reloaded = World::create(arena.get_scene()).value();
     std::vector<TickCommand> commands;
