@@ -44,3 +44,29 @@ schedule says, so a count that is out of date costs CPU and not latency.
 
 Six router tests expected audiences of hundreds to hold one of the two newest ticks. They now allow five ticks
 for audiences of 128 or more, and one as before for the others.
+
+## Measured together
+
+`class_period --tls`, cut to 20 s with 10 s of warm-up, on 32 virtual cores. Three rounds, each in the order of the
+rows. The host was shared: the virtual CPUs waited 55 to 105 s for it in each run of 25 s, so every latency is far above an
+idle machine's, and 0.1.0's own p99 is 23 to 25 ms there. All runs passed their checks.
+
+| Version and routers | Gateway and router cores | Student p99, busy arena, ms | Its spectators' p99, ms |
+|---|---|---|---|
+| 0.1.0, 2 routers of 6 loops | 8.13, 8.48, 8.61 | 68, 57, 40 | 247, 412, 147 |
+| New, the same | 7.33, 7.84, 7.94 | 76, 61, 46 | 352, 261, 196 |
+| New, without the standby | 7.22, 7.17, 7.30 | 27, 47, 30 | 94, 130, 97 |
+| New, 10 routers of 1 loop | 7.25, 7.59, 7.58 | 25, 41, 30 | 95, 156, 101 |
+| New, 4 routers of 2 loops | 7.03, 7.25, 7.58 | 48, 36, 30 | 375, 247, 130 |
+
+- One connection, pacing and the new TLS records together save about 14% of the cores. I had expected 40%. The first two
+  were not measured alone; [TLS](tls-records.md) alone saved about 15% of the routers' cores in another run, which leaves
+  little for them. On a host this short of CPU, the old pacer probably ran at its longest cycle already.
+- My guess that hand-offs between a router's loops take the cores was wrong: routers of one loop have none, and cost
+  the same. They do have the better latency.
+- 7.2 cores for about 320,000 writes and 31,000 reads per second is 20 us each, twice the prototypes' 9 to 11 us. That
+  difference is the next thing to explain.
+- The standby gives the gain in latency back. In all three rounds it was worse than without, and a little worse than
+  0.1.0. The likely cause is that a client cannot tell a late server from a lost packet, and answers both with more work
+  for the servers. It stays on because it gains 40 to 65 ms on lossy links ([two-paths](two-paths.md)). A router that is
+  late should decline redundancy; that is not built.
