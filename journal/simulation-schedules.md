@@ -101,13 +101,13 @@ The suspension record has a flag for this, so that a log of 0.1.0 yields the sam
 - The first fix for reused ids passed its scenario test and failed 66 of 200 seeds. It put the generation
   into tick entries only, and a partition without a live arena proposes none.
 
+Three more seeds of the sweep of 60,000 (20012773, 20029046 and 20040173 at c870b12) left a spectator `overloaded` while links were
+cut. Its router had lost every sequencer just after a leader reported an overload. Frames still arrived on time, so the
+client had no reason to leave, and nobody could report the end. A router without a leader now ignores that state. All
+three seeds pass on that commit with only this change.
+
 ## Not covered
 
 The disk budget counts sequencers, not members per partition, so it is not exhausted in clusters with
 spare sequencers. A run loses its majority at most once, and saves no experiment in the
 abandoned entries. Abandoned ticks are compared between viewers, but not replayed: their log is destroyed.
-
-Three more seeds of that sweep (20012773, 20029046 and 20040173 at c870b12) left a spectator `overloaded` while links were
-cut. Its router had lost every sequencer just after a leader reported an overload. Frames still arrived on time, so the
-client had no reason to leave, and nobody could report the end. A router without a leader now ignores that state. All
-three seeds pass on that commit with only this change.
