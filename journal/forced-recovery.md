@@ -37,6 +37,13 @@ Two of five members cut off together do answer each other, and both sides then a
 history must lose. A member with a recent leader now goes out of service and keeps its files, so the
 operator can copy them; it discards them after a restart.
 
+A lost arena's id can still be reused (seeds 40025465, 40029003, 40045370 and 40073962 at 36f88df). An isolated
+leader appends creation A. The majority elects a leader, acknowledges creation B with the next serial number, and
+is lost. The recovery commits A, which precedes the entry that skips 100,000 serial numbers, so A gets B's id and
+B's tokens name A. The survivor cannot renumber or drop A: with the same log, the majority could have acknowledged
+A. A likely fix, not built, is to limit uncommitted creations and skip that many serial numbers per term. It
+changes the ids after every election, and the skip of a generation must then cover the lost terms.
+
 `AbandonedLogStaysAbandonedAcrossACrash` relied on the old order: its returning member had the better log and
 lost it. It now starts an empty second node first. `IsCancelledByAReturningMemberWithABetterLog` pins the old
 schedule with the new outcome.
