@@ -66,8 +66,8 @@ class DataRaceTest(DeploymentTest):
 
     def wait_for_progress(self) -> None:
         series = "commands_acknowledged_total"
-        expected_count = self.sum_metric(GATEWAYS, series) + 100
-        wait_until("acknowledgements", lambda: self.sum_metric(GATEWAYS, series) > expected_count)
+        expected_count = self.sum_metric(ROUTERS, series) + 100
+        wait_until("acknowledgements", lambda: self.sum_metric(ROUTERS, series) > expected_count)
         wait_until("viewers", lambda: self.sum_metric(ROUTERS, "viewers") > SPECTATOR_COUNT)
 
     def run_experiment(self, arena_id: int) -> None:
