@@ -56,6 +56,13 @@ blobs that were found missing in a state from before the recovery. Digests in th
 0.1.0's data has none. The price: a survivor that takes a snapshot and restarts before its verification ends does not
 use the quarantine for what it finds later, and the operator copies the file.
 
+**Every member learns that a blob is inherited.** At first only the survivor could read the quarantines. A late copy
+then needed two 5 s retries to reach the others, while the leader still reported a loss (seeds 40002323 and 40062292),
+and a fault of the survivor's disk in between left it in the quarantine permanently (seed 40092696). A member that
+lacks an inherited blob now names the generation in its answer. The requester writes its own marker and repeats the
+attempt before it accepts a loss. A learner can thus move the only copy out of its quarantine, so a member that has
+applied nothing deletes no orphans.
+
 ## Mistakes on the way
 
 - A learner with an empty log knew no peers, so it never fetched. It now takes them from the snapshot.

@@ -77,6 +77,9 @@ void BlobExchange::finish_request(uint64_t request_id, pb::BlobResponse response
     fetch.callback(std::move(fetch.result));
   } else {
     fetch.result.absences[fetch.node_ids.back()] = response.absence();
+    if (response.has_inherited_generation()) {
+      fetch.result.inherited_generation = response.inherited_generation();
+    }
     fetch.node_ids.pop_back();
     send_request(std::move(fetch));
   }

@@ -24,6 +24,8 @@ struct FetchResult {
   Bytes file;
   /// The answers of the nodes that were asked in vain.
   std::map<NodeId, pb::BlobAbsence> absences;
+  /// Set if one of those nodes knows the generation from which the blob is inherited.
+  std::optional<uint64_t> inherited_generation;
 };
 
 /// Copies blob files between nodes over Channel::kBlob.

@@ -224,7 +224,7 @@ void BlobRepairer::answer_query(const BlobQuery& query, const BlobExchange::Resp
     if (file) {
       response.set_file(std::move(*file));
     } else if (shares_generation) {
-      response.set_absence(get_absence(key));
+      response = describe_absence(key);
     }
     respond(std::move(response));
   };
@@ -247,12 +247,17 @@ void BlobRepairer::answer_query(const BlobQuery& query, const BlobExchange::Resp
   }
 }
 
-pb::BlobAbsence BlobRepairer::get_absence(const BlobKey& key) const {
+pb::BlobResponse BlobRepairer::describe_absence(const BlobKey& key) const {
+  pb::BlobResponse response;
   const auto repair = repairs_.find(key);
   if (repair == repairs_.end() || repair->second.is_superseded) {
-    return pb::BLOB_ABSENCE_UNKNOWN;
+    return response;
   }
-  return repair->second.is_lost ? pb::BLOB_ABSENCE_LOST : pb::BLOB_ABSENCE_MISSING;
+  response.set_absence(repair->second.is_lost ? pb::BLOB_ABSENCE_LOST : pb::BLOB_ABSENCE_MISSING);
+  if (const std::optional<uint64_t> generation = repair->second.inherited_generation) {
+    response.set_inherited_generation(*generation);
+  }
+  return response;
 }
 
 bool BlobRepairer::needs_copy(const BlobKey& key) const {
@@ -317,8 +322,12 @@ void BlobRepairer::check_quarantine(const BlobKey& key) {
         return inheritance;
       },
       [this, key](Inheritance inheritance) {
-        update_repair(
-            key, [&](Repair& repair) { repair.has_inheritance_marker = inheritance.has_marker; });
+        update_repair(key, [&](Repair& repair) {
+          repair.has_inheritance_marker = inheritance.has_marker;
+          if (inheritance.generation) {
+            repair.inherited_generation = inheritance.generation;
+          }
+        });
         if (!inheritance.file.empty()) {
           finish_fetch(key, {.file = std::move(inheritance.file)});
           return;
@@ -335,6 +344,13 @@ void BlobRepairer::finish_fetch(const BlobKey& key, FetchResult result) {
   }
   if (!result.file.empty()) {
     store_copy(key, std::move(result.file));
+    return;
+  }
+  // Otherwise only the survivor of a forced recovery could read the quarantined copies.
+  if (result.inherited_generation && !repairs_.at(key).inherited_generation) {
+    update_repair(
+        key, [&](Repair& repair) { repair.inherited_generation = result.inherited_generation; });
+    check_quarantine(key);
     return;
   }
   update_repair(key, [&](Repair& repair) {

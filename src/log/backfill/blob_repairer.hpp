@@ -129,7 +129,7 @@ class BlobRepairer final : private Poller {
 
   void read_local_file(const BlobKey& key, std::function<void(Result<Bytes>)> on_read);
   void answer_query(const BlobQuery& query, const BlobExchange::Responder& respond);
-  [[nodiscard]] pb::BlobAbsence get_absence(const BlobKey& key) const;
+  [[nodiscard]] pb::BlobResponse describe_absence(const BlobKey& key) const;
   void fetch_file(const BlobKey& key, std::optional<uint64_t> inherited_generation,
                   BlobExchange::FetchCallback callback);
 

@@ -206,6 +206,38 @@ TEST_F(Members, CancelledForcedRecoveryKeepsTheOnlyIntactBlob) {
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
 }
 
+// C, the survivor, reports the scene as lost and stops before B's quarantine has an intact copy.
+TEST_F(Members, QuarantineIsUsedWhileTheSurvivorIsDown) {
+  start_members();
+  log_hosts[node_c]->request_snapshot(kPartitionId);
+  simulation.run_for(1s);
+  const std::string path = fmt::format("blobs/1/0/{}.scene", arena_id);
+  const Bytes expected_file = get_machine(node_b).get_disk().copy_image().at(path);
+  get_machine(node_b).cut_power();
+  simulation.run_for(200ms);
+  wipe_node(node_a);
+  simulation.run_for(5s);
+  for (const NodeId node_id : {node_b, node_c}) {
+    ASSERT_TRUE(get_machine(node_id).get_disk().flip_random_bit(simulation.get_random(), path));
+  }
+  force_recovery(node_c);
+  start_node(node_a);
+  start_node(node_b);
+  simulation.run_for(10s);
+  ASSERT_TRUE(branches.contains("blob.lost"));
+
+  get_machine(node_c).kill_process();
+  get_machine(node_b).kill_process();
+  DiskImage image = get_machine(node_b).get_disk().copy_image();
+  image.at(fmt::format("quarantine/1/0/0/{}.scene", arena_id)) = expected_file;
+  get_machine(node_b).get_disk().restore_image(image);
+  start_node(node_b);
+  simulation.run_for(6s);
+  for (const NodeId node_id : {node_a, node_b}) {
+    EXPECT_EQ(get_machine(node_id).get_disk().copy_image()[path], expected_file);
+  }
+}
+
 TEST_F(Members, FirstWriteOfABlobLeavesItsMemberHealthy) {
   start_members();
   wait_until([&] { return are_members_healthy(); });
