@@ -106,6 +106,18 @@ cut. Its router had lost every sequencer just after a leader reported an overloa
 client had no reason to leave, and nobody could report the end. A router without a leader now ignores that state. All
 three seeds pass on that commit with only this change.
 
+## Seeds that still fail
+
+At 36f88df, 10 of 100,000 seeds from 40,000,000 failed, all after a forced recovery. db28e52 fixes three. There, 2 of 30,000
+from 50,000,000 fail. A seed reproduces only on its own commit.
+
+| Seeds | Failure | State |
+|---|---|---|
+| 40025465, 40029003, 40045370, 40073962, 50007212 | A lost arena's id is reused | [Diagnosed](forced-recovery.md) for the first four |
+| 40066354 | A partition is forced on two survivors that have no link yet. An empty node answers the one at index 121 first, and the one at index 129 discards its log | The better log should win, or be kept |
+| 40068394, 40091027 | A member stays unready: "another member was recovered by force while this one's majority worked" | Not diagnosed |
+| 50010449 | A student's view stays `full` after the faults have healed | Not diagnosed; standby connections are the first suspect |
+
 ## Not covered
 
 The disk budget counts sequencers, not members per partition, so it is not exhausted in clusters with
