@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import re
 import secrets
 import tempfile
@@ -9,12 +10,14 @@ import time
 import unittest
 from pathlib import Path
 
-import jsonschema
+import json
+import osschema
 from client import messages
 from client.http_api import send_request
 from harness.cluster import CLIENT_PORT, Cluster
 
-BINARY = Path(__file__).resolve().parents[2] / "build/release/bin/tickarena"
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("TICKARENA", REPOSITORY / "build/release/bin/tickarena"))
 TIMEOUT_S = 60
 CONNECTION_ERROR, EPOCH_OPENED, ACKNOWLEDGEMENT, REFUSAL, EPOCH_ENDED = 3, 0x12, 0x13, 0x14, 0x15
 
