@@ -28,7 +28,7 @@ class MemoryFileSystem::MemoryFile final : public File {
       : file_system_(file_system), inode_(std::move(inode)), mode_(mode) {}
 
   Result<Bytes> read(uint64_t offset, size_t size) override {
-    if (file_system_.is_unreadable_) {
+    if (file_system_.is_unreadable_ || inode_->is_unreadable) {
       return make_error(ErrorCode::kIoError, "read failed: input/output error");
     }
     return inode_->content.substr(std::min(offset, inode_->content.size()), size);

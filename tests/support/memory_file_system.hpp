@@ -38,6 +38,8 @@ class MemoryFileSystem final : public FileSystem {
   void set_full(bool is_full) { is_full_ = is_full; }
   /// While set, reading a file fails and changes nothing.
   void set_unreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
+  /// Makes every read of the existing file `path` fail, also after a rename.
+  void make_file_unreadable(const std::string& path) { files_.at(path)->is_unreadable = true; }
   /// Makes the next `count` file syncs fail. Their data stays readable but never becomes durable.
   void fail_syncs(int count) { failing_sync_count_ = count; }
   /// Makes every modification after the next `count` fail without effect, as if the process had
@@ -54,6 +56,7 @@ class MemoryFileSystem final : public FileSystem {
     Bytes durable_content;
     /// Offsets and sizes of the unsynced writes.
     std::vector<std::pair<uint64_t, uint64_t>> dirty_ranges;
+    bool is_unreadable = false;
   };
 
   /// Atomically unlinks `removed_path` and links `inode` at `added_path`; either may be empty.

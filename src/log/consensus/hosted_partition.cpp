@@ -25,6 +25,7 @@ HostedPartition::HostedPartition(HostContext& host, PartitionId partition_id,
                                  StoredPartition stored)
     : host_(host),
       partition_id_(partition_id),
+      is_snapshot_requested_(stored.has_lost_snapshot),
       file_(std::move(stored.file)),
       pinned_sequence_(stored.pinned_sequence) {
   if (stored.log) {
@@ -282,8 +283,9 @@ size_t HostedPartition::update_state_machine(size_t bytes_max) {
   if (!failure_.empty()) {
     return 0;
   }
-  has_caught_up_ |=
-      member_->is_recovered() && applied_index_ == member_->get_log().get_commit_index();
+  // The marker shows that a record is durable, and so is any repair that the start required.
+  has_caught_up_ |= member_->is_recovered() && member_->get_marker() &&
+                    applied_index_ == member_->get_log().get_commit_index();
   member_->set_applied_state(applied_index_, state_machine_->is_backfilled());
   if (!announced_term_ && member_->is_established_leader()) {
     announced_term_ = member_->get_term();

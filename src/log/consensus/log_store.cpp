@@ -47,17 +47,23 @@ Result<void> decode_partition_file(ByteView content, PartitionMap& partitions) {
   return {};
 }
 
-Result<void> read_partition_files(FileSystem& file_system, PartitionMap& partitions) {
+Result<void> read_partition_files(FileSystem& file_system, bool is_read_only,
+                                  PartitionMap& partitions) {
   const auto names = file_system.list_directory(kDirectory);
   TICKARENA_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
-    if (!name.starts_with(kFilePrefix) || name.ends_with(kTemporarySuffix)) {
+    if (!name.starts_with(kFilePrefix) || name.ends_with(kTemporarySuffix) ||
+        name.ends_with(kUnreadableSuffix)) {
       continue;
     }
     const std::string path = fmt::format("{}/{}", kDirectory, name);
-    const auto content = read_file(file_system, path);
+    const auto content = is_read_only ? Result<std::optional<Bytes>>(read_file(file_system, path))
+                                      : read_or_quarantine_file(file_system, path);
     TICKARENA_RETURN_IF_ERROR(content);
-    if (const auto result = decode_partition_file(*content, partitions); !result) {
+    if (!*content) {
+      continue;
+    }
+    if (const auto result = decode_partition_file(**content, partitions); !result) {
       if (result.error().code != ErrorCode::kCorruptData) {
         return make_error(result.error().code, "{}: {}", path, result.error().message);
       }
@@ -93,10 +99,16 @@ void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& pa
 
   const Position previous = decode(record.previous());
   const LogIndex last_index{previous.index.value + record.entries_size()};
+  if (record.is_complete()) {
+    partition.has_lost_snapshot = previous.index > stored.log.get_snapshot_index();
+  }
   if (stored.log.merge(previous, *record.mutable_entries()) == RaftLog::MergeResult::kMerged &&
       record.is_complete()) {
     stored.log.truncate_after(std::max(last_index, stored.log.get_snapshot_index()));
-    partition.pinned_sequence = sequence;
+    // Without the snapshot that the record continues, the earlier records are still needed.
+    if (!partition.has_lost_snapshot) {
+      partition.pinned_sequence = sequence;
+    }
   }
 }
 
@@ -184,7 +196,8 @@ Result<void> write_file(FileSystem& file_system, const std::string& directory,
 
 Result<LogStore> open_log_store(Environment& environment, const LogOptions& options) {
   LogStore store{RestartMarkerTable(environment.get_runtime_memory())};
-  TICKARENA_RETURN_IF_ERROR(read_partition_files(environment.get_file_system(), store.partitions));
+  TICKARENA_RETURN_IF_ERROR(read_partition_files(environment.get_file_system(),
+                                                 /*is_read_only=*/false, store.partitions));
   auto wal = Wal::open(environment,
                        {.directory = kDirectory,
                         .segment_bytes = options.segment_bytes,
@@ -193,13 +206,18 @@ Result<LogStore> open_log_store(Environment& environment, const LogOptions& opti
   TICKARENA_RETURN_IF_ERROR(wal);
   store.wal = std::move(*wal);
   finish_replays(store.partitions);
+  for (auto& [partition_id, partition] : store.partitions) {
+    if (partition.pinned_sequence && store.wal->is_recycled(*partition.pinned_sequence)) {
+      partition.log->log.request_complete_record();
+    }
+  }
   verify_markers(store);
   return store;
 }
 
 Result<PartitionMap> read_stored_partitions(FileSystem& file_system) {
   PartitionMap partitions;
-  TICKARENA_RETURN_IF_ERROR(read_partition_files(file_system, partitions));
+  TICKARENA_RETURN_IF_ERROR(read_partition_files(file_system, /*is_read_only=*/true, partitions));
   TICKARENA_RETURN_IF_ERROR(
       Wal::read_batches(file_system, kDirectory, make_batch_visitor(partitions)));
   finish_replays(partitions);

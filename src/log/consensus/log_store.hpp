@@ -26,6 +26,8 @@ struct StoredPartition {
   std::optional<StoredLog> log;
   /// The first WAL batch that the log depends on.
   std::optional<uint64_t> pinned_sequence;
+  /// True if the WAL continues a snapshot that the file lacks.
+  bool has_lost_snapshot = false;
 };
 
 struct LogStore {

@@ -90,6 +90,9 @@ Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions opti
   std::ranges::sort(wal->live_segments_, {}, [](const Segment& segment) {
     return std::tuple(segment.last_sequence, segment.end_offset < segment.size, segment.number);
   });
+  if (!wal->live_segments_.empty()) {
+    wal->recycled_sequence_ = wal->live_segments_.back().recycled_sequence;
+  }
 
   std::optional<Bytes> last_batch;
   while (auto batch = assembler.take_batch()) {
@@ -127,8 +130,13 @@ Result<void> Wal::read_batches(FileSystem& file_system, const std::string& direc
 Result<void> Wal::load_segment(uint64_t number, WalBatchAssembler& assembler) {
   const std::string path = get_segment_path(number);
   FileSystem& file_system = environment_.get_file_system();
-  const auto content = read_file(file_system, path);
-  TICKARENA_RETURN_IF_ERROR(content);
+  const auto result = read_or_quarantine_file(file_system, path);
+  TICKARENA_RETURN_IF_ERROR(result);
+  const std::optional<Bytes>& content = *result;
+  if (!content) {
+    next_segment_number_ = std::max(next_segment_number_, number + 1);
+    return {};
+  }
   auto writer = file_system.open_file(path, OpenMode::kDirect);
   TICKARENA_RETURN_IF_ERROR(writer);
 
@@ -140,6 +148,9 @@ Result<void> Wal::load_segment(uint64_t number, WalBatchAssembler& assembler) {
     if (block.sequence >= segment.last_sequence) {
       segment.last_sequence = block.sequence;
       segment.end_offset = offset + kWalBlockSize;
+      segment.recycled_sequence = 0;
+    } else {
+      segment.recycled_sequence = std::max(segment.recycled_sequence, block.sequence);
     }
   }));
   next_segment_number_ = std::max(next_segment_number_, number + 1);

@@ -50,6 +50,9 @@ class Wal {
 
   [[nodiscard]] bool is_idle() const { return !pending_batch_; }
   [[nodiscard]] uint64_t get_next_sequence() const { return next_sequence_; }
+  /// Returns true if open() visited the batch `sequence` in the remainder of a recycled segment.
+  /// Such a batch is overwritten whatever release_before() allows.
+  [[nodiscard]] bool is_recycled(uint64_t sequence) const { return sequence <= recycled_sequence_; }
   /// Returns the lowest argument of release_before() that leaves at most `bytes` in full segments.
   [[nodiscard]] uint64_t find_release_sequence(size_t bytes) const;
   /// Returns true if less than the reserve is free and no further segment can be created.
@@ -67,6 +70,8 @@ class Wal {
     uint64_t last_sequence = 0;
     /// The offset after the last block of `last_sequence`.
     size_t end_offset = 0;
+    /// The highest sequence that followed `end_offset` at start-up, or 0.
+    uint64_t recycled_sequence = 0;
   };
 
   struct Extent {
@@ -114,6 +119,7 @@ class Wal {
   size_t total_bytes_ = 0;
   uint64_t next_segment_number_ = 1;
   uint64_t next_sequence_ = 1;
+  uint64_t recycled_sequence_ = 0;
   std::shared_ptr<PendingBatch> pending_batch_;
   Preparation spare_preparation_;
   Preparation urgent_preparation_;
