@@ -79,12 +79,10 @@ struct HttpParser<Message>::State {
     boost::beast::error_code error;
     ByteView unparsed = input;
     while (!is_finished() && !unparsed.empty() && !error) {
-      unparsed.remove_prefix(parser.put(boost::asio::buffer(unparsed), error));
+      unparsed.remove_prefix(parse_part(unparsed, error));
     }
     input.erase(0, input.size() - unparsed.size());
-    // The size check also covers chunk headers and trailers, which the parser does not limit.
-    if (error == http::error::header_limit ||
-        (error == http::error::need_more && input.size() > header_bytes_max)) {
+    if (error == http::error::header_limit) {
       return make_error(ErrorCode::kTooLarge, "the HTTP header exceeds the maximum of {} bytes",
                         header_bytes_max);
     }
@@ -97,12 +95,27 @@ struct HttpParser<Message>::State {
     return is_finished();
   }
 
+  /// Parses one header, chunk header, trailer or run of body bytes, and returns the bytes consumed.
+  /// Beast limits a header only per call and a trailer not at all, and throws on a field of 64 KiB,
+  /// so it never sees a byte beyond the limit.
+  size_t parse_part(ByteView unparsed, boost::beast::error_code& error) {
+    const bool is_header = !parser.is_header_done();
+    const size_t size_max = header_bytes_max - (is_header ? header_byte_count : 0);
+    const size_t size = parser.put(boost::asio::buffer(unparsed, size_max), error);
+    header_byte_count += is_header ? size : 0;
+    if (error == http::error::need_more && unparsed.size() >= size_max) {
+      error = http::error::header_limit;
+    }
+    return size;
+  }
+
   [[nodiscard]] tl::unexpected<Error> make_body_limit_error() const {
     return make_error(ErrorCode::kTooLarge, "the HTTP body exceeds the maximum of {} bytes",
                       body_bytes_max.value_or(0));
   }
 
   uint32_t header_bytes_max = 0;
+  size_t header_byte_count = 0;
   std::optional<size_t> body_bytes_max;
   Bytes input;
   http::parser<std::same_as<Message, HttpRequest>, GrowingBody> parser;

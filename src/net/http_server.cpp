@@ -53,6 +53,7 @@ struct HttpConnection {
   PartCallback on_body_part;
   BodyReader read_response_body;
   std::shared_ptr<const void> response_lease;
+  bool has_request_started = false;
   bool is_chunked = false;
   bool is_keep_alive = false;
   bool is_head_request = false;
@@ -119,6 +120,9 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     }
     connection.parser->add_input(data);
     if (connection.state < HttpState::kAwaitingHandler) {
+      if (!std::exchange(connection.has_request_started, true)) {
+        set_deadline(connection, environment_.get_time() + options_.transfer_timeout);
+      }
       parse_request(connection);
     } else if (connection.on_body_part) {
       deliver_body_part(connection);
@@ -155,6 +159,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     parser->add_input(input);
     connection.parser = std::move(parser);
     connection.state = HttpState::kReadingHeader;
+    connection.has_request_started = false;
     connection.is_head_request = false;
     set_deadline(connection, environment_.get_time() + options_.transfer_timeout);
     // Reading resumes once the buffered requests are answered, which bounds the buffer.
@@ -212,6 +217,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
 
   Result<bool> parse_body(HttpConnection& connection) {
     HttpParser<HttpRequest>& parser = *connection.parser;
+    set_deadline(connection, environment_.get_time() + options_.transfer_timeout);
     if (std::exchange(connection.state, HttpState::kReadingBody) == HttpState::kReadingBody) {
       return parser.parse_body(connection.body_policy.bytes_max);
     }

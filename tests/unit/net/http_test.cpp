@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "net/http_client.hpp"
+#include "net/http_codec.hpp"
 #include "net/http_server.hpp"
 #include "support/simulation.hpp"
 #include "support/stream_recorder.hpp"
@@ -155,6 +156,64 @@ TEST_F(HttpTest, RefusesInvalidRequestsAndCloses) {
     EXPECT_THAT(get_received(stream_id), HasSubstr(R"({"error":{"code":)"));
     EXPECT_FALSE(is_open(stream_id));
   }
+}
+
+TEST_F(HttpTest, RefusesACompleteTrailerOrChunkHeaderAboveTheLimit) {
+  const Bytes header = "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n";
+  for (const size_t size : {9'000, 66'000}) {
+    for (const Bytes& body : {"0\r\nTrailer: " + Bytes(size, 'x') + "\r\n\r\n",
+                              "0\r\n" + Bytes(size, 'x') + ": 1\r\n\r\n",
+                              "1;" + Bytes(size, 'x') + "\r\nx\r\n0\r\n\r\n"}) {
+      HttpParser<HttpRequest> parser(8 << 10);
+      parser.add_input(header + body);
+      ASSERT_EQ(parser.parse_header(), true);
+      const Result<bool> result = parser.parse_body(kBodyBytesMax);
+      ASSERT_FALSE(result) << body.substr(0, 10) << size;
+      EXPECT_EQ(result.error().code, ErrorCode::kTooLarge);
+    }
+  }
+}
+
+TEST_F(HttpTest, HeaderLimitDoesNotDependOnReadBoundaries) {
+  Bytes fields = "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n";
+  while (fields.size() < 8'000) {
+    fields += "Field: value\r\n";
+  }
+  const auto make_header = [&](size_t size) {
+    return fields + "Last: " + Bytes(size - fields.size() - 10, 'x') + "\r\n\r\n";
+  };
+  for (const size_t read_size : {7, 1'000, 8'191, 20'000}) {
+    for (const auto& [size, status] : {std::pair(8'192, 200), {8'193, 431}, {12'000, 431}}) {
+      const Bytes header = make_header(size);
+      const StreamId stream_id = send_raw("");
+      for (size_t offset = 0; offset < header.size() && is_open(stream_id); offset += read_size) {
+        raw_client.send(stream_id, ByteView(header).substr(offset, read_size));
+        simulation.run_for(5ms);
+      }
+      EXPECT_THAT(get_received(stream_id), StartsWith(fmt::format("HTTP/1.1 {} ", status)))
+          << "size=" << size << " read_size=" << read_size;
+    }
+  }
+}
+
+TEST_F(HttpTest, IdleTimeDoesNotCountAgainstAnActiveRequest) {
+  const StreamId stream_id = send_raw("GET / HTTP/1.1\r\nHost: a\r\n\r\n");
+  for (const ByteView part :
+       {"POST /upload HTTP/1.1\r\n", "Host: a\r\nContent-Length: 3\r\n\r\na", "b", "c"}) {
+    simulation.run_for(28s);
+    ASSERT_TRUE(is_open(stream_id)) << part;
+    raw_client.send(stream_id, part);
+  }
+  simulation.run_for(10ms);
+  EXPECT_THAT(get_received(stream_id), EndsWith("/uploadabc"));
+}
+
+TEST_F(HttpTest, HeaderThatTricklesInTimesOut) {
+  const StreamId stream_id = send_raw("GET / HTTP/1.1\r\n");
+  simulation.run_for(20s);
+  raw_client.send(stream_id, "Host: a\r\n");
+  simulation.run_for(11s);
+  EXPECT_FALSE(is_open(stream_id));
 }
 
 TEST_F(HttpTest, StalledBodyHoldsItsLeaseUntilItsStreamTimesOut) {
