@@ -101,9 +101,9 @@ void record_uploaded_blob(pb::ArenaRecord& arena, const pb::UploadBlobRequest& u
   arena.set_uploaded_state_hash(upload.state_hash());
 }
 
-Bytes serialize_arena_record(const pb::ArenaRecord& arena) {
+Bytes serialize_arena_record(const pb::ArenaRecord& arena, uint32_t format_version) {
   pb::ArenaRecord header;
-  header.set_format_version(kPartitionFormatVersion);
+  header.set_format_version(format_version);
   Bytes content = header.SerializeAsString();
   arena.AppendToString(&content);
   return content;
@@ -115,10 +115,10 @@ Result<pb::ArenaRecord> parse_arena_record(ByteView content) {
     return make_error(ErrorCode::kCorruptData, "arena record of {} bytes does not parse",
                       content.size());
   }
-  if (arena.format_version() != kPartitionFormatVersion) {
+  if (!is_supported_partition_format(arena.format_version())) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "arena record has format_version={}, expected {}", arena.format_version(),
-                      kPartitionFormatVersion);
+                      "arena record has format_version={}, expected 1 to {}",
+                      arena.format_version(), kPartitionFormatVersion);
   }
   arena.clear_format_version();
   return arena;

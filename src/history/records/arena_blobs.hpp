@@ -11,8 +11,13 @@
 /// The names of an arena's blobs. Each blob is one zstd frame.
 namespace tickarena {
 
-/// The format of SequencerEntry, SequencerSnapshot and a stored ArenaRecord.
-inline constexpr uint32_t kPartitionFormatVersion = 1;
+/// The format of SequencerEntry, SequencerSnapshot and a stored ArenaRecord. Earlier versions are
+/// still read, and their entries are applied by the rules of their version.
+inline constexpr uint32_t kPartitionFormatVersion = 2;
+
+[[nodiscard]] constexpr bool is_supported_partition_format(uint32_t format_version) {
+  return format_version >= 1 && format_version <= kPartitionFormatVersion;
+}
 
 /// The state before `first_tick`, with which the history or an experiment begins: the scene for
 /// tick 1, and otherwise a checkpoint.
@@ -39,7 +44,8 @@ void retire_start_tick(pb::ArenaRecord& arena, Tick first_tick);
 [[nodiscard]] std::string get_next_blob_name(const pb::ArenaRecord& arena);
 
 /// Returns what parse_arena_record() reads.
-[[nodiscard]] Bytes serialize_arena_record(const pb::ArenaRecord& arena);
+[[nodiscard]] Bytes serialize_arena_record(const pb::ArenaRecord& arena,
+                                           uint32_t format_version = kPartitionFormatVersion);
 /// Fails with kCorruptData or kUnsupportedVersion.
 Result<pb::ArenaRecord> parse_arena_record(ByteView content);
 

@@ -18,13 +18,13 @@ struct CommittedEntry {
 };
 
 /// Checks a serialized Protobuf message whose field 1 is its format version.
-inline Result<void> check_entry_version(ByteView payload, uint64_t expected_version) {
+inline Result<void> check_entry_version(ByteView payload, uint64_t version_max) {
   constexpr uint64_t kVersionTag = 1 << 3;
   ByteReader reader(payload);
   const uint64_t version = reader.read_varint() == kVersionTag ? reader.read_varint() : 0;
-  if (version != expected_version) {
-    return make_error(ErrorCode::kUnsupportedVersion, "it has format_version={}, expected {}",
-                      version, expected_version);
+  if (version == 0 || version > version_max) {
+    return make_error(ErrorCode::kUnsupportedVersion, "it has format_version={}, expected 1 to {}",
+                      version, version_max);
   }
   return {};
 }

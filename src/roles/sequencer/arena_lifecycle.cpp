@@ -104,7 +104,8 @@ void ArenaLifecycle::archive_arena(ArenaId arena_id, const pb::ArenaArchival& ar
   archived.set_blob_name_digest(digest);
   archived.set_used_at_unix_s(arena->used_at_unix_s());
   table_.get_catalog().insert_arena(archived);
-  blobs_.write(record_name, serialize_arena_record(*arena));
+  // The entry's version, so that a replay of the WAL writes the bytes that other members hold.
+  blobs_.write(record_name, serialize_arena_record(*arena, table_.get_entry_version()));
   table_.erase_arena(*arena);
 }
 

@@ -104,9 +104,9 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
     return make_error(ErrorCode::kCorruptData, "snapshot of partition_id={} does not parse",
                       partition_id_);
   }
-  if (parsed.format_version() != kPartitionFormatVersion) {
+  if (!is_supported_partition_format(parsed.format_version())) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "snapshot of partition_id={} has format_version={}, expected {}",
+                      "snapshot of partition_id={} has format_version={}, expected 1 to {}",
                       partition_id_, parsed.format_version(), kPartitionFormatVersion);
   }
   std::optional<ArenaCatalog> catalog = ArenaCatalog::load(parsed.archived_arenas());

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/log_generation.hpp"
+#include "history/records/arena_blobs.hpp"
 #include "history/records/participant_index.hpp"
 #include "roles/sequencer/arena_catalog.hpp"
 #include "roles/sequencer/snapshot_writer.hpp"
@@ -43,6 +44,10 @@ class ArenaTable {
   /// Precedes the removal of ticks from the tail of `arena`.
   void prepare_tail_removal(pb::ArenaRecord& arena);
 
+  /// The format version of the entry that is being applied, which selects the rules for it.
+  void set_entry_version(uint32_t version) { entry_version_ = version; }
+  [[nodiscard]] uint32_t get_entry_version() const { return entry_version_; }
+
   /// Returns `preferred_id` if it belongs to this partition and follows every earlier id.
   ArenaId allocate_arena_id(ArenaId preferred_id);
   /// Keeps the ids through `last_number` for arenas that prefer them.
@@ -72,6 +77,7 @@ class ArenaTable {
   }
 
   PartitionId partition_id_;
+  uint32_t entry_version_ = kPartitionFormatVersion;
   uint64_t last_serial_number_ = 0;
   uint64_t reserved_serial_number_ = 0;
   LogGeneration log_generation_;

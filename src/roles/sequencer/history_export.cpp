@@ -122,7 +122,9 @@ void ArenaService::read_stored_data(const pb::ReadStoredDataRequest& request,
   } else {
     context_.blobs.read_record(arena_id, archived->archival_count(),
                                [responder](const Result<pb::ArenaRecord>& record) {
-                                 send_data(responder, record.map(serialize_arena_record));
+                                 send_data(responder, record.map([](const pb::ArenaRecord& stored) {
+                                   return serialize_arena_record(stored);
+                                 }));
                                });
   }
 }

@@ -89,7 +89,8 @@ tl::unexpected<Error> PartitionState::make_lookup_error(ArenaId arena_id) const 
 }
 
 void PartitionState::apply_entry(pb::SequencerEntry& entry, StateObserver* observer) {
-  TICKARENA_ASSERT_EQ(entry.format_version(), kPartitionFormatVersion);
+  TICKARENA_ASSERT(is_supported_partition_format(entry.format_version()));
+  table_.set_entry_version(entry.format_version());
   for (pb::ControlRecord& record : *entry.mutable_records()) {
     apply_record(record, observer);
   }

@@ -306,9 +306,9 @@ TEST(StoredFormats, PartitionFileAndArenaRecordOfAnUnknownVersionAreRefused) {
             "log/partition-0001: version=2 is not the supported 1");
 
   pb::ArenaRecord arena;
-  arena.set_format_version(2);
+  arena.set_format_version(3);
   EXPECT_EQ(parse_arena_record(arena.SerializeAsString()).error().message,
-            "arena record has format_version=2, expected 1");
+            "arena record has format_version=3, expected 1 to 2");
 }
 
 }  // namespace
