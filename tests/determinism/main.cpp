@@ -92,8 +92,9 @@ void fuzz_commands(uint64_t seed) {
   Random random(seed);
   CommandStream stream(
       seed % 8 == 0 ? CommandStream::Profile::kHeap : CommandStream::Profile::kExtreme, seed);
-  Engine engine = stream.create_engine(static_cast<uint32_t>(random.draw_below(80)),
-                                       seed % 3 == 0 ? kOldestEngineVersion : kNewestEngineVersion);
+  Engine engine = stream.create_engine(
+      static_cast<uint32_t>(random.draw_below(80)),
+      std::min(kOldestEngineVersion + static_cast<uint32_t>(seed % 5), kNewestEngineVersion));
   for (int tick = 0; tick < 200; ++tick) {
     stream.issue_commands(engine);
     if (random.draw_below(40) == 0) {

@@ -37,6 +37,15 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 14, 10, 300, 0x62df9947ad024074, {2, 2}},
     PinnedRun{CommandStream::Profile::kHeap, 15, 60, 200, 0x6f0821af73d1d8f3, {1, 2}},
     PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0x283c0d8e83748609, {1, 2}},
+    PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0x5de156321b23eea9, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0x50ddbc89965ef361, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0xaae6966acf507a33, {3, 3}},
+    PinnedRun{CommandStream::Profile::kHeap, 20, 100, 120, 0x006e5c6b74943bb2, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0xd4b2fbb7ec7a2f05, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0xa3149579c20e0684, {3, 3}},
+    PinnedRun{CommandStream::Profile::kHeap, 23, 10, 200, 0xf197533df4c7b202, {3, 3}},
+    PinnedRun{CommandStream::Profile::kHeap, 24, 40, 120, 0xbb252238c0ed71a2, {2, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0x6728182abf468376, {1, 3}},
 };
 
 /// `verify-short` skips longer runs, which take minutes without optimization.

@@ -328,23 +328,12 @@ void FaultInjector::hang_disk() {
 void FaultInjector::diverge_replica() {
   const auto fault = static_cast<ReplicaFault>(random_.draw_below(3));
   const ArenaId arena_id = draw_participant().get_arena_id();
-  SimulatedNode* node = &draw_node(NodeRole::kSimulator);
-  // A corrupt sleeping body is not in the hash until the scrub reaches it. If two replicas have the
-  // same one displaced, they can agree on its absence from a collision: a faulty majority.
-  const bool is_sleeping_fault = fault == ReplicaFault::kSleepingBody;
-  if (SimulatedNode* corrupt_node = find_sleeping_fault_node(arena_id);
-      is_sleeping_fault && corrupt_node != nullptr) {
-    node = corrupt_node;
-  }
-  if (node->is_running()) {
+  if (SimulatedNode& node = draw_node(NodeRole::kSimulator); node.is_running()) {
     spdlog::info("FAULT corrupt arena {} on {} (ReplicaFault {})", arena_id,
-                 node->machine->get_host(), fmt::underlying(fault));
-    Simulator& simulator = *node->node->find_simulator();
-    if (simulator.inject_fault(fault, arena_id) && is_sleeping_fault) {
-      sleeping_faults_[arena_id] = {node, *simulator.find_replica_id(arena_id)};
-    }
+                 node.machine->get_host(), fmt::underlying(fault));
+    node.node->find_simulator()->inject_fault(fault, arena_id);
     if (random_.draw_below(3) == 0) {
-      expose_corrupt_replica(*node);
+      expose_corrupt_replica(node);
     }
   }
 }
@@ -369,19 +358,6 @@ void FaultInjector::expose_corrupt_replica(const SimulatedNode& simulator) {
     participant.stop();
     schedule_client_start(participant, random_.draw_duration(20ms, 60ms));
   }
-}
-
-SimulatedNode* FaultInjector::find_sleeping_fault_node(ArenaId arena_id) const {
-  const auto entry = sleeping_faults_.find(arena_id);
-  if (entry == sleeping_faults_.end()) {
-    return nullptr;
-  }
-  // A restart does not suffice: the replica's frames count until the log replaces it.
-  const auto [node, replica_id] = entry->second;
-  const bool is_replaced =
-      node->is_running() &&
-      node->node->find_simulator()->find_replica_id(arena_id).value_or(replica_id) != replica_id;
-  return is_replaced ? nullptr : node;
 }
 
 void FaultInjector::corrupt_router_view() {

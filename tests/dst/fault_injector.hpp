@@ -29,11 +29,6 @@ class FaultInjector {
  private:
   using Fault = void (FaultInjector::*)();
 
-  struct CorruptReplica {
-    SimulatedNode* node = nullptr;
-    ReplicaId replica_id;
-  };
-
   void kill_node();
   void kill_role();
   void cut_cluster_power();
@@ -80,8 +75,6 @@ class FaultInjector {
   void expose_corrupt_replica(const SimulatedNode& simulator);
   /// Asks the controller through a gateway, and ignores a refusal.
   void send_node_request(const SimulatedNode& node, pb::NodeAction action);
-  /// Returns the node whose replica of `arena_id` may still count with a corrupt sleeping body.
-  [[nodiscard]] SimulatedNode* find_sleeping_fault_node(ArenaId arena_id) const;
   /// Runs `undo` after a random time, or in heal().
   void schedule_undo(Task undo);
   [[nodiscard]] Duration draw_fault_duration();
@@ -106,7 +99,6 @@ class FaultInjector {
   Instant next_fault_time_;
   int added_node_count_ = 0;
   std::multimap<Instant, Task> undos_;
-  std::map<ArenaId, CorruptReplica> sleeping_faults_;
 };
 
 }  // namespace tickarena::dst

@@ -149,6 +149,35 @@ bool exceeds_student_size(const physics::Shape& shape) {
          std::any_of(shape.vertices.begin(), shape.vertices.end(), is_too_large);
 }
 
+Result<void> validate_fields(const Command& command) {
+  return std::visit(
+      Overloaded{
+          [](const ForceCommand& force) -> Result<void> {
+            TICKARENA_RETURN_IF_ERROR(physics::validate_force(force.force, force.torque));
+            return validate_duration(force.duration_ticks);
+          },
+          [](const DriveCommand& drive) -> Result<void> {
+            TICKARENA_RETURN_IF_ERROR(physics::validate_drive(drive.left_speed, drive.right_speed));
+            return validate_duration(drive.duration_ticks);
+          },
+          [](const SpawnCommand& spawn) { return physics::validate_body(spawn.body); },
+          [](const JointCommand& joint) { return physics::validate_joint(joint.joint); },
+          [](const FittedJointCommand& fitted) -> Result<void> {
+            TICKARENA_RETURN_IF_ERROR(physics::validate_joint(fitted.joint));
+            return physics::validate_joint_fields(fitted.joint);
+          },
+          [](const SetMotorCommand& motor) { return validate_motor(motor); },
+          [](const RemoveParticipantCommand& remove) -> Result<void> {
+            if (remove.participant_id.value == 0) {
+              return make_error(ErrorCode::kInvalidArgument, "participant_id=0 names nobody");
+            }
+            return {};
+          },
+          [](const auto&) { return Result<void>(); },
+      },
+      command);
+}
+
 }  // namespace
 
 std::string_view get_status_name(CommandStatus status) {
@@ -181,37 +210,14 @@ Result<Command> decode_command(ByteView bytes) {
                       "command of type={} and size={} has a wrong size or an unknown enumerator",
                       type, bytes.size());
   }
-  TICKARENA_RETURN_IF_ERROR(validate_command(*command));
+  TICKARENA_RETURN_IF_ERROR(validate_fields(*command));
   return *command;
 }
 
 Result<void> validate_command(const Command& command) {
-  return std::visit(
-      Overloaded{
-          [](const ForceCommand& force) -> Result<void> {
-            TICKARENA_RETURN_IF_ERROR(physics::validate_force(force.force, force.torque));
-            return validate_duration(force.duration_ticks);
-          },
-          [](const DriveCommand& drive) -> Result<void> {
-            TICKARENA_RETURN_IF_ERROR(physics::validate_drive(drive.left_speed, drive.right_speed));
-            return validate_duration(drive.duration_ticks);
-          },
-          [](const SpawnCommand& spawn) { return physics::validate_body(spawn.body); },
-          [](const JointCommand& joint) { return physics::validate_joint(joint.joint); },
-          [](const FittedJointCommand& fitted) -> Result<void> {
-            TICKARENA_RETURN_IF_ERROR(physics::validate_joint(fitted.joint));
-            return physics::validate_joint_fields(fitted.joint);
-          },
-          [](const SetMotorCommand& motor) { return validate_motor(motor); },
-          [](const RemoveParticipantCommand& remove) -> Result<void> {
-            if (remove.participant_id.value == 0) {
-              return make_error(ErrorCode::kInvalidArgument, "participant_id=0 names nobody");
-            }
-            return {};
-          },
-          [](const auto&) { return Result<void>(); },
-      },
-      command);
+  TICKARENA_RETURN_IF_ERROR(validate_fields(command));
+  const auto* spawn = std::get_if<SpawnCommand>(&command);
+  return spawn != nullptr ? physics::validate_spin(spawn->body) : Result<void>();
 }
 
 bool requires_teacher(const Command& command) {

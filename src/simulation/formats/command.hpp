@@ -178,11 +178,15 @@ struct SetSpawnLockedCommand {
   bool operator==(const SetSpawnLockedCommand&) const = default;
 };
 
+/// The sender of the commands that come from the HTTP API. No participant has this id.
+inline constexpr ParticipantId kApiSender{UINT32_MAX};
+
 /// Removes a participant's rover, bodies and joints.
 struct RemoveParticipantCommand {
   static constexpr uint8_t kType = 20;
   ParticipantId participant_id;
-  /// Whether the participant's later student commands fail. False lifts an earlier block.
+  /// Whether the participant's later student commands fail. False lifts an earlier block; from
+  /// engine version 3, not if the sender is kApiSender, which clears offline students with it.
   bool is_blocked = true;
 
   bool operator==(const RemoveParticipantCommand&) const = default;
@@ -244,10 +248,11 @@ enum class CommandStatus : uint8_t {
 /// Does not validate.
 [[nodiscard]] Bytes encode_command(const Command& command);
 
-/// Accepts untrusted bytes. Returns kMalformed or, from validate_command(), kInvalidArgument.
+/// Accepts untrusted bytes. Returns kMalformed, or kInvalidArgument for a value that no engine
+/// version accepts.
 [[nodiscard]] Result<Command> decode_command(ByteView bytes);
 
-/// Checks what does not depend on the state of the world.
+/// Checks what does not depend on the state of the world, under the newest engine version.
 [[nodiscard]] Result<void> validate_command(const Command& command);
 
 /// Returns true if only a teacher or an admin may send `command`. Students may send the others.

@@ -113,6 +113,9 @@ struct JointDefinition {
 
 [[nodiscard]] Result<void> validate_settings(const Settings& settings);
 [[nodiscard]] Result<void> validate_body(const BodyDefinition& definition);
+/// Refuses an angular velocity that the stepper would cap. `definition` must pass validate_body().
+/// Stored scenes, commands and checkpoints need not pass this.
+[[nodiscard]] Result<void> validate_spin(const BodyDefinition& definition);
 [[nodiscard]] Result<void> validate_joint(const JointDefinition& definition);
 /// Refuses a field that differs from its default but has no effect on the joint.
 /// `has_spring_fields` states that `frequency` or `damping_ratio` was given, whatever its value.

@@ -1,4 +1,5 @@
 #include <array>
+#include <cstdlib>
 #include <string_view>
 
 #include "simulation/formats/definitions.hpp"
@@ -118,6 +119,30 @@ Result<void> validate_body(const BodyDefinition& definition) {
       check_range("density_kg_m2", definition.density, kDensityMin, kDensityMax));
   TICKARENA_RETURN_IF_ERROR(check_range("friction", definition.friction, 0, kFrictionMax));
   return check_range("restitution", definition.restitution, 0, kRestitutionMax);
+}
+
+Result<void> validate_spin(const BodyDefinition& definition) {
+  const Shape& shape = definition.shape;
+  Fixed radius = 0;
+  if (shape.type == ShapeType::kPolygon) {
+    const Vector2 centroid = compute_centroid(shape);
+    for (uint32_t index = 0; index < shape.vertex_count; ++index) {
+      radius = std::max(radius, compute_length(shape.vertices[index] - centroid));
+    }
+  } else {
+    radius =
+        shape.type == ShapeType::kBox ? compute_length(shape.half_extents) : shape.half_extents.x;
+  }
+  // Rounding the radius down and the limit up admits a value that is exactly at the limit.
+  const int64_t limit = (int64_t{kSpeedMax} << kFixedFractionBits) / (radius - 1) + 1;
+  if (std::abs(definition.angular_velocity) > limit) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "angular_velocity_rad_s={:g} exceeds {:g}, at which the body's farthest "
+                      "point moves at {:g} m/s",
+                      to_double(definition.angular_velocity), to_double(narrow(limit)),
+                      to_double(kSpeedMax));
+  }
+  return {};
 }
 
 Result<void> validate_joint(const JointDefinition& definition) {

@@ -25,6 +25,8 @@ inline constexpr uint32_t kHoldCountMax = 8192;
 inline constexpr uint32_t kHoldsPerParticipantMax = 16;
 /// Radius, half extent or vertex coordinate of a body that a student spawns.
 inline constexpr physics::Fixed kStudentHalfExtentMax = physics::to_fixed(2);
+/// Every participant of an arena has an id up to this one, and can be blocked.
+inline constexpr uint32_t kParticipantIdMax = 65'536;
 /// A reset recreates every body, which takes longer than a tick in a full arena.
 inline constexpr uint32_t kResetIntervalTicks = 60;
 

@@ -218,6 +218,14 @@ int64_t compute_velocity_change(const BodyProperties& properties, Force force) {
   return (doubled + (force < 0 ? -1 : 1)) / 2;
 }
 
+Precise compute_precise_velocity_change(const BodyProperties& properties, int64_t force) {
+  constexpr int kShift =
+      kMassFractionBits + kFixedFractionBits + kPreciseShift - kForceFractionBits;
+  constexpr Precise kChangeMax = to_precise(int64_t{kFixedOne} << 16);
+  const Int128 change = (Int128{force} << kShift) / (Int128{properties.mass} * kSubstepsPerSecond);
+  return static_cast<Precise>(std::clamp<Int128>(change, -kChangeMax, kChangeMax));
+}
+
 Result<BodyId> Engine::create_body(const BodyDefinition& definition, bool is_asleep) {
   State& state = *state_;
   TICKARENA_RETURN_IF_ERROR(validate_body(definition));

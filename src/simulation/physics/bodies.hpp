@@ -39,5 +39,8 @@ void register_body(State& state, BodyIndex index);
 
 /// Returns the change in a dynamic body's velocity that `force` causes in one substep.
 [[nodiscard]] int64_t compute_velocity_change(const BodyProperties& properties, Force force);
+/// The same without rounding, for a sum of forces. Saturates at 2^16 m/s.
+[[nodiscard]] Precise compute_precise_velocity_change(const BodyProperties& properties,
+                                                      int64_t force);
 
 }  // namespace tickarena::physics

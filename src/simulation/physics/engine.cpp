@@ -95,6 +95,10 @@ uint64_t Engine::compute_hash() const {
   return hash_state(*state_);
 }
 
+uint64_t Engine::compute_scrub_hash(uint64_t window_index) const {
+  return hash_scrub_window(*state_, window_index);
+}
+
 void Engine::corrupt_body(BodyIndex index, uint32_t seed) {
   Vector2& position = state_->bodies[index].transform.position;
   position.x += (position.x > 0 ? -1 : 1) * (to_fixed(0.01) + static_cast<Fixed>(seed & 0xFFFF));

@@ -39,6 +39,15 @@ struct BodyState {
   bool operator==(const BodyState&) const = default;
 };
 
+/// A sum of forces and torques, in the unit of Force.
+struct NetForce {
+  int64_t x = 0;
+  int64_t y = 0;
+  int64_t torque = 0;
+
+  bool operator==(const NetForce&) const = default;
+};
+
 struct RayHit {
   BodyId body_id;
   Fixed distance = 0;
@@ -99,7 +108,10 @@ class Engine {
 
   /// Adds a force at the center of mass and a torque, for the next step only. Wakes the body unless
   /// all are zero. Ignores a body that is not dynamic. The arguments must pass validate_force().
+  /// Each call caps the acceleration, so several forces on one body need apply_net_force().
   void apply_force(BodyIndex index, Vector2 force, Force torque);
+  /// The same for a sum of valid forces.
+  void apply_net_force(BodyIndex index, const NetForce& force);
   /// Drives the body as a differential-drive rover for the next step only. The body faces its +x
   /// axis and has a wheel on each side; the arguments are the wheels' ground speeds and must pass
   /// validate_drive(). Ignores a body that is not dynamic.
@@ -151,6 +163,9 @@ class Engine {
   /// Returns the angle of a revolute or weld joint, in [-pi, pi] rad; the travel of a prismatic
   /// joint; or the distance between the anchors of another joint.
   [[nodiscard]] std::optional<Fixed> find_joint_position(JointId joint_id) const;
+  /// Estimates the acceleration, in rad/s^2 or m/s^2, that the motor of an existing joint can give
+  /// the bodies that it moves, as if their other joints were rigid. Saturates.
+  [[nodiscard]] Fixed estimate_motor_acceleration(JointId joint_id) const;
   /// Both return ids in ascending order.
   [[nodiscard]] std::vector<JointId> get_joint_ids() const;
   [[nodiscard]] std::vector<JointId> get_joint_ids(BodyIndex index) const;
@@ -163,13 +178,18 @@ class Engine {
   void cast_rays(Vector2 origin, std::span<const Angle> directions, Fixed length,
                  std::span<std::optional<RayHit>> hits) const;
 
-  /// Returns true if the circle, whose `radius` is at most kMovingHalfExtentMax, overlaps any body.
-  /// May also return true for a circle that only comes close to a corner.
-  [[nodiscard]] bool overlaps_circle(Vector2 center, Fixed radius) const;
+  /// Returns true if the circle, whose `radius` is at most kMovingHalfExtentMax, overlaps any body
+  /// but `ignored_id`. May also return true for a circle that only comes close to a corner.
+  [[nodiscard]] bool overlaps_circle(Vector2 center, Fixed radius, BodyId ignored_id = {}) const;
+  /// Returns true if so many bodies contain `position` that create_body() refuses it.
+  [[nodiscard]] bool is_position_full(Vector2 position) const;
 
-  /// Hashes everything that affects a later step, in time proportional to the awake bodies. Memory
-  /// corruption in a sleeping or static body changes the hash within 512 steps.
+  /// Hashes everything that affects a later step. Memory corruption changes the hash at once if it
+  /// is in a pose or velocity, and otherwise within 512 steps.
   [[nodiscard]] uint64_t compute_hash() const;
+  /// Rereads a few bodies and joints. 512 consecutive values of `window_index` cover all of them,
+  /// so that an engine that does not step can be checked.
+  [[nodiscard]] uint64_t compute_scrub_hash(uint64_t window_index) const;
 
   /// Appends a checkpoint to `output`. Equal states give equal bytes.
   void save(Bytes& output) const;
@@ -180,7 +200,7 @@ class Engine {
   [[nodiscard]] std::optional<std::string> find_difference(const Engine& other) const;
 
   /// Fault injection: displaces the body by 1 to 10 cm, as a memory error would. Different values
-  /// of `seed` give different displacements. The hash shows that at once if the body is awake.
+  /// of `seed` give different displacements.
   void corrupt_body(BodyIndex index, uint32_t seed = 0);
 
  private:

@@ -30,7 +30,27 @@ Fixed compute_wheel_effort(Fixed speed, Fixed target_speed, Fixed damping) {
 
 }  // namespace
 
+void Engine::apply_net_force(BodyIndex index, const NetForce& force) {
+  const BodyProperties& properties = state_->properties[index];
+  if (properties.type != BodyType::kDynamic || force == NetForce{}) {
+    return;
+  }
+  disturb_body(*state_, index);
+  Body& body = state_->bodies[index];
+  const int32_t dither = compute_dither(*state_);
+  const Int128 spin_change = Int128{compute_precise_velocity_change(properties, force.torque)} *
+                             body.extent.inverse_gyration_radius;
+  add_velocity_change(
+      body.activity, round_precise(compute_precise_velocity_change(properties, force.x), dither),
+      round_precise(compute_precise_velocity_change(properties, force.y), dither),
+      round_precise(static_cast<Precise>(spin_change >> kInverseRadiusFractionBits), dither));
+}
+
 void Engine::apply_force(BodyIndex index, Vector2 force, Force torque) {
+  if (get_rules(state_->version).has_force_dither) {
+    apply_net_force(index, {force.x, force.y, torque});
+    return;
+  }
   const BodyProperties& properties = state_->properties[index];
   if (properties.type != BodyType::kDynamic || (force == Vector2{} && torque == 0)) {
     return;

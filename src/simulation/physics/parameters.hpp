@@ -28,6 +28,19 @@ inline constexpr int32_t kContactImpulseMax = to_q<kImpulseFractionBits>(128);
 /// A joint impulse is normalized in the same way, in Q11.20.
 inline constexpr int32_t kJointImpulseMax = to_fixed(256);
 
+/// A velocity or impulse in Q31.32, for values that would be too coarse as a Fixed.
+using Precise = int64_t;
+inline constexpr int kPreciseShift = 12;
+
+constexpr Precise to_precise(int64_t fixed_value) {
+  return fixed_value * (1 << kPreciseShift);
+}
+
+/// Returns the nearest Q11.20 value after adding the Q1.30 `dither` of its last bit.
+constexpr int64_t round_precise(Precise value, int32_t dither) {
+  return shift_rounded(value + (dither >> (kUnitFractionBits - kPreciseShift)), kPreciseShift);
+}
+
 /// A body may sleep after it has been slow for this many steps.
 inline constexpr int32_t kRestStepCount = 30;
 

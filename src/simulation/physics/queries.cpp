@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "simulation/physics/bodies.hpp"
+#include "simulation/physics/joints.hpp"
 #include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
@@ -12,11 +13,18 @@ namespace {
 /// The farthest that a point of a body moves along one axis in a step, by translation and rotation.
 constexpr Fixed kStepTravelMax = 2 * kSpeedMax / kStepsPerSecond;
 
+/// Ray::margin of a sensor, which covers the gap that rounding leaves between touching bodies.
+constexpr Fixed kSensorMargin = to_fixed(0.00005);
+/// Ray::margin of a body's center. No body fits through a gap of twice this width.
+constexpr Fixed kCenterMargin = kHalfExtentMin / 4;
+
 struct Ray {
   Vector2 origin;
   /// Q1.30.
   Vector2 direction;
   Fixed length = 0;
+  /// Under Rules::has_watertight_rays, the ray hits a body that it misses by at most this.
+  Fixed margin = kSensorMargin;
 };
 
 struct Intersection {
@@ -28,11 +36,11 @@ struct Intersection {
 /// The circle's center is the origin of the ray's frame.
 std::optional<Intersection> intersect_circle(const Ray& ray, Fixed radius) {
   const Vector2 center = rotate_inverse(-ray.origin, ray.direction);
-  if (std::abs(center.y) >= radius) {
+  if (std::abs(center.y) >= radius + ray.margin) {
     return std::nullopt;
   }
-  const Fixed half_chord =
-      narrow(compute_square_root(int64_t{radius} * radius - int64_t{center.y} * center.y));
+  const Fixed half_chord = narrow(compute_square_root(
+      std::max<int64_t>(int64_t{radius} * radius - int64_t{center.y} * center.y, 0)));
   const Fixed distance = center.x - half_chord;
   if (distance < 0 || distance > ray.length) {
     return std::nullopt;
@@ -40,12 +48,14 @@ std::optional<Intersection> intersect_circle(const Ray& ray, Fixed radius) {
   return Intersection{distance, rotate(normalize({-half_chord, -center.y}), ray.direction)};
 }
 
-std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& polygon) {
+/// Moves each edge outward by `offset`.
+std::optional<Intersection> intersect_edges(const Ray& ray, const Polygon& polygon, Fixed offset) {
   std::optional<Intersection> entry;
   int64_t exit_distance = ray.length;
   for (const Polygon::Edge& edge : polygon.get_edges()) {
     const Vector2 normal = edge.get_normal();
-    const int64_t height = dot(ray.origin - edge.get_start(), normal);
+    const int64_t height =
+        dot(ray.origin - edge.get_start(), normal) - (int64_t{offset} << kUnitFractionBits);
     const int32_t descent = -project(ray.direction, normal);
     if (height < 0) {
       exit_distance = descent < 0 ? std::min(exit_distance, height / descent) : exit_distance;
@@ -58,22 +68,33 @@ std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& pol
   return entry && entry->distance <= exit_distance ? entry : std::nullopt;
 }
 
+std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& polygon) {
+  const std::optional<Intersection> exact = intersect_edges(ray, polygon, 0);
+  const std::optional<Intersection> grazing = intersect_edges(ray, polygon, ray.margin);
+  if (!grazing || (exact && exact->normal == grazing->normal)) {
+    return exact;
+  }
+  return Intersection{std::min(grazing->distance + ray.margin, ray.length), grazing->normal};
+}
+
 std::optional<Intersection> intersect_body(const State& state, BodyIndex index, const Ray& ray) {
+  const Fixed margin = get_rules(state.version).has_watertight_rays ? ray.margin : 0;
   const Body& body = state.bodies[index];
   const Vector2 origin = ray.origin - body.transform.position;
   const Vector2 half_extents = body.extent.half_extents;
   if (std::abs(project(origin, rotate_quarter_turn(ray.direction))) >
-      half_extents.x + half_extents.y) {
+      half_extents.x + half_extents.y + margin) {
     return std::nullopt;
   }
   if (state.properties[index].shape_type == ShapeType::kCircle) {
-    return intersect_circle({origin, ray.direction, ray.length}, half_extents.x);
+    return intersect_circle({origin, ray.direction, ray.length, margin}, half_extents.x);
   }
   const Vector2 rotation = body.transform.rotation;
   Polygon buffer;
-  std::optional<Intersection> intersection = intersect_polygon(
-      {rotate_inverse(origin, rotation), rotate_inverse(ray.direction, rotation), ray.length},
-      get_polygon(state, index, buffer));
+  std::optional<Intersection> intersection =
+      intersect_polygon({rotate_inverse(origin, rotation), rotate_inverse(ray.direction, rotation),
+                         ray.length, margin},
+                        get_polygon(state, index, buffer));
   if (intersection) {
     intersection->normal = rotate(intersection->normal, rotation);
   }
@@ -127,8 +148,15 @@ void stop_at_static_body(State& state, const Workspace::Sweep& sweep, QueryBudge
   // The ray runs a little farther, so that rounding cannot leave the center just inside.
   const Fixed clearance = kContactDistance / 2;
   const Vector2 direction = normalize(position - start);
-  const Ray ray{start, direction, project(position - start, direction) + clearance};
-  if (const auto hit = find_nearest_hit(state, *candidates, ray)) {
+  const Ray ray{start, direction, project(position - start, direction) + clearance, kCenterMargin};
+  std::span<uint16_t> obstacles = *candidates;
+  if (get_rules(state.version).has_watertight_rays) {
+    const auto removed = std::ranges::remove_if(obstacles, [&](BodyIndex index) {
+      return is_collision_disabled(state, sweep.index, index);
+    });
+    obstacles = obstacles.first(obstacles.size() - removed.size());
+  }
+  if (const auto hit = find_nearest_hit(state, obstacles, ray)) {
     position = compute_point(ray, std::max(hit->distance - clearance, 0));
     position = {clamp_magnitude(position.x, kCoordinateMax),
                 clamp_magnitude(position.y, kCoordinateMax)};
@@ -191,11 +219,18 @@ void Engine::cast_rays(Vector2 origin, std::span<const Angle> directions, Fixed 
   }
 }
 
-bool Engine::overlaps_circle(Vector2 center, Fixed radius) const {
+bool Engine::overlaps_circle(Vector2 center, Fixed radius, BodyId ignored_id) const {
   const Vector2 margin{radius + kStepTravelMax, radius + kStepTravelMax};
   return std::ranges::any_of(
       query_bodies(*state_, make_bounding_box(center - margin, center + margin)),
-      [&](BodyIndex index) { return overlaps_body(*state_, index, center, radius); });
+      [&](BodyIndex index) {
+        return state_->properties[index].id != ignored_id &&
+               overlaps_body(*state_, index, center, radius);
+      });
+}
+
+bool Engine::is_position_full(Vector2 position) const {
+  return is_point_covered(*state_, position, kStackedBodyCountMax);
 }
 
 }  // namespace tickarena::physics

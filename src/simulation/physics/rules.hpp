@@ -4,7 +4,8 @@
 
 namespace tickarena::physics {
 
-/// Every difference between engine versions. No other code compares version numbers.
+/// Every difference between engine versions in the stepper, whose other code compares no version
+/// numbers.
 struct Rules {
   /// A body is slow only if it would stay at rest. Otherwise every speed below 0.05 m/s is slow.
   bool has_exact_rest;
@@ -23,6 +24,15 @@ struct Rules {
   bool has_exact_springs;
   /// A substep corrects 5/64 of an overlap. Otherwise it corrects 4/64.
   bool has_stiff_contacts;
+  /// Forces, motors and travel below the resolution of their formats act on average.
+  bool has_force_dither;
+  /// A ray hits a body that it only grazes, so that it cannot pass between two that touch. A static
+  /// body does not stop a body whose collision with it is disabled.
+  bool has_watertight_rays;
+  /// A running motor keeps its bodies awake.
+  bool has_awake_motors;
+  /// Every hash reads the pose of every body. Otherwise a resting one waits for the scrub.
+  bool has_complete_hash;
 };
 
 constexpr Rules get_rules(EngineVersion version) {
@@ -32,7 +42,11 @@ constexpr Rules get_rules(EngineVersion version) {
           .has_impact_solver = version >= 2,
           .has_dither = version >= 2,
           .has_exact_springs = version >= 2,
-          .has_stiff_contacts = version >= 2};
+          .has_stiff_contacts = version >= 2,
+          .has_force_dither = version >= 3,
+          .has_watertight_rays = version >= 3,
+          .has_awake_motors = version >= 3,
+          .has_complete_hash = version >= 3};
 }
 
 }  // namespace tickarena::physics

@@ -96,6 +96,11 @@ void keep_moving_islands_awake(const State& state, std::span<const BodyIndex> bo
   }
 }
 
+bool is_motor_running(const JointDefinition& joint) {
+  return (joint.type == JointType::kRevolute || joint.type == JointType::kPrismatic) &&
+         joint.motor_speed != 0 && joint.motor_force_max != 0;
+}
+
 }  // namespace
 
 void wake_island(State& state, BodyIndex index) {
@@ -155,6 +160,10 @@ bool put_islands_to_sleep(State& state, const ContactGraph& graph) {
   state.awake_joints.for_each([&](uint32_t joint_index) {
     const auto [index_a, index_b] = state.joints[joint_index].body_indices;
     finder.unite(state, index_a, index_b);
+    if (get_rules(state.version).has_awake_motors &&
+        is_motor_running(state.joints[joint_index].definition)) {
+      finder.keep_awake(state.awake_bodies.contains(index_a) ? index_a : index_b);
+    }
   });
   // Without gravity the two bounds are equal.
   if (get_rules(state.version).has_exact_rest && state.settings.gravity != Vector2{}) {

@@ -47,8 +47,10 @@ class FieldHasher {
   size_t field_count_ = 0;
 };
 
-uint64_t hash_scrub_window(const State& state) {
-  const uint32_t first_index = state.step_count % kScrubPeriod;
+}  // namespace
+
+uint64_t hash_scrub_window(const State& state, uint64_t window_index) {
+  const uint32_t first_index = window_index % kScrubPeriod;
   uint64_t sum = 0;
   for (BodyIndex index = first_index; index < state.bodies.size(); index += kScrubPeriod) {
     if (state.properties[index].id != BodyId{}) {
@@ -62,8 +64,6 @@ uint64_t hash_scrub_window(const State& state) {
   }
   return mix_bits(sum);
 }
-
-}  // namespace
 
 uint64_t hash_body_constants(const State& state, BodyIndex index) {
   FieldHasher hasher(Domain::kBodyConstants, index);
@@ -95,7 +95,15 @@ uint64_t hash_joint_variables(const State& state, uint32_t joint_index) {
 uint64_t hash_state(const State& state) {
   FieldHasher engine_hasher(Domain::kEngine, state.version);
   visit_engine_fields(state, engine_hasher);
-  uint64_t hash = engine_hasher.get_hash() + state.resting_hash + hash_scrub_window(state);
+  uint64_t hash =
+      engine_hasher.get_hash() + state.resting_hash + hash_scrub_window(state, state.step_count);
+  if (get_rules(state.version).has_complete_hash && !state.bodies.empty()) {
+    // Two replicas that have displaced one sleeping body differently could otherwise agree that it
+    // is absent from a collision or a ray.
+    static_assert(std::has_unique_object_representations_v<Body>);
+    hash += hash_bytes(
+        {reinterpret_cast<const char*>(state.bodies.data()), state.bodies.size() * sizeof(Body)});
+  }
   state.awake_bodies.for_each([&](BodyIndex index) {
     FieldHasher hasher(Domain::kAwakeBody, index);
     visit_body_variables(state, index, hasher);

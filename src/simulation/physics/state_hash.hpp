@@ -15,6 +15,7 @@ inline constexpr uint32_t kScrubPeriod = 512;
 [[nodiscard]] uint64_t hash_joint_constants(const State& state, uint32_t joint_index);
 [[nodiscard]] uint64_t hash_joint_variables(const State& state, uint32_t joint_index);
 
+[[nodiscard]] uint64_t hash_scrub_window(const State& state, uint64_t window_index);
 [[nodiscard]] uint64_t hash_state(const State& state);
 
 }  // namespace tickarena::physics

@@ -151,6 +151,9 @@ physics::BodyDefinition read_body(const FieldReader& field) {
       member.check_result(physics::validate_body(body));
     }
   }
+  if (body.angular_velocity != 0 && physics::validate_body(body)) {
+    field.get_member("angular_velocity").check_result(physics::validate_spin(body));
+  }
   if (const FieldReader density = field.get_member("density");
       density.is_present() && body.type != physics::BodyType::kDynamic) {
     density.fail("the field would have no effect: it needs a dynamic body");

@@ -12,7 +12,8 @@ namespace {
 using enum CommandStatus;
 using tl::unexpected;
 
-/// Bounds the state that teachers' commands can add.
+/// Bounds the state that teachers' commands can add. From engine version 3, it applies only to ids
+/// that no participant can have.
 constexpr size_t kBlockedParticipantCountMax = 4096;
 
 CommandStatus convert_engine_error(const Error& error) {
@@ -110,6 +111,9 @@ CommandExecutor::Outcome CommandExecutor::apply(const DriveCommand& command) {
 }
 
 CommandExecutor::Outcome CommandExecutor::apply(const SpawnCommand& command) {
+  if (state_.engine.get_version() >= 3 && !physics::validate_spin(command.body)) {
+    return unexpected(kInvalid);
+  }
   Ownership& ownership = state_.ownership;
   const uint32_t quota =
       state_.controls.permissions.body_quota + (ownership.rovers.contains(sender_) ? 1 : 0);
@@ -215,15 +219,18 @@ CommandExecutor::Outcome CommandExecutor::apply(const ReturnRoverCommand& comman
       return unexpected(kNotPermitted);
     }
     const physics::BodyIndex index = *state_.engine.find_body(body_id);
-    const StartPose start = select_return_pose(body_id, state_);
-    if (const auto result = state_.engine.validate_position(index, start.position); !result) {
+    const std::optional<StartPose> start = select_return_pose(body_id, state_);
+    if (!start) {
+      return unexpected(kArenaFull);
+    }
+    if (const auto result = state_.engine.validate_position(index, start->position); !result) {
       return unexpected(convert_engine_error(result.error()));
     }
     for (const JointId joint_id : state_.engine.get_joint_ids(index)) {
       remove_joint(joint_id);
     }
     // Cannot fail: the position is valid, and the rover is dynamic and has no joints.
-    std::ignore = state_.engine.set_pose(index, {start.position, start.angle});
+    std::ignore = state_.engine.set_pose(index, {start->position, start->angle});
     state_.holds.erase_if([&](const auto& entry) { return entry.key.body_id == body_id; });
     // Viewers replace an added body that exists, also while the world is paused.
     if (std::ranges::count(events_.added_bodies, body_id) == 0) {
@@ -280,6 +287,22 @@ CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/)
   if (!scene) {
     return unexpected(kInvalid);
   }
+  std::optional<WorldState> previous_state;
+  if (state_.engine.get_version() >= 3) {
+    previous_state.emplace(state_);
+  }
+  const size_t added_body_count = events_.added_bodies.size();
+  const bool is_complete = restore_scene(*scene);
+  if (!is_complete && previous_state) {
+    state_ = std::move(*previous_state);
+    events_.added_bodies.resize(added_body_count);
+  } else {
+    events_.is_reset = true;
+  }
+  return is_complete ? Outcome(0) : unexpected(kArenaFull);
+}
+
+bool CommandExecutor::restore_scene(const Scene& scene) {
   physics::Engine& engine = state_.engine;
   for (physics::BodyIndex index = engine.get_body_index_limit(); index-- > 0;) {
     if (index < engine.get_body_index_limit() && engine.get_body_id(index).value != 0) {
@@ -292,13 +315,12 @@ CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/)
   state_.motor_targets = {};
   state_.rover_starts = {};
   state_.counters = {.next_reset_tick = {state_.tick.value + kResetIntervalTicks}};
-  events_.is_reset = true;
   // The scene fitted an empty engine before, so this fails only once the ids are exhausted.
-  bool is_complete = populate_scene(*scene, state_).has_value();
+  bool is_complete = populate_scene(scene, state_).has_value();
   for (const auto& [owner, rover_id] : previous.rovers.get_entries()) {
     is_complete = add_rover(owner).has_value() && is_complete;
   }
-  return is_complete ? Outcome(0) : unexpected(kArenaFull);
+  return is_complete;
 }
 
 CommandExecutor::Outcome CommandExecutor::apply(const SetSpawnLockedCommand& command) {
@@ -309,9 +331,13 @@ CommandExecutor::Outcome CommandExecutor::apply(const SetSpawnLockedCommand& com
 CommandExecutor::Outcome CommandExecutor::apply(const RemoveParticipantCommand& command) {
   Ownership& ownership = state_.ownership;
   const ParticipantId participant_id = command.participant_id;
+  const bool has_lasting_blocks = state_.engine.get_version() >= 3;
   if (!command.is_blocked) {
-    ownership.blocked_participants.erase(participant_id);
-  } else if (ownership.blocked_participants.contains(participant_id) ||
+    if (!has_lasting_blocks || sender_ != kApiSender) {
+      ownership.blocked_participants.erase(participant_id);
+    }
+  } else if ((has_lasting_blocks && participant_id.value <= kParticipantIdMax) ||
+             ownership.blocked_participants.contains(participant_id) ||
              ownership.blocked_participants.get_size() < kBlockedParticipantCountMax) {
     ownership.blocked_participants.assign(participant_id, sender_);
   } else {

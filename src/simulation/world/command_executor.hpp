@@ -56,6 +56,8 @@ class CommandExecutor {
                                              uint32_t quota) const;
 
   Outcome set_hold(const HoldKey& key, const Hold& hold);
+  /// Returns false if a body or joint did not fit.
+  bool restore_scene(const Scene& scene);
   Outcome add_rover(ParticipantId owner);
   void remove_body(BodyId body_id);
   void remove_joint(JointId joint_id);

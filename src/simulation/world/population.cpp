@@ -19,10 +19,11 @@ StartPose draw_pose(const Rectangle& area, Random& random) {
            static_cast<physics::Fixed>(random.draw_between(area.minimum.y, area.maximum.y))}};
 }
 
-StartPose select_start_pose(const WorldState& state, uint32_t& placement_count) {
+StartPose select_start_pose(const WorldState& state, uint32_t& placement_count,
+                            BodyId ignored_id = {}) {
   const RoverPlacement& placement = state.scene->rovers;
   const auto is_free = [&](const StartPose& pose) {
-    return !state.engine.overlaps_circle(pose.position, kRoverClearance);
+    return !state.engine.overlaps_circle(pose.position, kRoverClearance, ignored_id);
   };
   const auto pose_count = static_cast<uint32_t>(placement.start_poses.size());
   for (uint32_t attempt = 0; attempt < std::min(pose_count, kStartPoseAttemptCount); ++attempt) {
@@ -37,6 +38,45 @@ StartPose select_start_pose(const WorldState& state, uint32_t& placement_count) 
     pose = draw_pose(placement.area, random);
   }
   return pose;
+}
+
+/// Returns `pose` if a body may be created there. Otherwise searches at growing distances from it,
+/// within the scene's bounds.
+StartPose avoid_full_position(const WorldState& state, const StartPose& pose) {
+  const Rectangle& bounds = state.scene->bounds;
+  Random random(state.counters.placement_count);
+  physics::Vector2 position = pose.position;
+  physics::Fixed distance = kRoverClearance;
+  for (uint32_t attempt = 0;
+       attempt < kRandomPoseAttemptCount && state.engine.is_position_full(position); ++attempt) {
+    position =
+        pose.position + draw_pose({{-distance, -distance}, {distance, distance}}, random).position;
+    position = {std::clamp(position.x, bounds.minimum.x, bounds.maximum.x),
+                std::clamp(position.y, bounds.minimum.y, bounds.maximum.y)};
+    distance = std::min(distance + distance / 8, physics::kCoordinateMax);
+  }
+  return {position, pose.angle};
+}
+
+std::optional<StartPose> find_free_return_pose(BodyId rover_id, const WorldState& state) {
+  // A start may be closer to a wall than kRoverClearance, so the rover's width is the last resort.
+  constexpr physics::Vector2 kHalfExtents = kRoverDefinition.shape.half_extents;
+  constexpr physics::Fixed kClearanceMin = std::min(kHalfExtents.x, kHalfExtents.y) * 15 / 16;
+  std::optional<StartPose> other_start;
+  for (const physics::Fixed clearance : {kRoverClearance, kClearanceMin}) {
+    if (const StartPose start = state.rover_starts.get_value(rover_id);
+        state.rover_starts.contains(rover_id) &&
+        !state.engine.overlaps_circle(start.position, clearance, rover_id)) {
+      return start;
+    }
+    if (uint32_t placement_count = state.counters.placement_count; !other_start) {
+      other_start = select_start_pose(state, placement_count, rover_id);
+    }
+    if (!state.engine.overlaps_circle(other_start->position, clearance, rover_id)) {
+      return other_start;
+    }
+  }
+  return std::nullopt;
 }
 
 /// Sets `target_anchor` to the point of `source_anchor` in the frame of `target`.
@@ -105,7 +145,10 @@ Result<void> fit_anchors(const physics::BodyDefinition& body_a,
 }
 
 Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
-  const StartPose pose = select_start_pose(state, state.counters.placement_count);
+  StartPose pose = select_start_pose(state, state.counters.placement_count);
+  if (state.engine.get_version() >= 3) {
+    pose = avoid_full_position(state, pose);
+  }
   physics::BodyDefinition rover = kRoverDefinition;
   rover.position = pose.position;
   rover.angle = pose.angle;
@@ -120,7 +163,10 @@ Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
   return body_id;
 }
 
-StartPose select_return_pose(BodyId rover_id, const WorldState& state) {
+std::optional<StartPose> select_return_pose(BodyId rover_id, const WorldState& state) {
+  if (state.engine.get_version() >= 3) {
+    return find_free_return_pose(rover_id, state);
+  }
   if (state.rover_starts.contains(rover_id)) {
     const StartPose start = state.rover_starts.get_value(rover_id);
     const physics::Vector2 position =

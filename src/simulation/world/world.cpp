@@ -1,5 +1,6 @@
 #include "simulation/world/world.hpp"
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <tuple>
@@ -26,11 +27,14 @@ void clear_events(TickEvents& events) {
   events.removed_joints.clear();
 }
 
-/// Sets a speed in proportion to the remaining distance.
+/// Sets a speed in proportion to the remaining distance. From engine version 3, half of the motor's
+/// force also suffices to brake from that speed within the distance.
 void steer_motor(JointId joint_id, const MotorTarget& target, physics::Engine& engine) {
   constexpr int64_t kGainPerSecond = 12;
+  const bool has_braking_limit = engine.get_version() >= 3;
   // Within this distance the motor stops, so that its bodies can sleep.
   constexpr int64_t kTolerance = physics::to_fixed(0.001);
+  const int64_t tolerance = has_braking_limit ? kTolerance / 4 : kTolerance;
   constexpr int64_t kTurn = physics::to_fixed(physics::kRadiansPerTurn);
   const physics::JointDefinition joint = *engine.find_joint(joint_id);
   int64_t distance = int64_t{target.position} - *engine.find_joint_position(joint_id);
@@ -38,12 +42,36 @@ void steer_motor(JointId joint_id, const MotorTarget& target, physics::Engine& e
       std::abs(distance) > kTurn / 2) {
     distance -= distance > 0 ? kTurn : -kTurn;
   }
-  const physics::Fixed speed =
-      std::abs(distance) > kTolerance
-          ? physics::clamp_magnitude(distance * kGainPerSecond, target.speed_max)
-          : 0;
+  physics::Fixed speed = std::abs(distance) > tolerance
+                             ? physics::clamp_magnitude(distance * kGainPerSecond, target.speed_max)
+                             : 0;
+  if (speed != 0 && has_braking_limit) {
+    const int64_t square = std::abs(distance) * engine.estimate_motor_acceleration(joint_id);
+    speed = physics::clamp_magnitude(speed, physics::narrow(physics::compute_square_root(square)));
+  }
   // Cannot fail, because the target passed is_valid_motor_target().
   std::ignore = engine.set_motor(joint_id, speed, joint.motor_force_max);
+}
+
+/// Applies the sum of the held forces on each body, so that only that sum is capped.
+void apply_net_forces(const FlatMap<HoldKey, Hold>& holds, physics::Engine& engine) {
+  thread_local std::vector<std::pair<BodyId, Hold>> forces;
+  forces.clear();
+  for (const auto& [key, hold] : holds.get_entries()) {
+    if (key.kind == HoldKind::kForce) {
+      forces.emplace_back(key.body_id, hold);
+    }
+  }
+  std::ranges::sort(forces, {}, &std::pair<BodyId, Hold>::first);
+  for (auto entry = forces.begin(); entry != forces.end();) {
+    const BodyId body_id = entry->first;
+    physics::NetForce sum;
+    for (; entry != forces.end() && entry->first == body_id; ++entry) {
+      const Hold& hold = entry->second;
+      sum = {sum.x + hold.vector.x, sum.y + hold.vector.y, sum.torque + hold.torque};
+    }
+    engine.apply_net_force(*engine.find_body(body_id), sum);
+  }
 }
 
 uint64_t hash_words(std::span<const uint64_t> words) {
@@ -124,14 +152,18 @@ void World::prefetch(PrefetchStage stage) const {
 
 void World::step() {
   physics::Engine& engine = state_.engine;
+  const bool has_net_forces = engine.get_version() >= 3;
   for (auto& [key, hold] : state_.holds.get_mutable_entries()) {
     const physics::BodyIndex index = *engine.find_body(key.body_id);
-    if (key.kind == HoldKind::kForce) {
-      engine.apply_force(index, hold.vector, hold.torque);
-    } else {
+    if (key.kind == HoldKind::kDrive) {
       engine.apply_drive(index, hold.vector.x, hold.vector.y);
+    } else if (!has_net_forces) {
+      engine.apply_force(index, hold.vector, hold.torque);
     }
     --hold.remaining_step_count;
+  }
+  if (has_net_forces) {
+    apply_net_forces(state_.holds, engine);
   }
   state_.holds.erase_if([](const auto& entry) { return entry.value.remaining_step_count == 0; });
   for (const auto& [joint_id, target] : state_.motor_targets.get_entries()) {
@@ -144,10 +176,14 @@ void World::step() {
 uint64_t World::compute_hash() const {
   const Ownership& ownership = state_.ownership;
   const Counters& counters = state_.counters;
+  // The engine's own scrub advances only when it steps.
+  const uint64_t scrub_hash = state_.controls.is_paused && state_.engine.get_version() >= 3
+                                  ? state_.engine.compute_scrub_hash(state_.tick.value)
+                                  : 0;
   const std::array<uint64_t, 11> words = {
       state_.hash,
       state_.tick.value,
-      state_.engine.compute_hash(),
+      state_.engine.compute_hash() + scrub_hash,
       pack_controls(state_.controls),
       uint64_t{counters.non_dynamic_body_count} << 32 | counters.placement_count,
       counters.next_reset_tick.value,

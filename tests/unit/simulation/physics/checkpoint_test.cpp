@@ -228,9 +228,9 @@ TEST(StateHash, CoversEverySavedField) {
   EXPECT_GT(accepted_count, checkpoint.size() / 2);
 }
 
-TEST(StateHash, ShowsACorruptAwakeBodyAtOnceAndASleeperWithinTheScrubPeriod) {
+TEST(StateHash, VersionTwoShowsACorruptAwakeBodyAtOnceAndASleeperWithinTheScrubPeriod) {
   for (const bool is_asleep : {false, true}) {
-    TestWorld world(kTopDown);
+    TestWorld world(kTopDown, 2);
     for (int index = 0; index < 700; ++index) {
       world.add_body({.shape = make_ball(0.2), .position = to_fixed(0.5 * index, 0)}, is_asleep);
     }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <cstdlib>
 #include <functional>
 #include <vector>
 
@@ -37,10 +38,16 @@ inline Shape make_polygon_crate(double half_width, double half_height) {
                        to_fixed(-half_width, half_height), to_fixed(-half_width, -half_height)}};
 }
 
+/// TICKARENA_TEST_ENGINE_VERSION selects an older version, to see which tests it fails.
+inline EngineVersion get_tested_version() {
+  const char* version = std::getenv("TICKARENA_TEST_ENGINE_VERSION");
+  return version != nullptr ? std::stoul(version) : kNewestEngineVersion;
+}
+
 /// An engine whose operations are expected to succeed.
 class TestWorld {
  public:
-  explicit TestWorld(const Settings& settings, EngineVersion version = kNewestEngineVersion)
+  explicit TestWorld(const Settings& settings, EngineVersion version = get_tested_version())
       : engine(settings, version) {}
 
   BodyIndex add_body(const BodyDefinition& definition, bool is_asleep = false) {

@@ -38,14 +38,15 @@ TEST(EngineUpgrade, ParticipantCannotSendIt) {
 
 TEST(EngineUpgrade, CheckpointOfEveryTickContinuesToSameHash) {
   World world = create_version_one_world();
-  const Bytes upgrade = encode_engine_upgrade(2);
-  const TickCommand command{{}, false, upgrade};
-  for (uint64_t tick = 1; tick <= 120; ++tick) {
+  for (uint32_t tick = 1; tick < 60 * physics::kNewestEngineVersion; ++tick) {
+    const physics::EngineVersion version = 1 + (tick - 1) / 60;
+    const Bytes upgrade = encode_engine_upgrade(version + 1);
+    const TickCommand command{{}, false, upgrade};
     Bytes checkpoint;
     world.save(checkpoint);
-    ASSERT_EQ(read_engine_version(checkpoint), tick <= 60 ? 1 : 2);
+    ASSERT_EQ(read_engine_version(checkpoint), version);
     World loaded = World::load(checkpoint).value();
-    const std::span commands(&command, tick == 60 ? 1 : 0);
+    const std::span commands(&command, tick % 60 == 0 ? 1 : 0);
     world.run_tick(commands);
     loaded.run_tick(commands);
     ASSERT_EQ(loaded.find_difference(world), std::nullopt) << tick;

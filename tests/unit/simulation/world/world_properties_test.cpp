@@ -1,0 +1,254 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "../physics/property_sweep.hpp"
+#include "simulation/scene/scene_document.hpp"
+#include "simulation/world/world.hpp"
+
+namespace tickarena::world {
+namespace {
+
+using physics::run_trials;
+using physics::to_double;
+using physics::to_fixed;
+using physics::to_force;
+using physics::Trial;
+
+/// A world of physics::get_tested_version().
+class CommandedWorld {
+ public:
+  static constexpr ParticipantId kTeacherId{100'000};
+
+  explicit CommandedWorld(std::string_view document) : world(create_world(document)) {}
+
+  /// Runs one tick, and returns its first result.
+  CommandResult run_commands(const std::vector<std::pair<ParticipantId, Command>>& commands) {
+    std::vector<Bytes> payloads;
+    payloads.reserve(commands.size());
+    std::vector<TickCommand> tick_commands;
+    tick_commands.reserve(commands.size());
+    for (const auto& [sender, command] : commands) {
+      tick_commands.push_back(
+          {sender, sender >= kTeacherId, payloads.emplace_back(encode_command(command))});
+    }
+    world.run_tick(tick_commands);
+    const std::vector<CommandResult>& results = world.get_events().results;
+    return results.empty() ? CommandResult{} : results.front();
+  }
+
+  CommandResult run_command(const Command& command, ParticipantId sender = kTeacherId) {
+    return run_commands({{sender, command}});
+  }
+
+  void run_for(double seconds) {
+    for (int tick = 0; tick < seconds * 60; ++tick) {
+      world.run_tick({});
+    }
+  }
+
+  [[nodiscard]] physics::BodyState get_state(BodyId body_id) const {
+    return world.get_engine().get_body_state(world.get_engine().find_body(body_id).value());
+  }
+
+  [[nodiscard]] double get_joint_position(uint32_t joint_id) const {
+    return to_double(world.get_engine().find_joint_position({joint_id}).value());
+  }
+
+  World world;
+
+ private:
+  static World create_world(std::string_view document) {
+    Scene scene = decode_scene(scene::compile_scene(document).value()).value();
+    scene.engine_version = physics::get_tested_version();
+    return World::create(encode_scene(scene)).value();
+  }
+};
+
+SpawnCommand make_wall_spawn(double half_size, double x, double y) {
+  return {{.type = physics::BodyType::kStatic,
+           .shape = physics::make_crate(half_size, half_size),
+           .position = to_fixed(x, y)}};
+}
+
+TEST(WorldProperty, ForcesOfSeveralSendersAddUpBeforeTheCap) {
+  run_trials(60, [](Trial& trial) {
+    const double radius = trial.draw_magnitude("radius", 0.05, 1);
+    const double mass = 5 * std::numbers::pi * radius * radius;
+    const double acceleration = trial.draw_uniform("acceleration", -50, 50);
+    const double force = trial.draw_magnitude("force", 100, 14'000);
+    CommandedWorld arena(fmt::format(R"({{"bodies": [{{"radius": {}}}]}})", radius));
+    const auto make_force = [](double x, double y) {
+      return ForceCommand{{1}, {to_force(x), to_force(y)}, to_force(y), 30};
+    };
+    arena.run_commands({{{1}, make_force(force, force)},
+                        {{2}, make_force(force, -force)},
+                        {{3}, make_force(mass * acceleration - 2 * force, 0)}});
+    arena.run_for(0.6);
+    const physics::BodyState state = arena.get_state({1});
+    trial.expect_close("velocity_x", to_double(state.velocity.x), acceleration / 2, 0.001);
+    EXPECT_EQ(state.velocity.y, 0);
+    EXPECT_EQ(state.angular_velocity, 0);
+  });
+}
+
+TEST(WorldProperty, SlowMotorReachesItsTargetAfterAFastMove) {
+  run_trials(20, [](Trial& trial) {
+    const double speed = trial.draw_magnitude("speed", 0.0002, 0.003);
+    CommandedWorld arena(R"({"gravity": [0, -9.81],
+      "bodies": [{"name": "base", "type": "static", "radius": 0.1, "position": [-1, 0]},
+                 {"name": "carriage", "size": [0.5, 0.5]}],
+      "joints": [{"type": "prismatic", "body_a": "base", "body_b": "carriage",
+                  "motor_force_max": 30000}]})");
+    arena.run_command(SetMotorCommand{{1}, to_fixed(trial.draw_uniform("first_speed", 1, 10))});
+    arena.run_for(1);
+    const double target = arena.get_joint_position(1) + 0.005;
+    arena.run_command(SetMotorCommand{{1}, to_fixed(speed), to_fixed(target)});
+    arena.run_for(0.005 / speed + 2);
+    trial.expect_below("error", std::abs(arena.get_joint_position(1) - target), 0.001);
+    EXPECT_TRUE(arena.world.is_idle());
+  });
+}
+
+TEST(WorldProperty, WeakMotorBrakesInTimeForItsTarget) {
+  run_trials(20, [](Trial& trial) {
+    const double acceleration = trial.draw_magnitude("acceleration", 0.05, 20);
+    const double target = trial.draw_uniform("target", 0.1, 3);
+    const bool is_revolute = trial.draw_index("is_revolute", 2) == 1;
+    CommandedWorld arena(fmt::format(
+        R"({{"bodies": [{{"name": "base", "type": "static", "radius": 0.1}},
+                        {{"name": "wheel", "radius": 1}}],
+            "joints": [{{"type": "{}", "body_a": "base", "body_b": "wheel",
+                         "motor_force_max": {}}}]}})",
+        is_revolute ? "revolute" : "prismatic",
+        5 * std::numbers::pi * acceleration / (is_revolute ? 2 : 1)));
+    arena.run_command(SetMotorCommand{{1}, to_fixed(10), to_fixed(target)});
+    double position_max = 0;
+    for (int tick = 0; tick < 60 * (1 + 3 * std::sqrt(target / acceleration)); ++tick) {
+      arena.world.run_tick({});
+      position_max = std::max(position_max, arena.get_joint_position(1));
+    }
+    trial.expect_below("overshoot", position_max - target, 0.001);
+    trial.expect_below("error", std::abs(arena.get_joint_position(1) - target), 0.001);
+  });
+}
+
+TEST(WorldProperty, ResetKeepsEveryRoverOfACrowdedStart) {
+  CommandedWorld arena(R"({"kind": "empty", "rover_starts": [{"position": [0, 0]}],
+                           "rover_area": {"min": [-0.1, -0.1], "max": [0.1, 0.1]}})");
+  constexpr uint32_t kRoverCount = 70;
+  for (uint32_t id = 1; id <= kRoverCount; ++id) {
+    ASSERT_EQ(arena.run_command(ClaimRoverCommand{}, {id}).status, CommandStatus::kOk);
+    arena.run_for(0.1);
+  }
+  EXPECT_EQ(arena.run_command(ResetCommand{}).status, CommandStatus::kOk);
+  EXPECT_EQ(arena.world.get_ownership().rovers.get_size(), kRoverCount);
+}
+
+TEST(WorldProperty, ResetWithoutRoomForARoverChangesNothing) {
+  std::string bodies;
+  for (uint32_t index = 0; index < physics::kStackedBodyCountMax; ++index) {
+    bodies += fmt::format(R"({}{{"type": "static", "size": [30, 30]}})", index == 0 ? "" : ",");
+  }
+  CommandedWorld arena(fmt::format(R"({{"bodies": [{}]}})", bodies));
+  arena.run_command(RemoveBodyCommand{{1}});
+  ASSERT_EQ(arena.run_command(ClaimRoverCommand{}, {1}).status, CommandStatus::kOk);
+  World expected = arena.world;
+  expected.run_tick({});
+  EXPECT_EQ(arena.run_command(ResetCommand{}).status, CommandStatus::kArenaFull);
+  EXPECT_FALSE(arena.world.get_events().is_reset);
+  EXPECT_EQ(arena.world.find_difference(expected), std::nullopt);
+}
+
+TEST(WorldProperty, ReturnedRoverAvoidsABodyOnItsStart) {
+  run_trials(20, [](Trial& trial) {
+    CommandedWorld arena(R"({"kind": "empty", "rover_area": {"min": [0, 0], "max": [0, 0]},
+                             "rover_starts": [{"position": [0, 0]}, {"position": [0, 4]}]})");
+    const BodyId rover_id{arena.run_command(ClaimRoverCommand{}).value};
+    const physics::Fixed speed = to_fixed(trial.draw_uniform("speed", 0, 1.5));
+    const auto drive_rover = [&] {
+      arena.run_command(DriveCommand{rover_id, speed, speed, 60});
+      arena.run_for(3);
+    };
+    drive_rover();
+    arena.run_command(ReturnRoverCommand{rover_id});
+    EXPECT_EQ(arena.get_state(rover_id).pose.position, to_fixed(0, 0));
+    drive_rover();
+    arena.run_command(SetPausedCommand{true});
+    arena.run_command(make_wall_spawn(trial.draw_uniform("half_size", 0.1, 1), 0, 0));
+    arena.run_command(ReturnRoverCommand{rover_id});
+    EXPECT_EQ(arena.get_state(rover_id).pose.position, to_fixed(0, 4));
+    arena.run_command(make_wall_spawn(0.5, 0, 4));
+    EXPECT_EQ(arena.run_command(ReturnRoverCommand{rover_id}).status, CommandStatus::kArenaFull);
+  });
+}
+
+TEST(WorldProperty, ClearKeepsABlockThatATeacherCanLift) {
+  CommandedWorld arena(R"({"kind": "empty"})");
+  arena.run_command(ClaimRoverCommand{}, {2});
+  arena.run_command(RemoveParticipantCommand{{1}, true});
+  arena.run_command(RemoveParticipantCommand{{1}, false}, kApiSender);
+  arena.run_command(RemoveParticipantCommand{{2}, false}, kApiSender);
+  EXPECT_EQ(arena.world.get_ownership().rovers.get_size(), 0);
+  EXPECT_EQ(arena.run_command(ClaimRoverCommand{}, {1}).status, CommandStatus::kParticipantBlocked);
+  EXPECT_EQ(arena.run_command(ClaimRoverCommand{}, {2}).status, CommandStatus::kOk);
+  arena.run_command(RemoveParticipantCommand{{1}, false});
+  EXPECT_EQ(arena.run_command(ClaimRoverCommand{}, {1}).status, CommandStatus::kOk);
+}
+
+TEST(WorldProperty, LastParticipantIsRemovedAfterAllOthersWereBlocked) {
+  CommandedWorld arena(R"({"kind": "empty"})");
+  constexpr ParticipantId kLastId{kParticipantIdMax};
+  arena.run_command(ClaimRoverCommand{}, kLastId);
+  std::vector<std::pair<ParticipantId, Command>> removals;
+  for (uint32_t id = 1; id <= kLastId.value; ++id) {
+    removals.emplace_back(kApiSender, RemoveParticipantCommand{{id}, true});
+  }
+  EXPECT_EQ(arena.run_commands(removals).status, CommandStatus::kOk);
+  EXPECT_EQ(arena.world.get_ownership().rovers.get_size(), 0);
+  EXPECT_EQ(arena.run_command(ClaimRoverCommand{}, kLastId).status,
+            CommandStatus::kParticipantBlocked);
+}
+
+TEST(WorldProperty, CorruptionsOfOneSleepingBodyGiveDifferentHashesAtOnce) {
+  for (const bool is_paused : {false, true}) {
+    CommandedWorld arena(R"({"starts_asleep": true, "bodies": [{"radius": 0.2}]})");
+    arena.run_for(0.1);
+    arena.run_command(SetPausedCommand{is_paused});
+    std::array replicas{arena.world, arena.world, arena.world};
+    replicas[1].corrupt_body(/*is_awake=*/false, /*seed=*/1);
+    replicas[2].corrupt_body(/*is_awake=*/false, /*seed=*/2);
+    std::set<uint64_t> hashes;
+    for (World& replica : replicas) {
+      replica.run_tick({});
+      hashes.insert(replica.get_hash());
+    }
+    EXPECT_EQ(hashes.size(), 3) << "is_paused=" << is_paused;
+  }
+}
+
+TEST(WorldProperty, ExcessSpinIsRefusedUnlessItIsStored) {
+  const auto compile_body = [](std::string_view shape, double rate) {
+    return scene::compile_scene(
+        fmt::format(R"({{"bodies": [{{{}, "angular_velocity": {}}}]}})", shape, rate));
+  };
+  for (const std::string_view shape :
+       {R"("radius": 5)", R"("size": [6, 8])", R"("vertices": [[0, 0], [6, 0], [6, 8], [0, 8]])"}) {
+    EXPECT_TRUE(compile_body(shape, 12)) << shape;
+    const Result<Bytes> refused = compile_body(shape, -12.1);
+    ASSERT_FALSE(refused) << shape;
+    EXPECT_THAT(refused.error().message, testing::HasSubstr("angular_velocity_rad_s=-12.1"));
+  }
+  Scene stored = decode_scene(compile_body(R"("radius": 2)", 1).value()).value();
+  stored.engine_version = 2;
+  stored.bodies[0].angular_velocity = to_fixed(50);
+  const SpawnCommand spawn{stored.bodies[0]};
+  EXPECT_FALSE(validate_command(spawn));
+  CommandedWorld arena(R"({"kind": "empty"})");
+  EXPECT_EQ(arena.run_command(spawn).status, CommandStatus::kInvalid);
+  arena.world = World::create(encode_scene(stored)).value();
+  EXPECT_EQ(arena.run_command(spawn).status, CommandStatus::kOk);
+}
+
+}  // namespace
+}  // namespace tickarena::world
