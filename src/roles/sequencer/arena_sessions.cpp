@@ -39,12 +39,15 @@ ArenaSessions::ArenaSessions(LeaderContext& context, const pb::ArenaRecord& aren
 void ArenaSessions::attach(SessionConnection& connection, ParticipantId participant_id) {
   if (Result<void> admitted = check_link_capacity(connection.link_id);
       !admitted && !is_connected(participant_id)) {
-    // A session that reconnects keeps trying, because it may have unresolved commands.
+    // A session that reconnects keeps trying until the link has room.
     if (connection.epoch > 1) {
       admitted.error().code = ErrorCode::kOverloaded;
     }
-    context_.node.connections.close(connection, admitted.error());
-    return;
+    if (connection.epoch == 1 || connection.first_unresolved_sequence == 0) {
+      context_.node.connections.close(connection, admitted.error());
+      return;
+    }
+    connection.admission_error = admitted.error();
   }
   const SessionKey key{participant_id, connection.session_id};
   if (const auto previous = connections_.find(key); previous != connections_.end()) {
@@ -137,6 +140,9 @@ void ArenaSessions::confirm_connection(SessionConnection& connection,
   opened.set_tick_deadline_ns(
       to_nanoseconds(get_next_tick_deadline(context_.partition_id, now, now)));
   opened.mutable_saved_commands()->Add(outcomes.begin(), outcomes.end());
+  if (const std::optional<Error> error = std::exchange(connection.admission_error, {})) {
+    context_.node.connections.close(connection, *error);
+  }
 }
 
 Result<void> ArenaSessions::join_epoch(NodeId gateway_id, const pb::OpenSession& request) {
@@ -201,8 +207,9 @@ void ArenaSessions::close_revoked() {
 }
 
 bool ArenaSessions::is_connected(ParticipantId participant_id) const {
-  const auto position = connections_.lower_bound({participant_id, SessionId{}});
-  return position != connections_.end() && position->first.first == participant_id;
+  return std::any_of(connections_.lower_bound({participant_id, SessionId{}}),
+                     connections_.upper_bound({participant_id, SessionId{UINT64_MAX}}),
+                     [](const auto& entry) { return !entry.second->admission_error; });
 }
 
 Result<void> ArenaSessions::check_link_capacity(uint64_t link_id) const {
@@ -212,7 +219,8 @@ Result<void> ArenaSessions::check_link_capacity(uint64_t link_id) const {
   size_t participant_count = 0;
   ParticipantId previous_id;
   for (const auto& [key, connection] : connections_) {
-    if (connection->link_id == link_id && std::exchange(previous_id, key.first) != key.first) {
+    if (connection->link_id == link_id && !connection->admission_error &&
+        std::exchange(previous_id, key.first) != key.first) {
       ++participant_count;
     }
   }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/error.hpp"
 #include "base/ids.hpp"
@@ -30,6 +31,8 @@ struct SessionConnection {
   /// Both are set once the epoch is committed.
   ArenaSessions* sessions = nullptr;
   ParticipantId participant_id;
+  /// Set if its link is full: the connection only learns its outcomes, and then ends with this.
+  std::optional<Error> admission_error;
   /// True once SessionOpened is sent.
   bool is_open = false;
   /// The highest sequence number received or saved.
