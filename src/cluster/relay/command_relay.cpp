@@ -15,6 +15,8 @@ constexpr Duration kOpenTimeout = 3s;
 /// An open verifies a token and appends to the log, so it counts as several messages.
 constexpr double kOpenMessageCount = 4;
 constexpr uint32_t kOverloadRetryDelayMs = 500;
+/// Lets a client repeat a full burst on its next connection.
+constexpr double kIdentityBurstMax = 2 * CommandRelay::kMessageBurstMax;
 
 Result<TokenClaims> authorize_session(const TokenAuthority& authority, std::string_view token,
                                       std::chrono::sys_seconds wall_time) {
@@ -38,6 +40,7 @@ Result<void> validate_payload(ByteView payload, bool is_teacher) {
   }
   const Result<world::Command> command = world::decode_command(payload);
   TICKARENA_RETURN_IF_ERROR(command);
+  TICKARENA_RETURN_IF_ERROR(world::validate_command(*command));
   if (!is_teacher && world::requires_teacher(*command)) {
     return make_error(ErrorCode::kPermissionDenied, "the command needs role=teacher");
   }
@@ -122,10 +125,14 @@ void CommandRelay::remove_client(StreamId stream_id) {
   }
 }
 
+bool CommandRelay::is_verified_token(const Client& client, std::string_view token) const {
+  return !client.token.empty() && client.token == token &&
+         environment_.get_wall_time() < client.expires_at;
+}
+
 Result<void> CommandRelay::authenticate_client(Client& client, std::string_view token) {
   // A leader change reopens thousands of sessions at once, so a token is verified once per socket.
-  if (!client.token.empty() && client.token == token &&
-      environment_.get_wall_time() < client.expires_at) {
+  if (is_verified_token(client, token)) {
     return authority_.get_revocations()->check_credential(client.credential);
   }
   const Result<TokenClaims> claims =
@@ -152,7 +159,9 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEp
   }
   release_handle(client);
   client.open_request.set_epoch(request.epoch);
-  if (!charge_messages(client, kOpenMessageCount)) {
+  if (!charge_messages(client, kOpenMessageCount) ||
+      (!is_verified_token(client, request.token) &&
+       !client.verification_bucket.try_consume(environment_.get_time()))) {
     end_epoch(client, ErrorCode::kRateLimited, kOverloadRetryDelayMs);
     return {};
   }
@@ -171,7 +180,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEp
 }
 
 Result<void> CommandRelay::handle_request(Client& client, const protocol::SubmitCommand& command) {
-  const bool is_within_rate = charge_messages(client, 1);
+  const bool is_within_rate = charge_command(client);
   if (client.phase == Phase::kIdle) {
     // The client has been sent EpochEnded, and its next epoch resolves the command.
     return {};
@@ -185,10 +194,14 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
                       command.sequence, client.last_sequence);
   }
   client.last_sequence = command.sequence;
+  if (!is_within_rate && client.open_request.is_joinable()) {
+    end_epoch(client, ErrorCode::kRateLimited, kOverloadRetryDelayMs);
+    return {};
+  }
   const Result<void> validation =
       is_within_rate
           ? validate_payload(command.payload, client.open_request.is_teacher())
-          : make_error(ErrorCode::kRateLimited, "the connection exceeds {} messages per second",
+          : make_error(ErrorCode::kRateLimited, "the client exceeds {} messages per second",
                        kMessagesPerSecondMax);
   if (!validation && !client.open_request.is_joinable()) {
     send_message(client, protocol::Refusal{command.sequence, validation.error().code,
@@ -218,11 +231,28 @@ bool CommandRelay::charge_messages(Client& client, double message_count) {
   if (client.message_bucket.try_consume(environment_.get_time(), message_count)) {
     return true;
   }
+  throttle_client(client);
+  return false;
+}
+
+bool CommandRelay::charge_command(Client& client) {
+  if (!charge_messages(client, 1)) {
+    return false;
+  }
+  const std::pair identity(client.get_arena_id().value, client.credential.subject_hash);
+  if (command_buckets_.try_emplace(identity, kMessagesPerSecondMax, kIdentityBurstMax)
+          .first->second.try_consume(environment_.get_time())) {
+    return true;
+  }
+  throttle_client(client);
+  return false;
+}
+
+void CommandRelay::throttle_client(Client& client) {
   if (!std::exchange(client.is_throttled, true)) {
     record_coverage("gateway.client_throttled");
     transport_.set_reading(client.stream_id, false);
   }
-  return false;
 }
 
 void CommandRelay::send_open_request(Client& client) {
@@ -260,6 +290,7 @@ void CommandRelay::reset_session(Client& client) {
   release_handle(client);
   client = {.stream_id = client.stream_id,
             .message_bucket = client.message_bucket,
+            .verification_bucket = client.verification_bucket,
             .is_throttled = client.is_throttled};
 }
 
@@ -352,6 +383,10 @@ Instant CommandRelay::poll() {
 }
 
 void CommandRelay::check_clients(Instant now) {
+  erase_if(command_buckets_, [&](auto& entry) {
+    entry.second.refill(now);
+    return entry.second.get_token_count() >= kIdentityBurstMax;
+  });
   const std::shared_ptr<const RevocationSet> revocations = authority_.get_revocations();
   const std::chrono::sys_seconds wall_time = environment_.get_wall_time();
   for (auto entry = clients_.begin(); entry != clients_.end();) {

@@ -34,7 +34,8 @@ class RelayHost {
 /// Relays sessions between the WebSockets of one event loop and partition leaders.
 ///
 /// A command is forwarded at most once, under the handle of its epoch, or refused without being
-/// forwarded; if a copy could take another path, the leader decides on that refusal. Whenever an
+/// forwarded; if a copy could take another path, the leader decides on that refusal, and a flood
+/// ends the epoch instead. Whenever an
 /// outcome can no longer arrive, the client is told that its epoch ended.
 class CommandRelay final : private Poller {
  public:
@@ -42,6 +43,9 @@ class CommandRelay final : private Poller {
   /// stricter limit per identity is the sequencer's.
   static constexpr double kMessagesPerSecondMax = 200;
   static constexpr double kMessageBurstMax = 1024;
+  /// The signature checks of one connection. A client needs one for each token that it uses.
+  static constexpr double kVerificationsPerSecondMax = 0.2;
+  static constexpr double kVerificationBurstMax = 8;
 
   /// An acknowledgement waits this long for its tick's frame, to share that write.
   static constexpr Duration kAcknowledgementDelayMax = 12ms;
@@ -83,6 +87,7 @@ class CommandRelay final : private Poller {
     uint64_t last_sequence = 0;
     uint8_t protocol_version = 0;
     TokenBucket message_bucket{kMessagesPerSecondMax, kMessageBurstMax};
+    TokenBucket verification_bucket{kVerificationsPerSecondMax, kVerificationBurstMax};
     bool is_throttled = false;
 
     [[nodiscard]] ArenaId get_arena_id() const { return {open_request.arena_id()}; }
@@ -90,6 +95,7 @@ class CommandRelay final : private Poller {
 
   Instant poll() override;
 
+  [[nodiscard]] bool is_verified_token(const Client& client, std::string_view token) const;
   Result<void> authenticate_client(Client& client, std::string_view token);
   Result<void> handle_request(Client& client, const protocol::OpenEpoch& request);
   Result<void> handle_request(Client& client, const protocol::SubmitCommand& command);
@@ -100,6 +106,9 @@ class CommandRelay final : private Poller {
 
   /// Returns false, and stops reading from the client for a while, if it exceeds its message rate.
   bool charge_messages(Client& client, double message_count);
+  /// As charge_messages(), for one command, which also counts toward the rate of its identity.
+  bool charge_command(Client& client);
+  void throttle_client(Client& client);
   void send_open_request(Client& client);
   void release_handle(Client& client);
   void end_epoch(Client& client, ErrorCode code, uint32_t retry_after_ms = 0);
@@ -119,6 +128,9 @@ class CommandRelay final : private Poller {
   std::map<PartitionId, std::optional<NodeId>> leader_ids_;
   boost::unordered_flat_map<StreamId, std::unique_ptr<Client>, std::hash<StreamId>> clients_;
   boost::unordered_flat_map<uint64_t, Client*> clients_by_handle_;
+  /// By arena id and subject hash, so that a new connection gains no new burst. A full bucket is
+  /// removed.
+  boost::unordered_flat_map<std::pair<uint64_t, uint64_t>, TokenBucket> command_buckets_;
   uint64_t last_handle_;
   SessionBatcher batcher_;
   Bytes encoded_message_;

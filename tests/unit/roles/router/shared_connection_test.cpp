@@ -19,11 +19,16 @@ class SharedConnection : public RouterFixture, private WebSocketHandler, private
     transport_ = &machine.emplace<WebSocketTransport>(
         machine.start_process(), WebSocketOptions{.message_bytes_max = 1 << 20},
         static_cast<WebSocketHandler&>(*this));
-    stream_id_ = transport_->connect("ws://" + get_host(kRouterA) + ":80/v1/view").value();
     token_ = sign_token({.role = Role::kStudent,
                          .arena_id = kArenaId,
                          .subject = "ada",
                          .expires_at = viewer_environment_->get_wall_time() + 1h});
+    open_connection();
+  }
+
+  /// Leaves any earlier connection open.
+  void open_connection() {
+    stream_id_ = transport_->connect("ws://" + get_host(kRouterA) + ":80/v1/view").value();
     simulation_.run_for(100ms);
     transport_->send(stream_id_, protocol::encode(protocol::Subscribe{.token = token_}));
     open_epoch(1);
@@ -58,13 +63,19 @@ class SharedConnection : public RouterFixture, private WebSocketHandler, private
     sequencers_[kLeaderId]->links.network.flush();
   }
 
+  void send_message(const Bytes& message) { transport_->send(stream_id_, message); }
+
   std::map<MessageType, Instant> arrival_times_;
+  std::map<MessageType, int> message_counts_;
+  int forwarded_command_count_ = 0;
+  std::string token_;
   uint64_t handle_ = 0;
 
  private:
   void on_websocket_opened(StreamId /*stream_id*/) override {}
   void on_websocket_message(StreamId /*stream_id*/, ByteView message) override {
     arrival_times_[static_cast<MessageType>(message.front())] = viewer_environment_->get_time();
+    ++message_counts_[static_cast<MessageType>(message.front())];
   }
   void on_websocket_closed(StreamId /*stream_id*/, uint16_t code) override {
     ADD_FAILURE() << "closed with code=" << code;
@@ -73,6 +84,7 @@ class SharedConnection : public RouterFixture, private WebSocketHandler, private
   void on_peer_message(NodeId /*node_id*/, Channel /*channel*/, ByteView message) override {
     pb::SessionRequestBatch requests;
     ASSERT_TRUE(requests.ParseFromString(Bytes(message)));
+    forwarded_command_count_ += requests.commands_size();
     for (const pb::OpenSession& open : requests.opens()) {
       pb::SessionResponseBatch batch;
       handle_ = open.handle();
@@ -83,7 +95,6 @@ class SharedConnection : public RouterFixture, private WebSocketHandler, private
 
   WebSocketTransport* transport_ = nullptr;
   StreamId stream_id_;
-  std::string token_;
 };
 
 TEST_F(SharedConnection, AcknowledgementSharesTheWriteOfItsFrame) {
@@ -110,6 +121,37 @@ TEST_F(SharedConnection, SessionErrorLeavesTheViewAndAllowsANewEpoch) {
   wait_for_message(MessageType::kSessionError);
   wait_for_message(MessageType::kFrame);
   open_epoch(2);
+}
+
+TEST_F(SharedConnection, CommandFloodOfOneIdentityDoesNotReachTheLeader) {
+  constexpr int kConnectionCount = 8;
+  const Instant start = viewer_environment_->get_time();
+  for (int index = 0; index < kConnectionCount; ++index) {
+    open_connection();
+    for (uint64_t sequence = 1; sequence <= 3'000; ++sequence) {
+      send_message(protocol::encode(protocol::SubmitCommand{.sequence = sequence}));
+    }
+    simulation_.run_for(100ms);
+  }
+  const std::chrono::duration<double> elapsed = viewer_environment_->get_time() - start;
+  constexpr int kLoopCount = 2;
+  EXPECT_LE(forwarded_command_count_,
+            kLoopCount * (2 * CommandRelay::kMessageBurstMax +
+                          CommandRelay::kMessagesPerSecondMax * elapsed.count()));
+  EXPECT_EQ(message_counts_[MessageType::kEpochEnded], kConnectionCount);
+}
+
+TEST_F(SharedConnection, RepeatedInvalidTokensAreNotVerified) {
+  for (uint32_t epoch = 2; epoch < 102; ++epoch) {
+    send_message(protocol::encode(protocol::OpenEpoch{.epoch = epoch, .token = token_ + "A"}));
+  }
+  simulation_.run_for(500ms);
+  EXPECT_THAT(message_counts_[MessageType::kSessionError],
+              testing::AllOf(testing::Ge(1), testing::Le(10)));
+  EXPECT_EQ(message_counts_[MessageType::kSessionError] + message_counts_[MessageType::kEpochEnded],
+            100);
+  simulation_.run_for(5s);
+  open_epoch(102);
 }
 
 }  // namespace
