@@ -76,6 +76,8 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     return environment_.listen(address, options, *this);
   }
 
+  void set_connection_count_max(size_t count) { options_.connection_count_max = count; }
+
   void respond(StreamId stream_id, HttpResponse response) {
     if (HttpConnection* connection = find_connection(stream_id)) {
       send_response(*connection, std::move(response));
@@ -379,7 +381,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
   }
 
   Environment& environment_;
-  const HttpServerOptions options_;
+  HttpServerOptions options_;
   HttpHandler& handler_;
   std::map<StreamId, HttpConnection> connections_;
   /// Of the connections that wait for their client.
@@ -393,6 +395,10 @@ HttpServer::~HttpServer() = default;
 
 Result<void> HttpServer::listen(const std::string& address, const StreamOptions& options) {
   return implementation_->listen(address, options);
+}
+
+void HttpServer::set_connection_count_max(size_t count) {
+  implementation_->set_connection_count_max(count);
 }
 
 void HttpServer::respond(StreamId stream_id, HttpResponse response) {

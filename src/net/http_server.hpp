@@ -39,8 +39,8 @@ struct HttpServerOptions {
   /// Streams that have not been upgraded. At the limit, a new one replaces the one that has waited
   /// longest for a request.
   size_t connection_count_max = 4'096;
-  /// A stream is closed if receiving a request takes longer, or if a streamed request body or a
-  /// response stalls for longer.
+  /// A stream is closed if it is idle for longer, if receiving a request header takes longer, or if
+  /// a request body or a response stalls for longer.
   Duration transfer_timeout = 30s;
   /// Added to every response other than an upgrade.
   HttpHeaders response_headers;
@@ -54,6 +54,8 @@ class HttpServer {
   ~HttpServer();
 
   Result<void> listen(const std::string& address, const StreamOptions& options);
+  /// Replaces HttpServerOptions::connection_count_max.
+  void set_connection_count_max(size_t count);
 
   /// Does nothing if the stream has closed.
   void respond(StreamId stream_id, HttpResponse response);

@@ -48,7 +48,9 @@ void ArenaFeed::repeat_stream(size_t loop_index) {
   }
   updates.push_back({arena_id_, published_state_});
   if (arena_state_ == pb::ARENA_STATE_NOT_FOUND) {
-    updates.push_back({arena_id_, watch_error_});
+    // A leader forgets a watch that failed, and the arena may have been restored since.
+    arena_state_ = pb::ARENA_STATE_STARTING;
+    watch();
   }
 }
 
@@ -126,6 +128,7 @@ void ArenaFeed::start_generation(LogGeneration generation) {
 }
 
 void ArenaFeed::discard_frames() {
+  ++stream_version_;
   verifier_ = {};
   backlog_reporter_ = {};
   ring_.clear();
@@ -134,21 +137,30 @@ void ArenaFeed::discard_frames() {
   publish(StreamStart{generation_});
 }
 
+void ArenaFeed::fail_watch(const pb::WatchedArena& status) {
+  publish(std::make_shared<const Error>(
+      status.loss_message().empty()
+          ? Error{ErrorCode::kNotFound, fmt::format("arena_id={} does not exist", arena_id_)}
+          : Error{ErrorCode::kCorruptData, status.loss_message()}));
+  arena_state_ = pb::ARENA_STATE_NOT_FOUND;
+  are_revocations_current_ = false;
+  logged_replicas_.clear();
+  start_generation({status.log_generation()});
+}
+
 void ArenaFeed::handle_status(const pb::WatchedArena& status) {
   const LogGeneration generation{status.log_generation()};
+  if (status.state() == pb::ARENA_STATE_NOT_FOUND) {
+    fail_watch(status);
+    return;
+  }
   if (generation < generation_) {
     return;
   }
   if (generation > generation_) {
     start_generation(generation);
   }
-  if (status.state() == pb::ARENA_STATE_NOT_FOUND) {
-    watch_error_ = std::make_shared<const Error>(
-        status.loss_message().empty()
-            ? Error{ErrorCode::kNotFound, fmt::format("arena_id={} does not exist", arena_id_)}
-            : Error{ErrorCode::kCorruptData, status.loss_message()});
-    publish(watch_error_);
-  } else if (status.replica_set_version() < replica_set_version_) {
+  if (status.replica_set_version() < replica_set_version_) {
     return;
   }
   arena_state_ = status.state();
@@ -261,9 +273,9 @@ void ArenaFeed::advance_view(Instant now) {
     // Not kBackground: viewer loops may use every core, and joiners wait for this work.
     context_.environment.run_task(
         TaskQueue::kLive, job->builds_snapshot ? now : now + 1s, [job] { job->run(); },
-        [job, generation = generation_, weak_feed = weak_from_this()] {
+        [job, stream_version = stream_version_, weak_feed = weak_from_this()] {
           if (const std::shared_ptr<ArenaFeed> feed = weak_feed.lock();
-              feed && feed->generation_ == generation) {
+              feed && feed->stream_version_ == stream_version) {
             feed->finish_view_job(*job);
           }
         });

@@ -86,6 +86,8 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   /// Discards all that stems from the previous generation, whose newest ticks may be abandoned.
   void start_generation(LogGeneration generation);
   void discard_frames();
+  /// Ends the stream with the error that `status` describes.
+  void fail_watch(const pb::WatchedArena& status);
   /// Releases matched frames and starts whatever else is due.
   void advance(Instant now);
   void report_backlog(const VerifiedFrame& frame, Instant now);
@@ -101,6 +103,8 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   FeedContext& context_;
   ArenaId arena_id_;
   LogGeneration generation_;
+  /// Changes whenever the frames are discarded.
+  uint64_t stream_version_ = 0;
   Instant released_at_ = Instant::min();
   /// Of the newest frame, whose own memory has left the cache; Instant::min() if it has none.
   /// Before the first frame, the time at which the feed was created.
@@ -108,8 +112,6 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   boost::container::small_vector<size_t, 4> loop_indices_;
   std::optional<NodeId> leader_id_;
   pb::ArenaState arena_state_ = pb::ARENA_STATE_STARTING;
-  /// Set if `arena_state_` is ARENA_STATE_NOT_FOUND.
-  SharedError watch_error_;
   uint64_t replica_set_version_ = 0;
   std::vector<CountedReplica> logged_replicas_;
   bool has_had_student_ = false;

@@ -60,6 +60,8 @@ struct Viewer
   std::string subject;
   /// 0 without a sensor.
   uint64_t sensor_serial_number = 0;
+  /// Follows the last reading that was sent, of this sensor or an earlier one.
+  std::pair<LogGeneration, Tick> next_reading_position;
 };
 
 using ViewerList = boost::intrusive::list<Viewer, boost::intrusive::constant_time_size<false>>;
@@ -76,8 +78,6 @@ struct Audience {
   Bytes generation_message;
   FrameRing ring;
   protocol::StreamState state = protocol::StreamState::kLive;
-  /// Null while the arena can be watched.
-  SharedError watch_error;
   /// Null if the arena has revoked nothing.
   SharedRevocations revocations;
   ViewerPresence presence;

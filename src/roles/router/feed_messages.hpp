@@ -20,7 +20,8 @@ struct VerifiedSnapshot {
 
 using SharedSnapshot = std::shared_ptr<const VerifiedSnapshot>;
 
-/// Why the arena cannot be watched. It closes every viewer.
+/// Why the arena cannot be watched. It closes the present viewers, and says nothing about later
+/// ones.
 using SharedError = std::shared_ptr<const Error>;
 
 /// Precedes the frames of `generation`. It also starts each repetition of the stream for a loop
@@ -35,6 +36,7 @@ using SharedRevocations = std::shared_ptr<const RevocationSet>;
 struct VerifiedReading {
   /// See FeedRequest::sensor_serial_number.
   uint64_t sensor_serial_number = 0;
+  Tick tick;
   /// A protocol::SensorReading.
   Bytes message;
 };

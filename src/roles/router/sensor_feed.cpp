@@ -92,7 +92,7 @@ std::optional<SensorFeed::Match> SensorFeed::add_reading(ReplicaId replica_id,
   sensor.votes.remove_votes([&](const auto& vote) { return vote.tick <= tick; });
   const protocol::SensorReading message{sensor.request.message.sensor_id, reading.payload()};
   return Match{sensor.loop_index, std::make_shared<const VerifiedReading>(VerifiedReading{
-                                      sensor.serial_number, protocol::encode(message)})};
+                                      sensor.serial_number, tick, protocol::encode(message)})};
 }
 
 void SensorFeed::set_replicas(const std::vector<CountedReplica>& replicas) {

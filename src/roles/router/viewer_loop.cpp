@@ -20,6 +20,8 @@ constexpr Duration kAcceptIntervalWhileBehind = 500us;
 constexpr Duration kRetryTimeMin = 250ms;
 constexpr Duration kRetryTimeMax = 3s;
 constexpr Duration kStandbyRetryTime = 10s;
+/// Per loop, so that clients that connect together do not replace each other before their requests.
+constexpr uint32_t kHttpConnectionCountMin = 16;
 
 /// A client probes every 5 s, so a longer silence means a sleeping device or a broken path.
 constexpr Duration kLiveSilenceMax = 6500ms;
@@ -129,8 +131,7 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
     } else if (const auto* refusal = std::get_if<SensorRefusal>(&event)) {
       refuse_sensor(*refusal);
     } else if (const auto* error = std::get_if<SharedError>(&event)) {
-      audience.watch_error = *error;
-      next_sweep_at_ = Instant::min();
+      fail_audience(audience, **error);
     }
   }
 }
@@ -217,6 +218,11 @@ Instant ViewerLoop::poll() {
   if (environment_.has_handshake_backlog()) {
     fan_out_.get_pacer().record_handshake_backlog(now);
   }
+  // With the half for unsubscribed viewers, this leaves a sixth of the free files for peer links.
+  const uint32_t http_file_count =
+      std::min(open_file_limit_ / 5, (open_file_limit_ - quota_.get_count()) / 3);
+  http_server_.set_connection_count_max(
+      std::max(kHttpConnectionCountMin, http_file_count / loop_count_));
   Instant deadline = fan_out_.write_slice(now, spectator_counts_);
   environment_.set_accept_interval(fan_out_.is_behind(now) ? kAcceptIntervalWhileBehind : 0ms);
   if (fan_out_.is_overloaded(now)) {
@@ -341,13 +347,13 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   }
   viewer.priority = claims->role == Role::kSpectator ? kSpectatorPriority : kStudentPriority;
   if (!quota_.has_standby_room()) {
-    const protocol::Redirect refusal{.retry_after_ms = kStandbyRetryTime / 1ms};
     if (subscribe.is_standby) {
-      redirect_viewer(viewer.stream_id, refusal);
+      redirect_viewer(viewer.stream_id, {.retry_after_ms = kStandbyRetryTime / 1ms});
       return {};
     }
     if (!standby_viewers_.empty()) {
-      redirect_viewer(standby_viewers_.front().stream_id, refusal);
+      // Without a retry time: the client may have just made this its only path.
+      redirect_viewer(standby_viewers_.front().stream_id, {});
     }
   }
   Result<UsageLease> lease = quota_.get_limiter().acquire(*claims);
@@ -371,9 +377,6 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   ++audience.viewer_count;
   viewer.audience = &audience;
   count_spectator(viewer);
-  if (audience.watch_error) {
-    return tl::unexpected(*audience.watch_error);
-  }
   viewer.token_expires_at = claims->expires_at;
   viewer.credential = make_credential(*claims);
   if (audience.revocations) {
@@ -475,8 +478,10 @@ void ViewerLoop::send_reading(const VerifiedReading& reading) {
   if (found == sensor_stream_ids_.end() || transport_.is_blocked(found->second)) {
     return;
   }
-  if (const Viewer& viewer = viewers_.at(found->second);
-      viewer.generation == viewer.audience->generation) {
+  if (Viewer& viewer = viewers_.at(found->second);
+      viewer.generation == viewer.audience->generation &&
+      std::pair(viewer.generation, reading.tick) >= viewer.next_reading_position) {
+    viewer.next_reading_position = {viewer.generation, reading.tick.next()};
     transport_.send(found->second, reading.message);
   }
 }
@@ -489,9 +494,6 @@ Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
                         kSubscribeTimeout / 1s);
     }
     return {};
-  }
-  if (viewer.audience->watch_error) {
-    return tl::unexpected(*viewer.audience->watch_error);
   }
   if (wall_time >= viewer.token_expires_at) {
     return make_error(ErrorCode::kTokenExpired, "the token expired at Unix time {}",
@@ -567,11 +569,24 @@ void ViewerLoop::sweep_audiences(Instant now) {
     if (audience.viewer_count > 0) {
       viewer_counts[arena_id] = audience.viewer_count;
     } else if (audience.standby_count == 0 && now >= audience.emptied_at + kAudienceLingerTime) {
-      callbacks_.send_request({FeedRequest::Kind::kClose, arena_id});
-      audiences_.erase(arena_id);
+      close_audience(arena_id);
     }
   }
   callbacks_.report_viewer_counts(std::move(viewer_counts));
+}
+
+void ViewerLoop::fail_audience(const Audience& audience, const Error& error) {
+  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
+    if (const Viewer& viewer = (entry++)->second; viewer.audience == &audience) {
+      fail_viewer(viewer.stream_id, error);
+    }
+  }
+  close_audience(audience.arena_id);
+}
+
+void ViewerLoop::close_audience(ArenaId arena_id) {
+  callbacks_.send_request({FeedRequest::Kind::kClose, arena_id});
+  audiences_.erase(arena_id);
 }
 
 void ViewerLoop::redirect_viewer(StreamId stream_id, const protocol::Redirect& redirect) {

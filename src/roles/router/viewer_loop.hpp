@@ -112,6 +112,9 @@ class ViewerLoop final : private HttpHandler,
   void count_spectator(const Viewer& viewer);
   void sweep_viewers(Instant now);
   void sweep_audiences(Instant now);
+  /// These two destroy the audience.
+  void fail_audience(const Audience& audience, const Error& error);
+  void close_audience(ArenaId arena_id);
   [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now,
                                                    std::chrono::sys_seconds wall_time);
   /// These three destroy the viewer.

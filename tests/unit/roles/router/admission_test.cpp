@@ -229,5 +229,65 @@ TEST_F(Admission, OneLinkGetsMostButNotAllOfTheRouter) {
   EXPECT_TRUE(join_viewer({.link_id = 2}).is_live());
 }
 
+TEST_F(Admission, WatchErrorEndsWithItsCauseAlthoughViewersKeepRetrying) {
+  start_router(kRouterA);
+  for (const auto& [loss_message, expected_code] :
+       {std::pair("", ErrorCode::kNotFound), std::pair("lost", ErrorCode::kCorruptData)}) {
+    const RecordingViewer& open_viewer = join_viewer();
+    status_.set_state(pb::ARENA_STATE_NOT_FOUND);
+    status_.set_loss_message(loss_message);
+    publish_status();
+    for (int attempt = 0; attempt < 8; ++attempt) {
+      simulation_.run_for(100ms);
+      const RecordingViewer& viewer = connect_viewer();
+      simulation_.run_for(100ms);
+      EXPECT_EQ(viewer.error_code, expected_code);
+      EXPECT_FALSE(viewer.header);
+    }
+    EXPECT_EQ(open_viewer.error_code, expected_code);
+    // A leader forgets a watch that failed, so it publishes nothing here.
+    status_.set_state(pb::ARENA_STATE_LIVE);
+    for (int attempt = 0; attempt < 8; ++attempt) {
+      ASSERT_TRUE(wait_until_live(connect_viewer()));
+    }
+  }
+}
+
+TEST_F(Admission, EvictedStandbyHasNoRetryTimeBecauseItsClientMayHavePromotedIt) {
+  start_router(kRouterA, {.viewer_capacity = 4}, 0);
+  const view::FrameHeader header = *join_viewer().header;
+  const std::string token =
+      sign_token({Role::kStudent, kArenaId, "ada", viewer_environment_->get_wall_time() + 1h});
+  const RecordingViewer& standby = connect_raw_viewer(protocol::encode(
+      protocol::Subscribe{.resume_tick = header.tick, .token = token, .is_standby = true}));
+  simulation_.run_for(100ms);
+  join_viewer({.role = Role::kStudent});
+  join_viewer({.role = Role::kStudent});
+  ASSERT_TRUE(simulation_.run_until([&] { return standby.is_closed; }, 1s));
+  EXPECT_EQ(standby.redirect_url, "");
+  EXPECT_EQ(standby.retry_after_ms, 0);
+}
+
+TEST_F(Admission, IdleConnectionsOfAllLoopsHoldAFifthOfTheOpenFiles) {
+  struct IdleClient final : StreamHandler {
+    void on_stream_opened(StreamId /*stream_id*/) override { ++open_count; }
+    void on_stream_data(StreamId /*stream_id*/, ByteView /*data*/) override {}
+    void on_stream_writable(StreamId /*stream_id*/) override {}
+    void on_stream_closed(StreamId /*stream_id*/, CloseReason /*reason*/) override { --open_count; }
+    int open_count = 0;
+  };
+  start_router(kRouterA, {}, 8);
+  SimulatedMachine& machine = simulation_.add_machine("idle");
+  Environment& environment = machine.start_process();
+  auto& client = machine.emplace<IdleClient>();
+  const int open_count_max = static_cast<int>(environment.get_process_usage().open_file_limit / 5);
+  for (int index = 0; index < 2 * open_count_max; ++index) {
+    environment.connect(get_host(kRouterA) + ":80", {}, client);
+  }
+  simulation_.run_for(2s);
+  EXPECT_EQ(client.open_count, open_count_max);
+  EXPECT_TRUE(join_viewer({.role = Role::kStudent}).is_live());
+}
+
 }  // namespace
 }  // namespace tickarena

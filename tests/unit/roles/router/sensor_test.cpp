@@ -120,5 +120,28 @@ TEST_F(Sensors, EverySensorUpToTheLimitIsServedAndAFurtherOneIsRefused) {
   expect_readings(*viewers.back(), 7);
 }
 
+TEST_F(Sensors, TicksAscendWhenTheSensorIsReplacedWhileFramesAreUnmatched) {
+  RecordingViewer& viewer = join_with_sensor("first");
+  kill_node(kSimulatorC);
+  simulators_[kSimulatorB]->divergence = "x";
+  simulation_.run_for(500ms);
+  viewer.send(protocol::encode(protocol::SetSensor{1, {100, {0}}}));
+  is_ticking_ = false;
+  simulation_.run_for(100ms);
+  const Tick last_tick = viewer.readings.back().tick;
+  // New replicas repeat the unmatched ticks.
+  for (const NodeId node_id : {kSimulatorA, kSimulatorB}) {
+    simulators_[node_id]->divergence.clear();
+    simulators_[node_id]->replica_id = replace_replica(node_id, node_id);
+  }
+  simulation_.run_for(100ms);
+  is_ticking_ = true;
+  simulation_.run_for(1s);
+  EXPECT_GT(viewer.readings.back().tick, last_tick);
+  EXPECT_EQ(std::ranges::adjacent_find(viewer.readings, std::greater_equal{},
+                                       &protocol::RoverState::tick),
+            viewer.readings.end());
+}
+
 }  // namespace
 }  // namespace tickarena
