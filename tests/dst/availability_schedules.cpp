@@ -175,9 +175,6 @@ void crash_simulators_until_suspension(Harness& harness) {
   for (const SimulatedNode* node : simulators) {
     Harness::kill_node(*node);
   }
-  for (ArenaRecord& arena : harness.arenas) {
-    arena.suspension = Suspension::kAllowed;
-  }
   harness.run_for(harness.random.draw_duration(50ms, 500ms));
   harness.run_until(
       [&] {
@@ -186,12 +183,10 @@ void crash_simulators_until_suspension(Harness& harness) {
       },
       5s);
   harness.on_branch = nullptr;
+  // A kill may still be scheduled.
+  harness.run_for(1ms);
+  harness.cluster.start_all_nodes();
   harness.wait_for_clients("after simulators crashed repeatedly");
-  for (const Participant& participant : harness.participants) {
-    std::ranges::find(harness.arenas, participant.get_arena_id(), &ArenaRecord::arena_id)
-        ->suspension =
-        participant.is_view_suspended() ? Suspension::kRequired : Suspension::kForbidden;
-  }
 }
 
 }  // namespace tickarena::dst

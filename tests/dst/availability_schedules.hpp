@@ -19,7 +19,7 @@ void restart_processes_without_minority(Harness& harness);
 void declare_minority_lost(Harness& harness);
 
 /// Kills each simulator that runs an arena's unverified ticks, until an arena is suspended. Every
-/// arena must then be live or report its suspension.
+/// arena must then become live again.
 void crash_simulators_until_suspension(Harness& harness);
 
 }  // namespace tickarena::dst

@@ -156,11 +156,7 @@ Bytes Participant::draw_payload() {
 }
 
 std::optional<std::string> Participant::find_progress_obstacle(Instant start_time) const {
-  if (is_view_suspended() && record_.suspension != Suspension::kForbidden) {
-    return std::nullopt;
-  }
-  if (client_->get_view_status() != client::ViewStatus::kLive ||
-      record_.suspension == Suspension::kRequired) {
+  if (client_->get_view_status() != client::ViewStatus::kLive) {
     return fmt::format("the view of {} is {}", options_.name,
                        get_status_name(client_->get_view_status()));
   }
@@ -168,10 +164,6 @@ std::optional<std::string> Participant::find_progress_obstacle(Instant start_tim
     return fmt::format("{} got no acknowledgement", options_.name);
   }
   return std::nullopt;
-}
-
-bool Participant::is_view_suspended() const {
-  return client_->get_view_status() == client::ViewStatus::kSuspended;
 }
 
 bool Participant::has_unresolved_commands() const {

@@ -38,7 +38,6 @@ class Participant final : private client::ArenaObserver {
 
   /// Returns why the client has not been served since `start_time`, or nothing if it has.
   [[nodiscard]] std::optional<std::string> find_progress_obstacle(Instant start_time) const;
-  [[nodiscard]] bool is_view_suspended() const;
   [[nodiscard]] bool has_unresolved_commands() const;
   [[nodiscard]] SimulatedMachine& get_machine() { return machine_; }
   [[nodiscard]] ArenaId get_arena_id() const { return record_.arena_id; }

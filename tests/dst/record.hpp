@@ -71,8 +71,6 @@ struct Rollback {
   Tick last_tick;
 };
 
-enum class Suspension : uint8_t { kForbidden, kAllowed, kRequired };
-
 struct ArenaRecord {
   ArenaId arena_id;
   std::vector<CommandRecord> commands;
@@ -86,7 +84,6 @@ struct ArenaRecord {
   /// False if the run ended before the clients had resolved their commands.
   bool is_complete = false;
   std::optional<Rollback> rollback;
-  Suspension suspension = Suspension::kForbidden;
 
   [[nodiscard]] Tick get_newest_tick() const {
     return commit_times.empty() ? Tick{} : commit_times.rbegin()->first;

@@ -226,8 +226,7 @@ class Scenario {
     }
     for (const ArenaRecord& arena : harness_.arenas) {
       for (const CommandRecord& command : arena.commands) {
-        if (!command.copies.empty() && command.target_tick > arena.live_tick &&
-            arena.suspension == Suspension::kForbidden) {
+        if (!command.copies.empty() && command.target_tick > arena.live_tick) {
           return fmt::format("arena {} does not reach tick {}", arena.arena_id,
                              command.target_tick);
         }

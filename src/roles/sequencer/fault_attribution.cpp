@@ -1,5 +1,6 @@
 #include "roles/sequencer/fault_attribution.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/coverage.hpp"
@@ -8,10 +9,19 @@
 namespace tickarena {
 namespace {
 
-/// Two full rounds, because one outage can interrupt the isolated runs of all three replicas.
-constexpr int kSuspensionCrashCount = 2 * limits::kReplicaCount;
+/// Repeated kills of all simulators count at most twice in a row, whatever their order.
+constexpr int kSuspensionTrialCrashCount = 3;
+/// Ends the trials of several arenas whose crashes each look like an outage to the others.
+constexpr int kSuspensionCrashCount = 6 * limits::kReplicaCount;
+/// Stored records have no other mark of this kind of suspension.
+constexpr std::string_view kCrashReasonSuffix = "repeatedly crashed simulators";
 
 }  // namespace
+
+bool is_suspended_for_crashes(const pb::ArenaRecord& arena) {
+  return arena.is_suspended() && !arena.properties().is_imported() &&
+         arena.suspension_reason().ends_with(kCrashReasonSuffix);
+}
 
 void FaultAttribution::record_divergence(const MonitoredReplica& replica, Tick tick, Instant now) {
   if (tick > replica.start_tick) {
@@ -36,7 +46,7 @@ void FaultAttribution::record_progress(std::span<const MonitoredReplica> replica
     }
   }
   if (!is_suspect) {
-    crash_count_ = 0;
+    clear_crash_counts();
   }
 }
 
@@ -55,9 +65,29 @@ void FaultAttribution::record_isolated_run(NodeId node_id, const pb::IsolatedRun
 void FaultAttribution::record_disconnection(NodeId node_id, CloseReason reason,
                                             const ReplicaMonitor& monitor) {
   const auto run = isolated_runs_.extract(node_id);
-  if (run && reason == CloseReason::kClosedByPeer && monitor.has_replica(node_id, run.mapped())) {
-    ++crash_count_;
+  if (reason != CloseReason::kClosedByPeer) {
+    return;
   }
+  // A crash can lose its notice, and every failed retry must lengthen the delay of the next.
+  const bool ends_retry =
+      arena_.is_suspended() &&
+      std::ranges::count(monitor.get_replicas(), node_id, &MonitoredReplica::node_id) != 0;
+  if (ends_retry || (run && monitor.has_replica(node_id, run.mapped()))) {
+    ++crash_count_;
+    trial_crash_count_ += monitor.get_replicas().size() == 1 ? 1 : 0;
+  } else if (trial_crash_count_ != 0 &&
+             std::ranges::count(simulators_.get_node_ids(), node_id) != 0) {
+    trial_crash_count_ = 0;
+  }
+}
+
+void FaultAttribution::clear_crash_counts() {
+  crash_count_ = 0;
+  trial_crash_count_ = 0;
+}
+
+bool FaultAttribution::needs_trial() const {
+  return arena_.is_suspended() || std::cmp_greater_equal(crash_count_, limits::kReplicaCount);
 }
 
 std::optional<NodeId> FaultAttribution::find_suspected_simulator() const {
@@ -75,8 +105,9 @@ std::optional<std::string> FaultAttribution::find_suspension_reason(Tick verifie
   if (scene_failures_.size() > 1) {
     return fmt::format("its scene does not load: {}", scene_failures_.begin()->second);
   }
-  if (crash_count_ >= kSuspensionCrashCount) {
-    return fmt::format("its ticks after {} repeatedly crashed simulators", verified_tick);
+  if (crash_count_ >= (arena_.is_suspended() ? 1 : kSuspensionCrashCount) ||
+      trial_crash_count_ >= kSuspensionTrialCrashCount) {
+    return fmt::format("its ticks after {} {}", verified_tick, kCrashReasonSuffix);
   }
   return std::nullopt;
 }

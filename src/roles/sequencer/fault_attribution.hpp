@@ -9,11 +9,16 @@
 
 namespace tickarena {
 
+/// Returns true if `arena` is suspended because simulators exited. Kills look like crashes, so such
+/// a suspension is retried.
+[[nodiscard]] bool is_suspended_for_crashes(const pb::ArenaRecord& arena);
+
 /// Decides whether the divergences and crashes of one arena's replicas are caused by a simulator,
 /// which is then quarantined, or by the arena, which is then suspended.
 class FaultAttribution {
  public:
-  explicit FaultAttribution(SimulatorDirectory& simulators) : simulators_(simulators) {}
+  FaultAttribution(SimulatorDirectory& simulators, const pb::ArenaRecord& arena)
+      : simulators_(simulators), arena_(arena) {}
 
   void record_divergence(const MonitoredReplica& replica, Tick tick, Instant now);
   /// Call it after each assessment. `is_suspect` is true while suspect ticks are unverified.
@@ -21,7 +26,10 @@ class FaultAttribution {
   void record_scene_failure(NodeId node_id, std::string description);
   void record_isolated_run(NodeId node_id, const pb::IsolatedRunNotice& notice);
   void record_disconnection(NodeId node_id, CloseReason reason, const ReplicaMonitor& monitor);
+  void clear_crash_counts();
 
+  /// Returns true if one replica alone is to try the suspect ticks, before others are placed.
+  [[nodiscard]] bool needs_trial() const;
   /// Returns the simulator of a failed rebuild whose cause is still unknown.
   [[nodiscard]] std::optional<NodeId> find_suspected_simulator() const;
   /// Returns why the arena must be suspended: simulators repeatedly exited while they ran only its
@@ -38,9 +46,12 @@ class FaultAttribution {
   };
 
   SimulatorDirectory& simulators_;
+  const pb::ArenaRecord& arena_;
   /// The replicas that are between the two notices of an isolated run.
   std::map<NodeId, ReplicaId> isolated_runs_;
   int crash_count_ = 0;
+  /// The crashes of trial replicas since a simulator last exited for another reason.
+  int trial_crash_count_ = 0;
   std::map<NodeId, std::string> scene_failures_;
   /// The newest one. It counts against its simulator once a later rebuild succeeds or fails at
   /// another tick.

@@ -9,6 +9,7 @@
 #include "history/records/access_records.hpp"
 #include "history/records/history_chunk.hpp"
 #include "net/peer_wire.hpp"
+#include "roles/sequencer/lost_blobs.hpp"
 #include "simulation/formats/engine_version.hpp"
 
 namespace tickarena {
@@ -29,6 +30,12 @@ constexpr uint64_t kFinalCheckpointTickCountMax = 10 * kTicksPerSecond;
 constexpr int kHeldTickScore = 10;
 constexpr int kOverloadScore = 40;
 
+/// The delay of a suspended arena's next trial doubles with each suspension, up to the maximum.
+constexpr Duration kTrialDelayMin = 4s;
+constexpr uint32_t kTrialDelayDoublingCountMax = 6;
+/// After more suspensions, an arena gets a trial only while it is used.
+constexpr uint32_t kUnattendedSuspensionCountMax = 4;
+
 }  // namespace
 
 void add_placements(const pb::ArenaRecord& arena,
@@ -45,7 +52,11 @@ void add_placements(const pb::ArenaRecord& arena,
 }
 
 bool runs_without_clients(const pb::ArenaRecord& arena) {
-  return !arena.scheduled_ticks().empty() || (arena.keeps_running() && !arena.is_suspended());
+  if (arena.is_suspended()) {
+    return is_suspended_for_crashes(arena) &&
+           (arena.keeps_running() || arena.suspension_count() <= kUnattendedSuspensionCountMax);
+  }
+  return !arena.scheduled_ticks().empty() || arena.keeps_running();
 }
 
 LiveArena::LiveArena(LeaderContext& context, const pb::ArenaRecord& arena)
@@ -58,10 +69,17 @@ LiveArena::LiveArena(LeaderContext& context, const pb::ArenaRecord& arena)
       closed_tick_(get_committed_tick(arena)),
       deadline_count_(mix_bits(arena.arena_id()) % kSupervisionInterval),
       has_started_(arena.is_awake()),
-      published_state_(get_state()) {}
+      published_state_(get_state()),
+      stopped_at_(context.node.environment.get_time()) {}
 
 void LiveArena::add_update(pb::SequencerEntry& entry, Instant now) {
-  if (arena_.is_suspended() || pending_change_ == PendingChange::kStop) {
+  if (pending_change_ == PendingChange::kStop) {
+    return;
+  }
+  if (arena_.is_suspended()) {
+    if (arena_.is_awake() || is_trial_due(now)) {
+      supervise(now);
+    }
     return;
   }
   if (!is_unused()) {
@@ -109,6 +127,7 @@ void LiveArena::supervise(Instant now) {
     pb::ArenaSuspension& suspension = *context_.add_record(arena_id).mutable_suspension();
     suspension.set_reason(*reason);
     suspension.set_closes_scheduled_ticks(true);
+    suspension.set_suspension_count(arena_.suspension_count() + 1);
     pending_change_ = PendingChange::kStop;
   } else if (is_ready_to_hibernate() && get_verified_tick(arena_) == closed_tick_) {
     record_coverage("sequencer.hibernation");
@@ -118,6 +137,14 @@ void LiveArena::supervise(Instant now) {
     *context_.add_record(arena_id).mutable_replica_change() = std::move(*change);
     pending_change_ = PendingChange::kReplicas;
   }
+}
+
+bool LiveArena::is_trial_due(Instant now) const {
+  const uint32_t doubling_count =
+      std::clamp(arena_.suspension_count(), 1U, kTrialDelayDoublingCountMax + 1) - 1;
+  return is_suspended_for_crashes(arena_) &&
+         now >= stopped_at_ + kTrialDelayMin * (1 << doubling_count) &&
+         check_can_wake(context_.state, context_.blobs, {arena_.arena_id()}).has_value();
 }
 
 bool LiveArena::is_waiting_for_capacity() const {
@@ -184,6 +211,8 @@ void LiveArena::on_replicas_changed() {
     has_started_ = false;
     is_idle_ = false;
     hibernation_tick_ = {};
+    stopped_at_ = context_.node.environment.get_time();
+    supervisor_.get_fault_attribution().clear_crash_counts();
   }
   pending_change_ = PendingChange::kNone;
   supervisor_.update_replicas(context_.node.environment.get_time());

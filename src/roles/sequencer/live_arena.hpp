@@ -65,6 +65,7 @@ class LiveArena {
   }
 
   void supervise(Instant now);
+  [[nodiscard]] bool is_trial_due(Instant now) const;
   [[nodiscard]] bool is_waiting_for_capacity() const;
   [[nodiscard]] bool is_unused() const;
   [[nodiscard]] bool is_ready_to_hibernate() const;
@@ -95,6 +96,8 @@ class LiveArena {
   int overload_score_ = 0;
   bool is_overloaded_ = false;
   pb::ArenaState published_state_;
+  /// The last hibernation or suspension, or else the creation of this object.
+  Instant stopped_at_;
 
   /// From the newest hash report.
   bool is_idle_ = false;
@@ -105,7 +108,8 @@ class LiveArena {
 
 using LiveArenas = std::map<ArenaId, LiveArena>;
 
-/// Returns true if `arena` has scheduled commands, or its owner keeps it running.
+/// Returns true if `arena` has scheduled commands, its owner keeps it running, or its suspension is
+/// to be retried.
 [[nodiscard]] bool runs_without_clients(const pb::ArenaRecord& arena);
 
 /// Appends the replica set of `arena` to `placements`.

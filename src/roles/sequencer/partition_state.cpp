@@ -49,6 +49,10 @@ void change_replicas(pb::ArenaRecord& arena, const pb::ReplicaChange& change) {
   if (change.has_lost_majority()) {
     arena.set_suspect_tick(get_committed_tick(arena).value);
   }
+  if (change.ends_suspension()) {
+    arena.set_is_suspended(false);
+    arena.clear_suspension_reason();
+  }
   arena.set_replica_set_version(arena.replica_set_version() + 1);
   arena.set_is_awake(true);
 }
@@ -166,6 +170,7 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
       stop_arena(*arena);
       arena->set_is_suspended(record.has_suspension());
       arena->set_suspension_reason(record.suspension().reason());
+      arena->set_suspension_count(record.suspension().suspension_count());
     }
     if (observer != nullptr) {
       observer->on_replicas_changed(*arena, record, previous_replicas);

@@ -74,7 +74,7 @@ bool ReplicaMonitor::is_under_replicated() const {
     return !replica.predecessor_id && replica.has_caught_up &&
            network_.get_incarnation(replica.node_id) == replica.incarnation;
   });
-  return arena_.is_awake() && count < limits::kReplicaCount;
+  return arena_.is_awake() && !arena_.is_suspended() && count < limits::kReplicaCount;
 }
 
 ReplicaHealth ReplicaMonitor::assess_replica(MonitoredReplica& replica, Instant now) const {

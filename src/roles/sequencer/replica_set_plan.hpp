@@ -23,7 +23,7 @@ struct ReplicaSetPlan {
 
   [[nodiscard]] bool is_empty() const {
     return change.removed_replica_ids().empty() && change.added_replicas().empty() &&
-           change.promoted_replica_id() == 0;
+           change.promoted_replica_id() == 0 && !change.ends_suspension();
   }
 
   void remove_replica(const MonitoredReplica& replica) {

@@ -31,16 +31,24 @@ ReplicaSupervisor::ReplicaSupervisor(NodeContext& node, const pb::ArenaRecord& a
       arena_(arena),
       verifier_(verifier),
       monitor_(node.network, arena, verifier),
-      attribution_(node.simulators),
+      attribution_(node.simulators, arena),
       mover_(node, {arena.arena_id()}, monitor_) {
   monitor_.update_replicas(node.environment.get_time());
 }
 
 std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_change(Duration tick_cost, Instant now) {
   monitor_.assess_replicas(now);
-  attribution_.record_progress(monitor_.get_replicas(),
-                               verifier_.get_verified_tick().value < arena_.suspect_tick(), now);
+  attribution_.record_progress(monitor_.get_replicas(), is_suspect(), now);
   ReplicaSetPlan plan{.tick_cost = tick_cost};
+  if (attribution_.needs_trial() && !has_passed_trial()) {
+    plan_trial(plan, now);
+    return plan.is_empty() ? std::nullopt : std::optional(std::move(plan.change));
+  }
+  if (arena_.is_suspended()) {
+    record_coverage("sequencer.suspension_ended");
+    spdlog::warn("arena {} resumes: a simulator ran all of its ticks", arena_.arena_id());
+    plan.change.set_ends_suspension(true);
+  }
   for (const MonitoredReplica& replica : monitor_.get_replicas()) {
     if (replica.predecessor_id) {
       handle_learner(replica, plan, now);
@@ -82,6 +90,34 @@ std::optional<pb::ReplicaChange> ReplicaSupervisor::plan_change(Duration tick_co
     plan.change.set_has_lost_majority(true);
   }
   return std::move(plan.change);
+}
+
+bool ReplicaSupervisor::is_suspect() const {
+  return verifier_.get_verified_tick().value < arena_.suspect_tick();
+}
+
+bool ReplicaSupervisor::has_passed_trial() const {
+  const auto has_run_suspect_ticks = [&](const MonitoredReplica& replica) {
+    return replica.reported_tick.value >= arena_.suspect_tick();
+  };
+  return arena_.is_awake() &&
+         (!is_suspect() || std::ranges::any_of(monitor_.get_replicas(), has_run_suspect_ticks));
+}
+
+void ReplicaSupervisor::plan_trial(ReplicaSetPlan& plan, Instant now) {
+  mover_.release_move_slot();
+  plan.change.set_has_lost_majority(true);
+  for (const MonitoredReplica& replica : monitor_.get_replicas()) {
+    if (replica.predecessor_id || replica.health == ReplicaHealth::kDisconnected ||
+        replica.health == ReplicaHealth::kLagging) {
+      plan.remove_replica(replica);
+    } else {
+      handle_replica(replica, plan, now);
+    }
+  }
+  if (plan.usable_count == 0 && now >= fenced_at_ + fence_backoff_) {
+    add_replica(plan, /*allows_excluded=*/true, now);
+  }
 }
 
 void ReplicaSupervisor::handle_learner(const MonitoredReplica& learner, ReplicaSetPlan& plan,

@@ -24,6 +24,11 @@ class ReplicaSupervisor {
   [[nodiscard]] std::optional<pb::ReplicaChange> plan_change(Duration tick_cost, Instant now);
 
  private:
+  [[nodiscard]] bool is_suspect() const;
+  [[nodiscard]] bool has_passed_trial() const;
+  /// Replaces lost replicas by only one, so that a further crash costs one simulator, and shows
+  /// that the others survive without the arena.
+  void plan_trial(ReplicaSetPlan& plan, Instant now);
   void handle_learner(const MonitoredReplica& learner, ReplicaSetPlan& plan, Instant now);
   void handle_replica(const MonitoredReplica& replica, ReplicaSetPlan& plan, Instant now);
   void fence_replica(const MonitoredReplica& replica, bool is_tie, ReplicaSetPlan& plan,

@@ -195,9 +195,8 @@ bool Replica::end_job() {
 }
 
 void Replica::start_load() {
-  // A scene that no replica has stepped may be what crashes them.
-  const bool is_isolated = last_suspect_tick_ && verified_tick_.value == 0;
-  const JobPlan plan{is_isolated ? JobClass::kIsolated : JobClass::kBackground,
+  // The scene or checkpoint may be what crashes replicas.
+  const JobPlan plan{last_suspect_tick_ ? JobClass::kIsolated : JobClass::kBackground,
                      kLoadCostPerByte * static_cast<int64_t>(base_state_->data().size())};
   const Tick tick{base_state_->tick()};
   const auto loaded = std::make_shared<std::optional<Result<FrameProducer>>>();
@@ -295,7 +294,9 @@ void Replica::start_ticks() {
       {.replica = shared_from_this(),
        .producer = producer_.get(),
        .view_check_phase = mix_bits(mix_bits(key_.arena_id.value) + key_.replica_id.value),
-       .sensors = is_live_ ? publisher_.get_sensors() : nullptr},
+       .sensors = is_live_ ? publisher_.get_sensors() : nullptr,
+       .tests_saving =
+           plan.job_class == JobClass::kIsolated && inputs.back().tick >= *last_suspect_tick_},
       inputs);
   inputs.clear();
 }

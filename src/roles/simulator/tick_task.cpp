@@ -1,7 +1,9 @@
 #include "roles/simulator/tick_task.hpp"
 
+#include <tuple>
 #include <utility>
 
+#include "base/coverage.hpp"
 #include "base/hash.hpp"
 
 namespace tickarena {
@@ -81,6 +83,11 @@ void TickTask::run_job(TickJob& job) {
       read_sensors(job, record);
     }
     ++job.output_count;
+  }
+  if (job.tests_saving && !job.divergence) {
+    record_coverage("simulator.trial_save");
+    std::ignore = job.producer->save();
+    std::ignore = job.producer->get_view().save_snapshot();
   }
   job.is_idle = job.producer->get_world().is_idle();
   job.awake_body_count =

@@ -30,6 +30,9 @@ struct TickJob {
   uint64_t view_check_phase = 0;
   /// Read after each tick. May be null.
   std::shared_ptr<const std::vector<RoverSensor>> sensors;
+  /// Saves and discards a checkpoint and a snapshot of the final state, so that a crash in either
+  /// precedes the report of the job's hashes.
+  bool tests_saving = false;
 
   // Set by TickTask.
   uint32_t first_tick_index = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "roles/sequencer/live_arena.hpp"
 #include "sequencer_fixture.hpp"
 
 namespace tickarena {
@@ -259,20 +260,31 @@ TEST_F(Replicas, UploadThatLacksTheVerifiedDigestIsNotLogged) {
 
 class FatalCommand : public Replicas {
  protected:
+  /// With `restarts_all`, the other simulators exit at the same moment as one that crashed.
+  void restart_crashed_simulators(bool restarts_all = false) {
+    const auto count = std::ranges::count_if(
+        simulators, [](const auto& entry) { return entry.second->has_crashed; });
+    crash_count += count;
+    for (auto& [node_id, simulator] : simulators) {
+      if (simulator->has_crashed || (restarts_all && count != 0)) {
+        get_machine(node_id).kill_process();
+        start_node(node_id);
+      }
+      simulator->fatal_payload = fatal_payload;
+    }
+  }
+
   void crash_replicas_until_suspension() {
     wait_until(
         [&] {
-          for (auto& [node_id, simulator] : simulators) {
-            if (simulator->has_crashed) {
-              get_machine(node_id).kill_process();
-              start_node(node_id);
-            }
-            simulator->fatal_payload = "fatal";
-          }
+          restart_crashed_simulators();
           return get_status().state() == pb::ARENA_STATE_SUSPENDED;
         },
         60s);
   }
+
+  Bytes fatal_payload = "fatal";
+  int64_t crash_count = 0;
 };
 
 TEST_F(FatalCommand, SuspensionKeepsAScheduledCommandInTheHistoryAtItsTick) {
@@ -321,6 +333,78 @@ TEST_F(FatalCommand, ArenaThatCrashesItsReplicasIsSuspendedAndOthersContinue) {
   arena_id = healthy_arena_id;
   simulation.run_for(2s);
   expect_full_tick_rate(1s);
+}
+
+TEST_F(FatalCommand, RestartsOfAllSimulatorsSuspendNoArena) {
+  start_cluster();
+  watch_arena();
+  get_gateway().submit_command(open_session({}), 1, "fatal");
+  wait_until(
+      [&] {
+        restart_crashed_simulators(/*restarts_all=*/true);
+        return crash_count >= 12 || branches.contains("sequencer.suspension");
+      },
+      60s);
+  EXPECT_FALSE(branches.contains("sequencer.suspension"));
+}
+
+TEST_F(FatalCommand, SuspensionEndsWithTheCrashesAndAcknowledgedCommandsAreApplied) {
+  start_cluster();
+  watch_arena();
+  const auto& handle = open_session({});
+  simulation.run_for(1s);
+  const uint64_t target_tick = inspect_arena().committed_tick() + 118;
+  get_gateway().submit_command(handle, 1, "fatal");
+  get_gateway().submit_command(handle, 2, "scheduled", target_tick);
+  crash_replicas_until_suspension();
+  fatal_payload.clear();
+  restart_crashed_simulators();
+
+  wait_until([&] { return get_status().state() == pb::ARENA_STATE_LIVE; }, 10s);
+  expect_full_tick_rate(1s);
+  EXPECT_GT(inspect_arena().verified_tick(), target_tick);
+  EXPECT_EQ(inspect_arena().suspension_reason(), "");
+  EXPECT_THAT(inspect_arena().replicas(), SizeIs(3));
+  EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+}
+
+TEST_F(FatalCommand, TrialsOfASuspendedArenaCrashOneSimulatorAtGrowingIntervals) {
+  start_cluster();
+  watch_arena();
+  get_gateway().submit_command(open_session({}), 1, "fatal");
+  crash_replicas_until_suspension();
+  crash_count = 0;
+  EXPECT_FALSE(simulation.run_until(
+      [&] {
+        restart_crashed_simulators();
+        return get_status().state() != pb::ARENA_STATE_SUSPENDED;
+      },
+      70s));
+  EXPECT_EQ(crash_count, 4);  // After 4, 8, 16 and 32 s.
+}
+
+TEST_F(FatalCommand, TwoArenasThatCrashTheirReplicasAreBothSuspended) {
+  start_cluster();
+  const ArenaId first_arena_id = arena_id;
+  watch_arena();
+  const auto& first_handle = open_session({});
+  arena_id = {create_arena("second").arena().arena_id()};
+  watch_arena();
+  get_gateway().submit_command(open_session({}), 1, "fatal");
+  get_gateway().submit_command(first_handle, 1, "fatal");
+  crash_replicas_until_suspension();
+  arena_id = first_arena_id;
+  crash_replicas_until_suspension();
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
+}
+
+TEST(Suspension, ScheduledCommandDoesNotKeepAPermanentlySuspendedArenaResident) {
+  pb::ArenaRecord arena;
+  arena.add_scheduled_ticks()->set_tick(1);
+  EXPECT_TRUE(runs_without_clients(arena));
+  arena.set_is_suspended(true);
+  arena.set_suspension_reason("its scene does not load");
+  EXPECT_FALSE(runs_without_clients(arena));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "roles/simulator/simulator.hpp"
+#include "base/coverage.hpp"
 
 #include <gmock/gmock.h>
 
@@ -402,6 +403,21 @@ TEST_F(SimulatorRole, CorruptEncoderStateOfRestingBodyIsReported) {
   run_ticks(515);
   ASSERT_EQ(leader_->divergence_reports.size(), 1);
   EXPECT_THAT(leader_->divergence_reports[0].description(), HasSubstr("encoder_state"));
+}
+
+TEST_F(SimulatorRole, SuspectReplicaLoadsAndSavesItsStateInIsolation) {
+  int save_count = 0;
+  set_coverage_observer(
+      [&](std::string_view name) { save_count += name == "simulator.trial_save" ? 1 : 0; });
+  commit_ticks(20);
+  logs_.begin()->second.verified_tick = Tick{19};
+  logs_.begin()->second.is_suspect = true;
+  assign_replicas();
+  expect_all_verified();
+  // One run loads the state, and one steps tick 20.
+  EXPECT_EQ(leader_->isolated_run_notices.size(), 4);
+  EXPECT_EQ(save_count, 1);
+  set_coverage_observer({});
 }
 
 TEST_F(SimulatorRole, SuspectReplicasRunUnverifiedTicksOneAtATime) {

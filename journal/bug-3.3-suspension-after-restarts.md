@@ -1,0 +1,16 @@
+# Restarts of all simulators suspended a healthy arena for good
+
+- **Found by** an independent test of the cluster.
+- **Symptom.** After three to six quick restarts of all simulators, a heavy arena was suspended. Its acknowledged commands
+  were never applied.
+- **Cause.** The leader counted every exit during an isolated run as the arena's crash, and a suspension had no end.
+- **Fix.** After three such exits, one replica alone tries the suspect ticks. The exit of a simulator without that replica
+  shows an outage, and resets the count. Three exits of the trial replica alone suspend the arena. Such a suspension is
+  retried on one simulator after 4 s, doubling up to 256 s, and ends when that simulator has run all ticks. That also frees the
+  arenas that earlier releases suspended. Imports, unreproducible hashes and scenes that do not load stay suspended.
+- **Rejected.** A signal handler that marks a crash cannot see the kernel's kill for lack of memory. With only the reset, two
+  crashing arenas would excuse each other without end, so 18 exits suspend an arena in any case.
+- **Tests.** The `FatalCommand` tests. The simulation no longer excuses a suspended arena: after its `suspension` schedule,
+  every view must be live again.
+- **Cost.** An arena that really crashes costs one simulator restart per trial: four without clients, and then one per 256 s at most
+  while it is used. Log entries and arena records have new fields, in format version 2.
