@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kKeyCountMax = 8;
 constexpr int kRsaBitCountMin = 2048;
 constexpr std::string_view kWhitespace = " \t\r\n";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kPemPrefix = "-----BEGIN ";
 constexpr std::string_view kEcdsaAlgorithm = "ES256";
 
@@ -72,18 +73,42 @@ bool skip_whitespace(std::string_view& text) {
   return !text.empty();
 }
 
-}  // namespace
+/// Returns whether the trimmed `line` is a comment. Fails if it could also be, or contain, a key:
+/// a comment can be guessed, so it must never verify tokens. The message omits the secret text.
+Result<bool> is_comment_line(std::string_view line) {
+  const bool has_whitespace = line.find_first_of(kWhitespace) != std::string_view::npos;
+  if ((line.starts_with('#') || line.starts_with(';') || line.starts_with("//")) &&
+      (has_whitespace || line.size() < kSecretKeyBytesMin)) {
+    return true;
+  }
+  if (line.starts_with('#') || line.find(" #") != std::string_view::npos ||
+      line.find("\t#") != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a line of the token key file could be a key or a comment; put a comment on "
+                      "its own line, after \"# \"");
+  }
+  return false;
+}
 
-Result<std::vector<TokenKey>> parse_token_keys(std::string_view secret_keys,
-                                               std::string_view public_keys) {
-  std::vector<TokenKey> keys;
-  if (secret_keys.find(kPemPrefix) != std::string_view::npos) {
+Result<std::vector<TokenKey>> parse_secret_keys(std::string_view text) {
+  if (text.find(kPemPrefix) != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument, "the token key is PEM text, not a secret");
   }
-  while (skip_whitespace(secret_keys) || keys.empty()) {
-    std::string_view line = secret_keys.substr(0, secret_keys.find('\n'));
-    secret_keys.remove_prefix(line.size());
+  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the token key file is UTF-16; save it as UTF-8");
+  }
+  text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  std::vector<TokenKey> keys;
+  while (skip_whitespace(text) || keys.empty()) {
+    std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(line.size());
     line = line.substr(0, line.find_last_not_of(kWhitespace) + 1);
+    const Result<bool> is_comment = is_comment_line(line);
+    TICKARENA_RETURN_IF_ERROR(is_comment);
+    if (*is_comment) {
+      continue;
+    }
     if (line.size() < kSecretKeyBytesMin) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the token key has size={}; the minimum is {} bytes", line.size(),
@@ -91,6 +116,16 @@ Result<std::vector<TokenKey>> parse_token_keys(std::string_view secret_keys,
     }
     keys.push_back({kSecretKeyAlgorithm, std::string(line)});
   }
+  return keys;
+}
+
+}  // namespace
+
+Result<std::vector<TokenKey>> parse_token_keys(std::string_view secret_keys,
+                                               std::string_view public_keys) {
+  Result<std::vector<TokenKey>> secrets = parse_secret_keys(secret_keys);
+  TICKARENA_RETURN_IF_ERROR(secrets);
+  std::vector<TokenKey> keys = std::move(*secrets);
   while (skip_whitespace(public_keys)) {
     const std::string_view block = public_keys.substr(0, public_keys.find(kPemPrefix, 1));
     public_keys.remove_prefix(block.size());

@@ -1,5 +1,7 @@
 #include "app/cli/connection.hpp"
 
+#include <cstdlib>
+
 #include "app/local_cluster/cluster_directory.hpp"
 #include "base/config_file.hpp"
 
@@ -28,16 +30,32 @@ Result<ApiEndpoint> select_endpoint(const ConnectionOptions& options) {
 
 }  // namespace
 
+void apply_environment(ConnectionOptions& options) {
+  if (const char* url = std::getenv("TICKARENA_URL");
+      url != nullptr && *url != 0 && options.url.empty()) {
+    if (!options.data_directory.empty() || !options.config_file.empty()) {
+      return;
+    }
+    options.url = url;
+  }
+  if (const char* token = std::getenv("TICKARENA_TOKEN");
+      token != nullptr && options.token.empty()) {
+    options.token = token;
+  }
+}
+
 Result<NodeConfig> load_selected_config(const ConnectionOptions& options) {
   if (!options.config_file.empty()) {
     return load_node_config(options.config_file);
   }
-  auto config = load_gateway_config(options.data_directory);
+  const std::string directory =
+      options.data_directory.empty() ? kDefaultDataDirectory : options.data_directory;
+  auto config = load_gateway_config(directory);
   if (!config) {
     return make_error(config.error().code,
                       "no cluster in data directory {} ({}); run `tickarena up`, or pass "
                       "--data-directory, --config, or --url with --token",
-                      options.data_directory, config.error().message);
+                      directory, config.error().message);
   }
   return config;
 }

@@ -13,12 +13,17 @@ inline constexpr const char* kDefaultDataDirectory = "tickarena-data";
 /// How a command finds a cluster: `url` with `token`, else a gateway's `config_file`, else the
 /// `data_directory` of `tickarena up`. The last two act as admin, with the token key.
 struct ConnectionOptions {
-  std::string data_directory = kDefaultDataDirectory;
+  /// Empty for kDefaultDataDirectory.
+  std::string data_directory;
   std::string config_file;
   std::string url;
   std::string token;
   std::string trusted_certificate_file;
 };
+
+/// Takes a missing `url` and `token` from TICKARENA_URL and TICKARENA_TOKEN. If `options` select a
+/// cluster by a file, that URL and its token are not used.
+void apply_environment(ConnectionOptions& options);
 
 /// Loads the gateway configuration that `config_file` or `data_directory` selects.
 Result<NodeConfig> load_selected_config(const ConnectionOptions& options);

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include <functional>
+#include <iostream>
 
 #include "app/cli/access_commands.hpp"
 #include "app/cli/admin_commands.hpp"
@@ -15,6 +16,7 @@
 #include "app/cli/log_commands.hpp"
 #include "app/cli/node_command.hpp"
 #include "app/cli/replay_command.hpp"
+#include "app/cli/standard_streams.hpp"
 #include "app/cli/status_command.hpp"
 #include "app/cli/storage_commands.hpp"
 #include "app/cli/teacher_commands.hpp"
@@ -52,13 +54,17 @@ class CommandLine {
     try {
       app_.parse(argument_count, arguments);
     } catch (const CLI::ParseError& error) {
-      return app_.exit(error) == 0 ? 0 : kExitCodeUsage;
+      if (app_.exit(error) != 0) {
+        return kExitCodeUsage;
+      }
+      action_ = [] { return Result<void>(); };
     }
     if (!action_) {
       fmt::print(stderr, "{}", app_.help());
       return kExitCodeUsage;
     }
-    const Result<void> result = run_action();
+    apply_environment(connection_);
+    const Result<void> result = run_action().and_then(flush_standard_output);
     if (result) {
       return 0;
     }
@@ -66,10 +72,10 @@ class CommandLine {
     if (prints_json_) {
       const Json error = {{"code", get_error_name(result.error().code)},
                           {"message", result.error().message}};
-      fmt::print(stderr, "{}\n",
-                 Json{{"error", error}}.dump(-1, ' ', false, Json::error_handler_t::replace));
+      std::cerr << Json{{"error", error}}.dump(-1, ' ', false, Json::error_handler_t::replace)
+                << '\n';
     } else {
-      fmt::print(stderr, "tickarena: {}\n", result.error().message);
+      std::cerr << "tickarena: " << result.error().message << '\n';
     }
     return kExitCodeFailure;
   }
@@ -83,6 +89,9 @@ class CommandLine {
     } catch (const Json::exception& error) {
       // Input that is not UTF-8, or a response without a documented field.
       return make_error(ErrorCode::kMalformed, "{}", error.what());
+    } catch (const std::system_error& error) {
+      // fmt::print() throws this if it cannot write.
+      return make_error(ErrorCode::kIoError, "{}", error.what());
     }
   }
 
@@ -97,14 +106,20 @@ class CommandLine {
     CLI::App& command = add_command(parent, name, summary, std::move(action));
     add_json_flag(command);
     const auto add_option = [&](const char* option_name, std::string& value, const char* help) {
-      return command.add_option(option_name, value, help)->group("Cluster");
+      // An unset shell variable must not select the default cluster or role.
+      const auto check_value = [](const std::string& text) {
+        return text.empty() ? "the value is empty" : "";
+      };
+      return command.add_option(option_name, value, help)->group("Cluster")->check(check_value);
     };
-    add_option("--data-directory", connection_.data_directory,
-               "Act as admin of the `tickarena up` cluster in this directory")
-        ->capture_default_str();
-    add_option("--config", connection_.config_file, "Act as admin, with a gateway's configuration");
-    add_option("--url", connection_.url, "Base URL of a gateway")->envname("TICKARENA_URL");
-    add_option("--token", connection_.token, "Admin or teacher token")->envname("TICKARENA_TOKEN");
+    CLI::Option* directory =
+        add_option("--data-directory", connection_.data_directory,
+                   "Act as admin of the `tickarena up` cluster in this directory")
+            ->default_str(kDefaultDataDirectory);
+    add_option("--config", connection_.config_file, "Act as admin, with a gateway's configuration")
+        ->excludes(directory);
+    add_option("--url", connection_.url, "Base URL of a gateway; default: TICKARENA_URL");
+    add_option("--token", connection_.token, "Admin or teacher token; default: TICKARENA_TOKEN");
     add_option("--ca-file", connection_.trusted_certificate_file, "PEM certificates to trust");
     return command;
   }
@@ -572,6 +587,7 @@ class CommandLine {
 }  // namespace tickarena::cli
 
 int main(int argument_count, char** arguments) {
+  tickarena::cli::reserve_standard_descriptors();
   // The library's default logger writes to standard output, which carries the command's result.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("tickarena"));
   return tickarena::cli::CommandLine().run(argument_count, arguments);

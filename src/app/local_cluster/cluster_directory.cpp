@@ -170,7 +170,12 @@ class DirectoryBuilder {
   }
 
   Result<void> write_keys() {
-    TICKARENA_RETURN_IF_ERROR(load_or_create_file(root_ / "token.key", generate_token_key()));
+    const auto token_keys = load_or_create_file(root_ / "token.key", generate_token_key() + "\n");
+    TICKARENA_RETURN_IF_ERROR(token_keys);
+    // Without a line end, an appended key would become part of the last one.
+    if (!token_keys->ends_with('\n')) {
+      TICKARENA_RETURN_IF_ERROR(write_private_file(root_ / "token.key", *token_keys + "\n"));
+    }
     if (!options_.uses_tls) {
       return {};
     }

@@ -1,0 +1,9 @@
+# A comment in the token key file was a signing key
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** A comment of 32 bytes or more signed or verified tokens. Appending a key to the file of `up` invalidated every link.
+- **Cause.** Every line was a key, and `up` wrote its key without a line end.
+- **Fix.** Comments and a byte order mark are skipped. A line that could be either, such as a key behind `#`, is refused.
+  `up` ends the file with a line end, also an existing one.
+- **Tests.** `test_command_line.py`: the three tests of token keys.
+- **Cost.** A key that looks like a comment, or follows a byte order mark, must be replaced before the upgrade.
