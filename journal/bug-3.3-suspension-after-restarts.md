@@ -10,6 +10,8 @@
   arenas that earlier releases suspended. Imports, unreproducible hashes and scenes that do not load stay suspended.
 - **Rejected.** A signal handler that marks a crash cannot see the kernel's kill for lack of memory. With only the reset, two
   crashing arenas would excuse each other without end, so 18 exits suspend an arena in any case.
+- **Failed attempt.** The first version kept the leader's count of closed ticks, although a suspension closes the scheduled
+  ticks. A resumed arena then accepted commands for past ticks, which the simulation reported in 11 of 78 runs.
 - **Tests.** The `FatalCommand` tests. The simulation no longer excuses a suspended arena: after its `suspension` schedule,
   every view must be live again.
 - **Cost.** An arena that really crashes costs one simulator restart per trial: four without clients, and then one per 256 s at most

@@ -211,6 +211,8 @@ void LiveArena::on_replicas_changed() {
     has_started_ = false;
     is_idle_ = false;
     hibernation_tick_ = {};
+    // A suspension closes the ticks of scheduled commands.
+    closed_tick_ = get_committed_tick(arena_);
     stopped_at_ = context_.node.environment.get_time();
     supervisor_.get_fault_attribution().clear_crash_counts();
   }

@@ -366,6 +366,11 @@ TEST_F(FatalCommand, SuspensionEndsWithTheCrashesAndAcknowledgedCommandsAreAppli
   EXPECT_EQ(inspect_arena().suspension_reason(), "");
   EXPECT_THAT(inspect_arena().replicas(), SizeIs(3));
   EXPECT_EQ(export_commands(), get_acknowledged_commands(handle));
+
+  const auto& next_handle = open_session({.epoch = 2, .first_unresolved_sequence = 3});
+  get_gateway().submit_command(next_handle, 3, "late", inspect_arena().committed_tick() - 1);
+  wait_until([&] { return next_handle.outcomes.contains(3); });
+  EXPECT_EQ(ErrorCode(next_handle.outcomes.at(3).error_code()), ErrorCode::kTickClosed);
 }
 
 TEST_F(FatalCommand, TrialsOfASuspendedArenaCrashOneSimulatorAtGrowingIntervals) {
