@@ -1,11 +1,13 @@
 #include "app/cli/output_file.hpp"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <filesystem>
 #include <memory>
 
+#include "base/file_descriptor.hpp"
 #include "base/text_file.hpp"
 
 namespace tickarena::cli {
@@ -35,7 +37,14 @@ Result<void> write_output_file(
     result = make_system_error("write", path);
   }
   std::filesystem::remove(temporary_path, ignored_error);
-  return result;
+  TICKARENA_RETURN_IF_ERROR(result);
+  const FileDescriptor directory(
+      open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  // A directory can be writable without being readable.
+  if ((directory.is_open() ? fsync(directory.get()) : syncfs(fileno(file.get()))) != 0) {
+    return make_system_error("sync the directory of", path);
+  }
+  return {};
 }
 
 }  // namespace tickarena::cli

@@ -1,0 +1,1 @@
+tickarena_add_test(cli tickarena::cli)
