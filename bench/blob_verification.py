@@ -39,7 +39,7 @@ def measure_restart(cluster: Cluster, is_cached: bool) -> dict[str, float]:
     ]
     os.kill(process_id, signal.SIGSTOP)
     blob_directory = node_directory / "data/blobs"
-    blob = blob_directory / "1/0/10001.scene"
+    blob = min(blob_directory.glob("1/*/*.scene"), key=lambda path: int(path.stem))
     content = blob.read_bytes()
     blob.write_bytes(content[::-1])
     if not is_cached:

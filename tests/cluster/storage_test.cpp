@@ -7,6 +7,7 @@
 #include "base/random.hpp"
 #include "base/text_file.hpp"
 #include "history/experiment/experiment_file.hpp"
+#include "history/records/blob_names.hpp"
 #include "net/api_message.hpp"
 #include "simulation/replay/logged_ticks.hpp"
 #include "simulation/scene/scene_document.hpp"
@@ -241,9 +242,9 @@ TEST(Storage, SavesAndForksReplayFromAReplicasCheckpoint) {
   cluster.run_json({"arena", "fork", id, "--tick", std::to_string(tick)});
   cluster.run_json(
       {"checkpoint", "save", id, cluster.get_path("a"), "--tick", std::to_string(tick)});
-  const std::string blob_path = fmt::format("{}/blobs/{}/0/{}.checkpoint.{}",
-                                            cluster.nodes->get_node({1}).config.data_directory,
-                                            arena.at("partition_id").dump(), id, tick);
+  const std::string blob_path = fmt::format(
+      "{}/blobs/{}/{}/{}.checkpoint.{}", cluster.nodes->get_node({1}).config.data_directory,
+      arena.at("partition_id").dump(), get_shard({arena.at("id")}), id, tick);
   wait_until("the blob", [&] { return fs::exists(blob_path); });
   EXPECT_EQ(
       run_json_command({"checkpoint", "compare", cluster.get_path("a"), blob_path}).at("tick"),
@@ -340,11 +341,11 @@ TEST(Storage, UnchangedArenaIsNotCopiedAndDamageIsReportedAndRepaired) {
   cluster.run_json({"backup", backup, "--verify"});
   EXPECT_EQ(target.run_json({"restore", backup}).at("arena_count"), 1);
 
-  std::ofstream(backup + "/format") << "tickarena backup 2\n";
+  std::ofstream(backup + "/format") << "tickarena backup 3\n";
   for (const char* command : {"backup", "restore"}) {
     EXPECT_THAT(cluster.get_failure({command, backup}), HasSubstr("backup of version 1"));
   }
-  EXPECT_EQ(read_file(backup + "/format"), "tickarena backup 2\n");
+  EXPECT_EQ(read_file(backup + "/format"), "tickarena backup 3\n");
 }
 
 TEST(Storage, OneDeletedArenaIsRestoredUntilItsCopyIsPruned) {
@@ -385,7 +386,8 @@ TEST(Storage, ToolsDumpLogsAndCompareCheckpoints) {
 
   const std::string directory = cluster.nodes->get_node({1}).config.data_directory;
   const std::string blob_path =
-      fmt::format("{}/blobs/{}/0/{}.start.10", directory, arena.at("partition_id").dump(), id);
+      fmt::format("{}/blobs/{}/{}/{}.start.10", directory, arena.at("partition_id").dump(),
+                  get_shard({arena.at("id")}), id);
   wait_until("the blob", [&] { return fs::exists(blob_path); });
   EXPECT_EQ(run_json_command({"checkpoint", "compare", first_path, blob_path}).at("state_hash"),
             tick.at("state_hash"));

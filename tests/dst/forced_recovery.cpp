@@ -8,6 +8,7 @@
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
 #include "dst/admin_client.hpp"
+#include "history/records/blob_names.hpp"
 
 namespace tickarena::dst {
 namespace {
@@ -209,8 +210,9 @@ void lose_majority(Harness& harness, bool is_interrupted) {
         harness, list_files(*intact_node, "blobs/",
                             draw_choice(random, {".scene", ".history.", ".start.", ".record."})));
   } else if (loses_scene) {
-    damage_running_copies(harness, {fmt::format("blobs/{}/0/{}.scene",
-                                                get_partition_id(empty_arena_id), empty_arena_id)});
+    damage_running_copies(harness,
+                          {fmt::format("blobs/{}/{}/{}.scene", get_partition_id(empty_arena_id),
+                                       get_shard(empty_arena_id), empty_arena_id)});
   }
   harness.run_for(random.draw_duration(1s, 3s));
 

@@ -70,7 +70,12 @@ class StorageTest(DeploymentTest):
         self.create_arenas_until(
             lambda: all((directory / "log/partition-0001").exists() for directory in directories)
         )
-        relative_path = "blobs/1/0/10001.scene"
+        scene_paths = {
+            int(path.stem): path.relative_to(directories[0])
+            for path in directories[0].glob("blobs/1/*/*.scene")
+        }
+        first_id, second_id, third_id = sorted(scene_paths)[:3]
+        relative_path = scene_paths[first_id]
         expected_content = (directories[0] / relative_path).read_bytes()
         for node_id, directory in zip(SEQUENCERS, directories):
             self.restart_with_flipped_bit([node_id], relative_path)
@@ -78,23 +83,25 @@ class StorageTest(DeploymentTest):
 
         self.restart_with_flipped_bit(SEQUENCERS, relative_path)
         self.check_command("wait")
-        problem = 'arena 10001 ("Class") has lost ticks 1 to 1'
+        problem = f'arena {first_id} ("Class") has lost ticks 1 to 1'
         wait_until("the report", lambda: problem in self.run_command("status").stdout)
-        [blob] = self.run_json_command("arena", "show", 10001)["lost_blobs"]
-        self.assertEqual(blob["name"], "10001.scene")
-        self.assertIn("intact copy of the blob 10001.scene", self.get_failure("replay", 10001))
-        self.check_command("arena", "pause", 20001)
+        [blob] = self.run_json_command("arena", "show", first_id)["lost_blobs"]
+        self.assertEqual(blob["name"], f"{first_id}.scene")
+        self.assertIn(
+            f"intact copy of the blob {first_id}.scene", self.get_failure("replay", first_id)
+        )
+        self.check_command("arena", "pause", second_id)
         self.assertIn(
             "complete except for 1 arenas", self.get_failure("backup", self.directory / "backup")
         )
-        self.check_command("arena", "delete", 10001)
+        self.check_command("arena", "delete", first_id)
         wait_until("the end of the report", lambda: problem not in self.check_command("status"))
 
         # Each backup copies this arena's intact start blob before it reaches the lost scene.
-        self.check_command("arena", "pause", 30001)
-        self.check_command("experiment", "save", 30001, "A", "--first-tick", 2, "--last-tick", 3)
-        self.restart_with_flipped_bit(SEQUENCERS, "blobs/1/0/30001.scene")
-        wait_until("the report", lambda: "arena 30001" in self.run_command("status").stdout)
+        self.check_command("arena", "pause", third_id)
+        self.check_command("experiment", "save", third_id, "A", "--first-tick", 2, "--last-tick", 3)
+        self.restart_with_flipped_bit(SEQUENCERS, scene_paths[third_id])
+        wait_until("the report", lambda: f"arena {third_id}" in self.run_command("status").stdout)
         for _ in range(2):
             failure = self.get_failure("backup", self.directory / "new-backup")
             self.assertIn("complete except for 1 arenas", failure)

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "history/backup/backup_directory.hpp"
+#include "history/backup/backup_plan.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
 #include "history/records/history_chunk.hpp"
@@ -18,37 +19,34 @@ constexpr int kAttemptCountMax = 4;
 
 using Names = std::vector<std::string>;
 
-tl::unexpected<Error> make_divergence_error(ArenaId arena_id) {
-  return make_error(ErrorCode::kConflict,
-                    "this backup has another history of arena_id={}; after a forced recovery or a "
-                    "restore, the cluster needs a new directory",
-                    arena_id);
-}
-
 /// Copies one arena.
 class ArenaCopier {
  public:
   ArenaCopier(ApiClient& client, const BackupDirectory& directory,
-              const pb::ArenaDescription& description, bool verifies)
+              const pb::ArenaDescription& description, const LineagePositions& positions,
+              bool verifies)
       : client_(client),
         directory_(directory),
         arena_id_{description.arena_id()},
         revision_(description.revision()),
         log_generation_(description.log_generation()),
         entry_(BackupDirectory::get_entry_name(description)),
-        verifies_(verifies) {}
+        verifies_(verifies) {
+    if (const auto position = positions.find(get_partition_id(arena_id_));
+        position != positions.end()) {
+      position_ = position->second;
+    }
+  }
 
   /// Returns the record in the backup, or nothing if the arena was deleted meanwhile.
   Result<std::optional<pb::ArenaRecord>> copy_arena() {
     Result<pb::ArenaRecord> arena = directory_.read_record(entry_);
-    if (!arena && arena.error().code == ErrorCode::kUnsupportedVersion) {
-      return tl::unexpected(arena.error());
-    }
-    if (arena && get_revision(*arena) > revision_) {
-      return make_divergence_error(arena_id_);
-    }
-    if (arena && get_revision(*arena) == revision_ && !verifies_) {
-      return std::move(*arena);
+    if (arena) {
+      if (get_revision(*arena) == revision_ && arena->has_lineage_position() && !verifies_ &&
+          has_all_blobs(*arena)) {
+        return std::move(*arena);
+      }
+      add_current_names(*arena);
     }
     for (int attempt = 1;; ++attempt) {
       arena = download_data("").and_then(parse_arena_record);
@@ -57,6 +55,7 @@ class ArenaCopier {
         return std::nullopt;
       }
       TICKARENA_RETURN_IF_ERROR(arena);
+      position_ = arena->lineage_position();
       const Result<void> copied = copy_blobs(*arena, attempt == kAttemptCountMax);
       if (copied) {
         break;
@@ -78,6 +77,23 @@ class ArenaCopier {
   [[nodiscard]] uint64_t get_copied_bytes() const { return copied_bytes_; }
 
  private:
+  [[nodiscard]] bool has_all_blobs(const pb::ArenaRecord& stored) const {
+    const Names names = directory_.list_blobs(entry_).value_or(Names());
+    return std::ranges::all_of(list_arena_blobs(stored), [&](const std::string& name) {
+      return std::ranges::binary_search(names, name);
+    });
+  }
+
+  void add_current_names(const pb::ArenaRecord& stored) {
+    for (const std::string& name : list_arena_blobs(stored)) {
+      // Without a position, plan_backup() has compared the segments.
+      if (stored.lineage_position().leadership_id() != 0 ||
+          name.find(".history.") != std::string::npos) {
+        current_names_.insert(name);
+      }
+    }
+  }
+
   /// A complete backup has no entry without a record.
   Result<void> retire_files() {
     const bool has_files = !directory_.list_blobs(entry_).value_or(Names()).empty();
@@ -85,10 +101,8 @@ class ArenaCopier {
   }
 
   Result<Bytes> download_data(const std::string& name) {
-    Result<Bytes> data =
-        send_with_retries(client_, "GET",
-                          fmt::format("/v1/backup/data?arena_id={}&name={}&log_generation={}",
-                                      arena_id_, name, log_generation_));
+    Result<Bytes> data = send_with_retries(
+        client_, "GET", make_data_target(arena_id_, name, log_generation_, position_));
     copied_bytes_ += data ? data->size() : 0;
     return data;
   }
@@ -101,11 +115,15 @@ class ArenaCopier {
     // The newest checkpoints are the first to be replaced.
     std::ranges::reverse(names);
     for (const std::string& name : names) {
-      if (std::ranges::binary_search(*stored_names, name) &&
+      if (current_names_.contains(name) && std::ranges::binary_search(*stored_names, name) &&
           (!verifies_ || directory_.read_blob(entry_, name))) {
         continue;
       }
       const Result<Bytes> frame = download_data(name);
+      if (!frame && frame.error().code == ErrorCode::kCorruptData &&
+          directory_.read_blob(entry_, name)) {
+        continue;
+      }
       if (!frame && drops_checkpoints && is_recomputable_blob(name)) {
         drop_checkpoint(name, *arena.mutable_checkpoints());
         drop_checkpoint(name, *arena.mutable_kept_checkpoints());
@@ -113,6 +131,7 @@ class ArenaCopier {
       }
       TICKARENA_RETURN_IF_ERROR(frame);
       TICKARENA_RETURN_IF_ERROR(directory_.write_blob(entry_, name, *frame));
+      current_names_.insert(name);
     }
     return {};
   }
@@ -134,33 +153,22 @@ class ArenaCopier {
   uint64_t log_generation_;
   std::string entry_;
   bool verifies_;
+  /// Each request fails unless the partition's history has this position.
+  pb::LineagePosition position_;
+  /// The files that are known to be of that history. An interrupted backup may have left others.
+  std::set<std::string> current_names_;
   uint64_t copied_bytes_ = 0;
 };
 
-/// Returns the entries of `directory` whose arenas are not among `arenas`.
-Result<std::set<std::string>> find_deleted_entries(
-    const BackupDirectory& directory, const std::vector<pb::ArenaDescription>& arenas) {
-  const Result<std::vector<std::string>> entries = directory.list_entries();
-  TICKARENA_RETURN_IF_ERROR(entries);
-  std::set<std::string> deleted_entries(entries->begin(), entries->end());
-  for (const pb::ArenaDescription& arena : arenas) {
-    deleted_entries.erase(BackupDirectory::get_entry_name(arena));
+/// Starts the retention of `deleted_entries` and erases the expired entries. Returns their number.
+Result<size_t> retire_entries(const BackupDirectory& directory, const Names& deleted_entries,
+                              std::chrono::days retention) {
+  Result<void> retired;
+  for (const std::string& entry : deleted_entries) {
+    retired = retired.and_then([&] { return directory.retire_entry(entry); });
   }
-  for (const pb::ArenaDescription& arena : arenas) {
-    const std::string prefix = fmt::format("{}-", arena.arena_id());
-    if (const auto entry = deleted_entries.lower_bound(prefix);
-        entry != deleted_entries.end() && entry->starts_with(prefix)) {
-      return make_divergence_error({arena.arena_id()});
-    }
-  }
-  // A scheduled backup of a replacement cluster must not empty the backup that it is restored from.
-  if (!entries->empty() && deleted_entries.size() == entries->size()) {
-    return make_error(ErrorCode::kConflict,
-                      "the cluster has none of the {} arenas in this backup; a new or restored "
-                      "cluster needs a new directory",
-                      entries->size());
-  }
-  return deleted_entries;
+  const Result<size_t> pruned_count = directory.prune_retired_entries(retention);
+  return retired.and_then([&] { return pruned_count; });
 }
 
 }  // namespace
@@ -168,54 +176,58 @@ Result<std::set<std::string>> find_deleted_entries(
 Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path, bool verifies,
                                       std::chrono::days deleted_retention,
                                       const ProgressObserver& on_progress) {
-  const Result<std::vector<pb::ArenaDescription>> arenas = list_stored_arenas(client);
-  TICKARENA_RETURN_IF_ERROR(arenas);
-  const Result<BackupDirectory> directory = BackupDirectory::open(path, /*may_create=*/true);
+  // The lock precedes the listing, which another backup would otherwise overtake.
+  Result<BackupDirectory> directory = BackupDirectory::open(path, /*may_create=*/true);
   TICKARENA_RETURN_IF_ERROR(directory);
-  const Result<std::set<std::string>> deleted_entries = find_deleted_entries(*directory, *arenas);
-  TICKARENA_RETURN_IF_ERROR(deleted_entries);
-  TICKARENA_RETURN_IF_ERROR(
-      send_with_retries(client, "GET", "/v1/revocations").and_then([&](const Bytes& revocations) {
-        return directory->write_revocations(revocations);
-      }));
+  Result<BackupPlan> plan = plan_backup(client, *directory);
+  TICKARENA_RETURN_IF_ERROR(plan);
+  // Before any write, which may need the space. A failure is reported after the copying.
+  const Result<size_t> pruned_count =
+      retire_entries(*directory, plan->deleted_entries, deleted_retention);
   TICKARENA_RETURN_IF_ERROR(directory->set_complete(false));
+  TICKARENA_RETURN_IF_ERROR(directory->write_manifest(plan->manifest));
 
-  BackupSummary summary{.deleted_arena_count = deleted_entries->size()};
+  const std::vector<pb::ArenaDescription>& arenas = plan->arenas;
+  BackupSummary summary{.deleted_arena_count = plan->deleted_entries.size()};
   std::mutex mutex;
   std::set<std::string> losses;
   const auto copy_arena = [&](ApiClient& worker, size_t index) -> Result<void> {
-    ArenaCopier copier(worker, *directory, (*arenas)[index], verifies);
+    ArenaCopier copier(worker, *directory, arenas[index], plan->positions, verifies);
     const Result<std::optional<pb::ArenaRecord>> arena = copier.copy_arena();
     if (!arena && arena.error().code == ErrorCode::kCorruptData) {
       const std::lock_guard lock(mutex);
       losses.insert(
-          fmt::format("arena_id={}: {}", (*arenas)[index].arena_id(), arena.error().message));
+          fmt::format("arena_id={}: {}", arenas[index].arena_id(), arena.error().message));
       return copier.skip_arena();
     }
     if (!arena) {
-      return make_error(arena.error().code, "arena_id={}: {}", (*arenas)[index].arena_id(),
+      return make_error(arena.error().code, "arena_id={}: {}", arenas[index].arena_id(),
                         arena.error().message);
     }
     const std::lock_guard lock(mutex);
-    summary.arena_count += arena->has_value() ? 1 : 0;
-    summary.experiment_count += arena->has_value() ? (*arena)->experiments_size() : 0;
+    const std::string entry = BackupDirectory::get_entry_name(arenas[index]);
+    if (const std::optional<pb::ArenaRecord>& record = *arena) {
+      ++summary.arena_count;
+      summary.experiment_count += record->experiments_size();
+      plan->manifest.revisions[entry] = get_revision(*record);
+    } else {
+      plan->manifest.revisions.erase(entry);
+    }
     summary.copied_arena_count += copier.get_copied_bytes() != 0 ? 1 : 0;
     summary.copied_bytes += copier.get_copied_bytes();
-    on_progress(summary.arena_count, arenas->size());
+    on_progress(summary.arena_count, arenas.size());
     return {};
   };
-  TICKARENA_RETURN_IF_ERROR(run_in_parallel(client.get_endpoint(), arenas->size(), copy_arena));
-  for (const std::string& entry : *deleted_entries) {
-    TICKARENA_RETURN_IF_ERROR(directory->retire_entry(entry));
-  }
+  TICKARENA_RETURN_IF_ERROR(run_in_parallel(client.get_endpoint(), arenas.size(), copy_arena));
+  TICKARENA_RETURN_IF_ERROR(directory->write_manifest(plan->manifest));
   TICKARENA_RETURN_IF_ERROR(directory->set_complete(true));
   if (!losses.empty()) {
     return make_error(ErrorCode::kCorruptData,
                       "the backup is complete except for {} arenas that have lost data; {}",
                       losses.size(), *losses.begin());
   }
-  return directory->prune_retired_entries(deleted_retention).map([&](size_t pruned_count) {
-    summary.pruned_arena_count = pruned_count;
+  return pruned_count.map([&](size_t count) {
+    summary.pruned_arena_count = count;
     return summary;
   });
 }

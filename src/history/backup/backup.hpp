@@ -22,7 +22,8 @@ struct BackupSummary {
 /// Brings the backup in `path` up to date, with an admin's `client`. Each arena is copied as it was
 /// at one moment during the call, and replaces its earlier copy atomically. With `verifies`, files
 /// of earlier backups are reread, and copied again if they are damaged. The copy of a deleted
-/// arena is kept for `deleted_retention`.
+/// arena is kept for `deleted_retention`. Fails with kConflict, and changes nothing, if the cluster
+/// does not continue the backup's history.
 Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path, bool verifies,
                                       std::chrono::days deleted_retention,
                                       const ProgressObserver& on_progress);

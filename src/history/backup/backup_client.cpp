@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <nlohmann/json.hpp>
 #include <thread>
 
 namespace tickarena {
@@ -18,6 +17,31 @@ bool is_transient(ErrorCode code) {
          code == ErrorCode::kRateLimited;
 }
 
+std::string format_position(const pb::LineagePosition& position) {
+  return fmt::format("leadership_id={}&log_index={}", position.leadership_id(),
+                     position.log_index());
+}
+
+Result<void> add_partition_arenas(ApiClient& client, PartitionId partition_id,
+                                  const pb::LineagePosition& position,
+                                  std::vector<pb::ArenaDescription>& arenas) {
+  pb::ArenaList list;
+  do {
+    const Result<Bytes> response = send_with_retries(
+        client, "GET",
+        fmt::format("/v1/backup/arenas?partition_id={}&after={}&{}", partition_id,
+                    list.arenas().empty() ? 0 : list.arenas().rbegin()->arena_id(),
+                    format_position(position)));
+    TICKARENA_RETURN_IF_ERROR(response);
+    if (!list.ParseFromString(*response)) {
+      return make_error(ErrorCode::kMalformed, "the list of partition_id={} does not parse",
+                        partition_id);
+    }
+    arenas.insert(arenas.end(), list.arenas().begin(), list.arenas().end());
+  } while (list.has_more());
+  return {};
+}
+
 }  // namespace
 
 Result<Bytes> send_with_retries(ApiClient& client, const std::string& method,
@@ -31,42 +55,37 @@ Result<Bytes> send_with_retries(ApiClient& client, const std::string& method,
   }
 }
 
-Result<std::vector<PartitionId>> list_partitions(ApiClient& client) {
-  const Result<Bytes> response = send_with_retries(client, "GET", "/v1/cluster");
-  TICKARENA_RETURN_IF_ERROR(response);
-  const nlohmann::json cluster = nlohmann::json::parse(*response);
-  std::vector<PartitionId> partition_ids;
-  for (const nlohmann::json& partition : cluster.at("partitions")) {
-    if (const PartitionId id{partition.at("id").get<uint32_t>()}; id != kControllerPartitionId) {
-      partition_ids.push_back(id);
+Result<ClusterListing> list_stored_arenas(ApiClient& client, LineagePositions positions) {
+  // A gateway's map may be outdated, but the controller confirms each kNotFound.
+  for (ClusterListing listing;; ++listing.partition_count) {
+    const PartitionId partition_id{listing.partition_count + 1};
+    const Result<void> added =
+        add_partition_arenas(client, partition_id, positions[partition_id], listing.arenas);
+    if (added) {
+      continue;
     }
+    if (added.error().code == ErrorCode::kConflict) {
+      return make_error(ErrorCode::kConflict, "{}; {}", added.error().message, kNewDirectoryAdvice);
+    }
+    if (added.error().code != ErrorCode::kNotFound) {
+      return tl::unexpected(added.error());
+    }
+    if (listing.partition_count == 0) {
+      return make_error(ErrorCode::kUnavailable, "the cluster has no partition yet");
+    }
+    return listing;
   }
-  if (partition_ids.empty()) {
-    return make_error(ErrorCode::kUnavailable, "the gateway knows no partition yet");
-  }
-  return partition_ids;
 }
 
-Result<std::vector<pb::ArenaDescription>> list_stored_arenas(ApiClient& client) {
-  const Result<std::vector<PartitionId>> partition_ids = list_partitions(client);
-  TICKARENA_RETURN_IF_ERROR(partition_ids);
-  std::vector<pb::ArenaDescription> arenas;
-  for (const PartitionId partition_id : *partition_ids) {
-    pb::ArenaList list;
-    do {
-      const Result<Bytes> response = send_with_retries(
-          client, "GET",
-          fmt::format("/v1/backup/arenas?partition_id={}&after={}", partition_id,
-                      list.arenas().empty() ? 0 : list.arenas().rbegin()->arena_id()));
-      TICKARENA_RETURN_IF_ERROR(response);
-      if (!list.ParseFromString(*response)) {
-        return make_error(ErrorCode::kMalformed, "the list of partition_id={} does not parse",
-                          partition_id);
-      }
-      arenas.insert(arenas.end(), list.arenas().begin(), list.arenas().end());
-    } while (list.has_more());
-  }
-  return arenas;
+Result<RevocationTimes> list_revocations(ApiClient& client) {
+  return send_with_retries(client, "GET", "/v1/revocations?is_confirmed=true")
+      .and_then([](const Bytes& text) { return decode_revocations(text, /*has_checksum=*/false); });
+}
+
+std::string make_data_target(ArenaId arena_id, const std::string& name, uint64_t log_generation,
+                             const pb::LineagePosition& position) {
+  return fmt::format("/v1/backup/data?arena_id={}&name={}&log_generation={}&{}", arena_id, name,
+                     log_generation, format_position(position));
 }
 
 Result<void> run_in_parallel(const ApiEndpoint& endpoint, size_t item_count,

@@ -15,7 +15,9 @@ namespace tickarena {
 namespace {
 
 constexpr const char* kFormatFile = "format";
-constexpr ByteView kSignature = "tickarena backup 1\n";
+constexpr ByteView kSignature = "tickarena backup 2\n";
+constexpr ByteView kVersion1Signature = "tickarena backup 1\n";
+constexpr const char* kManifestFile = "manifest.json";
 constexpr const char* kStatusFile = "status";
 constexpr ByteView kCompleteStatus = "complete\n";
 constexpr const char* kRevocationsFile = "revocations.json";
@@ -26,6 +28,46 @@ constexpr const char* kDeletionTimeFile = "deleted_at";
 /// The checksum of a file covers its entry and its name.
 BlobKey get_key(const std::string& entry, const std::string& name) {
   return {.shard = get_shard(get_blob_arena_id(entry)), .name = fmt::format("{}/{}", entry, name)};
+}
+
+constexpr size_t kHistoryDigitCount = 16;
+
+/// Returns the sum of the history id and the log generation.
+uint64_t parse_history(std::string_view entry) {
+  uint64_t history = 0;
+  std::from_chars(entry.end() - std::min(entry.size(), kHistoryDigitCount), entry.end(), history,
+                  16);
+  return history;
+}
+
+std::string format_entry_name(ArenaId arena_id, uint64_t history) {
+  return fmt::format("{}-{:016x}", arena_id, history);
+}
+
+std::vector<std::string> filter_entry_names(std::vector<std::string> names) {
+  std::erase_if(names, [](const std::string& name) {
+    return name != format_entry_name(get_blob_arena_id(name), parse_history(name));
+  });
+  return names;
+}
+
+bool is_entry_file(const std::string& entry, const std::string& name) {
+  return name == kRecordFile || name.starts_with(fmt::format("{}.", get_blob_arena_id(entry)));
+}
+
+/// True for what file systems, file managers and indexers put into an empty directory.
+bool is_system_file(const std::string& name) {
+  return name.find_first_of(".@#$") == 0 || name == "lost+found" || name == "Thumbs.db" ||
+         name == "desktop.ini" || name == "System Volume Information";
+}
+
+template <typename Decode>
+auto decode_file(FileSystem& file_system, const char* path, Decode decode) {
+  return read_file(file_system, path).and_then([&](const Bytes& text) {
+    return decode(text).map_error([&](const Error& error) {
+      return Error{error.code, fmt::format("{}: {}", path, error.message)};
+    });
+  });
 }
 
 }  // namespace
@@ -39,7 +81,7 @@ Result<BackupDirectory> BackupDirectory::open(const std::string& path, bool may_
   Result<std::vector<std::string>> names = (*file_system)->list_directory("");
   TICKARENA_RETURN_IF_ERROR(names);
   std::erase(*names, fmt::format("{}{}", kFormatFile, kTemporarySuffix));
-  std::erase(*names, "lost+found");
+  std::erase_if(*names, is_system_file);
   if (names->empty() && may_create) {
     TICKARENA_RETURN_IF_ERROR(replace_file(**file_system, kFormatFile, kSignature));
     TICKARENA_RETURN_IF_ERROR((*file_system)->sync_directory(""));
@@ -48,19 +90,30 @@ Result<BackupDirectory> BackupDirectory::open(const std::string& path, bool may_
   if (!signature && signature.error().code != ErrorCode::kNotFound) {
     return tl::unexpected(signature.error());
   }
-  if (signature.value_or("") != kSignature) {
-    return make_error(ErrorCode::kUnsupportedVersion, "{} is not a tickarena backup of version 1",
-                      path);
+  const bool has_manifest = signature.value_or("") == kSignature;
+  if (!has_manifest && signature.value_or("") != kVersion1Signature) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "{} is not a tickarena backup of version 1 or 2", path);
   }
-  return BackupDirectory(path, std::move(*file_system));
+  return BackupDirectory(path, std::move(*file_system), has_manifest);
 }
 
 std::string BackupDirectory::get_entry_name(const pb::ArenaDescription& arena) {
-  return fmt::format("{}-{:016x}", arena.arena_id(), arena.history_id() + arena.log_generation());
+  return format_entry_name({arena.arena_id()}, arena.history_id() + arena.log_generation());
+}
+
+uint64_t BackupDirectory::get_log_generation(const std::string& entry,
+                                             const pb::ArenaRecord& record) {
+  return parse_history(entry) - record.properties().history_id();
+}
+
+bool BackupDirectory::is_entry_of_any_generation(const std::string& entry,
+                                                 const pb::ArenaDescription& arena) {
+  return parse_history(entry) - arena.history_id() <= arena.log_generation();
 }
 
 Result<std::vector<std::string>> BackupDirectory::list_entries() const {
-  return file_system_->list_directory("arenas");
+  return file_system_->list_directory("arenas").map(filter_entry_names);
 }
 
 Result<void> BackupDirectory::retire_entry(const std::string& entry) const {
@@ -72,13 +125,24 @@ Result<void> BackupDirectory::retire_entry(const std::string& entry) const {
   TICKARENA_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
     const std::string retired_path = fmt::format("{}/{}", retired_directory, name);
-    const bool is_superseded = name == kDeletionTimeFile || read_blob(entry, name);
-    TICKARENA_RETURN_IF_ERROR(
-        is_superseded ? file_system_->remove_file(retired_path)
-                      : file_system_->rename_file(
-                            retired_path, fmt::format("{}/{}", get_directory(entry), name)));
+    if (is_entry_file(entry, name) && !read_blob(entry, name)) {
+      TICKARENA_RETURN_IF_ERROR(file_system_->rename_file(
+          retired_path, fmt::format("{}/{}", get_directory(entry), name)));
+    }
   }
-  return file_system_->rename_file(get_directory(entry), retired_directory);
+  TICKARENA_RETURN_IF_ERROR(erase_retired_entry(entry));
+  TICKARENA_RETURN_IF_ERROR(file_system_->rename_file(get_directory(entry), retired_directory));
+  TICKARENA_RETURN_IF_ERROR(file_system_->sync_directory("deleted"));
+  return file_system_->sync_directory("arenas");
+}
+
+Result<void> BackupDirectory::erase_retired_entry(const std::string& entry) const {
+  std::error_code error;
+  std::filesystem::remove_all(fmt::format("{}/deleted/{}", path_, entry), error);
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot remove deleted/{}: {}", entry, error.message());
+  }
+  return {};
 }
 
 std::string BackupDirectory::get_directory(const std::string& entry) const {
@@ -86,11 +150,7 @@ std::string BackupDirectory::get_directory(const std::string& entry) const {
 }
 
 Result<std::vector<std::string>> BackupDirectory::list_retired_entries() const {
-  return file_system_->list_directory("deleted").map([](std::vector<std::string> names) {
-    std::erase_if(names,
-                  [](const std::string& name) { return get_blob_arena_id(name) == ArenaId{}; });
-    return names;
-  });
+  return file_system_->list_directory("deleted").map(filter_entry_names);
 }
 
 Result<std::vector<std::string>> BackupDirectory::select_entries(ArenaId arena_id) {
@@ -114,27 +174,23 @@ Result<size_t> BackupDirectory::prune_retired_entries(std::chrono::seconds reten
   TICKARENA_RETURN_IF_ERROR(entries);
   const int64_t unix_s = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
   size_t pruned_count = 0;
+  Result<void> first_failure;
   for (const std::string& entry : *entries) {
     const std::string time_path = fmt::format("deleted/{}/{}", entry, kDeletionTimeFile);
     const Bytes text = read_file(*file_system_, time_path).value_or("");
     int64_t deleted_at_unix_s = unix_s;
-    if (std::from_chars(text.data(), text.data() + text.size(), deleted_at_unix_s).ec !=
-        std::errc()) {
-      TICKARENA_RETURN_IF_ERROR(
-          replace_file(*file_system_, time_path, fmt::format("{}\n", unix_s)));
+    const bool has_time =
+        text.ends_with('\n') &&
+        std::from_chars(text.data(), &text.back(), deleted_at_unix_s).ptr == &text.back();
+    Result<void> result;
+    if ((has_time ? deleted_at_unix_s : unix_s) <= unix_s - retention.count()) {
+      result = erase_retired_entry(entry).map([&] { ++pruned_count; });
+    } else if (!has_time) {
+      result = replace_file(*file_system_, time_path, fmt::format("{}\n", unix_s));
     }
-    if (deleted_at_unix_s > unix_s - retention.count()) {
-      continue;
-    }
-    std::error_code error;
-    std::filesystem::remove_all(fmt::format("{}/deleted/{}", path_, entry), error);
-    if (error) {
-      return make_error(ErrorCode::kIoError, "cannot remove deleted/{}: {}", entry,
-                        error.message());
-    }
-    ++pruned_count;
+    first_failure = first_failure ? result : first_failure;
   }
-  return pruned_count;
+  return first_failure.map([&] { return pruned_count; });
 }
 
 Result<pb::ArenaRecord> BackupDirectory::read_record(const std::string& entry) const {
@@ -163,7 +219,11 @@ Result<void> BackupDirectory::commit_record(const std::string& entry,
 }
 
 Result<std::vector<std::string>> BackupDirectory::list_blobs(const std::string& entry) const {
-  return file_system_->list_directory(get_directory(entry));
+  return file_system_->list_directory(get_directory(entry))
+      .map([&](std::vector<std::string> names) {
+        std::erase_if(names, [&](const std::string& name) { return !is_entry_file(entry, name); });
+        return names;
+      });
 }
 
 Result<Bytes> BackupDirectory::read_blob(const std::string& entry, const std::string& name) const {
@@ -185,12 +245,26 @@ Result<void> BackupDirectory::write_blob(const std::string& entry, const std::st
                       encode_blob_file(get_key(entry, name), frame));
 }
 
-Result<Bytes> BackupDirectory::read_revocations() const {
-  return read_file(*file_system_, kRevocationsFile);
+Result<RevocationTimes> BackupDirectory::read_revocations() const {
+  return decode_file(*file_system_, kRevocationsFile,
+                     [this](ByteView text) { return decode_revocations(text, has_manifest_); });
 }
 
-Result<void> BackupDirectory::write_revocations(ByteView revocations) const {
-  return replace_file(*file_system_, kRevocationsFile, revocations);
+Result<BackupManifest> BackupDirectory::read_manifest() const {
+  return has_manifest_ ? decode_file(*file_system_, kManifestFile, decode_manifest)
+                       : BackupManifest();
+}
+
+Result<void> BackupDirectory::write_manifest(const BackupManifest& manifest) {
+  TICKARENA_RETURN_IF_ERROR(replace_file(*file_system_, kManifestFile, encode_manifest(manifest)));
+  TICKARENA_RETURN_IF_ERROR(
+      replace_file(*file_system_, kRevocationsFile, encode_revocations(manifest.revocations)));
+  TICKARENA_RETURN_IF_ERROR(file_system_->sync_directory(""));
+  if (!has_manifest_) {
+    TICKARENA_RETURN_IF_ERROR(replace_file(*file_system_, kFormatFile, kSignature));
+    has_manifest_ = true;
+  }
+  return {};
 }
 
 bool BackupDirectory::is_complete() const {

@@ -8,6 +8,7 @@
 
 #include "base/file_system.hpp"
 #include "base/ids.hpp"
+#include "history/backup/backup_manifest.hpp"
 #include "proto/partition.pb.h"
 
 namespace tickarena {
@@ -17,21 +18,29 @@ namespace tickarena {
 /// entries.
 class BackupDirectory {
  public:
-  /// Fails with kUnsupportedVersion if `path` holds anything but a backup of this format. An empty
-  /// or missing directory is initialized if `may_create`.
+  /// Fails with kUnsupportedVersion if `path` holds anything but a backup of a known format. An
+  /// empty or missing directory is initialized if `may_create`.
   static Result<BackupDirectory> open(const std::string& path, bool may_create);
 
   /// Includes the history id and the log generation, because another cluster, or this one after a
   /// forced recovery, may give the same id to other ticks.
   [[nodiscard]] static std::string get_entry_name(const pb::ArenaDescription& arena);
+  /// Returns the log generation in which `record`, the entry's, was copied.
+  [[nodiscard]] static uint64_t get_log_generation(const std::string& entry,
+                                                   const pb::ArenaRecord& record);
+  /// True if `entry` was copied from `arena`, possibly before a forced recovery.
+  [[nodiscard]] static bool is_entry_of_any_generation(const std::string& entry,
+                                                       const pb::ArenaDescription& arena);
+  /// Listings omit the files of other programs, such as .DS_Store.
   Result<std::vector<std::string>> list_entries() const;
+  Result<std::vector<std::string>> list_retired_entries() const;
   /// Moves the entry of a deleted arena to where a restore ignores it. An entry that was retired
   /// before is merged, and its retention starts again.
   Result<void> retire_entry(const std::string& entry) const;
   /// Returns the entries of `arena_id`, also retired ones, and makes those readable.
   Result<std::vector<std::string>> select_entries(ArenaId arena_id);
   /// Erases the entries that an earlier call found retired at least `retention` ago, and returns
-  /// their number.
+  /// their number. An error for one entry does not keep the others.
   Result<size_t> prune_retired_entries(std::chrono::seconds retention) const;
 
   /// Fails with kNotFound if the entry's first backup was interrupted.
@@ -43,23 +52,27 @@ class BackupDirectory {
   Result<Bytes> read_blob(const std::string& entry, const std::string& name) const;
   Result<void> write_blob(const std::string& entry, const std::string& name, ByteView frame) const;
 
-  /// The response of GET /v1/revocations.
-  Result<Bytes> read_revocations() const;
-  Result<void> write_revocations(ByteView revocations) const;
+  Result<RevocationTimes> read_revocations() const;
+  /// Returns an empty manifest for format version 1, which has none.
+  Result<BackupManifest> read_manifest() const;
+  /// Also writes the revocations, and raises the format version.
+  Result<void> write_manifest(const BackupManifest& manifest);
 
   /// Whether the latest backup into the directory ran to its end.
   [[nodiscard]] bool is_complete() const;
   Result<void> set_complete(bool is_complete) const;
 
  private:
-  BackupDirectory(std::string path, std::unique_ptr<FileSystem> file_system)
-      : path_(std::move(path)), file_system_(std::move(file_system)) {}
+  BackupDirectory(std::string path, std::unique_ptr<FileSystem> file_system, bool has_manifest)
+      : path_(std::move(path)), file_system_(std::move(file_system)), has_manifest_(has_manifest) {}
 
   [[nodiscard]] std::string get_directory(const std::string& entry) const;
-  Result<std::vector<std::string>> list_retired_entries() const;
+  Result<void> erase_retired_entry(const std::string& entry) const;
 
   std::string path_;
   std::unique_ptr<FileSystem> file_system_;
+  /// False for format version 1.
+  bool has_manifest_;
   std::set<std::string> selected_retired_entries_;
 };
 

@@ -1,109 +1,88 @@
 #include "history/backup/restore.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "history/backup/backup_directory.hpp"
+#include "history/backup/restore_target.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
+#include "history/records/history_chunk.hpp"
+#include "history/records/serial_numbers.hpp"
 
 namespace tickarena {
 namespace {
 
-/// New ids start this far above those of the backup. The lost cluster may have used the ids in
-/// between, and their links must not open other arenas.
+/// New ids start at least this far above those of the backup. The lost cluster may have used the
+/// ids in between, and their tokens must not open other arenas.
 constexpr uint64_t kReservedSerialNumberCount = 10'000;
 
-std::string get_idempotency_key(const std::string& entry) {
-  return "restore-" + entry;
-}
+using Entries = std::vector<std::string>;
 
-Result<void> check_cluster_is_empty(const std::vector<pb::ArenaDescription>& arenas,
-                                    const std::vector<std::string>& entries) {
-  std::set<std::string> keys;
-  std::ranges::transform(entries, std::inserter(keys, keys.end()), get_idempotency_key);
-  for (const pb::ArenaDescription& arena : arenas) {
-    if (!keys.contains(arena.idempotency_key())) {
-      return make_error(ErrorCode::kConflict,
-                        "the cluster has arena_id={}, which is not from this backup; use --merge "
-                        "to restore beside it",
-                        arena.arena_id());
-    }
-  }
-  return {};
-}
-
-Result<std::vector<std::string>> select_entries(BackupDirectory& directory,
-                                                const std::vector<uint64_t>& arena_ids) {
+Result<Entries> select_entries(BackupDirectory& directory, const std::vector<uint64_t>& arena_ids) {
   std::set<std::string> entries;
   for (const uint64_t arena_id : arena_ids) {
-    const Result<std::vector<std::string>> selected = directory.select_entries({arena_id});
+    const Result<Entries> selected = directory.select_entries({arena_id});
     TICKARENA_RETURN_IF_ERROR(selected);
     entries.insert(selected->begin(), selected->end());
   }
   return std::vector(entries.begin(), entries.end());
 }
 
-/// Returns the entries that were copied from `arenas`, as opposed to restored as them.
-std::set<std::string> list_original_entries(const std::vector<pb::ArenaDescription>& arenas) {
-  std::set<std::string> entries;
-  for (const pb::ArenaDescription& arena : arenas) {
-    if (const std::string entry = BackupDirectory::get_entry_name(arena);
-        arena.idempotency_key() != get_idempotency_key(entry)) {
-      entries.insert(entry);
-    }
-  }
-  return entries;
-}
-
-Result<void> reserve_ids(ApiClient& client, const std::vector<std::string>& entries,
-                         const std::vector<PartitionId>& partition_ids) {
+/// Also creates the partitions that `entries` need to keep their ids. Returns the new number of
+/// partitions.
+Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t partition_count) {
   uint64_t serial_number_max = 0;
   for (const std::string& entry : entries) {
-    serial_number_max =
-        std::max(serial_number_max, get_blob_arena_id(entry).value / kPartitionIdLimit);
-  }
-  for (const PartitionId partition_id : partition_ids) {
-    TICKARENA_RETURN_IF_ERROR(send_with_retries(
-        client, "POST",
-        fmt::format("/v1/restore/reservation?partition_id={}&serial_number={}", partition_id,
-                    serial_number_max + kReservedSerialNumberCount)));
-  }
-  return {};
-}
-
-Result<void> restore_revocations(ApiClient& client, const BackupDirectory& directory) {
-  const Result<Bytes> text = directory.read_revocations();
-  TICKARENA_RETURN_IF_ERROR(text);
-  const nlohmann::json list = nlohmann::json::parse(*text);
-  for (const nlohmann::json& revocation : list.at("revocations")) {
-    const nlohmann::json body = {{"subject", revocation.at("subject")},
-                                 {"revoked_at", revocation.at("revoked_at")}};
-    TICKARENA_RETURN_IF_ERROR(send_with_retries(client, "POST", "/v1/revocations", body.dump()));
-  }
-  return {};
-}
-
-/// Returns the entries for each of `partition_ids`. Those that can keep their ids come first, in
-/// the ascending order that this requires.
-std::vector<std::vector<std::string>> assign_entries(
-    std::vector<std::string> entries, const std::vector<PartitionId>& partition_ids) {
-  std::ranges::sort(entries, {}, get_blob_arena_id);
-  std::vector<std::vector<std::string>> queues(partition_ids.size());
-  std::vector<std::string> moved_entries;
-  for (std::string& entry : entries) {
-    const auto partition =
-        std::ranges::find(partition_ids, get_partition_id(get_blob_arena_id(entry)));
-    (partition == partition_ids.end() ? moved_entries : queues[partition - partition_ids.begin()])
-        .push_back(std::move(entry));
-  }
-  for (std::string& entry : moved_entries) {
     const ArenaId arena_id = get_blob_arena_id(entry);
-    // A function of the id alone, so that a repetition chooses the same partition.
-    queues[(arena_id.value / kPartitionIdLimit + get_partition_id(arena_id).value) % queues.size()]
-        .push_back(std::move(entry));
+    serial_number_max = std::max(serial_number_max, get_serial_number(arena_id));
+    if (get_partition_id(arena_id).value <= kRestoredPartitionCountMax) {
+      partition_count = std::max(partition_count, get_partition_id(arena_id).value);
+    }
+  }
+  for (uint32_t partition_id = partition_count; partition_id > 0; --partition_id) {
+    const Result<Bytes> reserved = send_with_retries(
+        client, "POST",
+        fmt::format(
+            "/v1/restore/reservation?partition_id={}&serial_number={}&creates_partition=true",
+            partition_id, serial_number_max + kReservedSerialNumberCount));
+    if (!reserved && reserved.error().code == ErrorCode::kNotFound && partition_id > 1) {
+      partition_count = partition_id - 1;
+      continue;
+    }
+    TICKARENA_RETURN_IF_ERROR(reserved);
+  }
+  return partition_count;
+}
+
+Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revocations) {
+  const Result<RevocationTimes> present = list_revocations(client);
+  TICKARENA_RETURN_IF_ERROR(present);
+  std::vector<Bytes> bodies;
+  for (const auto& [subject, unix_s] : revocations) {
+    if (const auto time = present->find(subject); time == present->end() || time->second < unix_s) {
+      bodies.push_back(nlohmann::json{{"subject", subject}, {"revoked_at", unix_s}}.dump());
+    }
+  }
+  return run_in_parallel(client.get_endpoint(), bodies.size(),
+                         [&](ApiClient& worker, size_t index) -> Result<void> {
+                           TICKARENA_RETURN_IF_ERROR(
+                               send_with_retries(worker, "POST", "/v1/revocations", bodies[index]));
+                           return {};
+                         });
+}
+
+/// Returns the entries for each partition.
+std::vector<Entries> assign_entries(const Entries& entries, uint32_t partition_count) {
+  std::vector<Entries> queues(partition_count);
+  for (const std::string& entry : entries) {
+    // A function of the id alone, so that a repetition continues in the same partition.
+    queues[(get_partition_id(get_blob_arena_id(entry)).value - 1) % partition_count].push_back(
+        entry);
   }
   return queues;
 }
@@ -119,64 +98,144 @@ Result<pb::ArenaDescription> post_data(ApiClient& client, const std::string& tar
   return description;
 }
 
-Result<pb::ArenaDescription> restore_arena(ApiClient& client, const BackupDirectory& directory,
-                                           const std::string& entry, pb::ArenaRecord arena,
-                                           PartitionId partition_id) {
-  arena.mutable_properties()->set_idempotency_key(get_idempotency_key(entry));
-  Result<pb::ArenaDescription> restored =
-      post_data(client, fmt::format("/v1/restore/record?partition_id={}", partition_id),
-                serialize_arena_record(arena));
-  while (restored && !restored->next_blob_name().empty()) {
-    const Result<Bytes> frame =
-        directory.read_blob(entry, rename_blob(restored->next_blob_name(), {arena.arena_id()}));
-    TICKARENA_RETURN_IF_ERROR(frame);
-    restored = post_data(client,
-                         fmt::format("/v1/restore/blob?arena_id={}&name={}", restored->arena_id(),
-                                     restored->next_blob_name()),
-                         *frame);
-  }
-  return restored;
-}
-
-/// True for an error that concerns one arena's files, so that the others can still be restored.
-bool is_damage(ErrorCode code) {
+/// True for an error that concerns one arena, so that the others can still be restored.
+bool is_arena_error(ErrorCode code) {
   return code == ErrorCode::kCorruptData || code == ErrorCode::kNotFound ||
          code == ErrorCode::kIoError || code == ErrorCode::kMalformed ||
-         code == ErrorCode::kUnsupportedVersion;
+         code == ErrorCode::kUnsupportedVersion || code == ErrorCode::kConflict;
 }
 
 /// The progress of a restore, shared by its threads.
 struct Restore {
   const BackupDirectory& directory;
+  const RestoreTarget& target;
   const ProgressObserver& on_progress;
+  /// If the operator selected arenas, it requires only those, at any revision.
+  BackupManifest manifest;
+  bool keeps_sequential_ids = true;
   size_t entry_count = 0;
   std::mutex mutex;
   RestoreSummary summary;
-  std::vector<Error> damage_errors;
+  size_t failed_arena_count = 0;
+  std::vector<Error> errors;
 
-  Result<void> restore_entry(ApiClient& client, const std::string& entry,
-                             PartitionId partition_id) {
-    const Result<pb::ArenaRecord> arena = directory.read_record(entry);
-    if (!arena && arena.error().code == ErrorCode::kNotFound && !summary.is_backup_complete) {
-      return {};
+  /// Takes the revocations from either file that has them.
+  void read_manifest() {
+    if (Result<BackupManifest> stored = directory.read_manifest()) {
+      manifest = std::move(*stored);
+    } else {
+      errors.push_back(stored.error());
     }
-    const Result<pb::ArenaDescription> restored = arena.and_then([&](const auto& record) {
-      return restore_arena(client, directory, entry, record, partition_id);
-    });
-    const std::lock_guard lock(mutex);
-    if (!restored) {
-      if (!is_damage(restored.error().code)) {
-        return tl::unexpected(restored.error());
+    const Result<RevocationTimes> revocations = directory.read_revocations();
+    if (!revocations) {
+      errors.push_back(revocations.error());
+      return;
+    }
+    for (const auto& [subject, unix_s] : *revocations) {
+      int64_t& time = manifest.revocations[subject];
+      time = std::max(time, unix_s);
+    }
+  }
+
+  /// `entries` includes the retired ones, since a backup may end between a retirement and its
+  /// manifest.
+  void report_missing_entries(const Entries& entries) {
+    const std::set<std::string> names(entries.begin(), entries.end());
+    for (const auto& [entry, revision] : manifest.revisions) {
+      if (!names.contains(entry)) {
+        ++failed_arena_count;
+        errors.push_back(
+            {ErrorCode::kNotFound, fmt::format("this copy of the backup lacks arenas/{}", entry)});
       }
-      damage_errors.push_back(restored.error());
+    }
+  }
+
+  Result<pb::ArenaDescription> upload_arena(ApiClient& client, const std::string& entry,
+                                            pb::ArenaRecord arena, PartitionId partition_id) const {
+    const ArenaId old_id{arena.arena_id()};
+    const std::string key = make_restore_key(entry, arena);
+    arena.mutable_properties()->set_idempotency_key(key);
+    if (is_sequential_id(old_id) && !keeps_sequential_ids) {
+      arena.clear_arena_id();
+    }
+    Result<pb::ArenaDescription> restored =
+        post_data(client, fmt::format("/v1/restore/record?partition_id={}", partition_id),
+                  serialize_arena_record(arena));
+    while (restored && restored->idempotency_key() == key && !restored->next_blob_name().empty()) {
+      const Result<Bytes> frame =
+          directory.read_blob(entry, rename_blob(restored->next_blob_name(), old_id));
+      TICKARENA_RETURN_IF_ERROR(frame);
+      restored = post_data(client,
+                           fmt::format("/v1/restore/blob?arena_id={}&name={}", restored->arena_id(),
+                                       restored->next_blob_name()),
+                           *frame);
+    }
+    if (restored && restored->idempotency_key() != key) {
+      return make_error(ErrorCode::kConflict, "another restore has replaced arena_id={}", old_id);
+    }
+    return restored;
+  }
+
+  Result<void> restore_record(ApiClient& client, const std::string& entry,
+                              const pb::ArenaRecord& record, PartitionId partition_id) {
+    const pb::ArenaDescription* present = target.find_arena(entry, record);
+    if (present != nullptr && is_older_copy(*present, entry, record)) {
+      return make_error(ErrorCode::kConflict,
+                        "the cluster has arena_id={} from an older backup, and keeps that copy; "
+                        "restore into an empty cluster, or delete the arena first",
+                        present->arena_id());
+    }
+    if (present != nullptr && present->idempotency_key() != make_restore_key(entry, record)) {
+      const std::lock_guard lock(mutex);
+      ++summary.skipped_arena_count;
+      --entry_count;
       return {};
     }
+    if (const auto listed = manifest.revisions.find(entry);
+        listed != manifest.revisions.end() && listed->second > get_revision(record)) {
+      return make_error(ErrorCode::kCorruptData,
+                        "arenas/{}/record is older than the backup's manifest; copy the backup "
+                        "again, or restore the older state with --arena {}",
+                        entry, record.arena_id());
+    }
+    const Result<pb::ArenaDescription> restored =
+        present != nullptr ? *present : upload_arena(client, entry, record, partition_id);
+    TICKARENA_RETURN_IF_ERROR(restored);
+    const std::lock_guard lock(mutex);
     summary.experiment_count += restored->experiment_count();
-    if (restored->arena_id() != arena->arena_id()) {
-      summary.changed_ids[{arena->arena_id()}] = {restored->arena_id()};
+    if (restored->arena_id() != record.arena_id()) {
+      summary.changed_ids[{record.arena_id()}] = {restored->arena_id()};
     }
     on_progress(++summary.arena_count, entry_count);
     return {};
+  }
+
+  Result<void> restore_entry(ApiClient& client, const std::string& entry,
+                             PartitionId partition_id) {
+    const Result<pb::ArenaRecord> record = directory.read_record(entry);
+    if (!record && record.error().code == ErrorCode::kNotFound && !summary.is_backup_complete &&
+        !manifest.revisions.contains(entry)) {
+      return {};
+    }
+    Result<void> result = record.and_then(
+        [&](const auto& arena) { return restore_record(client, entry, arena, partition_id); });
+    if (result || !is_arena_error(result.error().code)) {
+      return result;
+    }
+    const std::lock_guard lock(mutex);
+    ++failed_arena_count;
+    errors.push_back(result.error());
+    return {};
+  }
+
+  Result<RestoreSummary> take_result() {
+    if (errors.empty()) {
+      return std::move(summary);
+    }
+    return make_error(
+        errors[0].code, "{} arenas were restored and {} were not; the first of {} errors: {}{}",
+        summary.arena_count, failed_arena_count, errors.size(), errors[0].message,
+        summary.changed_ids.empty() ? "" : fmt::format("; changed ids: {}", summary.changed_ids));
   }
 };
 
@@ -187,48 +246,53 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
                                        const ProgressObserver& on_progress) {
   Result<BackupDirectory> directory = BackupDirectory::open(path, /*may_create=*/false);
   TICKARENA_RETURN_IF_ERROR(directory);
-  const Result<std::vector<std::string>> all_entries = directory->list_entries();
-  TICKARENA_RETURN_IF_ERROR(all_entries);
-  Result<std::vector<std::string>> entries =
-      options.arena_ids.empty() ? all_entries : select_entries(*directory, options.arena_ids);
+  Result<Entries> entries = directory->list_entries();
   TICKARENA_RETURN_IF_ERROR(entries);
-  const Result<std::vector<pb::ArenaDescription>> arenas = list_stored_arenas(client);
-  TICKARENA_RETURN_IF_ERROR(arenas);
-  if (!options.merges && options.arena_ids.empty()) {
-    TICKARENA_RETURN_IF_ERROR(check_cluster_is_empty(*arenas, *entries));
-  }
-  const auto is_present = [originals = list_original_entries(*arenas)](const std::string& entry) {
-    return originals.contains(entry);
-  };
-  const size_t skipped_count = std::erase_if(*entries, is_present);
-  const Result<std::vector<PartitionId>> partition_ids = list_partitions(client);
-  TICKARENA_RETURN_IF_ERROR(partition_ids);
-  // First, so that a revoked token never opens a restored arena.
-  TICKARENA_RETURN_IF_ERROR(restore_revocations(client, *directory));
-  if (std::ranges::none_of(*all_entries, is_present)) {
-    TICKARENA_RETURN_IF_ERROR(reserve_ids(client, *all_entries, *partition_ids));
-  }
+  Result<Entries> all_entries = directory->list_retired_entries();
+  TICKARENA_RETURN_IF_ERROR(all_entries);
+  all_entries->insert(all_entries->end(), entries->begin(), entries->end());
+  const Result<ClusterListing> listing = list_stored_arenas(client);
+  TICKARENA_RETURN_IF_ERROR(listing);
+  const RestoreTarget target(listing->arenas);
 
-  const std::vector<std::vector<std::string>> queues = assign_entries(*entries, *partition_ids);
   Restore restore{.directory = *directory,
+                  .target = target,
                   .on_progress = on_progress,
-                  .entry_count = entries->size(),
-                  .summary = {.skipped_arena_count = skipped_count,
-                              .is_backup_complete = directory->is_complete()}};
+                  .keeps_sequential_ids = !target.has_other_origin(*all_entries),
+                  .summary = {.is_backup_complete = directory->is_complete()}};
+  restore.read_manifest();
+  if (!options.arena_ids.empty()) {
+    restore.manifest.revisions.clear();
+    entries = select_entries(*directory, options.arena_ids);
+    TICKARENA_RETURN_IF_ERROR(entries);
+    for (const std::string& entry : *entries) {
+      restore.manifest.revisions[entry] = 0;
+    }
+  } else if (!options.merges) {
+    TICKARENA_RETURN_IF_ERROR(target.check_is_empty(*entries));
+  }
+  restore.report_missing_entries(*all_entries);
+  const auto has_original = std::bind_front(&RestoreTarget::has_original, &target);
+  restore.summary.skipped_arena_count = std::erase_if(*entries, has_original);
+  restore.entry_count = entries->size();
+  // First, so that a revoked token never opens a restored arena.
+  TICKARENA_RETURN_IF_ERROR(restore_revocations(client, restore.manifest.revocations));
+  const Result<uint32_t> partition_count =
+      std::ranges::any_of(*all_entries, has_original)
+          ? listing->partition_count
+          : reserve_ids(client, *all_entries, listing->partition_count);
+  TICKARENA_RETURN_IF_ERROR(partition_count);
+
+  const std::vector<Entries> queues = assign_entries(*entries, *partition_count);
   TICKARENA_RETURN_IF_ERROR(run_in_parallel(
       client.get_endpoint(), queues.size(), [&](ApiClient& worker, size_t index) -> Result<void> {
         for (const std::string& entry : queues[index]) {
-          TICKARENA_RETURN_IF_ERROR(restore.restore_entry(worker, entry, (*partition_ids)[index]));
+          TICKARENA_RETURN_IF_ERROR(
+              restore.restore_entry(worker, entry, {static_cast<uint32_t>(index + 1)}));
         }
         return {};
       }));
-  if (!restore.damage_errors.empty()) {
-    return make_error(restore.damage_errors[0].code,
-                      "{} arenas were restored and {} were not; the first error: {}",
-                      restore.summary.arena_count, restore.damage_errors.size(),
-                      restore.damage_errors[0].message);
-  }
-  return std::move(restore.summary);
+  return restore.take_result();
 }
 
 }  // namespace tickarena

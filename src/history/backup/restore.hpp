@@ -27,7 +27,8 @@ struct RestoreSummary {
 
 /// Creates the arenas of the backup in `path`, with an admin's `client`. A repetition continues
 /// where an interrupted restore ended. Fails with kConflict, unless it merges, if the cluster has
-/// an arena from another source.
+/// an arena from another source. A missing or damaged file, or an arena that the cluster has from
+/// an older backup, fails the call after the other arenas are restored.
 Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& path,
                                        const RestoreOptions& options,
                                        const ProgressObserver& on_progress);

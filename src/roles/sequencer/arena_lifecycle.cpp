@@ -8,6 +8,15 @@
 #include "history/records/history_chunk.hpp"
 
 namespace tickarena {
+namespace {
+
+/// See RestoreArenaRequest.record.
+std::string_view get_restore_source(const pb::ArenaRecord& arena) {
+  const std::string_view key = arena.properties().idempotency_key();
+  return key.substr(0, key.find(':'));
+}
+
+}  // namespace
 
 tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id) {
   return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
@@ -32,7 +41,15 @@ pb::ArenaDescription ArenaLifecycle::restore_arena(pb::ArenaRecord& arena) {
   if (std::optional<pb::ArenaDescription> existing = table_.find_creation(arena.properties())) {
     return std::move(*existing);
   }
-  arena.set_arena_id(table_.allocate_arena_id({arena.arena_id()}).value);
+  // An interrupted restore of an earlier backup must not keep the arena from its id.
+  pb::ArenaRecord* previous = table_.find_arena_to_change({arena.arena_id()});
+  if (table_.get_entry_version() >= 2 && previous != nullptr &&
+      previous->missing_blob_count() != 0 &&
+      get_restore_source(*previous) == get_restore_source(arena)) {
+    delete_arena(*previous);
+  } else {
+    arena.set_arena_id(table_.allocate_arena_id({arena.arena_id()}).value);
+  }
   arena.set_is_awake(false);
   arena.clear_replicas();
   arena.clear_fences();
@@ -60,6 +77,9 @@ Result<pb::ArenaDescription> ArenaLifecycle::add_uploaded_blob(pb::UploadBlobReq
     blobs_.write_frame(upload.name(), std::move(*upload.mutable_frame()));
     record_uploaded_blob(*arena, upload);
     arena->set_change_count(arena->change_count() + 1);
+    if (arena->missing_blob_count() == 0) {
+      table_.mark_id_used(arena_id);
+    }
   }
   return summarize_arena(*arena);
 }

@@ -85,6 +85,9 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
     if (!record.mutable_restored_record()->ParseFromString(request.restore().record())) {
       return make_error(ErrorCode::kMalformed, "record is not an ArenaRecord");
     }
+    // Nested unknown fields could exceed Protobuf's recursion limit once they are in an entry.
+    record.mutable_restored_record()->DiscardUnknownFields();
+    record.mutable_restored_record()->clear_lineage_position();
     pb::ArenaProperties& properties = *record.mutable_restored_record()->mutable_properties();
     properties.set_history_id(node.environment.generate_random());
     properties.set_segment_tick_count(node.options.segment_tick_count);
@@ -93,6 +96,9 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
     record.mutable_uploaded_blob()->Swap(request.mutable_upload_blob());
   } else if (request.has_reserve_ids()) {
     record.set_reserved_serial_number(request.reserve_ids().serial_number());
+    // Exceeds the generation of any earlier forced recovery.
+    record.set_restore_generation(node.environment.get_wall_time().time_since_epoch().count() +
+                                  kForcedGenerationSpread);
   } else if (request.has_save_experiment()) {
     pb::SaveExperimentRequest& save = *record.mutable_saved_experiment();
     save.Swap(request.mutable_save_experiment());
@@ -248,6 +254,15 @@ void ArenaService::finish_proposal(Result<pb::ArenaResponse> response) {
 }
 
 void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder) {
+  const pb::LineagePosition& position = request.has_list()
+                                            ? request.list().required_position()
+                                            : request.read_stored_data().required_position();
+  if (!context_.state.get_table().get_lineage().contains(position)) {
+    responder.send(make_error(ErrorCode::kConflict,
+                              "partition_id={} has another history than the one with log_index={}",
+                              context_.partition_id, position.log_index()));
+    return;
+  }
   if (request.has_list()) {
     responder.send(list_arenas(request.list()));
     return;

@@ -1,7 +1,10 @@
 #include "roles/sequencer/arena_table.hpp"
 
+#include <algorithm>
+
 #include "base/coverage.hpp"
 #include "history/records/arena_blobs.hpp"
+#include "history/records/serial_numbers.hpp"
 
 namespace tickarena {
 
@@ -40,22 +43,46 @@ pb::ArenaRecord* ArenaTable::find_arena_to_change(ArenaId arena_id) {
   return &arena->second;
 }
 
-ArenaId ArenaTable::allocate_arena_id(ArenaId preferred_id) {
-  const uint64_t serial_number = preferred_id.value / kPartitionIdLimit;
-  const bool is_available =
-      get_partition_id(preferred_id) == partition_id_ && serial_number > last_serial_number_;
-  last_serial_number_ =
-      is_available ? serial_number : std::max(last_serial_number_, reserved_serial_number_) + 1;
-  return make_arena_id(partition_id_, last_serial_number_);
+void ArenaTable::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
+  if (lineage_.add_entry(index, entry.leadership_id())) {
+    id_allocator_.begin_leadership(entry.gap_seed());
+  }
+  if (const LogGeneration generation{entry.log_generation()}; generation > log_generation_) {
+    if (restore_generation_ != LogGeneration{}) {
+      restore_generation_ = get_served_generation(generation);
+    }
+    log_generation_ = generation;
+    id_allocator_.reserve_lost_serial_numbers();
+  }
+  for (const pb::ControlRecord& record : entry.records()) {
+    // The repetition of a restore does not interrupt the arenas that it has already restored.
+    if (record.restore_generation() != 0 &&
+        (restore_generation_ == LogGeneration{} ||
+         record.reserved_serial_number() > id_allocator_.get_highest_number())) {
+      restore_generation_ = std::max(LogGeneration{record.restore_generation()},
+                                     get_served_generation(log_generation_).next());
+    }
+  }
 }
 
-void ArenaTable::raise_log_generation(LogGeneration generation) {
-  constexpr uint64_t kLostArenaCountMax = 100'000;
-  if (generation > log_generation_) {
-    log_generation_ = generation;
-    reserved_serial_number_ =
-        std::max(last_serial_number_, reserved_serial_number_) + kLostArenaCountMax;
+LogGeneration ArenaTable::get_served_generation(LogGeneration term_generation) const {
+  if (term_generation <= log_generation_ || term_generation > restore_generation_) {
+    return std::max(term_generation, restore_generation_);
   }
+  // The remainder keeps the generations of two forced survivors distinct.
+  return {restore_generation_.value + 1 + term_generation.value % kForcedGenerationSpread};
+}
+
+ArenaId ArenaTable::allocate_arena_id(ArenaId preferred_id) {
+  if (entry_version_ < 2) {
+    return id_allocator_.allocate_sequential_id(preferred_id);
+  }
+  if (get_partition_id(preferred_id) != partition_id_ || has_used_id(preferred_id) ||
+      arenas_.contains(preferred_id)) {
+    return id_allocator_.allocate_id();
+  }
+  reserve_serial_numbers(get_serial_number(preferred_id));
+  return preferred_id;
 }
 
 pb::ArenaRecord& ArenaTable::insert_arena(pb::ArenaRecord arena) {
@@ -83,8 +110,9 @@ void ArenaTable::prepare_tail_removal(pb::ArenaRecord& arena) {
 void ArenaTable::begin_snapshot() {
   pb::SequencerSnapshot header;
   header.set_format_version(kPartitionFormatVersion);
-  header.set_last_serial_number(last_serial_number_);
-  header.set_reserved_serial_number(reserved_serial_number_);
+  id_allocator_.save_state(header);
+  lineage_.save_state(header);
+  header.set_restore_generation(restore_generation_.value);
   header.set_log_generation(log_generation_.value);
   snapshot_writer_.emplace(arenas_, header, catalog_.share_pages());
 }
@@ -115,8 +143,9 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
                       "an archived arena of partition_id={} does not parse", partition_id_);
   }
   catalog_ = std::move(*catalog);
-  last_serial_number_ = parsed.last_serial_number();
-  reserved_serial_number_ = parsed.reserved_serial_number();
+  id_allocator_.load_state(parsed);
+  lineage_.load_state(parsed);
+  restore_generation_ = {parsed.restore_generation()};
   log_generation_ = {parsed.log_generation()};
   snapshot_writer_.reset();
   arenas_.clear();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -12,9 +11,14 @@
 #include "history/records/arena_blobs.hpp"
 #include "history/records/participant_index.hpp"
 #include "roles/sequencer/arena_catalog.hpp"
+#include "roles/sequencer/arena_id_allocator.hpp"
+#include "roles/sequencer/log_lineage.hpp"
 #include "roles/sequencer/snapshot_writer.hpp"
 
 namespace tickarena {
+
+/// The generation of a forced recovery is its Unix time plus less than this.
+inline constexpr uint64_t kForcedGenerationSpread = 5;
 
 /// A partition's resident and archived arenas, their indexes and their snapshots. It knows neither
 /// log entries nor blobs.
@@ -48,16 +52,24 @@ class ArenaTable {
   void set_entry_version(uint32_t version) { entry_version_ = version; }
   [[nodiscard]] uint32_t get_entry_version() const { return entry_version_; }
 
-  /// Returns `preferred_id` if it belongs to this partition and follows every earlier id.
+  /// Applies the fields of `entry` that concern the whole partition. Precedes its records.
+  void begin_entry(LogIndex index, const pb::SequencerEntry& entry);
+  [[nodiscard]] const LogLineage& get_lineage() const { return lineage_; }
+  /// The highest generation of an applied entry's term.
+  [[nodiscard]] LogGeneration get_log_generation() const { return log_generation_; }
+  /// Returns the generation that a leader with `term_generation` tells simulators, routers and
+  /// clients. A restore reuses tick numbers, as a forced recovery does, so either raises it.
+  [[nodiscard]] LogGeneration get_served_generation(LogGeneration term_generation) const;
+
+  /// Returns `preferred_id` if it belongs to this partition, which has never used it.
   ArenaId allocate_arena_id(ArenaId preferred_id);
+  [[nodiscard]] bool has_used_id(ArenaId arena_id) const { return id_allocator_.is_used(arena_id); }
+  /// Follows the last blob of a restored arena. Until then, its deletion frees its id.
+  void mark_id_used(ArenaId arena_id) { id_allocator_.mark_used(arena_id); }
   /// Keeps the ids through `last_number` for arenas that prefer them.
   void reserve_serial_numbers(uint64_t last_number) {
-    reserved_serial_number_ = std::max(reserved_serial_number_, last_number);
+    id_allocator_.reserve_serial_numbers(last_number);
   }
-  /// If `generation` is new, reserves the ids of the arenas that its forced recovery may have lost.
-  /// Their tokens are still valid, and must not open new arenas.
-  void raise_log_generation(LogGeneration generation);
-  [[nodiscard]] LogGeneration get_log_generation() const { return log_generation_; }
   pb::ArenaRecord& insert_arena(pb::ArenaRecord arena);
   void erase_arena(pb::ArenaRecord& arena);
 
@@ -78,9 +90,11 @@ class ArenaTable {
 
   PartitionId partition_id_;
   uint32_t entry_version_ = kPartitionFormatVersion;
-  uint64_t last_serial_number_ = 0;
-  uint64_t reserved_serial_number_ = 0;
+  ArenaIdAllocator id_allocator_{partition_id_};
+  LogLineage lineage_;
   LogGeneration log_generation_;
+  /// 0 until a restore.
+  LogGeneration restore_generation_;
   ArenaRecords arenas_;
   ArenaCatalog catalog_;
   /// Of the arenas that are not archived.

@@ -103,10 +103,19 @@ void ArenaService::read_stored_data(const pb::ReadStoredDataRequest& request,
   const ArenaId arena_id{request.arena_id()};
   const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
   const auto archived = context_.state.get_catalog().find_arena(arena_id);
+  const ArenaTable& table = context_.state.get_table();
+  pb::ArenaRecord trailer;
+  *trailer.mutable_lineage_position() = table.get_lineage().get_position();
+  const auto serialize_record = [trailer](const pb::ArenaRecord& record) {
+    return serialize_arena_record(record) + trailer.SerializeAsString();
+  };
   if (request.log_generation() != raft::get_generation(context_.term)) {
     responder.send(make_error(ErrorCode::kConflict,
                               "log_generation={} of partition_id={} ended in a forced recovery",
                               request.log_generation(), context_.partition_id));
+  } else if (request.was_created() && !table.has_used_id(arena_id)) {
+    responder.send(make_error(ErrorCode::kConflict, "partition_id={} never had arena_id={}",
+                              context_.partition_id, arena_id));
   } else if (arena == nullptr && !archived) {
     responder.send(make_arena_not_found_error(arena_id));
   } else if (!request.name().empty()) {
@@ -118,13 +127,11 @@ void ArenaService::read_stored_data(const pb::ReadStoredDataRequest& request,
       }));
     });
   } else if (arena != nullptr) {
-    send_data(responder, serialize_arena_record(*arena));
+    send_data(responder, serialize_record(*arena));
   } else {
     context_.blobs.read_record(arena_id, archived->archival_count(),
-                               [responder](const Result<pb::ArenaRecord>& record) {
-                                 send_data(responder, record.map([](const pb::ArenaRecord& stored) {
-                                   return serialize_arena_record(stored);
-                                 }));
+                               [=](const Result<pb::ArenaRecord>& record) {
+                                 send_data(responder, record.map(serialize_record));
                                });
   }
 }

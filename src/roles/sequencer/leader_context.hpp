@@ -52,13 +52,21 @@ struct LeaderContext {
   google::protobuf::RepeatedPtrField<pb::ControlRecord> pending_records;
   /// The tick deadline of the entry that is being applied.
   Instant applied_deadline;
+  /// Never 0.
+  uint64_t leadership_id = node.environment.generate_random() | 1;
 
-  [[nodiscard]] LogGeneration get_generation() const { return {raft::get_generation(term)}; }
+  [[nodiscard]] LogGeneration get_generation() const {
+    return state.get_table().get_served_generation({raft::get_generation(term)});
+  }
 
   void set_entry_header(pb::SequencerEntry& entry) const {
     entry.set_format_version(kPartitionFormatVersion);
-    if (state.get_table().get_log_generation() < get_generation()) {
-      entry.set_log_generation(get_generation().value);
+    if (state.get_table().get_log_generation().value < raft::get_generation(term)) {
+      entry.set_log_generation(raft::get_generation(term));
+    }
+    if (state.get_table().get_lineage().get_position().leadership_id() != leadership_id) {
+      entry.set_leadership_id(leadership_id);
+      entry.set_gap_seed(node.options.has_arena_id_gaps ? leadership_id : 0);
     }
   }
 

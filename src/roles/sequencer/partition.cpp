@@ -47,7 +47,7 @@ void Partition::apply_entry(const CommittedEntry& entry) {
   TICKARENA_ASSERT(
       parsed.ParseFromArray(entry.payload.data(), static_cast<int>(entry.payload.size())));
   blobs_->set_applied_index(entry.index);
-  state_.raise_log_generation({parsed.log_generation()});
+  state_.begin_entry(entry.index, parsed);
   if (leader_ == nullptr) {
     state_.apply_entry(parsed, nullptr);
     return;

@@ -116,9 +116,30 @@ void PartitionLeader::begin_entry(LogIndex index, const pb::SequencerEntry& entr
   if (!uncommitted_indexes_.empty() && uncommitted_indexes_.front() == index) {
     uncommitted_indexes_.pop_front();
   }
+  if (std::exchange(served_generation_, context_.get_generation()) != context_.get_generation()) {
+    change_generation();
+  }
   context_.applied_deadline = make_instant(entry.deadline_ns());
   commit_latency_ = context_.node.environment.get_time() - context_.applied_deadline;
   context_.node.environment.get_metrics().tick_committed.record(commit_latency_);
+}
+
+void PartitionLeader::change_generation() {
+  context_.node.connections.close_partition(
+      context_.partition_id,
+      make_error(ErrorCode::kUnavailable, "a restore began log_generation={} of partition_id={}",
+                 served_generation_, context_.partition_id)
+          .value());
+  // Each simulator gets a complete assignment again.
+  for (const NodeId node_id : context_.node.network.get_connected_nodes()) {
+    feed_.handle_disconnection(node_id);
+  }
+  synchronize_simulators();
+  for (auto& [arena_id, arena] : live_arenas_) {
+    for (const NodeId router_id : arena.get_watcher_ids()) {
+      arena.add_watcher(router_id);
+    }
+  }
 }
 
 void PartitionLeader::finish_entry() {

@@ -76,8 +76,11 @@ class PartitionLeader final : public StateObserver {
   }
   void build_entry(Instant now);
   void propose_entry();
+  /// Moves the live arenas into the generation that a restore has begun.
+  void change_generation();
 
   LeaderContext context_;
+  LogGeneration served_generation_ = context_.get_generation();
   LiveArenas live_arenas_;
   /// Finds an element of `live_arenas_` without a cache miss per tree level.
   boost::unordered_flat_map<uint64_t, LiveArena*> live_arena_index_;

@@ -55,7 +55,9 @@ class PartitionState {
   void apply_entry(pb::SequencerEntry& entry, StateObserver* observer);
 
   /// These are described in ArenaTable.
-  void raise_log_generation(LogGeneration generation) { table_.raise_log_generation(generation); }
+  void begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
+    table_.begin_entry(index, entry);
+  }
   void begin_snapshot() { table_.begin_snapshot(); }
   [[nodiscard]] std::optional<std::vector<Bytes>> continue_snapshot() {
     return table_.continue_snapshot();

@@ -27,6 +27,8 @@ struct SequencerOptions {
   /// off because they delete users' data. See journal/stored-arenas.md.
   std::chrono::seconds arena_retention{};
   uint64_t history_retention_ticks = 0;
+  /// See ArenaIdAllocator. Without gaps, a new partition's serial numbers count from 1.
+  bool has_arena_id_gaps = true;
 };
 
 }  // namespace tickarena

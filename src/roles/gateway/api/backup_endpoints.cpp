@@ -28,6 +28,15 @@ Result<std::pair<ArenaId, std::string>> parse_blob_query(const HttpRequest& requ
   return std::pair(ArenaId{*arena_id}, name);
 }
 
+Result<void> parse_position(const HttpRequest& request, pb::LineagePosition& position) {
+  return api::parse_query_integer(request, "leadership_id", 0, UINT64_MAX)
+      .and_then([&](uint64_t leadership_id) {
+        position.set_leadership_id(leadership_id);
+        return api::parse_query_integer(request, "log_index", 0, INT64_MAX);
+      })
+      .map([&](uint64_t log_index) { position.set_log_index(log_index); });
+}
+
 }  // namespace
 
 void BackupEndpoints::submit_backup_request(const CallPointer& call, PartitionId partition_id,
@@ -59,6 +68,8 @@ Result<void> BackupEndpoints::list_stored_arenas(const CallPointer& call) {
   TICKARENA_RETURN_IF_ERROR(after);
   pb::ArenaRequest request;
   request.mutable_list()->set_after_arena_id(*after);
+  TICKARENA_RETURN_IF_ERROR(
+      parse_position(call->request, *request.mutable_list()->mutable_required_position()));
   submit_backup_request(call, *partition_id, std::move(request));
   return {};
 }
@@ -69,7 +80,12 @@ Result<void> BackupEndpoints::read_stored_data(const CallPointer& call) {
   const Result<uint64_t> log_generation =
       api::parse_query_integer(call->request, "log_generation", 0, UINT32_MAX);
   TICKARENA_RETURN_IF_ERROR(log_generation);
+  const Result<bool> was_created = api::parse_query_flag(call->request, "was_created");
+  TICKARENA_RETURN_IF_ERROR(was_created);
   pb::ArenaRequest request;
+  TICKARENA_RETURN_IF_ERROR(parse_position(
+      call->request, *request.mutable_read_stored_data()->mutable_required_position()));
+  request.mutable_read_stored_data()->set_was_created(*was_created);
   request.mutable_read_stored_data()->set_log_generation(*log_generation);
   request.mutable_read_stored_data()->set_arena_id(query->first.value);
   request.mutable_read_stored_data()->set_name(query->second);

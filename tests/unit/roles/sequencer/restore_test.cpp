@@ -34,5 +34,42 @@ TEST_F(Restore, ArenaWithScheduledCommandStartsAfterLeaderChangeDuringUpload) {
   EXPECT_EQ(inspect_arena().command_count(), 1);
 }
 
+TEST_F(Restore, DeeplyNestedUnknownFieldIsDiscarded) {
+  start_cluster();
+  pb::ArenaRecord record;
+  record.mutable_properties()->set_idempotency_key("restore");
+  record.set_first_tick(1);
+  record.mutable_tail()->set_first_tick(1);
+  google::protobuf::UnknownFieldSet* fields =
+      pb::ArenaRecord::GetReflection()->MutableUnknownFields(&record);
+  for (int depth = 0; depth < 99; ++depth) {
+    fields = fields->AddGroup(1000);
+  }
+  pb::ArenaRequest request;
+  request.mutable_restore()->set_record(record.SerializeAsString());
+  EXPECT_NE(call_leader(request).arena().next_blob_name(), "");
+}
+
+TEST_F(Restore, ReservationMovesLiveArenasIntoAHigherGenerationOnce) {
+  start_cluster();
+  watch_arena();
+  const FakeGateway::Handle& handle = open_session({});
+  pb::ArenaRequest request;
+  request.mutable_reserve_ids()->set_serial_number(10'000);
+  call_leader(request);
+  simulation.run_for(1s);
+  const uint64_t generation = get_status().log_generation();
+  EXPECT_GT(generation, 0);
+  EXPECT_TRUE(handle.closed);
+
+  call_leader(request);
+  get_machine(wait_for_leader()).kill_process();
+  simulation.run_for(3s);
+  get_gateway().statuses.clear();
+  get_gateway().set_watched(wait_for_leader(), arena_id, true);
+  wait_until([&] { return !get_gateway().statuses.empty(); });
+  EXPECT_EQ(get_status().log_generation(), generation);
+}
+
 }  // namespace
 }  // namespace tickarena

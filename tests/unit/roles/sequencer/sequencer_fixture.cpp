@@ -67,6 +67,7 @@ void SequencerFixture::start_node(NodeId node_id) {
     log_hosts[node_id] = &log_host;
     machine.emplace<Controller>(environment, network, cluster, log_host,
                                 ControllerOptions{.partitions_per_sequencer = 1});
+    options.has_arena_id_gaps = has_arena_id_gaps;
     machine.emplace<Sequencer>(environment, network, cluster, log_host, options);
   } else if (description.role() == pb::NODE_ROLE_SIMULATOR) {
     simulators[node_id] = &machine.emplace<FakeSimulator>(network);

@@ -82,6 +82,8 @@ class SequencerFixture : public testing::Test {
 
   Simulation simulation;
   SequencerOptions options;
+  /// Replaces the field of `options`, so that tests can name arenas and files.
+  bool has_arena_id_gaps = false;
   LogOptions log_options{.segment_bytes = 64 << 10};
   ArenaId arena_id;
   /// An entry is valid while its process runs.

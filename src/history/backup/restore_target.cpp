@@ -1,0 +1,108 @@
+#include "history/backup/restore_target.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+
+#include "base/hash.hpp"
+#include "history/backup/backup_directory.hpp"
+#include "history/records/blob_names.hpp"
+#include "history/records/history_chunk.hpp"
+#include "history/records/serial_numbers.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr std::string_view kKeyPrefix = "restore-";
+
+/// Returns an empty string if `arena` was not restored.
+std::string get_source_entry(const pb::ArenaDescription& arena) {
+  const std::string& key = arena.idempotency_key();
+  return key.starts_with(kKeyPrefix) ? key.substr(0, key.find(':')).substr(kKeyPrefix.size()) : "";
+}
+
+}  // namespace
+
+std::string make_restore_key(const std::string& entry, pb::ArenaRecord record) {
+  // These fields change without a new revision.
+  record.clear_archival_count();
+  record.clear_used_at_unix_s();
+  record.clear_used_revision();
+  record.clear_lineage_position();
+  return fmt::format("{}{}:{}-{:016x}", kKeyPrefix, entry, get_revision(record),
+                     hash_bytes(record.SerializeAsString()));
+}
+
+RestoreTarget::RestoreTarget(const std::vector<pb::ArenaDescription>& arenas) {
+  for (const pb::ArenaDescription& arena : arenas) {
+    arenas_[{arena.arena_id()}] = &arena;
+    if (const std::string entry = get_source_entry(arena); !entry.empty()) {
+      restored_arenas_[entry] = &arena;
+    }
+  }
+}
+
+Result<void> RestoreTarget::check_is_empty(const std::vector<std::string>& entries) const {
+  const std::set<std::string> names(entries.begin(), entries.end());
+  for (const auto& [arena_id, arena] : arenas_) {
+    if (!names.contains(get_source_entry(*arena))) {
+      return make_error(ErrorCode::kConflict,
+                        "the cluster has arena_id={}, which is not from this backup; use --merge "
+                        "to restore beside it",
+                        arena_id);
+    }
+  }
+  return {};
+}
+
+bool RestoreTarget::has_original(const std::string& entry) const {
+  const auto arena = arenas_.find(get_blob_arena_id(entry));
+  return arena != arenas_.end() && BackupDirectory::get_entry_name(*arena->second) == entry;
+}
+
+const pb::ArenaDescription* RestoreTarget::find_arena(const std::string& entry,
+                                                      const pb::ArenaRecord& record) const {
+  if (const auto restored = restored_arenas_.find(entry); restored != restored_arenas_.end()) {
+    return restored->second;
+  }
+  const auto position = arenas_.find({record.arena_id()});
+  if (position == arenas_.end()) {
+    return nullptr;
+  }
+  // A forced recovery or a restore changes the entry's name, but none of these properties.
+  const pb::ArenaDescription& arena = *position->second;
+  const pb::ArenaProperties& properties = record.properties();
+  return arena.created_at_unix_s() == properties.created_at_unix_s() &&
+                 arena.owner() == properties.owner() && arena.name() == properties.name()
+             ? &arena
+             : nullptr;
+}
+
+bool RestoreTarget::has_other_origin(const std::vector<std::string>& entries) const {
+  const auto has_kept_id = [&](const std::string& entry) {
+    const auto arena = arenas_.find(get_blob_arena_id(entry));
+    return arena != arenas_.end() &&
+           (get_source_entry(*arena->second) == entry ||
+            BackupDirectory::is_entry_of_any_generation(entry, *arena->second));
+  };
+  const bool has_origin =
+      !restored_arenas_.empty() || (!arenas_.empty() && is_sequential_id(arenas_.begin()->first));
+  return has_origin && std::ranges::none_of(entries, has_kept_id);
+}
+
+bool is_older_copy(const pb::ArenaDescription& arena, const std::string& entry,
+                   const pb::ArenaRecord& record) {
+  if (arena.history_id() == record.properties().history_id()) {
+    return false;
+  }
+  const std::string& key = arena.idempotency_key();
+  const size_t colon_index = key.find(':');
+  if (get_source_entry(arena) != entry || colon_index == std::string::npos) {
+    return arena.revision() < get_revision(record);
+  }
+  uint64_t restored_revision = 0;
+  std::from_chars(key.data() + colon_index + 1, key.data() + key.size(), restored_revision);
+  return restored_revision <= get_revision(record) && key != make_restore_key(entry, record);
+}
+
+}  // namespace tickarena

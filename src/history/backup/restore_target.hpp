@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/error.hpp"
+#include "base/ids.hpp"
+#include "proto/partition.pb.h"
+
+namespace tickarena {
+
+/// Returns the idempotency key of the arena that is restored from `record`: the entry, a colon, and
+/// the record's revision and digest.
+[[nodiscard]] std::string make_restore_key(const std::string& entry, pb::ArenaRecord record);
+
+/// Relates the arenas that a cluster has before a restore to the entries of a backup.
+class RestoreTarget {
+ public:
+  /// `arenas` must outlive this object.
+  explicit RestoreTarget(const std::vector<pb::ArenaDescription>& arenas);
+
+  /// Fails with kConflict if an arena was not restored from one of `entries`.
+  Result<void> check_is_empty(const std::vector<std::string>& entries) const;
+  /// True if `entry` was copied from an arena of the cluster, as opposed to restored as one.
+  [[nodiscard]] bool has_original(const std::string& entry) const;
+  /// Returns the arena of which `record` is an earlier, equal or later state, or null.
+  [[nodiscard]] const pb::ArenaDescription* find_arena(const std::string& entry,
+                                                       const pb::ArenaRecord& record) const;
+  /// True if the cluster descends from another one than the backup with `entries` does. The tokens
+  /// of its deleted and lost arenas may then name the backup's sequential ids.
+  [[nodiscard]] bool has_other_origin(const std::vector<std::string>& entries) const;
+
+ private:
+  std::map<ArenaId, const pb::ArenaDescription*> arenas_;
+  /// By the entry from which they were restored.
+  std::map<std::string, const pb::ArenaDescription*> restored_arenas_;
+};
+
+/// True if `arena`, which find_arena() returned, was restored from a state that precedes `record`.
+[[nodiscard]] bool is_older_copy(const pb::ArenaDescription& arena, const std::string& entry,
+                                 const pb::ArenaRecord& record);
+
+}  // namespace tickarena

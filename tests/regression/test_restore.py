@@ -1,0 +1,102 @@
+"""`tickarena restore` succeeds only if the cluster then has the backup's content."""
+
+import shutil
+
+from backup_fixture import BackupClusterTest
+
+
+class RestoreTest(BackupClusterTest):
+    async def test_copy_from_a_trial_restore_is_reported(self):
+        arena_id, _ = await self.create_arenas(2)
+        trial_directory = self.cluster.directory / "trial"
+        await self.check_command("backup", trial_directory)
+        await self.pause_arena(arena_id)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", trial_directory)
+        failure = await self.get_failure("restore", self.backup_directory)
+        self.assertIn("1 arenas were restored and 1 were not", failure)
+        self.assertIn(f"arena_id={arena_id} from an older backup", failure)
+
+    async def test_partial_copy_is_reported(self):
+        missing_id, outdated_id, intact_id = await self.create_arenas(3)
+        await self.check_command("backup", self.backup_directory)
+        record_file = self.find_entry(outdated_id) / "record"
+        outdated_record = record_file.read_bytes()
+        await self.pause_arena(outdated_id)
+        await self.check_command("backup", self.backup_directory)
+        record_file.write_bytes(outdated_record)
+        shutil.rmtree(self.find_entry(missing_id))
+        await self.replace_cluster()
+        failure = await self.get_failure("restore", self.backup_directory)
+        self.assertIn(f"lacks arenas/{missing_id}", failure)
+        self.assertEqual(await self.list_arena_ids(), [intact_id])
+
+    async def test_damaged_revocations_are_reported_and_stay_in_force(self):
+        arena_ids = await self.create_arenas(1)
+        token = await self.create_account("mallory")
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "mallory"})
+        await self.check_command("backup", self.backup_directory)
+        for name in "revocations.json", "manifest.json":
+            path = self.backup_directory / name
+            content = path.read_bytes()
+            await self.replace_cluster()
+            for damaged_content in content.replace(b"mallory", b"lallory"), content[:-5]:
+                path.write_bytes(damaged_content)
+                self.assertIn(name, await self.get_failure("restore", self.backup_directory))
+                self.assertEqual(await self.get_error(token, "GET", "/v1/arenas"), "token_revoked")
+                self.assertEqual(await self.list_arena_ids(), arena_ids)
+            path.write_bytes(content)
+
+    async def test_arenas_keep_their_ids_in_any_order(self):
+        arena_ids = await self.create_arenas(24)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        new_ids = await self.create_arenas(6)
+        await self.check_command("restore", self.backup_directory, "--arena", max(arena_ids))
+        summary = await self.check_command("restore", self.backup_directory, "--merge")
+        self.assertEqual(summary["changed_ids"], [])
+        self.assertCountEqual(await self.list_arena_ids(), arena_ids + new_ids)
+
+    async def test_merge_reports_damage_and_continues_from_a_newer_backup(self):
+        (arena_id,) = await self.create_arenas(1)
+        await self.check_command("backup", self.backup_directory)
+        (self.find_entry(arena_id) / f"{arena_id}.scene").write_text("damaged content")
+        link = await self.create_link(self.admin, f"/v1/arenas/{arena_id}", "student")
+        newer_directory = self.cluster.directory / "newer"
+        await self.check_command("backup", newer_directory)
+        await self.replace_cluster()
+        await self.create_arenas(1)
+        failure = await self.get_failure("restore", self.backup_directory, "--merge")
+        self.assertIn("wrong checksum", failure)
+        await self.check_command("restore", newer_directory, "--merge")
+        await self.join(link)
+
+    async def test_ids_do_not_repeat_after_restores_of_one_backup_and_a_rollback(self):
+        arena_ids = await self.create_arenas(2)
+        await self.check_command("backup", self.backup_directory)
+        for _ in range(2):
+            await self.replace_cluster()
+            await self.check_command("restore", self.backup_directory)
+            arena_ids += await self.create_arenas(6)
+        await self.copy_disks()
+        arena_ids += await self.create_arenas(6)
+        await self.roll_back_disks()
+        arena_ids += await self.create_arenas(6)
+        self.assertCountEqual(arena_ids, set(arena_ids))
+        self.assertGreater(min(arena_ids[2:]) // 10_000, max(arena_ids[:2]) // 10_000 + 10_000)
+
+    async def test_sequential_ids_are_kept_only_in_their_own_cluster(self):
+        await self.create_arenas(1)
+        await self.check_command("backup", self.backup_directory)
+        release_directory = self.extract_first_release("release")
+        await self.replace_cluster()
+        for _ in range(2):
+            summary = await self.check_command("restore", release_directory)
+            self.assertEqual(summary["changed_ids"], [])
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        for _ in range(2):
+            merged = await self.check_command("restore", release_directory, "--merge")
+            self.assertEqual(len(merged["changed_ids"]), summary["arena_count"])
+        self.assertEqual(len(await self.list_arena_ids()), summary["arena_count"] + 1)
