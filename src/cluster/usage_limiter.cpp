@@ -44,10 +44,11 @@ boost::container::static_vector<Holder, kHolderCountMax> list_holders(const Toke
                        is_spectator ? limits.spectator_link_max : limits.link_max,
                        kLinkFreeMultiple});
   }
-  holders.push_back(
-      {"teacher",
-       hash_bytes("teacher " + (claims.grantor.empty() ? claims.subject : claims.grantor)),
-       limits.teacher_max, kTeacherFreeMultiple});
+  const bool is_separate = limits.separates_spectators && claims.role == Role::kSpectator;
+  holders.push_back({"teacher",
+                     hash_bytes((is_separate ? "spectators " : "teacher ") +
+                                (claims.grantor.empty() ? claims.subject : claims.grantor)),
+                     limits.teacher_max, kTeacherFreeMultiple});
   return holders;
 }
 
@@ -88,7 +89,8 @@ UsageLimits make_connection_limits(size_t capacity) {
           .capacity = capacity,
           .identity_max = kIdentityConnectionCountMax,
           .link_max = kLinkConnectionCountMax,
-          .spectator_link_max = SIZE_MAX};
+          .spectator_link_max = SIZE_MAX,
+          .separates_spectators = true};
 }
 
 UsageLimiter::UsageLimiter(UsageLimits limits) : state_(std::make_shared<State>()) {

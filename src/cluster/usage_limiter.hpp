@@ -23,6 +23,8 @@ struct UsageLimits {
   size_t spectator_link_max = link_max;
   /// Of an account and all links that came from it.
   size_t teacher_max = SIZE_MAX;
+  /// A teacher's spectators have a share of their own, so that they cannot lock out the class.
+  bool separates_spectators = false;
 };
 
 /// The limits on the authenticated WebSockets of a node that can hold `capacity`.

@@ -456,8 +456,9 @@ size_t SocketStreams::write(StreamId stream_id, std::span<const ByteView> buffer
 size_t SocketStreams::send_buffers(Stream& stream, std::span<const ByteView> buffers) {
   SystemError error;
   const size_t size = stream.socket->send(buffers, error);
-  // After any other error, the next read ends the stream.
-  if (size < count_bytes(buffers) && (!error || error == asio::error::would_block)) {
+  if (size < count_bytes(buffers)) {
+    // A failed socket reports room at once.
+    stream.has_write_failed |= error && error != asio::error::would_block;
     stream.is_waiting_for_room = true;
     select_events(stream);
   }
@@ -498,6 +499,13 @@ void SocketStreams::send_ciphertext(Stream& stream) {
 }
 
 void SocketStreams::resume_output(Stream& stream) {
+  if (stream.has_write_failed) {
+    // A stream that is read ends after its remaining input.
+    if (!stream.is_reading) {
+      end_stream(stream, asio::error::connection_reset);
+    }
+    return;
+  }
   ciphertext_output_ = stream.unsent_ciphertext;
   Bytes().swap(stream.unsent_ciphertext);
   send_ciphertext(stream);

@@ -53,6 +53,7 @@ class SocketStreams final : public Poller {
     bool is_waiting_for_room = false;
     /// A write() fell short, so the handler expects on_stream_writable().
     bool is_writer_blocked = false;
+    bool has_write_failed = false;
     bool has_sent_handshake = false;
     /// Shared with the handshake thread that advances it, during which the stream is not read.
     std::shared_ptr<TlsSession> tls;

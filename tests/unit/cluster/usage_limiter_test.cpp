@@ -43,5 +43,18 @@ TEST_F(UsageLimiterTest, SpectatorLinksOfOneTeacherLeaveRoomForOthers) {
   EXPECT_GT(acquire_all("bob", 100), 1'000);
 }
 
+TEST_F(UsageLimiterTest, SpectatorsLeaveRoomForTheirOwnTeachersClass) {
+  limiter = UsageLimiter(make_connection_limits(22'500));
+  for (uint64_t link_id = 1; link_id < 10; ++link_id) {
+    acquire_all("ada", link_id);
+  }
+  EXPECT_TRUE(limiter.acquire({.role = Role::kTeacher, .arena_id = ArenaId{1}, .subject = "ada"}));
+  EXPECT_TRUE(limiter.acquire({.role = Role::kStudent,
+                               .arena_id = ArenaId{1},
+                               .subject = "eve",
+                               .grantor = "ada",
+                               .link_id = 10}));
+}
+
 }  // namespace
 }  // namespace tickarena

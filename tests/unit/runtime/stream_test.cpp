@@ -118,6 +118,17 @@ TEST_P(StreamTest, CloseDeliversAcceptedBytesDespiteUnreadInput) {
   EXPECT_EQ(loopback.get_server().close_reason, std::nullopt);
 }
 
+TEST_P(StreamTest, FailedWriteEndsAStreamThatIsNotRead) {
+  ASSERT_TRUE(loopback.connect());
+  loopback.environment.set_reading(loopback.server_id, false);
+  loopback.environment.close(loopback.client_id);
+  for (int attempt = 0; attempt < 1'500 && loopback.get_server().is_open; ++attempt) {
+    loopback.server.send(loopback.server_id, "data");
+    loopback.runtime->run_until({}, 20ms);
+  }
+  EXPECT_FALSE(loopback.get_server().is_open);
+}
+
 TEST_P(StreamTest, AcceptsASurgeOfConnections) {
   constexpr size_t kConnectionCount = 200;
   for (size_t index = 0; index < kConnectionCount; ++index) {
