@@ -1,42 +1,74 @@
 #include "roles/gateway/api/arena_quota.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tickarena {
 namespace {
 
 struct ArenaCount {
-  size_t arena_count = 0;
-  size_t awaited_page_count = 0;
-  std::optional<Error> error;
+  Result<size_t> arena_count = 0;
+  size_t awaited_page_count = 1;
 };
 
 }  // namespace
 
 void ArenaQuota::check_quota(const CallPointer& call, const std::function<void()>& on_passed) {
-  const std::string& owner = call->claims.subject;
-  const auto count = std::make_shared<ArenaCount>(pending_owners_.count(owner), 1);
-  call->respond = [this, entry = pending_owners_.insert(owner),
-                   respond = std::move(call->respond)](Result<HttpResponse> response) {
-    pending_owners_.erase(entry);
-    respond(std::move(response));
-  };
-  const auto add_page = [this, call, count, on_passed](const Result<pb::ArenaResponse>& response) {
-    if (response) {
-      count->arena_count += std::ranges::count_if(response->list().arenas(), limit_.is_counted);
-    } else {
-      count->error = response.error();
-    }
-    if (--count->awaited_page_count > 0) {
-      return;
-    }
-    if (count->error) {
-      call->respond(tl::unexpected(*count->error));
-    } else if (count->arena_count >= limit_.arena_count_max) {
-      call->respond(make_error(ErrorCode::kLimitExceeded, "owner={} has the maximum of {} {}",
-                               call->claims.subject, limit_.arena_count_max, limit_.error_suffix));
-    } else {
+  ++owner_requests_[call->claims.subject].request_count;
+  decide_request(call, on_passed);
+}
+
+void ArenaQuota::decide_request(const CallPointer& call, const std::function<void()>& on_passed) {
+  const std::string owner = call->claims.subject;
+  const size_t finished_count = owner_requests_.at(owner).finished_count;
+  count_arenas(owner, [=, this](const Result<size_t>& arena_count) {
+    OwnerRequests& requests = owner_requests_.at(owner);
+    // The arenas of these requests may or may not be in `arena_count`.
+    const size_t concurrent_count = requests.passed_count - finished_count;
+    if (!arena_count || *arena_count >= limit_.arena_count_max) {
+      finish_request(owner, /*has_passed=*/false);
+      call->respond(arena_count
+                        ? make_error(ErrorCode::kLimitExceeded, "owner={} has the maximum of {} {}",
+                                     owner, limit_.arena_count_max, limit_.error_suffix)
+                        : tl::unexpected(arena_count.error()));
+    } else if (*arena_count + concurrent_count < limit_.arena_count_max) {
+      ++requests.passed_count;
+      call->respond = [this, owner,
+                       respond = std::move(call->respond)](Result<HttpResponse> response) {
+        finish_request(owner, /*has_passed=*/true);
+        respond(std::move(response));
+      };
       on_passed();
+    } else if (requests.finished_count > finished_count) {
+      decide_request(call, on_passed);
+    } else {
+      requests.deferred_checks.emplace_back([=, this] { decide_request(call, on_passed); });
+    }
+  });
+}
+
+void ArenaQuota::finish_request(const std::string& owner, bool has_passed) {
+  OwnerRequests& requests = owner_requests_.at(owner);
+  if (--requests.request_count == 0) {
+    owner_requests_.erase(owner);
+  } else if (has_passed) {
+    ++requests.finished_count;
+    for (const auto& repeat_check : std::exchange(requests.deferred_checks, {})) {
+      repeat_check();
+    }
+  }
+}
+
+void ArenaQuota::count_arenas(const std::string& owner, const CountCallback& callback) {
+  const auto count = std::make_shared<ArenaCount>();
+  const auto add_page = [this, count, callback](const Result<pb::ArenaResponse>& response) {
+    if (!response) {
+      count->arena_count = tl::unexpected(response.error());
+    } else if (count->arena_count) {
+      *count->arena_count += std::ranges::count_if(response->list().arenas(), limit_.is_counted);
+    }
+    if (--count->awaited_page_count == 0) {
+      callback(count->arena_count);
     }
   };
   pb::ArenaRequest request;

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <list>
+#include <map>
 
 #include "roles/gateway/api/api_call.hpp"
 #include "roles/gateway/jobs/arena_requester.hpp"
@@ -21,14 +22,30 @@ class ArenaQuota {
       : cluster_(cluster), requester_(requester), limit_(std::move(limit)) {}
 
   /// Responds with the error, or calls `on_passed` if the caller may have one more such arena.
+  /// If that depends on the caller's requests in progress, it waits for their outcome.
   void check_quota(const CallPointer& call, const std::function<void()>& on_passed);
 
  private:
+  /// The checked requests of one owner that have no response yet.
+  struct OwnerRequests {
+    size_t request_count = 0;
+    /// The requests that have passed, and those of them that have their response. Both only grow.
+    size_t passed_count = 0;
+    size_t finished_count = 0;
+    /// The checks to repeat once a passed request has its response.
+    std::list<std::function<void()>> deferred_checks;
+  };
+
+  using CountCallback = std::function<void(Result<size_t> arena_count)>;
+
+  void count_arenas(const std::string& owner, const CountCallback& callback);
+  void decide_request(const CallPointer& call, const std::function<void()>& on_passed);
+  void finish_request(const std::string& owner, bool has_passed);
+
   ClusterClient& cluster_;
   ArenaRequester& requester_;
   Limit limit_;
-  /// One element for each checked request that has no response yet.
-  std::multiset<std::string> pending_owners_;
+  std::map<std::string, OwnerRequests> owner_requests_;
 };
 
 }  // namespace tickarena
