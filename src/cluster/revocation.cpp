@@ -8,8 +8,13 @@
 namespace tickarena {
 
 Credential make_credential(const TokenClaims& claims) {
-  return {hash_bytes(claims.subject), hash_bytes(claims.grantor), claims.link_id, claims.issued_at,
-          claims.key_hash};
+  return {hash_bytes(claims.subject),
+          hash_bytes(claims.grantor),
+          claims.link_id,
+          claims.issued_at,
+          claims.key_hash,
+          claims.link_nonce,
+          claims.delegator_hashes};
 }
 
 void RevocationSet::revoke_subject(std::string_view subject, std::chrono::sys_seconds revoked_at) {
@@ -33,11 +38,13 @@ Result<void> RevocationSet::check_credential(const Credential& credential) const
       !valid_link_ids_.contains(credential.link_id)) {
     return make_error(ErrorCode::kTokenRevoked, "link_id={} was revoked", credential.link_id);
   }
-  for (const uint64_t hash : {credential.subject_hash, credential.grantor_hash}) {
-    if (const auto entry = revocation_times_.find(hash);
-        entry != revocation_times_.end() && credential.issued_at <= entry->second) {
-      return make_error(ErrorCode::kTokenRevoked, "the token's subject or grantor was revoked");
-    }
+  const auto is_revoked = [&](uint64_t subject_hash) {
+    const auto entry = revocation_times_.find(subject_hash);
+    return entry != revocation_times_.end() && credential.issued_at <= entry->second;
+  };
+  if (is_revoked(credential.subject_hash) || is_revoked(credential.grantor_hash) ||
+      std::ranges::any_of(credential.delegator_hashes, is_revoked)) {
+    return make_error(ErrorCode::kTokenRevoked, "the token's subject or grantor was revoked");
   }
   return {};
 }

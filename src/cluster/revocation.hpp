@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "base/error.hpp"
 
@@ -14,13 +15,15 @@ namespace tickarena {
 struct TokenClaims;
 
 /// What an open connection keeps of its token, to notice a later revocation. Subjects are hashed,
-/// so it needs no allocation; a collision could only revoke too much.
+/// so it rarely needs an allocation; a collision could only revoke too much.
 struct Credential {
   uint64_t subject_hash = 0;
   uint64_t grantor_hash = 0;
   uint64_t link_id = 0;
   std::chrono::sys_seconds issued_at{};
   uint64_t key_hash = 0;
+  uint64_t link_nonce = 0;
+  std::vector<uint64_t> delegator_hashes;
 };
 
 [[nodiscard]] Credential make_credential(const TokenClaims& claims);

@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <cmath>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <mutex>
@@ -76,6 +77,15 @@ class ClaimReader {
     return find_claim<uint64_t>(name, &Json::is_number_unsigned, "an unsigned integer");
   }
 
+  std::vector<uint64_t> read_integers(const char* name) {
+    const Json list = find_claim<Json>(name, &Json::is_array, "a list").value_or(Json::array());
+    if (!std::all_of(list.begin(), list.end(), std::mem_fn(&Json::is_number_unsigned))) {
+      status_ = make_error(ErrorCode::kInvalidArgument, "{} is not a list of integers", name);
+      return {};
+    }
+    return list.get<std::vector<uint64_t>>();
+  }
+
   /// Reads a NumericDate, which may have a fraction, and rounds it down.
   std::chrono::sys_seconds read_time(const char* name) {
     const double unix_s = find_claim<double>(name, &Json::is_number, "a number").value_or(0);
@@ -142,6 +152,9 @@ Result<SignedPayload> decode_token(std::string_view token, const std::vector<Tok
   }
   // Another type, such as logout+jwt, marks a token that was signed for another purpose.
   const std::string type = reader.read_string("typ");
+  if (!reader.get_status()) {
+    return make_error(ErrorCode::kUnauthenticated, "the token's typ is not a string");
+  }
   if (std::ranges::none_of(
           std::array{"", "jwt", "at+jwt", "application/jwt", "application/at+jwt"},
           [&](const char* expected) { return equals_ignoring_case(type, expected); })) {
@@ -181,6 +194,8 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
   if (decoded.key->algorithm == kSecretKeyAlgorithm) {
     claims.grantor = reader.read_string("grantor");
     claims.link_id = reader.read_integer("link").value_or(0);
+    claims.link_nonce = reader.read_integer("link_nonce").value_or(0);
+    claims.delegator_hashes = reader.read_integers("delegators");
   } else if (claims.role == Role::kAdmin || claims.subject.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a sign-in service's token needs a subject and cannot have role=admin");
@@ -300,6 +315,8 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
   add_claim(payload, "grantor", claims.grantor);
   add_claim(payload, "name", claims.name);
   add_claim(payload, "link", claims.link_id);
+  add_claim(payload, "link_nonce", claims.link_nonce);
+  add_claim(payload, "delegators", claims.delegator_hashes);
   add_claim(payload, "arena", claims.arena_id.value_or(ArenaId{}).value);
   const std::string input =
       encode_part({{"alg", kSecretKeyAlgorithm}, {"typ", "JWT"}}) + '.' + encode_part(payload);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
@@ -22,6 +23,8 @@ enum class Role : uint8_t { kSpectator = 1, kStudent = 2, kTeacher = 3, kAdmin =
 inline constexpr size_t kTokenBytesMax = 3072;
 inline constexpr size_t kSubjectBytesMax = 128;
 inline constexpr size_t kDisplayNameBytesMax = 128;
+/// Keeps every token within kTokenBytesMax.
+inline constexpr size_t kDelegatorCountMax = 48;
 
 struct TokenClaims {
   Role role = Role::kSpectator;
@@ -40,6 +43,11 @@ struct TokenClaims {
   uint64_t link_id = 0;
   /// The name in the roster: UTF-8 without control characters. May be empty.
   std::string name;
+  /// The pb::ShareLink::nonce of `link_id`.
+  uint64_t link_nonce = 0;
+  /// hash_bytes() of each other subject that created a link of the chain. Revoking one of them
+  /// revokes this token.
+  std::vector<uint64_t> delegator_hashes;
   /// Not a claim: identifies the key that verified the token.
   uint64_t key_hash = 0;
 };

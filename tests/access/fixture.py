@@ -10,8 +10,7 @@ import time
 import unittest
 from pathlib import Path
 
-import json
-import osschema
+import jsonschema
 from client import messages
 from client.http_api import send_request
 from harness.cluster import CLIENT_PORT, Cluster

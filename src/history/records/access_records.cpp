@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <set>
 #include <utility>
 
+#include "base/time.hpp"
 #include "history/records/history_chunk.hpp"
 #include "simulation/formats/command.hpp"
 
@@ -13,8 +15,13 @@ namespace {
 
 /// The sender of the commands that come from the HTTP API. No participant has this id.
 constexpr uint32_t kApiParticipantId = std::numeric_limits<uint32_t>::max();
-/// A gateway repeats a request for 5 s, so this many actions in that time are told apart.
+/// Entries of version 1 keep this many actions, whatever their age.
 constexpr int kRecentActionCountMax = 256;
+/// An action's key is kept for this many ticks, and an older request is refused with kOverloaded.
+/// A gateway repeats a request for 5 s.
+constexpr uint64_t kActionRetentionTickCount = 6 * kTicksPerSecond;
+/// Further removals go to later ticks, so that a tick stays within the limit of an import.
+constexpr int kTickRemovalCountMax = 4'096;
 /// A further action for the same tick is refused with kOverloaded.
 constexpr int kTickActionCountMax = 16;
 
@@ -29,8 +36,12 @@ pb::ShareLink* find_link_to_change(pb::ArenaRecord& arena, uint64_t link_id) {
   return const_cast<pb::ShareLink*>(find_link(arena, link_id));
 }
 
-pb::SavedAction schedule_command(pb::ArenaRecord& arena, const Bytes& payload) {
-  pb::LoggedTick& tick = get_scheduled_tick(arena, get_committed_tick(arena).next().value);
+tl::unexpected<Error> make_revoked_link_error(uint64_t link_id) {
+  return make_error(ErrorCode::kTokenRevoked, "link_id={} was revoked", link_id);
+}
+
+pb::SavedAction schedule_command(pb::ArenaRecord& arena, Tick target_tick, const Bytes& payload) {
+  pb::LoggedTick& tick = get_scheduled_tick(arena, target_tick.value);
   pb::SavedAction action;
   action.set_tick(tick.tick());
   action.set_index(tick.commands_size());
@@ -41,10 +52,17 @@ pb::SavedAction schedule_command(pb::ArenaRecord& arena, const Bytes& payload) {
   return action;
 }
 
-void schedule_object_removal(pb::ArenaRecord& arena, int participant_index, bool is_blocked) {
+void schedule_object_removal(pb::ArenaRecord& arena, int participant_index, bool is_blocked,
+                             uint32_t entry_version) {
+  Tick tick = get_committed_tick(arena).next();
+  while (entry_version >= 2 &&
+         get_scheduled_tick(arena, tick.value).commands_size() >= kTickRemovalCountMax) {
+    tick = tick.next();
+  }
   const ParticipantId participant_id{static_cast<uint32_t>(participant_index + 1)};
   schedule_command(
-      arena, world::encode_command(world::RemoveParticipantCommand{participant_id, is_blocked}));
+      arena, tick,
+      world::encode_command(world::RemoveParticipantCommand{participant_id, is_blocked}));
 }
 
 void uncount_link_participant(pb::ArenaRecord& arena, uint64_t link_id) {
@@ -53,7 +71,48 @@ void uncount_link_participant(pb::ArenaRecord& arena, uint64_t link_id) {
   }
 }
 
-Result<pb::ShareLink> create_link(pb::ArenaRecord& arena, const pb::AccessChange& change) {
+/// The rule of version 1. Erases the links that expired before `unix_s` and, from a full list, the
+/// revoked ones. Returns the number of the others.
+int prune_links(pb::ArenaAccess& access, int64_t unix_s) {
+  auto& links = *access.mutable_links();
+  const bool is_full = links.size() >= kLinkCountMax;
+  links.erase(std::remove_if(links.begin(), links.end(),
+                             [&](const pb::ShareLink& link) {
+                               return link.expires_at_unix_s() < unix_s || (is_full && link.is_revoked());
+                             }),
+              links.end());
+  return links.size();
+}
+
+/// Erases one link from a full list: a revoked one, or else the one that expired first. So a
+/// `unix_s` that is ahead erases no valid link while there is another choice. A parent stays, because
+/// revocations reach its descendants through it. Returns the number of valid links.
+int evict_link(pb::ArenaAccess& access, int64_t unix_s) {
+  auto& links = *access.mutable_links();
+  const auto get_end_time = [](const pb::ShareLink& link) {
+    return link.is_revoked() ? std::numeric_limits<int64_t>::min() : link.expires_at_unix_s();
+  };
+  std::set<uint64_t> parent_ids;
+  std::optional<int> evicted_index;
+  int valid_count = 0;
+  for (int index = links.size() - 1; index >= 0; --index) {
+    const pb::ShareLink& link = links[index];
+    if (get_end_time(link) >= unix_s) {
+      ++valid_count;
+    } else if (!parent_ids.contains(link.link_id()) &&
+               (!evicted_index || get_end_time(link) <= get_end_time(links[*evicted_index]))) {
+      evicted_index = index;
+    }
+    parent_ids.insert(link.parent_link_id());
+  }
+  if (evicted_index && links.size() >= kLinkCountMax) {
+    links.DeleteSubrange(*evicted_index, 1);
+  }
+  return valid_count;
+}
+
+Result<pb::ShareLink> create_link(pb::ArenaRecord& arena, const pb::AccessChange& change,
+                                  uint32_t entry_version) {
   pb::ArenaAccess& access = *arena.mutable_access();
   auto& links = *access.mutable_links();
   for (const pb::ShareLink& link : links) {
@@ -62,17 +121,12 @@ Result<pb::ShareLink> create_link(pb::ArenaRecord& arena, const pb::AccessChange
     }
   }
   pb::ShareLink link = change.created_link();
-  pb::CallerIdentity creator;
-  creator.set_link_id(link.parent_link_id());
-  TICKARENA_RETURN_IF_ERROR(check_caller(arena, creator));
-  const bool is_full = links.size() >= kLinkCountMax;
-  links.erase(std::remove_if(links.begin(), links.end(),
-                             [&](const pb::ShareLink& other) {
-                               return other.expires_at_unix_s() < link.created_at_unix_s() ||
-                                      (is_full && other.is_revoked());
-                             }),
-              links.end());
-  if (links.size() >= kLinkCountMax) {
+  const pb::ShareLink* parent = find_link(arena, link.parent_link_id());
+  if (link.parent_link_id() != 0 && (parent == nullptr || parent->is_revoked())) {
+    return make_revoked_link_error(link.parent_link_id());
+  }
+  const int link_count = entry_version >= 2 ? evict_link(access, link.created_at_unix_s()) : prune_links(access, link.created_at_unix_s());
+  if (link_count >= kLinkCountMax) {
     return make_error(ErrorCode::kLimitExceeded,
                       "arena_id={} has the maximum of {} valid links; revoke one", arena.arena_id(),
                       kLinkCountMax);
@@ -83,7 +137,8 @@ Result<pb::ShareLink> create_link(pb::ArenaRecord& arena, const pb::AccessChange
   return *links.Add() = std::move(link);
 }
 
-Result<void> revoke_link(pb::ArenaRecord& arena, const pb::LinkRevocation& revocation) {
+Result<void> revoke_link(pb::ArenaRecord& arena, const pb::LinkRevocation& revocation,
+                         uint32_t entry_version) {
   if (find_link(arena, revocation.link_id()) == nullptr) {
     return make_error(ErrorCode::kNotFound, "arena_id={} has no link_id={}", arena.arena_id(),
                       revocation.link_id());
@@ -102,13 +157,14 @@ Result<void> revoke_link(pb::ArenaRecord& arena, const pb::LinkRevocation& revoc
     if (revoked_ids.contains(participant.link_id()) && !participant.is_teacher() &&
         !participant.is_removed()) {
       participant.set_is_removed(true);
-      schedule_object_removal(arena, index, /*is_blocked=*/true);
+      schedule_object_removal(arena, index, /*is_blocked=*/true, entry_version);
     }
   }
   return {};
 }
 
-Result<void> remove_student(pb::ArenaRecord& arena, uint32_t participant_id) {
+Result<void> remove_student(pb::ArenaRecord& arena, uint32_t participant_id,
+                            uint32_t entry_version) {
   if (participant_id == 0 || std::cmp_greater(participant_id, arena.participants_size())) {
     return make_error(ErrorCode::kNotFound, "arena_id={} has no participant_id={}",
                       arena.arena_id(), participant_id);
@@ -134,26 +190,34 @@ Result<void> remove_student(pb::ArenaRecord& arena, uint32_t participant_id) {
   if (!participant.is_cleared()) {
     uncount_link_participant(arena, participant.link_id());
   }
-  schedule_object_removal(arena, index, /*is_blocked=*/true);
+  schedule_object_removal(arena, index, /*is_blocked=*/true, entry_version);
   return {};
 }
 
-void clear_students(pb::ArenaRecord& arena, const pb::ParticipantIdList& students) {
-  for (const uint32_t participant_id : students.ids()) {
+/// Returns true if the arena reached `revision` while the request for `change` was in progress.
+bool is_concurrent(const pb::AccessChange& change, uint64_t revision) {
+  return change.has_base_revision() && revision > change.base_revision();
+}
+
+void clear_students(pb::ArenaRecord& arena, const pb::AccessChange& change,
+                    uint32_t entry_version) {
+  for (const uint32_t participant_id : change.cleared_students().ids()) {
     if (participant_id == 0 || std::cmp_greater(participant_id, arena.participants_size())) {
       continue;
     }
     const auto index = static_cast<int>(participant_id - 1);
     pb::ParticipantRecord& participant = *arena.mutable_participants(index);
-    if (!participant.is_removed() && !participant.is_cleared()) {
+    if (!participant.is_removed() && !participant.is_cleared() &&
+        !is_concurrent(change, participant.opened_revision())) {
       participant.set_is_cleared(true);
       uncount_link_participant(arena, participant.link_id());
-      schedule_object_removal(arena, index, /*is_blocked=*/false);
+      schedule_object_removal(arena, index, /*is_blocked=*/false, entry_version);
     }
   }
 }
 
-Result<pb::SavedAction> save_action(pb::ArenaRecord& arena, const pb::AccessChange& change) {
+Result<pb::SavedAction> save_action(pb::ArenaRecord& arena, const pb::AccessChange& change,
+                                    uint32_t entry_version) {
   auto& actions = *arena.mutable_access()->mutable_recent_actions();
   int tick_action_count = 0;
   for (const pb::SavedAction& action : actions) {
@@ -169,47 +233,78 @@ Result<pb::SavedAction> save_action(pb::ArenaRecord& arena, const pb::AccessChan
     return make_error(ErrorCode::kOverloaded, "arena_id={} has {} actions waiting for a tick",
                       arena.arena_id(), tick_action_count);
   }
-  if (actions.size() == kRecentActionCountMax) {
+  const Tick committed_tick = get_committed_tick(arena);
+  const auto is_expired = [&](uint64_t tick) {
+    return tick + kActionRetentionTickCount < committed_tick.value;
+  };
+  if (change.has_base_tick() && is_expired(change.base_tick())) {
+    return make_error(ErrorCode::kOverloaded,
+                      "the action was sent at tick={} and reached the log only at tick={}",
+                      change.base_tick(), committed_tick);
+  }
+  if (entry_version >= 2) {
+    actions.erase(actions.begin(),
+                  std::partition_point(actions.begin(), actions.end(), [&](const auto& saved) {
+                    return is_expired(saved.tick());
+                  }));
+  } else if (actions.size() == kRecentActionCountMax) {
     actions.DeleteSubrange(0, 1);
   }
-  pb::SavedAction action = schedule_command(arena, change.command());
+  pb::SavedAction action = schedule_command(arena, committed_tick.next(), change.command());
   action.set_idempotency_key(change.idempotency_key());
   return *actions.Add() = std::move(action);
+}
+
+Result<void> apply_settings(pb::ArenaRecord& arena, const pb::AccessChange& change,
+                            uint32_t entry_version) {
+  // The change is ordered before a concurrent one, so that a repeated copy cannot undo that one.
+  if (is_concurrent(change, arena.access().settings_revision())) {
+    return {};
+  }
+  if (change.keeps_running() && arena.is_suspended()) {
+    return make_error(ErrorCode::kConflict, "arena_id={} is {} and cannot run", arena.arena_id(),
+                      arena.properties().is_imported() ? "imported" : "suspended");
+  }
+  arena.set_keeps_running(change.keeps_running());
+  if (entry_version >= 2) {
+    arena.mutable_access()->set_settings_revision(get_revision(arena));
+  }
+  return {};
 }
 
 }  // namespace
 
 Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
                                              const pb::AccessChange& change) {
+  // Changes have a base revision from format version 2 on.
+  const uint32_t entry_version = change.has_base_revision() ? 2 : 1;
   pb::AccessChangeResult result;
   if (change.has_created_link()) {
-    const Result<pb::ShareLink> link = create_link(arena, change);
+    const Result<pb::ShareLink> link = create_link(arena, change, entry_version);
     TICKARENA_RETURN_IF_ERROR(link);
     *result.mutable_link() = *link;
   } else if (change.has_command()) {
-    const Result<pb::SavedAction> action = save_action(arena, change);
+    const Result<pb::SavedAction> action = save_action(arena, change, entry_version);
     TICKARENA_RETURN_IF_ERROR(action);
     *result.mutable_action() = *action;
   } else if (change.has_keeps_running()) {
-    if (change.keeps_running() && arena.is_suspended()) {
-      return make_error(ErrorCode::kConflict, "arena_id={} is {} and cannot run", arena.arena_id(),
-                        arena.properties().is_imported() ? "imported" : "suspended");
-    }
-    arena.set_keeps_running(change.keeps_running());
+    TICKARENA_RETURN_IF_ERROR(apply_settings(arena, change, entry_version));
   } else if (change.has_cleared_students()) {
-    clear_students(arena, change.cleared_students());
+    clear_students(arena, change, entry_version);
   } else if (change.has_link_revocation()) {
-    TICKARENA_RETURN_IF_ERROR(revoke_link(arena, change.link_revocation()));
+    TICKARENA_RETURN_IF_ERROR(revoke_link(arena, change.link_revocation(), entry_version));
   } else {
-    TICKARENA_RETURN_IF_ERROR(remove_student(arena, change.removed_participant_id()));
+    TICKARENA_RETURN_IF_ERROR(
+        remove_student(arena, change.removed_participant_id(), entry_version));
   }
   return result;
 }
 
 Result<void> check_caller(const pb::ArenaRecord& arena, const pb::CallerIdentity& caller) {
   if (const pb::ShareLink* link = find_link(arena, caller.link_id());
-      caller.link_id() != 0 && (link == nullptr || link->is_revoked())) {
-    return make_error(ErrorCode::kTokenRevoked, "link_id={} was revoked", caller.link_id());
+      caller.link_id() != 0 &&
+      (link == nullptr || link->is_revoked() || link->nonce() != caller.link_nonce())) {
+    return make_revoked_link_error(caller.link_id());
   }
   if (std::ranges::count(arena.access().removed_subjects(), caller.subject()) != 0) {
     return make_error(ErrorCode::kTokenRevoked, "a teacher removed this student from arena_id={}",
@@ -253,6 +348,7 @@ pb::ArenaRevocations describe_revocations(const pb::ArenaRecord& arena) {
   for (const pb::ShareLink& link : arena.access().links()) {
     if (!link.is_revoked()) {
       revocations.add_valid_link_ids(link.link_id());
+      revocations.add_valid_link_nonces(link.nonce());
     }
   }
   *revocations.mutable_removed_subjects() = arena.access().removed_subjects();

@@ -50,6 +50,7 @@ Result<ParticipantId> open_session(pb::ArenaRecord& arena, ParticipantIndex& par
   pb::CallerIdentity caller;
   caller.set_subject(opening.subject());
   caller.set_link_id(opening.link_id());
+  caller.set_link_nonce(opening.link_nonce());
   TICKARENA_RETURN_IF_ERROR(check_caller(arena, caller));
   const std::optional<ParticipantId> known_id =
       participants.find_participant(arena, opening.subject());
@@ -72,6 +73,9 @@ Result<ParticipantId> open_session(pb::ArenaRecord& arena, ParticipantIndex& par
   if (participant.is_cleared()) {
     TICKARENA_RETURN_IF_ERROR(count_link_participant(arena, participant.link_id(), opening));
     participant.set_is_cleared(false);
+  }
+  if (opening.records_revision()) {
+    participant.set_opened_revision(get_revision(arena));
   }
   participant.set_name(opening.name());
   participant.set_is_teacher(opening.is_teacher());

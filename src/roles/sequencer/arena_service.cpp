@@ -68,6 +68,8 @@ ArenaId get_arena_id(const pb::ArenaRequest& request) {
       return {request.links_arena_id()};
     case pb::ArenaRequest::kRosterArenaId:
       return {request.roster_arena_id()};
+    case pb::ArenaRequest::kOfflineStudents:
+      return {request.offline_students().arena_id()};
     default:
       return {};
   }
@@ -145,7 +147,7 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
   message.set_request_id(request_id_);
   const bool is_large = message.has_history() || message.has_data() || message.has_list() ||
                         message.has_experiment_list() || message.has_roster() ||
-                        message.has_link_list();
+                        message.has_link_list() || message.has_offline_students();
   network_->send(gateway_id_, Channel::kArena, message, is_large ? Lane::kBulk : Lane::kLive);
 }
 
@@ -289,6 +291,8 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
                        .map([&] { return inspect_arena(*arena); }));
   } else if (request.has_roster_arena_id()) {
     roster_service_.request_roster(arena_id, responder);
+  } else if (request.has_offline_students()) {
+    roster_service_.request_offline_students(request.offline_students(), responder);
   } else if (request.has_links_arena_id()) {
     pb::ArenaResponse response;
     *response.mutable_link_list()->mutable_links() = arena->access().links();

@@ -149,6 +149,7 @@ void PartitionLeader::finish_entry() {
 
 void PartitionLeader::open_session(NodeId gateway_id, const pb::OpenSession& request) {
   context_.node.connections.add(gateway_id, request);
+  get_roster_service().add_client_node(gateway_id);
   if (const ArenaId arena_id{request.arena_id()};
       archiver_.use_arena(arena_id) ||
       !archiver_.defer_request(arena_id, [=, this] { propose_opening(gateway_id, request); })) {
@@ -168,6 +169,8 @@ void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& 
   opening.set_link_id(request.link_id());
   opening.set_name(request.name());
   opening.set_limits_connected_participants(true);
+  opening.set_link_nonce(request.link_nonce());
+  opening.set_records_revision(true);
 }
 
 bool PartitionLeader::defer_watch(NodeId router_id, ArenaId arena_id) {
@@ -222,6 +225,7 @@ void PartitionLeader::answer_watch(NodeId router_id, ArenaId arena_id) {
                                   ? check_can_wake(context_.state, context_.blobs, arena_id)
                                   : context_.state.make_lookup_error(arena_id);
   if (result) {
+    get_roster_service().add_client_node(router_id);
     wake_arena(*arena).add_watcher(router_id);
     return;
   }
@@ -254,6 +258,7 @@ void PartitionLeader::synchronize_simulators() {
 
 void PartitionLeader::handle_disconnection(NodeId node_id, CloseReason reason) {
   feed_.handle_disconnection(node_id);
+  get_roster_service().handle_disconnection(node_id);
   for (auto& [arena_id, arena] : live_arenas_) {
     arena.handle_disconnection(node_id, reason);
   }

@@ -11,30 +11,64 @@ RosterService::RosterService(LeaderContext& context, const LiveArenas& live_aren
     : context_(context),
       live_arenas_(live_arenas),
       // An answer to a query of an earlier term matches no query of this one.
-      last_query_id_(context.term.value << 32) {}
+      last_query_id_(context.term.value << 32) {
+  if (!context.state.get_arenas().empty()) {
+    reconnect_deadline_ = context.node.environment.get_time() + kReconnectTimeout;
+  }
+}
 
 void RosterService::request_roster(ArenaId arena_id, const ArenaResponder& responder) {
-  pb::Presence presence;
-  presence.set_arena_id(arena_id.value);
-  const auto live = live_arenas_.find(arena_id);
-  if (live == live_arenas_.end() || live->second.get_watcher_ids().empty()) {
-    responder.send(build_roster(presence));
+  start_query(arena_id, {.responder = responder});
+}
+
+void RosterService::request_offline_students(const pb::OfflineStudentsRequest& request,
+                                             const ArenaResponder& responder) {
+  start_query({request.arena_id()}, {.responder = responder, .offline_request = request});
+}
+
+void RosterService::handle_disconnection(NodeId node_id) {
+  if (client_node_ids_.erase(node_id) != 0) {
+    reconnect_deadline_ = context_.node.environment.get_time() + kReconnectTimeout;
+  }
+}
+
+void RosterService::start_query(ArenaId arena_id, Query query) {
+  const Instant now = context_.node.environment.get_time();
+  query.deadline = now + kTimeout;
+  query.presence.set_arena_id(arena_id.value);
+  if (const auto live = live_arenas_.find(arena_id); live != live_arenas_.end()) {
+    const std::vector<NodeId>& router_ids = live->second.get_watcher_ids();
+    query.awaited_router_ids.insert(router_ids.begin(), router_ids.end());
+  }
+  if (answer_query(query, now)) {
     return;
   }
   if (queries_.size() >= kQueryCountMax) {
-    responder.send(make_error(ErrorCode::kOverloaded, "partition_id={} has {} roster requests",
-                              context_.partition_id, kQueryCountMax));
+    query.responder.send(make_error(ErrorCode::kOverloaded,
+                                    "partition_id={} has {} roster requests", context_.partition_id,
+                                    kQueryCountMax));
     return;
   }
-  presence.set_query_id(++last_query_id_);
-  const std::vector<NodeId>& router_ids = live->second.get_watcher_ids();
-  for (const NodeId router_id : router_ids) {
-    *context_.node.watch_updates.get_message(router_id).add_presence_queries() = presence;
+  query.presence.set_query_id(++last_query_id_);
+  for (const NodeId router_id : query.awaited_router_ids) {
+    *context_.node.watch_updates.get_message(router_id).add_presence_queries() = query.presence;
   }
-  queries_.emplace(last_query_id_, Query{responder,
-                                         context_.node.environment.get_time() + kTimeout,
-                                         {router_ids.begin(), router_ids.end()},
-                                         presence});
+  queries_.emplace(last_query_id_, std::move(query));
+}
+
+bool RosterService::answer_query(const Query& query, Instant now) const {
+  const bool can_wait = now < query.deadline;
+  if (can_wait && !query.awaited_router_ids.empty()) {
+    return false;
+  }
+  Result<pb::ArenaResponse> response =
+      query.offline_request ? list_offline_students(query) : build_roster(query.presence);
+  // A student who moves to another router has no connection for a moment.
+  if (can_wait && response && !response->offline_students().ids().empty()) {
+    return false;
+  }
+  query.responder.send(std::move(response));
+  return true;
 }
 
 void RosterService::add_presence(NodeId router_id, const pb::Presence& presence) {
@@ -46,17 +80,52 @@ void RosterService::add_presence(NodeId router_id, const pb::Presence& presence)
   const uint32_t spectator_count = query.presence.spectator_count() + presence.spectator_count();
   query.presence.MergeFrom(presence);
   query.presence.set_spectator_count(spectator_count);
-  if (query.awaited_router_ids.empty()) {
-    query.responder.send(build_roster(query.presence));
+  if (answer_query(query, context_.node.environment.get_time())) {
     queries_.erase(entry);
   }
 }
 
 void RosterService::expire_queries(Instant now) {
-  while (!queries_.empty() && queries_.begin()->second.deadline <= now) {
-    const Query query = std::move(queries_.extract(queries_.begin()).mapped());
-    query.responder.send(build_roster(query.presence));
+  while (!queries_.empty() && queries_.begin()->second.deadline <= now &&
+         answer_query(queries_.begin()->second, now)) {
+    queries_.erase(queries_.begin());
   }
+}
+
+Result<pb::ArenaResponse> RosterService::list_offline_students(const Query& query) const {
+  const pb::Presence& presence = query.presence;
+  const ArenaId arena_id{presence.arena_id()};
+  const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
+  if (arena == nullptr) {
+    return context_.state.make_lookup_error(arena_id);
+  }
+  const auto live = live_arenas_.find(arena_id);
+  std::set<uint64_t> viewer_hashes(presence.live_subject_hashes().begin(),
+                                   presence.live_subject_hashes().end());
+  viewer_hashes.insert(presence.stale_subject_hashes().begin(),
+                       presence.stale_subject_hashes().end());
+  const pb::OfflineStudentsRequest& request = query.offline_request.value();
+  pb::ArenaResponse response;
+  pb::ParticipantIdList& students = *response.mutable_offline_students();
+  for (int index = 0; index < arena->participants_size(); ++index) {
+    const pb::ParticipantRecord& participant = arena->participants(index);
+    const auto id = static_cast<uint32_t>(index + 1);
+    const auto& selected_ids = request.selection().ids();
+    const bool is_selected = !request.has_selection() ||
+                             std::binary_search(selected_ids.begin(), selected_ids.end(), id);
+    if (is_selected && !participant.is_teacher() && !participant.is_removed() &&
+        !participant.is_cleared() && !viewer_hashes.contains(hash_bytes(participant.subject())) &&
+        (live == live_arenas_.end() || !live->second.get_sessions().is_connected({id}))) {
+      students.add_ids(id);
+    }
+  }
+  if (!students.ids().empty() && (!query.awaited_router_ids.empty() ||
+                                  context_.node.environment.get_time() < reconnect_deadline_)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} students of arena_id={} may be reconnecting after the failure of a node",
+                      students.ids_size(), arena_id);
+  }
+  return response;
 }
 
 Result<pb::ArenaResponse> RosterService::build_roster(const pb::Presence& presence) const {

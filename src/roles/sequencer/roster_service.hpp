@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "roles/sequencer/arena_responder.hpp"
@@ -12,8 +13,13 @@ namespace tickarena {
 /// the routers that watch the arena; nothing is reported while nobody asks.
 class RosterService {
  public:
-  /// The viewers of a router that has not answered within this time count as absent.
+  /// The viewers of a router that has not answered within this time count as absent in a roster.
+  /// A student must also stay disconnected for this long to be cleared.
   static constexpr Duration kTimeout = 500ms;
+  /// After a new leader or the loss of a router or gateway, students may be reconnecting for this
+  /// long. With kTimeout and an election, it fits into the time for which a gateway repeats a
+  /// request.
+  static constexpr Duration kReconnectTimeout = 3500ms;
   /// A further request is refused with kOverloaded.
   static constexpr size_t kQueryCountMax = 1'024;
   /// Beyond this many entries, a roster omits the oldest participants that are not connected.
@@ -22,6 +28,11 @@ class RosterService {
   RosterService(LeaderContext& context, const LiveArenas& live_arenas);
 
   void request_roster(ArenaId arena_id, const ArenaResponder& responder);
+  void request_offline_students(const pb::OfflineStudentsRequest& request,
+                                const ArenaResponder& responder);
+  /// Records that clients reach the partition through `node_id`.
+  void add_client_node(NodeId node_id) { client_node_ids_.insert(node_id); }
+  void handle_disconnection(NodeId node_id);
   void add_presence(NodeId router_id, const pb::Presence& presence);
   /// Answers the requests whose timeout has passed.
   void expire_queries(Instant now);
@@ -33,8 +44,14 @@ class RosterService {
     std::set<NodeId> awaited_router_ids;
     /// The answers so far, merged.
     pb::Presence presence;
+    /// Empty in a query for the roster.
+    std::optional<pb::OfflineStudentsRequest> offline_request;
   };
 
+  void start_query(ArenaId arena_id, Query query);
+  /// Returns false if it has sent no answer, because `query` must wait.
+  [[nodiscard]] bool answer_query(const Query& query, Instant now) const;
+  [[nodiscard]] Result<pb::ArenaResponse> list_offline_students(const Query& query) const;
   [[nodiscard]] Result<pb::ArenaResponse> build_roster(const pb::Presence& presence) const;
 
   LeaderContext& context_;
@@ -42,6 +59,9 @@ class RosterService {
   /// By query id, which is also the order of deadlines.
   std::map<uint64_t, Query> queries_;
   uint64_t last_query_id_;
+  std::set<NodeId> client_node_ids_;
+  /// Until this time, a student without a connection may be reconnecting.
+  Instant reconnect_deadline_ = Instant::min();
 };
 
 }  // namespace tickarena

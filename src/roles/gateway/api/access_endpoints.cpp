@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/api/object_details.hpp"
@@ -27,12 +28,8 @@ void AccessEndpoints::submit_access_change(const CallPointer& call, pb::AccessCh
 void AccessEndpoints::commit_access_change(
     const CallPointer& call, pb::AccessChange change,
     std::function<void(const pb::AccessChangeResult&)> on_committed) {
-  change.set_idempotency_key(generate_identifier(environment_));
-  pb::ArenaRequest request;
-  request.mutable_change_access()->set_arena_id(call->arena_id.value);
-  *request.mutable_change_access()->mutable_change() = std::move(change);
   requester_.send_request(
-      get_partition_id(call->arena_id), std::move(request),
+      get_partition_id(call->arena_id), make_access_request(environment_, *call, std::move(change)),
       [call, on_committed = std::move(on_committed)](const Result<pb::ArenaResponse>& response) {
         response ? on_committed(response->access())
                  : call->respond(tl::unexpected(response.error()));
@@ -46,7 +43,6 @@ Result<void> AccessEndpoints::create_link(const CallPointer& call) {
   const TokenClaims& creator = call->claims;
   TokenClaims& claims = request->claims;
   claims.arena_id = call->arena_id;
-  claims.issued_at = creator.issued_at;
   claims.grantor = creator.grantor.empty() ? creator.subject : creator.grantor;
   std::string notice;
   // Otherwise a guest teacher could extend their own access without end.
@@ -63,6 +59,18 @@ Result<void> AccessEndpoints::create_link(const CallPointer& call) {
 
 Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims claims,
                                          uint32_t participant_limit, const std::string& notice) {
+  const TokenClaims& creator = call->claims;
+  claims.issued_at = creator.issued_at;
+  claims.delegator_hashes = creator.delegator_hashes;
+  if (!creator.subject.empty() && creator.subject != claims.grantor) {
+    claims.delegator_hashes.push_back(hash_bytes(creator.subject));
+  }
+  if (claims.delegator_hashes.size() > kDelegatorCountMax) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the token was passed on by the maximum of {} guest teachers; use a link "
+                      "from the arena's owner",
+                      kDelegatorCountMax);
+  }
   // Invalid claims must fail before the link is stored.
   TICKARENA_RETURN_IF_ERROR(authority_.sign_token(claims));
   pb::AccessChange change;
@@ -71,7 +79,7 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   link.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
   link.set_expires_at_unix_s(claims.expires_at.time_since_epoch().count());
   link.set_participant_limit(participant_limit);
-  link.set_parent_link_id(call->claims.link_id);
+  link.set_parent_link_id(creator.link_id);
   submit_access_change(
       call, std::move(change),
       [this, claims = std::move(claims), notice](const pb::AccessChangeResult& result) mutable {
@@ -134,24 +142,21 @@ Result<void> AccessEndpoints::clear_offline_students(const CallPointer& call) {
   const auto selection = api::parse_clear_request(call->request.body);
   TICKARENA_RETURN_IF_ERROR(selection);
   pb::ArenaRequest request;
-  request.set_roster_arena_id(call->arena_id.value);
-  requester_.send_request(
-      get_partition_id(call->arena_id), std::move(request),
-      [this, call, ids = *selection](const Result<pb::ArenaResponse>& response) {
-        if (!response) {
-          call->respond(tl::unexpected(response.error()));
-          return;
-        }
-        pb::AccessChange change;
-        pb::ParticipantIdList& students = *change.mutable_cleared_students();
-        for (const pb::RosterEntry& entry : response->roster().participants()) {
-          if (entry.status() == pb::PARTICIPANT_STATUS_OFFLINE && !entry.is_teacher() &&
-              (!ids || ids->contains(entry.participant_id()))) {
-            students.add_ids(entry.participant_id());
-          }
-        }
-        submit_access_change(call, std::move(change), make_empty_response);
-      });
+  pb::OfflineStudentsRequest& query = *request.mutable_offline_students();
+  query.set_arena_id(call->arena_id.value);
+  if (const auto& ids = *selection) {
+    query.mutable_selection()->mutable_ids()->Add(ids->begin(), ids->end());
+  }
+  requester_.send_request(get_partition_id(call->arena_id), std::move(request),
+                          [this, call](const Result<pb::ArenaResponse>& response) {
+                            if (!response) {
+                              call->respond(tl::unexpected(response.error()));
+                              return;
+                            }
+                            pb::AccessChange change;
+                            *change.mutable_cleared_students() = response->offline_students();
+                            submit_access_change(call, std::move(change), make_empty_response);
+                          });
   return {};
 }
 

@@ -39,4 +39,17 @@ using CallPointer = std::shared_ptr<ApiCall>;
                      static_cast<uint32_t>(environment.generate_random()));
 }
 
+/// Returns a request that has the effect of `change` once, however often it is sent.
+[[nodiscard]] inline pb::ArenaRequest make_access_request(Environment& environment,
+                                                          const ApiCall& call,
+                                                          pb::AccessChange change) {
+  change.set_idempotency_key(generate_identifier(environment));
+  change.set_base_revision(call.arena.revision());
+  change.set_base_tick(call.arena.committed_tick());
+  pb::ArenaRequest request;
+  request.mutable_change_access()->set_arena_id(call.arena_id.value);
+  *request.mutable_change_access()->mutable_change() = std::move(change);
+  return request;
+}
+
 }  // namespace tickarena

@@ -49,6 +49,32 @@ Result<void> check_nesting_depth(ByteView text) {
   return {};
 }
 
+/// Finds the first field that occurs twice in one object, of which a parser would keep only one.
+class RepeatedFieldFinder final : public nlohmann::detail::json_sax_acceptor<json> {
+ public:
+  bool start_object(size_t /*size*/) {
+    open_objects_.emplace_back();
+    return true;
+  }
+
+  bool key(const std::string& name) {
+    if (!open_objects_.back().insert(name).second) {
+      repeated_name = name;
+    }
+    return !repeated_name;
+  }
+
+  bool end_object() {
+    open_objects_.pop_back();
+    return true;
+  }
+
+  std::optional<std::string> repeated_name;
+
+ private:
+  std::vector<std::set<std::string>> open_objects_;
+};
+
 Result<json> parse_object(ByteView body, std::initializer_list<std::string_view> field_names) {
   TICKARENA_RETURN_IF_ERROR(check_nesting_depth(body));
   json object;
@@ -61,6 +87,12 @@ Result<json> parse_object(ByteView body, std::initializer_list<std::string_view>
   }
   if (!object.is_object()) {
     return make_error(ErrorCode::kMalformed, "the body is not a JSON object");
+  }
+  RepeatedFieldFinder finder;
+  json::sax_parse(body, &finder);
+  if (finder.repeated_name) {
+    return make_error(ErrorCode::kInvalidArgument, "field={:.40} is repeated",
+                      *finder.repeated_name);
   }
   for (const auto& field : object.items()) {
     if (std::ranges::find(field_names, field.key()) == field_names.end()) {

@@ -109,9 +109,9 @@ Result<void> ArenaEndpoints::inspect_arena(const CallPointer& call) {
 Result<void> ArenaEndpoints::change_settings(const CallPointer& call) {
   const Result<bool> keeps_running = api::parse_settings_request(call->request.body);
   TICKARENA_RETURN_IF_ERROR(keeps_running);
-  pb::ArenaRequest request;
-  request.mutable_change_access()->set_arena_id(call->arena_id.value);
-  request.mutable_change_access()->mutable_change()->set_keeps_running(*keeps_running);
+  pb::AccessChange change;
+  change.set_keeps_running(*keeps_running);
+  const pb::ArenaRequest request = make_access_request(environment_, *call, std::move(change));
   const auto submit_change = [this, call, request] {
     requester_.send_request(get_partition_id(call->arena_id), request,
                             [call](const Result<pb::ArenaResponse>& response) {

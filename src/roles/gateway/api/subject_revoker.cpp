@@ -1,8 +1,14 @@
 #include "roles/gateway/api/subject_revoker.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace tickarena {
+namespace {
+
+constexpr Duration kRevocationPollInterval = 20ms;
+
+}  // namespace
 
 SubjectRevoker::SubjectRevoker(Environment& environment, ClusterClient& cluster)
     : environment_(environment), cluster_(cluster) {
@@ -11,7 +17,14 @@ SubjectRevoker::SubjectRevoker(Environment& environment, ClusterClient& cluster)
 }
 
 void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, Callback callback) {
-  if (cluster_.get_map().revocations_size() + pending_.size() >= kRevocationCountMax) {
+  std::set<std::string_view> new_subjects = {revocation.subject()};
+  for (const Pending& pending : pending_) {
+    if (find_stored(pending.revocation.subject()) == nullptr) {
+      new_subjects.insert(pending.revocation.subject());
+    }
+  }
+  if (find_stored(revocation.subject()) == nullptr &&
+      cluster_.get_map().revocations_size() + new_subjects.size() > kRevocationCountMax) {
     callback(make_error(ErrorCode::kLimitExceeded,
                         "the cluster has the maximum of {} revocations; replace the token key",
                         kRevocationCountMax));
@@ -23,32 +36,50 @@ void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, Callback c
 
 void SubjectRevoker::add_load(pb::NodeReport& report) {
   for (const Pending& pending : pending_) {
-    *report.add_revocations() = pending.revocation;
-  }
-}
-
-void SubjectRevoker::on_map_changed() {
-  for (Pending& pending : std::exchange(pending_, {})) {
-    const auto covers_pending = [&](const pb::SubjectRevocation& stored) {
-      return stored.subject() == pending.revocation.subject() &&
-             stored.revoked_at_unix_s() >= pending.revocation.revoked_at_unix_s();
-    };
-    if (std::ranges::any_of(cluster_.get_map().revocations(), covers_pending)) {
-      pending.callback({});
-    } else {
-      pending_.push_back(std::move(pending));
+    if (!pending.is_stored) {
+      *report.add_revocations() = pending.revocation;
     }
   }
 }
 
-Instant SubjectRevoker::poll() {
-  while (!pending_.empty() && pending_.front().deadline <= environment_.get_time()) {
-    const Callback callback = std::move(pending_.front().callback);
-    pending_.pop_front();
-    callback(make_error(ErrorCode::kTimeout,
-                        "the controller did not answer; the revocation may have taken effect"));
+const pb::SubjectRevocation* SubjectRevoker::find_stored(const std::string& subject) const {
+  const auto& revocations = cluster_.get_map().revocations();
+  const auto stored =
+      std::partition_point(revocations.begin(), revocations.end(),
+                           [&](const auto& other) { return other.subject() < subject; });
+  return stored != revocations.end() && stored->subject() == subject ? &*stored : nullptr;
+}
+
+void SubjectRevoker::on_map_changed() {
+  for (Pending& pending : pending_) {
+    const pb::SubjectRevocation* stored = find_stored(pending.revocation.subject());
+    pending.is_stored |=
+        stored != nullptr && stored->revoked_at_unix_s() >= pending.revocation.revoked_at_unix_s();
   }
-  return pending_.empty() ? kNever : pending_.front().deadline;
+}
+
+bool SubjectRevoker::is_complete(const Pending& pending) const {
+  return pending.is_stored && environment_.get_wall_time().time_since_epoch().count() >
+                                  pending.revocation.revoked_at_unix_s();
+}
+
+Instant SubjectRevoker::poll() {
+  if (pending_.empty()) {
+    return kNever;
+  }
+  const Instant now = environment_.get_time();
+  for (Pending& pending : std::exchange(pending_, {})) {
+    if (now < pending.deadline && !is_complete(pending)) {
+      pending_.push_back(std::move(pending));
+    } else if (pending.is_stored) {
+      pending.callback({});
+    } else {
+      pending.callback(
+          make_error(ErrorCode::kTimeout,
+                     "the controller did not answer; the revocation may have taken effect"));
+    }
+  }
+  return now + kRevocationPollInterval;
 }
 
 }  // namespace tickarena

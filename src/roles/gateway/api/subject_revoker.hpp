@@ -14,12 +14,13 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
   using Callback = std::function<void(Result<void> result)>;
 
   static constexpr Duration kTimeout = 5s;
-  /// Stored and pending revocations; a further one fails with kLimitExceeded.
+  /// Stored and pending revocations; one of a further subject fails with kLimitExceeded.
   static constexpr size_t kRevocationCountMax = 4'096;
 
   SubjectRevoker(Environment& environment, ClusterClient& cluster);
 
-  /// Calls `callback` once. After kTimeout the outcome is unknown.
+  /// Calls `callback` once. After kTimeout the outcome is unknown. Token times are whole seconds,
+  /// so success waits for the end of the revoked second: a token issued afterwards is valid.
   void revoke_subject(pb::SubjectRevocation revocation, Callback callback);
 
  private:
@@ -27,11 +28,15 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
     pb::SubjectRevocation revocation;
     Callback callback;
     Instant deadline;
+    bool is_stored = false;
   };
 
   void add_load(pb::NodeReport& report) override;
   void on_map_changed() override;
   Instant poll() override;
+
+  [[nodiscard]] const pb::SubjectRevocation* find_stored(const std::string& subject) const;
+  [[nodiscard]] bool is_complete(const Pending& pending) const;
 
   Environment& environment_;
   const ClusterClient& cluster_;

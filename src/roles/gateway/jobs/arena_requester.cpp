@@ -9,6 +9,12 @@ constexpr Duration kRetryDelay = 50ms;
 /// A larger request takes the bulk lane, so that commands pass it.
 constexpr size_t kLiveRequestBytesMax = 4 << 10;
 
+bool changes_state(const pb::ArenaRequest& request) {
+  return request.has_create() || request.has_deletion() || request.has_change_access() ||
+         request.has_restore() || request.has_upload_blob() || request.has_save_experiment() ||
+         request.has_delete_experiment() || request.has_reserve_ids();
+}
+
 }  // namespace
 
 ArenaRequester::ArenaRequester(Environment& environment, PeerNetwork& network,
@@ -36,7 +42,7 @@ void ArenaRequester::send_request(PartitionId partition_id, pb::ArenaRequest req
 void ArenaRequester::send_to_leader(Pending& pending) {
   pending.node_id = cluster_.find_leader(PartitionId{pending.request.partition_id()});
   if (pending.node_id) {
-    pending.was_sent = true;
+    ++pending.sent_count;
     network_.send(
         *pending.node_id, Channel::kArena, pending.request,
         pending.request.ByteSizeLong() > kLiveRequestBytesMax ? Lane::kBulk : Lane::kLive);
@@ -54,9 +60,13 @@ void ArenaRequester::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVi
     return;
   }
   const auto code = static_cast<ErrorCode>(response.error_code());
-  if (code == ErrorCode::kUnavailable || code == ErrorCode::kNoQuorum) {
+  Pending& pending = entry->second;
+  const bool is_in_doubt = pending.sent_count > 1 && changes_state(pending.request);
+  if (code == ErrorCode::kUnavailable || code == ErrorCode::kNoQuorum ||
+      (code == ErrorCode::kOverloaded && is_in_doubt)) {
     record_coverage("gateway.request_retried");
-    entry->second.node_id.reset();
+    pending.node_id.reset();
+    pending.refusal_message = response.error_message();
     next_retry_time_ = std::min(next_retry_time_, environment_.get_time() + kRetryDelay);
     return;
   }
@@ -81,13 +91,12 @@ Instant ArenaRequester::poll() {
   while (!pending_.empty() && pending_.begin()->second.deadline <= now) {
     const Pending pending = std::move(pending_.extract(pending_.begin()).mapped());
     const pb::ArenaRequest& request = pending.request;
-    if (pending.was_sent &&
-        (request.has_create() || request.has_deletion() || request.has_change_access() ||
-         request.has_restore() || request.has_upload_blob() || request.has_save_experiment() ||
-         request.has_delete_experiment())) {
+    if (pending.sent_count > 0 && changes_state(request)) {
       pending.callback(make_error(
           ErrorCode::kTimeout, "partition_id={} did not answer; the request may have taken effect",
           request.partition_id()));
+    } else if (request.has_offline_students() && !pending.refusal_message.empty()) {
+      pending.callback(make_error(ErrorCode::kUnavailable, "{}", pending.refusal_message));
     } else {
       pending.callback(make_error(ErrorCode::kNoQuorum, "partition_id={} has no responsive leader",
                                   request.partition_id()));

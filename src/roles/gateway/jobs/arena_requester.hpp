@@ -21,6 +21,7 @@ class ArenaRequester final : private PeerHandler, private ClusterObserver, priva
 
   /// Calls `callback` once, with the leader's response or error. After kTimeout the error is
   /// kNoQuorum if the request has certainly changed nothing, and otherwise kTimeout.
+  /// kOverloaded also means that it has changed nothing.
   void send_request(PartitionId partition_id, pb::ArenaRequest request, Callback callback);
 
  private:
@@ -30,7 +31,10 @@ class ArenaRequester final : private PeerHandler, private ClusterObserver, priva
     Instant deadline;
     /// The node that has the request now.
     std::optional<NodeId> node_id;
-    bool was_sent = false;
+    /// Each copy before the newest one may have been committed.
+    int sent_count = 0;
+    /// Of the newest refusal after which the request is repeated.
+    std::string refusal_message;
   };
 
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;

@@ -121,7 +121,9 @@ pb::ArenaResponse ScriptedSequencer::serve_arena_request(const pb::ArenaRequest&
   const PartitionId partition_id{request.partition_id()};
   pb::ArenaResponse response;
   response.set_request_id(request.request_id());
-  if (request.has_create()) {
+  if (is_overloaded) {
+    response.set_error_code(static_cast<uint32_t>(ErrorCode::kOverloaded));
+  } else if (request.has_create()) {
     *response.mutable_arena() =
         arenas[add_arena(partition_id, request.create().name(), request.create().owner())];
   } else if (request.has_list()) {

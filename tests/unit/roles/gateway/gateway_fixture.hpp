@@ -29,6 +29,8 @@ class ScriptedSequencer final : private PeerHandler {
   void close_session(uint64_t handle, ErrorCode code);
 
   bool is_answering = true;
+  /// Refuses every arena request.
+  bool is_overloaded = false;
   /// The load of every node in the next map.
   pb::NodeLoad load;
   std::map<ArenaId, pb::ArenaDescription> arenas;

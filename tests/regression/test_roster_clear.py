@@ -1,0 +1,58 @@
+"""Clearing offline students removes all of them, and nobody who is only reconnecting."""
+
+import asyncio
+
+from access_fixture import AccessTest
+from fixture import wait_until
+
+
+class RosterTest(AccessTest):
+    async def list_participants(self, arena):
+        return (await self.call(self.admin, "GET", f"{arena}/roster"))["participants"]
+
+
+class ReconnectionTest(RosterTest):
+    async def test_students_of_a_silent_router_are_not_cleared_at_once(self):
+        arena = await self.create_arena(self.admin)
+        link = await self.create_link(self.admin, arena, "student")
+        token, session, _ = await self.connect_student(link)
+        await self.wait_for_redundancy()
+        leader_id = (await self.call(self.admin, "GET", arena))["leader_node_id"]
+        await session.close()
+        self.cluster.stop_nodes([leader_id, self.cluster.routers[0]])
+
+        clear = asyncio.create_task(self.request(self.admin, "POST", f"{arena}/roster/clear"))
+        await self.list_participants(arena)
+        await asyncio.sleep(1)
+        self.assertEqual(len(await self.list_participants(arena)), 1)
+        self.assertIsNone((await self.open_session(token))[1])
+        self.assertIn((await clear)[0], (204, 503))
+        self.assertEqual((await self.call(self.admin, "GET", arena))["command_count"], 0)
+
+
+class LargeRosterTest(RosterTest):
+    async def test_students_beyond_the_listed_ones_are_cleared(self):
+        arena = await self.create_arena(self.admin)
+        link = await self.create_link(self.admin, arena, "student", participant_limit=1000)
+
+        async def add_offline_students():
+            for _ in range(41):
+                _, identity = await self.send_to_gateway(0, link["token"], "POST", "/v1/join")
+                session, error = await self.open_session(identity["token"])
+                self.assertIsNone(error)
+                await session.close()
+
+        async def are_offline():
+            return (await self.call(self.admin, "GET", arena))["open_session_count"] == 0
+
+        async def count_participants():
+            links = (await self.call(self.admin, "GET", f"{arena}/links"))["links"]
+            return links[0]["participant_count"]
+
+        asyncio.get_running_loop().set_debug(False)
+        await asyncio.gather(*(add_offline_students() for _ in range(50)))
+        await wait_until(are_offline)
+        await self.call(self.admin, "POST", f"{arena}/roster/clear", {"participant_ids": [1]})
+        self.assertEqual(await count_participants(), 50 * 41 - 1)
+        await self.call(self.admin, "POST", f"{arena}/roster/clear")
+        self.assertEqual(await count_participants(), 0)
