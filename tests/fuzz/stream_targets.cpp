@@ -8,6 +8,10 @@
 #include "support/simulation.hpp"
 #include "support/stream_recorder.hpp"
 
+// GCC has no header for this function of AddressSanitizer.
+// NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" size_t __sanitizer_get_current_allocated_bytes();
+
 namespace tickarena::fuzz {
 namespace {
 
@@ -15,6 +19,30 @@ constexpr size_t kMessageBytesMax = 300;
 constexpr const char* kServerAddress = "server:1";
 constexpr NodeId kLocalNodeId{1};
 constexpr NodeId kRemoteNodeId{2};
+
+/// Between two of these, text is repeated up to kRepeatedByteCount, so that a small input gives a
+/// field, a header or a run of frames above 64 KiB. The text may hold part separators.
+constexpr ByteView kRepetitionMarker = "\xF5\xA7*\xF5";
+constexpr size_t kRepeatedByteCount = 70'000;
+/// A header of the shortest fields takes about 40 times its size.
+constexpr size_t kHeldBytesPerHeaderByteMax = 64;
+
+Bytes mark_repetition(ByteView text) {
+  return Bytes(kRepetitionMarker).append(text).append(kRepetitionMarker);
+}
+
+Bytes expand_repetition(ByteView input) {
+  const size_t begin = input.find(kRepetitionMarker);
+  const size_t end = input.rfind(kRepetitionMarker);
+  if (begin == ByteView::npos || end <= begin + kRepetitionMarker.size()) {
+    return Bytes(input);
+  }
+  Bytes output(input.substr(0, begin));
+  while (output.size() < begin + kRepeatedByteCount) {
+    output += input.substr(0, end).substr(begin + kRepetitionMarker.size());
+  }
+  return output.append(input.substr(end + kRepetitionMarker.size()));
+}
 
 /// A server of type `Server` and one raw stream to it.
 template <typename Server>
@@ -24,8 +52,10 @@ struct Connection {
     const StreamId stream_id = client.connect(kServerAddress);
     for (const ByteView part : parts) {
       client.send(stream_id, part);
-      simulation.run_for(5ms);
+      // All parts arrive before any timeout of the server.
+      simulation.run_for(std::min<Duration>(5ms, Duration(5s) / std::ssize(parts)));
     }
+    simulation.run_for(50ms);
     client_environment.close(stream_id);
     simulation.run_for(10ms);
   }
@@ -98,12 +128,13 @@ std::vector<Bytes> make_http_server_seeds() {
               encode_request({"HEAD", "/", {{"Connection", "close"}}}),
           join_parts({"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\nx",
                       "y\r\n0\r\nTrailer: 1\r\n\r\n"}),
+          mark_repetition("\r\n") + encode_request({"GET", "/"}),
           join_parts({make_handshake(), make_client_frame("message", WebSocketOpcode::kBinary)})};
 }
 
 bool run_http_server(ByteView input) {
   Connection<WebServer> connection;
-  connection.send_parts(split_parts(input));
+  connection.send_parts(split_parts(expand_repetition(input)));
   TICKARENA_ASSERT_EQ(connection.server.open_count, 0);
   TICKARENA_ASSERT_EQ(connection.server.transport.get_connection_count(), size_t{0});
   return connection.server.request_count > 0;
@@ -115,12 +146,14 @@ std::vector<Bytes> make_websocket_stream_seeds() {
       make_client_frame("ping", WebSocketOpcode::kPing) +
       make_client_frame(Bytes(130, 'x'), WebSocketOpcode::kContinuation) +
       make_client_frame(encode_close_payload(1000, "end"), WebSocketOpcode::kClose);
-  return {frames, join_parts({frames.substr(0, 3), frames.substr(3, 20), frames.substr(23)})};
+  return {frames, join_parts({frames.substr(0, 3), frames.substr(3, 20), frames.substr(23)}),
+          mark_repetition(make_client_frame(Bytes(200, 'x'), WebSocketOpcode::kBinary))};
 }
 
 /// The messages and the close code do not depend on how the bytes are divided into reads.
 bool run_websocket_stream(ByteView input) {
-  std::vector<ByteView> parts = split_parts(input);
+  const Bytes expanded_input = expand_repetition(input);
+  std::vector<ByteView> parts = split_parts(expanded_input);
   Bytes stream;
   for (const ByteView part : parts) {
     stream += part;
@@ -144,15 +177,30 @@ std::vector<Bytes> make_http_response_seeds() {
           "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n"};
 }
 
-bool run_http_response(ByteView input) {
-  HttpParser<HttpResponse> parser(1024);
+std::vector<Bytes> make_http_request_seeds() {
+  std::vector<Bytes> seeds = make_http_server_seeds();
+  seeds.push_back(join_parts({"GET / HTTP/1.1\r\nHost: a\r\n", "Field: value\r\n", "\r\n"}));
+  return seeds;
+}
+
+/// The parser holds memory for its limits and one read, however many reads there are.
+template <typename Message>
+bool run_http_parser(ByteView input) {
+  constexpr uint32_t kHeaderBytesMax = 1024;
+  const Bytes expanded_input = expand_repetition(input);
+  const std::vector<ByteView> parts = split_parts(expanded_input);
+  const size_t allocated_bytes_max = __sanitizer_get_current_allocated_bytes() +
+                                     (kHeldBytesPerHeaderByteMax * kHeaderBytesMax) +
+                                     (2 * std::ranges::max(parts, {}, &ByteView::size).size());
+  HttpParser<Message> parser(kHeaderBytesMax);
   bool has_header = false;
   bool is_complete = false;
-  for (const ByteView part : split_parts(input)) {
+  for (const ByteView part : parts) {
     parser.add_input(part);
     const Result<bool> header_result = parser.parse_header();
     has_header = header_result.value_or(false);
     const Result<bool> result = has_header ? parser.parse_body(kMessageBytesMax) : header_result;
+    TICKARENA_ASSERT(__sanitizer_get_current_allocated_bytes() <= allocated_bytes_max);
     if (!result) {
       return false;
     }
@@ -217,7 +265,8 @@ bool run_peer_stream(ByteView input) {
 
 std::vector<FuzzTarget> get_stream_targets() {
   return {{"http_server", make_http_server_seeds, run_http_server},
-          {"http_response", make_http_response_seeds, run_http_response},
+          {"http_request", make_http_request_seeds, run_http_parser<HttpRequest>},
+          {"http_response", make_http_response_seeds, run_http_parser<HttpResponse>},
           {"websocket_stream", make_websocket_stream_seeds, run_websocket_stream},
           {"peer_stream", make_peer_stream_seeds, run_peer_stream}};
 }
