@@ -278,7 +278,10 @@ class FatalCommand : public Replicas {
     wait_until(
         [&] {
           restart_crashed_simulators();
-          return get_status().state() == pb::ARENA_STATE_SUSPENDED;
+          return std::ranges::any_of(get_gateway().statuses, [&](const pb::WatchedArena& status) {
+            return status.arena_id() == arena_id.value &&
+                   status.state() == pb::ARENA_STATE_SUSPENDED;
+          });
         },
         60s);
   }
