@@ -145,6 +145,7 @@ Result<void> CommandRelay::authenticate_client(Client& client, std::string_view 
   client.expires_at = claims->expires_at;
   client.credential = make_credential(*claims);
   client.open_request.set_link_id(claims->link_id);
+  client.open_request.set_link_nonce(claims->link_nonce);
   client.open_request.set_name(claims->name);
   client.open_request.set_arena_id(claims->arena_id->value);
   client.open_request.set_subject(claims->subject);

@@ -200,6 +200,7 @@ void ArenaSessions::close_revoked() {
     caller.set_subject(
         arena_.participants(static_cast<int>(connection.participant_id.value - 1)).subject());
     caller.set_link_id(connection.link_id);
+    caller.set_link_nonce(connection.link_nonce);
     if (const Result<void> checked = check_caller(arena_, caller); !checked) {
       context_.node.connections.close(connection, checked.error());
     }
@@ -293,7 +294,7 @@ Result<void> ArenaSessions::admit_command(const SessionConnection& connection,
   return {};
 }
 
-Result<void> ArenaSessions::check_target_tick(Tick target_tick, Tick closing_tick) const {
+Result<void> ArenaSessions::reserve_target_tick(Tick target_tick, Tick closing_tick) {
   if (target_tick.value == 0) {
     return {};
   }
@@ -307,19 +308,25 @@ Result<void> ArenaSessions::check_target_tick(Tick target_tick, Tick closing_tic
                       "target_tick={} is more than {} ticks after the newest tick {}", target_tick,
                       limits::kScheduleAheadTicksMax, closing_tick.value - 1);
   }
+  int& command_count = scheduled_counts_[target_tick];
   for (const pb::LoggedTick& tick : arena_.scheduled_ticks()) {
-    if (tick.tick() == target_tick.value && tick.commands_size() >= kScheduledCommandCountMax) {
-      return make_error(ErrorCode::kOverloaded, "target_tick={} has {} scheduled commands",
-                        target_tick, tick.commands_size());
+    if (tick.tick() == target_tick.value) {
+      command_count = std::max(command_count, tick.commands_size());
     }
   }
+  if (command_count >= kScheduledCommandCountMax) {
+    return make_error(ErrorCode::kOverloaded, "target_tick={} has {} scheduled commands",
+                      target_tick, command_count);
+  }
+  ++command_count;
   return {};
 }
 
 void ArenaSessions::take_commands(Tick tick, ProposedCommands& commands) {
+  scheduled_counts_.erase(scheduled_counts_.begin(), scheduled_counts_.lower_bound(tick));
   const auto end = queue_.begin() + static_cast<int>(std::min(queue_.size(), kTickCommandCountMax));
   for (auto queued = queue_.begin(); queued != end; ++queued) {
-    if (const Result<void> checked = check_target_tick(queued->target_tick, tick); !checked) {
+    if (const Result<void> checked = reserve_target_tick(queued->target_tick, tick); !checked) {
       refuse_queued_command(*queued, checked.error());
       continue;
     }

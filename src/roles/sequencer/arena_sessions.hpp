@@ -73,7 +73,8 @@ class ArenaSessions {
                           const std::vector<pb::SavedCommand>& outcomes);
   Result<void> admit_command(const SessionConnection& connection, const pb::SubmitCommand& command,
                              Instant now);
-  [[nodiscard]] Result<void> check_target_tick(Tick target_tick, Tick closing_tick) const;
+  /// Counts one command toward the limit of `target_tick`, unless it returns the command's refusal.
+  [[nodiscard]] Result<void> reserve_target_tick(Tick target_tick, Tick closing_tick);
   void refuse_queued_command(const QueuedCommand& command, const Error& error);
 
   LeaderContext& context_;
@@ -82,6 +83,8 @@ class ArenaSessions {
   boost::container::flat_map<SessionKey, SessionConnection*> connections_;
   boost::unordered_flat_map<ParticipantId, RateLimiter, std::hash<ParticipantId>> rate_limiters_;
   std::vector<QueuedCommand> queue_;
+  /// By target tick, including the commands that are proposed but not yet committed.
+  boost::container::flat_map<Tick, int> scheduled_counts_;
   /// One element per outcome search in progress.
   std::multiset<ParticipantId> searching_participants_;
   Tick controls_tick_;

@@ -16,6 +16,7 @@ SessionConnection& ConnectionTable::add(NodeId gateway_id, const pb::OpenSession
       .epoch = request.epoch(),
       .is_teacher = request.is_teacher(),
       .link_id = request.link_id(),
+      .link_nonce = request.link_nonce(),
       .first_unresolved_sequence = request.first_unresolved_sequence(),
       .opened_tick = {request.opened_tick()},
       .is_joinable = request.is_joinable(),

@@ -24,6 +24,7 @@ struct SessionConnection {
   uint32_t epoch = 0;
   bool is_teacher = false;
   uint64_t link_id = 0;
+  uint64_t link_nonce = 0;
   uint64_t first_unresolved_sequence = 0;
   Tick opened_tick;
   bool is_joinable = false;

@@ -274,11 +274,11 @@ void LiveArena::handle_disconnection(NodeId node_id, CloseReason reason) {
                                                            supervisor_.get_monitor());
 }
 
-void LiveArena::add_watcher(NodeId router_id) {
+void LiveArena::add_watcher(NodeId router_id, int64_t watched_at_ns) {
   if (std::ranges::count(watcher_ids_, router_id) == 0) {
     watcher_ids_.push_back(router_id);
   }
-  send_revocations(router_id);
+  send_revocations(router_id).set_watched_at_ns(watched_at_ns);
   send_status(router_id, published_state_);
 }
 
@@ -289,11 +289,9 @@ void LiveArena::enforce_revocations() {
   }
 }
 
-void LiveArena::send_revocations(NodeId router_id) {
-  if (arena_.access().has_revocations()) {
-    *context_.node.watch_updates.get_message(router_id).add_revocations() =
-        describe_revocations(arena_);
-  }
+pb::ArenaRevocations& LiveArena::send_revocations(NodeId router_id) {
+  return *context_.node.watch_updates.get_message(router_id).add_revocations() =
+             describe_revocations(arena_);
 }
 
 void LiveArena::remove_watcher(NodeId router_id) {

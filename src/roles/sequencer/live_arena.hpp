@@ -35,11 +35,13 @@ class LiveArena {
   void handle_message(NodeId node_id, pb::SimulatorMessage& message);
   void handle_disconnection(NodeId node_id, CloseReason reason);
 
-  void add_watcher(NodeId router_id);
+  /// `watched_at_ns` is pb::WatchRequest::watched_at_ns.
+  void add_watcher(NodeId router_id, int64_t watched_at_ns);
   void remove_watcher(NodeId router_id);
   [[nodiscard]] const std::vector<NodeId>& get_watcher_ids() const { return watcher_ids_; }
   /// Closes the revoked sessions, and has the routers close the revoked views.
   void enforce_revocations();
+  void publish_status();
   /// See pb::RouterBacklog.
   void record_backlog(NodeId router_id, Tick released_tick);
   /// Ends all sessions and watches of the arena, which is being deleted.
@@ -72,8 +74,7 @@ class LiveArena {
   [[nodiscard]] bool is_held(Instant now) const;
   void close_tick(pb::ArenaUpdate& update, ProposedCommands& commands);
   void update_overload(bool was_held);
-  void send_revocations(NodeId router_id);
-  void publish_status();
+  pb::ArenaRevocations& send_revocations(NodeId router_id);
   void send_status(NodeId router_id, pb::ArenaState state);
 
   LeaderContext& context_;

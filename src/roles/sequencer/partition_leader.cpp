@@ -136,9 +136,8 @@ void PartitionLeader::change_generation() {
   }
   synchronize_simulators();
   for (auto& [arena_id, arena] : live_arenas_) {
-    for (const NodeId router_id : arena.get_watcher_ids()) {
-      arena.add_watcher(router_id);
-    }
+    arena.enforce_revocations();
+    arena.publish_status();
   }
 }
 
@@ -173,22 +172,21 @@ void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& 
   opening.set_records_revision(true);
 }
 
-bool PartitionLeader::defer_watch(NodeId router_id, ArenaId arena_id) {
-  if (archiver_.use_arena(arena_id)) {
-    return false;
+void PartitionLeader::continue_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns) {
+  const auto [first, last] = deferred_watches_.equal_range({router_id, arena_id});
+  const auto watch =
+      std::find_if(first, last, [&](const auto& entry) { return entry.second == watched_at_ns; });
+  if (watch == last) {
+    return;
   }
-  deferred_watches_.emplace(router_id, arena_id);
-  const bool is_deferred = archiver_.defer_request(arena_id, [=, this] {
-    if (deferred_watches_.erase({router_id, arena_id}) != 0 &&
-        context_.node.network.is_connected(router_id)) {
-      watch_arena(router_id, arena_id);
-    }
-  });
-  if (!is_deferred) {
+  if (archiver_.use_arena(arena_id)) {
+    deferred_watches_.erase(watch);
+    answer_watch(router_id, arena_id, watched_at_ns);
+  } else if (!archiver_.defer_request(
+                 arena_id, [=, this] { continue_watch(router_id, arena_id, watched_at_ns); })) {
     // A router repeats its watches on a new link.
     context_.node.network.reset_link(router_id);
   }
-  return true;
 }
 
 void PartitionLeader::unwatch_arena(NodeId router_id, ArenaId arena_id) {
@@ -198,35 +196,32 @@ void PartitionLeader::unwatch_arena(NodeId router_id, ArenaId arena_id) {
   }
 }
 
-void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id) {
-  if (defer_watch(router_id, arena_id)) {
-    return;
-  }
-  if (context_.state.find_arena(arena_id) != nullptr) {
-    answer_watch(router_id, arena_id);
-    return;
-  }
-  // A deposed leader does not know the arenas that its successor created.
+void PartitionLeader::watch_arena(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns) {
+  deferred_watches_.emplace(std::pair(router_id, arena_id), watched_at_ns);
+  // A deposed leader does not know the arenas, links and revocations of its successor.
   context_.node.log_host.request_read_index(
       context_.partition_id,
-      [this, token = lifetime_.get_token(), router_id, arena_id](const Result<void>& confirmed) {
-        if (!confirmed || token.expired() || !context_.node.network.is_connected(router_id) ||
-            defer_watch(router_id, arena_id)) {
+      [=, this, token = lifetime_.get_token()](const Result<void>& confirmed) {
+        if (token.expired()) {
           return;
         }
-        answer_watch(router_id, arena_id);
-        context_.node.flush();
+        if (confirmed) {
+          continue_watch(router_id, arena_id, watched_at_ns);
+          context_.node.flush();
+        } else if (confirmed.error().code == ErrorCode::kOverloaded) {
+          context_.node.network.reset_link(router_id);
+        }
       });
 }
 
-void PartitionLeader::answer_watch(NodeId router_id, ArenaId arena_id) {
+void PartitionLeader::answer_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns) {
   const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
   const Result<void> result = arena != nullptr
                                   ? check_can_wake(context_.state, context_.blobs, arena_id)
                                   : context_.state.make_lookup_error(arena_id);
   if (result) {
     get_roster_service().add_client_node(router_id);
-    wake_arena(*arena).add_watcher(router_id);
+    wake_arena(*arena).add_watcher(router_id, watched_at_ns);
     return;
   }
   pb::WatchedArena& status = *context_.node.watch_updates.get_message(router_id).add_arenas();
@@ -259,6 +254,7 @@ void PartitionLeader::synchronize_simulators() {
 void PartitionLeader::handle_disconnection(NodeId node_id, CloseReason reason) {
   feed_.handle_disconnection(node_id);
   get_roster_service().handle_disconnection(node_id);
+  std::erase_if(deferred_watches_, [&](const auto& watch) { return watch.first.first == node_id; });
   for (auto& [arena_id, arena] : live_arenas_) {
     arena.handle_disconnection(node_id, reason);
   }

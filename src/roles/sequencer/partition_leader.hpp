@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <set>
+#include <map>
 
 #include "proto/cluster.pb.h"
 #include "roles/sequencer/arena_archiver.hpp"
@@ -32,7 +32,7 @@ class PartitionLeader final : public StateObserver {
   void finish_entry();
 
   void open_session(NodeId gateway_id, const pb::OpenSession& request);
-  void watch_arena(NodeId router_id, ArenaId arena_id);
+  void watch_arena(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns = 0);
   void unwatch_arena(NodeId router_id, ArenaId arena_id);
   void answer_participant_lookup(NodeId router_id, const pb::ParticipantLookup& lookup);
   /// Sends a complete assignment update to each connected simulator that lacks one.
@@ -66,10 +66,10 @@ class PartitionLeader final : public StateObserver {
 
   LiveArena& wake_arena(const pb::ArenaRecord& arena);
   void propose_opening(NodeId gateway_id, const pb::OpenSession& request);
-  /// Returns true if the watch has to wait until the arena is loaded.
-  bool defer_watch(NodeId router_id, ArenaId arena_id);
+  /// Answers a watch that was not cancelled, once the arena is loaded.
+  void continue_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns);
   /// Wakes the arena, or ends the watch if the arena is missing or needs a lost blob.
-  void answer_watch(NodeId router_id, ArenaId arena_id);
+  void answer_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns);
   LiveArenas::iterator remove_live_arena(LiveArenas::iterator position);
   [[nodiscard]] LiveArena& get_live_arena(ArenaId arena_id) {
     return *live_arena_index_.at(arena_id.value);
@@ -87,8 +87,8 @@ class PartitionLeader final : public StateObserver {
   ReplicaFeed feed_{context_};
   ArenaArchiver archiver_{context_, live_arenas_};
   ArenaService arena_service_{context_, live_arenas_, archiver_};
-  /// The watches that wait for their arena to be loaded.
-  std::set<std::pair<NodeId, ArenaId>> deferred_watches_;
+  /// The `watched_at_ns` of the watches that wait for a majority or for their arena to be loaded.
+  std::multimap<std::pair<NodeId, ArenaId>, int64_t> deferred_watches_;
 
   Instant deadline_;
   pb::SequencerEntry entry_;

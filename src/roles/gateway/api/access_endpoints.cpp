@@ -80,10 +80,12 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   link.set_expires_at_unix_s(claims.expires_at.time_since_epoch().count());
   link.set_participant_limit(participant_limit);
   link.set_parent_link_id(creator.link_id);
+  link.set_nonce(environment_.generate_random());
   submit_access_change(
       call, std::move(change),
       [this, claims = std::move(claims), notice](const pb::AccessChangeResult& result) mutable {
         claims.link_id = result.link().link_id();
+        claims.link_nonce = result.link().nonce();
         return authority_.sign_token(claims).map([&](const std::string& token) {
           return api::make_token_response(token, claims, cluster_.get_description().client_url(),
                                           notice);

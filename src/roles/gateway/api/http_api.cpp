@@ -196,6 +196,7 @@ void HttpApi::load_arena(const std::shared_ptr<Call>& call) {
     pb::InspectArenaRequest& inspect = *request.mutable_inspect();
     inspect.mutable_caller()->set_subject(call->claims.subject);
     inspect.mutable_caller()->set_link_id(call->claims.link_id);
+    inspect.mutable_caller()->set_link_nonce(call->claims.link_nonce);
     inspect.set_is_new_participant(call->claims.subject.empty() &&
                                    call->route->effect == ApiRoute::Effect::kAddsParticipant);
   }
@@ -217,7 +218,12 @@ void HttpApi::load_arena(const std::shared_ptr<Call>& call) {
 
 void HttpApi::run_endpoint(const std::shared_ptr<Call>& call) {
   const auto run = [this, call] {
-    if (const Result<void> result = call->route->endpoint(endpoints_, call); !result) {
+    // A gateway that was cut off has learned of revocations while it waited for a leader.
+    const Result<void> result =
+        authority_.get_revocations()->check_credential(make_credential(call->claims)).and_then([&] {
+          return call->route->endpoint(endpoints_, call);
+        });
+    if (!result) {
       call->respond(tl::unexpected(result.error()));
     }
   };

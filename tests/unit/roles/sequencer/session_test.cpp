@@ -252,6 +252,30 @@ TEST_F(Sessions, ScheduledCommandSurvivesItsLeaderAndPrecedesTheOthersOfItsTick)
   EXPECT_THAT(export_commands(), ElementsAre(acknowledged[1], acknowledged[0], acknowledged[2]));
 }
 
+TEST_F(Sessions, TargetTickAcceptsItsLimitOfCommandsThatArriveTogether) {
+  start_cluster();
+  watch_arena();
+  std::vector<const FakeGateway::Handle*> handles(120);
+  for (size_t index = 0; index < handles.size(); ++index) {
+    handles[index] = &open_session({.subject = std::to_string(index)});
+  }
+  const uint64_t target_tick = inspect_arena().committed_tick() + 100;
+  for (size_t index = 0; index < handles.size(); ++index) {
+    for (uint64_t sequence = 1; sequence <= 30; ++sequence) {
+      get_gateway().submit_command(*handles[index], sequence, "push", target_tick);
+    }
+    if (index % 60 == 59) {
+      simulation.run_for(300ms);
+    }
+  }
+  size_t acknowledged_count = 0;
+  for (const FakeGateway::Handle* handle : handles) {
+    EXPECT_EQ(handle->outcomes.size(), 30);
+    acknowledged_count += get_acknowledged_commands(*handle).size();
+  }
+  EXPECT_EQ(acknowledged_count, 2'048);
+}
+
 TEST_F(Sessions, RefusedCommandsAreNeverApplied) {
   start_cluster();
   watch_arena();
