@@ -28,6 +28,30 @@ namespace {
 constexpr int kExitCodeFailure = 1;
 constexpr int kExitCodeUsage = 2;
 
+/// Returns an error message, or an empty string. CLI11 alone reads 010 as 8, and an empty argument,
+/// as from an unset shell variable, as 0 or as an absent value.
+std::string normalize_integer(std::string& text) {
+  if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) {
+    return fmt::format("expected a number of decimal digits, not \"{}\"", text);
+  }
+  text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+  return {};
+}
+
+void require_decimal_integers(CLI::App& app) {
+  for (std::vector<CLI::App*> commands{&app}; !commands.empty();) {
+    CLI::App& command = *commands.back();
+    commands.pop_back();
+    std::ranges::copy(command.get_subcommands({}), std::back_inserter(commands));
+    for (CLI::Option* option : command.get_options()) {
+      if (const std::string type = option->get_type_name();
+          option->get_expected_min() > 0 && (type.starts_with("UINT") || type.starts_with("INT"))) {
+        option->transform(CLI::Validator(normalize_integer, ""));
+      }
+    }
+  }
+}
+
 /// Declares the commands and holds the values of their options.
 class CommandLine {
  public:
@@ -48,6 +72,7 @@ class CommandLine {
     add_checkpoint_commands();
     add_init_command();
     add_certificate_command();
+    require_decimal_integers(app_);
   }
 
   int run(int argument_count, char** arguments) {
