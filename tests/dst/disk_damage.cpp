@@ -117,9 +117,13 @@ void DiskDamage::release_repaired_disks() {
       const PartitionId partition_id{
           static_cast<uint32_t>(std::stoul(path.substr(path.find('/') + 1)))};
       if (read_file(*damage.node, path) == content &&
-          damage.node->find_member_status(partition_id) &&
-          path.find(".checkpoint.") == std::string::npos) {
-        unrepaired_blobs_[path] = host;
+          damage.node->find_member_status(partition_id)) {
+        // A checkpoint delays readiness only until the first failed fetch.
+        if (path.find(".checkpoint.") != std::string::npos) {
+          corrupt_checkpoints_.push_back({damage.node, path, content});
+        } else {
+          unrepaired_blobs_[path] = host;
+        }
       }
     }
     spdlog::info("FAULT the disk of {} is repaired", host);
@@ -134,6 +138,19 @@ std::optional<Violation> DiskDamage::check_repairs() const {
         [&](const SimulatedNode& node) { return read_file(node, path).has_value(); });
     if (copy_count >= cluster_.get_shape().replication_factor) {
       return Violation{"repaired", fmt::format("{} was ready while {} was corrupt", host, path)};
+    }
+  }
+  for (const CorruptCheckpoint& checkpoint : corrupt_checkpoints_) {
+    const size_t other_copy_count =
+        std::ranges::count_if(cluster_.get_nodes(), [&](const SimulatedNode& node) {
+          return read_file(node, checkpoint.path).value_or(checkpoint.content) !=
+                 checkpoint.content;
+        });
+    if (read_file(*checkpoint.node, checkpoint.path) == checkpoint.content &&
+        other_copy_count + 1 >= cluster_.get_shape().replication_factor) {
+      return Violation{"repaired",
+                       fmt::format("{} never repaired {}", checkpoint.node->machine->get_host(),
+                                   checkpoint.path)};
     }
   }
   return std::nullopt;

@@ -45,6 +45,12 @@ class DiskDamage {
   [[nodiscard]] std::optional<Violation> check_repairs() const;
 
  private:
+  struct CorruptCheckpoint {
+    const SimulatedNode* node = nullptr;
+    std::string path;
+    Bytes content;
+  };
+
   struct Damage {
     SimulatedNode* node = nullptr;
     int active_fault_count = 0;
@@ -64,6 +70,8 @@ class DiskDamage {
   std::map<NodeId, Host> former_hosts_;
   /// The path of each blob that was corrupt on a ready member, with that member's host.
   std::map<std::string, std::string> unrepaired_blobs_;
+  /// These must be repaired or deleted by the end of the run.
+  std::vector<CorruptCheckpoint> corrupt_checkpoints_;
 };
 
 /// Returns the paths on the disk of `node` that start with `directory` and contain `name_part`.

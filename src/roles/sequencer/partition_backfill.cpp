@@ -100,8 +100,7 @@ void PartitionBackfill::update_sources(const PartitionStatus& status) {
   // The peers may have deleted the blobs of a staged state, and a recovering member may not know
   // the voters.
   if (!staged_state_ && status.role != MemberRole::kRecovering && !status.voter_ids.empty()) {
-    // A forced recovery gives up the other voters' disks.
-    sources.voter_ids = is_inheriting_ ? std::vector<NodeId>() : std::move(voter_ids);
+    sources.voter_ids = std::move(voter_ids);
   }
   repairer_.set_sources(partition_id_, std::move(sources));
 }
