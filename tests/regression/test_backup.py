@@ -96,3 +96,15 @@ class BackupTest(BackupClusterTest):
         scene_file.unlink()
         await self.check_command("backup", self.backup_directory)
         self.assertTrue(scene_file.exists())
+
+    async def test_empty_number_is_a_usage_error(self):
+        command = [BINARY, "backup", self.backup_directory, "--keep-deleted-days", ""]
+        command += ["--url", self.url, "--token", self.admin]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        self.assertEqual(result.returncode, 2)
+        self.assertIn("--keep-deleted-days: expected a number", result.stderr)
+
+    async def test_number_with_leading_zeros_is_decimal(self):
+        await self.check_command("backup", self.backup_directory)
+        failure = await self.get_failure("restore", self.backup_directory, "--arena", "010")
+        self.assertIn("arena_id=10", failure)

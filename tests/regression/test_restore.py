@@ -1,8 +1,15 @@
 """`tickarena restore` succeeds only if the cluster then has the backup's content."""
 
+import asyncio
 import shutil
 
 from backup_fixture import BackupClusterTest
+from client import messages
+from client.wire import Reader
+from fixture import TIMEOUT_S
+
+GENERATION_NOTICE = 4
+NEW_GENERATION_REASON = 4
 
 
 class RestoreTest(BackupClusterTest):
@@ -100,3 +107,38 @@ class RestoreTest(BackupClusterTest):
             merged = await self.check_command("restore", release_directory, "--merge")
             self.assertEqual(len(merged["changed_ids"]), summary["arena_count"])
         self.assertEqual(len(await self.list_arena_ids()), summary["arena_count"] + 1)
+
+    async def test_arena_that_runs_during_a_merge_continues(self):
+        await self.create_arenas(1)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        arena = await self.create_arena(self.admin)
+        _, _, view = await self.connect_student(
+            await self.create_link(self.admin, arena, "student")
+        )
+        await self.check_command("restore", self.backup_directory, "--merge")
+        async with asyncio.timeout(TIMEOUT_S):
+            while (await view.recv())[:2] != bytes([messages.SNAPSHOT, NEW_GENERATION_REASON]):
+                pass
+            while (await view.recv())[0] != messages.FRAME:
+                pass
+        await self.call(self.admin, "POST", f"{arena}/actions", {"action": "reset"})
+
+    async def test_each_restore_begins_a_higher_generation(self):
+        link = await self.create_link(self.admin, await self.create_arena(self.admin), "student")
+        token = await self.join(link)
+        await self.check_command("backup", self.backup_directory)
+        previous_generation = 0
+        for _ in range(2):
+            # A generation is a time in seconds.
+            await asyncio.gather(self.replace_cluster(), asyncio.sleep(1))
+            await self.check_command("restore", self.backup_directory)
+            view = await self.connect(self.cluster.routers[0], "/v1/view")
+            await view.send(messages.encode_subscribe(0, 0, token, version=2))
+            generation = 0
+            async with asyncio.timeout(TIMEOUT_S):
+                while (message := await view.recv())[0] != messages.SNAPSHOT:
+                    if message[0] == GENERATION_NOTICE:
+                        generation = Reader(message[1:]).read_varint()
+            self.assertGreater(generation, previous_generation)
+            previous_generation = generation

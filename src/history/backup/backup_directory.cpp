@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <filesystem>
+#include <thread>
 
 #include "base/compression.hpp"
 #include "history/records/arena_blobs.hpp"
@@ -61,6 +62,21 @@ bool is_system_file(const std::string& name) {
          name == "desktop.ini" || name == "System Volume Information";
 }
 
+/// Waits for an overlapping backup or restore to end.
+Result<std::unique_ptr<FileSystem>> lock_directory(const std::string& path) {
+  constexpr std::chrono::seconds kLockTimeout{60};
+  constexpr std::chrono::milliseconds kRetryDelay{100};
+  for (const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+       std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(kRetryDelay)) {
+    if (auto locked = open_data_directory(path);
+        locked || locked.error().code != ErrorCode::kUnavailable) {
+      return locked;
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "{} is still in use by another process after {} s",
+                    path, kLockTimeout.count());
+}
+
 template <typename Decode>
 auto decode_file(FileSystem& file_system, const char* path, Decode decode) {
   return read_file(file_system, path).and_then([&](const Bytes& text) {
@@ -76,7 +92,7 @@ Result<BackupDirectory> BackupDirectory::open(const std::string& path, bool may_
   if (std::error_code error; !may_create && !std::filesystem::is_directory(path, error)) {
     return make_error(ErrorCode::kNotFound, "{} is not a directory", path);
   }
-  Result<std::unique_ptr<FileSystem>> file_system = open_data_directory(path);
+  Result<std::unique_ptr<FileSystem>> file_system = lock_directory(path);
   TICKARENA_RETURN_IF_ERROR(file_system);
   Result<std::vector<std::string>> names = (*file_system)->list_directory("");
   TICKARENA_RETURN_IF_ERROR(names);
