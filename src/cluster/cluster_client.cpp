@@ -1,5 +1,7 @@
 #include "cluster/cluster_client.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <tuple>
 #include <utility>
@@ -157,6 +159,10 @@ void ClusterClient::announce_leadership(PartitionId partition_id, Term term, boo
   announcement.set_term(term.value);
   announcement.set_is_leader(is_leader);
   broadcast(message);
+  if (is_leader && !map_.pending_partitions().empty()) {
+    // The report establishes a pending partition.
+    next_report_time_ = {};
+  }
   if (is_leader) {
     own_announcements_[partition_id] = message;
   } else {
@@ -167,10 +173,78 @@ void ClusterClient::announce_leadership(PartitionId partition_id, Term term, boo
 void ClusterClient::publish_map(pb::ClusterMap map) {
   pb::ClusterMessage message;
   *message.mutable_map() = std::move(map);
-  broadcast(message);
+  broadcast(std::move(message));
 }
 
-void ClusterClient::broadcast(const pb::ClusterMessage& message) {
+ClusterHistoryId ClusterClient::get_history_id() const {
+  return history_store_ != nullptr ? history_store_->get_history_id() : history_id_;
+}
+
+bool ClusterClient::admit_message(NodeId node_id, const pb::ClusterMessage& message) {
+  const ClusterHistoryId history_id{message.has_map() ? message.map().cluster_history_id()
+                                                      : message.cluster_history_id()};
+  if (history_id == kNoHistory) {
+    return true;
+  }
+  peer_history_ids_[node_id] = history_id;
+  const bool is_current = message.announcement().is_leader() &&
+                          message.announcement().partition_id() == kControllerPartitionId.value;
+  if (history_store_ != nullptr && (is_current || message.has_map())) {
+    history_store_->observe_history(history_id, is_current);
+  } else if (history_store_ == nullptr && history_id != history_id_ &&
+             (is_current || (message.has_map() && history_id_ == kNoHistory))) {
+    const bool had_history = std::exchange(history_id_, history_id) != kNoHistory;
+    if (had_history || std::ranges::any_of(peer_history_ids_, [&](const auto& entry) {
+          return !are_histories_compatible(entry.second, history_id);
+        })) {
+      leave_history();
+      return false;
+    }
+  }
+  const bool is_compatible = are_histories_compatible(history_id, get_history_id());
+  if (is_current) {
+    foreign_controller_id_ = is_compatible ? std::nullopt : std::optional(node_id);
+  }
+  if (!is_compatible) {
+    network_.restrict_link(node_id);
+    // The other members of this node's partitions may need its answers to recover.
+    if (foreign_controller_id_ == node_id) {
+      connect_nodes(message.map());
+    }
+  }
+  return is_compatible;
+}
+
+void ClusterClient::leave_history() {
+  spdlog::warn(
+      "the sequencers have cluster_history_id={:x}; discarding all state of other histories",
+      history_id_.value);
+  for (const pb::NodeEntry& node : map_.nodes()) {
+    if (const NodeId node_id{node.description().node_id()}; !is_controller(node_id)) {
+      network_.stop_connecting(node_id);
+    }
+  }
+  map_.Clear();
+  neighborhoods_ = {};
+  leaders_.clear();
+  // That ends all subscriptions and sessions, and makes the sequencers repeat their announcements.
+  for (const NodeId node_id : network_.get_connected_nodes()) {
+    network_.reset_link(node_id);
+  }
+  for (ClusterObserver* observer : observers_) {
+    observer->on_history_changed();
+  }
+}
+
+void ClusterClient::send_message(NodeId node_id, pb::ClusterMessage message) {
+  message.set_cluster_history_id(get_history_id().value);
+  network_.send(node_id, Channel::kCluster, message);
+}
+
+void ClusterClient::broadcast(pb::ClusterMessage message) {
+  if (history_store_ != nullptr) {
+    message.set_cluster_history_id(get_history_id().value);
+  }
   const Bytes bytes = message.SerializeAsString();
   network_.send_bytes(network_.get_node_id(), Channel::kCluster, bytes);
   for (const NodeId node_id : network_.get_connected_nodes()) {
@@ -179,6 +253,9 @@ void ClusterClient::broadcast(const pb::ClusterMessage& message) {
 }
 
 void ClusterClient::on_peer_connected(NodeId node_id) {
+  if (history_store_ != nullptr) {
+    send_message(node_id, {});
+  }
   // Every sequencer passes on its map, so that a node can start while the controller is down.
   if (description_.role() == pb::NODE_ROLE_SEQUENCER && map_.nodes_size() > 0) {
     send_map(node_id);
@@ -187,12 +264,13 @@ void ClusterClient::on_peer_connected(NodeId node_id) {
     network_.send(node_id, Channel::kCluster, make_stop_notice());
   }
   for (const auto& [partition_id, message] : own_announcements_) {
-    network_.send(node_id, Channel::kCluster, message);
+    send_message(node_id, message);
   }
 }
 
 void ClusterClient::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
   stopping_ids_.erase(node_id);
+  peer_history_ids_.erase(node_id);
   for (auto& [partition_id, leader] : leaders_) {
     if (leader.node_id == node_id) {
       leader.node_id.reset();
@@ -205,6 +283,8 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
   pb::ClusterMessage parsed;
   if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
     network_.reset_link(node_id);
+  } else if (!admit_message(node_id, parsed)) {
+    return;
   } else if (parsed.has_map()) {
     install_map(node_id, std::move(*parsed.mutable_map()));
   } else if (parsed.has_announcement()) {
@@ -218,6 +298,10 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
 
 Instant ClusterClient::poll() {
   const Instant now = environment_.get_time();
+  if (history_id_ != get_history_id()) {
+    history_id_ = get_history_id();
+    broadcast({});
+  }
   if (now >= next_report_time_) {
     next_report_time_ = now + kReportInterval;
     send_report(now);
@@ -258,13 +342,26 @@ void ClusterClient::send_report(Instant now) {
   report.mutable_load()->set_memory_utilization(usage.memory_utilization);
   report.mutable_load()->set_late_tick_share(tick_lateness_.get_late_share());
   report.mutable_load()->set_slow_sync_share(sync_lateness_.get_late_share());
+  report.mutable_load()->set_wall_time_unix_s(
+      environment_.get_wall_time().time_since_epoch().count());
   report.mutable_load()->set_is_stopping(is_stopping_);
   report.mutable_load()->set_problem(find_problem());
   for (ClusterObserver* observer : observers_) {
     observer->add_load(report);
   }
+  std::optional<NodeId> controller_id = find_leader(kControllerPartitionId);
+  if (foreign_controller_id_) {
+    controller_id = foreign_controller_id_;
+    report.Clear();
+    *report.mutable_description() = description_;
+    report.mutable_load()->set_is_degraded(true);
+    report.mutable_load()->set_is_disk_unusable(true);
+    report.mutable_load()->set_problem(
+        "node.data_directory is of another cluster history, such as from before a restore; start "
+        "the node on its own directory or an empty one");
+  }
   load_ = report.load();
-  if (const std::optional<NodeId> controller_id = find_leader(kControllerPartitionId)) {
+  if (controller_id) {
     network_.send(*controller_id, Channel::kController, message);
   }
 }
@@ -360,16 +457,23 @@ void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
     if (node.description().role() == pb::NODE_ROLE_SEQUENCER) {
       sequencer_ids.push_back(node_id);
     }
-    if (!is_controller(node_id) && should_dial(node_id, node.description().role())) {
-      network_.connect(node_id, node.description().peer_address());
-    }
   }
+  connect_nodes(map_);
   network_.set_relays(std::move(sequencer_ids));
   if (description_.role() == pb::NODE_ROLE_SEQUENCER && sender_id != network_.get_node_id()) {
     forward_map();
   }
   for (ClusterObserver* observer : observers_) {
     observer->on_map_changed();
+  }
+}
+
+void ClusterClient::connect_nodes(const pb::ClusterMap& map) {
+  for (const pb::NodeEntry& node : map.nodes()) {
+    if (const NodeId node_id{node.description().node_id()};
+        !is_controller(node_id) && should_dial(node_id, node.description().role())) {
+      network_.connect(node_id, node.description().peer_address());
+    }
   }
 }
 
@@ -387,6 +491,8 @@ void ClusterClient::forward_map() {
 void ClusterClient::send_map(NodeId node_id) {
   pb::ClusterMessage message;
   *message.mutable_map() = map_;
+  // They may have been established since, and must then not be created again.
+  message.mutable_map()->clear_pending_partitions();
   network_.send(node_id, Channel::kCluster, message);
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_history.hpp"
 #include "cluster/lateness.hpp"
 #include "cluster/neighborhood.hpp"
 #include "net/peer_network.hpp"
@@ -25,6 +26,9 @@ class ClusterObserver {
   virtual ~ClusterObserver() = default;
 
   virtual void on_map_changed() {}
+  /// The sequencers hold another cluster history than before. Nothing that was derived from the
+  /// previous one is valid, even if its ids and terms recur. Never called on a sequencer.
+  virtual void on_history_changed() {}
   /// ClusterClient::find_leader() changed for `partition_id`, or its leader began a new term.
   /// State that the previous leader held for this node is gone.
   virtual void on_leader_changed(PartitionId /*partition_id*/) {}
@@ -46,6 +50,8 @@ class ClusterClient final : private PeerHandler, private Poller {
                 std::vector<ControllerAddress> controllers);
 
   void add_observer(ClusterObserver& observer);
+  /// Ties a sequencer to the history of its data. Other nodes follow the controller's leader.
+  void set_history_store(HistoryStore& store) { history_store_ = &store; }
 
   [[nodiscard]] const pb::NodeDescription& get_description() const { return description_; }
   /// Empty until the first map arrives. Nodes and partitions are in ascending order of id.
@@ -117,7 +123,12 @@ class ClusterClient final : private PeerHandler, private Poller {
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
   Instant poll() override;
 
-  void broadcast(const pb::ClusterMessage& message);
+  [[nodiscard]] ClusterHistoryId get_history_id() const;
+  /// Returns false if `message` is of another history than this node, which it may change.
+  bool admit_message(NodeId node_id, const pb::ClusterMessage& message);
+  void leave_history();
+  void send_message(NodeId node_id, pb::ClusterMessage message);
+  void broadcast(pb::ClusterMessage message);
   void send_report(Instant now);
   /// Returns what keeps a node of any role from being ready, or an empty string.
   [[nodiscard]] std::string find_problem() const;
@@ -128,6 +139,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Sends the map to the linked gateways and routers that the controller does not reach. They
   /// still serve clients, and would otherwise go on accepting revoked tokens.
   void forward_map();
+  void connect_nodes(const pb::ClusterMap& map);
   void send_map(NodeId node_id);
   void record_announcement(NodeId node_id, const pb::LeaderAnnouncement& announcement);
   void notify_leader_changed(PartitionId partition_id);
@@ -139,6 +151,13 @@ class ClusterClient final : private PeerHandler, private Poller {
   pb::NodeDescription description_;
   std::vector<ControllerAddress> controllers_;
   std::vector<ClusterObserver*> observers_;
+  HistoryStore* history_store_ = nullptr;
+  /// On a sequencer, the last one that it has broadcast.
+  ClusterHistoryId history_id_;
+  /// Of the linked sequencers.
+  std::map<NodeId, ClusterHistoryId> peer_history_ids_;
+  /// The controller's leader, if its history is not that of `history_store_`.
+  std::optional<NodeId> foreign_controller_id_;
   pb::ClusterMap map_;
   std::array<Neighborhoods, pb::NodeRole_ARRAYSIZE> neighborhoods_;
   std::map<PartitionId, Leader> leaders_;

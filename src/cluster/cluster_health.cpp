@@ -35,7 +35,13 @@ size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node
     return partition_count;
   }
   const pb::NodeLoad& load = node.load();
-  return std::max<size_t>({partition_count, load.member_count(), load.leader_count()}) +
+  // Without arena partitions a node leads only the controller, which needs another host in service.
+  const bool has_successor = std::ranges::any_of(map.nodes(), [&](const pb::NodeEntry& other) {
+    return other.is_alive() && !other.is_drain_requested() &&
+           std::ranges::count(map.controller_node_ids(), other.description().node_id()) > 0;
+  });
+  return std::max<size_t>(
+             {partition_count, load.member_count(), has_successor ? load.leader_count() : 0}) +
          load.replica_count() + load.viewer_count() + load.session_count();
 }
 
@@ -43,6 +49,9 @@ std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map) {
   std::vector<std::string> problems;
   if (map.partitions().empty()) {
     problems.emplace_back("the cluster has no partitions yet");
+  } else if (!map.pending_partitions().empty()) {
+    problems.push_back(
+        fmt::format("{} partitions are being created", map.pending_partitions_size()));
   }
   for (const pb::NodeEntry& node : map.nodes()) {
     const uint32_t node_id = node.description().node_id();

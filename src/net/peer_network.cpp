@@ -72,6 +72,7 @@ struct Link {
   bool has_failed = false;
   bool is_flush_scheduled = false;
   bool is_blocked = false;
+  bool is_restricted = false;
   PeerSendQueue send_queue;
   Bytes partial_frame;
   Bytes partial_bulk_message;
@@ -436,13 +437,13 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       return relay_.receive_packet(link.node_id, frame.payload);
     } else if (is_open && frame.type == FrameType::kMessage) {
       link.is_in_use = true;
-      deliver_message(link.node_id, frame.channel, frame.payload);
+      deliver_link_message(link, frame.channel, frame.payload);
     } else if (is_open && frame.type == FrameType::kBulkPart &&
                link.partial_bulk_message.size() < kMessageBytesMax) {
       link.partial_bulk_message.append(frame.payload);
     } else if (is_open && frame.type == FrameType::kBulkEnd) {
       const Bytes message = std::exchange(link.partial_bulk_message, {}).append(frame.payload);
-      deliver_message(link.node_id, frame.channel, message);
+      deliver_link_message(link, frame.channel, message);
     } else {
       return make_error(ErrorCode::kProtocolViolation, "frame type={} is not allowed here",
                         static_cast<int>(frame.type));
@@ -503,6 +504,13 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
       open_link(link);
     }
     return {};
+  }
+
+  void deliver_link_message(const Link& link, uint8_t channel, ByteView message) {
+    if (!link.is_restricted || Channel{channel} == Channel::kCluster ||
+        Channel{channel} == Channel::kController || Channel{channel} == Channel::kConsensus) {
+      deliver_message(link.node_id, channel, message);
+    }
   }
 
   void deliver_message(NodeId node_id, uint8_t channel, ByteView message) {
@@ -605,6 +613,16 @@ void PeerNetwork::reset_link(NodeId node_id) {
   if (Link* link = implementation_->find_open_link(node_id)) {
     implementation_->fail_link(*link, "a protocol requested a reset");
   }
+}
+
+void PeerNetwork::restrict_link(NodeId node_id) {
+  if (Link* link = implementation_->find_open_link(node_id)) {
+    link->is_restricted = true;
+  }
+}
+
+const std::string& PeerNetwork::get_cluster_id() const {
+  return implementation_->get_identity().cluster_id;
 }
 
 NodeId PeerNetwork::get_node_id() const {

@@ -93,8 +93,12 @@ class PeerNetwork {
   void flush();
   /// Closes the link to `node_id`, for example after a malformed message. It reopens by itself.
   void reset_link(NodeId node_id);
+  /// For a peer of another cluster history: until its link closes, drops its messages on the
+  /// channels that carry arena data and do not name their history.
+  void restrict_link(NodeId node_id);
 
   [[nodiscard]] NodeId get_node_id() const;
+  [[nodiscard]] const std::string& get_cluster_id() const;
   [[nodiscard]] bool is_connected(NodeId node_id) const;
   /// Returns true if `node_id` is connected through a relay.
   [[nodiscard]] bool is_relayed(NodeId node_id) const;

@@ -94,9 +94,10 @@ bool run_log_store(ByteView input) {
   FUZZ_ASSERT_SUCCESS(
       replace_file(file_system, "log/partition-0001", prepend_checksum(parts[0], 0)));
   FUZZ_ASSERT_SUCCESS(replace_file(file_system, "log/wal-00000001", segment));
-  auto store = raft::open_log_store(environment, {});
+  auto store = raft::open_log_store(environment, {}, {});
   if (!store) {
-    TICKARENA_ASSERT(store.error().code == ErrorCode::kUnsupportedVersion);
+    TICKARENA_ASSERT(store.error().code == ErrorCode::kUnsupportedVersion ||
+                     store.error().code == ErrorCode::kConflict);
     return false;
   }
   machine.adopt(std::move(store->wal));

@@ -23,6 +23,23 @@ bool CrashVector::has_replaced_disk(NodeId node_id) const {
   return entry != elements_.end() && entry->second.disk_id_min < entry->second.disk_id_max;
 }
 
+bool CrashVector::has_disjoint_disks(const CrashVector& other) const {
+  size_t disjoint_count = 0;
+  for (const auto& [node_id, element] : elements_) {
+    const auto entry = other.elements_.find(node_id);
+    if (entry == other.elements_.end() || element.disk_id_max == 0 ||
+        entry->second.disk_id_max == 0) {
+      continue;
+    }
+    if (element.disk_id_min <= entry->second.disk_id_max &&
+        entry->second.disk_id_min <= element.disk_id_max) {
+      return false;
+    }
+    ++disjoint_count;
+  }
+  return disjoint_count > 1;
+}
+
 void CrashVector::encode(IncarnationList& list) const {
   for (const auto& [node_id, element] : elements_) {
     pb::MemberIncarnation& message = *list.Add();

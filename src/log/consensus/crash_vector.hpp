@@ -33,6 +33,9 @@ class CrashVector {
   [[nodiscard]] Incarnation get_incarnation(NodeId node_id) const;
   /// Returns true if `node_id` has started on an empty disk more than once.
   [[nodiscard]] bool has_replaced_disk(NodeId node_id) const;
+  /// Returns true if both vectors know disks of several members, and none of them in common. Two
+  /// members with entries of one log share the disks that its first leader knew.
+  [[nodiscard]] bool has_disjoint_disks(const CrashVector& other) const;
   /// Changes with the content.
   [[nodiscard]] uint64_t get_hash() const { return hash_; }
   void encode(IncarnationList& list) const;

@@ -18,6 +18,9 @@ bool Follower::handle_request(NodeId sender_id, pb::RaftMessage& message) {
     leader_id_ = sender_id;
     leader_time_ = state_.context.get_time();
     leader_round_ = message.round();
+    leader_commit_index_ = message.has_append_request()
+                               ? LogIndex{message.append_request().commit_index()}
+                               : decode(message.snapshot_request().metadata().position()).index;
   }
   if (!recovery_.has_floor()) {
     return true;

@@ -24,6 +24,9 @@ class Follower {
   /// Returns true if this member has a leader, or had or was one within the member timeout.
   [[nodiscard]] bool has_recent_leader() const;
 
+  /// Returns the commit index in the leader's last append or snapshot chunk.
+  [[nodiscard]] LogIndex get_leader_commit_index() const { return leader_commit_index_; }
+
   /// Handles an append or a snapshot chunk of the current term, moving entries out of `message`.
   /// Returns false if it contradicts a committed entry.
   [[nodiscard]] bool handle_request(NodeId sender_id, pb::RaftMessage& message);
@@ -49,6 +52,7 @@ class Follower {
   std::optional<NodeId> leader_id_;
   Instant leader_time_;
   uint64_t leader_round_ = 0;
+  LogIndex leader_commit_index_;
   Term resigned_term_;
   bool has_had_leader_ = false;
 };

@@ -34,21 +34,61 @@ HostedPartition::HostedPartition(HostContext& host, PartitionId partition_id,
 }
 
 void HostedPartition::create_member(StoredLog stored) {
+  stored.log_id = file_.log_id;
   member_.emplace(host_.raft_context, host_.options, partition_id_, host_.node_id,
                   std::move(stored), file_.tombstone);
   member_->set_desired_voters(desired_ids_);
   on_disk_changed();
 }
 
-void HostedPartition::create(const std::vector<NodeId>& initial_node_ids) {
-  const NodeSet node_ids(initial_node_ids.begin(), initial_node_ids.end());
-  if (provider_ == nullptr || file_.removal_count > 0 || !node_ids.contains(host_.node_id)) {
+void HostedPartition::join_log(LogId log_id) {
+  // A new member's WAL records are valid only after the tombstone that voids the old ones.
+  if (member_ || provider_ == nullptr || is_file_outdated_ || is_writing_file_) {
     return;
   }
-  if (!member_) {
-    create_member({});
+  if (log_id != file_.log_id) {
+    file_ = {
+        .removal_count = file_.removal_count, .term = get_initial_term(log_id), .log_id = log_id};
   }
-  if (member_->get_log().get_configuration().is_empty()) {
+  create_member({.term = file_.term});
+}
+
+void HostedPartition::set_log_id(LogId log_id, PartitionPhase phase) {
+  assigned_log_id_ = log_id;
+  is_pending_ = phase == PartitionPhase::kPending;
+  is_established_ = phase == PartitionPhase::kEstablished;
+  const bool has_other_log = member_ && file_.log_id != log_id;
+  const bool has_payloads = member_ && member_->get_log().has_payloads();
+  // An outdated map may name an earlier attempt.
+  if (has_other_log && !has_payloads &&
+      (is_established_ || is_earlier_attempt(file_.log_id, log_id) ||
+       (is_pending_ && !is_earlier_attempt(log_id, file_.log_id)))) {
+    member_->discard_log();
+    mark_dirty();
+  }
+  if (const bool has_conflict = has_other_log && has_payloads && is_established_;
+      has_conflict != std::exchange(has_log_conflict_, has_conflict)) {
+    on_disk_changed();
+  }
+}
+
+void HostedPartition::create_empty_member() {
+  if (std::ranges::count(desired_ids_, host_.node_id) > 0) {
+    join_log(assigned_log_id_);
+  }
+}
+
+void HostedPartition::create(const std::vector<NodeId>& initial_node_ids) {
+  const NodeSet node_ids(initial_node_ids.begin(), initial_node_ids.end());
+  const bool has_left =
+      !member_ && file_.removal_count > 0 &&
+      (file_.log_id == assigned_log_id_ || is_earlier_attempt(assigned_log_id_, file_.log_id));
+  if (has_left || !node_ids.contains(host_.node_id)) {
+    return;
+  }
+  join_log(assigned_log_id_);
+  if (member_ && file_.log_id == assigned_log_id_ && (is_pending_ || file_.removal_count == 0) &&
+      member_->get_log().get_configuration().is_empty()) {
     member_->set_initial_voters(node_ids);
     mark_dirty();
   }
@@ -147,6 +187,11 @@ std::optional<PartitionStatus> HostedPartition::get_status() const {
   if (!failure_.empty()) {
     status.role = MemberRole::kFailed;
     status.problem = failure_;
+  } else if (has_log_conflict_) {
+    status.role = MemberRole::kFailed;
+    status.problem =
+        "the controller lost its record of this log and created the partition again; stop this "
+        "node, keep its data directory, and start it on an empty one";
   } else if (!host_.is_disk_working) {
     status.problem = "the WAL cannot be written";
   } else if (host_.is_disk_full) {
@@ -159,50 +204,75 @@ std::optional<PartitionStatus> HostedPartition::get_status() const {
 }
 
 bool HostedPartition::is_healthy() const {
+  if (is_pending_) {
+    return true;
+  }
   return member_ ? get_status()->is_healthy : std::ranges::count(desired_ids_, host_.node_id) == 0;
 }
 
 bool HostedPartition::is_invitation(const pb::RaftMessage& message) const {
   const Term term{message.term()};
+  const Position position = decode(message.recovery_request().membership_position());
+  const LogId log_id{message.log_id()};
+  if (is_established_ ? log_id != assigned_log_id_ : is_earlier_attempt(log_id, assigned_log_id_)) {
+    return false;
+  }
+  if (log_id != file_.log_id) {
+    return message.has_append_request() || position != Position{};
+  }
   if (message.has_append_request()) {
     return term >= file_.tombstone.position.term &&
            get_generation(term) >= get_generation(file_.term);
   }
   // A leaderless partition may need the vote of a member that has lost its disk.
-  const Position position = decode(message.recovery_request().membership_position());
   return position > file_.tombstone.position &&
          get_generation(position.term) >= get_generation(file_.term);
 }
 
 void HostedPartition::receive(NodeId sender_id, pb::RaftMessage& message) {
-  // A new member's WAL records are valid only after the tombstone that voids the old ones.
-  if (!member_ && provider_ != nullptr && !is_file_outdated_ && !is_writing_file_ &&
-      is_invitation(message)) {
+  if (!member_ && is_invitation(message)) {
     record_coverage("membership.member_joined");
-    create_member({.term = file_.term});
+    join_log({message.log_id()});
   }
-  if (member_) {
+  if (member_ && message.log_id() != file_.log_id.value) {
+    receive_foreign_message(sender_id, message);
+  } else if (member_) {
     if (state_machine_ != nullptr) {
       member_->set_applied_state(applied_index_, state_machine_->is_backfilled());
     }
     member_->receive(sender_id, message);
     mark_dirty();
   } else if (message.has_recovery_request()) {
-    answer_without_member(sender_id, message);
+    answer_without_member(sender_id, message, /*has_foreign_data=*/false);
   }
 }
 
-void HostedPartition::answer_without_member(NodeId sender_id, const pb::RaftMessage& message) {
-  const SnapshotMetadata& tombstone = file_.tombstone;
+void HostedPartition::receive_foreign_message(NodeId sender_id, pb::RaftMessage& message) {
+  if (message.has_recovery_request()) {
+    record_coverage("recovery.foreign_member");
+    answer_without_member(sender_id, message, /*has_foreign_data=*/true);
+  } else if (member_ && message.log_id() == file_.log_id.value &&
+             message.recovery_response().has_foreign_data()) {
+    member_->receive(sender_id, message);
+    mark_dirty();
+  }
+}
+
+void HostedPartition::answer_without_member(NodeId sender_id, const pb::RaftMessage& message,
+                                            bool has_foreign_data) {
+  const bool has_tombstone = !has_foreign_data && message.log_id() == file_.log_id.value;
+  const SnapshotMetadata tombstone = has_tombstone ? file_.tombstone : SnapshotMetadata{};
   if (!tombstone.configuration.is_empty()) {
     record_coverage("recovery.answered_from_tombstone");
   }
   pb::RaftMessage answer;
   answer.set_partition_id(partition_id_.value);
-  answer.set_term(file_.term.value);
+  answer.set_term(has_tombstone ? file_.term.value : 0);
+  answer.set_log_id(message.log_id());
   answer.set_round(message.round());
   answer.set_crash_vector_hash(host_.process_nonce + file_.removal_count);
   pb::RecoveryResponse& response = *answer.mutable_recovery_response();
+  response.set_has_foreign_data(has_foreign_data);
   encode(tombstone.position, *response.mutable_last());
   encode(tombstone.position, *response.mutable_committed());
   encode(tombstone.configuration, *response.mutable_configuration());
@@ -218,7 +288,8 @@ void HostedPartition::on_peer_changed(NodeId node_id) {
 
 void HostedPartition::on_disk_changed() {
   if (member_) {
-    member_->set_available(host_.is_disk_working && failure_.empty() && !is_log_oversized_);
+    member_->set_available(host_.is_disk_working && failure_.empty() && !is_log_oversized_ &&
+                           !has_log_conflict_);
     mark_dirty();
   }
 }
@@ -448,26 +519,27 @@ void HostedPartition::remove_member() {
   spdlog::info("Partition {}: this node is no longer a member", partition_id_);
   const RaftMember::Removal& removal = *member_->get_removal();
   const bool is_banned = removal.is_banned;
-  if (is_banned) {
-    const RaftLog& log = member_->get_log();
+  const bool is_abandoned = get_generation(removal.term) != get_generation(member_->get_term());
+  if (const RaftLog& log = member_->get_log(); is_banned || (is_abandoned && log.has_payloads())) {
     banned_log_ = std::make_shared<BannedLog>(BannedLog{file_});
     banned_log_->file.snapshot = log.get_snapshot();
     pb::WalRecord& record = banned_log_->record;
     record.set_partition_id(partition_id_.value);
     record.set_removal_count(file_.removal_count);
+    record.set_log_id(file_.log_id.value);
     record.set_term(removal.term.value);
     encode(log.get_position(log.get_commit_index()), *record.mutable_committed());
     encode(log.get_position(log.get_snapshot_index()), *record.mutable_previous());
     log.copy_entries(log.get_snapshot_index(), SIZE_MAX, *record.mutable_entries());
   }
   store_marker();
-  file_ = {file_.removal_count + 1, removal.term, removal.tombstone};
+  file_ = {file_.removal_count + 1, removal.term, removal.tombstone, nullptr, file_.log_id};
   // No backfill may read a banned incarnation's data, so its quarantine has no valid generation.
   const uint64_t generation =
       is_banned ? uint64_t{UINT32_MAX} + file_.removal_count : get_generation(member_->get_term());
   member_.reset();
   staged_.reset();
-  needs_commit_record_ = is_log_oversized_ = false;
+  needs_commit_record_ = is_log_oversized_ = has_log_conflict_ = false;
   durable_commit_index_ = {};
   is_writing_record_ = is_saving_ = is_snapshot_requested_ = has_caught_up_ = false;
   applied_index_ = {};
@@ -548,13 +620,14 @@ void HostedPartition::write_file_if_due() {
   const auto result = std::make_shared<Result<void>>();
   host_.environment.run_task(
       TaskQueue::kDisk, kNever,
-      [this, result, file = file_, banned_log = banned_log_] {
+      [this, result, file = file_, banned_log = banned_log_, identity = host_.identity] {
         FileSystem& file_system = host_.environment.get_file_system();
         if (banned_log) {
-          *result = write_quarantined_log(file_system, banned_log->file, banned_log->record);
+          *result =
+              write_quarantined_log(file_system, banned_log->file, banned_log->record, identity);
         }
         *result = result->and_then(
-            [&] { return write_partition_file(file_system, partition_id_, file); });
+            [&] { return write_partition_file(file_system, partition_id_, file, identity); });
       },
       [this, result, removal_count = file_.removal_count, snapshot = file_.snapshot] {
         is_writing_file_ = false;
@@ -580,6 +653,7 @@ void HostedPartition::begin_write(uint64_t sequence, pb::WalRecord& record) {
   }
   record.set_partition_id(partition_id_.value);
   record.set_removal_count(file_.removal_count);
+  record.set_log_id(file_.log_id.value);
   member_->begin_write(record);
   store_marker();
   is_writing_record_ = true;
@@ -612,7 +686,8 @@ void HostedPartition::release_wal(bool may_copy_entries) {
   if (!member_ || (is_writing_record_ && complete_record_sequence_)) {
     return;
   }
-  if (may_copy_entries || count_log_bytes() == 0) {
+  // A snapshot would hide that the log of a pending partition has no payloads.
+  if (may_copy_entries || is_pending_ || count_log_bytes() == 0) {
     record_coverage("log.record_rewritten");
     member_->request_complete_record();
     mark_dirty();

@@ -22,6 +22,7 @@ struct HostContext {
   /// Random per start. Replaces the crash vector hash in answers given without a member.
   uint64_t process_nonce;
   RestartMarkerTable markers;
+  const StoreIdentity& identity;
   bool is_disk_working = true;
   bool is_disk_full = false;
   /// Snapshots are spaced out, because each one occupies the event loop.
@@ -39,6 +40,8 @@ class HostedPartition {
   HostedPartition& operator=(const HostedPartition&) = delete;
 
   void set_provider(StateMachineProvider& provider) { provider_ = &provider; }
+  void set_log_id(LogId log_id, PartitionPhase phase);
+  void create_empty_member();
   void create(const std::vector<NodeId>& initial_node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids);
   Result<LogIndex> propose(Bytes payload);
@@ -52,6 +55,12 @@ class HostedPartition {
   [[nodiscard]] bool is_healthy() const;
 
   void receive(NodeId sender_id, pb::RaftMessage& message);
+  /// As receive(), for a sender with data of another history or log. Each side counts the other as
+  /// a member that has lost its disk.
+  void receive_foreign_message(NodeId sender_id, pb::RaftMessage& message);
+  [[nodiscard]] bool has_foreign_origin(const pb::RaftMessage& message) const {
+    return member_ && member_->has_foreign_origin(message);
+  }
   void on_peer_changed(NodeId node_id);
   void on_disk_changed();
   void mark_dirty();
@@ -88,9 +97,12 @@ class HostedPartition {
   };
 
   void create_member(StoredLog stored);
+  /// Starts a member of `log_id` with an empty log, unless a tombstone is still being written.
+  void join_log(LogId log_id);
   void remove_member();
   void store_marker();
-  void answer_without_member(NodeId sender_id, const pb::RaftMessage& message);
+  void answer_without_member(NodeId sender_id, const pb::RaftMessage& message,
+                             bool has_foreign_data);
   [[nodiscard]] bool is_invitation(const pb::RaftMessage& message) const;
   [[nodiscard]] bool is_serving() const;
   void fail(std::string problem);
@@ -114,6 +126,12 @@ class HostedPartition {
   PartitionId partition_id_;
   StateMachineProvider* provider_ = nullptr;
   std::vector<NodeId> desired_ids_;
+  /// From the cluster map.
+  LogId assigned_log_id_;
+  bool is_pending_ = false;
+  bool is_established_ = false;
+  /// True if the member has data of a log other than the established one. It is out of service.
+  bool has_log_conflict_ = false;
   std::optional<RaftMember> member_;
   bool is_dirty_ = false;
   Instant member_deadline_ = kNever;
@@ -150,7 +168,7 @@ class HostedPartition {
 
   /// The content that the partition's file has or will have.
   PartitionFile file_;
-  /// The log of an incarnation that was declared lost, until it is in quarantine.
+  /// The log that a declared loss or a forced recovery has ended, until it is in quarantine.
   struct BannedLog {
     PartitionFile file;
     pb::WalRecord record;

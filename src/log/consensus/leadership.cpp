@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <tuple>
+
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
@@ -128,7 +130,10 @@ std::optional<NodeId> Leadership::choose_successor(const MemberConditions& condi
   if (candidate_ids.empty()) {
     return std::nullopt;
   }
-  const NodeId best_id = std::ranges::min(candidate_ids, {}, get_penalty);
+  const NodeId best_id = std::ranges::min(candidate_ids, {}, [&](NodeId node_id) {
+    return std::tuple(get_penalty(node_id) >= get_penalty(state_.node_id),
+                      state_.context.has_slow_disk(node_id), get_penalty(node_id));
+  });
   if (!is_voter) {
     return best_id;
   }
@@ -136,9 +141,11 @@ std::optional<NodeId> Leadership::choose_successor(const MemberConditions& condi
     record_coverage("log.penalized_leader");
     return best_id;
   }
+  // The election of a slow member would time out, and the next leader would try again.
   const bool is_preferred = !desired_ids.empty() && best_id == desired_ids.front() &&
                             get_penalty(best_id) == get_penalty(state_.node_id) &&
-                            replicator_.is_stable(best_id);
+                            replicator_.is_stable(best_id) &&
+                            !state_.context.has_slow_disk(best_id);
   return is_preferred ? std::optional(best_id) : std::nullopt;
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/coverage.hpp"
+#include "log/consensus/history_guard.hpp"
 #include "log/consensus/hosted_partition.hpp"
 #include "log/consensus/peer_transport.hpp"
 
@@ -28,13 +29,15 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
              raft::LogStore store)
       : network_(network),
         options_(options),
-        transport_(environment, network, options_),
+        guard_(std::move(store.identity)),
+        transport_(environment, network, options_, guard_.get_identity()),
         context_{environment,
                  transport_,
                  options_,
                  network.get_node_id(),
                  environment.generate_random(),
-                 std::move(store.markers)},
+                 std::move(store.markers),
+                 guard_.get_identity()},
         wal_(std::move(store.wal)),
         write_start_time_(transport_.get_time()) {
     for (auto& [partition_id, stored] : store.partitions) {
@@ -50,6 +53,39 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     for (auto& [partition_id, partition] : partitions_) {
       assign_provider(partition_id, partition);
     }
+  }
+
+  [[nodiscard]] ClusterHistoryId get_history_id() const override {
+    return guard_.get_identity().history_id;
+  }
+
+  void observe_history(ClusterHistoryId history_id, bool is_current) override {
+    if (is_current) {
+      transport_.set_history_superseded(!are_histories_compatible(history_id, get_history_id()));
+    }
+    if (guard_.can_adopt(history_id)) {
+      guard_.offer_history(history_id, get_statuses());
+      context_.markers.set_history_id(get_history_id());
+    }
+  }
+
+  [[nodiscard]] ClusterHistoryId choose_history_id() override {
+    return guard_.choose_history_id(context_.environment.generate_random());
+  }
+
+  [[nodiscard]] PartitionId get_last_partition_id() const override {
+    return guard_.get_identity().last_partition_id;
+  }
+
+  void set_log_id(PartitionId partition_id, LogId log_id, PartitionPhase phase) override {
+    get_partition(partition_id).set_log_id(log_id, phase);
+    if (phase != PartitionPhase::kPending) {
+      guard_.record_partition(partition_id);
+    }
+  }
+
+  void create_empty_member(PartitionId partition_id) override {
+    get_partition(partition_id).create_empty_member();
   }
 
   void create_partition(PartitionId partition_id,
@@ -115,10 +151,12 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   }
 
   [[nodiscard]] bool is_healthy() const override {
-    return context_.is_disk_working && std::ranges::all_of(partitions_, [](const auto& pair) {
-             return pair.second.is_healthy();
-           });
+    return context_.is_disk_working && !context_.is_disk_full &&
+           std::ranges::all_of(partitions_,
+                               [](const auto& pair) { return pair.second.is_healthy(); });
   }
+
+  [[nodiscard]] bool is_disk_working() const override { return context_.is_disk_working; }
 
   Result<ForcedRecoveryReport> force_recovery(PartitionId partition_id, bool is_dry_run) override {
     return get_partition(partition_id).force_recovery(is_dry_run);
@@ -173,6 +211,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   void on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) override {
     transport_.update_clock();
     transport_.get_detector().record_disconnection(node_id);
+    guard_.forget_peer(node_id);
     report_peer_changes();
   }
 
@@ -184,13 +223,39 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
       return;
     }
     report_peer_changes();
+    const bool is_foreign = !check_sender(node_id);
     for (pb::RaftMessage& message : *received_batch_.mutable_messages()) {
       if (message.partition_id() < kPartitionIdLimit) {
         HostedPartition& partition = get_partition(PartitionId{message.partition_id()});
-        partition.receive(node_id, message);
+        if (is_foreign) {
+          partition.receive_foreign_message(node_id, message);
+        } else {
+          partition.receive(node_id, message);
+        }
         apply_if_leading(partition);
       }
     }
+  }
+
+  /// Returns false if `node_id`, which sent `received_batch_`, has data of another history.
+  bool check_sender(NodeId node_id) {
+    const ClusterHistoryId history_id{received_batch_.cluster_history_id()};
+    const auto has_foreign_origin = [&](const pb::RaftMessage& message) {
+      const auto entry = partitions_.find({message.partition_id()});
+      return entry != partitions_.end() && entry->second.has_foreign_origin(message);
+    };
+    if ((history_id == kUnidentifiedHistory || get_history_id() == kUnidentifiedHistory) &&
+        std::ranges::any_of(received_batch_.messages(), has_foreign_origin)) {
+      guard_.mark_foreign_peer(node_id);
+    }
+    if (!guard_.admit_peer(node_id, history_id)) {
+      network_.restrict_link(node_id);
+      return false;
+    }
+    if (!received_batch_.is_history_superseded()) {
+      observe_history(history_id, /*is_current=*/false);
+    }
+    return true;
   }
 
   /// A leader applies before the pollers run, so that its role sends the results in this iteration.
@@ -266,10 +331,14 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   /// Group commit: everything that accumulated during the previous write goes into one batch.
   /// Returns the time of the next call.
   Instant start_write_if_due() {
-    if (unwritten_partitions_.empty()) {
+    const Instant now = transport_.get_time();
+    // Only a write can show that an idle node's disk is fast again.
+    const bool needs_batch =
+        written_identity_ != guard_.get_identity() ||
+        (fast_disk_time_ == kNever && now >= write_start_time_ + options_.transfer_delay);
+    if (unwritten_partitions_.empty() && !needs_batch) {
       return kNever;
     }
-    const Instant now = transport_.get_time();
     leader_write_time_ = std::min(leader_write_time_, now + kLeaderWriteDelay);
     if (!wal_->is_idle()) {
       return kNever;
@@ -287,7 +356,9 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
       }
     }
     unwritten_partitions_.clear();
-    if (!writing_partitions_.empty()) {
+    if (!writing_partitions_.empty() || needs_batch) {
+      written_identity_ = guard_.get_identity();
+      encode(written_identity_, *batch.mutable_identity());
       write_start_time_ = now;
       wal_->append(batch.SerializeAsString(), [this] { finish_write(); });
     }
@@ -296,6 +367,12 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
 
   void finish_write() {
     transport_.update_clock();
+    // A candidate must sync its term within a vote timeout, which is at least `failure_timeout`.
+    if (wal_->get_last_write_duration() > options_.failure_timeout * 3 / 4) {
+      fast_disk_time_ = kNever;
+    } else if (fast_disk_time_ == kNever) {
+      fast_disk_time_ = transport_.get_time() + options_.transfer_delay;
+    }
     for (HostedPartition* partition : std::exchange(writing_partitions_, {})) {
       partition->finish_write();
       apply_if_leading(*partition);
@@ -303,6 +380,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   }
 
   void check_disk() {
+    transport_.set_slow_disk(transport_.get_time() < fast_disk_time_);
     const bool is_working =
         wal_->is_idle() ||
         (!wal_->get_error() && transport_.get_time() - write_start_time_ < options_.disk_timeout);
@@ -376,6 +454,8 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
 
   PeerNetwork& network_;
   LogOptions options_;
+  raft::HistoryGuard guard_;
+  raft::StoreIdentity written_identity_;
   raft::PeerTransport transport_;
   raft::HostContext context_;
   std::unique_ptr<Wal> wal_;
@@ -390,6 +470,8 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   LeadershipPenalty requested_penalty_ = LeadershipPenalty::kNone;
   Instant write_start_time_;
   Instant leader_write_time_ = kNever;
+  /// The disk counts as slow until then; kNever if the last write was slow.
+  Instant fast_disk_time_ = Instant::min();
   Instant next_wal_review_time_{};
 };
 
@@ -405,7 +487,8 @@ Result<std::unique_ptr<LogHost>> LogHost::open(Environment& environment, PeerNet
         "which must be positive",
         to_milliseconds(options.failure_timeout), to_milliseconds(options.heartbeat_interval));
   }
-  auto store = raft::open_log_store(environment, options);
+  auto store =
+      raft::open_log_store(environment, options, {network.get_cluster_id(), network.get_node_id()});
   TICKARENA_RETURN_IF_ERROR(store);
   return std::make_unique<WalLogHost>(environment, network, options, std::move(*store));
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/cluster_history.hpp"
 #include "base/environment.hpp"
 #include "log/consensus/log_options.hpp"
 #include "log/consensus/partition_status.hpp"
@@ -18,23 +19,35 @@ namespace tickarena {
 /// Construct it after the PeerNetwork and before the roles that use it: its poller then sends and
 /// writes their proposals in the same iteration of the event loop. Someone else must keep links
 /// open between all sequencers. See docs/log.md for the guarantees and fault assumptions.
-class LogHost {
+class LogHost : public HistoryStore {
  public:
   using ReadIndexCallback = std::function<void(Result<void>)>;
 
   /// Reads the WAL and the snapshots in the directory "log", blocking. Damaged data is not an
-  /// error, because peers repair it; an unknown format version or an unusable directory is.
+  /// error, because peers repair it; an unknown format version, an unusable directory or that of
+  /// another node or cluster is.
   static Result<std::unique_ptr<LogHost>> open(Environment& environment, PeerNetwork& network,
                                                const LogOptions& options = {});
-  virtual ~LogHost() = default;
 
   /// Makes `provider` the owner of the state machines of partitions `first_id` to `last_id`
   /// inclusive. Call it before the event loop runs. A partition without a provider is not hosted.
   virtual void add_provider(PartitionId first_id, PartitionId last_id,
                             StateMachineProvider& provider) = 0;
 
-  /// Declares that `partition_id` exists. `initial_node_ids` must be the same on every node and in
-  /// every call. Idempotent and cheap: call it on every sequencer for every partition of every map.
+  /// Returns the id for a controller whose log names no history: a known one, or else a new one.
+  [[nodiscard]] virtual ClusterHistoryId choose_history_id() = 0;
+  /// Returns the highest id that set_log_id() has had for a partition that was not pending, also
+  /// before a restart.
+  [[nodiscard]] virtual PartitionId get_last_partition_id() const = 0;
+
+  /// Names the log of `partition_id`. A local member of another log is removed if it has no
+  /// payloads, and is otherwise out of service. Call it for every partition of every map.
+  virtual void set_log_id(PartitionId partition_id, LogId log_id, PartitionPhase phase) = 0;
+  /// For a partition of which no running node has a log: makes a desired voter a member, which
+  /// reports that and accepts force_recovery(), but never starts the log by itself.
+  virtual void create_empty_member(PartitionId partition_id) = 0;
+  /// Starts the log of `partition_id`. `initial_node_ids` must be the same on every node and in
+  /// every call for one LogId. Idempotent and cheap: call it for every pending partition of a map.
   /// It has an effect only on an initial member that holds no state for the partition; all initial
   /// members must be up for the first election. Any other node becomes a member when a leader adds
   /// it, without a call.
@@ -73,8 +86,10 @@ class LogHost {
   /// Returns the status of every local member, in ascending order of partition id.
   [[nodiscard]] virtual std::vector<PartitionStatus> get_statuses() const = 0;
   /// Returns true if the disk works, every local member is healthy, and this node is a member
-  /// wherever it is a desired voter.
+  /// wherever it is a desired voter. Pending partitions do not count.
   [[nodiscard]] virtual bool is_healthy() const = 0;
+  /// Returns false while the WAL cannot be written, so that all local members count as down.
+  [[nodiscard]] virtual bool is_disk_working() const = 0;
 
   /// Lets each local member whose recovery lacks only the answers of `node_ids` continue without
   /// them. Those nodes count as damaged disks; their data is quarantined if they return. With

@@ -11,21 +11,23 @@ namespace tickarena::raft {
 namespace {
 
 // Layout of a partition file: checksum of the rest (8 bytes), version (4), sized header, snapshot.
-constexpr uint32_t kFileVersion = 1;
+constexpr uint32_t kFileVersion = 2;
 constexpr const char* kDirectory = "log";
 constexpr std::string_view kFilePrefix = "partition-";
 
 using PartitionMap = std::map<PartitionId, StoredPartition>;
+using IdentityVisitor = std::function<void(const pb::StoreIdentity&)>;
 
-Result<void> decode_partition_file(ByteView content, PartitionMap& partitions) {
+Result<void> decode_partition_file(ByteView content, PartitionMap& partitions,
+                                   const IdentityVisitor& visit_identity) {
   ByteReader reader(content);
   const auto checksum = reader.read<uint64_t>();
   if (checksum != hash_bytes(reader.get_remaining())) {
     return make_error(ErrorCode::kCorruptData, "checksum={:x} does not match", checksum);
   }
-  if (const auto version = reader.read<uint32_t>(); version != kFileVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "version={} is not the supported {}", version,
-                      kFileVersion);
+  if (const auto version = reader.read<uint32_t>(); version == 0 || version > kFileVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "version={} is not in the supported range 1 to {}", version, kFileVersion);
   }
   const ByteView header_bytes = reader.read_sized_bytes();
   pb::PartitionFileHeader header;
@@ -38,6 +40,10 @@ Result<void> decode_partition_file(ByteView content, PartitionMap& partitions) {
   }
   StoredPartition& partition = partitions[PartitionId{header.partition_id()}];
   partition.file = {header.removal_count(), Term{header.term()}, decode(header.tombstone())};
+  partition.file.log_id = {header.log_id()};
+  if (header.has_identity()) {
+    visit_identity(header.identity());
+  }
   if (header.has_snapshot()) {
     partition.file.snapshot = std::make_shared<Snapshot>(
         Snapshot{decode(header.snapshot()), Bytes(reader.get_remaining())});
@@ -48,7 +54,7 @@ Result<void> decode_partition_file(ByteView content, PartitionMap& partitions) {
 }
 
 Result<void> read_partition_files(FileSystem& file_system, bool is_read_only,
-                                  PartitionMap& partitions) {
+                                  PartitionMap& partitions, const IdentityVisitor& visit_identity) {
   const auto names = file_system.list_directory(kDirectory);
   TICKARENA_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
@@ -63,7 +69,7 @@ Result<void> read_partition_files(FileSystem& file_system, bool is_read_only,
     if (!*content) {
       continue;
     }
-    if (const auto result = decode_partition_file(**content, partitions); !result) {
+    if (const auto result = decode_partition_file(**content, partitions, visit_identity); !result) {
       if (result.error().code != ErrorCode::kCorruptData) {
         return make_error(result.error().code, "{}: {}", path, result.error().message);
       }
@@ -79,9 +85,10 @@ void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& pa
   if (record.removal_count() < partition.file.removal_count) {
     return;
   }
-  if (record.removal_count() > partition.file.removal_count) {
-    // The file that recorded the removal is damaged.
-    partition = {.file = {.removal_count = record.removal_count()}};
+  if (record.removal_count() > partition.file.removal_count ||
+      record.log_id() != partition.file.log_id.value) {
+    // The file that recorded the removal is damaged, or is the tombstone of another log.
+    partition = {.file = {.removal_count = record.removal_count(), .log_id = {record.log_id()}}};
   }
   if (!partition.log) {
     partition.log = StoredLog{.term = partition.file.term};
@@ -93,6 +100,7 @@ void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& pa
     stored.committed = decode(record.committed());
   }
   stored.term = std::max(stored.term, term);
+  stored.lost_position = decode(record.lost_position());
   stored.was_recovered |= record.is_recovered();
   stored.crash_vector.merge(CrashVector(record.crash_vector()));
   partition.pinned_sequence = partition.pinned_sequence.value_or(sequence);
@@ -132,10 +140,15 @@ void finish_replays(PartitionMap& partitions) {
   }
 }
 
-Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions) {
-  return [&partitions, batch = pb::WalBatch()](uint64_t sequence, ByteView bytes) mutable {
+Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions,
+                                     const IdentityVisitor& visit_identity) {
+  return [&partitions, visit_identity, batch = pb::WalBatch()](uint64_t sequence,
+                                                               ByteView bytes) mutable {
     if (!batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return;
+    }
+    if (batch.has_identity()) {
+      visit_identity(batch.identity());
     }
     for (pb::WalRecord& record : *batch.mutable_records()) {
       replay_record(sequence, record, partitions[PartitionId{record.partition_id()}]);
@@ -147,13 +160,15 @@ Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions) {
 /// equal hash also rules out the disk of another membership or cluster.
 bool reaches_marker(const StoredLog& stored, const RestartMarker& marker) {
   const uint64_t hash = stored.crash_vector.get_hash();
-  return (hash == marker.durable_crash_vector_hash || hash == marker.written_crash_vector_hash) &&
+  return marker.incarnation != Incarnation{} &&
+         (hash == marker.durable_crash_vector_hash || hash == marker.written_crash_vector_hash) &&
          stored.term >= marker.term &&
          (stored.log.contains(marker.position) ||
           stored.log.get_snapshot_index() >= marker.position.index);
 }
 
 void verify_markers(LogStore& store) {
+  store.markers.set_history_id(store.identity.history_id);
   for (const auto& [partition_id, marker] : store.markers.read_markers()) {
     std::optional<StoredLog>& stored = store.partitions[partition_id].log;
     if (stored && reaches_marker(*stored, marker)) {
@@ -163,14 +178,20 @@ void verify_markers(LogStore& store) {
       spdlog::warn(
           "Partition {} lacks data that this host had synced up to index {}; peers must supply it",
           partition_id, marker.position.index);
-      store.markers.write_marker(partition_id, std::nullopt);
+      if (stored) {
+        stored->lost_position = std::max(stored->lost_position, marker.position);
+      }
+      store.markers.write_marker(partition_id, stored ? stored->get_marker() : std::nullopt);
     }
   }
 }
 
 Result<void> write_file(FileSystem& file_system, const std::string& directory,
-                        PartitionId partition_id, const PartitionFile& file) {
+                        PartitionId partition_id, const PartitionFile& file,
+                        const StoreIdentity& identity) {
   pb::PartitionFileHeader header;
+  encode(identity, *header.mutable_identity());
+  header.set_log_id(file.log_id.value);
   header.set_partition_id(partition_id.value);
   header.set_removal_count(file.removal_count);
   header.set_term(file.term.value);
@@ -194,17 +215,29 @@ Result<void> write_file(FileSystem& file_system, const std::string& directory,
 
 }  // namespace
 
-Result<LogStore> open_log_store(Environment& environment, const LogOptions& options) {
-  LogStore store{RestartMarkerTable(environment.get_runtime_memory())};
+Result<LogStore> open_log_store(Environment& environment, const LogOptions& options,
+                                const StoreIdentity& owner) {
+  LogStore store{RestartMarkerTable(environment.get_runtime_memory()), owner};
+  std::optional<Result<void>> ownership;
+  const auto visit_identity = [&](const pb::StoreIdentity& stored) {
+    if (!ownership || *ownership) {
+      ownership = merge_identity(stored, store.identity);
+    }
+  };
   TICKARENA_RETURN_IF_ERROR(read_partition_files(environment.get_file_system(),
-                                                 /*is_read_only=*/false, store.partitions));
+                                                 /*is_read_only=*/false, store.partitions,
+                                                 visit_identity));
   auto wal = Wal::open(environment,
                        {.directory = kDirectory,
                         .segment_bytes = options.segment_bytes,
                         .recycled_bytes_max = options.wal_bytes_target + 4 * options.segment_bytes},
-                       make_batch_visitor(store.partitions));
+                       make_batch_visitor(store.partitions, visit_identity),
+                       [&] { return ownership.value_or(Result<void>()); });
   TICKARENA_RETURN_IF_ERROR(wal);
   store.wal = std::move(*wal);
+  if (!ownership && !store.partitions.empty()) {
+    store.identity.history_id = kUnidentifiedHistory;
+  }
   finish_replays(store.partitions);
   for (auto& [partition_id, partition] : store.partitions) {
     if (partition.pinned_sequence && store.wal->is_recycled(*partition.pinned_sequence)) {
@@ -217,20 +250,22 @@ Result<LogStore> open_log_store(Environment& environment, const LogOptions& opti
 
 Result<PartitionMap> read_stored_partitions(FileSystem& file_system) {
   PartitionMap partitions;
-  TICKARENA_RETURN_IF_ERROR(read_partition_files(file_system, /*is_read_only=*/true, partitions));
+  const auto ignore_identity = [](const pb::StoreIdentity& /*identity*/) {};
   TICKARENA_RETURN_IF_ERROR(
-      Wal::read_batches(file_system, kDirectory, make_batch_visitor(partitions)));
+      read_partition_files(file_system, /*is_read_only=*/true, partitions, ignore_identity));
+  TICKARENA_RETURN_IF_ERROR(
+      Wal::read_batches(file_system, kDirectory, make_batch_visitor(partitions, ignore_identity)));
   finish_replays(partitions);
   return partitions;
 }
 
 Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,
-                                  const PartitionFile& file) {
-  return write_file(file_system, kDirectory, partition_id, file);
+                                  const PartitionFile& file, const StoreIdentity& identity) {
+  return write_file(file_system, kDirectory, partition_id, file, identity);
 }
 
 Result<void> write_quarantined_log(FileSystem& file_system, const PartitionFile& file,
-                                   const pb::WalRecord& record) {
+                                   const pb::WalRecord& record, const StoreIdentity& identity) {
   const PartitionId partition_id{record.partition_id()};
   const std::string directory =
       fmt::format("quarantine/lost-{}-{}/{}", partition_id, file.removal_count, kDirectory);
@@ -238,7 +273,7 @@ Result<void> write_quarantined_log(FileSystem& file_system, const PartitionFile&
   *batch.add_records() = record;
   TICKARENA_RETURN_IF_ERROR(replace_file(file_system, directory + "/wal-00000001",
                                          encode_wal_blocks(1, batch.SerializeAsString())));
-  return write_file(file_system, directory, partition_id, file);
+  return write_file(file_system, directory, partition_id, file, identity);
 }
 
 }  // namespace tickarena::raft

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "log/consensus/member_state.hpp"
+#include "log/consensus/store_identity.hpp"
 #include "log/storage/wal.hpp"
 
 namespace tickarena::raft {
@@ -18,6 +19,8 @@ struct PartitionFile {
   SnapshotMetadata tombstone;
   /// May be null.
   SharedSnapshot snapshot;
+  /// The log to which the term, the tombstone and the snapshot belong.
+  LogId log_id;
 };
 
 struct StoredPartition {
@@ -32,25 +35,28 @@ struct StoredPartition {
 
 struct LogStore {
   RestartMarkerTable markers;
+  StoreIdentity identity;
   std::unique_ptr<Wal> wal;
   std::map<PartitionId, StoredPartition> partitions;
 };
 
 /// Reads the partition files and replays the WAL, blocking. Damage yields the longest log that the
-/// intact records connect to the snapshot, which is a state that the member once had. Erases each
-/// restart marker that the disk does not reach.
-Result<LogStore> open_log_store(Environment& environment, const LogOptions& options);
+/// intact records connect to the snapshot, which is a state that the member once had. Voids each
+/// restart marker that the disk does not reach. Fails with kConflict, and writes nothing, if the
+/// directory is not that of `owner`.
+Result<LogStore> open_log_store(Environment& environment, const LogOptions& options,
+                                const StoreIdentity& owner);
 
 /// Returns the partitions as open_log_store() does, but changes no file.
 Result<std::map<PartitionId, StoredPartition>> read_stored_partitions(FileSystem& file_system);
 
 /// Replaces the file of `partition_id` durably, blocking.
 Result<void> write_partition_file(FileSystem& file_system, PartitionId partition_id,
-                                  const PartitionFile& file);
+                                  const PartitionFile& file, const StoreIdentity& identity);
 
 /// Writes `file` and the complete `record` durably, as the log of a data directory of their own in
 /// "quarantine". Blocks.
 Result<void> write_quarantined_log(FileSystem& file_system, const PartitionFile& file,
-                                   const pb::WalRecord& record);
+                                   const pb::WalRecord& record, const StoreIdentity& identity);
 
 }  // namespace tickarena::raft

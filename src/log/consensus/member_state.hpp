@@ -26,6 +26,9 @@ class RaftContext {
   [[nodiscard]] virtual LeadershipPenalty get_penalty(NodeId /*node_id*/) const {
     return LeadershipPenalty::kNone;
   }
+  /// Returns true if `node_id` reports that it syncs too slowly to win an election.
+  [[nodiscard]] virtual bool has_slow_disk(NodeId /*node_id*/) const { return false; }
+  [[nodiscard]] virtual ClusterHistoryId get_history_id() const { return kNoHistory; }
   [[nodiscard]] virtual bool has_send_capacity(NodeId node_id, Lane lane) const = 0;
   /// Messages may be lost or reordered.
   virtual void send(NodeId node_id, pb::RaftMessage&& message, Lane lane) = 0;
@@ -42,6 +45,15 @@ struct StoredLog {
   bool was_recovered = false;
   /// Empty unless it certifies the above.
   std::optional<RestartMarker> marker;
+  /// The position of a marker that the disk did not reach, until the member has recovered.
+  Position lost_position;
+  LogId log_id;
+
+  /// Returns what the RestartMarkerTable must hold.
+  [[nodiscard]] std::optional<RestartMarker> get_marker() const {
+    return marker || lost_position == Position{} ? marker
+                                                 : RestartMarker{.position = lost_position};
+  }
 };
 
 /// The part of a member that its recovery, election and replication logic share.
@@ -64,6 +76,8 @@ struct MemberState : StoredLog {
     message.set_term(term.value);
     message.set_round(rounds.get_round());
     message.set_loss_count(incarnation.loss_count);
+    message.set_log_id(log_id.value);
+    message.set_has_entries(log.get_last_index() != LogIndex{});
     return message;
   }
 

@@ -9,6 +9,36 @@
 
 namespace tickarena {
 
+/// Tells apart the logs that were created for one partition id in one cluster history. The high
+/// bits count the earlier attempts to create it, and the others are random. 0 for the controller,
+/// and in format version 1.
+using LogId = StrongId<struct LogIdTag, uint64_t>;
+inline constexpr int kLogAttemptShift = 48;
+
+constexpr LogId get_next_attempt(LogId log_id) {
+  return {log_id.value + (uint64_t{1} << kLogAttemptShift)};
+}
+
+constexpr bool is_earlier_attempt(LogId log_id, LogId later_id) {
+  return log_id < later_id && (later_id.value - log_id.value) << (64 - kLogAttemptShift) == 0;
+}
+
+/// Returns the term before a log's first. Other nodes order leaders by term, so each attempt starts
+/// above the few terms of the one that it replaces.
+constexpr Term get_initial_term(LogId log_id) {
+  return {(log_id.value >> kLogAttemptShift) * 1000};
+}
+
+/// What the controller knows about a partition's log.
+enum class PartitionPhase : uint8_t {
+  /// It may hold data, and is never created again.
+  kEstablished,
+  /// It holds no data, and another attempt may replace it.
+  kPending,
+  /// It may hold data, but the controller has lost its record and so its LogId.
+  kUnidentified,
+};
+
 enum class MemberRole {
   /// Has not yet learned from its peers what its disk may have lost. Does not vote or acknowledge.
   kRecovering,
@@ -36,6 +66,7 @@ enum class LeadershipPenalty : uint8_t {
 /// One member's view of its partition.
 struct PartitionStatus {
   PartitionId partition_id;
+  LogId log_id;
   MemberRole role = MemberRole::kRecovering;
   Term term;
   std::optional<NodeId> leader_id;
@@ -49,6 +80,10 @@ struct PartitionStatus {
   LogIndex applied_index;
   LogIndex snapshot_index;
   Term snapshot_term;
+  /// False if the log holds only configurations.
+  bool has_payloads = false;
+  /// True if the member has applied all that its leader last reported as committed.
+  bool is_current = false;
   /// True if the member has recovered and its state machine is backfilled.
   bool is_healthy = false;
   /// For operators: why the member is not healthy, such as the peers that it waits for.

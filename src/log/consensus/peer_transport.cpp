@@ -3,17 +3,18 @@
 namespace tickarena::raft {
 namespace {
 
-constexpr uint32_t kBatchVersion = 1;
+constexpr uint32_t kBatchVersion = 2;
 /// Entries and snapshot chunks wait in the log while a lane holds this much for their peer.
 constexpr size_t kQueuedBytesMax = size_t{2} << 20;
 
 }  // namespace
 
 PeerTransport::PeerTransport(Environment& environment, PeerNetwork& network,
-                             const LogOptions& options)
+                             const LogOptions& options, const StoreIdentity& identity)
     : environment_(environment),
       network_(network),
       options_(options),
+      identity_(identity),
       clock_(environment.get_time(), 2 * options.heartbeat_interval),
       detector_(options) {}
 
@@ -41,6 +42,11 @@ LeadershipPenalty PeerTransport::get_penalty(NodeId node_id) const {
   return outbox == outboxes_.end() ? LeadershipPenalty::kNone : outbox->second.peer_penalty;
 }
 
+bool PeerTransport::has_slow_disk(NodeId node_id) const {
+  const auto outbox = outboxes_.find(node_id);
+  return outbox != outboxes_.end() && outbox->second.has_slow_disk;
+}
+
 bool PeerTransport::has_send_capacity(NodeId node_id, Lane lane) const {
   const size_t batched_bytes = lane == Lane::kLive ? outboxes_.at(node_id).entry_bytes : 0;
   return network_.get_queued_bytes(node_id, lane) + batched_bytes < kQueuedBytesMax;
@@ -64,6 +70,9 @@ void PeerTransport::send_batch(NodeId node_id, pb::RaftBatch& batch, Lane lane) 
   batch.set_version(kBatchVersion);
   batch.set_is_unavailable(!is_available_);
   batch.set_leadership_penalty(static_cast<uint32_t>(penalty_));
+  batch.set_has_slow_disk(has_slow_disk_);
+  batch.set_cluster_history_id(identity_.history_id.value);
+  batch.set_is_history_superseded(is_history_superseded_);
   network_.send(node_id, Channel::kConsensus, batch, lane);
 }
 
@@ -77,7 +86,9 @@ Result<void> PeerTransport::receive_batch(NodeId node_id, ByteView bytes, pb::Ra
                       "node_id={} sent log batch version={}, not the supported {}", node_id,
                       batch.version(), kBatchVersion);
   }
-  watch_peer(node_id).peer_penalty = static_cast<LeadershipPenalty>(batch.leadership_penalty());
+  Outbox& outbox = watch_peer(node_id);
+  outbox.has_slow_disk = batch.has_slow_disk();
+  outbox.peer_penalty = static_cast<LeadershipPenalty>(batch.leadership_penalty());
   detector_.record_message(node_id, !batch.is_unavailable(), get_time());
   return {};
 }

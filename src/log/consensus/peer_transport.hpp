@@ -4,6 +4,7 @@
 
 #include "log/consensus/failure_detector.hpp"
 #include "log/consensus/member_state.hpp"
+#include "log/consensus/store_identity.hpp"
 
 namespace tickarena::raft {
 
@@ -11,13 +12,18 @@ namespace tickarena::raft {
 /// with every peer that one of them has asked about, and tracks which peers are alive.
 class PeerTransport final : public RaftContext {
  public:
-  PeerTransport(Environment& environment, PeerNetwork& network, const LogOptions& options);
+  PeerTransport(Environment& environment, PeerNetwork& network, const LogOptions& options,
+                const StoreIdentity& identity);
 
   [[nodiscard]] Instant get_time() const override { return clock_.get_time(); }
   uint64_t generate_random() override { return environment_.generate_random(); }
   bool is_alive(NodeId node_id) override;
   [[nodiscard]] LeadershipPenalty get_penalty(NodeId node_id) const override;
   void set_penalty(LeadershipPenalty penalty) { penalty_ = penalty; }
+  [[nodiscard]] bool has_slow_disk(NodeId node_id) const override;
+  void set_slow_disk(bool has_slow_disk) { has_slow_disk_ = has_slow_disk; }
+  [[nodiscard]] ClusterHistoryId get_history_id() const override { return identity_.history_id; }
+  void set_history_superseded(bool is_superseded) { is_history_superseded_ = is_superseded; }
   [[nodiscard]] bool has_send_capacity(NodeId node_id, Lane lane) const override;
   void send(NodeId node_id, pb::RaftMessage&& message, Lane lane) override;
 
@@ -35,6 +41,7 @@ class PeerTransport final : public RaftContext {
     pb::RaftBatch batch;
     size_t entry_bytes = 0;
     LeadershipPenalty peer_penalty = LeadershipPenalty::kNone;
+    bool has_slow_disk = false;
     Instant send_time{};
   };
 
@@ -44,11 +51,14 @@ class PeerTransport final : public RaftContext {
   Environment& environment_;
   PeerNetwork& network_;
   const LogOptions& options_;
+  const StoreIdentity& identity_;
   ObservedClock clock_;
   FailureDetector detector_;
   std::map<NodeId, Outbox> outboxes_;
   LeadershipPenalty penalty_ = LeadershipPenalty::kNone;
   bool is_available_ = true;
+  bool has_slow_disk_ = false;
+  bool is_history_superseded_ = false;
 };
 
 }  // namespace tickarena::raft

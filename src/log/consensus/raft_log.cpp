@@ -20,6 +20,11 @@ bool RaftLog::contains(Position position) const {
          get_position(position.index) == position;
 }
 
+bool RaftLog::has_payloads() const {
+  // Without a snapshot, `configurations_` has the initial one and one for each such entry.
+  return snapshot_ || slots_.size() >= configurations_.size();
+}
+
 const pb::LogEntry& RaftLog::get_entry(LogIndex index) const {
   TICKARENA_ASSERT(index > base_.index && index <= get_last_index());
   return slots_[index.value - base_.index.value - 1].entry;

@@ -36,6 +36,8 @@ class RaftLog {
   /// `index` must be from the base to the last index.
   [[nodiscard]] Position get_position(LogIndex index) const;
   [[nodiscard]] bool contains(Position position) const;
+  /// Returns false if the log is known to hold only configurations.
+  [[nodiscard]] bool has_payloads() const;
   /// `index` must be after the base. The reference survives append().
   [[nodiscard]] const pb::LogEntry& get_entry(LogIndex index) const;
   /// Returns the size of the held entries after `previous_index`, up to `last_index`.

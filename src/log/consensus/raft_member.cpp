@@ -73,7 +73,12 @@ void RaftMember::finish_write() {
 void RaftMember::install_snapshot(SharedSnapshot snapshot) {
   const LogIndex index = snapshot->metadata.position.index;
   const bool is_received = index > state_.log.get_commit_index();
-  state_.log.install_snapshot(std::move(snapshot), state_.options.retained_entry_bytes);
+  // Otherwise a follower whose transfer outlasts the snapshot interval would need another, forever.
+  const size_t unsent_bytes =
+      leadership_ && !is_received ? leadership_->get_replicator().count_unsent_bytes(index) : 0;
+  state_.log.install_snapshot(
+      std::move(snapshot), std::max(state_.options.retained_entry_bytes,
+                                    std::min(unsent_bytes, state_.options.uncommitted_bytes_max)));
   state_.log.request_complete_record();
   recovery_.update_completion();
   if (is_received) {
@@ -125,9 +130,20 @@ void RaftMember::adopt_term(Term term) {
   forget_leader(state_.options.heartbeat_interval);
 }
 
-void RaftMember::abandon_log(Removal removal) {
-  spdlog::warn("Partition {} {}; discarding the local log at index {}", state_.partition_id,
-               removal.is_banned ? "has declared this node lost" : "was recovered by force",
+bool RaftMember::has_foreign_origin(const pb::RaftMessage& message) const {
+  return message.has_entries() && state_.log.get_last_index() != LogIndex{} &&
+         state_.crash_vector.has_disjoint_disks(CrashVector(message.crash_vector()));
+}
+
+void RaftMember::discard_log() {
+  if (!removal_) {
+    record_coverage("log.creation_superseded");
+    abandon_log({.term = state_.term}, "was created again");
+  }
+}
+
+void RaftMember::abandon_log(Removal removal, std::string_view reason) {
+  spdlog::warn("Partition {} {}; discarding the local log at index {}", state_.partition_id, reason,
                state_.log.get_last_index());
   if (leadership_) {
     resign({});
@@ -241,7 +257,7 @@ bool RaftMember::admit_message(NodeId sender_id, const pb::RaftMessage& message)
       // Only the tombstone may store `term`: next to this log or its stored data, it would make
       // them look current.
       record_coverage("recovery.log_abandoned");
-      abandon_log({.term = term});
+      abandon_log({.term = term}, "was recovered by force");
     }
     return false;
   }
@@ -257,7 +273,7 @@ bool RaftMember::admit_message(NodeId sender_id, const pb::RaftMessage& message)
   if (crash_vector.get_incarnation(state_.node_id).loss_count > state_.incarnation.loss_count &&
       (recovery_.has_floor() || state_.log.get_last() != Position{})) {
     record_coverage("recovery.banned_member_returned");
-    abandon_log({.term = state_.term, .is_banned = true});
+    abandon_log({.term = state_.term, .is_banned = true}, "has declared this node lost");
     return false;
   }
   for (const NodeId node_id : recovery_.merge_crash_vector(crash_vector)) {
@@ -439,6 +455,7 @@ PartitionStatus RaftMember::get_status() const {
   const NodeSet voter_ids = log.get_configuration().get_all_voters();
   const NodeSet& learner_ids = log.get_configuration().learner_ids;
   PartitionStatus status{.partition_id = state_.partition_id,
+                         .log_id = state_.log_id,
                          .role = MemberRole::kFollower,
                          .term = state_.term,
                          .leader_id = leadership_ ? state_.node_id : follower_.get_leader_id(),
@@ -447,7 +464,13 @@ PartitionStatus RaftMember::get_status() const {
                          .last_index = log.get_last_index(),
                          .commit_index = log.get_commit_index(),
                          .applied_index = state_.applied_index,
-                         .snapshot_index = log.get_snapshot_index()};
+                         .snapshot_index = log.get_snapshot_index(),
+                         .has_payloads = log.has_payloads()};
+  // A new leader's commit index may be old until it has committed an entry of its term.
+  status.is_current = recovery_.is_complete() && has_leader() &&
+                      state_.applied_index == log.get_commit_index() &&
+                      log.get_position(log.get_commit_index()).term == state_.term &&
+                      (leadership_ || state_.applied_index >= follower_.get_leader_commit_index());
   if (leadership_) {
     status.role = MemberRole::kLeader;
   } else if (!recovery_.is_complete()) {
@@ -458,23 +481,41 @@ PartitionStatus RaftMember::get_status() const {
   if (!recovery_.is_complete() && !has_leader()) {
     std::ranges::copy(recovery_.find_unreachable_voters(), std::back_inserter(status.missing_ids));
   }
-  if (forced_recovery_.is_pending()) {
-    status.problem = "forced recovery waits for a second node and the cluster map";
-  } else if (!recovery_.has_floor() && !recovery_.find_wiped_majority().empty()) {
-    status.problem =
-        fmt::format("nodes [{}] have lost their logs; see `tickarena log force-recovery`",
-                    fmt::join(recovery_.find_wiped_majority(), ", "));
-  } else if (!recovery_.has_floor()) {
-    status.problem = fmt::format("recovery waits for answers from nodes [{}]",
-                                 fmt::join(recovery_.find_missing_voters(), ", "));
-  } else if (!recovery_.is_complete()) {
-    status.problem =
-        fmt::format("recovery waits for the log up to index {}", recovery_.get_floor().index);
-  } else if (log.get_configuration().is_reduced) {
-    status.problem = fmt::format("too few voters; waits for a majority of nodes [{}]",
-                                 fmt::join(log.get_configuration().get_members(), ", "));
-  }
+  status.problem = find_problem();
   return status;
+}
+
+std::string RaftMember::find_problem() const {
+  if (forced_recovery_.is_pending()) {
+    return "forced recovery waits for a second node, or a third of five, and the cluster map";
+  }
+  if (!recovery_.has_floor()) {
+    if (const NodeSet node_ids = recovery_.find_foreign_nodes();
+        !node_ids.empty() && recovery_.find_unreachable_voters().empty()) {
+      return fmt::format(
+          "the data directories of node {} and of nodes [{}] are of different cluster histories",
+          state_.node_id, fmt::join(node_ids, ", "));
+    }
+    if (const NodeSet node_ids = recovery_.find_wiped_majority(); !node_ids.empty()) {
+      return fmt::format("nodes [{}] have lost their logs; see `tickarena log force-recovery`",
+                         fmt::join(node_ids, ", "));
+    }
+    const NodeSet missing_ids = recovery_.find_missing_voters();
+    if (missing_ids.empty() && !has_leader() && recovery_.lacks_every_log()) {
+      return "no running member has a log; start one that has, or see `tickarena log "
+             "force-recovery`";
+    }
+    return fmt::format("recovery waits for answers from nodes [{}]", fmt::join(missing_ids, ", "));
+  }
+  if (!recovery_.is_complete()) {
+    return fmt::format("recovery waits for the log up to index {}", recovery_.get_floor().index);
+  }
+  if (const Configuration& configuration = state_.log.get_configuration();
+      configuration.is_reduced) {
+    return fmt::format("too few voters; waits for a majority of nodes [{}]",
+                       fmt::join(configuration.get_members(), ", "));
+  }
+  return {};
 }
 
 }  // namespace tickarena::raft

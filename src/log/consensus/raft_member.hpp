@@ -44,7 +44,7 @@ class RaftMember {
   void begin_write(pb::WalRecord& record) { durability_.begin_write(record, is_recovered()); }
   void finish_write();
   /// To be stored after begin_write() and finish_write(), before any message or record leaves.
-  [[nodiscard]] const std::optional<RestartMarker>& get_marker() const { return state_.marker; }
+  [[nodiscard]] std::optional<RestartMarker> get_marker() const { return state_.get_marker(); }
   void request_complete_record() { state_.log.request_complete_record(); }
 
   /// Returns a snapshot that the leader has sent, once, and otherwise null.
@@ -53,6 +53,11 @@ class RaftMember {
   void reject_received_snapshot() { follower_.reject_snapshot(); }
   /// Adopts a local or received `snapshot` once it is durable.
   void install_snapshot(SharedSnapshot snapshot);
+
+  /// Returns true if `message` shows that its sender's entries stem from other disks than these.
+  [[nodiscard]] bool has_foreign_origin(const pb::RaftMessage& message) const;
+  /// Ends this member, whose log has no payloads, because its partition was created again.
+  void discard_log();
 
   void set_initial_voters(const NodeSet& node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids) { state_.desired_ids = node_ids; }
@@ -96,7 +101,8 @@ class RaftMember {
   void handle_removal(NodeId sender_id, const pb::RaftMessage& message);
 
   void adopt_term(Term term);
-  void abandon_log(Removal removal);
+  void abandon_log(Removal removal, std::string_view reason);
+  [[nodiscard]] std::string find_problem() const;
   void start_generation(Term term);
   [[nodiscard]] bool has_leader() const { return leadership_ || follower_.get_leader_id(); }
   [[nodiscard]] bool has_recent_leader() const {

@@ -5,10 +5,22 @@
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
+namespace {
+
+/// Stands for the disks of a log that release 0.1.0 wrote, which recorded no disk ids.
+constexpr uint64_t kUnrecordedDiskId = 1;
+
+}  // namespace
 
 Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
     : state_(state), tombstone_(std::move(tombstone)) {
   if (state_.crash_vector.get_incarnation(state_.node_id) == Incarnation{}) {
+    if (state_.log.get_commit_index() != LogIndex{} &&
+        state_.context.get_history_id() == kUnidentifiedHistory) {
+      for (const NodeId node_id : state_.log.get_configuration().get_members()) {
+        state_.crash_vector.record_empty_disk(node_id, kUnrecordedDiskId);
+      }
+    }
     state_.crash_vector.record_empty_disk(state_.node_id, state_.context.generate_random());
   }
   if (state_.marker) {
@@ -91,7 +103,8 @@ Recovery::Answer Recovery::make_own_answer() const {
           .is_recovered = is_complete_,
           .is_intact = is_complete_ || state_.marker.has_value(),
           .has_recovered_on_disk = is_complete_ || state_.was_recovered,
-          .has_log = !is_behind_tombstone};
+          .has_log = !is_behind_tombstone,
+          .lost_position = state_.lost_position};
 }
 
 void Recovery::fill_response(pb::RecoveryResponse& response) const {
@@ -103,6 +116,7 @@ void Recovery::fill_response(pb::RecoveryResponse& response) const {
   response.set_is_intact(answer.is_intact);
   response.set_has_recovered_on_disk(answer.has_recovered_on_disk);
   response.set_has_log(answer.has_log);
+  encode(answer.lost_position, *response.mutable_lost_position());
   Position best_peer_last;
   for (const auto& [node_id, peer_answer] : answers_) {
     if (peer_answer.has_log && state_.context.is_alive(node_id)) {
@@ -174,15 +188,39 @@ NodeSet Recovery::find_wiped_majority() const {
   const Answer best = select_best_answer(true);
   NodeSet node_ids = best.configuration.voter_ids;
   const Answer own_answer = make_own_answer();
-  // An empty log alone may only have missed every entry.
   std::erase_if(node_ids, [&](NodeId node_id) {
-    return has_entries(node_id) || !state_.crash_vector.has_replaced_disk(node_id) ||
-           (node_id == state_.node_id ? own_answer : answers_.at(node_id)).has_recovered_on_disk;
+    const Answer* answer = node_id == state_.node_id ? &own_answer : find_countable_answer(node_id);
+    if (answer == nullptr) {
+      return true;
+    }
+    // An empty log alone may only have missed every entry.
+    const bool is_wiped = !has_entries(node_id) && !answer->has_recovered_on_disk &&
+                          state_.crash_vector.has_replaced_disk(node_id);
+    return !is_wiped && !answer->has_foreign_data && answer->lost_position <= best.last;
   });
   const bool is_majority =
       best.last != Position{} &&
       node_ids.size() >= get_majority_size(best.configuration.voter_ids.size());
   return is_majority ? node_ids : NodeSet{};
+}
+
+bool Recovery::lacks_every_log() const {
+  const Answer best = select_best_answer(true);
+  // A history begins with an entry of the controller's log.
+  const bool has_existed = state_.partition_id == kControllerPartitionId &&
+                           state_.context.get_history_id() != kNoHistory;
+  return best.last == Position{} &&
+         (best.configuration.is_empty() || has_existed || !find_foreign_nodes().empty());
+}
+
+NodeSet Recovery::find_foreign_nodes() const {
+  NodeSet node_ids;
+  for (const auto& [node_id, answer] : answers_) {
+    if (answer.has_foreign_data) {
+      node_ids.insert(node_id);
+    }
+  }
+  return node_ids;
 }
 
 bool Recovery::has_enough_answers(const NodeSet& voter_ids) const {
@@ -225,7 +263,9 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .is_recovered = response.is_recovered(),
                        .is_intact = response.is_intact(),
                        .has_recovered_on_disk = response.has_recovered_on_disk(),
-                       .has_log = response.has_log()};
+                       .has_log = response.has_log(),
+                       .has_foreign_data = response.has_foreign_data(),
+                       .lost_position = decode(response.lost_position())};
   if (!floor_ && find_best_answer().configuration != previous_configuration) {
     record_coverage("recovery.newer_configuration");
     expedite();
@@ -239,7 +279,7 @@ std::optional<Term> Recovery::evaluate_answers() {
   }
   const Answer best = select_best_answer(true);
   const Configuration& configuration = best.configuration;
-  if (configuration.is_empty() ||
+  if (configuration.is_empty() || lacks_every_log() ||
       (is_unverified_survivor(configuration) && state_.desired_ids.empty()) ||
       !has_enough_answers(configuration.voter_ids) ||
       !has_enough_answers(configuration.old_voter_ids) ||
@@ -300,7 +340,7 @@ void Recovery::update_completion() {
 }
 
 void Recovery::force_completion() {
-  floor_ = Position{};
+  floor_ = state_.lost_position = Position{};
   is_complete_ = true;
   contact_ids_.clear();
 }

@@ -26,6 +26,8 @@ class Recovery {
     bool is_intact = false;
     bool has_recovered_on_disk = false;
     bool has_log = false;
+    bool has_foreign_data = false;
+    Position lost_position;
   };
 
   /// `tombstone` is where this node last left the partition, if it ever did.
@@ -43,9 +45,14 @@ class Recovery {
   [[nodiscard]] NodeSet find_missing_voters() const;
   /// Returns those of find_missing_voters() that are down.
   [[nodiscard]] NodeSet find_unreachable_voters() const;
-  /// Returns the voters that have lost their disk, if they are a majority. The best remaining log
-  /// may then lack committed entries, so only a forced recovery continues it.
+  /// Returns the voters that have lost their disk, or entries that no log has, if they are a
+  /// majority. The best remaining log may then lack committed entries, so only a forced recovery
+  /// continues it.
   [[nodiscard]] NodeSet find_wiped_majority() const;
+  /// Returns true if no known member has an entry, and the partition must not start empty.
+  [[nodiscard]] bool lacks_every_log() const;
+  /// Returns the nodes that have answered with data of another history or log.
+  [[nodiscard]] NodeSet find_foreign_nodes() const;
 
   /// Merges a peer's crash vector, and returns the members whose incarnation has changed.
   std::vector<NodeId> merge_crash_vector(const CrashVector& crash_vector);

@@ -16,6 +16,18 @@ Replicator::Replicator(MemberState& state, const Configuration& configuration)
   append_configuration(configuration);
 }
 
+size_t Replicator::count_unsent_bytes(LogIndex index) const {
+  LogIndex first_index = index;
+  for (const auto& [node_id, follower] : followers_) {
+    const LogIndex sent_index =
+        follower.snapshot ? follower.snapshot->metadata.position.index : follower.sent_index;
+    if (is_responsive(node_id) && sent_index >= state_.log.get_base().index) {
+      first_index = std::min(first_index, sent_index);
+    }
+  }
+  return state_.log.count_bytes(first_index, index);
+}
+
 void Replicator::append_configuration(const Configuration& configuration) {
   const LogIndex previous_index = state_.log.get_last_index();
   pb::LogEntry entry;

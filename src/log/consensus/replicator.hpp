@@ -21,6 +21,9 @@ class Replicator {
   [[nodiscard]] MemberConditions get_conditions() const;
   /// Returns true if `node_id` has been in service for LogOptions::transfer_delay.
   [[nodiscard]] bool is_stable(NodeId node_id) const;
+  /// Returns the bytes of the entries through `index` that responsive followers have yet to be
+  /// sent, after the snapshot that they may be receiving.
+  [[nodiscard]] size_t count_unsent_bytes(LogIndex index) const;
 
   void append_configuration(const Configuration& configuration);
   void handle_append_response(NodeId node_id, const pb::RaftMessage& message);

@@ -51,6 +51,10 @@ void write_slot(char* slot, const Record& record) {
 }  // namespace
 
 RestartMarkerTable::RestartMarkerTable(std::span<char> memory) {
+  if (memory.size() >= sizeof(ClusterHistoryId)) {
+    history_bytes_ = memory.last(sizeof(ClusterHistoryId));
+    memory = memory.first(memory.size() - history_bytes_.size());
+  }
   for (; memory.size() >= kSlotBytes; memory = memory.subspan(kSlotBytes)) {
     if (const std::optional<Record> record = read_slot(memory.data())) {
       slots_[PartitionId{static_cast<uint32_t>(record->partition_id)}] = memory.data();
@@ -66,6 +70,18 @@ std::map<PartitionId, RestartMarker> RestartMarkerTable::read_markers() const {
     markers[partition_id] = read_slot(slot)->marker;
   }
   return markers;
+}
+
+void RestartMarkerTable::set_history_id(ClusterHistoryId history_id) {
+  if (history_bytes_.empty()) {
+    return;
+  }
+  ClusterHistoryId previous_id;
+  std::memcpy(&previous_id.value, history_bytes_.data(), sizeof(previous_id.value));
+  while (!are_histories_compatible(previous_id, history_id) && !slots_.empty()) {
+    write_marker(slots_.begin()->first, std::nullopt);
+  }
+  std::memcpy(history_bytes_.data(), &history_id.value, sizeof(history_id.value));
 }
 
 void RestartMarkerTable::write_marker(PartitionId partition_id,

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/cluster_history.hpp"
 #include "log/consensus/configuration.hpp"
 #include "log/consensus/crash_vector.hpp"
 
@@ -13,6 +14,7 @@ namespace tickarena::raft {
 /// What a recovered member has synced, recorded outside its data directory before it responds. A
 /// disk that holds all of it has lost no vote and no acknowledged entry.
 struct RestartMarker {
+  /// Zero in a marker that certifies no disk, and only records that `position` was lost.
   Incarnation incarnation;
   Term term;
   /// In the log, or covered by the snapshot.
@@ -31,8 +33,12 @@ class RestartMarkerTable {
   [[nodiscard]] std::map<PartitionId, RestartMarker> read_markers() const;
   /// An empty `marker` erases. A partition for which `memory` has no room gets no marker.
   void write_marker(PartitionId partition_id, const std::optional<RestartMarker>& marker);
+  /// Erases all markers if they are of a history other than `history_id`.
+  void set_history_id(ClusterHistoryId history_id);
 
  private:
+  /// The last bytes of the memory; empty if it is too small.
+  std::span<char> history_bytes_;
   std::map<PartitionId, char*> slots_;
   std::vector<char*> free_slots_;
 };

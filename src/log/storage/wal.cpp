@@ -67,7 +67,8 @@ Result<void> visit_blocks(const std::string& path, ByteView content,
 }  // namespace
 
 Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions options,
-                                       const BatchVisitor& visitor) {
+                                       const BatchVisitor& visitor,
+                                       const std::function<Result<void>()>& validate) {
   if (options.segment_bytes == 0 || options.segment_bytes % kWalBlockSize != 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "segment_bytes={} is not a positive multiple of {}", options.segment_bytes,
@@ -98,6 +99,9 @@ Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions opti
   while (auto batch = assembler.take_batch()) {
     visitor(batch->first, batch->second);
     last_batch = std::move(batch->second);
+  }
+  if (validate) {
+    TICKARENA_RETURN_IF_ERROR(validate());
   }
   if (last_batch) {
     // Its sync may have failed or never run, and another sync would not show that.
@@ -222,6 +226,7 @@ void Wal::write_pending_batch() {
     }
     return {};
   };
+  pending_batch_->started_at = environment_.get_time();
   environment_.run_task(
       TaskQueue::kLog, kNever,
       [pending = pending_batch_, write_extents] { pending->result = write_extents(*pending); },
@@ -236,6 +241,7 @@ void Wal::finish_write() {
     return;
   }
   error_.reset();
+  last_write_duration_ = environment_.get_time() - pending_batch_->started_at;
   environment_.get_metrics().wal_sync.record(environment_.get_time() -
                                              pending_batch_->submitted_at);
   const Task completion = std::move(pending_batch_->completion);

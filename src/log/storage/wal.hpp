@@ -32,9 +32,11 @@ class Wal {
 
   /// Blocks while it passes every intact batch to `visitor`, in order. That may include released
   /// batches and a repeated one, and leaves out damaged ones. What was visited is durable once a
-  /// later append() has completed.
+  /// later append() has completed. `validate` runs after the last visit and before any write; its
+  /// error is returned.
   static Result<std::unique_ptr<Wal>> open(Environment& environment, WalOptions options,
-                                           const BatchVisitor& visitor);
+                                           const BatchVisitor& visitor,
+                                           const std::function<Result<void>()>& validate = {});
 
   /// Visits the batches as open() does, but changes no file.
   static Result<void> read_batches(FileSystem& file_system, const std::string& directory,
@@ -59,6 +61,8 @@ class Wal {
   [[nodiscard]] bool is_using_reserve() const {
     return has_failed_preparation_ && get_free_bytes() < get_reserve_bytes();
   }
+  /// Returns the time that the last batch took, without any wait for a free segment.
+  [[nodiscard]] Duration get_last_write_duration() const { return last_write_duration_; }
   /// Returns the failure that delays the current batch, if any.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
@@ -83,6 +87,7 @@ class Wal {
   struct PendingBatch {
     uint64_t sequence = 0;
     Instant submitted_at;
+    Instant started_at;
     Bytes batch;
     Task completion;
     /// Empty until enough free segments exist.
@@ -127,6 +132,7 @@ class Wal {
   Instant write_retry_time_ = kNever;
   Instant preparation_retry_time_ = kNever;
   std::optional<Error> error_;
+  Duration last_write_duration_{};
 };
 
 }  // namespace tickarena

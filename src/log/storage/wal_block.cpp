@@ -10,7 +10,7 @@ namespace {
 
 // Layout: checksum of the rest of the block (8 bytes), version (4), then the fields of WalBlock.
 // Every later version must keep the first two, so that it is told apart from damage.
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 constexpr size_t kChecksumSize = sizeof(uint64_t);
 constexpr size_t kHeaderSize = 36;
 constexpr size_t kPayloadSize = kWalBlockSize - kHeaderSize;
@@ -55,9 +55,9 @@ Result<WalBlock> decode_wal_block(ByteView block) {
   if (checksum != hash_bytes(content, kWalChecksumSeed)) {
     return make_error(ErrorCode::kCorruptData, "checksum={:x} does not match the block", checksum);
   }
-  if (version != kVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "WAL version={} is not the supported {}",
-                      version, kVersion);
+  if (version == 0 || version > kVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "WAL version={} is not in the supported range 1 to {}", version, kVersion);
   }
   WalBlock result{.sequence = reader.read<uint64_t>(),
                   .batch_hash = reader.read<uint64_t>(),

@@ -12,7 +12,7 @@
 namespace tickarena {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 /// Between two maps that differ in loads alone.
 constexpr Duration kUpdateInterval = 500ms;
 /// Changes within this time share one map.
@@ -94,6 +94,7 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   drained_ids_.clear();
   revocations_.clear();
   partitions_.clear();
+  history_id_ = kNoHistory;
 }
 
 Result<void> Controller::check_entry(ByteView payload) const {
@@ -101,11 +102,15 @@ Result<void> Controller::check_entry(ByteView payload) const {
 }
 
 void Controller::apply_entry(const CommittedEntry& entry) {
+  const ClusterHistoryId previous_id = history_id_;
   if (const Result<void> result = apply_update(entry.payload); !result) {
     fail_assertion(__FILE__, __LINE__, result.error().message);
   }
   if (leadership_) {
     leadership_->has_unapplied_proposal = false;
+    if (history_id_ != previous_id) {
+      cluster_.announce_leadership(kControllerPartitionId, leadership_->term, true);
+    }
     schedule_update();
   }
 }
@@ -113,10 +118,11 @@ void Controller::apply_entry(const CommittedEntry& entry) {
 void Controller::on_leadership_gained(Term term) {
   const Instant now = environment_.get_time();
   leadership_ = Leadership{.term = term, .next_rebalance_time = now + options_.rebalance_interval};
+  leadership_->reports_complete_time = now + kReportTimeout;
   // The last map stands in for the reports that have not arrived yet.
   for (const auto& [node_id, description] : nodes_) {
     NodeStatus& status = leadership_->statuses[node_id];
-    status.last_seen_time = now;
+    status.last_seen_time = status.last_usable_time = now;
     if (const pb::NodeEntry* entry = cluster_.find_node(node_id)) {
       status.is_alive = entry->is_alive() && network_.is_connected(node_id);
       status.load = entry->load();
@@ -125,7 +131,11 @@ void Controller::on_leadership_gained(Term term) {
   for (const pb::PartitionEntry& partition : cluster_.get_map().partitions()) {
     leadership_->partition_loads[PartitionId{partition.partition_id()}] = partition.load();
   }
-  cluster_.announce_leadership(kControllerPartitionId, term, true);
+  // The announcement tells all nodes which history is current, so that must be committed first.
+  if (history_id_ != kNoHistory) {
+    log_host_.observe_history(history_id_, /*is_current=*/true);
+    cluster_.announce_leadership(kControllerPartitionId, term, true);
+  }
 }
 
 void Controller::on_leadership_lost() {
@@ -162,10 +172,14 @@ Result<void> Controller::apply_update(ByteView bytes) {
   if (!update.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return make_error(ErrorCode::kCorruptData, "a controller record cannot be parsed");
   }
-  if (update.format_version() != kFormatVersion) {
+  if (update.format_version() == 0 || update.format_version() > kFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "a controller record has format version {}, expected {}",
+                      "a controller record has format version {}, expected 1 to {}",
                       update.format_version(), kFormatVersion);
+  }
+  if (update.cluster_history_id() != 0) {
+    history_id_ = {update.cluster_history_id()};
+    log_host_.observe_history(history_id_, /*is_current=*/false);
   }
   for (const pb::NodeDescription& description : update.nodes()) {
     nodes_[NodeId{description.node_id()}] = description;
@@ -233,7 +247,9 @@ void Controller::answer_partition_query(NodeId node_id, const pb::PartitionQuery
     return;
   }
   log_host_.request_read_index(kControllerPartitionId, [this, node_id, query](Result<void> result) {
-    if (result && !partitions_.contains({query.partition_id()})) {
+    const auto entry = partitions_.find({query.partition_id()});
+    if (result &&
+        (entry == partitions_.end() || entry->second.phase() == pb::PARTITION_PHASE_PENDING)) {
       result =
           make_error(ErrorCode::kNotFound, "partition_id={} does not exist", query.partition_id());
     }
@@ -275,7 +291,17 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
   if (!status.is_alive || status.load.is_stopping() != report.load().is_stopping()) {
     schedule_update();
   }
-  status = {.last_seen_time = environment_.get_time(), .is_alive = true, .load = report.load()};
+  const Instant now = environment_.get_time();
+  const bool stays_unusable = report.load().is_disk_unusable() && nodes_.contains(node_id);
+  status = {.last_seen_time = now,
+            .last_usable_time = stays_unusable ? status.last_usable_time : now,
+            .is_alive = true,
+            .load = report.load()};
+  leadership_->tracker.record_report(node_id, report);
+  if (!report.members().empty() && !partitions_.empty() &&
+      partitions_.rbegin()->second.phase() == pb::PARTITION_PHASE_PENDING) {
+    schedule_update();
+  }
   for (const pb::PartitionLoad& load : report.partition_loads()) {
     leadership_->partition_loads[PartitionId{load.partition_id()}] = load;
   }
@@ -304,8 +330,19 @@ Instant Controller::poll() {
   const Instant now = environment_.get_time();
   if (now >= leadership_->next_update_time) {
     leadership_->next_update_time = now + scale_with_cluster(kUpdateInterval, nodes_.size());
+    if (history_id_ == kNoHistory) {
+      if (!leadership_->has_unapplied_proposal) {
+        pb::ControllerUpdate update;
+        update.set_cluster_history_id(log_host_.choose_history_id().value);
+        propose_update(update);
+      }
+      return leadership_->next_update_time;
+    }
     for (auto& [node_id, status] : leadership_->statuses) {
       status.is_alive &= now - status.last_seen_time < kReportTimeout;
+      if (!status.is_alive) {
+        leadership_->tracker.forget_node(node_id);
+      }
     }
     ++leadership_->map_sequence;
     cluster_.publish_map(make_map());
@@ -333,52 +370,81 @@ void Controller::propose_changes(Instant now) {
   write_revocations(std::exchange(leadership_->unsaved_revocations, {}),
                     *update.mutable_revocations());
   add_next_request(update);
+  leadership_->tracker.add_phase_changes(partitions_, update);
+  if (update.partitions().empty()) {
+    add_planned_partitions(now, update);
+  }
+  if (update.ByteSizeLong() > 0) {
+    propose_update(update);
+  }
+}
+
+void Controller::add_planned_partitions(Instant now, pb::ControllerUpdate& update) {
   PlannerInput input = make_planner_input(now);
   if (input.allows_rebalancing) {
     leadership_->next_rebalance_time = now + options_.rebalance_interval;
   }
   for (const PlannedPartition& planned : plan_partitions(std::move(input))) {
     pb::PartitionEntry& partition = *update.add_partitions();
-    partition.set_partition_id(planned.partition_id.value);
+    const auto existing = partitions_.find(planned.partition_id);
+    const bool is_new = existing == partitions_.end();
+    if (is_new) {
+      partition.set_partition_id(planned.partition_id.value);
+      partition.set_log_id(environment_.generate_random() >> (64 - kLogAttemptShift) | 1);
+      partition.set_phase(planned.partition_id <= leadership_->tracker.get_last_partition_id()
+                              ? pb::PARTITION_PHASE_UNIDENTIFIED
+                              : pb::PARTITION_PHASE_PENDING);
+    } else {
+      partition = existing->second;
+      partition.clear_desired_node_ids();
+    }
     for (const NodeId node_id : planned.node_ids) {
       partition.add_desired_node_ids(node_id.value);
     }
-    const auto existing = partitions_.find(planned.partition_id);
-    if (existing == partitions_.end()) {
+    const bool is_pending = partition.phase() == pb::PARTITION_PHASE_PENDING;
+    if (is_pending) {
       *partition.mutable_initial_node_ids() = partition.desired_node_ids();
-    } else {
-      *partition.mutable_initial_node_ids() = existing->second.initial_node_ids();
+    }
+    if (is_pending && !is_new) {
+      record_coverage("controller.creation_repeated");
+      spdlog::info("creating partition {} again on nodes {}", planned.partition_id,
+                   planned.node_ids);
+      partition.set_log_id(get_next_attempt({partition.log_id()}).value);
+    } else if (!is_new) {
       record_coverage("controller.move_partition");
       spdlog::info("moving partition {} to nodes {}", planned.partition_id, planned.node_ids);
     }
     leadership_->next_rebalance_time = now + options_.rebalance_interval;
   }
-  if (update.ByteSizeLong() > 0) {
-    update.set_format_version(kFormatVersion);
-    // After a failure, the next reports and the next plan yield the same changes again.
-    leadership_->has_unapplied_proposal =
-        log_host_.propose(kControllerPartitionId, update.SerializeAsString()).has_value();
-    if (!leadership_->has_unapplied_proposal && leadership_->proposed_request) {
-      send_response(*std::exchange(leadership_->proposed_request, std::nullopt),
-                    make_error(ErrorCode::kNoQuorum, "the controller's log refused the change"));
-    }
+}
+
+void Controller::propose_update(pb::ControllerUpdate& update) {
+  update.set_format_version(kFormatVersion);
+  // After a failure, the next reports and the next plan yield the same changes again.
+  leadership_->has_unapplied_proposal =
+      log_host_.propose(kControllerPartitionId, update.SerializeAsString()).has_value();
+  if (!leadership_->has_unapplied_proposal && leadership_->proposed_request) {
+    send_response(*std::exchange(leadership_->proposed_request, std::nullopt),
+                  make_error(ErrorCode::kNoQuorum, "the controller's log refused the change"));
   }
 }
 
-PlannerInput Controller::make_planner_input(Instant now) const {
+PlannerInput Controller::make_planner_input(Instant now) {
   PlannerInput input{.replication_factor = options_.replication_factor,
                      .partitions_per_sequencer = options_.partitions_per_sequencer,
                      .allows_rebalancing = now >= leadership_->next_rebalance_time};
+  input.partition_count_min = leadership_->tracker.get_last_partition_id().value;
   for (const auto& [node_id, description] : nodes_) {
     if (description.role() != pb::NODE_ROLE_SEQUENCER) {
       continue;
     }
     const NodeStatus& status = leadership_->statuses.at(node_id);
     SequencerState state = SequencerState::kDown;
+    const bool is_usable = status.is_alive && !status.load.is_disk_unusable();
     if (drained_ids_.contains(node_id) ||
-        (!status.is_alive && now - status.last_seen_time > options_.replacement_delay)) {
+        (!is_usable && now - status.last_usable_time > options_.replacement_delay)) {
       state = SequencerState::kLost;
-    } else if (status.is_alive) {
+    } else if (is_usable) {
       state = status.load.is_degraded() || status.load.is_stopping() ? SequencerState::kDegraded
                                                                      : SequencerState::kHealthy;
     }
@@ -388,6 +454,11 @@ PlannerInput Controller::make_planner_input(Instant now) const {
     PlannedPartition& planned = input.partitions.emplace_back(PlannedPartition{partition_id});
     for (const uint32_t node_id : partition.desired_node_ids()) {
       planned.node_ids.push_back(NodeId{node_id});
+    }
+    planned.is_pending = partition.phase() == pb::PARTITION_PHASE_PENDING;
+    if (planned.is_pending) {
+      planned.leaderless_duration =
+          leadership_->tracker.measure_leaderless_duration(partition, now);
     }
     if (const auto load = leadership_->partition_loads.find(partition_id);
         load != leadership_->partition_loads.end()) {
@@ -407,6 +478,7 @@ bool Controller::is_partition_member(NodeId node_id) const {
 pb::ClusterMap Controller::make_map() const {
   pb::ClusterMap map;
   map.set_term(leadership_->term.value);
+  map.set_cluster_history_id(history_id_.value);
   map.set_sequence(leadership_->map_sequence);
   for (const ControllerAddress& controller : cluster_.get_controllers()) {
     map.add_controller_node_ids(controller.node_id.value);
@@ -422,8 +494,14 @@ pb::ClusterMap Controller::make_map() const {
                           (status.is_alive && status.load.is_stopping()));
   }
   for (const auto& [partition_id, partition] : partitions_) {
+    if (partition.phase() == pb::PARTITION_PHASE_PENDING) {
+      *map.add_pending_partitions() = partition;
+      continue;
+    }
     pb::PartitionEntry& entry = *map.add_partitions();
     entry = partition;
+    entry.set_has_no_log(environment_.get_time() >= leadership_->reports_complete_time &&
+                         !leadership_->tracker.has_log(partition));
     if (const auto load = leadership_->partition_loads.find(partition_id);
         load != leadership_->partition_loads.end()) {
       *entry.mutable_load() = load->second;

@@ -9,6 +9,7 @@
 #include "log/consensus/log_host.hpp"
 #include "proto/controller.pb.h"
 #include "roles/controller/partition_planner.hpp"
+#include "roles/controller/partition_tracker.hpp"
 
 namespace tickarena {
 
@@ -39,6 +40,8 @@ class Controller final : private StateMachineProvider,
   struct NodeStatus {
     /// The last report, or the start of this leadership.
     Instant last_seen_time;
+    /// The same, of the reports without NodeLoad.is_disk_unusable.
+    Instant last_usable_time;
     bool is_alive = false;
     pb::NodeLoad load;
   };
@@ -54,6 +57,9 @@ class Controller final : private StateMachineProvider,
     uint64_t map_sequence = 0;
     std::map<NodeId, NodeStatus> statuses;
     std::map<PartitionId, pb::PartitionLoad> partition_loads;
+    PartitionTracker tracker;
+    /// By then every live node has reported.
+    Instant reports_complete_time{};
     /// Reported descriptions that differ from the replicated ones.
     std::map<NodeId, pb::NodeDescription> unsaved_nodes;
     std::map<std::string, int64_t> unsaved_revocations;
@@ -87,7 +93,9 @@ class Controller final : private StateMachineProvider,
   void send_response(const QueuedRequest& queued, const Result<void>& result);
   void schedule_update();
   void propose_changes(Instant now);
-  [[nodiscard]] PlannerInput make_planner_input(Instant now) const;
+  void add_planned_partitions(Instant now, pb::ControllerUpdate& update);
+  void propose_update(pb::ControllerUpdate& update);
+  [[nodiscard]] PlannerInput make_planner_input(Instant now);
   [[nodiscard]] bool is_partition_member(NodeId node_id) const;
   [[nodiscard]] pb::ClusterMap make_map() const;
 
@@ -100,7 +108,8 @@ class Controller final : private StateMachineProvider,
   std::set<NodeId> drained_ids_;
   /// The time of each revocation, by subject.
   std::map<std::string, int64_t> revocations_;
-  std::map<PartitionId, pb::PartitionEntry> partitions_;
+  PartitionEntries partitions_;
+  ClusterHistoryId history_id_;
   std::optional<Leadership> leadership_;
 };
 

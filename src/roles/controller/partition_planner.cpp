@@ -10,6 +10,11 @@
 namespace tickarena {
 namespace {
 
+/// A pending partition without a leader is created again after the first time if a member is not
+/// healthy, and otherwise after the second.
+constexpr Duration kFailedCreationTimeout = 2s;
+constexpr Duration kCreationTimeout = 20s;
+
 /// Returns what a move for balance must gain: the partition's cost, plus a share of its measured
 /// part, so that noise moves nothing.
 double get_move_threshold(const PlannedPartition& partition) {
@@ -30,11 +35,14 @@ class Planner {
 
   std::vector<PlannedPartition> plan() {
     replace_lost_members();
+    repeat_creations();
     create_partitions();
-    const bool is_settled = std::ranges::none_of(nodes_, [](const auto& entry) {
-      return entry.second.state == SequencerState::kDegraded ||
-             entry.second.state == SequencerState::kDown;
-    });
+    const bool is_settled =
+        std::ranges::none_of(input_.partitions, &PlannedPartition::is_pending) &&
+        std::ranges::none_of(nodes_, [](const auto& entry) {
+          return entry.second.state == SequencerState::kDegraded ||
+                 entry.second.state == SequencerState::kDown;
+        });
     if (changes_.empty() && is_settled && input_.allows_rebalancing && !move_member()) {
       move_leader();
     }
@@ -67,16 +75,20 @@ class Planner {
                     1);
   }
 
+  bool is_healthy(NodeId node_id) { return nodes_[node_id].state == SequencerState::kHealthy; }
+
   /// Returns how many of `node_ids` share the zone of `node_id`.
   auto count_zone_peers(NodeId node_id, const std::vector<NodeId>& node_ids) {
     return std::ranges::count_if(
         node_ids, [&](NodeId other_id) { return nodes_[other_id].zone == nodes_[node_id].zone; });
   }
 
-  /// Returns the best live node to join `node_ids`.
-  std::optional<NodeId> select_member(const std::vector<NodeId>& node_ids) {
+  /// Returns the best live node to join `node_ids`. With `prefers_healthy`, health outranks zones.
+  std::optional<NodeId> select_member(const std::vector<NodeId>& node_ids,
+                                      bool prefers_healthy = false) {
     const auto get_cost = [&](NodeId node_id) {
-      return std::tuple(count_zone_peers(node_id, node_ids), nodes_[node_id].member_cost);
+      return std::tuple(prefers_healthy && !is_healthy(node_id),
+                        count_zone_peers(node_id, node_ids), nodes_[node_id].member_cost);
     };
     std::optional<NodeId> best_id;
     for (const auto& [node_id, node] : nodes_) {
@@ -100,31 +112,58 @@ class Planner {
       std::vector<NodeId> node_ids = partition.node_ids;
       const auto lost_id = std::ranges::find(node_ids, SequencerState::kLost,
                                              [&](NodeId node_id) { return nodes_[node_id].state; });
-      if (lost_id == node_ids.end()) {
+      if (lost_id == node_ids.end() || partition.is_pending) {
         continue;
       }
       node_ids.erase(lost_id);
-      if (const std::optional<NodeId> spare_id = select_member(node_ids)) {
+      if (const std::optional<NodeId> spare_id =
+              select_member(node_ids, /*prefers_healthy=*/true)) {
         node_ids.push_back(*spare_id);
         change_partition(partition, std::move(node_ids));
       }
     }
   }
 
+  [[nodiscard]] size_t count_live_nodes() const {
+    return std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.is_alive(); });
+  }
+
+  /// Requires as many live nodes as the replication factor.
+  std::vector<NodeId> select_initial_members(bool prefers_healthy) {
+    std::vector<NodeId> node_ids;
+    while (node_ids.size() < input_.replication_factor) {
+      node_ids.push_back(*select_member(node_ids, prefers_healthy));
+    }
+    select_leader(node_ids);
+    return node_ids;
+  }
+
+  void repeat_creations() {
+    for (const PlannedPartition& partition : input_.partitions) {
+      if (partition.leaderless_duration < kFailedCreationTimeout ||
+          count_live_nodes() < input_.replication_factor) {
+        continue;
+      }
+      std::vector<NodeId> node_ids = select_initial_members(/*prefers_healthy=*/true);
+      const bool omits_failed_node = std::ranges::any_of(partition.node_ids, [&](NodeId node_id) {
+        return !is_healthy(node_id) && std::ranges::count(node_ids, node_id) == 0;
+      });
+      if (omits_failed_node || partition.leaderless_duration >= kCreationTimeout) {
+        change_partition(partition, std::move(node_ids));
+      }
+    }
+  }
+
   void create_partitions() {
-    const size_t alive_count =
-        std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.is_alive(); });
+    const size_t alive_count = count_live_nodes();
     if (alive_count < input_.replication_factor) {
       return;
     }
-    const size_t partition_count =
-        std::min<size_t>(alive_count * input_.partitions_per_sequencer, kPartitionIdLimit - 1);
+    const size_t partition_count = std::min<size_t>(
+        std::max(alive_count * input_.partitions_per_sequencer, input_.partition_count_min),
+        kPartitionIdLimit - 1);
     for (size_t id = input_.partitions.size() + 1; id <= partition_count; ++id) {
-      std::vector<NodeId> node_ids;
-      while (node_ids.size() < input_.replication_factor) {
-        node_ids.push_back(*select_member(node_ids));
-      }
-      select_leader(node_ids);
+      std::vector<NodeId> node_ids = select_initial_members(/*prefers_healthy=*/false);
       const PartitionId partition_id{static_cast<uint32_t>(id)};
       count_partition(changes_.emplace_back(PlannedPartition{partition_id, std::move(node_ids)}),
                       1);

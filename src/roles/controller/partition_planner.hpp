@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/time.hpp"
 
 namespace tickarena {
 
@@ -11,7 +12,8 @@ enum class SequencerState {
   kHealthy,
   /// Alive, but recovering or backfilling.
   kDegraded,
-  /// Not reporting, for less than the replacement delay. It keeps its partitions.
+  /// Not reporting or without a usable disk, for less than the replacement delay. It keeps its
+  /// partitions.
   kDown,
   /// Drained, or down for longer than the replacement delay. Its partitions move to spares.
   kLost,
@@ -29,6 +31,10 @@ struct PlannedPartition {
   std::vector<NodeId> node_ids;
   /// See get_partition_cost().
   double cost = 1;
+  /// True until the partition has had a leader. Its members cannot be changed before that.
+  bool is_pending = false;
+  /// For how long a pending partition has been without a leader.
+  Duration leaderless_duration{};
 
   bool operator==(const PlannedPartition&) const = default;
 };
@@ -41,14 +47,17 @@ struct PlannerInput {
   size_t partitions_per_sequencer = 4;
   /// Allows moves whose only purpose is balance.
   bool allows_rebalancing = true;
+  /// Partitions up to this id are created however few sequencers there are.
+  size_t partition_count_min = 0;
 };
 
 /// Returns a partition's work relative to that of an idle one.
 [[nodiscard]] double get_partition_cost(uint32_t live_arena_count, uint32_t commands_per_s);
 
 /// Returns the partitions to create or change next: replacements of lost members first, then new
-/// partitions, and otherwise at most one move toward even costs. Members of a partition are in
-/// distinct zones where possible. Applied repeatedly, the result becomes empty.
+/// partitions and new attempts at pending ones, and otherwise at most one move toward even costs.
+/// Members of a partition are in distinct zones where possible. Applied repeatedly, the result
+/// becomes empty.
 [[nodiscard]] std::vector<PlannedPartition> plan_partitions(PlannerInput input);
 
 }  // namespace tickarena

@@ -8,6 +8,25 @@ namespace {
 /// Lets a link reopen before leadership moves.
 constexpr Duration kIsolationDelay = 400ms;
 
+std::vector<NodeId> convert_node_ids(const google::protobuf::RepeatedField<uint32_t>& values) {
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(values.size());
+  for (const uint32_t value : values) {
+    node_ids.push_back({value});
+  }
+  return node_ids;
+}
+
+void write_member(const PartitionStatus& status, pb::MemberReport& member) {
+  member.set_partition_id(status.partition_id.value);
+  member.set_log_id(status.log_id.value);
+  for (const NodeId node_id : status.voter_ids) {
+    member.add_voter_ids(node_id.value);
+  }
+  member.set_is_leader(status.role == MemberRole::kLeader && status.commit_index != LogIndex{});
+  member.set_has_payloads(status.has_payloads);
+}
+
 }  // namespace
 
 LogSupervisor::LogSupervisor(Environment& environment, ClusterClient& cluster, LogHost& log_host)
@@ -16,12 +35,35 @@ LogSupervisor::LogSupervisor(Environment& environment, ClusterClient& cluster, L
       log_host_(log_host),
       linked_at_(environment.get_time()) {
   cluster.add_observer(*this);
+  cluster.set_history_store(log_host);
+}
+
+void LogSupervisor::on_map_changed() {
+  const pb::ClusterMap& map = cluster_.get_map();
+  for (const auto* entries : {&map.partitions(), &map.pending_partitions()}) {
+    for (const pb::PartitionEntry& entry : *entries) {
+      const PartitionId partition_id{entry.partition_id()};
+      const auto phase = static_cast<PartitionPhase>(entry.phase());
+      if (partition_id == kControllerPartitionId) {
+        continue;
+      }
+      log_host_.set_log_id(partition_id, {entry.log_id()}, phase);
+      log_host_.set_desired_voters(partition_id, convert_node_ids(entry.desired_node_ids()));
+      if (phase == PartitionPhase::kPending) {
+        log_host_.create_partition(partition_id, convert_node_ids(entry.initial_node_ids()));
+      } else if (entry.has_no_log() && !cluster_.find_leader(partition_id)) {
+        log_host_.create_empty_member(partition_id);
+      }
+    }
+  }
 }
 
 void LogSupervisor::add_load(pb::NodeReport& report) {
   update_penalty();
   pb::NodeLoad& load = *report.mutable_load();
   load.set_is_degraded(!log_host_.is_healthy());
+  load.set_is_disk_unusable(!log_host_.is_disk_working());
+  report.set_last_partition_id(log_host_.get_last_partition_id().value);
   if (load.is_degraded()) {
     load.set_problem("the log is recovering or cannot be written; see `tickarena log status`");
   }
@@ -29,6 +71,9 @@ void LogSupervisor::add_load(pb::NodeReport& report) {
     const bool is_arena_partition = status.partition_id != kControllerPartitionId;
     load.set_member_count(load.member_count() + (is_arena_partition ? 1 : 0));
     load.set_leader_count(load.leader_count() + (status.role == MemberRole::kLeader ? 1 : 0));
+    if (is_arena_partition && status.last_index != LogIndex{}) {
+      write_member(status, *report.add_members());
+    }
     for (const NodeId node_id : status.missing_ids) {
       if (std::ranges::count(report.missing_member_ids(), node_id.value) == 0) {
         report.add_missing_member_ids(node_id.value);

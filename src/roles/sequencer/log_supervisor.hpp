@@ -5,13 +5,15 @@
 
 namespace tickarena {
 
-/// Connects a sequencer's log to its place in the cluster: reports whether the members are ready,
-/// and gives up leadership while the node drains or does not reach the nodes that a leader serves.
+/// Connects a sequencer's log to its place in the cluster: passes on the map's partitions, reports
+/// whether the members are ready, and gives up leadership while the node drains or does not reach
+/// the nodes that a leader serves.
 class LogSupervisor final : private ClusterObserver {
  public:
   LogSupervisor(Environment& environment, ClusterClient& cluster, LogHost& log_host);
 
  private:
+  void on_map_changed() override;
   void add_load(pb::NodeReport& report) override;
 
   void update_penalty();

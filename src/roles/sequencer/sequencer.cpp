@@ -20,15 +20,6 @@ namespace {
 constexpr Duration kBlobMaintenanceInterval = 250ms;
 constexpr size_t kSubjectBytesMax = 128;
 
-std::vector<NodeId> convert_node_ids(const google::protobuf::RepeatedField<uint32_t>& values) {
-  std::vector<NodeId> node_ids;
-  node_ids.reserve(values.size());
-  for (const uint32_t value : values) {
-    node_ids.push_back({value});
-  }
-  return node_ids;
-}
-
 /// Returns the arena that `message`, which is not a batch of hash reports, is about.
 ArenaId get_arena_id(const pb::SimulatorMessage& message) {
   switch (message.body_case()) {
@@ -109,13 +100,6 @@ class Sequencer::Implementation final : private StateMachineProvider,
   }
 
   void on_map_changed() override {
-    for (const pb::PartitionEntry& entry : cluster_.get_map().partitions()) {
-      if (const PartitionId partition_id{entry.partition_id()};
-          partition_id != kControllerPartitionId) {
-        node_.log_host.create_partition(partition_id, convert_node_ids(entry.initial_node_ids()));
-        node_.log_host.set_desired_voters(partition_id, convert_node_ids(entry.desired_node_ids()));
-      }
-    }
     node_.simulators.update();
     visit_leaders([](PartitionLeader& leader) { leader.synchronize_simulators(); });
   }

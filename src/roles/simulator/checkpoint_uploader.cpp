@@ -29,12 +29,21 @@ void CheckpointUploader::add_state(const ReplicaKey& key,
         checkpoint->digest = hash_bytes(checkpoint->data);
         state.reset();
       },
-      [this, checkpoint] { report_checkpoint(checkpoint->key.arena_id, checkpoint); });
+      [this, checkpoint, discard_count = discard_count_] {
+        --waiting_copy_count_;
+        if (discard_count == discard_count_) {
+          report_checkpoint(checkpoint->key.arena_id, checkpoint);
+        }
+      });
+}
+
+void CheckpointUploader::discard_checkpoints() {
+  ++discard_count_;
+  checkpoints_.clear();
 }
 
 void CheckpointUploader::report_checkpoint(ArenaId arena_id,
                                            const std::shared_ptr<Checkpoint>& checkpoint) {
-  --waiting_copy_count_;
   std::shared_ptr<Checkpoint>& newest = checkpoints_[arena_id];
   if (newest && std::pair(newest->key.generation, newest->tick) >
                     std::pair(checkpoint->key.generation, checkpoint->tick)) {
@@ -67,7 +76,11 @@ void CheckpointUploader::handle_upload_request(const pb::CheckpointUploadRequest
         upload.set_tick(checkpoint->tick.value);
         upload.set_data(compress_blob(checkpoint->data));
       },
-      [this, arena_id, message] { leaders_.send_message(arena_id, *message, Lane::kBulk); });
+      [this, arena_id, message, discard_count = discard_count_] {
+        if (discard_count == discard_count_) {
+          leaders_.send_message(arena_id, *message, Lane::kBulk);
+        }
+      });
   checkpoints_.erase(entry);
 }
 

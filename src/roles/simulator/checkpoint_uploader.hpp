@@ -22,6 +22,8 @@ class CheckpointUploader {
   [[nodiscard]] bool has_capacity() const;
   void add_state(const ReplicaKey& key, std::shared_ptr<const FrameProducer> state);
   void handle_upload_request(const pb::CheckpointUploadRequest& request);
+  /// Drops all checkpoints, including those that are being made or compressed.
+  void discard_checkpoints();
   /// Drops expired checkpoints, and returns the next deadline.
   Instant poll(Instant now);
 
@@ -39,6 +41,8 @@ class CheckpointUploader {
   Environment& environment_;
   LeaderLinks& leaders_;
   size_t waiting_copy_count_ = 0;
+  /// Increases to void the results of running tasks.
+  uint64_t discard_count_ = 0;
   std::map<ArenaId, std::shared_ptr<Checkpoint>> checkpoints_;
   std::deque<std::pair<Instant, ArenaId>> expiry_queue_;
 };

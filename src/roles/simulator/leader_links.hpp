@@ -20,6 +20,8 @@ class LeaderLinks {
   /// Records the sender of an AssignmentUpdate. Returns false if `term` is outdated.
   bool set_leader(PartitionId partition_id, Term term, NodeId node_id);
   void remove_node(NodeId node_id);
+  /// Lets any term lead `partition_id` again.
+  void forget_partition(PartitionId partition_id) { leaders_.erase(partition_id); }
   [[nodiscard]] std::optional<NodeId> find_leader(ArenaId arena_id) const;
 
   void send_message(ArenaId arena_id, const pb::SimulatorMessage& message, Lane lane = Lane::kLive);

@@ -87,6 +87,14 @@ class Simulator::Implementation final : PeerHandler, Poller, ClusterObserver {
     }
   }
 
+  void on_history_changed() override {
+    services_.checkpoints.discard_checkpoints();
+    for (const auto& [partition_id, generation] : std::exchange(generations_, {})) {
+      services_.leaders.forget_partition(partition_id);
+      discard_partition(partition_id);
+    }
+  }
+
   void on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) override {
     services_.leaders.remove_node(node_id);
     services_.fetcher.handle_leader_change();

@@ -189,13 +189,14 @@ TEST(Recovery, PartitionFileOfUnknownVersionIsRefusedAndLeftUntouched) {
   cluster.kill_node(kNodeC);
   DiskImage image = cluster.copy_disk(kNodeC);
   Bytes& content = image.at("log/partition-0001");
-  content[sizeof(uint64_t)] = 2;
+  content[sizeof(uint64_t)] = 3;
   const uint64_t checksum = hash_bytes(ByteView(content).substr(sizeof(checksum)));
   std::memcpy(content.data(), &checksum, sizeof(checksum));
   cluster.get_machine(kNodeC).get_disk().restore_image(image);
   const Result<void> result = cluster.start_node(kNodeC);
   ASSERT_FALSE(result);
-  EXPECT_EQ(result.error().message, "log/partition-0001: version=2 is not the supported 1");
+  EXPECT_EQ(result.error().message,
+            "log/partition-0001: version=3 is not in the supported range 1 to 2");
   EXPECT_TRUE(cluster.copy_disk(kNodeC) == image);
 }
 

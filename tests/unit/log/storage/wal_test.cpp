@@ -173,7 +173,7 @@ TEST(Wal, UnknownVersionIsRefusedAndLeftUntouched) {
   ASSERT_TRUE(machine.append("first"));
   DiskImage image = machine.get_disk().copy_image();
   Bytes& content = image.at(kFirstSegmentPath);
-  content[sizeof(uint64_t)] = 2;
+  content[sizeof(uint64_t)] = 3;
   const uint64_t checksum =
       hash_bytes(ByteView(content).substr(sizeof(checksum), kWalBlockSize - sizeof(checksum)),
                  kWalChecksumSeed);

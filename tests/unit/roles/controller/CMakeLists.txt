@@ -1,1 +1,1 @@
-tickarena_add_test(controller tickarena::controller tickarena::support)
+tickarena_add_test(controller tickarena::controller tickarena::sequencer tickarena::support)

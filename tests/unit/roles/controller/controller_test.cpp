@@ -6,10 +6,37 @@
 
 #include "cluster/cluster_health.hpp"
 #include "proto/controller.pb.h"
+#include "roles/sequencer/log_supervisor.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {
 namespace {
+
+/// Stands in for the arena partitions, which get no entries here.
+class EmptyStateMachine final : public StateMachineProvider, private StateMachine {
+  StateMachine& create_state_machine(PartitionId /*partition_id*/) override { return *this; }
+  void remove_state_machine(PartitionId /*partition_id*/) override {}
+  void apply_entry(const CommittedEntry& /*entry*/) override {}
+  void on_leadership_gained(Term /*term*/) override {}
+  void on_leadership_lost() override {}
+  void save_snapshot(SnapshotCallback callback) override { callback(Bytes()); }
+  Result<void> load_snapshot(ByteView /*snapshot*/) override { return {}; }
+};
+
+/// Keeps a leader in office while its links are cut.
+class PenaltyRemover final : private ClusterObserver {
+ public:
+  PenaltyRemover(ClusterClient& cluster, LogHost& log_host) : log_host_(log_host) {
+    cluster.add_observer(*this);
+  }
+
+ private:
+  void add_load(pb::NodeReport& /*report*/) override {
+    log_host_.set_leadership_penalty(LeadershipPenalty::kNone);
+  }
+
+  LogHost& log_host_;
+};
 
 /// Nodes 1 to 3 host the controller, node 4 is a spare sequencer, 5 a simulator and 6 a router.
 class ControllerTest : public testing::Test {
@@ -44,10 +71,15 @@ class ControllerTest : public testing::Test {
     node.cluster = &node.machine->emplace<ClusterClient>(
         environment, *node.network, description,
         std::vector<ControllerAddress>{{{1}, "1:1"}, {{2}, "2:1"}, {{3}, "3:1"}});
+    if (id <= 4) {
+      node.log_host = &node.machine->adopt(LogHost::open(environment, *node.network).value());
+      node.log_host->add_provider({1}, {kPartitionIdLimit - 1},
+                                  node.machine->emplace<EmptyStateMachine>());
+      node.machine->emplace<LogSupervisor>(environment, *node.cluster, *node.log_host);
+      node.machine->emplace<PenaltyRemover>(*node.cluster, *node.log_host);
+    }
     if (id <= 3) {
-      LogHost& log_host = node.machine->adopt(LogHost::open(environment, *node.network).value());
-      node.machine->emplace<Controller>(environment, *node.network, *node.cluster, log_host);
-      node.log_host = &log_host;
+      node.machine->emplace<Controller>(environment, *node.network, *node.cluster, *node.log_host);
     }
   }
 
@@ -65,7 +97,7 @@ class ControllerTest : public testing::Test {
 
 TEST_F(ControllerTest, RecordOfAnUnknownVersionStopsTheControllerAndIsKeptAcrossARestart) {
   pb::ControllerUpdate update;
-  update.set_format_version(2);
+  update.set_format_version(3);
   const NodeId leader_id = get_router_view().find_leader(kControllerPartitionId).value();
   ASSERT_TRUE(
       nodes[leader_id.value].log_host->propose(kControllerPartitionId, update.SerializeAsString()));

@@ -277,6 +277,7 @@ TEST_F(Archival, EntryOfAnUnknownVersionTakesTheMemberOutOfServiceAndIsKept) {
   pb::WalBatch batch;
   pb::WalRecord& record = *batch.add_records();
   record.set_partition_id(kPartitionId.value);
+  record.set_log_id(raft::read_stored_partitions(disk).value().at(kPartitionId).file.log_id.value);
   record.set_term(log.get_last().term.value);
   raft::encode(log.get_last(), *record.mutable_previous());
   raft::encode(raft::Position{.term = log.get_last().term, .index = log.get_last_index().next()},
@@ -298,12 +299,12 @@ TEST(StoredFormats, PartitionFileAndArenaRecordOfAnUnknownVersionAreRefused) {
   Simulation simulation;
   MemoryFileSystem& disk = simulation.add_machine("a").get_disk();
   Bytes version;
-  ByteWriter(version).write(uint32_t{2});
+  ByteWriter(version).write(uint32_t{3});
   Bytes file;
   ByteWriter(file).write(hash_bytes(version));
   ASSERT_TRUE(replace_file(disk, "log/partition-0001", file + version));
   EXPECT_EQ(raft::read_stored_partitions(disk).error().message,
-            "log/partition-0001: version=2 is not the supported 1");
+            "log/partition-0001: version=3 is not in the supported range 1 to 2");
 
   pb::ArenaRecord arena;
   arena.set_format_version(3);

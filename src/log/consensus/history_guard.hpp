@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "log/consensus/configuration.hpp"
+#include "log/consensus/partition_status.hpp"
+#include "log/consensus/store_identity.hpp"
+
+namespace tickarena::raft {
+
+/// Decides which cluster history a data directory joins, and which peers share it. Performs no I/O.
+class HistoryGuard {
+ public:
+  explicit HistoryGuard(StoreIdentity identity) : identity_(std::move(identity)) {}
+
+  [[nodiscard]] const StoreIdentity& get_identity() const { return identity_; }
+  void record_partition(PartitionId partition_id);
+
+  [[nodiscard]] bool can_adopt(ClusterHistoryId history_id) const;
+  /// Adopts `history_id`, unless the local members with `statuses` have unidentified logs that no
+  /// peer has accepted yet. Requires can_adopt().
+  void offer_history(ClusterHistoryId history_id, const std::vector<PartitionStatus>& statuses);
+  /// Returns the adopted or offered id, or else a new one made from `random`.
+  [[nodiscard]] ClusterHistoryId choose_history_id(uint64_t random) const;
+
+  /// Returns false if `node_id`, which reports `history_id`, has data of another history.
+  [[nodiscard]] bool admit_peer(NodeId node_id, ClusterHistoryId history_id);
+  /// Makes admit_peer() fail until forget_peer().
+  void mark_foreign_peer(NodeId node_id);
+  void forget_peer(NodeId node_id) { foreign_ids_.erase(node_id); }
+
+ private:
+  StoreIdentity identity_;
+  ClusterHistoryId offered_id_;
+  NodeSet foreign_ids_;
+};
+
+}  // namespace tickarena::raft

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "base/time.hpp"
+#include "log/consensus/partition_status.hpp"
+#include "proto/controller.pb.h"
+
+namespace tickarena {
+
+using PartitionEntries = std::map<PartitionId, pb::PartitionEntry>;
+
+/// Compares the controller's partitions with the logs that live sequencers report, and decides
+/// their changes of PartitionPhase. Performs no I/O.
+class PartitionTracker {
+ public:
+  /// Replaces what `node_id` has reported.
+  void record_report(NodeId node_id, const pb::NodeReport& report);
+  void forget_node(NodeId node_id);
+
+  /// Adds to `update` the entries of `partitions` whose phase changes.
+  void add_phase_changes(const PartitionEntries& partitions, pb::ControllerUpdate& update) const;
+  /// Returns the highest id of a partition that may hold arenas, according to the reports.
+  [[nodiscard]] PartitionId get_last_partition_id() const { return last_partition_id_; }
+  [[nodiscard]] bool has_log(const pb::PartitionEntry& partition) const;
+  /// Returns the time since the first of the consecutive calls that found no leader of `partition`.
+  Duration measure_leaderless_duration(const pb::PartitionEntry& partition, Instant now);
+
+ private:
+  using Members = std::map<NodeId, pb::MemberReport>;
+
+  [[nodiscard]] const Members& get_members(const pb::PartitionEntry& partition) const;
+  [[nodiscard]] bool has_leader(const pb::PartitionEntry& partition) const;
+
+  std::map<PartitionId, Members> members_;
+  std::map<NodeId, std::vector<PartitionId>> reported_ids_;
+  PartitionId last_partition_id_;
+  /// The log id that has had no leader, and since when.
+  std::map<PartitionId, std::pair<uint64_t, Instant>> leaderless_times_;
+};
+
+}  // namespace tickarena
