@@ -34,8 +34,8 @@ Result<ForcedRecoveryReport> ForcedRecovery::make_report() const {
   const NodeSet missing_ids = recovery_.find_missing_voters();
   report.abandoned_ids.assign(missing_ids.begin(), missing_ids.end());
   report.description = fmt::format(
-      "Node {} continues partition {} from index {} (term {}) once a second node answers it, and "
-      "all other copies are discarded. Entries up to index {} are known to be committed; later "
+      "Node {} continues partition {} from index {} (term {}) once it reaches a new majority, and "
+      "all other copies are quarantined. Entries up to index {} are known to be committed; later "
       "ones may have been committed with the unreachable nodes [{}]. All after index {} are lost, "
       "with their acknowledged commands.",
       state_.node_id, state_.partition_id, last.index, last.term, committed.index,
@@ -51,6 +51,15 @@ bool ForcedRecovery::has_intact_majority() const {
                : answer != recovery_.get_answers().end() && answer->second.is_intact &&
                      answer->second.round >= *first_round_;
   });
+}
+
+bool ForcedRecovery::reaches_new_majority() const {
+  const size_t responder_count = std::ranges::count_if(state_.desired_ids, [&](NodeId node_id) {
+    const auto answer = recovery_.get_answers().find(node_id);
+    return answer != recovery_.get_answers().end() && answer->second.round >= *first_round_ &&
+           !answer->second.has_foreign_data && state_.context.is_alive(node_id);
+  });
+  return responder_count + 1 >= get_majority_size(state_.desired_ids.size());
 }
 
 std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
@@ -74,10 +83,18 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
         state_.partition_id, sender_id);
     return std::nullopt;
   }
-  // The desired voters come with the cluster map, and so do the links to other survivors.
-  if (state_.desired_ids.empty() ||
-      std::ranges::any_of(recovery_.find_missing_voters(),
-                          [&](NodeId node_id) { return state_.context.is_alive(node_id); })) {
+  // A new responder may bring a link to a better survivor, or complete an ordinary recovery whose
+  // election would race with the generation. The cluster map also opens links.
+  const Instant now = state_.context.get_time();
+  if (responders_.emplace(sender_id, message.crash_vector_hash()).second ||
+      state_.desired_ids.empty()) {
+    start_time_ = now + 2 * state_.get_idle_interval();
+  }
+  // A minority serves nothing, and its generation would only end a majority that is cut off.
+  if (now < start_time_ || !reaches_new_majority() ||
+      std::ranges::any_of(
+          recovery_.find_missing_voters(),
+          [&](NodeId node_id) { return state_.context.is_alive(node_id); })) {
     return std::nullopt;
   }
   first_round_.reset();

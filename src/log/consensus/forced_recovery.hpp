@@ -1,13 +1,16 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <utility>
 
 #include "log/consensus/recovery.hpp"
 
 namespace tickarena::raft {
 
-/// An operator's request that this member continue without its majority. It waits for the answer
-/// of a second node. See journal/forced-recovery.md.
+/// An operator's request that this member continue without its majority. It waits for the answers
+/// of enough nodes to form a new majority, and then until the set of responders is stable. See
+/// journal/forced-recovery.md.
 class ForcedRecovery {
  public:
   ForcedRecovery(const MemberState& state, const Recovery& recovery)
@@ -21,6 +24,7 @@ class ForcedRecovery {
   void start_request(uint64_t first_round, uint64_t generation_min) {
     first_round_ = first_round;
     generation_min_ = generation_min;
+    responders_.clear();
   }
   void cancel_request() { first_round_.reset(); }
   /// Returns the first term of the new generation if the recovery answer `message` starts it.
@@ -29,11 +33,17 @@ class ForcedRecovery {
  private:
   [[nodiscard]] Result<void> check_best_log() const;
   [[nodiscard]] bool has_intact_majority() const;
+  /// Returns true if this member and the responders are a majority of the desired voters.
+  [[nodiscard]] bool reaches_new_majority() const;
 
   const MemberState& state_;
   const Recovery& recovery_;
   std::optional<uint64_t> first_round_;
   uint64_t generation_min_ = 0;
+  /// The nodes that have answered this request, with the hashes of their crash vectors.
+  std::set<std::pair<NodeId, uint64_t>> responders_;
+  /// The generation starts with an answer after this time.
+  Instant start_time_;
 };
 
 }  // namespace tickarena::raft

@@ -97,7 +97,7 @@ class LogHost : public HistoryStore {
   virtual LossReport declare_lost(const std::vector<NodeId>& node_ids, bool is_dry_run) = 0;
 
   /// The operator's last resort for a partition that has lost its majority for good: this member
-  /// becomes the only voter as soon as a second node answers it, then adds the desired ones.
+  /// becomes the only voter once it reaches a majority of the desired ones, then adds them.
   /// Acknowledged entries may be lost. An answer with a leader or a better log cancels it. With
   /// `is_dry_run` it only returns the report. Fails if the partition has or just had a leader,
   /// or if a reachable member has a better log, which the error then names.

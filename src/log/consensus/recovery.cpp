@@ -196,7 +196,11 @@ NodeSet Recovery::find_wiped_majority() const {
     // An empty log alone may only have missed every entry.
     const bool is_wiped = !has_entries(node_id) && !answer->has_recovered_on_disk &&
                           state_.crash_vector.has_replaced_disk(node_id);
-    return !is_wiped && !answer->has_foreign_data && answer->lost_position <= best.last;
+    // A voter answers from a tombstone, or from nothing, until it has joined again.
+    const bool has_lost_member =
+        !answer->has_log && answer->last < best.last && state_.crash_vector.has_disk(node_id);
+    return !is_wiped && !has_lost_member && !answer->has_foreign_data &&
+           answer->lost_position <= best.last;
   });
   const bool is_majority =
       best.last != Position{} &&

@@ -48,6 +48,13 @@ void LogSupervisor::on_map_changed() {
         continue;
       }
       log_host_.set_log_id(partition_id, {entry.log_id()}, phase);
+      // The desired voters of an unidentified partition are provisional.
+      if (phase == PartitionPhase::kUnidentified) {
+        if (const auto status = log_host_.get_status(partition_id);
+            status && status->log_id.value != entry.log_id()) {
+          continue;
+        }
+      }
       log_host_.set_desired_voters(partition_id, convert_node_ids(entry.desired_node_ids()));
       if (phase == PartitionPhase::kPending) {
         log_host_.create_partition(partition_id, convert_node_ids(entry.initial_node_ids()));

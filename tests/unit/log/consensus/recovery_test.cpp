@@ -348,12 +348,13 @@ TEST(ForcedRecovery, OnACutOffMemberLosesNoEntry) {
 }
 
 TEST(ForcedRecovery, WorkingMajorityKeepsItsLogsWhenACutOffPairContinued) {
-  LogCluster cluster({.node_count = 5});
+  constexpr NodeId kSpare{6};
+  LogCluster cluster({.node_count = 6});
   cluster.create_partition({kNodeA, kNodeB, kNodeC, kNodeD, kNodeE});
   ASSERT_TRUE(cluster.wait_until_settled());
   const auto set_split = [&](bool is_split) {
     for (const NodeId majority_id : {kNodeA, kNodeB, kNodeC}) {
-      for (const NodeId minority_id : {kNodeD, kNodeE}) {
+      for (const NodeId minority_id : {kNodeD, kNodeE, kSpare}) {
         cluster.set_blocked(majority_id, minority_id, is_split);
         cluster.set_blocked(minority_id, majority_id, is_split);
       }
@@ -363,8 +364,10 @@ TEST(ForcedRecovery, WorkingMajorityKeepsItsLogsWhenACutOffPairContinued) {
   ASSERT_TRUE(cluster.commit_entries(20));
   cluster.run_for(5s);
   const LogIndex commit_index = cluster.get_status(kNodeA)->commit_index;
+  cluster.get_log(kNodeD).set_desired_voters(kPartition, {kNodeD, kNodeE, kSpare, kNodeA, kNodeB});
   ASSERT_TRUE(cluster.get_log(kNodeD).force_recovery(kPartition, false));
-  cluster.run_for(2s);
+  cluster.run_for(3s);
+  cluster.set_desired_voters(make_five_voters());
   set_split(false);
   cluster.run_for(5s);
 

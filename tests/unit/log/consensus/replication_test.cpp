@@ -248,7 +248,7 @@ TEST(Membership, ForcedRecoveryOfFiveServesOnlyWithThreeMembers) {
   cluster.run_for(5s);
   ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
   EXPECT_FALSE(cluster.commit_entries(1));
-  EXPECT_THAT(cluster.get_status(kNodeA)->problem, HasSubstr("too few voters"));
+  EXPECT_THAT(cluster.get_status(kNodeA)->problem, HasSubstr("a third of five"));
   cluster.restart_node(kNodeC, DiskImage{});
   EXPECT_TRUE(cluster.commit_entries(1));
   EXPECT_EQ(cluster.get_status(kNodeA)->voter_ids, make_five_voters());

@@ -1,0 +1,151 @@
+#include "checked_cluster.hpp"
+#include "log/consensus/configuration.hpp"
+
+namespace tickarena {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// Restarts the process of `node_id` on `image`, which keeps its restart markers.
+void restart_process(LogCluster& cluster, NodeId node_id, const DiskImage& image) {
+  cluster.kill_node(node_id);
+  cluster.get_machine(node_id).get_disk().restore_image(image);
+  ASSERT_TRUE(cluster.start_node(node_id));
+}
+
+void cut_links(LogCluster& cluster, const NodeList& first_ids, const NodeList& second_ids) {
+  for (const NodeId first_id : first_ids) {
+    for (const NodeId second_id : second_ids) {
+      cluster.cut_link(first_id, second_id);
+    }
+  }
+}
+
+TEST(LostMajority, OldDisksThatMarkersRefutePauseUnlessTheThirdHasEverything) {
+  for (const bool is_third_lagging : {false, true}) {
+    CheckedCluster cluster;
+    const DiskImage first_image = cluster.copy_disk(kNodeA);
+    const DiskImage second_image = cluster.copy_disk(kNodeB);
+    if (is_third_lagging) {
+      cluster.kill_node(kNodeC);
+    }
+    ASSERT_TRUE(cluster.commit_entries(5));
+    cluster.run_for(100ms);
+    const DiskImage current_image = cluster.copy_disk(kNodeA);
+    cluster.kill_node(kNodeB);
+    cluster.kill_node(kNodeC);
+    restart_process(cluster, kNodeA, first_image);
+    restart_process(cluster, kNodeB, second_image);
+    ASSERT_TRUE(cluster.start_node(kNodeC));
+    for (int count = 0; is_third_lagging && count < 2; ++count) {
+      cluster.run_for(5s);
+      ASSERT_THAT(cluster.find_leaders(), IsEmpty());
+      EXPECT_THAT(cluster.get_status(kNodeA)->problem, HasSubstr("[1, 2] have lost their logs"));
+      // Neither a second copy of the image nor a reboot erases the evidence.
+      restart_process(cluster, kNodeA, count == 0 ? first_image : current_image);
+      cluster.restart_node(kNodeB);
+    }
+    EXPECT_TRUE(cluster.converge());
+  }
+}
+
+TEST(LostMajority, IsDetectedAfterAnEarlierForcedRecovery) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    CheckedCluster cluster({kNodeA, kNodeB, kNodeC},
+                           {.simulation = {.seed = seed, .disk_task_latency = {100us, 15ms}}});
+    for (int round = 0; round < 2; ++round) {
+      cluster.kill_node(kNodeC);
+      const LogIndex kept_index = cluster.get_status(kNodeA)->last_index;
+      ASSERT_TRUE(cluster.commit_entries(5));
+      cluster.kill_node(kNodeB);
+      for (const NodeId node_id : {kNodeA, kNodeB}) {
+        seed % 2 == 0 ? cluster.restart_node(node_id, DiskImage{})
+                      : restart_process(cluster, node_id, {});
+      }
+      // Node 2 answers without a member until it has written a tombstone.
+      cluster.run_for(1s);
+      cluster.get_machine(kNodeB).get_disk().set_full(true);
+      ASSERT_TRUE(cluster.start_node(kNodeC));
+      cluster.run_for(500ms);
+      cluster.get_machine(kNodeB).get_disk().set_full(false);
+      cluster.run_for(5s);
+      ASSERT_THAT(cluster.find_leaders(), IsEmpty()) << "seed=" << seed << " round=" << round;
+      cluster.get_checker().forget_after(kept_index);
+      ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+      ASSERT_TRUE(cluster.converge());
+    }
+  }
+}
+
+TEST(LostMajority, ForcingOneOfTwoCutOffMembersOfFiveLosesNoEntry) {
+  CheckedCluster cluster(make_five_voters(), {.node_count = 5});
+  cut_links(cluster, {kNodeA, kNodeB, kNodeC}, {kNodeD, kNodeE});
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_log(kNodeD).force_recovery(kPartition, false));
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.commit_entries(20));
+  cluster.get_network().heal();
+  EXPECT_TRUE(cluster.converge());
+  EXPECT_EQ(raft::get_generation(cluster.get_status(kNodeD)->term), 0);
+}
+
+TEST(LostMajority, BetterOfTwoForcedSurvivorsWinsAlthoughItIsLinkedLater) {
+  CheckedCluster cluster(make_five_voters(), {.node_count = 5});
+  cluster.kill_node(kNodeA);
+  ASSERT_TRUE(cluster.commit_entries(8));
+  cluster.run_for(100ms);
+  for (const NodeId node_id : {kNodeC, kNodeD, kNodeE}) {
+    cluster.kill_node(node_id);
+  }
+  cluster.isolate_node(kNodeB);
+  ASSERT_TRUE(cluster.start_node(kNodeA));
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  ASSERT_TRUE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
+  for (const NodeId node_id : {kNodeC, kNodeD, kNodeE}) {
+    cluster.restart_node(node_id, DiskImage{});
+  }
+  cluster.run_for(300ms);
+  cluster.reconnect_node(kNodeB);
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(LostMajority, ForcedRecoveryDoesNotRaceWithAnOrdinaryElection) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    LogCluster cluster(
+        {.simulation = {
+             .seed = seed, .network_latency = {50us, 4ms}, .disk_task_latency = {100us, 15ms}}});
+    cluster.create_partition({kNodeA, kNodeB, kNodeC});
+    ASSERT_TRUE(cluster.commit_entries(1) && cluster.wait_until_settled());
+    cluster.get_machine(kNodeA).cut_power();
+    cluster.get_machine(kNodeB).cut_power();
+    cluster.run_for(5s);
+    ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+    cluster.restart_node(kNodeB, DiskImage{});
+    for (const NodeId node_id : {kNodeA, kNodeB}) {
+      cluster.get_network().set_delay(LogCluster::get_host(kNodeC), LogCluster::get_host(node_id),
+                                      static_cast<int>(seed) * 1ms);
+    }
+    ASSERT_TRUE(cluster.start_node(kNodeA));
+    ASSERT_TRUE(cluster.wait_until_settled()) << "seed=" << seed << cluster.describe_members();
+  }
+}
+
+TEST(LostMajority, AbandonedLogIsQuarantined) {
+  CheckedCluster cluster;
+  const LogIndex kept_index = cluster.get_status(kNodeC)->last_index;
+  cluster.kill_node(kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(5));
+  cluster.kill_node(kNodeA);
+  cluster.restart_node(kNodeB, DiskImage{});
+  ASSERT_TRUE(cluster.start_node(kNodeC));
+  cluster.run_for(3s);
+  cluster.get_checker().forget_after(kept_index);
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+  ASSERT_TRUE(cluster.commit_entries(1) && cluster.start_node(kNodeA) && cluster.converge());
+  EXPECT_TRUE(cluster.copy_disk(kNodeA).contains("quarantine/lost-1-0/log/wal-00000001"));
+}
+
+}  // namespace
+}  // namespace tickarena
