@@ -12,6 +12,8 @@ It waits 0.5 s before it names anyone. The entry carries the arena's revision fr
 skips whoever opened a session since.
 
 **Attempts and limits.** A student who has no connection 4 s after the fault counts as offline.
+The first version waited for the whole partition, which refused the clear of a hibernated arena while all
+simulators were down.
 
 **Test.** `ReconnectionTest` in tests/regression/test_roster_clear.py;
 `AccessRecords.ClearSkipsAStudentWhoConnectedAfterItsRequestBegan`.

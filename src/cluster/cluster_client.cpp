@@ -109,6 +109,14 @@ void ClusterClient::send_node_request(NodeId node_id, pb::NodeAction action,
   send_controller_request(message, std::move(callback));
 }
 
+void ClusterClient::confirm_controller(NodeRequestCallback callback) {
+  pb::ControllerMessage message;
+  message.mutable_partition_query()->set_request_id(++last_request_id_);
+  send_controller_request(message, [callback = std::move(callback)](const Result<void>& result) {
+    callback(!result && result.error().code == ErrorCode::kNotFound ? Result<void>() : result);
+  });
+}
+
 void ClusterClient::explain_unknown_partition(PartitionId partition_id,
                                               std::string not_found_message,
                                               std::function<void(tl::unexpected<Error>)> callback) {
@@ -286,7 +294,7 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
   } else if (!admit_message(node_id, parsed)) {
     return;
   } else if (parsed.has_map()) {
-    install_map(node_id, std::move(*parsed.mutable_map()));
+    receive_map(node_id, std::move(*parsed.mutable_map()));
   } else if (parsed.has_announcement()) {
     record_announcement(node_id, parsed.announcement());
   } else if (parsed.has_stop_notice()) {
@@ -344,6 +352,8 @@ void ClusterClient::send_report(Instant now) {
   report.mutable_load()->set_slow_sync_share(sync_lateness_.get_late_share());
   report.mutable_load()->set_wall_time_unix_s(
       environment_.get_wall_time().time_since_epoch().count());
+  report.mutable_load()->set_map_term(map_.term());
+  report.mutable_load()->set_map_sequence(map_.sequence());
   report.mutable_load()->set_is_stopping(is_stopping_);
   report.mutable_load()->set_problem(find_problem());
   for (ClusterObserver* observer : observers_) {
@@ -433,14 +443,37 @@ bool ClusterClient::reaches_role(pb::NodeRole role, size_t count_min) const {
   return linked_count >= std::min(count_min, registered_count) && 2 * linked_count >= alive_count;
 }
 
-void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
-  const auto controller = leaders_.find(kControllerPartitionId);
-  const bool is_from_new_leader = controller != leaders_.end() && map.term() != map_.term() &&
-                                  controller->second == Leader{Term{map.term()}, sender_id};
-  if (!is_from_new_leader &&
-      std::pair(map.term(), map.sequence()) <= std::pair(map_.term(), map_.sequence())) {
+void ClusterClient::receive_map(NodeId sender_id, pb::ClusterMap&& map) {
+  const std::pair position(map.term(), map.sequence());
+  const std::pair current_position(map_.term(), map_.sequence());
+  if (position > current_position) {
+    install_map(sender_id, std::move(map));
     return;
   }
+  const auto controller = leaders_.find(kControllerPartitionId);
+  if (controller == leaders_.end() || controller->second != Leader{Term{map.term()}, sender_id}) {
+    return;
+  }
+  if (position == current_position) {
+    unconfirmed_map_.reset();
+    return;
+  }
+  // The sender is deposed, or all disks were rolled back. Only a majority can tell which.
+  if (!std::exchange(unconfirmed_map_, std::move(map))) {
+    confirm_controller([this, sender_id,
+                        count = ++map_confirmation_count_](const Result<void>& confirmed) {
+      if (count != map_confirmation_count_) {
+        return;
+      }
+      if (auto older_map = std::exchange(unconfirmed_map_, std::nullopt); older_map && confirmed) {
+        install_map(sender_id, std::move(*older_map));
+      }
+    });
+  }
+}
+
+void ClusterClient::install_map(NodeId sender_id, pb::ClusterMap&& map) {
+  unconfirmed_map_.reset();
   const pb::ClusterMap previous_map = std::exchange(map_, std::move(map));
   for (const pb::NodeEntry& node : previous_map.nodes()) {
     if (const NodeId node_id{node.description().node_id()};
@@ -514,6 +547,7 @@ void ClusterClient::record_announcement(NodeId node_id,
 void ClusterClient::notify_leader_changed(PartitionId partition_id) {
   if (partition_id == kControllerPartitionId) {
     next_report_time_ = {};
+    unconfirmed_map_.reset();
   }
   for (ClusterObserver* observer : observers_) {
     observer->on_leader_changed(partition_id);

@@ -95,6 +95,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Asks the controller to apply `action`. On success, get_map() shows the effect. `callback` may
   /// run during the call.
   void send_node_request(NodeId node_id, pb::NodeAction action, NodeRequestCallback callback);
+  /// Succeeds once a majority has confirmed the controller's leader, whose earlier maps have then
+  /// arrived. `callback` may run during the call.
+  void confirm_controller(NodeRequestCallback callback);
   /// For a partition that get_map() lacks, which may be outdated. Calls `callback` with kNotFound
   /// and `not_found_message` only if the controller confirms that `partition_id` does not exist,
   /// and otherwise with kUnavailable. `callback` may run during the call.
@@ -135,6 +138,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// `message` must carry `last_request_id_`.
   void send_controller_request(const pb::ControllerMessage& message, NodeRequestCallback callback);
   void finish_node_request(const pb::NodeResponse& response);
+  void receive_map(NodeId sender_id, pb::ClusterMap&& map);
   void install_map(NodeId sender_id, pb::ClusterMap&& map);
   /// Sends the map to the linked gateways and routers that the controller does not reach. They
   /// still serve clients, and would otherwise go on accepting revoked tokens.
@@ -159,6 +163,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// The controller's leader, if its history is not that of `history_store_`.
   std::optional<NodeId> foreign_controller_id_;
   pb::ClusterMap map_;
+  /// The newest map of an announced leader whose maps precede `map_`, while it is being confirmed.
+  std::optional<pb::ClusterMap> unconfirmed_map_;
+  uint64_t map_confirmation_count_ = 0;
   std::array<Neighborhoods, pb::NodeRole_ARRAYSIZE> neighborhoods_;
   std::map<PartitionId, Leader> leaders_;
   /// The announcements of the partitions that this node leads.

@@ -14,16 +14,12 @@ Credential make_credential(const TokenClaims& claims) {
           claims.issued_at,
           claims.key_hash,
           claims.link_nonce,
-          claims.delegator_hashes};
+          claims.delegator_hashes,
+          claims.issuer_key_hash};
 }
 
 void RevocationSet::revoke_subject(std::string_view subject, std::chrono::sys_seconds revoked_at) {
   revocation_times_[hash_bytes(subject)] = revoked_at;
-}
-
-void RevocationSet::restrict_links(uint64_t last_link_id, std::set<uint64_t> valid_link_ids) {
-  last_link_id_ = last_link_id;
-  valid_link_ids_ = std::move(valid_link_ids);
 }
 
 void RevocationSet::restrict_keys(std::set<uint64_t> valid_key_hashes) {
@@ -31,12 +27,13 @@ void RevocationSet::restrict_keys(std::set<uint64_t> valid_key_hashes) {
 }
 
 Result<void> RevocationSet::check_credential(const Credential& credential) const {
-  if (valid_key_hashes_ && !valid_key_hashes_->contains(credential.key_hash)) {
+  const auto is_unknown_key = [&](uint64_t key_hash) {
+    return valid_key_hashes_ && !valid_key_hashes_->contains(key_hash);
+  };
+  const uint64_t issuer_hash = credential.issuer_key_hash;
+  if (is_unknown_key(credential.key_hash) || removed_issuer_key_hashes_.contains(issuer_hash) ||
+      (requires_issuer_keys_ && issuer_hash != 0 && is_unknown_key(issuer_hash))) {
     return make_error(ErrorCode::kUnauthenticated, "the key that signed the token was removed");
-  }
-  if (credential.link_id != 0 && credential.link_id <= last_link_id_ &&
-      !valid_link_ids_.contains(credential.link_id)) {
-    return make_error(ErrorCode::kTokenRevoked, "link_id={} was revoked", credential.link_id);
   }
   const auto is_revoked = [&](uint64_t subject_hash) {
     const auto entry = revocation_times_.find(subject_hash);

@@ -24,20 +24,25 @@ struct Credential {
   uint64_t key_hash = 0;
   uint64_t link_nonce = 0;
   std::vector<uint64_t> delegator_hashes;
+  uint64_t issuer_key_hash = 0;
 };
 
 [[nodiscard]] Credential make_credential(const TokenClaims& claims);
 
-/// The revocations of one arena or of the whole cluster.
+/// The revocations of the whole cluster.
 class RevocationSet {
  public:
   /// Revokes the tokens with `subject` as subject or grantor that were issued until `revoked_at`.
   void revoke_subject(std::string_view subject,
                       std::chrono::sys_seconds revoked_at = std::chrono::sys_seconds::max());
-  /// Revokes every link up to `last_link_id` other than `valid_link_ids`.
-  void restrict_links(uint64_t last_link_id, std::set<uint64_t> valid_link_ids);
   /// Rejects the tokens of every key other than `valid_key_hashes`.
   void restrict_keys(std::set<uint64_t> valid_key_hashes);
+  /// Applies restrict_keys() to Credential::issuer_key_hash too.
+  void require_issuer_keys() { requires_issuer_keys_ = true; }
+  /// Rejects these values of Credential::issuer_key_hash.
+  void remove_issuer_keys(std::set<uint64_t> key_hashes) {
+    removed_issuer_key_hashes_ = std::move(key_hashes);
+  }
 
   /// Fails with kTokenRevoked, or with kUnauthenticated for a removed key.
   [[nodiscard]] Result<void> check_credential(const Credential& credential) const;
@@ -48,9 +53,9 @@ class RevocationSet {
  private:
   /// By subject hash.
   std::map<uint64_t, std::chrono::sys_seconds> revocation_times_;
-  uint64_t last_link_id_ = 0;
-  std::set<uint64_t> valid_link_ids_;
   std::optional<std::set<uint64_t>> valid_key_hashes_;
+  bool requires_issuer_keys_ = false;
+  std::set<uint64_t> removed_issuer_key_hashes_;
 };
 
 }  // namespace tickarena

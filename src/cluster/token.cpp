@@ -196,9 +196,12 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
     claims.link_id = reader.read_integer("link").value_or(0);
     claims.link_nonce = reader.read_integer("link_nonce").value_or(0);
     claims.delegator_hashes = reader.read_integers("delegators");
+    claims.issuer_key_hash = reader.read_integer("issuer_key").value_or(0);
   } else if (claims.role == Role::kAdmin || claims.subject.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a sign-in service's token needs a subject and cannot have role=admin");
+  } else {
+    claims.issuer_key_hash = claims.key_hash;
   }
   TICKARENA_RETURN_IF_ERROR(reader.get_status());
   if (claims.subject.empty() && claims.grantor.empty()) {
@@ -252,6 +255,7 @@ struct TokenAuthority::State {
   std::shared_ptr<const std::vector<TokenKey>> keys;
   std::shared_ptr<const RevocationSet> revocations = std::make_shared<RevocationSet>();
   std::atomic<bool> awaits_revocations = false;
+  std::map<uint64_t, std::chrono::sys_seconds> used_issuer_keys;
 
   /// `mutex` must be locked.
   void publish_revocations(RevocationSet new_revocations) {
@@ -306,6 +310,22 @@ std::shared_ptr<const RevocationSet> TokenAuthority::get_revocations() const {
   return state_->revocations;
 }
 
+std::vector<uint64_t> TokenAuthority::list_issuer_keys() const {
+  const auto keys = state_->get_keys();
+  std::vector<uint64_t> key_hashes;
+  for (const TokenKey& key : *keys) {
+    if (key.algorithm != kSecretKeyAlgorithm) {
+      key_hashes.push_back(hash_bytes(key.text));
+    }
+  }
+  return key_hashes;
+}
+
+std::map<uint64_t, std::chrono::sys_seconds> TokenAuthority::get_used_issuer_keys() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->used_issuer_keys;
+}
+
 Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const {
   TICKARENA_RETURN_IF_ERROR(validate_claims(claims));
   Json payload = {{"aud", audience_}, {"role", get_role_name(claims.role)}};
@@ -317,6 +337,7 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
   add_claim(payload, "link", claims.link_id);
   add_claim(payload, "link_nonce", claims.link_nonce);
   add_claim(payload, "delegators", claims.delegator_hashes);
+  add_claim(payload, "issuer_key", claims.issuer_key_hash);
   add_claim(payload, "arena", claims.arena_id.value_or(ArenaId{}).value);
   const std::string input =
       encode_part({{"alg", kSecretKeyAlgorithm}, {"typ", "JWT"}}) + '.' + encode_part(payload);
@@ -343,6 +364,10 @@ Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,
   if (claims->expires_at <= wall_time) {
     return make_error(ErrorCode::kTokenExpired, "the token expired at exp={}",
                       claims->expires_at.time_since_epoch().count());
+  }
+  if (claims->issuer_key_hash != 0) {
+    const std::scoped_lock lock(state_->mutex);
+    state_->used_issuer_keys.try_emplace(claims->issuer_key_hash, wall_time);
   }
   TICKARENA_RETURN_IF_ERROR(get_revocations()->check_credential(make_credential(*claims)));
   return claims;

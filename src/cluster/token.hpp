@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -48,6 +49,8 @@ struct TokenClaims {
   /// hash_bytes() of each other subject that created a link of the chain. Revoking one of them
   /// revokes this token.
   std::vector<uint64_t> delegator_hashes;
+  /// Identifies the sign-in service's key that verified the first token of the chain; otherwise 0.
+  uint64_t issuer_key_hash = 0;
   /// Not a claim: identifies the key that verified the token.
   uint64_t key_hash = 0;
 };
@@ -75,6 +78,10 @@ class TokenAuthority {
   void set_revocations(RevocationSet revocations);
   /// Never null. Also covers the tokens of keys that set_keys() has removed.
   [[nodiscard]] std::shared_ptr<const RevocationSet> get_revocations() const;
+  /// Returns TokenClaims::issuer_key_hash for each of the `public_keys`.
+  [[nodiscard]] std::vector<uint64_t> list_issuer_keys() const;
+  /// Returns when verify_token() first saw each TokenClaims::issuer_key_hash.
+  [[nodiscard]] std::map<uint64_t, std::chrono::sys_seconds> get_used_issuer_keys() const;
 
   /// Fails with kInvalidArgument if `claims` breaks a rule of TokenClaims.
   [[nodiscard]] Result<std::string> sign_token(const TokenClaims& claims) const;

@@ -41,6 +41,13 @@ Bytes encode_ecdsa_signature(ByteView signature) {
   return encoded;
 }
 
+Bytes encode_public_key(const EVP_PKEY& key) {
+  Bytes encoded(i2d_PUBKEY(&key, nullptr), '\0');
+  auto* output = reinterpret_cast<unsigned char*>(encoded.data());
+  i2d_PUBKEY(&key, &output);
+  return encoded;
+}
+
 Result<TokenKey> parse_public_key(std::string_view text) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> input(
       BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
@@ -55,11 +62,11 @@ Result<TokenKey> parse_public_key(std::string_view text) {
   }
   ERR_clear_error();
   if (std::string_view(group.data()) == "prime256v1") {
-    return TokenKey{kEcdsaAlgorithm, std::string(text), key};
+    return TokenKey{kEcdsaAlgorithm, encode_public_key(*key), key};
   }
   if (key != nullptr && EVP_PKEY_is_a(key.get(), "RSA") == 1 &&
       EVP_PKEY_get_bits(key.get()) >= kRsaBitCountMin) {
-    return TokenKey{"RS256", std::string(text), key};
+    return TokenKey{"RS256", encode_public_key(*key), key};
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "a token public key is not a PEM \"PUBLIC KEY\" of type P-256, or RSA with at "

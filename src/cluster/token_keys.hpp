@@ -20,7 +20,7 @@ inline constexpr std::string_view kSecretKeyAlgorithm = "HS256";
 struct TokenKey {
   /// The name in RFC 7518.
   std::string_view algorithm = kSecretKeyAlgorithm;
-  /// The secret for HS256, otherwise a public key as PEM text.
+  /// The secret for HS256, otherwise a public key in DER, which is the same in any file layout.
   std::string text;
   /// Null for a secret.
   std::shared_ptr<EVP_PKEY> public_key;

@@ -106,3 +106,11 @@ class QuotaTest(AccessTest):
         self.assertEqual(sum(errors, []), [None] * 198)
         errors = await asyncio.gather(*(create_arenas(1) for _ in range(8)))
         self.assertCountEqual(sum(errors, []), [None] * 2 + ["limit_exceeded"] * 6)
+
+
+class ElectionTest(AccessTest):
+    async def test_drain_request_outlasts_an_election(self):
+        await self.wait_for_redundancy()
+        self.cluster.stop_nodes((await self.list_leader_ids())[:1])
+        drain = await self.call(self.admin, "POST", f"/v1/nodes/{self.cluster.routers[0]}/drain")
+        self.assertNotEqual(drain["state"], "in_service")

@@ -1,10 +1,11 @@
 """What a revocation covers, and that no fault takes it back."""
 
 import asyncio
+import shutil
 import time
 
 from access_fixture import AccessTest
-from fixture import wait_until
+from fixture import CONNECTION_ERROR, wait_until
 
 
 class CoverageTest(AccessTest):
@@ -79,6 +80,7 @@ class DeposedControllerTest(AccessTest):
         self.resume_alone(leader_id)
         for _ in range(150):
             self.assertEqual(await self.get_error(token, "GET", "/v1/cluster"), "token_revoked")
+            self.assertTrue((await self.call(self.admin, "GET", "/v1/revocations"))["revocations"])
             await asyncio.sleep(0.02)
 
 
@@ -96,4 +98,95 @@ class EmptyControllerTest(AccessTest):
             return listed["revocations"] == [revocation]
 
         await wait_until(is_stored)
+        self.assertEqual(await self.get_error(token, "GET", "/v1/arenas"), "token_revoked")
+
+
+class DeposedArenaLeaderTest(AccessTest):
+    async def test_deposed_leader_does_not_revive_a_link_on_a_router(self):
+        arena = await self.create_arena(self.admin)
+        links = [await self.create_link(self.admin, arena, "student") for _ in range(3)]
+        await self.call(self.admin, "DELETE", f"{arena}/links/{links[0]['id']}")
+        token = await self.join(links[1])
+        await self.connect_student(links[2])
+        await self.wait_for_redundancy()
+        leader_id = (await self.call(self.admin, "GET", arena))["leader_node_id"]
+        await self.depose_leader(leader_id)
+        await asyncio.sleep(3)
+        await self.call(self.admin, "DELETE", f"{arena}/links/{links[1]['id']}")
+        await self.expect_revoked(token)
+
+        self.resume_alone(leader_id)
+        for _ in range(60):
+            view = await self.open_view(token)
+            self.assertEqual((await view.recv())[0], CONNECTION_ERROR)
+            await asyncio.sleep(0.05)
+
+
+class LostLinkTest(AccessTest):
+    async def test_link_that_the_backup_lacks_opens_nothing(self):
+        arena = await self.create_arena(self.admin)
+        kept_link = await self.create_link(self.admin, arena, "student")
+        await self.run_configured_command("backup", self.cluster.directory / "backup")
+        lost_link = await self.create_link(self.admin, arena, "teacher")
+        token = await self.join(lost_link)
+        await self.replace_sequencers()
+        await self.run_configured_command("restore", self.cluster.directory / "backup")
+
+        await self.connect_student(kept_link)
+        self.assertEqual((await (await self.open_view(token)).recv())[0], CONNECTION_ERROR)
+        new_link = await self.create_link(self.admin, arena, "student")
+        self.assertEqual(new_link["id"], lost_link["id"])
+        await self.connect_student(new_link)
+        await self.expect_revoked(token)
+
+
+class SlowGatewayTest(AccessTest):
+    async def test_revocation_is_answered_once_every_live_gateway_has_it(self):
+        await self.wait_for_redundancy()
+        self.cluster.delay_links(self.cluster.sequencers, self.cluster.gateways[1:], 0.15)
+        for index in range(6):
+            token = self.cluster.sign_token(role="admin", sub=f"eve{index}")
+            # An earlier second, whose end the answer does not wait for.
+            body = {"subject": f"eve{index}", "revoked_at": int(time.time()) - 2}
+            await self.call(self.admin, "POST", "/v1/revocations", body)
+            self.assertEqual((await self.send_to_gateway(1, token, "GET", "/v1/cluster"))[0], 401)
+
+
+class IsolatedGatewayTest(AccessTest):
+    async def test_revoked_admin_gets_no_new_token_from_an_isolated_gateway(self):
+        token = self.cluster.sign_token(role="admin", sub="eve")
+        await self.wait_for_redundancy()
+        self.cluster.partition_nodes(self.cluster.gateways[1:])
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "eve"})
+        body = {"role": "admin", "subject": "mallory"}
+        self.assertEqual((await self.send_to_gateway(1, token, "POST", "/v1/tokens", body))[0], 503)
+
+
+class RolledBackControllerTest(AccessTest):
+    async def test_running_gateway_follows_a_confirmed_leader_of_a_lower_term(self):
+        cluster = self.cluster
+        await self.wait_for_redundancy()
+        directories = list(map(cluster.get_data_directory, cluster.sequencers))
+        cluster.stop_nodes(cluster.sequencers)
+        for directory in directories:
+            shutil.copytree(directory, directory.with_suffix(".old"))
+        for _ in range(4):
+            cluster.heal_faults()
+            await self.wait_for_redundancy()
+            await self.depose_leader((await self.list_leader_ids())[0])
+        token = await self.create_account("eve")
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "eve"})
+
+        cluster.power_off_nodes(cluster.sequencers)
+        for directory in directories:
+            shutil.rmtree(directory)
+            directory.with_suffix(".old").rename(directory)
+        cluster.start_nodes(cluster.sequencers)
+
+        async def has_current_map():
+            target = f"/v1/nodes/{cluster.routers[0]}/drain"
+            status, drain = await self.request(self.admin, "POST", target)
+            return status == 200 and drain["state"] != "in_service"
+
+        await wait_until(has_current_map)
         self.assertEqual(await self.get_error(token, "GET", "/v1/arenas"), "token_revoked")

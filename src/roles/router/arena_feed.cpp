@@ -19,6 +19,8 @@ constexpr Duration kSourceSnapshotTimeout = 400ms;
 /// A second-tier router whose newest tick is this old turns to the replicas, for kBypassDuration.
 constexpr Duration kRelayedAgeMax = 150ms;
 constexpr Duration kBypassDuration = 10s;
+/// A feed without a leader misses revocations, so it takes no more frames after this time.
+constexpr Duration kLeaderlessTimeMax = 1s;
 
 }  // namespace
 
@@ -27,7 +29,8 @@ ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
       arena_id_(arena_id),
       closed_at_(context.environment.get_time()),
       subscriptions_(arena_id, context.network, context.outbox),
-      relay_(arena_id, context.network, context.outbox) {}
+      relay_(arena_id, context.network, context.outbox),
+      revocations_outdated_at_(context.environment.get_time()) {}
 
 void ArenaFeed::add_loop(size_t loop_index) {
   loop_indices_.push_back(loop_index);
@@ -93,11 +96,23 @@ void ArenaFeed::request_snapshot(Tick tick) {
   }
 }
 
+void ArenaFeed::mark_revocations_outdated() {
+  if (std::exchange(are_revocations_current_, false)) {
+    revocations_outdated_at_ = context_.environment.get_time();
+  }
+}
+
 void ArenaFeed::watch() {
-  are_revocations_current_ = false;
+  mark_revocations_outdated();
   leader_id_ = context_.cluster.find_leader(get_partition_id(arena_id_));
+  send_watch();
+}
+
+void ArenaFeed::send_watch() {
   if (leader_id_) {
-    context_.outbox.get_watch_request(*leader_id_).add_watched_arena_ids(arena_id_.value);
+    pb::WatchRequest& request = context_.outbox.get_watch_request(*leader_id_);
+    request.add_watched_arena_ids(arena_id_.value);
+    request.set_watched_at_ns(to_nanoseconds(context_.environment.get_time()));
   }
 }
 
@@ -143,7 +158,7 @@ void ArenaFeed::fail_watch(const pb::WatchedArena& status) {
           ? Error{ErrorCode::kNotFound, fmt::format("arena_id={} does not exist", arena_id_)}
           : Error{ErrorCode::kCorruptData, status.loss_message()}));
   arena_state_ = pb::ARENA_STATE_NOT_FOUND;
-  are_revocations_current_ = false;
+  mark_revocations_outdated();
   logged_replicas_.clear();
   start_generation({status.log_generation()});
 }
@@ -154,7 +169,7 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
     fail_watch(status);
     return;
   }
-  if (generation < generation_) {
+  if (generation < generation_ || !are_revocations_current_) {
     return;
   }
   if (generation > generation_) {
@@ -175,13 +190,13 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
 }
 
 void ArenaFeed::handle_revocations(const pb::ArenaRevocations& message) {
-  const auto revocations = std::make_shared<RevocationSet>();
-  revocations->restrict_links(message.last_link_id(),
-                              {message.valid_link_ids().begin(), message.valid_link_ids().end()});
-  for (const std::string& subject : message.removed_subjects()) {
-    revocations->revoke_subject(subject);
+  const Instant watched_at =
+      message.has_watched_at_ns() ? make_instant(message.watched_at_ns()) : Instant::min();
+  if (!are_revocations_current_ && watched_at < revocations_outdated_at_) {
+    return;
   }
-  revocations_ = revocations;
+  confirmed_at_ = std::max(confirmed_at_, watched_at);
+  revocations_ = std::make_shared<const ArenaAccess>(message, confirmed_at_);
   are_revocations_current_ = true;
   publish(revocations_);
 }
@@ -229,6 +244,11 @@ void ArenaFeed::advance(Instant now) {
     publish(frame);
     relay_.publish_frame(*frame);
     ring_.add_frame(std::move(frame));
+  }
+  if (!leader_id_ && !logged_replicas_.empty() &&
+      released_at_ > revocations_outdated_at_ + kLeaderlessTimeMax) {
+    logged_replicas_.clear();
+    select_sources();
   }
   check_relayed_stream(now);
   if (const protocol::StreamState state = compute_state(now); state != published_state_) {

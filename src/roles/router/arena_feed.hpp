@@ -62,6 +62,8 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void select_sources();
   /// Watches the arena at the current leader of its partition, if there is one.
   void watch();
+  /// Has the known leader, if any, send the arena's revocations and status.
+  void send_watch();
   /// Ends the watch and the subscriptions.
   void stop();
 
@@ -86,6 +88,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   /// Discards all that stems from the previous generation, whose newest ticks may be abandoned.
   void start_generation(LogGeneration generation);
   void discard_frames();
+  void mark_revocations_outdated();
   /// Ends the stream with the error that `status` describes.
   void fail_watch(const pb::WatchedArena& status);
   /// Releases matched frames and starts whatever else is due.
@@ -132,6 +135,10 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   SharedRevocations revocations_;
   /// True if the current leader sent `revocations_`.
   bool are_revocations_current_ = false;
+  /// While they are not current: since when. The answer to an earlier watch could be outdated.
+  Instant revocations_outdated_at_;
+  /// When the newest answered watch was sent.
+  Instant confirmed_at_ = Instant::min();
   protocol::StreamState published_state_ = protocol::StreamState::kLive;
 };
 

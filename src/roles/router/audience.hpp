@@ -4,6 +4,7 @@
 #include <boost/intrusive/list.hpp>
 #include <chrono>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/environment.hpp"
@@ -53,6 +54,10 @@ struct Viewer
   Instant next_snapshot_at = kNever;
   std::chrono::sys_seconds token_expires_at{};
   Credential credential;
+  Instant subscribed_at{};
+  /// Set while the viewer gets nothing, because the leader has yet to say whether its link is
+  /// valid.
+  bool awaits_link_check = false;
   UsageLease lease;
   /// When the last message arrived.
   Instant heard_at{};
@@ -78,8 +83,11 @@ struct Audience {
   Bytes generation_message;
   FrameRing ring;
   protocol::StreamState state = protocol::StreamState::kLive;
-  /// Null if the arena has revoked nothing.
+  /// Null until the leader has answered, which precedes every frame.
   SharedRevocations revocations;
+  /// The viewers that no `revocations` have admitted yet.
+  std::set<StreamId> unchecked_stream_ids;
+  bool are_revocations_requested = false;
   ViewerPresence presence;
   bool has_had_student = false;
 

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "client/protocol/view_messages.hpp"
-#include "cluster/revocation.hpp"
+#include "roles/router/arena_access.hpp"
 #include "roles/router/frame_verifier.hpp"
 
 /// What the router's main loop, which owns the arena feeds, and its viewer loops post to each
@@ -30,7 +30,7 @@ struct StreamStart {
   LogGeneration generation;
 };
 
-using SharedRevocations = std::shared_ptr<const RevocationSet>;
+using SharedRevocations = std::shared_ptr<const ArenaAccess>;
 
 /// A sensor reading that two counted replicas produced identically.
 struct VerifiedReading {
@@ -73,6 +73,8 @@ struct FeedRequest {
     kAddStudent,
     /// Asks for a snapshot whose tick is at least `tick`.
     kSnapshot,
+    /// Asks for revocations that the leader has confirmed after this request.
+    kRevocations,
     kAddSensor,
     kRemoveSensor,
   };

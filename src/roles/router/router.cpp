@@ -133,6 +133,9 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       case FeedRequest::Kind::kSnapshot:
         feed.request_snapshot(request.tick);
         break;
+      case FeedRequest::Kind::kRevocations:
+        feed.send_watch();
+        break;
       case FeedRequest::Kind::kAddSensor:
         if (!feed.get_sensors().add_sensor(context_.environment.generate_random(), loop_index,
                                            request.sensor_serial_number, *request.sensor)) {

@@ -20,21 +20,18 @@ constexpr Duration kAcceptIntervalWhileBehind = 500us;
 constexpr Duration kRetryTimeMin = 250ms;
 constexpr Duration kRetryTimeMax = 3s;
 constexpr Duration kStandbyRetryTime = 10s;
+constexpr Duration kLinkCheckTimeout = 3s;
 /// Per loop, so that clients that connect together do not replace each other before their requests.
 constexpr uint32_t kHttpConnectionCountMin = 16;
 
 /// A client probes every 5 s, so a longer silence means a sleeping device or a broken path.
 constexpr Duration kLiveSilenceMax = 6500ms;
 
-/// `cluster_revocations` and those of the viewer's arena apply to a subscribed viewer.
-Result<void> check_revocations(const Viewer& viewer, const RevocationSet& cluster_revocations) {
-  if (viewer.audience == nullptr) {
-    return {};
-  }
-  if (const SharedRevocations& revocations = viewer.audience->revocations) {
-    TICKARENA_RETURN_IF_ERROR(revocations->check_credential(viewer.credential));
-  }
-  return cluster_revocations.check_credential(viewer.credential);
+/// See ArenaAccess::check_credential(). `viewer` must be subscribed.
+Result<bool> is_admitted(const Viewer& viewer) {
+  const SharedRevocations& revocations = viewer.audience->revocations;
+  return revocations ? revocations->check_credential(viewer.credential, viewer.subscribed_at)
+                     : false;
 }
 
 bool is_standby(const Viewer& viewer) {
@@ -137,23 +134,59 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
 }
 
 void ViewerLoop::apply_revocations(const std::vector<FeedUpdate>& updates) {
-  bool has_changed = false;
+  std::set<StreamId> stream_ids;
+  std::set<const Audience*> changed_audiences;
   for (const auto& [arena_id, event] : updates) {
     const auto* revocations = std::get_if<SharedRevocations>(&event);
     if (revocations != nullptr && audiences_.contains(arena_id)) {
-      audiences_.at(arena_id).revocations = *revocations;
-      has_changed = true;
+      Audience& audience = audiences_.at(arena_id);
+      if (std::exchange(audience.revocations, *revocations)) {
+        changed_audiences.insert(&audience);
+      }
+      audience.are_revocations_requested = false;
+      stream_ids.merge(audience.unchecked_stream_ids);
     }
   }
-  if (!has_changed) {
-    return;
-  }
-  const SharedRevocations cluster_revocations = token_authority_.get_revocations();
-  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
-    const Viewer& viewer = (entry++)->second;
-    if (const Result<void> checked = check_revocations(viewer, *cluster_revocations); !checked) {
-      fail_viewer(viewer.stream_id, checked.error());
+  if (!changed_audiences.empty()) {
+    for (const auto& [stream_id, viewer] : viewers_) {
+      if (changed_audiences.contains(viewer.audience) && !is_admitted(viewer).value_or(false)) {
+        stream_ids.insert(stream_id);
+      }
     }
+  }
+  for (const StreamId stream_id : stream_ids) {
+    if (const Result<void> checked = check_arena_revocations(viewers_.at(stream_id)); !checked) {
+      fail_viewer(stream_id, checked.error());
+    }
+  }
+}
+
+Result<void> ViewerLoop::check_arena_revocations(Viewer& viewer) {
+  Audience& audience = *viewer.audience;
+  const Result<bool> admitted = is_admitted(viewer);
+  TICKARENA_RETURN_IF_ERROR(admitted);
+  if (*admitted) {
+    if (std::exchange(viewer.awaits_link_check, false)) {
+      schedule_catch_up(viewer);
+    }
+    return {};
+  }
+  audience.unchecked_stream_ids.insert(viewer.stream_id);
+  if (audience.revocations) {
+    viewer.awaits_link_check = true;
+    if (!is_standby(viewer)) {
+      viewer.unlink();
+    }
+    if (!std::exchange(audience.are_revocations_requested, true)) {
+      callbacks_.send_request({FeedRequest::Kind::kRevocations, audience.arena_id});
+    }
+  }
+  return {};
+}
+
+void ViewerLoop::schedule_catch_up(Viewer& viewer) {
+  if (!viewer.awaits_link_check) {
+    fan_out_.schedule_catch_up(viewer);
   }
 }
 
@@ -205,7 +238,7 @@ void ViewerLoop::on_websocket_message(StreamId stream_id, ByteView message) {
 void ViewerLoop::on_websocket_writable(StreamId stream_id) {
   if (Viewer& viewer = viewers_.at(stream_id); viewer.audience != nullptr) {
     viewer.blocked_since = kNever;
-    fan_out_.schedule_catch_up(viewer);
+    schedule_catch_up(viewer);
   }
 }
 
@@ -379,9 +412,8 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   count_spectator(viewer);
   viewer.token_expires_at = claims->expires_at;
   viewer.credential = make_credential(*claims);
-  if (audience.revocations) {
-    TICKARENA_RETURN_IF_ERROR(audience.revocations->check_credential(viewer.credential));
-  }
+  viewer.subscribed_at = environment_.get_time();
+  TICKARENA_RETURN_IF_ERROR(check_arena_revocations(viewer));
   if (viewer.priority == kStudentPriority) {
     viewer.subject = claims->subject;
   }
@@ -396,7 +428,7 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   if (subscribe.is_standby) {
     return set_delivery(viewer, {.delivery = protocol::Delivery::kStandby});
   }
-  fan_out_.schedule_catch_up(viewer);
+  schedule_catch_up(viewer);
   return {};
 }
 
@@ -425,7 +457,7 @@ Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDeliver
       }
     }
   }
-  fan_out_.schedule_catch_up(viewer);
+  schedule_catch_up(viewer);
   return {};
 }
 
@@ -479,7 +511,7 @@ void ViewerLoop::send_reading(const VerifiedReading& reading) {
     return;
   }
   if (Viewer& viewer = viewers_.at(found->second);
-      viewer.generation == viewer.audience->generation &&
+      !viewer.awaits_link_check && viewer.generation == viewer.audience->generation &&
       std::pair(viewer.generation, reading.tick) >= viewer.next_reading_position) {
     viewer.next_reading_position = {viewer.generation, reading.tick.next()};
     transport_.send(found->second, reading.message);
@@ -494,6 +526,10 @@ Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
                         kSubscribeTimeout / 1s);
     }
     return {};
+  }
+  if (viewer.awaits_link_check && now >= viewer.subscribed_at + kLinkCheckTimeout) {
+    return make_error(ErrorCode::kUnavailable, "no leader has confirmed link_id={} within {} s",
+                      viewer.credential.link_id, kLinkCheckTimeout / 1s);
   }
   if (wall_time >= viewer.token_expires_at) {
     return make_error(ErrorCode::kTokenExpired, "the token expired at Unix time {}",
@@ -530,7 +566,7 @@ void ViewerLoop::count_spectator(const Viewer& viewer) {
 }
 
 void ViewerLoop::sweep_viewers(Instant now) {
-  const SharedRevocations revocations = token_authority_.get_revocations();
+  const std::shared_ptr<const RevocationSet> revocations = token_authority_.get_revocations();
   for (auto& [arena_id, audience] : audiences_) {
     audience.presence.clear();
     audience.reading_spectator_count = 0;
@@ -546,7 +582,8 @@ void ViewerLoop::sweep_viewers(Instant now) {
     record_presence(viewer, now);
     handover_.consider_viewer(viewer, now);
     if (const Result<void> result = check_timeouts(viewer, now, wall_time).and_then([&] {
-          return check_revocations(viewer, *revocations);
+          return viewer.audience == nullptr ? Result<void>()
+                                            : revocations->check_credential(viewer.credential);
         });
         !result) {
       fail_viewer(viewer.stream_id, result.error());
@@ -556,7 +593,7 @@ void ViewerLoop::sweep_viewers(Instant now) {
       redirect_viewer(viewer.stream_id, {});
     } else if (now >= viewer.next_snapshot_at) {
       viewer.next_snapshot_at = kNever;
-      fan_out_.schedule_catch_up(viewer);
+      schedule_catch_up(viewer);
     }
   }
 }
@@ -609,6 +646,7 @@ void ViewerLoop::remove_viewer(StreamId stream_id) {
       count_standby(*audience, -1);
     }
     quota_.release();
+    audience->unchecked_stream_ids.erase(stream_id);
     --audience->viewer_count;
     audience->emptied_at = environment_.get_time();
   }

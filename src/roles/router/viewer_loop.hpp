@@ -94,6 +94,9 @@ class ViewerLoop final : private HttpHandler,
 
   /// Precedes the other updates, so that a revoked viewer gets none of their frames.
   void apply_revocations(const std::vector<FeedUpdate>& updates);
+  /// Fails if the viewer's arena has revoked it. Otherwise updates Viewer::awaits_link_check.
+  Result<void> check_arena_revocations(Viewer& viewer);
+  void schedule_catch_up(Viewer& viewer);
   Result<void> handle_request(Viewer& viewer, ByteView message);
   Result<void> handle_session_request(Viewer& viewer, ByteView message);
   Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);

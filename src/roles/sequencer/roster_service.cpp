@@ -12,8 +12,18 @@ RosterService::RosterService(LeaderContext& context, const LiveArenas& live_aren
       live_arenas_(live_arenas),
       // An answer to a query of an earlier term matches no query of this one.
       last_query_id_(context.term.value << 32) {
-  if (!context.state.get_arenas().empty()) {
-    reconnect_deadline_ = context.node.environment.get_time() + kReconnectTimeout;
+  expect_reconnections();
+}
+
+void RosterService::expect_reconnections() {
+  const Instant now = context_.node.environment.get_time();
+  std::erase_if(reconnect_deadlines_, [&](const auto& entry) { return entry.second <= now; });
+  for (const auto& [arena_id, arena] : context_.state.get_arenas()) {
+    // Hibernation discards the sessions.
+    if (arena.is_awake() || live_arenas_.contains(arena_id) ||
+        std::ranges::any_of(arena.participants(), &pb::ParticipantRecord::sessions_size)) {
+      reconnect_deadlines_[arena_id] = now + kReconnectTimeout;
+    }
   }
 }
 
@@ -28,7 +38,7 @@ void RosterService::request_offline_students(const pb::OfflineStudentsRequest& r
 
 void RosterService::handle_disconnection(NodeId node_id) {
   if (client_node_ids_.erase(node_id) != 0) {
-    reconnect_deadline_ = context_.node.environment.get_time() + kReconnectTimeout;
+    expect_reconnections();
   }
 }
 
@@ -119,8 +129,10 @@ Result<pb::ArenaResponse> RosterService::list_offline_students(const Query& quer
       students.add_ids(id);
     }
   }
-  if (!students.ids().empty() && (!query.awaited_router_ids.empty() ||
-                                  context_.node.environment.get_time() < reconnect_deadline_)) {
+  const auto deadline = reconnect_deadlines_.find(arena_id);
+  const bool may_reconnect = deadline != reconnect_deadlines_.end() &&
+                             context_.node.environment.get_time() < deadline->second;
+  if (!students.ids().empty() && (may_reconnect || !query.awaited_router_ids.empty())) {
     return make_error(ErrorCode::kUnavailable,
                       "{} students of arena_id={} may be reconnecting after the failure of a node",
                       students.ids_size(), arena_id);

@@ -48,6 +48,8 @@ class RosterService {
     std::optional<pb::OfflineStudentsRequest> offline_request;
   };
 
+  /// Sets the deadline of each arena that may have had connections.
+  void expect_reconnections();
   void start_query(ArenaId arena_id, Query query);
   /// Returns false if it has sent no answer, because `query` must wait.
   [[nodiscard]] bool answer_query(const Query& query, Instant now) const;
@@ -60,8 +62,8 @@ class RosterService {
   std::map<uint64_t, Query> queries_;
   uint64_t last_query_id_;
   std::set<NodeId> client_node_ids_;
-  /// Until this time, a student without a connection may be reconnecting.
-  Instant reconnect_deadline_ = Instant::min();
+  /// Until this time, a student of the arena who has no connection may be reconnecting.
+  std::map<ArenaId, Instant> reconnect_deadlines_;
 };
 
 }  // namespace tickarena

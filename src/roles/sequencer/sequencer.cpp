@@ -273,7 +273,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
     }
     for (const uint64_t arena_id : request.watched_arena_ids()) {
       if (PartitionLeader* leader = find_leader(get_partition_id({arena_id}))) {
-        leader->watch_arena(router_id, {arena_id});
+        leader->watch_arena(router_id, {arena_id}, request.watched_at_ns());
       }
     }
     for (const pb::RouterBacklog& backlog : request.backlogs()) {

@@ -61,6 +61,7 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
                                          uint32_t participant_limit, const std::string& notice) {
   const TokenClaims& creator = call->claims;
   claims.issued_at = creator.issued_at;
+  claims.issuer_key_hash = creator.issuer_key_hash;
   claims.delegator_hashes = creator.delegator_hashes;
   if (!creator.subject.empty() && creator.subject != claims.grantor) {
     claims.delegator_hashes.push_back(hash_bytes(creator.subject));

@@ -18,6 +18,7 @@ struct Endpoints {
   Endpoints(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
             const TokenAuthority& authority)
       : requester(environment, network, cluster),
+        controller(environment, cluster),
         creator(environment, cluster, requester),
         replays(environment, requester),
         verification_waiter(environment, requester),
@@ -27,8 +28,8 @@ struct Endpoints {
         experiments(environment, requester, creator, replays, verification_waiter),
         imports(environment, cluster, requester),
         backups(environment, cluster, requester),
-        tokens(environment, cluster, authority, access),
-        nodes(cluster) {}
+        tokens(environment, cluster, authority, access, controller),
+        nodes(cluster, controller) {}
 
   template <typename Group>
   Group& get_group() {
@@ -37,6 +38,7 @@ struct Endpoints {
   }
 
   ArenaRequester requester;
+  ControllerRequester controller;
   ArenaCreator creator;
   ReplayJobs replays;
   VerificationWaiter verification_waiter;

@@ -54,7 +54,7 @@ Result<void> NodeEndpoints::remove_node(const CallPointer& call) {
 Result<void> NodeEndpoints::submit_node_request(const CallPointer& call, pb::NodeAction action) {
   const Result<NodeId> node_id = parse_node_id(call->item_id);
   TICKARENA_RETURN_IF_ERROR(node_id);
-  cluster_.send_node_request(*node_id, action, [=, this](const Result<void>& result) {
+  controller_.send_node_request(*node_id, action, [=, this](const Result<void>& result) {
     call->respond(result.and_then([&]() -> Result<HttpResponse> {
       return action == pb::NODE_ACTION_REMOVE ? HttpResponse{.status = 204}
                                               : describe_drain(cluster_, *node_id);

@@ -2,13 +2,15 @@
 
 #include "cluster/cluster_client.hpp"
 #include "roles/gateway/api/api_call.hpp"
+#include "roles/gateway/api/controller_requester.hpp"
 
 namespace tickarena {
 
 /// Describes the cluster, and drains and removes nodes.
 class NodeEndpoints {
  public:
-  explicit NodeEndpoints(ClusterClient& cluster) : cluster_(cluster) {}
+  NodeEndpoints(ClusterClient& cluster, ControllerRequester& controller)
+      : cluster_(cluster), controller_(controller) {}
 
   Result<void> inspect_cluster(const CallPointer& call);
   Result<void> inspect_redundancy(const CallPointer& call);
@@ -21,6 +23,7 @@ class NodeEndpoints {
   Result<void> submit_node_request(const CallPointer& call, pb::NodeAction action);
 
   ClusterClient& cluster_;
+  ControllerRequester& controller_;
 };
 
 }  // namespace tickarena

@@ -36,7 +36,7 @@ void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, Callback c
 
 void SubjectRevoker::add_load(pb::NodeReport& report) {
   for (const Pending& pending : pending_) {
-    if (!pending.is_stored) {
+    if (!pending.map_position) {
       *report.add_revocations() = pending.revocation;
     }
   }
@@ -53,14 +53,22 @@ const pb::SubjectRevocation* SubjectRevoker::find_stored(const std::string& subj
 void SubjectRevoker::on_map_changed() {
   for (Pending& pending : pending_) {
     const pb::SubjectRevocation* stored = find_stored(pending.revocation.subject());
-    pending.is_stored |=
-        stored != nullptr && stored->revoked_at_unix_s() >= pending.revocation.revoked_at_unix_s();
+    if (!pending.map_position && stored != nullptr &&
+        stored->revoked_at_unix_s() >= pending.revocation.revoked_at_unix_s()) {
+      pending.map_position.emplace(cluster_.get_map().term(), cluster_.get_map().sequence());
+    }
   }
 }
 
 bool SubjectRevoker::is_complete(const Pending& pending) const {
-  return pending.is_stored && environment_.get_wall_time().time_since_epoch().count() >
-                                  pending.revocation.revoked_at_unix_s();
+  const auto lacks_revocation = [&](const pb::NodeEntry& node) {
+    return node.is_alive() &&
+           std::pair(node.load().map_term(), node.load().map_sequence()) < pending.map_position;
+  };
+  return pending.map_position &&
+         environment_.get_wall_time().time_since_epoch().count() >
+             pending.revocation.revoked_at_unix_s() &&
+         std::ranges::none_of(cluster_.get_map().nodes(), lacks_revocation);
 }
 
 Instant SubjectRevoker::poll() {
@@ -71,7 +79,7 @@ Instant SubjectRevoker::poll() {
   for (Pending& pending : std::exchange(pending_, {})) {
     if (now < pending.deadline && !is_complete(pending)) {
       pending_.push_back(std::move(pending));
-    } else if (pending.is_stored) {
+    } else if (pending.map_position) {
       pending.callback({});
     } else {
       pending.callback(

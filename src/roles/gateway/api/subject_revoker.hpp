@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
+#include <utility>
 
 #include "cluster/cluster_client.hpp"
 
@@ -19,8 +21,9 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
 
   SubjectRevoker(Environment& environment, ClusterClient& cluster);
 
-  /// Calls `callback` once. After kTimeout the outcome is unknown. Token times are whole seconds,
-  /// so success waits for the end of the revoked second: a token issued afterwards is valid.
+  /// Calls `callback` once. After an error of kTimeout the outcome is unknown. Success waits until
+  /// every live node has the revocation and the revoked second has ended, so a later token is
+  /// valid.
   void revoke_subject(pb::SubjectRevocation revocation, Callback callback);
 
  private:
@@ -28,7 +31,8 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
     pb::SubjectRevocation revocation;
     Callback callback;
     Instant deadline;
-    bool is_stored = false;
+    /// The term and sequence of the first map that has the revocation.
+    std::optional<std::pair<uint64_t, uint64_t>> map_position;
   };
 
   void add_load(pb::NodeReport& report) override;

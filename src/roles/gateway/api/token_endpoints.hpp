@@ -2,6 +2,7 @@
 
 #include "roles/gateway/api/access_endpoints.hpp"
 #include "roles/gateway/api/api_call.hpp"
+#include "roles/gateway/api/controller_requester.hpp"
 #include "roles/gateway/api/subject_revoker.hpp"
 
 namespace tickarena {
@@ -10,8 +11,12 @@ namespace tickarena {
 class TokenEndpoints {
  public:
   TokenEndpoints(Environment& environment, ClusterClient& cluster, const TokenAuthority& authority,
-                 AccessEndpoints& access)
-      : environment_(environment), cluster_(cluster), authority_(authority), access_(access) {}
+                 AccessEndpoints& access, ControllerRequester& controller)
+      : environment_(environment),
+        cluster_(cluster),
+        authority_(authority),
+        access_(access),
+        controller_(controller) {}
 
   Result<void> create_token(const CallPointer& call);
   Result<void> revoke_subject(const CallPointer& call);
@@ -22,6 +27,7 @@ class TokenEndpoints {
   ClusterClient& cluster_;
   const TokenAuthority& authority_;
   AccessEndpoints& access_;
+  ControllerRequester& controller_;
   SubjectRevoker revoker_{environment_, cluster_};
 };
 

@@ -32,12 +32,15 @@ MockSequencer::MockSequencer(NodeLinks& node_links, const pb::WatchedArena& stat
 void MockSequencer::publish_status() {
   pb::WatchUpdate update;
   *update.add_arenas() = status_;
-  if (!removed_subjects.empty()) {
-    pb::ArenaRevocations& revocations = *update.add_revocations();
-    revocations.set_arena_id(status_.arena_id());
-    revocations.mutable_removed_subjects()->Add(removed_subjects.begin(), removed_subjects.end());
+  pb::ArenaRevocations& revocations = *update.add_revocations();
+  revocations.set_arena_id(status_.arena_id());
+  revocations.mutable_removed_subjects()->Add(removed_subjects.begin(), removed_subjects.end());
+  for (uint64_t link_id = 1; link_id <= link_count; ++link_id) {
+    revocations.add_valid_link_ids(link_id);
+    revocations.add_valid_link_nonces(0);
   }
   for (const NodeId node_id : watcher_ids) {
+    revocations.set_watched_at_ns(watch_times_ns_[node_id]);
     links.network.send(node_id, Channel::kWatch, update);
   }
   links.network.flush();
@@ -62,6 +65,7 @@ void MockSequencer::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
   }
   if (!request.watched_arena_ids().empty()) {
     watcher_ids.insert(node_id);
+    watch_times_ns_[node_id] = request.watched_at_ns();
     publish_status();
   }
 }

@@ -53,6 +53,8 @@ class MockSequencer final : private PeerHandler {
   std::vector<uint64_t> backlog_ticks;
   /// Removed from the arena.
   std::vector<std::string> removed_subjects;
+  /// The links with the ids 1 to this one are valid.
+  uint64_t link_count = 100;
   /// By subject.
   std::map<std::string, uint32_t> participant_ids;
 
@@ -60,6 +62,7 @@ class MockSequencer final : private PeerHandler {
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
 
   const pb::WatchedArena& status_;
+  std::map<NodeId, int64_t> watch_times_ns_;
 };
 
 /// Serves the reference stream as one replica, following proto/frame.proto.

@@ -1,0 +1,19 @@
+# Deleting a sign-in service's key ended nobody's access
+
+**Found.** By an independent test of the clients. After the key's deletion, a teacher who had joined with its
+token stayed connected and could join again.
+
+**Cause.** Joining exchanges the token for one under the cluster's key, which did not record the service's
+key.
+
+**Fix.** Identities and links carry a hash of that key's DER form. Gateways require the key. Routers have no
+such keys, so they refuse one that no live gateway reports.
+
+**Attempts and limits.** A router that started after the deletion accepts such tokens for about 5 s from the
+first one, because a new key looks the same until a gateway has reported it. Tokens of earlier releases name
+no key.
+
+**Test.** tests/regression/test_sign_in_keys.py.
+
+**Cost.** Links that came from a service's tokens end with its key, as all links end with the token key. Every
+gateway needs the service's keys.

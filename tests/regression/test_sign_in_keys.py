@@ -1,0 +1,50 @@
+"""Deleting a sign-in service's key ends the access that came from its tokens."""
+
+import signal
+import time
+
+import jwt
+from access_fixture import AccessTest
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from fixture import receive_error, wait_until
+from harness.cluster import CLUSTER_ID
+
+
+def generate_service():
+    """Returns the PEM public key of a new service, and its token for a teacher."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    encoding = serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo
+    claims = {"aud": CLUSTER_ID, "role": "teacher", "sub": "ada", "exp": int(time.time()) + 3600}
+    return key.public_key().public_bytes(*encoding), jwt.encode(claims, key, "ES256")
+
+
+class SignInKeyTest(AccessTest):
+    async def reload_keys(self, content, token, expected_error):
+        (self.cluster.directory / "sign_in.pem").write_bytes(content)
+        self.cluster.signal_nodes(self.cluster.gateways, signal.SIGHUP)
+
+        async def is_reloaded():
+            return await self.get_error(token, "GET", "/v1/arenas") == expected_error
+
+        await wait_until(is_reloaded)
+
+    async def test_identities_and_links_last_as_long_as_the_key(self):
+        (old_key, old_token), (new_key, new_token) = generate_service(), generate_service()
+        await self.reload_keys(old_key, old_token, None)
+        arena = await self.create_arena(old_token)
+        teacher = (await self.call(old_token, "POST", f"{arena}/join"))["token"]
+        link = await self.create_link(old_token, arena, "student")
+        await self.reload_keys(old_key.replace(b"\n", b"\r\n") + b"\n" + new_key, new_token, None)
+        student, session, view = await self.connect_student(link)
+
+        await self.reload_keys(new_key, old_token, "unauthenticated")
+        for token in teacher, link["token"], student:
+            self.assertEqual(await self.get_error(token, "POST", "/v1/join"), "unauthenticated")
+        for socket in session, view:
+            self.assertEqual(await receive_error(socket), "unauthenticated")
+        self.cluster.kill_nodes(self.cluster.routers)
+        self.cluster.start_nodes(self.cluster.routers)
+        await self.wait_for_cluster()
+        self.assertEqual(await receive_error(await self.open_view(teacher)), "unauthenticated")
+        await self.connect_student(await self.create_link(new_token, arena, "student"))
