@@ -8,6 +8,7 @@ from client.history import export_history
 from harness import disks, experiments, revocations
 from harness.maintenance import MaintenanceFaults
 from harness.scenario import FaultScenario
+from harness.stale_tokens import LostTokens
 from record import Restore
 
 TARGET_TICK_DISTANCE_MAX = 120
@@ -84,6 +85,8 @@ class MaintenanceScenario(FaultScenario):
     async def run_phases(self):
         await super().run_phases()
         self.observer.fault_name = "restore"
+        lost_tokens = LostTokens(self.observer, self.workload.arena_ids[1])
+        await lost_tokens.create_tokens()
         await self.restore_backup()
         cluster, arena_ids = self.cluster, self.workload.arena_ids
         token_states = await revocations.get_token_states(self.observer, self.backup_started_at)
@@ -101,3 +104,4 @@ class MaintenanceScenario(FaultScenario):
             {id: await cluster.run_admin_command("replay", id) for id in arena_ids},
             frozenset(token for token, is_accepted in token_states.items() if is_accepted),
         )
+        await lost_tokens.try_tokens()

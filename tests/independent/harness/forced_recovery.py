@@ -6,6 +6,7 @@ import time
 from checks import cluster as cluster_checks, commands, timeline, views
 from harness import disks
 from harness.scenario import FaultScenario
+from harness.stale_tokens import LostTokens
 from harness.workload import SCENE_BODY_COUNT
 
 ARENA_COUNT = 4
@@ -54,7 +55,7 @@ class ForcedRecoveryScenario(FaultScenario):
             d for d in record.deliveries if not is_revocable(d) and not is_stale_repeat(d)
         ]
 
-    async def force_recovery(self, lag_s):
+    async def force_recovery(self, lag_s, lost_tokens=None):
         cluster, observer = self.cluster, self.observer
         leader_id = (await cluster.api.get_arena(self.workload.arena_ids[0]))["leader_node_id"]
         followers = [id for id in cluster.sequencers if id != leader_id]
@@ -68,6 +69,8 @@ class ForcedRecoveryScenario(FaultScenario):
         await self.recover_cluster()
         cluster.delay_links(lost_ids, [survivor_id], None)
         await asyncio.sleep(lag_s)
+        if lost_tokens:
+            await lost_tokens.create_tokens()
         cluster.kill_nodes(lost_ids)
         cluster.call_relay("discard_held_bytes")
 
@@ -98,5 +101,9 @@ class ForcedRecoveryScenario(FaultScenario):
             await self.force_recovery(lag_s)
             await asyncio.sleep(1)
             self.print_progress(self.observer.fault_name)
+        self.observer.fault_name = "force_recovery with lost tokens"
+        lost_tokens = LostTokens(self.observer, self.workload.arena_ids[0])
+        await self.force_recovery(0, lost_tokens)
+        await lost_tokens.try_tokens()
         await self.stop_load()
         await self.export_histories()

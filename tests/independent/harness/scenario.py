@@ -5,7 +5,7 @@ import re
 import time
 
 from client.history import export_history
-from harness import bad_requests, disks, experiments, irregular_senders, revocations
+from harness import bad_requests, disks, experiments, irregular_senders, revocations, stale_tokens
 from harness.faults import Faults
 from harness.observer import Observer
 from harness.workload import SCENE_BODY_COUNT, Workload, cancel_tasks, generate_bouncing_scene
@@ -156,6 +156,7 @@ class FaultScenario(Scenario):
                 await faults.find_leader()
                 await inject_fault()
                 await self.recover_cluster()
+                await stale_tokens.try_revoked_tokens(self.observer)
                 await self.export_recent_history()
                 self.record.event_counts["fault"] += 1
                 self.print_progress(f"{time.monotonic() - started_at:5.1f} s  {name}")
