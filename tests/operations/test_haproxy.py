@@ -1,9 +1,11 @@
 """deploy/haproxy, with Debian's HAProxy."""
 
 import csv
+import http.client
 import re
 import signal
 import socket
+import ssl
 import subprocess
 import time
 
@@ -37,11 +39,14 @@ class HaproxyTest(DeploymentTest):
 
     def count_proxied_connections(self) -> dict[str, int]:
         """Returns the open connections by server name."""
+        return self.read_statistic("scur")
+
+    def read_statistic(self, column: str) -> dict[str, int]:
         with socket.socket(socket.AF_UNIX) as connection:
             connection.connect(str(self.directory / "stats"))
             connection.sendall(b"show stat\n")
             with connection.makefile() as lines:
-                return {row["svname"]: int(row["scur"]) for row in csv.DictReader(lines)}
+                return {row["svname"]: int(row[column] or 0) for row in csv.DictReader(lines)}
 
     def wait_for_proxied_viewers(self, viewer_count: int, standby_count: int = 6) -> None:
         def count_viewers() -> int:
@@ -98,6 +103,22 @@ class HaproxyTest(DeploymentTest):
 
         expected_count = count_acknowledgements() + 100
         wait_until("acknowledgements", lambda: count_acknowledgements() > expected_count)
+
+    def test_dead_router_is_not_retried(self) -> None:
+        self.start_cluster()
+        context = ssl.create_default_context(cafile=self.proxy_certificate)
+
+        def request_status() -> int:
+            connection = http.client.HTTPSConnection(f"{self.subnet}.9", 9443, context=context)
+            self.addCleanup(connection.close)
+            connection.request("GET", "/router-201/healthz")
+            return connection.getresponse().status
+
+        wait_until("the router", lambda: request_status() == 200)
+        self.signal_nodes([201], signal.SIGKILL)
+        self.processes[201].wait()
+        self.assertEqual(request_status(), 503)
+        self.assertEqual(self.read_statistic("wretr")["router-201"], 0)
 
     def test_added_host_serves_class_through_proxy(self) -> None:
         self.add_nodes(f"{self.subnet}.4")
