@@ -23,6 +23,10 @@ constexpr Duration kPacedSliceInterval = 2ms;
 constexpr size_t kBuffersPerWriteMax = 64;
 /// While spectators are overdue, one write in this many still goes to a joining spectator.
 constexpr uint32_t kOverdueWritesPerCatchUp = 16;
+/// Once a spectator's next frame has waited this long, which still leaves its view live, students
+/// yield one write in kWritesPerStarvedWrite.
+constexpr Duration kStarvationDelay = 10 * kTickPeriod;
+constexpr size_t kWritesPerStarvedWrite = 4;
 /// A snapshot is shared by the viewers that need one within this many ticks of its arrival.
 constexpr uint64_t kSnapshotReuseTickCount = 30;
 /// A backlog up to this size is sent as frames even if a snapshot would be smaller.
@@ -127,10 +131,14 @@ bool skips_write(const Viewer& viewer) {
          viewer.sent_state == viewer.audience->state;
 }
 
-bool has_waited(const Viewer& viewer, Duration delay, Instant now) {
+Instant get_wait_start(const Viewer& viewer) {
   const FrameRing& ring = viewer.audience->ring;
-  return !ring.contains(viewer.next_tick) ||
-         ring.get_frame(viewer.next_tick)->get_verified_at() + delay <= now;
+  return ring.contains(viewer.next_tick) ? ring.get_frame(viewer.next_tick)->get_verified_at()
+                                         : Instant::min();
+}
+
+bool has_waited(const Viewer& viewer, Duration delay, Instant now) {
+  return get_wait_start(viewer) + delay <= now;
 }
 
 /// Records the age of each tick that `viewer` was sent from `first_tick` on.
@@ -206,8 +214,16 @@ Instant FanOut::write_slice(Instant now, SpectatorCounts counts) {
   if (!has_waiting_spectator(kOverloadDelay, now)) {
     kept_up_at_ = now;
   }
-  for (size_t cost = 0; cost < kSliceCost;) {
+  for (size_t cost = 0, write_count = 1; cost < kSliceCost; ++write_count) {
     ViewerList* queue = select_queue(now);
+    const size_t write_cost =
+        queue == &live_queues_[kStudentPriority] ? kLiveStudentWriteCost : kWriteCost;
+    if (queue != nullptr && queue->front().priority == kStudentPriority &&
+        write_count % kWritesPerStarvedWrite == 0 && has_waiting_spectator(kStarvationDelay, now)) {
+      if (ViewerList* spectator_queue = select_spectator_queue(now)) {
+        queue = spectator_queue;
+      }
+    }
     if (queue == nullptr) {
       return std::min(live_queues_[kSpectatorPriority].empty()
                           ? kNever
@@ -228,8 +244,7 @@ Instant FanOut::write_slice(Instant now, SpectatorCounts counts) {
       continue;
     }
     const Tick first_tick = viewer.next_tick;
-    cost += queue == &live_queues_[kStudentPriority] ? kLiveStudentWriteCost : kWriteCost;
-    cost += serve_viewer(viewer, now) / kBytesPerCost;
+    cost += write_cost + serve_viewer(viewer, now) / kBytesPerCost;
     if (queue == &live_queues_[viewer.priority] || queue == &large_audience_queue_) {
       record_written_ticks(metrics_, viewer, first_tick, now);
     }
@@ -259,6 +274,11 @@ ViewerList* FanOut::select_live_spectator_queue(Instant now) {
     return !queue.empty() && has_waited(queue.front(), kLargeAudienceCycle, now);
   };
   const bool is_large_queue_late = is_late(large_queue);
+  if (is_large_queue_late && has_waited(large_queue.front(), kStarvationDelay, now) &&
+      (small_queue.empty() ||
+       get_wait_start(large_queue.front()) < get_wait_start(small_queue.front()))) {
+    return &large_queue;
+  }
   if (!small_queue.empty() && now >= pacer_.get_next_write_time() &&
       (!is_large_queue_late || is_late(small_queue))) {
     return &small_queue;
@@ -273,6 +293,10 @@ ViewerList* FanOut::select_queue(Instant now) {
       return queue;
     }
   }
+  return select_spectator_queue(now);
+}
+
+ViewerList* FanOut::select_spectator_queue(Instant now) {
   ViewerList* const live_queue = select_live_spectator_queue(now);
   ViewerList& catch_up_queue = catch_up_queues_[kSpectatorPriority];
   if (catch_up_queue.empty()) {

@@ -73,6 +73,7 @@ class FanOut {
   ViewerList* select_live_spectator_queue(Instant now);
   [[nodiscard]] bool has_waiting_spectator(Duration delay, Instant now) const;
   ViewerList* select_queue(Instant now);
+  ViewerList* select_spectator_queue(Instant now);
   /// Returns the number of bytes offered to the transport.
   size_t serve_viewer(Viewer& viewer, Instant now);
   void plan_write(Viewer& viewer, Instant now);

@@ -66,6 +66,16 @@ TEST_F(FanOutLoad, WithoutCapacitySpectatorsAreBatchedAndStudentsAreNot) {
   EXPECT_THAT(take_lag_ticks_max(spectators), testing::AnyOf(3, 4));
 }
 
+TEST_F(FanOutLoad, StudentsWhoFillTheLoopDoNotStarveAdmittedSpectators) {
+  const Viewers spectators = connect_viewers(100);
+  warm_up({&spectators});
+  const Viewers students = connect_viewers(3'400, Role::kStudent);
+  warm_up({&students});
+  simulation_.run_for(1s);
+  EXPECT_LE(take_lag_ticks_max(spectators), 14);
+  EXPECT_LE(take_lag_ticks_max(students), 2);
+}
+
 TEST_F(FanOutLoad, BatchedSpectatorsGetTheirProbeAnswers) {
   const Viewers spectators = connect_viewers(500);
   warm_up({&spectators});
