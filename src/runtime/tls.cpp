@@ -266,6 +266,14 @@ void TlsSession::close(Bytes& output) {
   ERR_clear_error();
 }
 
+void set_expected_server(SSL* connection, const std::string& host) {
+  SSL_set_connect_state(connection);
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(connection), host.c_str()) != 1) {
+    SSL_set1_host(connection, host.c_str());
+    SSL_set_tlsext_host_name(connection, host.c_str());
+  }
+}
+
 Result<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions& options,
                                                        size_t handshake_thread_count) {
   auto context = std::make_unique<TlsContext>(options, handshake_thread_count);
@@ -324,11 +332,7 @@ std::unique_ptr<TlsSession> TlsContext::make_server_session() const {
 std::unique_ptr<TlsSession> TlsContext::make_client_session(const std::string& host) const {
   SSL* connection = make_connection(client_context_);
   auto session = std::make_unique<TlsSession>(connection);
-  SSL_set_connect_state(connection);
-  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(connection), host.c_str()) != 1) {
-    SSL_set1_host(connection, host.c_str());
-    SSL_set_tlsext_host_name(connection, host.c_str());
-  }
+  set_expected_server(connection, host);
   return session;
 }
 

@@ -63,6 +63,9 @@ class TlsSession {
   Bytes* output_ = nullptr;
 };
 
+/// Makes `connection` a client that accepts only a certificate that names `host`.
+void set_expected_server(SSL* connection, const std::string& host);
+
 /// The certificates of a process, and the threads that run its handshakes. Thread-safe.
 class TlsContext {
  public:

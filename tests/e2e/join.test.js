@@ -86,6 +86,13 @@ for (const [language, runProgram] of Object.entries(RUNNERS)) {
     assert.deepEqual(new Set(credentials), new Set([`Basic ${btoa("ada:p@ss")}`]));
   });
 
+  test(`${language} takes a proxy without a scheme for an HTTP proxy`, async (t) => {
+    const { student } = await cluster.createArena({ kind: "empty" });
+    const { url, credentials } = await startForwardProxy(t);
+    await joinOnce(student, "Ada", { HTTPS_PROXY: url.replace("http://", ""), NO_PROXY: "" });
+    assert.ok(credentials.length > 1);
+  });
+
   test(`${language} names a certificate error of a request and of a WebSocket`, async () => {
     const { student } = await cluster.createArena({ kind: "empty" });
     await assert.rejects(
@@ -99,3 +106,59 @@ for (const [language, runProgram] of Object.entries(RUNNERS)) {
     );
   });
 }
+
+test("Python reads a backlog of TLS records without releasing its lock for each", async () => {
+  // While other threads compute, each release costs a switch interval or more.
+  const program = `
+import sys, threading, time, tickarena
+read_count = last_tick = 0
+def count_reads(_frame, event, function):
+    global read_count
+    if last_tick and event == "c_call" and arena.tick_info.tick < last_tick:
+        read_count += function.__name__ in ("read", "recv", "recv_into")
+threading.setprofile(count_reads)
+arena = tickarena.join_arena(sys.argv[1], timeout_s=60)
+arena.wait_for_tick(60)
+sys.setswitchinterval(10)
+last_tick, end_time = arena.tick_info.tick + 30, time.monotonic() + 3
+while time.monotonic() < end_time: pass
+arena.wait_for_tick(30)
+print(read_count)`;
+  const { spectator } = await cluster.createArena({ kind: "empty" });
+  const environment = { SSL_CERT_FILE: haproxy.certificateFile };
+  const readCount = Number((await runPython(["-c", program, spectator], environment)).stdout);
+  assert.ok(readCount < 30, `readCount=${readCount}`);
+});
+
+test("Python rejects a trusted certificate of another host for a WebSocket", async (t) => {
+  const { student } = await cluster.createArena({ kind: "empty" });
+  const link = new URL(student.replace(haproxy.url, cluster.url));
+  const server = createServer(async (request, response) => {
+    const headers = { Authorization: request.headers.authorization };
+    const join = await fetch(cluster.url + request.url, { method: "POST", headers });
+    response.end((await join.text()).replaceAll("wss://127.0.0.1", "wss://localhost"));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close());
+  link.port = server.address().port;
+  await assert.rejects(
+    RUNNERS.Python([link.href, "Ada", "5"], { SSL_CERT_FILE: haproxy.certificateFile }),
+    /certificate of wss:.*hostname mismatch/,
+  );
+});
+
+test("TypeScript reports an HTTPS proxy that closes during its handshake", async (t) => {
+  const { student } = await cluster.createArena({ kind: "empty" });
+  const server = createServer().on("clientError", (_error, socket) => socket.end());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close());
+  const environment = {
+    HTTPS_PROXY: `https://127.0.0.1:${server.address().port}`,
+    HTTP_PROXY: "",
+    NO_PROXY: "",
+  };
+  await assert.rejects(
+    RUNNERS.TypeScript([student.replace(haproxy.url, cluster.url), "Ada", "3"], environment),
+    /after timeoutMs=3000/,
+  );
+});

@@ -1,22 +1,27 @@
 """Gives the C++ client core its WebSockets, timers and clock."""
 
 import asyncio
+import atexit
 import json
 import secrets
+import socket as socket_module
 import threading
 import time
+import weakref
 from array import array
 from collections.abc import Sequence
 from concurrent.futures import Future
-from typing import Any, TypeVar
+from functools import partial
+from typing import Any
 
 from ._core import Core
-from ._http import RETRYABLE_CODES, Link, request_join
+from ._http import TOKEN_ERROR_CODES, Link, request_join
 from ._socket import Socket
+from ._threads import CallbackFuture, CallbackThread, create_future, run_in_thread
 from .types import CommandOutcome, TickarenaError, TickInfo
 
-_Value = TypeVar("_Value")
-
+# Covers a change of router and a change of leader.
+_CLOSE_TIMEOUT_S = 5
 _POLL_INTERVAL_MAX_MS = 1000.0
 # A larger gain of the wall clock on the monotonic clock means that the machine slept.
 _CLOCK_JUMP_MIN_S = 0.05
@@ -26,11 +31,10 @@ def _get_credentials(join: dict[str, Any]) -> list[bytes]:
     return [join["token"].encode(), " ".join(join["router_urls"]).encode()]
 
 
-def _create_future() -> "Future[_Value]":
-    """Returns a future that cannot be cancelled, as a sent command cannot."""
-    future: Future[_Value] = Future()
-    future.set_running_or_notify_cancel()
-    return future
+class _EventLoop(asyncio.SelectorEventLoop):
+    async def getaddrinfo(self, *arguments: Any, **keywords: Any) -> Any:
+        lookup = partial(socket_module.getaddrinfo, *arguments, **keywords)
+        return await asyncio.wrap_future(run_in_thread(lookup))
 
 
 class Connection:
@@ -58,10 +62,14 @@ class Connection:
         self._wall_clock_lead = time.time() - time.monotonic()
         self._sockets: dict[int, Socket] = {}
         self._timer: asyncio.TimerHandle | None = None
-        self._loop = asyncio.new_event_loop()
+        self._loop = _EventLoop()
         self._close_event = asyncio.Event()
         self._rejoin_event = asyncio.Event()
-        threading.Thread(target=self._run_thread, name="tickarena", daemon=True).start()
+        self._session_event = threading.Event()
+        self._callback_thread = CallbackThread()
+        self._thread = threading.Thread(target=self._run_thread, name="tickarena", daemon=True)
+        self._thread.start()
+        _connections.add(self)
 
     def get_status(self) -> str:
         with self._lock:
@@ -78,7 +86,7 @@ class Connection:
             return self._core.call_for_numbers(name, *values)
 
     def submit_command(self, text: str, tick: int) -> "Future[CommandOutcome]":
-        future: Future[CommandOutcome] = _create_future()
+        future: Future[CommandOutcome] = CallbackFuture(self._callback_thread)
         with self._lock:
             if error := self._closure:
                 future.set_result(CommandOutcome("refused", 0, 0, error.code, error.message))
@@ -101,7 +109,7 @@ class Connection:
                 self._loop.call_soon_threadsafe(self._dispatch_events)
 
     def wait_for_tick(self, tick_count: int) -> "Future[TickInfo]":
-        future: Future[TickInfo] = _create_future()
+        future: Future[TickInfo] = create_future()
         with self._lock:
             if self._closure:
                 future.set_exception(self._closure)
@@ -110,18 +118,36 @@ class Connection:
                 self._tick_waiters.append((target_tick, future))
         return future
 
+    def wait_for_session(self, timeout_s: float) -> None:
+        """Blocks until `participant_id` is known. Raises TickarenaError once closed."""
+        if self.join["role"] != "spectator" and not self._session_event.wait(timeout_s):
+            raise TimeoutError
+        if self._closure:
+            raise self._closure
+
     def close(self, error: TickarenaError | None = None) -> None:
+        """The thread continues until each earlier command is saved or refused."""
         with self._lock:
             if self._closure:
                 return
             self._closure = error or TickarenaError("unavailable", "the client is closed")
-            for command_id in list(self._commands):
-                tick = self._saved_ticks.get(command_id, 0)
-                outcome = CommandOutcome("saved" if tick else "unresolved", tick)
-                self._resolve_command(command_id, outcome)
             for _, future in self._tick_waiters:
                 future.set_exception(self._closure)
-            self._loop.call_soon_threadsafe(self._close_event.set)
+            self._tick_waiters = []
+            self._session_event.set()
+            self._loop.call_soon_threadsafe(self._start_closing)
+
+    def wait_until_closed(self) -> None:
+        self._thread.join(2 * _CLOSE_TIMEOUT_S)
+        self._callback_thread.wait_until_stopped(_CLOSE_TIMEOUT_S)
+
+    def _start_closing(self) -> None:
+        self._loop.call_later(_CLOSE_TIMEOUT_S, self._close_event.set)
+        self._dispatch_events()
+
+    def _fail_connection(self, error: TickarenaError) -> None:
+        self.close(error)
+        self._close_event.set()
 
     def _run_thread(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
@@ -131,6 +157,11 @@ class Connection:
         self._dispatch_events()
         rejoin_task = asyncio.create_task(self._refresh_addresses())
         await self._close_event.wait()
+        for command_id in list(self._commands):
+            tick = self._saved_ticks.get(command_id, 0)
+            outcome = CommandOutcome("saved" if tick else "unresolved", tick)
+            self._resolve_command(command_id, outcome)
+        self._callback_thread.request_stop()
         for index in list(self._sockets):
             self._close_socket(index)
         rejoin_task.cancel()
@@ -143,11 +174,12 @@ class Connection:
             for base_url in dict.fromkeys([self._identity_link.base_url, *origins]):
                 link = self._identity_link._replace(base_url=base_url)
                 try:
-                    join = await asyncio.to_thread(request_join, link)
+                    join = await asyncio.wrap_future(run_in_thread(partial(request_join, link)))
                 except TickarenaError as error:
-                    if error.code in RETRYABLE_CODES:
+                    # Any other error may come from a captive portal or a proxy.
+                    if error.code not in {*TOKEN_ERROR_CODES, "not_found"}:
                         continue
-                    self.close(error)
+                    self._fail_connection(error)
                     return
                 gateway_urls = join["gateway_urls"]
                 with self._lock:
@@ -167,14 +199,16 @@ class Connection:
     def _dispatch_events(self, now_ms: float | None = None) -> None:
         """Polls the core and handles its events."""
         with self._lock:
-            if self._closure:
+            if self._close_event.is_set():
                 return
             now_ms = now_ms or self._get_time_ms()
             deadline_ms = min(self._core.call("poll", now_ms), now_ms + _POLL_INTERVAL_MAX_MS)
             self._schedule_dispatch(deadline_ms / 1000)
-            while not self._closure and (event := self._core.call_for_bytes("take_event")):
+            while event := self._core.call_for_bytes("take_event"):
                 header, _, payload = event.partition(b"\n")
                 self._handle_event(json.loads(header.decode()), payload)
+            if self._closure and len(self._saved_ticks) == len(self._commands):
+                self._close_event.set()
 
     def _schedule_dispatch(self, deadline_s: float) -> None:
         """Keeps an earlier timer, so that a deadline that recedes with each frame costs nothing."""
@@ -204,6 +238,7 @@ class Connection:
                 self._rejoin_event.set()
             case "participant":
                 self.participant_id = event["participantId"]
+                self._session_event.set()
             case "acknowledged":
                 self._saved_ticks[event["id"]] = event["tick"]
             case "applied":
@@ -212,10 +247,17 @@ class Connection:
                 message = payload.decode(errors="replace")
                 outcome = CommandOutcome("refused", code=event["code"], message=message)
                 self._resolve_command(event["id"], outcome)
+            case "unresolved":
+                self._resolve_command(event["id"], CommandOutcome("unresolved"))
             case "failed":
-                self.close(TickarenaError(event["code"], payload.decode(errors="replace")))
+                message = payload.decode(errors="replace")
+                self._fail_connection(TickarenaError(event["code"], message))
 
     def _handle_tick(self, info: TickInfo) -> None:
+        if info.tick < self.tick_info.tick:
+            # A snapshot that rewinds the view counts as one further tick.
+            offset = self.tick_info.tick - info.tick + 1
+            self._tick_waiters = [(tick - offset, future) for tick, future in self._tick_waiters]
         self.tick_info = info
         due_futures = [future for tick, future in self._tick_waiters if tick <= info.tick]
         self._tick_waiters = [waiter for waiter in self._tick_waiters if waiter[0] > info.tick]
@@ -239,6 +281,19 @@ class Connection:
     def _close_socket(self, index: int) -> None:
         if socket := self._sockets.pop(index, None):
             socket.abort()
+
+
+_connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
+
+
+@atexit.register
+def _close_connections() -> None:
+    """Delivers the last commands of a program that ends without close()."""
+    connections = list(_connections)
+    for connection in connections:
+        connection.close()
+    for connection in connections:
+        connection.wait_until_closed()
 
 
 def _get_applied_outcome(event: dict[str, Any]) -> CommandOutcome:

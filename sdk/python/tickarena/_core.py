@@ -41,11 +41,15 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "format_csv_header": (c_size_t, []),
     "format_csv_row": (c_size_t, [c_char_p, c_size_t, c_char_p, c_char_p]),
     "measure_body": (c_size_t, [c_uint32, c_uint32]),
+    "receive_ciphertext": (c_size_t, [c_char_p, c_size_t]),
+    "take_plaintext": (c_size_t, []),
+    "encrypt_plaintext": (c_size_t, [c_char_p, c_size_t]),
 }
 # The types of the parameters of the functions that return a handle.
 _CONSTRUCTORS: dict[str, list[Any]] = {
     "create_client": [c_char_p, c_int, c_char_p, c_uint64],
     "create_replay": [],
+    "create_tls_session": [c_char_p],
 }
 
 
@@ -69,7 +73,7 @@ _FUNCTIONS = _load_functions()
 
 
 class Core:
-    """One native client or replay. Not thread-safe."""
+    """One native client, replay or TLS session. Not thread-safe."""
 
     def __init__(self, constructor_name: str, *values: object) -> None:
         self._handle = _FUNCTIONS[constructor_name](*values)

@@ -1,6 +1,7 @@
 """Links, and requests to the HTTP API."""
 
 import base64
+import contextlib
 import http.client
 import json
 import re
@@ -16,7 +17,9 @@ from .types import TickarenaError
 
 _Result = TypeVar("_Result")
 
-RETRYABLE_CODES = {"no_quorum", "overloaded", "rate_limited", "timeout", "unavailable"}
+RETRYABLE_CODES = {"io_error", "no_quorum", "overloaded", "rate_limited", "timeout", "unavailable"}
+# A gateway has refused the token itself.
+TOKEN_ERROR_CODES = {"unauthenticated", "token_expired", "token_revoked", "permission_denied"}
 _RETRY_DELAY_S = 0.5
 # A save or a fork may replay for 30 s before it answers.
 _REQUEST_TIMEOUT_S = 60
@@ -97,18 +100,30 @@ def send_request(
                 return bytes(content)
         except urllib.error.HTTPError as response:
             with response:
-                error = json.load(response)["error"]
-            raise TickarenaError(error["code"], error["message"]) from None
-    except (OSError, ValueError, KeyError, http.client.HTTPException) as cause:
+                raise _read_error(response) from None
+    except (OSError, ValueError, http.client.HTTPException) as cause:
         raise create_network_error(link.base_url, cause) from cause
+
+
+def _read_error(response: urllib.error.HTTPError) -> Exception:
+    """Returns `response` itself unless it has a gateway's error: a proxy may send any body."""
+    with contextlib.suppress(ValueError):
+        match json.load(response):
+            case {"error": {"code": str(code), "message": str(message)}}:
+                return TickarenaError(code, message)
+    return response
+
+
+def create_certificate_error(url: str, reason: str) -> TickarenaError:
+    advice = "to trust a further authority, set SSL_CERT_FILE to its PEM file"
+    message = f"the certificate of {url} was rejected: {reason}; {advice}"
+    return TickarenaError("bad_certificate", message)
 
 
 def create_network_error(url: str, error: Exception) -> TickarenaError:
     cause = error.reason if isinstance(error, urllib.error.URLError) else error
     if isinstance(cause, ssl.SSLCertVerificationError):
-        advice = "to trust a further authority, set SSL_CERT_FILE to its PEM file"
-        message = f"the certificate of {url} was rejected: {cause.verify_message}; {advice}"
-        return TickarenaError("bad_certificate", message)
+        return create_certificate_error(url, cause.verify_message)
     code = "timeout" if isinstance(cause, TimeoutError) else "unavailable"
     return TickarenaError(code, f"cannot reach {url}: {cause}")
 
@@ -122,14 +137,17 @@ def _split_body(body: bytes, on_upload: Callable[[float], None]) -> Iterator[byt
 def parse_json(body: bytes) -> dict[str, Any]:
     try:
         return dict(json.loads(body))
-    except ValueError:
+    except (TypeError, ValueError):
         raise TickarenaError("malformed", "the response is not a JSON object") from None
 
 
 def request_join(link: Link, name: str | None = None) -> dict[str, Any]:
     """Exchanges a token for an identity and the addresses of the servers."""
     path = f"/v1/arenas/{link.require_arena_id()}/join"
-    return parse_json(send_request(link, "POST", path, {"name": name}, _JOIN_TIMEOUT_S))
+    join = parse_json(send_request(link, "POST", path, {"name": name}, _JOIN_TIMEOUT_S))
+    if not join.keys() >= {"token", "router_urls", "gateway_urls"}:
+        raise TickarenaError("malformed", f"the response of {link.base_url} is not that of a join")
+    return join
 
 
 def retry_request(request: Callable[[], _Result], deadline: float) -> _Result:

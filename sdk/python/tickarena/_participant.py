@@ -70,7 +70,9 @@ class Participant(WorldView, Generic[_Outcome]):
         return self._connection.participant_id
 
     def close(self) -> None:
+        """Waits for up to 5 s until each earlier command is saved or refused."""
         self._connection.close()
+        self._connection.wait_until_closed()
 
     def get_rover(self) -> Body | None:
         return self.get_body(0)

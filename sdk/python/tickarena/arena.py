@@ -1,6 +1,7 @@
 """The blocking and the asyncio client."""
 
 import asyncio
+import contextlib
 import time
 from concurrent.futures import Future
 from functools import partial
@@ -9,6 +10,7 @@ from ._connection import Connection
 from ._http import RETRYABLE_CODES, parse_link, request_join, retry_request
 from ._identity import join_with_stored_identity
 from ._participant import Participant
+from ._threads import run_in_thread
 from .types import CommandOutcome, SensorReading, TickarenaError, TickInfo
 
 
@@ -46,7 +48,8 @@ class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self.close()
+        self._connection.close()
+        await asyncio.wrap_future(run_in_thread(self._connection.wait_until_closed))
 
     async def wait_for_tick(self, tick_count: int = 1) -> TickInfo:
         """Waits until the view has advanced. Raises TickarenaError once the client is closed."""
@@ -60,7 +63,20 @@ class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
         return reading
 
     def _wrap_future(self, future: "Future[CommandOutcome]") -> "asyncio.Future[CommandOutcome]":
-        return asyncio.wrap_future(future)
+        loop = asyncio.get_event_loop()
+        outcome: asyncio.Future[CommandOutcome] = loop.create_future()
+
+        def copy_result() -> None:
+            if not outcome.done():
+                outcome.set_result(future.result())
+
+        def notify_loop(_future: object) -> None:
+            # A command that nobody awaits may outlive the event loop.
+            with contextlib.suppress(RuntimeError):
+                loop.call_soon_threadsafe(copy_result)
+
+        future.add_done_callback(notify_loop)
+        return outcome
 
 
 def join_arena(
@@ -89,7 +105,12 @@ async def join_arena_async(
 ) -> AsyncArena:
     """As join_arena()."""
     arguments = (link, name, identity_token, claims_rover, timeout_s)
-    return AsyncArena(await asyncio.to_thread(_open_connection, *arguments))
+    future = run_in_thread(partial(_open_connection, *arguments))
+    try:
+        return AsyncArena(await asyncio.wrap_future(future))
+    except asyncio.CancelledError:
+        future.add_done_callback(lambda _: None if future.exception() else future.result().close())
+        raise
 
 
 def _open_connection(
@@ -103,22 +124,30 @@ def _open_connection(
     parsed_link = parse_link(link)
     parsed_link = parsed_link._replace(token=identity_token or parsed_link.token)
     if name and not identity_token:
-        join = retry_request(partial(join_with_stored_identity, parsed_link, name), deadline)
+        request = partial(join_with_stored_identity, parsed_link, name)
     else:
-        join = retry_request(partial(request_join, parsed_link, name), deadline)
+        request = partial(request_join, parsed_link, name)
+    try:
+        # The timeout of a socket bounds neither a name lookup nor a slow response.
+        join = run_in_thread(lambda: retry_request(request, deadline)).result(timeout_s)
+    except TimeoutError:
+        message = f"no response of {parsed_link.base_url} after timeout_s={timeout_s}"
+        raise TickarenaError("timeout", message) from None
     if claims_rover is None:
         claims_rover = join["role"] == "student"
     connection = Connection(parsed_link.base_url, join)
     try:
         connection.wait_for_tick(1).result(deadline - time.monotonic())
-        # Claiming is idempotent, so a refusal during a failover is simply retried.
+        connection.wait_for_session(deadline - time.monotonic())
+        # Claiming is idempotent, so it is simply repeated after a failover.
         while claims_rover:
             outcome = connection.submit_command("claim_rover", 0).result(
                 deadline - time.monotonic()
             )
-            if outcome.status != "refused" or outcome.code not in RETRYABLE_CODES:
+            if not _is_inconclusive(outcome) or connection.run_query("get_body", 0):
                 break
             connection.wait_for_tick(30).result(deadline - time.monotonic())
+        connection.wait_for_session(0)
     except TimeoutError:
         message = f"status={connection.get_status()} after timeout_s={timeout_s}"
         connection.close()
@@ -126,3 +155,9 @@ def _open_connection(
         code = cause.code if cause and cause.code == "bad_certificate" else "timeout"
         raise TickarenaError(code, f"{message}: {cause.message}" if cause else message) from None
     return connection
+
+
+def _is_inconclusive(outcome: CommandOutcome) -> bool:
+    if outcome.status == "refused":
+        return outcome.code in RETRYABLE_CODES
+    return outcome.status in ("saved", "unresolved")

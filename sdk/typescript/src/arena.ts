@@ -1,7 +1,7 @@
 import { scheduleTask } from "#platform";
 import { formatCommand } from "./command_text.js";
-import { Connection, type CoreEvent, type JoinResponse } from "./connection.js";
-import { isRetryable, requestJson, retryRequest } from "./http.js";
+import { Connection, type CoreEvent } from "./connection.js";
+import { isTokenError, type JoinResponse, requestJoin, requestJson, retryRequest } from "./http.js";
 import type * as types from "./types.js";
 import { type CommandOutcome, TickarenaError } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
@@ -11,6 +11,8 @@ import { WorldView } from "./world_view.js";
 const DEFAULT_DURATION_TICKS = 15;
 const DETAILS_TIMEOUT_MS = 15_000;
 const REJOIN_TIMEOUT_MS = 3000;
+/** Covers a change of router and a change of leader. */
+const CLOSE_TIMEOUT_MS = 5000;
 
 export interface ArenaEvents {
   /** Every tick, in order; only a snapshot may skip some. The view holds that tick meanwhile. */
@@ -62,7 +64,10 @@ export class Arena extends WorldView {
   private tickWaiters: TickWaiter[] = [];
   private participant = 0;
   private hasSensors = false;
+  private reportedStatus: types.ArenaStatus = "connecting";
   private closure?: { error?: TickarenaError };
+  private closeTimer?: ReturnType<typeof setTimeout>;
+  private resolveSessionWaiter?: () => void;
 
   /** @internal */
   constructor(
@@ -76,7 +81,10 @@ export class Arena extends WorldView {
     this.role = join.role;
     this.participantName = join.name;
     this.identityToken = join.token;
-    this.connection = new Connection(wasm, join, (event) => this.handleEvent(event));
+    this.connection = new Connection(wasm, join, (event) => {
+      this.handleEvent(event);
+      this.disconnectIfSettled();
+    });
     this.gatewayUrls = join.gatewayUrls;
   }
 
@@ -122,11 +130,22 @@ export class Arena extends WorldView {
     });
   }
 
+  /** @internal Resolves once `participantId` is known, and rejects if the client has closed. */
+  async waitForSession(): Promise<void> {
+    if (!this.closure && this.role !== "spectator" && this.participant === 0) {
+      await new Promise<void>((resolve) => (this.resolveSessionWaiter = resolve));
+    }
+    if (this.closure) {
+      throw this.getClosureError();
+    }
+  }
+
   /** Skips any backlog and continues from a current snapshot. */
   resync(): void {
     this.connection.requestSnapshot();
   }
 
+  /** Earlier commands are still delivered, for up to 5 s, and their promises tell the outcome. */
   close(): void {
     this.shutDown();
   }
@@ -274,17 +293,22 @@ export class Arena extends WorldView {
     switch (event.type) {
       case "tick": {
         const { tick, stateHash, viewHash, isSnapshot } = event;
+        // A snapshot that rewinds the view counts as one further tick.
+        const rewoundTickCount = tick < this.newestTick.tick ? this.newestTick.tick - tick + 1 : 0;
+        this.tickWaiters.forEach((waiter) => (waiter.targetTick -= rewoundTickCount));
         this.newestTick = { tick, stateHash, viewHash, isSnapshot };
         this.resolveTickWaiters(tick);
-        return this.emitEvent("tick", this.newestTick);
+        this.emitEvent("tick", this.newestTick);
+        // The core reports no end of a stale period that began and ended between two of its polls.
+        return this.reportedStatus === "live" ? undefined : this.reportStatus();
       }
       case "status":
-        return this.status === "closed" ? undefined : this.emitEvent("status", this.status);
+        return this.reportStatus();
       case "rejoin":
         return void this.refreshAddresses();
       case "participant":
         this.participant = event.participantId;
-        return;
+        return this.resolveSessionWaiter?.();
       case "pending":
         return this.emitEvent("pending", undefined);
       case "acknowledged":
@@ -296,8 +320,18 @@ export class Arena extends WorldView {
         const { id, code, message } = event;
         return this.resolveCommand(id, { status: "refused", code, message });
       }
+      case "unresolved":
+        return this.resolveCommand(event.id, { status: "unresolved" });
       case "failed":
         return this.shutDown(new TickarenaError(event.code, event.message));
+    }
+  }
+
+  private reportStatus(): void {
+    const { status } = this;
+    if (status !== "closed" && status !== this.reportedStatus) {
+      this.reportedStatus = status;
+      this.emitEvent("status", status);
     }
   }
 
@@ -321,6 +355,9 @@ export class Arena extends WorldView {
   }
 
   private emitEvent<Name extends keyof ArenaEvents>(name: Name, value: ArenaEvents[Name]): void {
+    if (this.closure && (name === "tick" || name === "pending")) {
+      return;
+    }
     for (const listener of [...this.listeners[name]]) {
       try {
         listener(value);
@@ -342,18 +379,14 @@ export class Arena extends WorldView {
     const baseUrls = this.gatewayUrls.map((url) => url.replace(/^ws(.*)\/v1\/.*$/, "http$1"));
     for (const baseUrl of new Set([this.baseUrl, ...baseUrls])) {
       try {
-        const join = await requestJson<JoinResponse>(
-          { baseUrl, token: this.identityToken },
-          "POST",
-          "/v1/join",
-          undefined,
-          REJOIN_TIMEOUT_MS,
-        );
+        const link = { baseUrl, token: this.identityToken, arenaId: this.id };
+        const join = await requestJoin(link, REJOIN_TIMEOUT_MS);
         this.gatewayUrls = join.gatewayUrls;
         this.connection.setCredentials(join);
         break;
       } catch (error) {
-        if (!isRetryable(error)) {
+        // Any other error may come from a captive portal or a proxy.
+        if (isTokenError(error) || (error as TickarenaError).code === "not_found") {
           this.shutDown(error as TickarenaError);
         }
         if (this.closure) {
@@ -365,17 +398,34 @@ export class Arena extends WorldView {
   }
 
   private shutDown(error?: TickarenaError): void {
+    if (error) {
+      this.disconnect();
+    }
     if (this.closure) {
       return;
     }
     this.closure = { error };
+    this.closeTimer = setTimeout(() => this.disconnect(), CLOSE_TIMEOUT_MS);
+    this.disconnectIfSettled();
+    this.resolveSessionWaiter?.();
+    this.tickWaiters.splice(0).forEach(({ reject }) => reject(this.getClosureError()));
+    this.emitEvent("status", "closed");
+    this.emitEvent("close", error);
+  }
+
+  /** A closed client stays connected until each of its commands is saved or refused. */
+  private disconnectIfSettled(): void {
+    if (this.closure && [...this.commands.values()].every(({ savedTick }) => savedTick)) {
+      this.disconnect();
+    }
+  }
+
+  private disconnect(): void {
+    clearTimeout(this.closeTimer);
     this.connection.close();
     for (const [id, { savedTick: tick }] of this.commands) {
       this.resolveCommand(id, tick ? { status: "saved", tick } : { status: "unresolved" });
     }
-    this.tickWaiters.splice(0).forEach(({ reject }) => reject(this.getClosureError()));
-    this.emitEvent("status", "closed");
-    this.emitEvent("close", error);
   }
 }
 

@@ -1,19 +1,8 @@
 import { generateSeed, openSocket } from "#platform";
-import { createNetworkError } from "./http.js";
+import { createNetworkError, type JoinResponse } from "./http.js";
 import type { Socket } from "./socket.js";
-import type { ErrorCode, FailureCode, Role, TickarenaError, TickInfo } from "./types.js";
+import type { ErrorCode, FailureCode, TickarenaError, TickInfo } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
-
-/** The response of `POST /v1/join`. */
-export interface JoinResponse {
-  token: string;
-  arenaId: number;
-  arenaName: string;
-  name: string;
-  role: Role;
-  gatewayUrls: string[];
-  routerUrls: string[];
-}
 
 /** The events of src/client/binding/binding.hpp that concern the application. */
 export type CoreEvent =
@@ -21,7 +10,7 @@ export type CoreEvent =
   | { type: "status" }
   | { type: "rejoin" }
   | { type: "participant"; participantId: number }
-  | { type: "pending"; id: number }
+  | { type: "pending" | "unresolved"; id: number }
   | { type: "acknowledged"; id: number; tick: number }
   | { type: "applied"; id: number; tick: number; status?: FailureCode | "ok"; value: number }
   | { type: "refused"; id: number; code: ErrorCode; message: string }
@@ -43,6 +32,8 @@ export class Connection {
 
   private readonly client: number;
   private readonly sockets = new Map<number, Socket>();
+  /** Taken from the core, and not yet passed to the listener. */
+  private readonly events: CoreEvent[] = [];
   private timer?: ReturnType<typeof setTimeout>;
   private timerDeadline = Infinity;
   private wallClockLead = Date.now() - performance.now();
@@ -88,10 +79,12 @@ export class Connection {
     this.requestDispatch();
   }
 
-  /** Returns the id that the events of the command carry. */
+  /** Sends the command at once if possible. Returns the id that its events carry. */
   submitCommand(command: string, targetTick: number): number {
     this.requestDispatch();
-    return this.wasm.call("submit_command", this.client, this.getTime(), command, targetTick);
+    const id = this.wasm.call("submit_command", this.client, this.getTime(), command, targetTick);
+    this.takeEvents();
+    return id;
   }
 
   getStatus(): string {
@@ -126,8 +119,16 @@ export class Connection {
     if (this.isClosed) {
       return;
     }
-    const { poll, take_event: takeEvent } = this.wasm.exports;
-    this.scheduleDispatch(poll(this.client, now));
+    this.scheduleDispatch(this.wasm.exports.poll(this.client, now));
+    this.takeEvents();
+    for (let event; !this.isClosed && (event = this.events.shift());) {
+      this.listener(event);
+    }
+  }
+
+  /** Carries out the core's socket requests, and queues its other events. */
+  private takeEvents(): void {
+    const takeEvent = this.wasm.exports.take_event;
     for (let size; !this.isClosed && (size = takeEvent(this.client)) > 0;) {
       this.handleEvent(this.wasm.getOutput(this.client, size));
     }
@@ -155,7 +156,7 @@ export class Connection {
     const event = JSON.parse(decoder.decode(bytes.subarray(0, headerSize))) as
       CoreEvent | SocketEvent;
     if (!("socket" in event)) {
-      this.listener("code" in event ? { ...event, message: decoder.decode(payload) } : event);
+      this.events.push("code" in event ? { ...event, message: decoder.decode(payload) } : event);
     } else if (event.type === "connect") {
       this.openSocket(event.socket, decoder.decode(payload));
     } else if (event.type === "send") {

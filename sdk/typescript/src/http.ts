@@ -149,10 +149,10 @@ export async function sendRequest(
     return bytes;
   }
   const { error } = (parseJson(bytes) ?? {}) as { error?: { code: ErrorCode; message: string } };
-  throw new TickarenaError(
-    error?.code ?? "unavailable",
-    error?.message ?? `${baseUrl} answered with HTTP status ${response.status}`,
-  );
+  // A proxy may answer with JSON of any other form.
+  throw typeof error?.code === "string" && typeof error.message === "string"
+    ? new TickarenaError(error.code, error.message)
+    : new TickarenaError("unavailable", `${baseUrl} answered with HTTP status ${response.status}`);
 }
 
 /** Names the innermost cause of `error`, because fetch() itself says only "fetch failed". */
@@ -181,8 +181,42 @@ export async function requestJson<Result>(
   return result as Result;
 }
 
+/** The response of `POST /v1/join`. */
+export interface JoinResponse {
+  token: string;
+  arenaId: number;
+  arenaName: string;
+  name: string;
+  role: Role;
+  gatewayUrls: string[];
+  routerUrls: string[];
+}
+
+/** Exchanges the token of `link` for an identity and the addresses of the servers. */
+export async function requestJoin(link: Link, timeoutMs: number, name?: string) {
+  const path = `/v1/arenas/${requireArenaId(link)}/join`;
+  const join = await requestJson<JoinResponse | null>(link, "POST", path, { name }, timeoutMs);
+  if (!join?.token || !join.routerUrls || !join.gatewayUrls) {
+    throw new TickarenaError("malformed", `the response of ${link.baseUrl} is not that of a join`);
+  }
+  return join;
+}
+
+/** Returns true if a gateway has refused the token itself. */
+export function isTokenError(error: unknown): boolean {
+  const codes = ["unauthenticated", "token_expired", "token_revoked", "permission_denied"];
+  return error instanceof TickarenaError && codes.includes(error.code);
+}
+
 export function isRetryable(error: unknown): boolean {
-  const codes: ErrorCode[] = ["no_quorum", "overloaded", "rate_limited", "timeout", "unavailable"];
+  const codes: ErrorCode[] = [
+    "io_error",
+    "no_quorum",
+    "overloaded",
+    "rate_limited",
+    "timeout",
+    "unavailable",
+  ];
   return error instanceof TickarenaError && codes.includes(error.code);
 }
 

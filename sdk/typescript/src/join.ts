@@ -1,18 +1,12 @@
-import { loadIdentity, storeIdentity } from "#platform";
 import { Arena } from "./arena.js";
-import type { JoinResponse } from "./connection.js";
-import {
-  isRetryable,
-  type Link,
-  parseLink,
-  requestJson,
-  requireArenaId,
-  retryRequest,
-} from "./http.js";
+import { isRetryable, type Link, parseLink, requestJoin, retryRequest } from "./http.js";
+import { joinWithStoredIdentity } from "./identity.js";
 import { type ArenaStatus, type CommandOutcome, TickarenaError } from "./types.js";
 import { WasmInstance } from "./wasm.js";
 
 const JOIN_REQUEST_TIMEOUT_MS = 10_000;
+/** setTimeout() takes a longer delay for 0. */
+const TIMER_DELAY_MAX_MS = 2 ** 31 - 1;
 
 export interface JoinOptions {
   /**
@@ -41,75 +35,65 @@ export async function joinArena(link: string, options: JoinOptions = {}): Promis
   const parsedLink = parseLink(link);
   const { timeoutMs = 15_000 } = options;
   const deadline = performance.now() + timeoutMs;
-  const [wasm, join] = await Promise.all([
-    retryRequest(() => WasmInstance.create(), deadline),
-    requestIdentity(parsedLink, options, deadline),
-  ]);
-  const arena = new Arena(wasm, parsedLink.baseUrl, join);
-  const removeListener = arena.on("status", (status) => options.onStatus?.(status));
-  const waitUntilReady = async () => {
-    await arena.waitForTick();
-    if (options.claimsRover ?? arena.role === "student") {
-      // Claiming is idempotent, so a refusal during a failover is simply retried.
-      while (isRetryableRefusal(await arena.claimRover())) {
-        await arena.waitForTick(30);
-      }
-    }
-  };
+  let arena: Arena | undefined;
   let timer: ReturnType<typeof setTimeout> | undefined;
-  const timeout = new Promise((_resolve, reject) => {
-    timer = setTimeout(() => {
-      const cause = arena.socketError;
-      const message = `status=${arena.status} after timeoutMs=${timeoutMs}`;
-      const code = cause?.code === "bad_certificate" ? cause.code : "timeout";
-      reject(new TickarenaError(code, cause ? `${message}: ${cause.message}` : message));
-    }, deadline - performance.now());
+  const timeout = new Promise<never>((_resolve, reject) => {
+    timer = setTimeout(
+      () => {
+        const cause = arena?.socketError;
+        const state = arena ? `status=${arena.status}` : `no response of ${parsedLink.baseUrl}`;
+        const message = `${state} after timeoutMs=${timeoutMs}`;
+        const code = cause?.code === "bad_certificate" ? cause.code : "timeout";
+        reject(new TickarenaError(code, cause ? `${message}: ${cause.message}` : message));
+      },
+      Math.min(timeoutMs, TIMER_DELAY_MAX_MS),
+    );
   });
   try {
-    await Promise.race([waitUntilReady(), timeout]);
+    const prerequisites = Promise.all([
+      retryRequest(() => WasmInstance.create(), deadline),
+      requestIdentity(parsedLink, options, deadline),
+    ]);
+    const [wasm, join] = await Promise.race([prerequisites, timeout]);
+    arena = new Arena(wasm, parsedLink.baseUrl, join);
+    const removeListener = arena.on("status", (status) => options.onStatus?.(status));
+    const claimsRover = options.claimsRover ?? arena.role === "student";
+    await Promise.race([waitUntilReady(arena, claimsRover), timeout]);
+    removeListener();
     return arena;
   } catch (error) {
-    arena.close();
+    arena?.close();
     throw error;
   } finally {
     clearTimeout(timer);
-    removeListener();
   }
+}
+
+async function waitUntilReady(arena: Arena, claimsRover: boolean): Promise<void> {
+  await arena.waitForTick();
+  await arena.waitForSession();
+  // Claiming is idempotent, so it is simply repeated after a failover.
+  while (claimsRover && isInconclusive(await arena.claimRover()) && !arena.getRover()) {
+    await arena.waitForTick(30);
+  }
+  await arena.waitForSession();
 }
 
 /** Joins with the identity of `options`, or else a stored one that is valid, or else a new one. */
 async function requestIdentity(link: Link, options: JoinOptions, deadline: number) {
   const { name, identityToken, storesIdentity = true } = options;
-  const path = `/v1/arenas/${requireArenaId(link)}/join`;
-  const requestJoin = (token: string) =>
-    retryRequest<JoinResponse>(
-      () => requestJson({ ...link, token }, "POST", path, { name }, JOIN_REQUEST_TIMEOUT_MS),
-      deadline,
-    );
-  if (identityToken || !name || !storesIdentity) {
-    return requestJoin(identityToken ?? link.token);
-  }
-  const key = `${link.token}\n${name.trim().normalize().toLowerCase()}`;
-  try {
-    const storedToken = await loadIdentity(key);
-    if (storedToken) {
-      return await requestJoin(storedToken);
-    }
-  } catch (error) {
-    // Any other error means that no identity is readable, or that a teacher has removed it.
-    if (isRetryable(error)) {
-      throw error;
-    }
-  }
-  const join = await requestJoin(link.token);
-  try {
-    await storeIdentity(key, join.token);
-  } catch {
-    // Without writable storage, the identity lasts for this run.
-  }
-  return join;
+  const joinWithToken = (token: string) =>
+    retryRequest(() => {
+      const timeoutMs = Math.min(JOIN_REQUEST_TIMEOUT_MS, deadline - performance.now());
+      return requestJoin({ ...link, token }, Math.max(0, timeoutMs), name);
+    }, deadline);
+  return identityToken || !name || !storesIdentity
+    ? joinWithToken(identityToken ?? link.token)
+    : joinWithStoredIdentity(link.token, name, joinWithToken);
 }
 
-function isRetryableRefusal(outcome: CommandOutcome): boolean {
-  return outcome.status === "refused" && isRetryable(new TickarenaError(outcome.code, ""));
+function isInconclusive(outcome: CommandOutcome): boolean {
+  return outcome.status === "refused"
+    ? isRetryable(new TickarenaError(outcome.code, ""))
+    : outcome.status === "saved" || outcome.status === "unresolved";
 }

@@ -89,6 +89,12 @@ export function loadIdentity(key: string): Promise<string | null> {
   return Promise.resolve(localStorage.getItem(`tickarena-identity:${key}`));
 }
 
+/** Stores `token` unless `key` has one, and returns the stored token. */
+export function createIdentity(key: string, token: string): Promise<string | null> {
+  const storedToken = localStorage.getItem(`tickarena-identity:${key}`) ?? token;
+  return storeIdentity(key, storedToken).then(() => storedToken);
+}
+
 export function storeIdentity(key: string, token: string): Promise<void> {
   return Promise.resolve(localStorage.setItem(`tickarena-identity:${key}`, token));
 }

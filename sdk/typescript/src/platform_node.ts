@@ -1,5 +1,5 @@
 import { createHash, randomBytes, randomUUID } from "node:crypto";
-import { mkdir, readFile, rename, writeFile } from "node:fs/promises";
+import { link, mkdir, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { homedir } from "node:os";
 import { dirname, join } from "node:path";
 import { checkServerIdentity, type PeerCertificate } from "node:tls";
@@ -12,9 +12,18 @@ export async function readWasmFile(): Promise<BufferSource> {
   return new Uint8Array(await readFile(new URL("./tickarena.wasm", import.meta.url)));
 }
 
+/** A proxy without a scheme speaks HTTP, as in curl; getProxyForUrl() takes the scheme of `url`. */
+function findProxyUrl(url: string): string {
+  const proxyUrl = getProxyForUrl(url);
+  const hasScheme = Object.entries(process.env).some(
+    ([name, value]) => /_proxy$/i.test(name) && value === proxyUrl,
+  );
+  return hasScheme ? proxyUrl : proxyUrl.replace(/^https:/, "http:");
+}
+
 /** As fetch(), through the proxy that HTTPS_PROXY, HTTP_PROXY and NO_PROXY select. */
 export async function fetchResponse(url: string, options: RequestInit): Promise<Response> {
-  const proxyUrl = getProxyForUrl(url);
+  const proxyUrl = findProxyUrl(url);
   if (!proxyUrl) {
     return fetch(url, options);
   }
@@ -24,14 +33,16 @@ export async function fetchResponse(url: string, options: RequestInit): Promise<
   return (await undici.fetch(url, { ...(options as object), dispatcher })) as unknown as Response;
 }
 
-function getProxyOptions(socketUrl: string): object {
-  const proxyUrl = getProxyForUrl(socketUrl.replace(/^ws/, "http"));
+function getProxyOptions(socketUrl: string, signal: AbortSignal): object {
+  const proxyUrl = findProxyUrl(socketUrl.replace(/^ws/, "http"));
   if (!proxyUrl) {
     return {};
   }
   const host = new URL(socketUrl).hostname.replace(/[[\]]/g, "");
   return {
-    agent: new HttpsProxyAgent(proxyUrl),
+    // `signal` also gives the proxy's socket an error listener. The agent removes its own too early,
+    // so a proxy that closes during its TLS handshake would cause an uncaught exception.
+    agent: new HttpsProxyAgent(proxyUrl, { signal }),
     // For an IP address, the agent would compare the certificate with the proxy's host name.
     checkServerIdentity: (_host: string, certificate: PeerCertificate) =>
       checkServerIdentity(host, certificate),
@@ -39,7 +50,9 @@ function getProxyOptions(socketUrl: string): object {
 }
 
 export function openSocket(url: string, listener: SocketListener): Socket {
-  const socket = new NodeWebSocket(url, { perMessageDeflate: false, ...getProxyOptions(url) });
+  const controller = new AbortController();
+  const proxyOptions = getProxyOptions(url, controller.signal);
+  const socket = new NodeWebSocket(url, { perMessageDeflate: false, ...proxyOptions });
   let cause: Error | undefined;
   socket
     .on("open", listener.onOpen)
@@ -48,7 +61,13 @@ export function openSocket(url: string, listener: SocketListener): Socket {
     .on("error", (error) => (cause = error))
     .on("close", () => listener.onClose(cause));
   // terminate() skips the closing handshake, which a frozen server would hold open for 30 s.
-  return { send: (message) => socket.send(message), close: () => socket.terminate() };
+  return {
+    send: (message) => socket.send(message),
+    close: () => {
+      socket.terminate();
+      controller.abort();
+    },
+  };
 }
 
 /** Runs `callback` after the event loop has handled the input that is ready. */
@@ -89,10 +108,24 @@ export function loadIdentity(key: string): Promise<string | null> {
   return readFile(getIdentityPath(key), "utf8");
 }
 
-export async function storeIdentity(key: string, token: string): Promise<void> {
+/** Stores `token` unless `key` has one, and returns the stored token. */
+export async function createIdentity(key: string, token: string): Promise<string | null> {
+  await writeIdentity(key, token, link).catch(() => undefined);
+  return loadIdentity(key);
+}
+
+export function storeIdentity(key: string, token: string): Promise<void> {
+  return writeIdentity(key, token, rename);
+}
+
+async function writeIdentity(key: string, token: string, publishFile: typeof rename) {
   const path = getIdentityPath(key);
   const temporaryPath = `${path}.${randomUUID()}`;
   await mkdir(dirname(path), { recursive: true, mode: 0o700 });
-  await writeFile(temporaryPath, token, { mode: 0o600 });
-  await rename(temporaryPath, path);
+  try {
+    await writeFile(temporaryPath, token, { mode: 0o600 });
+    await publishFile(temporaryPath, path);
+  } finally {
+    await rm(temporaryPath, { force: true });
+  }
 }

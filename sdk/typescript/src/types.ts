@@ -246,7 +246,7 @@ export type CommandOutcome =
   | { status: "saved"; tick: number }
   /** Never applied. */
   | { status: "refused"; code: ErrorCode; message: string }
-  /** The client was closed before it learned whether the command was saved. */
+  /** Unknown: the client closed first, or a restore or forced recovery replaced the history. */
   | { status: "unresolved" };
 
 export class TickarenaError extends Error {

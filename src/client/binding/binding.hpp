@@ -51,11 +51,12 @@ TICKARENA_EXPORT double tickarena_submit_command(TickarenaHandle* client, double
 ///     close         socket
 ///     tick          tick, stateHash, viewHash, isSnapshot
 ///     status        (tickarena_get_status() changed)
-///     rejoin        (no server is reachable: join again and call tickarena_set_credentials())
+///     rejoin        (no router serves the client: join again and call tickarena_set_credentials())
 ///     participant   participantId
 ///     pending       id
 ///     acknowledged  id, tick
-///     applied       id, tick, and status and value unless a snapshot skipped the tick
+///     applied       id, tick, and status and value if the frame of the tick arrived
+///     unresolved    id (the command's log generation has ended)
 ///     refused       id, code; payload: message
 ///     failed        code; payload: message (a session stopped)
 TICKARENA_EXPORT size_t tickarena_take_event(TickarenaHandle* client);

@@ -46,13 +46,19 @@ Result<client::CommandId> BoundClient::submit_to_core(Instant now, std::string_v
 
 BodyId BoundClient::find_rover(const view::View& view) {
   const client::CommandSession* commands = core_.get_command_session();
-  if (commands == nullptr || commands->get_participant_id() == ParticipantId{}) {
+  // Each log generation numbers its participants and bodies independently.
+  if (commands == nullptr || commands->get_participant_id() == ParticipantId{} ||
+      commands->get_generation() != get_view_session().get_generation()) {
     return {};
   }
-  if (view.find_body(rover_id_) == nullptr) {
+  const auto is_own_rover = [&](const view::Body& body) {
+    return body.kind == view::BodyKind::kRover && body.owner == commands->get_participant_id();
+  };
+  if (const view::Body* rover = view.find_body(rover_id_);
+      rover == nullptr || !is_own_rover(*rover)) {
     rover_id_ = {};
     view.visit_bodies([&](const view::Body& body, const view::Pose& /*pose*/) {
-      if (body.kind == view::BodyKind::kRover && body.owner == commands->get_participant_id()) {
+      if (is_own_rover(body)) {
         rover_id_ = body.id;
       }
     });
@@ -84,10 +90,18 @@ void BoundClient::on_command_acknowledged(client::CommandId id,
 }
 
 void BoundClient::on_command_refused(client::CommandId id, const Error& error) {
-  add_refusal(take_host_id(id), error);
+  if (error.code == ErrorCode::kOutcomeUnknown) {
+    add_event("unresolved", fmt::format(R"(,"id":{})", take_host_id(id)));
+  } else {
+    add_refusal(take_host_id(id), error);
+  }
 }
 
 void BoundClient::on_command_applied(const client::AppliedCommand& command) {
+  if (command.may_be_abandoned) {
+    on_command_refused(command.id, {ErrorCode::kOutcomeUnknown, ""});
+    return;
+  }
   std::string fields = fmt::format(R"(,"id":{},"tick":{})", take_host_id(command.id), command.tick);
   if (command.result) {
     const auto status = static_cast<world::CommandStatus>(command.result->status);

@@ -9,6 +9,14 @@
 namespace tickarena::binding {
 
 Result<void> BoundReplay::add_page(ByteView bytes) {
+  // A vector that grows holds up to three times its elements.
+  if (commands_.get_byte_count() + 3 * sizeof(uint64_t) * state_hashes_.size() >
+      history_bytes_max_) {
+    return make_error(ErrorCode::kTooLarge,
+                      "the history up to tick={} fills a replay's maximum of {} bytes; replay a "
+                      "shorter range",
+                      get_last_tick(), history_bytes_max_);
+  }
   const Result<HistoryPage> page = parse_history_page(bytes);
   TICKARENA_RETURN_IF_ERROR(page);
   for (const auto& [tick, commands] : page->ticks) {
@@ -37,9 +45,7 @@ Result<void> BoundReplay::add_page(ByteView bytes) {
   for (const auto& [tick, commands] : page->ticks) {
     // The next page repeats the ticks that have no hash yet.
     if (tick >= expected_tick && tick <= get_last_tick()) {
-      for (const world::TickCommand& command : commands) {
-        commands_[tick].push_back({command.sender, command.is_teacher, Bytes(command.data)});
-      }
+      commands_.add_tick(tick, commands);
     }
   }
   return {};
@@ -66,13 +72,7 @@ const view::View* BoundReplay::find_view() {
 
 void BoundReplay::step_world(world::World& world) {
   const Tick tick = world.get_tick().next();
-  std::vector<world::TickCommand> commands;
-  if (const auto entry = commands_.find(tick); entry != commands_.end()) {
-    for (const StoredCommand& command : entry->second) {
-      commands.push_back({command.sender, command.is_teacher, command.data});
-    }
-  }
-  world.run_tick(commands);
+  world.run_tick(commands_.read_tick(tick));
   if (state_hashes_.at(tick.value - first_tick_.value - 1) != world.get_hash()) {
     differing_tick_ = std::min(tick, differing_tick_.value_or(tick));
   }

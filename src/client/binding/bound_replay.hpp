@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/binding/command_store.hpp"
 #include "client/binding/handle.hpp"
 #include "simulation/world/world.hpp"
 
@@ -14,6 +15,10 @@ class BoundReplay final : public Handle {
  public:
   /// One to show, one to verify and one to measure.
   static constexpr size_t kCursorCount = 3;
+
+  /// The default leaves a quarter of the address space, which is 4 GiB in WebAssembly, for worlds.
+  explicit BoundReplay(size_t history_bytes_max = SIZE_MAX / 4 * 3)
+      : history_bytes_max_(history_bytes_max) {}
 
   /// Appends the verified ticks of an encoded HistoryPage. The first page has a scene or a
   /// checkpoint, and each later one starts after get_last_tick(). An error changes nothing.
@@ -34,18 +39,13 @@ class BoundReplay final : public Handle {
   /// At this count every other keyframe is dropped, which bounds memory for any length.
   static constexpr size_t kKeyframeCountMax = 48;
 
-  struct StoredCommand {
-    ParticipantId sender;
-    bool is_teacher = false;
-    Bytes data;
-  };
-
   void step_world(world::World& world);
   [[nodiscard]] bool is_keyframe_tick(Tick tick) const;
   void store_keyframe(const world::World& world);
 
+  size_t history_bytes_max_;
   Tick first_tick_;
-  std::map<Tick, std::vector<StoredCommand>> commands_;
+  CommandStore commands_;
   /// Of the ticks after `first_tick_`.
   std::vector<uint64_t> state_hashes_;
   std::map<Tick, world::World> keyframes_;

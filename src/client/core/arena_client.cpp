@@ -19,6 +19,7 @@ ArenaClientOptions make_client_options(const std::string& token, bool sends_comm
                                        std::vector<std::string> router_urls, uint64_t seed) {
   ArenaClientOptions options;
   options.view.session = {.urls = std::move(router_urls), .token = token, .seed = mix_bits(seed)};
+  options.view.session.confirms_token_errors = true;
   if (!sends_commands) {
     options.view.session.connect_timeout = kSpectatorConnectTimeout;
     options.view.session.reconnect_delay = kSpectatorReconnectDelay;
@@ -100,6 +101,9 @@ void ArenaClient::on_view_update(const ViewUpdate& update) {
 
 void ArenaClient::on_view_status(ViewStatus status) {
   observer_.on_view_status(status);
+  if (commands_) {
+    report_applied_commands(result_matcher_->set_suspended(status == ViewStatus::kSuspended));
+  }
 }
 
 void ArenaClient::on_view_error(const Error& error) {

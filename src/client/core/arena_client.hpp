@@ -12,7 +12,8 @@ namespace tickarena::client {
 
 class ArenaObserver : public CommandObserver, public ViewObserver {
  public:
-  /// Follows on_command_acknowledged(), and the on_view_update() that reaches the command's tick.
+  /// Follows on_command_acknowledged(), and the on_view_update() that reaches the command's tick
+  /// unless the arena is suspended.
   virtual void on_command_applied(const AppliedCommand& /*command*/) {}
 };
 

@@ -39,6 +39,7 @@ CommandSession::CommandSession(CommandTransport& transport, const CommandSession
     session_id_ = checkpoint->session_id;
     epoch_ = checkpoint->epoch;
     opened_tick_ = checkpoint->opened_tick;
+    generation_ = checkpoint->generation;
     last_sequence_ = checkpoint->last_sequence;
     last_command_id_ = checkpoint->last_command_id;
     for (const auto& [sequence, id] : checkpoint->unresolved_commands) {
@@ -75,6 +76,7 @@ Result<CommandId> CommandSession::submit_command(Instant now, ByteView payload, 
 SessionCheckpoint CommandSession::save_checkpoint() const {
   SessionCheckpoint checkpoint{session_id_, epoch_, last_sequence_, last_command_id_};
   checkpoint.opened_tick = opened_tick_;
+  checkpoint.generation = generation_;
   for (const auto& [sequence, command] : sent_) {
     checkpoint.unresolved_commands[sequence] = command.id;
   }
@@ -126,6 +128,10 @@ Instant CommandSession::poll(Instant now) {
   if (now >= get_progress_deadline()) {
     waiting_since_ = now;
     transport_.report_stalled_path(now, path_);
+    if (is_open()) {
+      open_epoch();
+      report_pending_commands();
+    }
   }
   if (now >= get_outcome_deadline()) {
     late_sequence_ = last_sequence_;
@@ -153,12 +159,20 @@ void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochOp
   if (phase_ != Phase::kOpening || opened.epoch != epoch_) {
     return;
   }
+  const bool is_new_generation =
+      std::exchange(generation_, announced_generation_) != announced_generation_;
   participant_id_ = opened.participant_id;
   opened_tick_ = opened.tick;
   end_code_ = ErrorCode::kUnavailable;
   for (const protocol::SavedCommand& command : opened.saved_commands) {
     record_coverage("client.pending_command_saved");
     handle(now, path, protocol::Acknowledgement{.arena_id = opened.arena_id, .command = command});
+  }
+  while (is_new_generation && !sent_.empty()) {
+    observer_.on_command_refused(
+        sent_.extract(sent_.begin()).mapped().id,
+        {ErrorCode::kOutcomeUnknown,
+         fmt::format("the command was sent before log_generation={} began", generation_)});
   }
   while (!sent_.empty()) {
     record_coverage("client.pending_command_not_saved");
@@ -219,7 +233,9 @@ void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochEn
 }
 
 void CommandSession::handle(Instant now, PathIndex path, const protocol::SessionError& error) {
-  if (protocol::is_retryable(error.code) || (is_open() && paths_.at(1 - path).is_in_epoch)) {
+  // The view has the same token, and decides whether that has failed.
+  if (protocol::is_retryable(error.code) || depends_on_key_or_clock(error.code) ||
+      (is_open() && paths_.at(1 - path).is_in_epoch)) {
     handle(now, path, protocol::EpochEnded{epoch_, error.code, kErrorRetryDelayMs});
   } else {
     on_paths_failed(now, {error.code, std::string(error.message)});
@@ -228,7 +244,7 @@ void CommandSession::handle(Instant now, PathIndex path, const protocol::Session
 
 void CommandSession::handle(Instant /*now*/, PathIndex /*path*/,
                             const protocol::SessionGeneration& notice) {
-  generation_ = notice.generation;
+  (is_open() ? generation_ : announced_generation_) = notice.generation;
 }
 
 void CommandSession::select_path(Instant now) {
@@ -244,7 +260,7 @@ void CommandSession::select_path(Instant now) {
 
 void CommandSession::open_epoch() {
   phase_ = Phase::kOpening;
-  generation_ = {};
+  announced_generation_ = {};
   ++epoch_;
   send_open_request(path_, /*is_join=*/false);
 }

@@ -29,6 +29,8 @@ class CommandObserver {
   virtual void on_command_pending(CommandId /*id*/) {}
   virtual void on_command_acknowledged(CommandId /*id*/,
                                        const protocol::Acknowledgement& /*acknowledgement*/) {}
+  /// kOutcomeUnknown is no refusal: the command was sent to a log generation that has ended, and
+  /// may have been applied in ticks that the present one lacks.
   virtual void on_command_refused(CommandId /*id*/, const Error& /*error*/) {}
   /// The server sent an outcome for a `sequence` that already had one. `tick` is absent for a
   /// refusal. For checkers: the two must agree.
@@ -46,13 +48,15 @@ struct SessionCheckpoint {
   /// By sequence.
   std::map<uint64_t, CommandId> unresolved_commands;
   Tick opened_tick;
+  LogGeneration generation;
 };
 
 struct CommandSessionOptions {
   /// Must be random: it yields the jitter and the session id.
   uint64_t seed = 0;
   /// Time without an open epoch, or without the oldest command's outcome, after which the path is
-  /// reported as stalled.
+  /// reported as stalled and the epoch ends. At the rate limit, the commands that a stalled path
+  /// holds therefore fit into limits::kCommandBurstMax.
   Duration progress_timeout = 2s;
   /// A command that is known not to be saved this long after its submission is refused instead of
   /// sent. At the rate limit, the commands of this period fit into limits::kCommandBurstMax.
@@ -89,7 +93,7 @@ class CommandSession final : public PathObserver {
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
   /// Returns 0 until the first epoch opens.
   [[nodiscard]] ParticipantId get_participant_id() const { return participant_id_; }
-  /// Returns the log generation of the ticks in the current epoch's acknowledgements.
+  /// Returns the log generation of the participant id, and of the ticks in acknowledgements.
   [[nodiscard]] LogGeneration get_generation() const { return generation_; }
   [[nodiscard]] size_t get_unresolved_count() const { return sent_.size() + unsent_.size(); }
   /// The result is valid only if this session sends nothing afterwards.
@@ -156,8 +160,10 @@ class CommandSession final : public PathObserver {
   ParticipantId participant_id_;
   Phase phase_ = Phase::kDisconnected;
   uint32_t epoch_ = 0;
+  /// Of the epoch that is being opened.
+  LogGeneration announced_generation_;
+  /// Both are of the last epoch that opened, in which all of `sent_` was sent.
   LogGeneration generation_;
-  /// Of the last epoch that opened, in which all of `sent_` was sent.
   Tick opened_tick_;
   uint64_t last_sequence_ = 0;
   CommandId last_command_id_;

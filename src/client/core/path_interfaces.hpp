@@ -12,6 +12,11 @@ namespace tickarena::client {
 using PathIndex = size_t;
 inline constexpr size_t kPathCount = 2;
 
+/// Returns true for the errors that one misconfigured server gives to a valid token.
+[[nodiscard]] inline bool depends_on_key_or_clock(ErrorCode code) {
+  return code == ErrorCode::kUnauthenticated || code == ErrorCode::kTokenExpired;
+}
+
 /// The paths of a view, as its command session uses them.
 class CommandTransport {
  public:

@@ -29,17 +29,23 @@ std::vector<AppliedCommand> ResultMatcher::add_update(const ViewUpdate& update,
   return take_applied_commands();
 }
 
+std::vector<AppliedCommand> ResultMatcher::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  return take_applied_commands();
+}
+
 std::vector<AppliedCommand> ResultMatcher::take_applied_commands() {
   std::vector<AppliedCommand> applied;
   while (!waiting_.empty()) {
     const auto [position, id] = *waiting_.begin();
     const auto [generation, tick, index] = position;
     if (std::pair(generation, tick) > std::pair(view_generation_, view_tick_) &&
-        waiting_.size() <= kWaitingCountMax) {
+        waiting_.size() <= kWaitingCountMax && !is_suspended_) {
       break;
     }
-    applied.push_back(
-        {id, tick, generation == view_generation_ ? find_result(tick, index) : std::nullopt});
+    applied.push_back({id, tick,
+                       generation == view_generation_ ? find_result(tick, index) : std::nullopt,
+                       generation < view_generation_});
     waiting_.erase(waiting_.begin());
   }
   return applied;

@@ -11,13 +11,14 @@
 
 namespace tickarena::client {
 
-/// An acknowledged command whose tick the view has reached.
+/// An acknowledged command whose tick the view has reached, or may never reach.
 struct AppliedCommand {
   CommandId id;
   Tick tick;
-  /// Absent if a snapshot skipped the frame of `tick`. The command was applied all the same,
-  /// unless a forced recovery abandoned its tick.
+  /// Absent if a snapshot skipped the frame of `tick`, or if the arena was suspended before it.
   std::optional<view::CommandResult> result;
+  /// The view is of a later log generation, which may lack `tick`.
+  bool may_be_abandoned = false;
 };
 
 /// Joins acknowledgements with the results in frames. Either may arrive first.
@@ -34,6 +35,8 @@ class ResultMatcher {
   /// `expects_acknowledgement` is false if no command is unresolved, so that none can be in it.
   [[nodiscard]] std::vector<AppliedCommand> add_update(const ViewUpdate& update,
                                                        bool expects_acknowledgement);
+  /// While the arena is suspended, no command waits for its frame.
+  [[nodiscard]] std::vector<AppliedCommand> set_suspended(bool is_suspended);
 
  private:
   struct FrameResults {
@@ -46,6 +49,7 @@ class ResultMatcher {
 
   LogGeneration view_generation_;
   Tick view_tick_;
+  bool is_suspended_ = false;
   std::deque<FrameResults> frames_;
   /// By generation, tick and index.
   std::map<std::tuple<LogGeneration, Tick, uint32_t>, CommandId> waiting_;

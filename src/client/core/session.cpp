@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/coverage.hpp"
+#include "client/core/path_interfaces.hpp"
 
 namespace tickarena::client {
 namespace {
@@ -63,8 +64,13 @@ Instant Session::poll(Instant now) {
 void Session::set_credentials(std::string token, std::vector<std::string> urls) {
   options_.token = std::move(token);
   const bool was_unreachable = std::exchange(unreachable_count_, 0) >= options_.urls.size();
+  // A round of the servers continues, or repeated joins would keep it from the last ones.
+  const auto next_url =
+      was_unreachable || state_ == State::kFailed
+          ? urls.end()
+          : std::ranges::find(urls, options_.urls[next_url_index_ % options_.urls.size()]);
+  next_url_index_ = next_url == urls.end() ? 0 : static_cast<size_t>(next_url - urls.begin());
   options_.urls = std::move(urls);
-  next_url_index_ = 0;
   if (state_ == State::kFailed || (state_ == State::kWaiting && was_unreachable)) {
     failure_.reset();
     state_ = State::kWaiting;
@@ -90,6 +96,7 @@ std::optional<Instant> Session::accept_probe_answer(Instant now,
 void Session::mark_established(Instant now) {
   if (!established_at_) {
     established_at_ = now;
+    rejecting_url_.clear();
   }
 }
 
@@ -100,7 +107,13 @@ void Session::reconnect(Instant now, Duration delay, std::string_view url) {
 }
 
 void Session::handle_error(Instant now, const protocol::ConnectionError& error) {
-  if (protocol::is_retryable(error.code)) {
+  const bool is_unconfirmed = options_.confirms_token_errors && options_.urls.size() > 1 &&
+                              depends_on_key_or_clock(error.code) &&
+                              (rejecting_url_.empty() || rejecting_url_ == url_);
+  if (is_unconfirmed) {
+    rejecting_url_ = url_;
+  }
+  if (protocol::is_retryable(error.code) || is_unconfirmed) {
     reconnect(now);
     return;
   }
@@ -115,13 +128,12 @@ void Session::open_socket(Instant now) {
   }
   if (!redirect_url_.empty()) {
     url_ = std::exchange(redirect_url_, {});
-    // Otherwise the next URL could be this one, and a silent server would cost a connect timeout.
-    if (const auto entry = std::ranges::find(options_.urls, url_); entry != options_.urls.end()) {
-      next_url_index_ = static_cast<size_t>(entry - options_.urls.begin()) + 1;
-    }
   } else if (!options_.urls.empty()) {
-    if (options_.urls[next_url_index_ % options_.urls.size()] == get_excluded_url()) {
-      ++next_url_index_;
+    // After a redirect the next URL may be the one that just failed, at the cost of a timeout.
+    for (const std::string_view skipped_url : {std::string_view(url_), get_excluded_url()}) {
+      if (options_.urls[next_url_index_ % options_.urls.size()] == skipped_url) {
+        ++next_url_index_;
+      }
     }
     url_ = options_.urls[next_url_index_++ % options_.urls.size()];
   } else {
@@ -136,9 +148,6 @@ void Session::open_socket(Instant now) {
 
 void Session::schedule_attempt(Instant now, Duration delay) {
   const Duration age = established_at_ ? now - *established_at_ : Duration{};
-  if (age >= kTimeoutResetAge) {
-    timeout_count_ = 0;
-  }
   record_reachability(now);
   Duration spread = delay;
   if (age >= kBackoffResetAge) {
@@ -197,6 +206,9 @@ Instant Session::poll_connection(Instant now) {
 }
 
 Instant Session::poll_liveness(Instant now) {
+  if (established_at_ && now - *established_at_ >= kTimeoutResetAge) {
+    timeout_count_ = 0;
+  }
   if (liveness_deadline_ == kNever) {
     const Instant expected_since = get_input_expected_since();
     if (expected_since == kNever) {

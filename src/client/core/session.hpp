@@ -48,6 +48,9 @@ struct SessionOptions {
   Duration probe_timeout = 250ms;
   /// Time after which a server that answers probes but delivers nothing else is abandoned.
   Duration progress_timeout = 2s;
+  /// A token counts as invalid or expired only once two servers say so, if there are two. One
+  /// server may have a wrong key or clock.
+  bool confirms_token_errors = false;
 };
 
 /// Keeps one connection to one of several servers: fallback addresses, jittered backoff, and
@@ -119,7 +122,7 @@ class Session {
   void mark_established(Instant now);
   /// Closes the connection and, after `delay` plus backoff, opens one to `url` or the next server.
   void reconnect(Instant now, Duration delay = {}, std::string_view url = {});
-  /// Reconnects if `error` is retryable, and otherwise stops the session.
+  /// Reconnects if `error` is retryable or unconfirmed, and otherwise stops the session.
   void handle_error(Instant now, const protocol::ConnectionError& error);
 
   [[nodiscard]] const SessionOptions& get_options() const { return options_; }
@@ -144,6 +147,8 @@ class Session {
   std::optional<Error> failure_;
   std::string url_;
   std::string redirect_url_;
+  /// The server that last rejected the token, if no connection was established since.
+  std::string rejecting_url_;
   size_t next_url_index_ = 0;
   /// The start of the next attempt, or the end of the current one.
   Instant attempt_deadline_ = Instant::min();

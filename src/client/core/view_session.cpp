@@ -18,6 +18,12 @@ constexpr Duration kStandbyDelayMax = 2s;
 /// Alternating paths are one tick apart, and three once a write is late by two ticks.
 constexpr uint64_t kOvertakeTickCount = 3;
 constexpr uint32_t kProgressDoublingsMax = 4;
+/// A link counts as slow for this long after a router said so, while updates keep arriving.
+constexpr Duration kSlowLinkPeriod = 40s;
+/// Twice the interval of a router's periodic snapshots.
+constexpr Duration kSlowLinkUpdateTimeout = 4s;
+/// A join follows after one to two times this long without progress, and then half as often.
+constexpr Duration kRejoinDelay = 5s;
 
 }  // namespace
 
@@ -46,6 +52,7 @@ std::string_view get_status_name(ViewStatus status) {
 ViewSession::ViewSession(const std::array<Socket*, kPathCount>& sockets, ViewSessionOptions options,
                          ViewObserver& observer)
     : observer_(observer),
+      rejoin_random_(~options.session.seed),
       paths_{{{0, *sockets[0], options.session, *this},
               {1, *sockets[1], std::move(options.session), *this}}},
       has_standby_(options.has_standby),
@@ -56,6 +63,7 @@ Instant ViewSession::poll(Instant now) {
   for (has_lost_connection_ = true; std::exchange(has_lost_connection_, false);) {
     report_status(now);
     deadline = poll_progress(now);
+    deadline = std::min(deadline, poll_rejoin(now));
     if (has_standby_) {
       deadline = std::min(deadline, redundancy_.poll(now, reported_status_ == ViewStatus::kLive));
       schedule_standby(now);
@@ -68,9 +76,20 @@ Instant ViewSession::poll(Instant now) {
 }
 
 void ViewSession::set_credentials(const std::string& token, const std::vector<std::string>& urls) {
+  const auto is_new_url = [&](const std::string& url) {
+    return std::ranges::count(get_primary().get_options().urls, url) == 0;
+  };
+  if (std::ranges::any_of(urls, is_new_url) && std::exchange(abandoned_count_, 0) > 0) {
+    progress_deadline_ = kNever;
+  }
   for (RouterPath& path : paths_) {
     path.set_credentials(token, urls);
   }
+}
+
+bool ViewSession::take_rejoin_request() {
+  const bool is_unreachable = get_primary().take_rejoin_request();
+  return std::exchange(needs_rejoin_, false) || is_unreachable;
 }
 
 void ViewSession::on_clock_suspended(Instant now) {
@@ -133,7 +152,9 @@ ViewStatus ViewSession::get_status(Instant now) const {
 }
 
 void ViewSession::report_stalled_path(Instant now, PathIndex path) {
-  if (progress_deadline_ == kNever && !is_link_slow_ && reported_status_ != ViewStatus::kPaused) {
+  stalled_at_ = now;
+  if (progress_deadline_ == kNever && now >= link_slow_until_ &&
+      reported_status_ != ViewStatus::kPaused) {
     record_coverage("client.commands_without_progress");
     paths_.at(path).reconnect(now);
   }
@@ -206,7 +227,7 @@ void ViewSession::on_path_disconnected(Instant now, RouterPath& path) {
   standby_at_ = kNever;
   if (is_primary(path)) {
     progress_deadline_ = kNever;
-    is_link_slow_ = false;
+    slow_snapshot_at_ = link_slow_until_ = Instant::min();
     was_refused_ = std::exchange(is_being_refused_, false);
     if (!get_failure() && get_secondary().is_established()) {
       record_coverage("client.standby_promoted");
@@ -304,13 +325,15 @@ Result<void> ViewSession::handle_update(Instant now, RouterPath& path, ViewUpdat
     TICKARENA_RETURN_IF_ERROR(cursor_.apply_frame(*header, update.payload));
   } else if (is_primary(path)) {
     TICKARENA_RETURN_IF_ERROR(cursor_.load_snapshot(*header, update.payload, stream_generation_));
-    is_link_slow_ = update.snapshot_reason == protocol::SnapshotReason::kSlowViewer;
+    slow_snapshot_at_ =
+        update.snapshot_reason == protocol::SnapshotReason::kSlowViewer ? now : Instant::min();
   } else {
     // The snapshot would skip command results that the primary path can still deliver.
     path.reconnect(now);
     return {};
   }
   path.record_update(now, header->tick, router_closed_at);
+  link_slow_until_ = std::min(slow_snapshot_at_ + kSlowLinkPeriod, now + kSlowLinkUpdateTimeout);
   if (has_standby_) {
     compare_paths(now, path);
   }
@@ -399,21 +422,27 @@ void ViewSession::report_status(Instant now) {
   }
 }
 
+bool ViewSession::may_be_cut_off() const {
+  return reported_status_ == ViewStatus::kConnecting || reported_status_ == ViewStatus::kFull ||
+         reported_status_ == ViewStatus::kStale || reported_status_ == ViewStatus::kPaused;
+}
+
 Instant ViewSession::poll_progress(Instant now) {
   if (reported_status_ == ViewStatus::kLive) {
     abandoned_count_ = 0;
-    is_link_slow_ = false;
   }
-  // A router that is cut off from the cluster cannot be told from an arena without quorum.
-  const bool may_be_cut_off =
-      reported_status_ == ViewStatus::kConnecting || reported_status_ == ViewStatus::kFull ||
-      reported_status_ == ViewStatus::kStale || reported_status_ == ViewStatus::kPaused;
+  if (reported_status_ == ViewStatus::kLive || reported_status_ == ViewStatus::kPaused) {
+    slow_snapshot_at_ = link_slow_until_ = Instant::min();
+  }
   RouterPath& path = get_primary();
-  if (!may_be_cut_off || !is_connected() || is_link_slow_ || path.get_options().urls.size() < 2) {
+  const std::vector<std::string>& urls = path.get_options().urls;
+  const size_t other_url_count =
+      may_be_cut_off() ? urls.size() - std::ranges::count(urls, get_url()) : 0;
+  if (other_url_count == 0 || !is_connected() || now < link_slow_until_) {
     progress_deadline_ = kNever;
   } else if (progress_deadline_ == kNever) {
     // The timeout grows only once the other routers were tried too, since any of them may work.
-    const size_t round_count = abandoned_count_ / (path.get_options().urls.size() - 1);
+    const size_t round_count = abandoned_count_ / other_url_count;
     const Duration timeout = path.get_options().progress_timeout *
                              (1 << std::min<size_t>(round_count, kProgressDoublingsMax));
     progress_deadline_ = now + timeout + path.get_random().draw_duration(timeout / 2, timeout);
@@ -422,7 +451,21 @@ Instant ViewSession::poll_progress(Instant now) {
     ++abandoned_count_;
     path.reconnect(now);
   }
-  return progress_deadline_;
+  return now < link_slow_until_ ? link_slow_until_ : progress_deadline_;
+}
+
+Instant ViewSession::poll_rejoin(Instant now) {
+  // A full router itself names any router that has room.
+  if ((!may_be_cut_off() || reported_status_ == ViewStatus::kFull) &&
+      now >= stalled_at_ + kRejoinDelay) {
+    rejoin_at_ = kNever;
+  } else if (rejoin_at_ == kNever) {
+    rejoin_at_ = now + rejoin_random_.draw_duration(kRejoinDelay, 2 * kRejoinDelay);
+  } else if (now >= rejoin_at_) {
+    needs_rejoin_ = true;
+    rejoin_at_ = now + rejoin_random_.draw_duration(2 * kRejoinDelay, 4 * kRejoinDelay);
+  }
+  return rejoin_at_;
 }
 
 }  // namespace tickarena::client

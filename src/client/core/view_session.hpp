@@ -73,10 +73,11 @@ class ViewSession final : public CommandTransport, private PathOwner {
               ViewObserver& observer);
 
   [[nodiscard]] Session& get_path(PathIndex path) { return paths_.at(path); }
-  /// See Session for these three.
+  /// See Session for these three. A join is also requested, less often, while the routers answer
+  /// but deliver no live view or no outcomes.
   Instant poll(Instant now);
   void set_credentials(const std::string& token, const std::vector<std::string>& urls);
-  [[nodiscard]] bool take_rejoin_request() { return get_primary().take_rejoin_request(); }
+  [[nodiscard]] bool take_rejoin_request();
 
   /// Shares the paths with `observer`. Precedes the first poll().
   void set_path_observer(PathObserver& observer) { path_observer_ = &observer; }
@@ -157,10 +158,14 @@ class ViewSession final : public CommandTransport, private PathOwner {
   void handle_redirect(Instant now, RouterPath& path, const protocol::Redirect& redirect);
   [[nodiscard]] Instant get_live_until() const;
   void report_status(Instant now);
+  /// A router that is cut off from the cluster cannot be told from an arena without quorum.
+  [[nodiscard]] bool may_be_cut_off() const;
   Instant poll_progress(Instant now);
+  Instant poll_rejoin(Instant now);
 
   ViewObserver& observer_;
   PathObserver* path_observer_ = nullptr;
+  Random rejoin_random_;
   std::array<RouterPath, kPathCount> paths_;
   PathIndex primary_index_ = 0;
   bool has_standby_;
@@ -188,8 +193,15 @@ class ViewSession final : public CommandTransport, private PathOwner {
   std::optional<protocol::RoverState> reading_;
   /// The time at which a view that is not live moves to another router.
   Instant progress_deadline_ = kNever;
-  /// The router blames this viewer's link for the delay, so another router would not help.
-  bool is_link_slow_ = false;
+  /// When the router last blamed this viewer's link for the delay.
+  Instant slow_snapshot_at_ = Instant::min();
+  /// Until this time the link counts as the cause, so another router would not help.
+  Instant link_slow_until_ = Instant::min();
+  /// When the command session last reported a path without outcomes.
+  Instant stalled_at_ = Instant::min();
+  /// kNever while the view and the commands work.
+  Instant rejoin_at_ = kNever;
+  bool needs_rejoin_ = false;
 };
 
 }  // namespace tickarena::client

@@ -278,5 +278,37 @@ TEST_F(CommandSessionTest, BacksOffWithJitterWhileEveryRouterIsDown) {
   EXPECT_LE(*delays.rbegin(), 2001ms);
 }
 
+TEST_F(CommandSessionTest, StalledEpochTakesNoFurtherCommandsAlthoughItsConnectionStays) {
+  deliver_message(StreamStatus{StreamState::kStale});
+  submit_commands({"x"});
+  run_with_responsive_router(2100ms);
+  submit_commands({"y"});
+  EXPECT_THAT(connected_urls, ElementsAre("a"));
+  EXPECT_EQ(get_last_open().epoch, 2);
+  EXPECT_THAT(get_sent_commands(), ElementsAre("1:x"));
+  deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
+  confirm_epoch({{1, {10}, 0}});
+  EXPECT_THAT(get_sent_commands(), ElementsAre("1:x", "2:y"));
+  EXPECT_THAT(events, ElementsAre("1 pending", "1 at 10"));
+}
+
+TEST_F(CommandSessionTest, PendingCommandThatAnotherGenerationLacksHasAnUnknownOutcome) {
+  submit_commands({"x", "y"});
+  deliver_message(EpochEnded{1, ErrorCode::kUnavailable, 0});
+  submit_commands({"z"});
+  deliver_message(SessionGeneration{{7}});
+  confirm_epoch({{1, {10}, 0}});
+  EXPECT_THAT(events, ElementsAre("1 pending", "2 pending", "1 at 10", "2 outcome_unknown"));
+  EXPECT_THAT(get_sent_commands(), ElementsAre("1:x", "2:y", "3:z"));
+}
+
+TEST_F(CommandSessionTest, SavedCommandsDoNotWaitForTheFramesOfASuspendedArena) {
+  submit_commands({"x", "y"});
+  deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
+  deliver_message(StreamStatus{StreamState::kSuspended});
+  deliver_message(Acknowledgement{kArenaId, {2, {10}, 1}});
+  EXPECT_THAT(events, ElementsAre("1 at 10", "1 applied", "2 at 10", "2 applied"));
+}
+
 }  // namespace
 }  // namespace tickarena::client

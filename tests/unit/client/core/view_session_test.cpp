@@ -75,6 +75,22 @@ class ViewSessionTest : public ::testing::Test, public SessionHarness, public Ar
     }
   }
 
+  /// Acts as routers that reach no other node. Returns the number of requests to join again.
+  int run_isolated_routers(Duration duration) {
+    int rejoin_count = 0;
+    for (const Instant end = now + duration; now < end; advance_time(50ms)) {
+      if (is_connecting) {
+        accept_connection();
+      }
+      if (view.is_connected()) {
+        answer_probe();
+        deliver_message(StreamStatus{StreamState::kStale});
+      }
+      rejoin_count += view.take_rejoin_request() ? 1 : 0;
+    }
+    return rejoin_count;
+  }
+
   void on_view_update(const ViewUpdate& update) override {
     ticks.push_back(update.header.tick.value);
   }
@@ -317,6 +333,54 @@ TEST_F(ViewSessionTest, TriesEveryUrlQuicklyAndThenRequestsAJoinEveryFewSeconds)
   EXPECT_EQ(connected_urls.back(), "h");
 }
 
+TEST_F(ViewSessionTest, SlowViewerLeavesARouterThatStopsDelivering) {
+  deliver_message(Snapshot{SnapshotReason::kSlowViewer, std::nullopt, arena.snapshots[30]});
+  run_isolated_routers(9s);
+  EXPECT_THAT(connected_urls, testing::Contains("b"));
+}
+
+TEST_F(ViewSessionTest, RedirectToAnUnreachableRouterDoesNotSkipTheOthers) {
+  view.set_credentials("token", {"a", "b", "c"});
+  while (connected_urls.back() != "b") {
+    drop_connection();
+    accept_connection();
+  }
+  deliver_message(Redirect{0, "a"});
+  accept_connection();
+  drop_connection();
+  accept_connection();
+  EXPECT_EQ(connected_urls.back(), "c");
+}
+
+TEST_F(ViewSessionTest, ViewThatIsNotLiveRequestsAJoinAndUsesTheOnlyNewRouter) {
+  view.set_credentials("token", {"a"});
+  EXPECT_EQ(run_isolated_routers(11s), 1);
+  EXPECT_THAT(run_isolated_routers(2min), testing::AllOf(testing::Ge(5), testing::Le(12)));
+  view.set_credentials("token", {"c"});
+  run_isolated_routers(5s);
+  EXPECT_THAT(connected_urls, ElementsAre("a", "c"));
+}
+
+TEST_F(ViewSessionTest, RepeatedJoinsDoNotRestartTheRoundOfRouters) {
+  for (int index = 0; index < 4; ++index) {
+    view.set_credentials("token", {"a", "b", "c", "d"});
+    run_isolated_routers(5s);
+  }
+  EXPECT_THAT(connected_urls, testing::Contains("d"));
+}
+
+TEST_F(ViewSessionTest, TimeoutsReturnToNormalWhileAConnectionIsHealthy) {
+  advance_time(30s);
+  accept_connection();
+  for (const Instant end = now + 21s; now < end; advance_time(100ms)) {
+    answer_probe();
+    deliver_snapshot(10, SnapshotReason::kJoin);
+  }
+  ASSERT_TRUE(view.is_connected());
+  advance_time(600ms);
+  EXPECT_FALSE(view.is_connected());
+}
+
 /// Returns the time from the loss of an established connection to the next attempt.
 Duration measure_reconnect_delay(const TestArena& arena, bool is_student, uint64_t seed) {
   SessionHarness harness;
@@ -341,6 +405,22 @@ TEST(Reconnect, StudentsReturnFirstAndSpectatorsAreSpreadOverASecond) {
   }
   EXPECT_EQ(spectator_counts[0], 0);
   EXPECT_LT(std::ranges::max(spectator_counts), 140);
+}
+
+TEST(Reconnect, TokenErrorOfOneRouterNeedsTheConfirmationOfAnother) {
+  SessionHarness harness;
+  ArenaObserver observer;
+  ArenaClient client({&harness, &harness}, make_client_options("token", true, {"a", "b"}, 1),
+                     observer);
+  harness.client = &client;
+  harness.accept_connection();
+  harness.deliver_message(SessionError{ErrorCode::kTokenExpired, ""});
+  harness.deliver_message(ConnectionError{ErrorCode::kTokenExpired, ""});
+  ASSERT_FALSE(client.get_command_session()->get_failure());
+  harness.accept_connection();
+  harness.deliver_message(ConnectionError{ErrorCode::kTokenExpired, ""});
+  EXPECT_THAT(harness.connected_urls, ElementsAre("a", "b"));
+  EXPECT_TRUE(client.get_command_session()->get_failure());
 }
 
 class ResultMatcherTest : public ::testing::Test {

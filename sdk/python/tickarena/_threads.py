@@ -1,0 +1,84 @@
+"""Daemon threads. A ThreadPoolExecutor takes no work once the main thread has returned."""
+
+import queue
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+from typing import TypeVar
+
+_Value = TypeVar("_Value")
+
+
+def create_future() -> "Future[_Value]":
+    """Returns a future that cannot be cancelled."""
+    future: Future[_Value] = Future()
+    future.set_running_or_notify_cancel()
+    return future
+
+
+def run_in_thread(function: Callable[[], _Value]) -> "Future[_Value]":
+    future: Future[_Value] = create_future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, name="tickarena-task", daemon=True).start()
+    return future
+
+
+class CallbackThread:
+    """Runs the application's callbacks in order, so that a blocked one stops no connection."""
+
+    def __init__(self) -> None:
+        self._callbacks: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(
+            target=self._run_callbacks, name="tickarena-callbacks", daemon=True
+        )
+        self._lock = threading.Lock()
+
+    def ensure_started(self) -> None:
+        with self._lock:
+            if self._thread.ident is None:
+                self._thread.start()
+
+    def submit_callback(self, callback: Callable[[], None]) -> None:
+        self._callbacks.put(callback)
+
+    def request_stop(self) -> None:
+        """Ends the thread after the callbacks that were submitted."""
+        self._callbacks.put(None)
+
+    def wait_until_stopped(self, timeout_s: float) -> None:
+        if self._thread.is_alive() and self._thread is not threading.current_thread():
+            self._thread.join(timeout_s)
+
+    def _run_callbacks(self) -> None:
+        while callback := self._callbacks.get():
+            callback()
+
+
+class CallbackFuture(Future[_Value]):
+    """Cannot be cancelled. The callbacks that wait for it run on `thread`."""
+
+    def __init__(self, thread: CallbackThread) -> None:
+        super().__init__()
+        self._callback_thread = thread
+        self.set_running_or_notify_cancel()
+
+    def add_done_callback(self, fn: Callable[["Future[_Value]"], object]) -> None:
+        # For a future that is done, the base class calls `fn` and logs its exception.
+        run_callback = partial(super().add_done_callback, fn)
+        caller = threading.current_thread()
+
+        def dispatch_callback(_future: object) -> None:
+            if threading.current_thread() is caller:
+                run_callback()
+            else:
+                self._callback_thread.submit_callback(run_callback)
+
+        self._callback_thread.ensure_started()
+        super().add_done_callback(dispatch_callback)

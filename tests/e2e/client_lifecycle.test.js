@@ -1,0 +1,340 @@
+// Joining, staying connected and closing, in programs of both SDKs.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { after, before, test } from "node:test";
+import { promisify } from "node:util";
+import { joinArena, parseLink } from "tickarena";
+import { WebSocket, WebSocketServer } from "ws";
+import { getRepositoryPath, startCluster, TIMEOUT_MS, waitUntil } from "./cluster.js";
+import { startFaultProxy } from "./fault_proxy.js";
+import { installPythonSdk, runPython } from "./python.js";
+
+let cluster;
+before(async () => ([cluster] = await Promise.all([startCluster(), installPythonSdk()])));
+after(() => cluster.stop());
+
+const JAVASCRIPT_PRELUDE = `
+import { joinArena } from "tickarena";
+const join = (options) => joinArena(process.argv[1], { timeoutMs: 60_000, ...options });
+const print = (value) => console.log(JSON.stringify(value));
+`;
+const PYTHON_PRELUDE = `
+import asyncio, builtins, faulthandler, functools, json, sys, threading, tickarena
+from concurrent.futures import ThreadPoolExecutor
+faulthandler.dump_traceback_later(${TIMEOUT_MS / 1000}, exit=True)
+join = functools.partial(tickarena.join_arena, sys.argv[1], timeout_s=60)
+print = lambda value: builtins.print(json.dumps(value))
+`;
+
+/** Runs `source` in a new process, and returns the value that it prints. */
+async function runProgram(language, source, link) {
+  const { stdout, stderr } = await (language === "Python"
+    ? runPython(["-c", PYTHON_PRELUDE + source, link])
+    : promisify(execFile)(
+        process.execPath,
+        ["--input-type=module", "-e", JAVASCRIPT_PRELUDE + source, link],
+        { cwd: getRepositoryPath(""), timeout: TIMEOUT_MS },
+      ));
+  assert.equal(stderr, "");
+  return stdout && JSON.parse(stdout);
+}
+
+async function joinForTest(t, link) {
+  const arena = await joinArena(link, { timeoutMs: TIMEOUT_MS });
+  t.after(() => arena.close());
+  return arena;
+}
+
+/** `check` gets the test, the links of a new arena, and a function that runs the program. */
+function testPrograms(name, sources, check) {
+  for (const [language, source] of Object.entries(sources)) {
+    test(`${language}: ${name}`, async (t) => {
+      const links = await cluster.createArena({ kind: "empty" });
+      await check(t, links, (link) => runProgram(language, source, link));
+    });
+  }
+}
+
+async function expectSpawnedBody(t, links, run) {
+  const spectator = await joinForTest(t, links.spectator);
+  await run(links.student);
+  await waitUntil(() => spectator.getBodies().some(({ shape }) => shape === "circle"));
+}
+
+testPrograms(
+  "close() delivers an earlier command",
+  {
+    TypeScript: `const arena = await join();
+      arena.spawnBody({ shape: "circle", radius: 0.2, x: 1, y: 2 });
+      arena.close();`,
+    Python: `with join() as arena: arena.spawn_body("circle", 1, 2, radius=0.2)`,
+  },
+  expectSpawnedBody,
+);
+
+testPrograms(
+  "the end of a program delivers its last command",
+  { Python: `join().spawn_body("circle", 1, 2, radius=0.2)` },
+  expectSpawnedBody,
+);
+
+testPrograms(
+  "a command may outlive its asyncio event loop",
+  {
+    Python: `
+async def main():
+    arena = await tickarena.join_arena_async(sys.argv[1], timeout_s=60)
+    arena.spawn_body("circle", 1, 2, radius=0.2)
+asyncio.run(main())`,
+  },
+  expectSpawnedBody,
+);
+
+test("close() delivers a command that waits for a new connection", async (t) => {
+  const arena = await joinForTest(t, (await cluster.createArena({ kind: "empty" })).student);
+  arena.resync();
+  const outcome = arena.drive({ left: 0, right: 0 });
+  arena.close();
+  assert.equal(arena.status, "closed");
+  assert.match((await outcome).status, /saved|applied/);
+});
+
+testPrograms(
+  "a join fails if its link became full after the gateway's answer",
+  {
+    TypeScript: `print(await join().then(({ status }) => status, ({ code }) => code));`,
+    Python: `
+try: print(join().status)
+except tickarena.TickarenaError as error: print(error.code)`,
+  },
+  async (t, { id }, run) => {
+    const { url } = await cluster.api.createLink(id, "student", { participantLimit: 1 });
+    const proxy = await startFaultProxy(t, url);
+    const { origin, hash } = new URL(proxy.link);
+    const headers = { Authorization: `Bearer ${hash.replace("#token=", "")}` };
+    await fetch(`${origin}/v1/join`, { method: "POST", headers });
+    proxy.handleRequest = (response) => response.end(proxy.lastJoin);
+    await joinForTest(t, url);
+    for (let attempt = 0; attempt < 3; ++attempt) {
+      assert.equal(await run(proxy.link), "limit_exceeded");
+    }
+  },
+);
+
+testPrograms(
+  "a join without a claim has its participant id",
+  {
+    TypeScript: `const ids = [];
+      while (ids.length < 5) {
+        const arena = await join({ claimsRover: false });
+        ids.push(arena.participantId);
+        arena.close();
+      }
+      print(ids);`,
+    Python: `print([join(claims_rover=False).participant_id for _ in range(5)])`,
+  },
+  async (_t, links, run) => assert.deepEqual(await run(links.student), [1, 2, 3, 4, 5]),
+);
+
+testPrograms(
+  "concurrent joins and the cases of a name share one participant",
+  {
+    TypeScript: `const getId = async (name) => (await join({ name })).participantId;
+      const ids = await Promise.all(["Ada", "Ada", "Ada"].map(getId));
+      for (const name of ["Weiß", "WEISS", "Yıldız", "YILDIZ"]) {
+        ids.push(await getId(name));
+      }
+      print(ids);
+      process.exit();`,
+    Python: `get_id = lambda name: join(name=name).participant_id
+ids = list(ThreadPoolExecutor(3).map(get_id, ["Ada"] * 3))
+print(ids + [get_id(name) for name in ("Weiß", "WEISS", "Yıldız", "YILDIZ")])`,
+  },
+  async (_t, links, run) => {
+    assert.deepEqual(await run(links.student), [1, 1, 1, 2, 2, 3, 3]);
+    await cluster.api.removeStudent(links.id, 1);
+    assert.deepEqual(await run(links.student), [4, 4, 4, 2, 2, 3, 3]);
+  },
+);
+
+testPrograms(
+  "a join's timeout ends a response that never completes",
+  {
+    TypeScript: `print(await join({ timeoutMs: 1000 }).catch(({ code }) => code)); process.exit();`,
+    Python: `
+try: join(timeout_s=1)
+except tickarena.TickarenaError as error: print(error.code)`,
+  },
+  async (t, links, run) => {
+    const proxy = await startFaultProxy(t, links.student);
+    proxy.handleRequest = (response) => {
+      const timer = setInterval(() => response.write(" "), 100);
+      response.on("close", () => clearInterval(timer));
+    };
+    assert.equal(await run(proxy.link), "timeout");
+  },
+);
+
+testPrograms(
+  "a client outlasts the responses of a captive portal",
+  {
+    TypeScript: `const arena = await join();
+      while (!arena.getProperties().isPaused) {
+        await arena.waitForTick();
+      }
+      arena.close();`,
+    Python: `arena = join()
+while not arena.get_properties().is_paused: arena.wait_for_tick()`,
+  },
+  async (t, links, run) => {
+    const teacher = await joinForTest(t, links.teacher);
+    const proxy = await startFaultProxy(t, links.student);
+    const program = run(proxy.link);
+    await waitUntil(() => teacher.getBodies().some(({ kind }) => kind === "rover"));
+    // The last response names no working router, so only a further join ends the outage.
+    const outdatedJoin = proxy.lastJoin.replace(/(localhost:\d+)\/\d+/g, "$1/");
+    const responses = [
+      [200, "<html>Sign in</html>"],
+      [403, '{"error": "blocked"}'],
+      [200, "{}"],
+      [200, outdatedJoin],
+    ];
+    proxy.handleRequest = (response) => {
+      const [status, body] = responses.shift() ?? [503, ""];
+      response.writeHead(status).end(body);
+    };
+    proxy.isRefusing = true;
+    proxy.resetConnections();
+    await Promise.race([program, waitUntil(() => responses.length === 0)]);
+    proxy.isRefusing = false;
+    proxy.handleRequest = undefined;
+    await teacher.setPaused(true);
+    await program;
+  },
+);
+
+testPrograms(
+  "a callback can wait for another command",
+  {
+    Python: `arena, outcomes = join(), []
+future = arena.drive(1, 1, tick=arena.tick_info.tick + 60)
+future.add_done_callback(lambda _: outcomes.append(arena.drive(0, 0).result()))
+while not outcomes: arena.wait_for_tick()
+print(outcomes[0].status)`,
+  },
+  async (_t, links, run) => assert.match(await run(links.student), /applied|saved/),
+);
+
+testPrograms(
+  "a thread can connect by name after the main thread has returned",
+  {
+    Python: `
+def run_controller():
+    threading.main_thread().join()
+    print(join(timeout_s=30).participant_id)
+threading.Thread(target=run_controller).start()`,
+  },
+  async (t, links, run) => {
+    assert.equal(await run((await startFaultProxy(t, links.student)).link), 1);
+  },
+);
+
+testPrograms(
+  "a router's second address is tried while the first is silent",
+  {
+    Python: `import socket
+# A listener with a full backlog drops further connection attempts.
+listener = socket.create_server(("127.0.0.1", 0), backlog=0)
+queued_connection = socket.create_connection(listener.getsockname())
+resolve_name = socket.getaddrinfo
+def add_silent_address(host, *arguments, **keywords):
+    silent = resolve_name(*listener.getsockname(), type=socket.SOCK_STREAM)
+    return (silent if host == "localhost" else []) + resolve_name(host, *arguments, **keywords)
+socket.getaddrinfo = add_silent_address
+print(join(timeout_s=30).participant_id)`,
+  },
+  async (t, links, run) => {
+    assert.equal(await run((await startFaultProxy(t, links.student)).link), 1);
+  },
+);
+
+test("the status event returns to live although a listener outlasts the first live tick", async (t) => {
+  const arena = await joinForTest(t, (await cluster.createArena({ kind: "empty" })).spectator);
+  await waitUntil(() => arena.status === "live");
+  let lastEvent = "live";
+  let isListenerSlow = false;
+  arena.on("status", (status) => (lastEvent = status));
+  arena.on("tick", () => {
+    if (isListenerSlow && lastEvent === "stale" && arena.status === "live") {
+      isListenerSlow = false;
+      while (arena.status === "live");
+    }
+  });
+  for (let round = 0; round < 5; ++round) {
+    isListenerSlow = true;
+    for (const endTime = performance.now() + 300; performance.now() < endTime;);
+    await arena.waitForTick(30);
+    await waitUntil(() => lastEvent === "live");
+  }
+});
+
+/** Returns the messages of a snapshot and of the following frames. */
+async function recordUpdates(link, count) {
+  const headers = { Authorization: `Bearer ${parseLink(link).token}` };
+  const join = await (await fetch(`${cluster.url}/v1/join`, { method: "POST", headers })).json();
+  const [subscribePrefix, snapshotType, frameType] = ["\x20\x02\x00", 0x21, 0x22];
+  const updates = [];
+  const socket = new WebSocket(join.router_urls[0])
+    .on("open", () => socket.send(Buffer.from(subscribePrefix + join.token)))
+    .on("message", (data) => [snapshotType, frameType].includes(data[0]) && updates.push(data));
+  await waitUntil(() => updates.length >= count);
+  socket.terminate();
+  return updates.slice(0, count);
+}
+
+testPrograms(
+  "a wait for ticks counts those after a rewind",
+  {
+    TypeScript: `const arena = await join();
+      await Promise.all([arena.waitForTick(150), fetch(process.argv[1])]);
+      process.exit();`,
+    Python: `import urllib.request
+async def main():
+    arena = await tickarena.join_arena_async(sys.argv[1], timeout_s=60)
+    request = asyncio.to_thread(urllib.request.urlopen, sys.argv[1])
+    await asyncio.gather(arena.wait_for_tick(150), request)
+asyncio.run(main())`,
+  },
+  async (t, links, run) => {
+    const updates = await recordUpdates(links.spectator, 100);
+    const generationNotice = Buffer.of(0x04, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f);
+    const proxy = await startFaultProxy(t, links.spectator);
+    const server = new WebSocketServer({ noServer: true });
+    let reportWaiting;
+    const waiting = new Promise((resolve) => (reportWaiting = resolve));
+    proxy.handleUpgrade = (request, socket) =>
+      server.handleUpgrade(request, socket, Buffer.of(), async (client) => {
+        proxy.handleRequest = (response) => reportWaiting(response.end());
+        client.send(updates[0]);
+        await waiting;
+        [...updates.slice(1), generationNotice, ...updates].forEach((data) => client.send(data));
+      });
+    await assert.doesNotReject(run(proxy.link));
+  },
+);
+
+testPrograms(
+  "a join is repeated after io_error",
+  {
+    TypeScript: `print((await join()).participantId); process.exit();`,
+    Python: `print(join().participant_id)`,
+  },
+  async (t, links, run) => {
+    const proxy = await startFaultProxy(t, links.student);
+    proxy.handleRequest = (response) => {
+      proxy.handleRequest = undefined;
+      response.writeHead(500).end(JSON.stringify({ error: { code: "io_error", message: "" } }));
+    };
+    assert.equal(await run(proxy.link), 1);
+  },
+);

@@ -1,0 +1,46 @@
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { connect } from "node:net";
+import { pipeline } from "node:stream";
+
+/**
+ * Returns a proxy for the joins and WebSockets of `clusterLink`, whose `link` leads through it.
+ * Set `handleRequest` or `handleUpgrade` to answer those, or `isRefusing` to refuse WebSockets.
+ */
+export async function startFaultProxy(t, clusterLink) {
+  const link = new URL(clusterLink);
+  const gatewayUrl = link.origin;
+  const sockets = new Set();
+  const proxy = { resetConnections: () => sockets.forEach((socket) => socket.destroy()) };
+  const server = createServer(async (request, response) => {
+    if (proxy.handleRequest) {
+      return proxy.handleRequest(response);
+    }
+    const headers = { Authorization: request.headers.authorization };
+    const answer = await fetch(gatewayUrl + request.url, { method: "POST", headers });
+    const join = await answer.json();
+    join.gateway_urls = [];
+    join.router_urls = join.router_urls?.map(
+      (url) => `ws://localhost:${link.port}/${new URL(url).port}`,
+    );
+    proxy.lastJoin = JSON.stringify(join);
+    response.writeHead(answer.status).end(proxy.lastJoin);
+  });
+  server.on("connection", (socket) => sockets.add(socket));
+  server.on("upgrade", (request, client) => {
+    if (proxy.isRefusing || request.url === "/") {
+      return client.destroy();
+    }
+    if (proxy.handleUpgrade) {
+      return proxy.handleUpgrade(request, client);
+    }
+    const router = connect(request.url.slice(1), "127.0.0.1");
+    const headers = Object.entries(request.headers).map(([name, value]) => `${name}: ${value}\r\n`);
+    router.write(`GET /v1/view HTTP/1.1\r\n${headers.join("")}\r\n`);
+    pipeline(client, router, client, () => undefined);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close() && proxy.resetConnections());
+  link.port = server.address().port;
+  return Object.assign(proxy, { link: link.href });
+}

@@ -1,0 +1,1 @@
+tickarena_add_test(binding tickarena::binding tickarena::proto tickarena::scene)
