@@ -150,7 +150,8 @@ void BlobRepairer::count_repair(const BlobKey& key, const Repair& repair, int in
 
 void BlobRepairer::record_read_error(const BlobKey& key, const Error& error) {
   // A file of a newer release counts as intact, so that it is left untouched.
-  if (partitions_[key.partition_id].observer == nullptr || error.code == ErrorCode::kNotFound ||
+  if (const RepairObserver* observer = partitions_[key.partition_id].observer;
+      observer == nullptr || !observer->is_blob_key(key) || error.code == ErrorCode::kNotFound ||
       error.code == ErrorCode::kUnsupportedVersion) {
     return;
   }

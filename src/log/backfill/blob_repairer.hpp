@@ -19,6 +19,8 @@ class RepairObserver {
  public:
   virtual ~RepairObserver() = default;
 
+  /// False for the file of another program, such as .DS_Store, which needs no repair.
+  [[nodiscard]] virtual bool is_blob_key(const BlobKey& /*key*/) const { return true; }
   /// An attempt to repair a blob has ended.
   virtual void on_repair_attempted() = 0;
   /// A blob that is not required was read in vain, or a lost one has returned. The state may refer

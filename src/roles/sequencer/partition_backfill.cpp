@@ -41,11 +41,9 @@ void PartitionBackfill::poll() {
   if (!auditor_) {
     return;
   }
-  // A member without a state keeps what it fetched for a rejected snapshot: a file that came from
-  // its quarantine may be the only copy.
-  auditor_->continue_audit(!staged_state_ && status->role != MemberRole::kRecovering &&
-                           status->applied_index != LogIndex{0} && status->leader_id &&
-                           status->applied_index == status->commit_index);
+  // A lagging member keeps what it fetched for a rejected or interrupted snapshot: a file that came
+  // from its quarantine may be the only copy.
+  auditor_->continue_audit(!staged_state_ && status->is_current);
   if (is_complete()) {
     stop_inheriting();
   }

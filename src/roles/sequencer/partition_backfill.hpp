@@ -36,6 +36,10 @@ class PartitionBackfill final : private RepairObserver {
  private:
   enum class Verification { kDue, kRunning, kComplete };
 
+  [[nodiscard]] bool is_blob_key(const BlobKey& key) const override {
+    const ArenaId arena_id = get_blob_arena_id(key.name);
+    return get_partition_id(arena_id) == partition_id_ && get_shard(arena_id) == key.shard;
+  }
   void on_repair_attempted() override { continue_preparation(); }
   void on_audit_needed(uint64_t shard) override;
 

@@ -4,6 +4,41 @@
 namespace tickarena {
 namespace {
 
+TEST_F(Members, LaggingFollowerKeepsTheBlobsOfAnInterruptedSnapshot) {
+  options.segment_tick_count = 2;
+  log_options.chunk_bytes = 256;
+  start_members();
+  SimulatedNetwork& network = simulation.get_network();
+  network.set_isolated(get_machine(node_c).get_host(), true);
+  const size_t initial_count = count_files(node_c, ".history.");
+  simulation.run_for(30s);
+  network.set_delay(get_machine(node_a).get_host(), get_machine(node_c).get_host(), 40ms);
+  network.set_isolated(get_machine(node_c).get_host(), false);
+  wait_until([&] { return count_files(node_c, ".history.") > initial_count + 50; });
+  get_machine(node_c).kill_process();
+  const size_t fetched_count = count_files(node_c, ".history.");
+
+  start_node(node_c);
+  for (int step = 0; step < 1000; ++step) {
+    simulation.run_for(10ms);
+    ASSERT_GE(count_files(node_c, ".history."), fetched_count);
+  }
+  EXPECT_TRUE(are_members_healthy());
+}
+
+TEST_F(Members, FileOfAnotherProgramDoesNotDelayReadiness) {
+  start_members();
+  get_machine(node_b).kill_process();
+  DiskImage image = get_machine(node_b).get_disk().copy_image();
+  for (const char* name : {".DS_Store", "0/.DS_Store", "0/10002.scene", "0/10001.scene.bak"}) {
+    image[fmt::format("blobs/1/{}", name)] = "x";
+  }
+  get_machine(node_b).get_disk().restore_image(image);
+  start_node(node_b);
+  simulation.run_for(5s);
+  EXPECT_TRUE(are_members_healthy());
+}
+
 TEST_F(Members, RestartFromASnapshotBeforeAForcedRecoveryAsksTheVotersForABlob) {
   log_options.snapshot_interval_bytes = 1 << 20;
   log_options.retained_entry_bytes = 0;
