@@ -15,7 +15,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kFileBytesMax = size_t{1} << 20;
 
-enum class Presence { kOptional, kRequired };
+enum class Presence { kOptional, kRequired, kOmittedIfEmpty };
 
 // The visit_keys() overloads are the schema: reading and writing both follow them.
 
@@ -31,6 +31,7 @@ void visit_keys(Visitor& visitor, ClusterConfig& cluster) {
   visitor.visit_key("controllers", cluster.controllers, Presence::kRequired);
   visitor.visit_key("replication_factor", cluster.replication_factor);
   visitor.visit_key("ca_file", cluster.ca_file);
+  visitor.visit_key("instance_id", cluster.instance_id, Presence::kOmittedIfEmpty);
 }
 
 template <typename Visitor>
@@ -202,7 +203,12 @@ struct TableWriter {
   toml::table table;
 
   template <typename Value>
-  void visit_key(std::string_view key, Value& value, Presence /*presence*/ = Presence::kOptional) {
+  void visit_key(std::string_view key, Value& value, Presence presence = Presence::kOptional) {
+    if constexpr (std::is_same_v<Value, std::string>) {
+      if (presence == Presence::kOmittedIfEmpty && value.empty()) {
+        return;
+      }
+    }
     table.insert(key, convert_value(value));
   }
 

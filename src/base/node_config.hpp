@@ -42,6 +42,13 @@ struct ClusterConfig {
   uint32_t replication_factor = 3;
   /// The PEM certificates of the cluster's CA. If set, links between nodes use mutual TLS.
   std::string ca_file;
+  /// Separates the nodes of a copy from those of its original, which have the same `id`.
+  std::string instance_id;
+
+  /// Only nodes for which this is equal link to each other or share restart markers.
+  [[nodiscard]] std::string get_qualified_id() const {
+    return instance_id.empty() ? id : id + '\0' + instance_id;
+  }
 
   bool operator==(const ClusterConfig&) const = default;
 };

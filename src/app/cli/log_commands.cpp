@@ -42,7 +42,7 @@ class SequencerLink final : private PeerHandler {
         network_(runtime_->get_environment(),
                  NodeId{static_cast<uint32_t>(runtime_->get_environment().generate_random()) |
                         kOperatorNodeIdBit},
-                 config_.cluster.id, get_peer_security(config_)) {
+                 config_.cluster.get_qualified_id(), get_peer_security(config_)) {
     network_.add_handler(Channel::kOperator, *this);
     network_.connect(config_.node_id, config_.peer_address);
   }

@@ -204,12 +204,26 @@ class DirectoryBuilder {
     return write_private_file(root_ / "ca.crt", authority->certificate_pem);
   }
 
+  /// A copied directory has stored the addresses of its original's nodes, which may be running.
+  [[nodiscard]] std::string choose_instance_id() const {
+    const Result<NodeConfig> previous = load_gateway_config(root_);
+    if (!previous) {
+      return {};
+    }
+    std::error_code error;
+    return fs::equivalent(fs::path(previous->data_directory).parent_path().parent_path(), root_,
+                          error)
+               ? previous->cluster.instance_id
+               : generate_token_key().substr(0, 16);
+  }
+
   Result<void> write_configs() {
     const auto cluster_id =
         load_or_create_file(root_ / "cluster_id", "local-" + generate_token_key().substr(0, 8));
     TICKARENA_RETURN_IF_ERROR(cluster_id);
     const ClusterConfig cluster{.id = *cluster_id,
-                                .ca_file = options_.uses_peer_tls ? root_ / "ca.crt" : ""};
+                                .ca_file = options_.uses_peer_tls ? root_ / "ca.crt" : "",
+                                .instance_id = choose_instance_id()};
     for (LocalNode& node : directory_.nodes) {
       node.config.cluster = cluster;
       if (options_.customize_config) {
@@ -255,7 +269,8 @@ Result<NodeConfig> load_gateway_config(const fs::path& data_directory) {
 fs::path get_marker_file(const NodeConfig& config) {
   const char* directory = std::getenv("RUNTIME_DIRECTORY");
   return fs::path(directory != nullptr ? directory : "/dev/shm") /
-         fmt::format("tickarena-{:016x}-{}.markers", hash_bytes(config.cluster.id), config.node_id);
+         fmt::format("tickarena-{:016x}-{}.markers", hash_bytes(config.cluster.get_qualified_id()),
+                     config.node_id);
 }
 
 MutualTlsOptions get_mutual_tls_options(const NodeConfig& config) {

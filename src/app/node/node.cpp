@@ -51,7 +51,8 @@ Result<std::unique_ptr<Node>> Node::start(Environment& environment, const NodeCo
 
 Node::Node(Environment& environment, const NodeConfig& config)
     : environment_(environment),
-      network_(environment, config.node_id, config.cluster.id, get_peer_security(config)),
+      network_(environment, config.node_id, config.cluster.get_qualified_id(),
+               get_peer_security(config)),
       cluster_(environment, network_, describe_node(config),
                get_controller_addresses(config.cluster)) {}
 
