@@ -58,7 +58,7 @@ groups:
           summary: "A replica diverged and was fenced; see the log of {{ $labels.instance }}"
       - alert: TickarenaStorageFailing
         expr: >-
-          increase(tickarena_events_total{event=~"wal.write_failed|wal.preparation_failed|blob.write_failed|log.snapshot_failed|blob.damage_detected"}[10m])
+          increase(tickarena_events_total{event=~"wal.write_failed|wal.preparation_failed|blob.write_failed|log.snapshot_failed|blob.damage_detected|blob.lost|wal.damaged_block"}[10m])
           > 0
         labels: {severity: critical}
         annotations:

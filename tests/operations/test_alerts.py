@@ -89,9 +89,13 @@ FAULTS = {
 }
 
 
-def make_rule_test(alert):
+def make_rule_test(alert, fault=None):
     """No alert fires in the healthy phase, and only `alert` in the faulty one."""
-    series = {GATEWAY: make_gauge(301, 301), ROUTER: make_gauge(201, 201), **FAULTS[alert]}
+    series = {
+        GATEWAY: make_gauge(301, 301),
+        ROUTER: make_gauge(201, 201),
+        **(fault or FAULTS[alert]),
+    }
     severity = "critical" if alert in CRITICAL_ALERTS else "warning"
     sample = {"labels": f'{{alertname="Tickarena{alert}",severity="{severity}"}}', "value": 1}
     expression = 'count by (alertname, severity) (ALERTS{alertstate="firing"})'
@@ -111,6 +115,8 @@ class AlertTest(unittest.TestCase):
         alerts = re.findall(r"alert: Tickarena(\w+)", RULE_FILE.read_text())
         self.assertCountEqual(FAULTS, alerts)
         tests = [make_rule_test(alert) for alert in alerts]
+        for event in "blob.lost", "wal.damaged_block":
+            tests.append(make_rule_test("StorageFailing", make_events(event)))
         with tempfile.NamedTemporaryFile("w") as file:
             json.dump(
                 {"rule_files": [str(RULE_FILE)], "evaluation_interval": "1m", "tests": tests}, file

@@ -7,6 +7,7 @@ namespace {
 
 constexpr auto kEventNames = std::to_array<std::string_view>({
     "blob.damage_detected",
+    "blob.lost",
     "blob.write_failed",
     "election.leader_failed",
     "election.leader_silent",

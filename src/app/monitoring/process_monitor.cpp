@@ -67,6 +67,10 @@ ProcessMonitor::Sample ProcessMonitor::take_sample() const {
        file.increment(error)) {
     ++sample.open_file_count;
   }
+  // The listing needs a descriptor itself.
+  if (error == std::errc::too_many_files_open) {
+    sample.open_file_count = sysconf(_SC_OPEN_MAX);
+  }
   uint64_t total_page_count = 0;
   uint64_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
