@@ -104,8 +104,10 @@ Result<void> validate_nodes(const std::vector<PlannedNode>& nodes) {
   std::set<std::string> addresses;
   for (const auto& [host, config, is_new] : nodes) {
     const auto metrics = parse_host_and_port(config.metrics.listen_address);
-    for (const std::string& address : {config.peer_address, config.client.listen_address,
-                                       metrics ? format_address(host, metrics->port) : ""}) {
+    const auto client = parse_host_and_port(config.client.listen_address);
+    for (const std::string& address :
+         {config.peer_address, client ? format_address(host, client->port) : "",
+          metrics ? format_address(host, metrics->port) : ""}) {
       if (!address.empty() && !addresses.insert(address).second) {
         return make_error(ErrorCode::kInvalidArgument,
                           "address={} would be used twice; hosts and ports must be distinct",
@@ -211,6 +213,13 @@ Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std:
         fs::path(config.data_directory).replace_filename(fmt::format("sequencer-{}", number));
   }
   config.client.public_url = format_public_url(find_proxy_address(nodes), config);
+  // No URL can be derived from a wildcard listener.
+  if (const auto listener = parse_host_and_port(config.client.listen_address);
+      listener && listener->host != host && config.client.public_url.empty()) {
+    NodeConfig direct_config = config;
+    direct_config.client.listen_address = format_address(host, listener->port);
+    config.client.public_url = get_client_url(direct_config);
+  }
   nodes.push_back({host, std::move(config)});
   return {};
 }
@@ -262,13 +271,26 @@ Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNo
   }
   // With a line end, so that a second key can be appended.
   Result<std::string> token_key = generate_token_key() + "\n";
+  std::set<std::string> token_keys;
   std::set<std::string> client_hosts;
   for (const PlannedNode& node : nodes) {
     const fs::path directory = root / "hosts" / node.host;
     if (!node.is_new) {
+      if (const auto trusted = read_text_file(directory / "ca.crt", kPemBytesMax);
+          trusted && trusted->find(authority->certificate_pem) == std::string::npos) {
+        return make_error(ErrorCode::kConflict,
+                          "{} lacks the certificate of {}; put the current ca.crt and ca.key there",
+                          (directory / "ca.crt").string(), root.string());
+      }
       if (serves_clients(node.config.role)) {
         token_key = read_text_file(directory / "token.key", kPemBytesMax);
         TICKARENA_RETURN_IF_ERROR(token_key);
+        if (token_keys.insert(*token_key); token_keys.size() > 1) {
+          return make_error(ErrorCode::kConflict,
+                            "{} differs from another host's; put the installed token.key into "
+                            "every directory of hosts/ that has one",
+                            (directory / "token.key").string());
+        }
       }
       continue;
     }
