@@ -108,3 +108,14 @@ class BackupTest(BackupClusterTest):
         await self.check_command("backup", self.backup_directory)
         failure = await self.get_failure("restore", self.backup_directory, "--arena", "010")
         self.assertIn("arena_id=10", failure)
+
+    async def test_verification_covers_deleted_arenas(self):
+        _, deleted_id = await self.create_arenas(2)
+        await self.check_command("backup", self.backup_directory)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{deleted_id}")
+        await self.check_command("backup", self.backup_directory, "--verify")
+        (path,) = self.backup_directory.glob("deleted/*/*.scene")
+        path.write_bytes(path.read_bytes()[:-1])
+        self.assertIn(
+            path.name, await self.get_failure("backup", self.backup_directory, "--verify")
+        )

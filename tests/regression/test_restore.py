@@ -6,7 +6,7 @@ import shutil
 from backup_fixture import BackupClusterTest
 from client import messages
 from client.wire import Reader
-from fixture import TIMEOUT_S
+from fixture import TIMEOUT_S, wait_until
 
 GENERATION_NOTICE = 4
 NEW_GENERATION_REASON = 4
@@ -142,3 +142,19 @@ class RestoreTest(BackupClusterTest):
                         generation = Reader(message[1:]).read_varint()
             self.assertGreater(generation, previous_generation)
             previous_generation = generation
+
+    async def test_arena_is_restored_without_its_damaged_checkpoint(self):
+        (arena_id,) = await self.create_arenas(1)
+        await self.pause_arena(arena_id)
+
+        async def has_checkpoint():
+            return (await self.call(self.admin, "GET", f"/v1/arenas/{arena_id}"))["checkpoint_tick"]
+
+        await wait_until(has_checkpoint)
+        await self.check_command("backup", self.backup_directory)
+        path = next(self.find_entry(arena_id).glob("*.checkpoint.*"))
+        path.write_bytes(path.read_bytes()[:-1])
+        await self.replace_cluster()
+        self.assertIn(path.name, await self.get_failure("restore", self.backup_directory))
+        await self.pause_arena(arena_id)
+        await self.check_command("replay", arena_id)

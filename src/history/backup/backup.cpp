@@ -125,8 +125,7 @@ class ArenaCopier {
         continue;
       }
       if (!frame && drops_checkpoints && is_recomputable_blob(name)) {
-        drop_checkpoint(name, *arena.mutable_checkpoints());
-        drop_checkpoint(name, *arena.mutable_kept_checkpoints());
+        drop_checkpoint(name, arena);
         continue;
       }
       TICKARENA_RETURN_IF_ERROR(frame);
@@ -134,16 +133,6 @@ class ArenaCopier {
       current_names_.insert(name);
     }
     return {};
-  }
-
-  void drop_checkpoint(
-      const std::string& name,
-      google::protobuf::RepeatedPtrField<pb::CheckpointRecord>& checkpoints) const {
-    const auto has_name = [&](const pb::CheckpointRecord& checkpoint) {
-      return get_checkpoint_name(arena_id_, {checkpoint.tick()}) == name;
-    };
-    checkpoints.erase(std::remove_if(checkpoints.begin(), checkpoints.end(), has_name),
-                      checkpoints.end());
   }
 
   ApiClient& client_;
@@ -225,6 +214,9 @@ Result<BackupSummary> back_up_cluster(ApiClient& client, const std::string& path
     return make_error(ErrorCode::kCorruptData,
                       "the backup is complete except for {} arenas that have lost data; {}",
                       losses.size(), *losses.begin());
+  }
+  if (verifies) {
+    TICKARENA_RETURN_IF_ERROR(directory->verify_retired_entries());
   }
   return pruned_count.map([&](size_t count) {
     summary.pruned_arena_count = count;

@@ -209,6 +209,24 @@ Result<size_t> BackupDirectory::prune_retired_entries(std::chrono::seconds reten
   return first_failure.map([&] { return pruned_count; });
 }
 
+Result<void> BackupDirectory::verify_retired_entries() {
+  const Result<std::vector<std::string>> entries = list_retired_entries();
+  TICKARENA_RETURN_IF_ERROR(entries);
+  selected_retired_entries_.insert(entries->begin(), entries->end());
+  for (const std::string& entry : *entries) {
+    const Result<pb::ArenaRecord> record = read_record(entry);
+    // The arena was deleted before its first copy was complete.
+    if (!record && record.error().code == ErrorCode::kNotFound) {
+      continue;
+    }
+    TICKARENA_RETURN_IF_ERROR(record);
+    for (const std::string& name : list_arena_blobs(*record)) {
+      TICKARENA_RETURN_IF_ERROR(read_blob(entry, name));
+    }
+  }
+  return {};
+}
+
 Result<pb::ArenaRecord> BackupDirectory::read_record(const std::string& entry) const {
   return read_blob(entry, kRecordFile).and_then(decompress_blob).and_then(parse_arena_record);
 }
@@ -290,6 +308,16 @@ bool BackupDirectory::is_complete() const {
 Result<void> BackupDirectory::set_complete(bool is_complete) const {
   return replace_file(*file_system_, kStatusFile, is_complete ? kCompleteStatus : "incomplete\n")
       .and_then([this] { return file_system_->sync_directory(""); });
+}
+
+void drop_checkpoint(const std::string& name, pb::ArenaRecord& arena) {
+  const auto has_name = [&](const pb::CheckpointRecord& checkpoint) {
+    return get_checkpoint_name({arena.arena_id()}, {checkpoint.tick()}) == name;
+  };
+  for (auto* checkpoints : {arena.mutable_checkpoints(), arena.mutable_kept_checkpoints()}) {
+    checkpoints->erase(std::remove_if(checkpoints->begin(), checkpoints->end(), has_name),
+                       checkpoints->end());
+  }
 }
 
 }  // namespace tickarena

@@ -42,6 +42,8 @@ class BackupDirectory {
   /// Erases the entries that an earlier call found retired at least `retention` ago, and returns
   /// their number. An error for one entry does not keep the others.
   Result<size_t> prune_retired_entries(std::chrono::seconds retention) const;
+  /// Returns the first damage in a retired entry, which no cluster can repair.
+  Result<void> verify_retired_entries();
 
   /// Fails with kNotFound if the entry's first backup was interrupted.
   Result<pb::ArenaRecord> read_record(const std::string& entry) const;
@@ -75,5 +77,8 @@ class BackupDirectory {
   bool has_manifest_;
   std::set<std::string> selected_retired_entries_;
 };
+
+/// Removes the reference of `arena` to the checkpoint blob `name`.
+void drop_checkpoint(const std::string& name, pb::ArenaRecord& arena);
 
 }  // namespace tickarena

@@ -21,6 +21,9 @@ namespace {
 /// ids in between, and their tokens must not open other arenas.
 constexpr uint64_t kReservedSerialNumberCount = 10'000;
 
+/// The limit of POST /v1/restore/record, since the record becomes one log entry.
+constexpr size_t kRecordBytesMax = (size_t{15} << 20) - 1024;
+
 using Entries = std::vector<std::string>;
 
 Result<Entries> select_entries(BackupDirectory& directory, const std::vector<uint64_t>& arena_ids) {
@@ -102,7 +105,8 @@ Result<pb::ArenaDescription> post_data(ApiClient& client, const std::string& tar
 bool is_arena_error(ErrorCode code) {
   return code == ErrorCode::kCorruptData || code == ErrorCode::kNotFound ||
          code == ErrorCode::kIoError || code == ErrorCode::kMalformed ||
-         code == ErrorCode::kUnsupportedVersion || code == ErrorCode::kConflict;
+         code == ErrorCode::kUnsupportedVersion || code == ErrorCode::kConflict ||
+         code == ErrorCode::kTooLarge;
 }
 
 /// The progress of a restore, shared by its threads.
@@ -150,11 +154,44 @@ struct Restore {
     }
   }
 
+  void add_error(Error error) {
+    const std::lock_guard lock(mutex);
+    errors.push_back(std::move(error));
+  }
+
+  void drop_damaged_checkpoints(const std::string& entry, pb::ArenaRecord& arena) {
+    for (const std::string& name : list_arena_blobs(arena)) {
+      if (const Result<Bytes> frame =
+              is_recomputable_blob(name) ? directory.read_blob(entry, name) : Bytes();
+          !frame) {
+        drop_checkpoint(name, arena);
+        add_error({frame.error().code, frame.error().message + "; its arena needs no such file"});
+      }
+    }
+  }
+
+  /// A participant's next session sets the name again.
+  void drop_excess_names(pb::ArenaRecord& arena) {
+    size_t record_bytes = arena.ByteSizeLong();
+    int index = 0;
+    for (; record_bytes > kRecordBytesMax && index < arena.participants_size(); ++index) {
+      record_bytes -= std::exchange(*arena.mutable_participants(index)->mutable_name(), {}).size();
+    }
+    if (index != 0) {
+      add_error({ErrorCode::kTooLarge,
+                 fmt::format("the record of arena_id={} exceeds {} bytes, so its oldest {} "
+                             "participants have no name until they return",
+                             arena.arena_id(), kRecordBytesMax, index)});
+    }
+  }
+
   Result<pb::ArenaDescription> upload_arena(ApiClient& client, const std::string& entry,
-                                            pb::ArenaRecord arena, PartitionId partition_id) const {
+                                            pb::ArenaRecord arena, PartitionId partition_id) {
     const ArenaId old_id{arena.arena_id()};
     const std::string key = make_restore_key(entry, arena);
     arena.mutable_properties()->set_idempotency_key(key);
+    drop_damaged_checkpoints(entry, arena);
+    drop_excess_names(arena);
     if (is_sequential_id(old_id) && !keeps_sequential_ids) {
       arena.clear_arena_id();
     }
