@@ -71,6 +71,22 @@ std::string describe_lost_blob(const Json& blob) {
                      format_value(blob.at("name")));
 }
 
+/// The conditions of /readyz, other than that the gateway is in service.
+bool can_serve_arenas(const Json& cluster) {
+  const auto count_live_nodes = [&](const char* role) {
+    return std::ranges::count_if(cluster.at("nodes"), [&](const Json& node) {
+      return node.at("role") == role && has_flag(node, "is_alive");
+    });
+  };
+  const Json& partitions = cluster.at("partitions");
+  const auto has_leader = [](const Json& partition) {
+    return partition.at("id") == kControllerPartitionId.value ||
+           !partition.at("leader_node_id").is_null();
+  };
+  return partitions.size() > 1 && std::ranges::all_of(partitions, has_leader) &&
+         count_live_nodes("simulator") >= 2 && count_live_nodes("router") >= 1;
+}
+
 void print_problems(const Problems& problems) {
   for (const std::string& problem : problems) {
     fmt::print("Problem: {}\n", problem);
@@ -132,12 +148,17 @@ void add_router_view(const Json& nodes, uint64_t arena_id, Json& status, Problem
 
 Result<void> show_cluster_status(ApiClient& client, bool prints_json) {
   auto cluster = fetch_cluster(client);
-  const auto readiness = client.send_request("GET", "/readyz");
+  auto readiness = client.send_request("GET", "/readyz");
   if (!cluster && cluster.error().code == ErrorCode::kUnavailable) {
     // A gateway without a cluster map accepts no token, but /readyz needs none and names the cause.
     TICKARENA_RETURN_IF_ERROR(readiness);
   }
   TICKARENA_RETURN_IF_ERROR(cluster);
+  // A drain makes only the answering gateway unready.
+  if (!readiness && readiness.error().message.ends_with("is draining") &&
+      can_serve_arenas(*cluster)) {
+    readiness = Bytes();
+  }
   const auto redundancy = request_json(client, "GET", "/v1/cluster/redundancy");
   TICKARENA_RETURN_IF_ERROR(redundancy);
   Problems problems = redundancy->at("problems");

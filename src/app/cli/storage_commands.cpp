@@ -180,6 +180,13 @@ Result<void> dump_data_directory(const StorageOptions& options) {
 
 Result<void> dump_ticks(const ExperimentSource& source, const StorageOptions& options) {
   const pb::ExperimentHeader& header = source.get_header();
+  // 0 precedes every history, and means its start.
+  if (const uint64_t tick = options.first_tick.value_or(options.last_tick.value_or(0));
+      tick != 0 && tick < header.first_tick()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "tick={} is not in the history, which begins at tick {}", tick,
+                      header.first_tick());
+  }
   const Tick first_tick{std::max(options.first_tick.value_or(0), header.first_tick())};
   const Tick last_tick{std::min(options.last_tick.value_or(UINT64_MAX), header.last_tick())};
   return source.read_pages(first_tick, last_tick, [&](const pb::HistoryPage& page) {

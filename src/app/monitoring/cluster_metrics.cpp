@@ -1,6 +1,7 @@
 #include "app/monitoring/cluster_metrics.hpp"
 
 #include "base/node_config.hpp"
+#include "cluster/partition_members.hpp"
 
 namespace tickarena {
 namespace {
@@ -17,7 +18,7 @@ void write_partition_metrics(const ClusterClient& cluster, MetricWriter& writer)
   writer.add_gauge(
       {"partitions_with_unreachable_member", "Partitions with a member that has no link here."},
       std::ranges::count_if(partitions, [&](const pb::PartitionEntry& partition) {
-        return !std::ranges::all_of(partition.desired_node_ids(),
+        return !std::ranges::all_of(get_member_ids(cluster, partition),
                                     [&](uint32_t node_id) { return cluster.is_linked({node_id}); });
       }));
   writer.add_gauge({"controller_has_leader", "1 if this node reaches the controller's leader."},

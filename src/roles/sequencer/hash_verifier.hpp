@@ -58,7 +58,7 @@ class HashVerifier {
 
  private:
   /// A replica that lags by more is compared when it catches up: state hashes chain.
-  static constexpr uint64_t kRecentTickCount = 32;
+  static constexpr uint64_t kRecentTickCount = 512;
 
   void verify_next_ticks();
   [[nodiscard]] std::optional<TickHashes> find_matching_pair() const;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/load_warnings.hpp"
+#include "cluster/partition_members.hpp"
 #include "history/records/engine_records.hpp"
 
 namespace tickarena::api {
@@ -64,7 +65,10 @@ Json format_replica(const pb::ReplicaPlacement& replica) {
 }
 
 Json format_fence(const pb::FencedReplica& fence) {
-  return {{"replica_id", fence.replica_id()}, {"node_id", fence.node_id()}, {"tick", fence.tick()}};
+  return {{"replica_id", fence.replica_id()},
+          {"node_id", fence.node_id()},
+          {"tick", fence.tick()},
+          {"is_tie", fence.is_tie()}};
 }
 
 Json format_lost_blob(const pb::LostBlob& blob) {
@@ -278,7 +282,7 @@ HttpResponse make_cluster_response(const ClusterClient& cluster) {
   for (const pb::PartitionEntry& partition : cluster.get_map().partitions()) {
     partitions.push_back(format_partition(
         cluster, PartitionId{partition.partition_id()},
-        format_array(partition.desired_node_ids(), std::identity()), partition.load()));
+        format_array(get_member_ids(cluster, partition), std::identity()), partition.load()));
   }
   return make_json_response(200, {{"nodes", format_array(cluster.get_map().nodes(), format_node)},
                                   {"partitions", partitions},

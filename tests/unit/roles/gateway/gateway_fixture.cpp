@@ -70,7 +70,7 @@ void ScriptedSequencer::publish_map() {
     node.set_is_alive(true);
     *node.mutable_load() = load;
   }
-  map.add_partitions()->set_partition_id(kFirstPartition.value);
+  (*map.add_partitions() = first_partition).set_partition_id(kFirstPartition.value);
   map.add_partitions()->set_partition_id(kSecondPartition.value);
   cluster_.publish_map(map);
 }

@@ -33,6 +33,8 @@ class ScriptedSequencer final : private PeerHandler {
   bool is_overloaded = false;
   /// The load of every node in the next map.
   pb::NodeLoad load;
+  /// The further fields of the first partition in the next map.
+  pb::PartitionEntry first_partition;
   std::map<ArenaId, pb::ArenaDescription> arenas;
   std::vector<pb::ArenaRequest> arena_requests;
   /// All session requests so far.

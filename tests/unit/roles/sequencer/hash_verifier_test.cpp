@@ -22,9 +22,10 @@ class HashVerifierTest : public testing::Test {
       report.add_state_hashes(state_hash);
       report.add_frame_hashes(frame_hash);
     }
-    verifier.add_report(report, Tick{13});
+    verifier.add_report(report, committed_tick);
   }
 
+  Tick committed_tick{13};
   HashVerifier verifier{Tick{10}};
 };
 
@@ -52,6 +53,14 @@ TEST_F(HashVerifierTest, LateReplicaWithAnotherFrameHashDiverges) {
   EXPECT_FALSE(verifier.has_diverged_replica());
   report_hashes(3, 12, {2}, 9);
   EXPECT_EQ(verifier.find_replica({3})->diverged_tick, Tick{12});
+}
+
+TEST_F(HashVerifierTest, ReplicaThatLagsBySecondsDivergesAtItsFirstWrongTick) {
+  committed_tick = {310};
+  report_hashes(1, 11, std::vector<uint64_t>(300, 1));
+  report_hashes(2, 11, std::vector<uint64_t>(300, 1));
+  report_hashes(3, 11, std::vector<uint64_t>(300, 9));
+  EXPECT_EQ(verifier.find_replica({3})->diverged_tick, Tick{11});
 }
 
 TEST_F(HashVerifierTest, ThirdReplicaDecidesATieAndTheLoserStopsCounting) {
