@@ -31,6 +31,8 @@ export interface ArenaSummary {
 }
 
 export interface ArenaDetails extends ArenaSummary {
+  /** The history begins here: at 1, unless it was imported or trimmed. */
+  firstTick: number;
   verifiedTick: number;
   experimentCount: number;
 }
@@ -51,7 +53,12 @@ export interface Roster {
   controlsTick: number;
 }
 
-export interface ForkOptions {
+export interface CreateOptions {
+  /** A repetition of the call with the same key and arguments returns the same arena. */
+  idempotencyKey?: string;
+}
+
+export interface ForkOptions extends CreateOptions {
   /** Default: the arena's whole history. */
   experimentId?: number;
   /** Default: the last verified tick of the source. */
@@ -108,8 +115,13 @@ export class Api {
   constructor(readonly endpoint: Endpoint) {}
 
   /** `scene` is a scene document, or the text of a scene file. */
-  createArena(name: string, scene: object | string): Promise<ArenaSummary> {
-    return requestJson(this.endpoint, "POST", "/v1/arenas", { name, scene });
+  createArena(
+    name: string,
+    scene: object | string,
+    { idempotencyKey }: CreateOptions = {},
+  ): Promise<ArenaSummary> {
+    const body = { name, scene, idempotency_key: idempotencyKey };
+    return requestJson(this.endpoint, "POST", "/v1/arenas", body);
   }
 
   async listArenas(): Promise<ArenaSummary[]> {
@@ -215,10 +227,14 @@ export class Api {
   /** Creates an arena from the exact state after a tick. */
   forkArena(
     arenaId: number,
-    { experimentId, tick, name }: ForkOptions = {},
+    { experimentId, tick, name, idempotencyKey }: ForkOptions = {},
   ): Promise<ArenaSummary> {
     const path = `${getSourcePath(arenaId, experimentId)}/fork`;
-    return requestJson(this.endpoint, "POST", path, { tick, name });
+    return requestJson(this.endpoint, "POST", path, {
+      tick,
+      name,
+      idempotency_key: idempotencyKey,
+    });
   }
 
   createLink(

@@ -3,6 +3,7 @@ export type {
   ArenaControls,
   ArenaDetails,
   ArenaSummary,
+  CreateOptions,
   Experiment,
   ExportOptions,
   ForkOptions,

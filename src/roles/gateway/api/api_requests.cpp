@@ -5,6 +5,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/hash.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "history/experiment/experiment_file.hpp"
@@ -127,6 +128,60 @@ Result<std::string> read_name(const json& object) {
   return name;
 }
 
+/// Returns true if the UTF-8 `text` has only white space and characters without a glyph.
+bool is_blank(std::string_view text) {
+  // Inclusive ranges. UTF-8 sequences sort as their code points do.
+  static constexpr auto kBlankRanges =
+      std::to_array<std::pair<std::string_view, std::string_view>>({{" ", " "},
+                                                                    {"\u00A0", "\u00A0"},
+                                                                    {"\u00AD", "\u00AD"},
+                                                                    {"\u115F", "\u1160"},
+                                                                    {"\u1680", "\u1680"},
+                                                                    {"\u180E", "\u180E"},
+                                                                    {"\u2000", "\u200F"},
+                                                                    {"\u2028", "\u202F"},
+                                                                    {"\u205F", "\u206F"},
+                                                                    {"\u2800", "\u2800"},
+                                                                    {"\u3000", "\u3000"},
+                                                                    {"\u3164", "\u3164"},
+                                                                    {"\uFE00", "\uFE0F"},
+                                                                    {"\uFEFF", "\uFEFF"},
+                                                                    {"\uFFA0", "\uFFA0"}});
+  while (!text.empty()) {
+    const auto* const range = std::ranges::find_if(kBlankRanges, [&](const auto& bounds) {
+      const std::string_view prefix = text.substr(0, bounds.first.size());
+      return bounds.first <= prefix && prefix <= bounds.second;
+    });
+    if (range == kBlankRanges.end()) {
+      return false;
+    }
+    text.remove_prefix(std::min(text.size(), range->first.size()));
+  }
+  return true;
+}
+
+Result<std::string> refuse_blank_name(std::string name) {
+  if (!name.empty() && is_blank(name)) {
+    return make_error(ErrorCode::kInvalidArgument, "name must have a visible character");
+  }
+  return name;
+}
+
+/// Unlike a stored name, one that a request introduces cannot be blank.
+Result<std::string> read_new_name(const json& object) {
+  return read_name(object).and_then(refuse_blank_name);
+}
+
+/// Returns a key that only a repetition of `body` with the same `seed` shares, or an empty one if
+/// the client has sent no idempotency_key.
+Result<std::string> read_idempotency_key(const json& object, ByteView body, uint64_t seed) {
+  return read_string(object, "idempotency_key").map([&](const std::string& key) {
+    return key.empty()
+               ? key
+               : fmt::format("request-{:016x}{:016x}", hash_bytes(key), hash_bytes(body, seed));
+  });
+}
+
 Result<Bytes> read_scene(const json& object) {
   const json& document = object.at("scene");
   return scene::compile_scene(document.is_string() ? document.get<std::string>() : document.dump());
@@ -231,10 +286,13 @@ Result<uint64_t> parse_query_integer(const HttpRequest& request, std::string_vie
 }
 
 Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
-  const Result<json> object = parse_object(body, {"name", "scene", "checkpoint"});
+  const Result<json> object =
+      parse_object(body, {"name", "scene", "checkpoint", "idempotency_key"});
   TICKARENA_RETURN_IF_ERROR(object);
-  const Result<std::string> name = read_name(*object);
+  const Result<std::string> name = read_new_name(*object);
   TICKARENA_RETURN_IF_ERROR(name);
+  const Result<std::string> key = read_idempotency_key(*object, body, 0);
+  TICKARENA_RETURN_IF_ERROR(key);
   if (object->contains("scene") == object->contains("checkpoint")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the body must have either the field scene or the field checkpoint");
@@ -243,6 +301,7 @@ Result<pb::CreateArenaRequest> parse_create_request(ByteView body) {
   TICKARENA_RETURN_IF_ERROR(scene);
   pb::CreateArenaRequest request;
   request.set_name(*name);
+  request.set_idempotency_key(*key);
   request.set_scene(std::move(*scene));
   request.set_engine_version(world::read_engine_version(request.scene()));
   return request;
@@ -258,20 +317,25 @@ Result<void> validate_name(std::string name) {
 }
 
 Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source) {
-  const Result<json> object = parse_object(body.empty() ? "{}" : body, {"name", "tick"});
+  const Result<json> object =
+      parse_object(body.empty() ? "{}" : body, {"name", "tick", "idempotency_key"});
   TICKARENA_RETURN_IF_ERROR(object);
-  const Result<std::string> name = object->contains("name") ? read_name(*object) : source.name();
+  const Result<std::string> name =
+      object->contains("name") ? read_new_name(*object) : source.name();
   TICKARENA_RETURN_IF_ERROR(name);
   const Result<uint64_t> tick = read_integer(*object, "tick", source.verified_tick(), INT64_MAX);
   TICKARENA_RETURN_IF_ERROR(tick);
   TICKARENA_RETURN_IF_ERROR(check_fork_tick(source, {*tick}));
-  return ForkRequest{*name, {*tick}};
+  const Result<std::string> key =
+      read_idempotency_key(*object, body, hash_bytes(source.name(), source.arena_id()));
+  TICKARENA_RETURN_IF_ERROR(key);
+  return ForkRequest{*name, {*tick}, *key};
 }
 
 Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDescription& arena) {
   const Result<json> object = parse_object(body, {"name", "first_tick", "last_tick"});
   TICKARENA_RETURN_IF_ERROR(object);
-  const Result<std::string> name = read_name(*object);
+  const Result<std::string> name = read_new_name(*object);
   TICKARENA_RETURN_IF_ERROR(name);
   const Result<uint64_t> first_tick =
       read_integer(*object, "first_tick", arena.first_tick(), INT64_MAX);
@@ -318,7 +382,7 @@ Result<std::string> parse_join_request(ByteView body) {
     return std::string();
   }
   return parse_object(body, {"name"}).and_then([](const json& object) {
-    return read_string(object, "name");
+    return read_string(object, "name").and_then(refuse_blank_name);
   });
 }
 

@@ -19,8 +19,8 @@ namespace tickarena::api {
                                                    std::string_view name, uint64_t default_value,
                                                    uint64_t maximum);
 
-/// Returns the name, and the compiled scene or validated checkpoint. Takes up to tens of
-/// milliseconds.
+/// Returns the name, any idempotency key, and the compiled scene or validated checkpoint. Takes up
+/// to tens of milliseconds.
 [[nodiscard]] Result<pb::CreateArenaRequest> parse_create_request(ByteView body);
 
 /// The range is the arena's verified history by default, and at most.
@@ -29,12 +29,14 @@ Result<pb::Experiment> parse_experiment_request(ByteView body, const pb::ArenaDe
 struct ForkRequest {
   std::string name;
   Tick tick;
+  /// Empty if the client has sent none.
+  std::string idempotency_key;
 };
 
 /// The defaults are the name and the last verified tick of `source`.
 Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source);
 
-/// Checks the name of an arena or experiment.
+/// Checks the stored name of an arena or experiment.
 Result<void> validate_name(std::string name);
 
 /// Turns kCorruptData, which is a server error, into kMalformed, for data that the client sent.

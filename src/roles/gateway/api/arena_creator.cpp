@@ -1,9 +1,24 @@
 #include "roles/gateway/api/arena_creator.hpp"
 
+#include "base/hash.hpp"
 #include "cluster/sequencer_load.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
+namespace {
+
+/// Only its own partition knows an idempotency key, so every gateway must choose the same one.
+Result<PartitionId> select_partition_by_key(const pb::ClusterMap& map, std::string_view key) {
+  const auto partition = std::ranges::max_element(
+      map.partitions(), {},
+      [&](const pb::PartitionEntry& entry) { return hash_bytes(key, entry.partition_id()); });
+  if (partition == map.partitions().end()) {
+    return make_no_partition_error();
+  }
+  return PartitionId{partition->partition_id()};
+}
+
+}  // namespace
 
 Result<PartitionId> ArenaCreator::select_partition() {
   const std::optional<PartitionId> partition_id =
@@ -18,10 +33,15 @@ Result<PartitionId> ArenaCreator::select_partition() {
 
 Result<void> ArenaCreator::submit_creation(const CallPointer& call,
                                            pb::CreateArenaRequest creation) {
-  const Result<PartitionId> partition_id = select_partition();
+  const bool has_key = !creation.idempotency_key().empty();
+  const Result<PartitionId> partition_id =
+      has_key ? select_partition_by_key(cluster_.get_map(), creation.idempotency_key())
+              : select_partition();
   TICKARENA_RETURN_IF_ERROR(partition_id);
   TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, *partition_id));
-  creation.set_idempotency_key(generate_identifier(environment_));
+  if (!has_key) {
+    creation.set_idempotency_key(generate_identifier(environment_));
+  }
   creation.set_owner(call->claims.subject);
   creation.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
   pb::ArenaRequest request;

@@ -233,10 +233,11 @@ void ExperimentEndpoints::submit_fork(const CallPointer& call, const pb::Experim
   }
   replays_.compute_checkpoint(
       call->claims, {call->arena_id, call->item_id}, fork->tick,
-      /*compresses=*/false, [this, call, name = fork->name](Result<Bytes> checkpoint) {
+      /*compresses=*/false, [this, call, request = *fork](Result<Bytes> checkpoint) {
         const Result<void> result = checkpoint.and_then([&](Bytes& scene) {
           pb::CreateArenaRequest creation;
-          creation.set_name(name);
+          creation.set_name(request.name);
+          creation.set_idempotency_key(request.idempotency_key);
           creation.set_scene(std::move(scene));
           creation.set_engine_version(world::read_engine_version(creation.scene()));
           return creator_.submit_creation(call, std::move(creation));
