@@ -34,6 +34,7 @@ class ArenaSummary:
 
 @dataclass(frozen=True)
 class ArenaDetails(ArenaSummary):
+    first_tick: int
     verified_tick: int
     experiment_count: int
 

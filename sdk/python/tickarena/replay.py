@@ -133,13 +133,16 @@ def load_replay(link: str, experiment: int | str | None = None, from_tick: int =
 
     `experiment` is an id or a name, by default the `&experiment=` of `link`. Any role may replay
     an experiment. An arena's history needs the teacher role, and starts at the nearest stored
-    checkpoint before `from_tick`.
+    checkpoint before `from_tick`, or else at its oldest retained tick.
     """
     parsed_link, api = parse_link(link), Api(link)
     arena_id = parsed_link.require_arena_id()
     selector = parsed_link.experiment_id if experiment is None else experiment
     if selector is None:
-        saved, last_tick = None, _retry(lambda: api.get_arena(arena_id)).verified_tick
+        details = _retry(lambda: api.get_arena(arena_id))
+        saved, last_tick = None, details.verified_tick
+        if from_tick < details.first_tick:
+            from_tick = 0
     else:
         saved = _find_experiment(_retry(lambda: api.list_experiments(arena_id)), selector)
         last_tick = saved.last_tick

@@ -13,7 +13,10 @@ export interface ReplayOptions {
    * the link; without one, the arena's history, which needs the teacher role.
    */
   experiment?: number | string;
-  /** An arena's history starts at the nearest stored checkpoint before this tick. Default: 0. */
+  /**
+   * An arena's history starts at the nearest stored checkpoint before this tick, or else at its
+   * oldest retained tick. Default: 0.
+   */
   fromTick?: number;
   onProgress?: (fraction: number) => void;
 }
@@ -30,7 +33,8 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
     selector === undefined
       ? undefined
       : findExperiment(await retry(() => api.listExperiments(arenaId)), selector);
-  const lastTick = experiment?.lastTick ?? (await retry(() => api.getArena(arenaId))).verifiedTick;
+  const source = experiment ?? (await retry(() => api.getArena(arenaId)));
+  const lastTick = "lastTick" in source ? source.lastTick : source.verifiedTick;
 
   const wasm = await WasmInstance.create();
   const handle = wasm.call("create_replay");
@@ -43,7 +47,7 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
   const startsAtCheckpoint = !experiment && fromTick > 0;
   const firstRange = await addPage(
     startsAtCheckpoint
-      ? `&from_tick=${Math.min(fromTick, lastTick || 1)}&from_checkpoint=true`
+      ? `&from_tick=${Math.max(source.firstTick, Math.min(fromTick, lastTick))}&from_checkpoint=true`
       : "",
   );
   const [firstTick] = firstRange;
