@@ -1,5 +1,7 @@
 import { Api, type Arena } from "tickarena";
 import { CameraControls } from "./camera_controls";
+// Loaded with the page, because a style sheet that fails to load on demand is not requested again.
+import "./code/code_panel.css";
 import { setAction } from "./controls";
 import { getElement, showHeading, showPage } from "./dom";
 import { ExperimentPanel } from "./experiment_panel";
@@ -99,6 +101,7 @@ export async function openArenaPage(link: PageLink, arenaId: number): Promise<vo
   const addTick = () => playback.addTick(arena.tickInfo.tick, arena.getBodyTable());
   addTick();
   arena.on("tick", () => document.hidden || addTick());
+  arena.on("tick", ({ isSnapshot }) => isSnapshot && renderer.invalidateShapes());
   document.addEventListener("visibilitychange", () => {
     if (!document.hidden && arena.status === "stale") {
       arena.resync();

@@ -7,6 +7,7 @@ import {
   setSubmitAction,
   showRows,
 } from "./controls";
+import { CreationKey } from "./creation_key";
 import { createElement, getElement, setText, showHeading, showPage } from "./dom";
 import { copyShareLink, makeLink, makeRecentReplayLink, type PageLink } from "./links";
 import { describeError, reportError } from "./messages";
@@ -55,7 +56,10 @@ export async function openDashboardPage(link: PageLink): Promise<void> {
   );
   // Otherwise choosing the same path again keeps the outdated file.
   sceneInput.onclick = () => (sceneInput.value = "");
-  setSubmitAction("create-form", () => showErrorIn("create-error", () => createArena(api)));
+  const creationKey = new CreationKey();
+  setSubmitAction("create-form", () =>
+    showErrorIn("create-error", () => createArena(api, creationKey)),
+  );
   const importInput = getElement<HTMLInputElement>("import-file");
   importInput.onchange = () =>
     showErrorIn("import-error", () => importExperiment(api, importInput));
@@ -81,14 +85,19 @@ async function readSceneFile(file: File): Promise<string> {
   }
 }
 
-async function createArena(api: Api): Promise<void> {
+async function createArena(api: Api, creationKey: CreationKey): Promise<void> {
   const form = getElement<HTMLFormElement>("create-form");
   const sceneInput = getElement<HTMLInputElement>("scene-file");
   const file = sceneInput.files?.[0];
   const scene = file ? await readSceneFile(file) : { kind: new FormData(form).get("kind") };
-  await api.createArena(getElement<HTMLInputElement>("arena-name").value, scene);
+  const name = getElement<HTMLInputElement>("arena-name").value;
+  await creationKey.runCreation((idempotencyKey) =>
+    api.createArena(name, scene, { idempotencyKey }),
+  );
   form.reset();
-  await refreshArenaList(api);
+  await refreshArenaList(api).catch(() => {
+    throw new Error(`“${name}” was created, but the list is not up to date. Reload the page.`);
+  });
 }
 
 async function importExperiment(api: Api, input: HTMLInputElement): Promise<void> {
@@ -159,6 +168,14 @@ function createArenaRow(api: Api, arena: ArenaSummary): HTMLElement {
       await refreshArenaList(api);
     }
   };
+  const deleteIfPresent = () =>
+    deleteArena().catch((error: unknown) => {
+      // An earlier deletion has taken effect, although its response was lost.
+      if ((error as TickarenaError).code !== "not_found") {
+        throw error;
+      }
+      return refreshArenaList(api);
+    });
   const buttons =
     state === "imported"
       ? [createButton("Replay", openImport, "primary")]
@@ -169,5 +186,5 @@ function createArenaRow(api: Api, arena: ArenaSummary): HTMLElement {
           createButton("Replay", openReplay),
         ];
   const detail = `${STATE_LABELS[state]} · ${formatDate(createdAt)}`;
-  return createRow(name, detail, ...buttons, createButton("Delete", deleteArena, "danger"));
+  return createRow(name, detail, ...buttons, createButton("Delete", deleteIfPresent, "danger"));
 }

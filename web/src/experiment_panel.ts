@@ -7,10 +7,11 @@ import {
   TICKS_PER_SECOND,
 } from "tickarena";
 import { createButton, createRow, downloadFile, setSubmitAction, showRows } from "./controls";
-import { getElement, setText, showToast } from "./dom";
+import { getElement, showToast } from "./dom";
 import { canTeach, makeLink, type PageLink } from "./links";
+import type { TickRange } from "./measurement_cache";
+import { Recorder } from "./recorder";
 import { pollWhileVisible } from "./side_panel";
-import { readJsonItem, writeItem } from "./storage";
 
 const POLL_INTERVAL_MS = 5000;
 
@@ -30,30 +31,7 @@ export class ExperimentPanel {
 
   /** Offers to save the ticks between two presses of a button, also across a reload. */
   addRecorder(arena: Arena): void {
-    const key = `recording:${arena.id}`;
-    const stored = readJsonItem<{ firstTick?: number; name: string }>("sessionStorage", key);
-    let firstTick = stored?.firstTick;
-    this.nameInput.value = stored?.name ?? "";
-    getElement("experiment-form").hidden = false;
-    const showState = () => {
-      const seconds = (arena.tickInfo.tick - (firstTick ?? 0)) / TICKS_PER_SECOND;
-      setText(
-        "save-experiment",
-        firstTick ? `Save ${Math.max(0, seconds).toFixed(0)} s` : "Record",
-      );
-      getElement("save-experiment").className = firstTick ? "primary" : "";
-    };
-    arena.on("tick", () => firstTick && showState());
-    showState();
-    setSubmitAction("experiment-form", async () => {
-      if (!firstTick) {
-        firstTick = arena.tickInfo.tick + 1;
-      } else if (await this.saveExperiment({ firstTick })) {
-        firstTick = undefined;
-      }
-      writeItem("sessionStorage", key, JSON.stringify({ firstTick, name: this.nameInput.value }));
-      showState();
-    });
+    new Recorder(this.api, arena, (range) => this.saveExperiment(range));
   }
 
   /** Offers to save a range of the ticks of `replay`. */
@@ -72,7 +50,7 @@ export class ExperimentPanel {
     });
   }
 
-  private async saveExperiment(range: { firstTick: number; lastTick?: number }): Promise<boolean> {
+  private async saveExperiment(range: TickRange): Promise<boolean> {
     try {
       await this.api.saveExperiment(this.arenaId, this.nameInput.value, range);
     } catch (error) {
@@ -83,7 +61,8 @@ export class ExperimentPanel {
       return false;
     }
     this.nameInput.value = "";
-    await this.refreshList();
+    // The experiment is saved even if this fails, and the next poll lists it.
+    void this.refreshList().catch(() => undefined);
     return true;
   }
 

@@ -8,6 +8,9 @@ import { readJsonItem, writeItem } from "./storage";
 const JOIN_TIMEOUT_MS = 60_000;
 /** After this time, the page says why it is waiting, or shows the form without the link's check. */
 const RESPONSE_TIMEOUT_MS = 2000;
+/** A closed page checks its link at doubling intervals between these. */
+const REOPEN_DELAY_MIN_MS = 1000;
+const REOPEN_DELAY_MAX_MS = 16_000;
 
 interface Identity {
   name?: string;
@@ -65,13 +68,32 @@ async function joinWhenAvailable(link: PageLink, identity: Identity): Promise<Ar
           },
         });
       } catch (error) {
-        if (!isRetryable(error)) {
+        const { code } = error as TickarenaError;
+        if (identity.identityToken && code === "unauthenticated") {
+          // The cluster's key was replaced. The link may be signed with a key that is still valid.
+          identity = { name: identity.name };
+        } else if (!isRetryable(error)) {
           throw error;
         }
       }
     }
   } finally {
     clearTimeout(timer);
+  }
+}
+
+/** A restore brings a missing arena back, and a valid link replaces an identity with a deleted key. */
+async function reloadWhenLinkOpens(link: PageLink, arenaId: number): Promise<void> {
+  for (let delayMs = REOPEN_DELAY_MIN_MS; ; delayMs = Math.min(2 * delayMs, REOPEN_DELAY_MAX_MS)) {
+    await new Promise((resolve) => setTimeout(resolve, delayMs * (1 + Math.random())));
+    try {
+      await new Api(link).listExperiments(arenaId);
+      return location.reload();
+    } catch (error) {
+      if (!isRetryable(error) && (error as TickarenaError).code !== "not_found") {
+        return;
+      }
+    }
   }
 }
 
@@ -105,6 +127,11 @@ export async function joinWithStoredIdentity(link: PageLink, arenaId: number): P
       const arena = await joinWhenAvailable(link, identity);
       const text = JSON.stringify({ name: identity.name, identityToken: arena.identityToken });
       writeItem("sessionStorage", tabKey, text);
+      arena.on("close", (error) => {
+        if (error?.code === "not_found" || error?.code === "unauthenticated") {
+          void reloadWhenLinkOpens(link, arenaId);
+        }
+      });
       if (isStudent) {
         const isStored = writeItem("localStorage", browserKey, text);
         // The stored identity then leads a removed student to the form.

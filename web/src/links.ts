@@ -56,7 +56,7 @@ export function readPageLink(): PageLink | undefined {
     history.replaceState({ token }, "", `#${parameters}`);
   }
   const replayTick = parameters.has("replay") ? Number(parameters.get("replay")) || 0 : undefined;
-  const name = parameters.get("name") ?? undefined;
+  const name = parameters.get("name")?.replace(/^\s+$/, "");
   return { ...link, url, role, isAccount: arenaId === undefined, replayTick, name };
 }
 

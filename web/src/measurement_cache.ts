@@ -13,6 +13,10 @@ interface CacheOptions extends TickRange, Pick<MeasureOptions, "signal" | "onPro
   prefetchIds?: number[];
 }
 
+export function compareRows(first: Measurement, second: Measurement): number {
+  return first.tick - second.tick || first.bodyId - second.bodyId;
+}
+
 /** Remembers measured rows, because measuring re-runs the whole arena, which may take minutes. */
 export class MeasurementCache {
   private readonly entries = new Map<number, TickRange & { rows: Measurement[] }>();
@@ -28,7 +32,7 @@ export class MeasurementCache {
         .flatMap((id) => this.entries.get(id)?.rows ?? [])
         .filter(({ tick }) => options.firstTick <= tick && tick <= options.lastTick);
       [...this.entries.keys()].slice(0, -BODY_COUNT_MAX).forEach((id) => this.entries.delete(id));
-      return rows.sort((first, second) => first.tick - second.tick || first.bodyId - second.bodyId);
+      return rows.sort(compareRows);
     });
     this.queue = result.catch(() => undefined);
     return result;

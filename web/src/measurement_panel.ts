@@ -4,8 +4,11 @@ import "uplot/dist/uPlot.min.css";
 import type { GestureHandler } from "./camera_controls";
 import { createButton, downloadFile, formatNames, setAction } from "./controls";
 import { createElement, getElement, setText } from "./dom";
-import { MeasurementCache, type TickRange } from "./measurement_cache";
+import { compareRows, MeasurementCache, type TickRange } from "./measurement_cache";
 import { describeError } from "./messages";
+import { type BodyReference, measureAcrossResets } from "./reset_tracking";
+
+type BodySelection = BodyReference & { name: string };
 
 /** `origin` has the first position and the least potential energy, so that small motions show. */
 type Series = Record<string, (row: Measurement, origin: Measurement) => number>;
@@ -25,6 +28,36 @@ const PLOTS: Record<string, Series> = {
 const SERIES_COLORS = ["#4fd6c0", "#f0bf7a", "#b794ff"];
 /** A long measurement draws what it has this often. */
 const REDRAW_INTERVAL_MS = 500;
+const AXIS_WIDTH_MIN_PX = 44;
+const AXIS_PADDING_PX = 8;
+
+function measureAxisWidth({ ctx: context, axes }: uPlot, labels: string[] | null): number {
+  context.save();
+  // uPlot has replaced the option with an array that begins with the font in device pixels.
+  context.font = axes[1].font?.[0] ?? "";
+  const widths = (labels ?? []).map((label) => context.measureText(label).width / uPlot.pxRatio);
+  context.restore();
+  return Math.max(AXIS_WIDTH_MIN_PX, Math.ceil(Math.max(...widths)) + AXIS_PADDING_PX);
+}
+
+/** Names the resets within the `rows` of one body, and the part of `range` that they cover. */
+function describeRows(rows: Measurement[], range: TickRange): string {
+  if (rows.length === 0) {
+    return "This body does not exist in these ticks.";
+  }
+  const resetTimes = rows
+    .filter((row, index) => index > 0 && row.bodyId !== rows[index - 1].bodyId)
+    .map(({ time }) => `${time.toFixed(2)} s`);
+  const [firstTick, lastTick] = [rows[0].tick, rows[rows.length - 1].tick];
+  return [
+    resetTimes.length > 0 && `Reset at ${formatNames(resetTimes)}.`,
+    (firstTick > range.firstTick || lastTick < range.lastTick) &&
+      `This body exists only from tick ${firstTick} to ${lastTick}.`,
+    lastTick < range.lastTick && "Then it was removed, or the world was reset.",
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
 
 /** Draws a dashed line at each of `times`. */
 function drawPauses(plot: uPlot, times: number[]): void {
@@ -51,7 +84,7 @@ function createPlot(title: string, series: Series, getPauseTimes: () => number[]
     scales: { x: { time: false } },
     axes: [
       { ...axis, size: 22 },
-      { ...axis, size: 44, space: 22 },
+      { ...axis, size: measureAxisWidth, space: 22 },
     ],
     cursor: { y: false },
     hooks: { draw: [(plot) => drawPauses(plot, getPauseTimes())] },
@@ -70,6 +103,10 @@ function createPlot(title: string, series: Series, getPauseTimes: () => number[]
 /** Plots the exact state of the body that was clicked last, and exports all that were clicked. */
 export class MeasurementPanel implements GestureHandler {
   private bodyIds: number[] = [];
+  /** By body id, as of the click. */
+  private readonly selections = new Map<number, BodySelection>();
+  /** The ids that resets have given the plotted body. */
+  private plottedIds: number[] = [];
   private pauseTimes: number[] = [];
   private readonly plots = Object.entries(PLOTS).map(([title, series]) => ({
     plot: createPlot(title, series, () => this.pauseTimes),
@@ -105,9 +142,16 @@ export class MeasurementPanel implements GestureHandler {
     return this.bodyIds.at(-1);
   }
 
+  /** Returns the id that the plotted body has in the replay's view. */
+  findShownBodyId(): number | undefined {
+    return this.plottedIds.find((id) => this.replay.getBody(id)) ?? this.bodyId;
+  }
+
   beginGesture(point: Vector): boolean {
     const hit = this.replay.castRay(point, 0, 0);
     if (hit && this.replay.getBody(hit.bodyId)?.kind !== "static") {
+      const name = this.replay.getBodyName(hit.bodyId);
+      this.selections.set(hit.bodyId, { bodyId: hit.bodyId, tick: this.replay.tick, name });
       this.selectBodies([...this.bodyIds.filter((id) => id !== hit.bodyId), hit.bodyId]);
     }
     return false;
@@ -152,15 +196,20 @@ export class MeasurementPanel implements GestureHandler {
     const { signal } = (this.plotRequest = new AbortController());
     const { bodyId } = this;
     this.drawRows([]);
+    this.plottedIds = [];
+    setText("range-note", "");
     setText("measurement-error", "");
     if (bodyId === undefined) {
       return setText("measurement-title", "Click a body to plot it");
     }
     setText("measurement-title", `${this.getBodyLabel(bodyId)}: measuring`);
     try {
-      const rows = await this.measureBody(bodyId, signal);
+      const range = this.getRange();
+      const rows = await this.measureBody(bodyId, range, signal);
       signal.throwIfAborted();
       this.drawRows(rows);
+      this.plottedIds = [...new Set(rows.map((row) => row.bodyId))];
+      setText("range-note", describeRows(rows, range));
     } catch (error) {
       if (signal.aborted) {
         return;
@@ -171,8 +220,11 @@ export class MeasurementPanel implements GestureHandler {
     setText("measurement-title", this.getBodyLabel(bodyId));
   }
 
-  private measureBody(bodyId: number, signal: AbortSignal): Promise<Measurement[]> {
-    const range = this.getRange();
+  private measureBody(
+    bodyId: number,
+    range: TickRange,
+    signal: AbortSignal,
+  ): Promise<Measurement[]> {
     let drawTime = -Infinity;
     const onProgress = (tick: number, rows: readonly Measurement[]) => {
       if (!signal.aborted && performance.now() - drawTime > REDRAW_INTERVAL_MS) {
@@ -184,16 +236,21 @@ export class MeasurementPanel implements GestureHandler {
         this.drawRows(rows.filter((row) => row.bodyId === bodyId));
       }
     };
-    return this.cache.measure([bodyId], {
-      ...range,
-      signal,
-      onProgress,
-      prefetchIds: this.bodyIds,
-    });
+    return measureAcrossResets(this.replay, this.getSelection(bodyId), range, (id, idRange) =>
+      this.cache.measure([id], {
+        ...idRange,
+        signal,
+        ...(id === bodyId && { onProgress, prefetchIds: this.bodyIds }),
+      }),
+    );
+  }
+
+  private getSelection(bodyId: number): BodySelection {
+    return this.selections.get(bodyId) as BodySelection;
   }
 
   private getBodyLabel(bodyId: number): string {
-    return this.replay.getBodyName(bodyId) || `Body ${bodyId}`;
+    return this.getSelection(bodyId).name || `Body ${bodyId}`;
   }
 
   private drawRows(allRows: readonly Measurement[]): void {
@@ -216,10 +273,25 @@ export class MeasurementPanel implements GestureHandler {
   private async downloadCsv(): Promise<void> {
     const range = this.getRange();
     const onProgress = (tick: number) => setText("download-csv", formatProgress(tick, range));
-    const rows = await this.cache
-      .measure(this.bodyIds, { ...range, onProgress })
-      .finally(() => setText("download-csv", "CSV"));
-    downloadFile(this.fileName, formatCsv(rows));
+    const bodies = this.bodyIds.map((id) => this.getSelection(id));
+    // By tick and id, because one body may have been selected under several ids.
+    const rows = new Map<string, Measurement>();
+    try {
+      // One pass measures all selected ids, even more than the cache holds.
+      const selectedRows = await this.cache.measure(this.bodyIds, { ...range, onProgress });
+      const measureId = async (id: number, idRange: TickRange) =>
+        idRange === range
+          ? selectedRows.filter((row) => row.bodyId === id)
+          : this.cache.measure([id], { ...idRange, onProgress });
+      for (const body of bodies) {
+        for (const row of await measureAcrossResets(this.replay, body, range, measureId)) {
+          rows.set(`${row.tick} ${row.bodyId}`, row);
+        }
+      }
+    } finally {
+      setText("download-csv", "CSV");
+    }
+    downloadFile(this.fileName, formatCsv([...rows.values()].sort(compareRows)));
   }
 }
 

@@ -38,6 +38,8 @@ export class PermissionsMenu {
     private readonly arena: Arena,
   ) {
     this.select.onchange = () => void this.applyPreset(PRESETS[this.select.value]);
+    // The snapshot may be of a new log generation, whose tick numbers are not comparable.
+    arena.on("tick", ({ isSnapshot }) => isSnapshot && (this.controls = undefined));
   }
 
   /** `controlsTick` is that of the roster, or Infinity while the roster is outdated. */

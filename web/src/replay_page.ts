@@ -2,6 +2,7 @@ import { Api, loadReplay, type Replay, TICKS_PER_SECOND } from "tickarena";
 import { CameraControls } from "./camera_controls";
 import { copyLink } from "./clipboard";
 import { setAction } from "./controls";
+import { CreationKey } from "./creation_key";
 import { getElement, setText, showHeading, showNotice, showPage, showToast } from "./dom";
 import { ExperimentPanel } from "./experiment_panel";
 import { canTeach, copyShareLink, makeLink, type PageLink } from "./links";
@@ -20,7 +21,7 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
     showNotice("Loading the history…", `${Math.floor(100 * fraction)} %`);
   onProgress(0);
   const replay = await loadReplay(link.url, { fromTick: link.replayTick, onProgress });
-  const name = replay.experiment?.name ?? (await new Api(link).getArena(arenaId)).name;
+  const { name, firstTick } = replay.experiment ?? (await new Api(link).getArena(arenaId));
   const renderer = await Renderer.create(getElement("stage"));
   // For the browser's console and for tests.
   Object.assign(window, { replay, camera: renderer.camera });
@@ -38,6 +39,7 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
     experiments.addRangeForm(replay);
   }
   addTickActions(link, arenaId, replay);
+  getElement("load-earlier").hidden = replay.firstTick < firstTick;
   const cameraControls = new CameraControls(renderer, replay);
   cameraControls.setGestureHandler(measurements);
   replay
@@ -70,7 +72,7 @@ export async function openReplayPage(link: PageLink, arenaId: number): Promise<v
       [table, tableTick] = [replay.getBodyTable(), targetTick];
     }
     cameraControls.update(table);
-    renderer.draw(replay, table, { selectedBodyId: measurements.bodyId });
+    renderer.draw(replay, table, { selectedBodyId: measurements.findShownBodyId() });
     measurements.showTick(replay.tick);
   };
   drawFrame();
@@ -100,6 +102,7 @@ function addTickActions(link: PageLink, arenaId: number, replay: Replay): void {
   });
 
   getElement("fork").hidden = !link.isAccount;
+  const creationKey = new CreationKey();
   setAction("fork", async () => {
     const { tick, experiment } = replay;
     const name = prompt(
@@ -107,12 +110,13 @@ function addTickActions(link: PageLink, arenaId: number, replay: Replay): void {
       `Fork at tick ${tick}`,
     );
     if (name) {
-      const fork = await api.forkArena(arenaId, { experimentId: experiment?.id, tick, name });
+      const fork = await creationKey.runCreation((idempotencyKey) =>
+        api.forkArena(arenaId, { experimentId: experiment?.id, tick, name, idempotencyKey }),
+      );
       location.assign(makeLink(link.token, { arena: fork.id }));
     }
   });
 
-  getElement("load-earlier").hidden = replay.experiment !== undefined || replay.firstTick === 0;
   setAction("load-earlier", () => {
     const tick = Math.max(0, replay.firstTick - EARLIER_TICK_COUNT);
     location.assign(makeLink(link.token, { arena: arenaId, replay: tick }));

@@ -18,11 +18,13 @@ export class Timeline {
     Object.assign(this.slider, { min: replay.firstTick, max: replay.lastTick });
     this.slider.oninput = () => (this.tick = this.slider.valueAsNumber);
     getElement("play").onclick = () => this.togglePlaying();
-    addShortcutListener(({ key }) => {
-      const step = KEY_STEPS[key];
-      if (key === "k") {
+    addShortcutListener((event) => {
+      const step = KEY_STEPS[event.key];
+      if (event.key.toLowerCase() === "k") {
         this.togglePlaying();
       } else if (step) {
+        // A focused slider would take a second step.
+        event.preventDefault();
         this.isPlaying = false;
         this.tick = Math.floor(this.tick) + step;
       }

@@ -16,9 +16,12 @@ constexpr const char* kContentSecurityPolicy =
     "img-src 'self' data: blob:; style-src 'self' 'unsafe-inline'; worker-src 'self' blob:; "
     "base-uri 'none'";
 
-/// The worker that runs a student's program may evaluate code, but has no network access.
-constexpr std::string_view kProgramWorkerPath = "/assets/program_worker-";
-constexpr const char* kProgramWorkerPolicy = "default-src 'none'; script-src 'unsafe-eval'";
+/// The frame whose worker runs a student's program may evaluate code, but has an opaque origin and
+/// no network access.
+constexpr std::string_view kProgramFramePath = "/program_frame.html";
+constexpr const char* kProgramFramePolicy =
+    "sandbox allow-scripts; default-src 'none'; script-src 'unsafe-inline' 'unsafe-eval'; "
+    "worker-src blob:";
 
 std::string get_content_type(std::string_view path) {
   static constexpr auto kContentTypes = std::to_array<std::pair<std::string_view, const char*>>({
@@ -97,9 +100,8 @@ HttpResponse serve_static_file(const StaticFiles& files, const HttpRequest& requ
   }
   return {.status = is_cached ? 304U : 200U,
           .headers = {{"Content-Type", get_content_type(path)},
-                      {"Content-Security-Policy", path.starts_with(kProgramWorkerPath)
-                                                      ? kProgramWorkerPolicy
-                                                      : kContentSecurityPolicy},
+                      {"Content-Security-Policy",
+                       path == kProgramFramePath ? kProgramFramePolicy : kContentSecurityPolicy},
                       {"Cache-Control", "no-cache"},
                       {"ETag", entity_tag},
                       {"Content-Length", std::to_string(file->second.size())}},

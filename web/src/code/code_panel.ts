@@ -1,3 +1,4 @@
+import { indentWithTab } from "@codemirror/commands";
 import { javascript, javascriptLanguage, scopeCompletionSource } from "@codemirror/lang-javascript";
 import { setDiagnostics } from "@codemirror/lint";
 import { oneDark } from "@codemirror/theme-one-dark";
@@ -6,7 +7,6 @@ import { basicSetup, EditorView } from "codemirror";
 import type { Arena } from "tickarena";
 import { createElement, getElement, showToast } from "../dom";
 import { readItem, writeItem } from "../storage";
-import "./code_panel.css";
 import { getExamples } from "./examples";
 import { ProgramRun } from "./program_run";
 import { FORWARDED_METHODS, type OutputLine } from "./protocol";
@@ -34,17 +34,23 @@ function createEditor(draftKey: string, defaultSource: string, runProgram: () =>
   );
   const scope = { arena: Object.fromEntries(methods), console, Math };
   let hasWarned = false;
+  let storedSource = readItem("localStorage", draftKey);
   const saveDraft = (source: string) => {
+    // Writing a loaded draft back could overwrite a still newer one.
+    if (source === storedSource) {
+      return;
+    }
+    storedSource = source;
     if (!writeItem("localStorage", draftKey, source) && !hasWarned) {
       hasWarned = true;
       showToast("This browser does not keep your program. Copy it before you leave the page.");
     }
   };
-  return new EditorView({
+  const editor = new EditorView({
     parent: getElement("editor"),
-    doc: readItem("localStorage", draftKey) ?? defaultSource,
+    doc: storedSource ?? defaultSource,
     extensions: [
-      keymap.of([{ key: "Mod-Enter", run: () => (runProgram(), true) }]),
+      keymap.of([{ key: "Mod-Enter", run: () => (runProgram(), true) }, indentWithTab]),
       basicSetup,
       javascript(),
       javascriptLanguage.data.of({ autocomplete: scopeCompletionSource(scope) }),
@@ -55,6 +61,16 @@ function createEditor(draftKey: string, defaultSource: string, runProgram: () =>
       ),
     ],
   });
+  // Each tab follows the stored draft, so an edit never starts from an outdated one.
+  const loadDraft = () => {
+    const source = readItem("localStorage", draftKey);
+    if (source !== undefined && source !== storedSource) {
+      storedSource = source;
+      editor.dispatch({ changes: { from: 0, to: editor.state.doc.length, insert: source } });
+    }
+  };
+  ["storage", "pageshow", "focus"].forEach((type) => addEventListener(type, loadDraft));
+  return editor;
 }
 
 function printLine(editor: EditorView, { level, text, lineNumber }: OutputLine): void {
@@ -81,16 +97,18 @@ export function startCodePanel(arena: Arena): void {
   const stopButton = getElement<HTMLButtonElement>("stop-program");
   let run: ProgramRun | undefined;
   const runProgram = () => {
-    run?.stop();
+    const previousCompletion = run?.stop() ?? Promise.resolve();
     getElement("program-output").replaceChildren();
     editor.dispatch(setDiagnostics(editor.state, []));
     stopButton.disabled = false;
-    run = new ProgramRun(
+    const newRun: ProgramRun = new ProgramRun(
       arena,
       editor.state.sliceDoc(),
-      (line) => printLine(editor, line),
+      previousCompletion,
+      (line) => run === newRun && printLine(editor, line),
       () => (stopButton.disabled = true),
     );
+    run = newRun;
   };
   const draftKey = `program:${arena.participantName.normalize().toLowerCase()}`;
   const editor = createEditor(draftKey, examples[0][1], runProgram);

@@ -2,13 +2,31 @@ import {
   BODY_COLUMN_COUNT,
   BodyColumn,
   type RayHit,
+  type SensorOptions,
   type SensorReading,
+  TickarenaError,
   type TickInfo,
   type Vector,
   WorldView,
 } from "tickarena";
 import { FORWARDED_METHODS, type ForwardedMethod, type ViewCopy } from "./protocol";
 import { getRayDistance } from "./ray_cast";
+
+const SENSOR_RAY_COUNT_MAX = 16;
+const SENSOR_RANGE_MAX_M = 100;
+
+/** Arena.enableSensors() throws synchronously, so the worker cannot leave this check to the page. */
+function checkSensorOptions({ angles = [], rangeMax = 10 }: SensorOptions = {}): void {
+  const numbers = Float64Array.from(angles);
+  if (numbers.length > SENSOR_RAY_COUNT_MAX || !numbers.every(Number.isFinite)) {
+    const message = `angles=[${numbers.join()}] must be at most ${SENSOR_RAY_COUNT_MAX} finite numbers`;
+    throw new TickarenaError("invalid_argument", message);
+  }
+  if (!(rangeMax > 0 && rangeMax <= SENSOR_RANGE_MAX_M)) {
+    const message = `rangeMax=${rangeMax} must be above 0 and at most ${SENSOR_RANGE_MAX_M}`;
+    throw new TickarenaError("invalid_argument", message);
+  }
+}
 
 /** The SDK's Arena as a program sees it: queries read a copy of the view, and the page sends commands. */
 export class ProgramArena extends WorldView {
@@ -23,6 +41,9 @@ export class ProgramArena extends WorldView {
     Object.assign(this, view.fields);
     for (const method of FORWARDED_METHODS) {
       const forward = (...parameters: unknown[]) => {
+        if (method === "enableSensors") {
+          checkSensorOptions(parameters[0] as SensorOptions | undefined);
+        }
         this.hasSensors =
           method === "enableSensors" || (this.hasSensors && method !== "disableSensors");
         return callPage(method, parameters);
@@ -60,10 +81,14 @@ export class ProgramArena extends WorldView {
   }
 
   waitForTick(tickCount = 1): Promise<TickInfo> {
-    const targetTick = this.view.fields.tickInfo.tick + tickCount;
+    let [previousTick, remainingCount] = [this.view.fields.tickInfo.tick, tickCount];
     return new Promise((resolve) => {
       const removeListener = this.on("tick", () => {
-        if (this.view.fields.tickInfo.tick >= targetTick) {
+        const { tick } = this.view.fields.tickInfo;
+        // The snapshot of a new log generation may go back, and counts as one tick.
+        remainingCount -= Math.max(1, tick - previousTick);
+        previousTick = tick;
+        if (remainingCount <= 0) {
           removeListener();
           resolve(this.view.fields.tickInfo);
         }

@@ -1,4 +1,6 @@
-import type { Arena } from "tickarena";
+import type { Arena, CommandOutcome } from "tickarena";
+import { HeldCommands } from "./held_commands";
+import { ProgramSandbox } from "./program_sandbox";
 import {
   FORWARDED_METHODS,
   type OutputLine,
@@ -6,6 +8,9 @@ import {
   type ViewCopy,
   type WorkerMessage,
 } from "./protocol";
+
+/** After this time, the output says why a run has not started or stopped yet. */
+const BRAKE_NOTICE_DELAY_MS = 3000;
 
 function copyView(arena: Arena): ViewCopy {
   const { id, name, role, participantId, participantName, status, tickInfo } = arena;
@@ -15,55 +20,91 @@ function copyView(arena: Arena): ViewCopy {
 
 /** One run of a program, in a worker, as the page's participant. */
 export class ProgramRun {
-  private readonly worker = new Worker(new URL("./program_worker.ts", import.meta.url));
-  private readonly listenerRemovers: (() => void)[];
+  private sandbox?: ProgramSandbox;
+  private listenerRemovers: (() => void)[] = [];
+  private readonly heldCommands: HeldCommands;
   /** They follow the next view, so that a program finds the body that it has just spawned. */
   private readonly results: PageMessage[] = [];
   /** Only one view is in transit, so a busy program accumulates none. */
   private isViewInTransit = false;
   private isViewOutdated = false;
-  private hasDriven = false;
-  private hasEnded = false;
+  /** Set when the program ends. Resolves once the run sends no further command. */
+  private completion?: Promise<void>;
 
+  /** The program starts after `previousCompletion`, so that no earlier brake replaces its drive. */
   constructor(
     private readonly arena: Arena,
     source: string,
+    private readonly previousCompletion: Promise<void>,
     private readonly printLine: (line: OutputLine) => void,
     private readonly onEnd: () => void,
   ) {
-    this.worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) =>
-      this.hasEnded || this.handleMessage(data);
-    this.worker.onerror = () =>
-      this.endRun({ level: "error", text: "The program could not be started. Try again." });
+    this.heldCommands = new HeldCommands(arena);
+    void this.waitForBrake(previousCompletion).then(() => this.completion ?? this.startRun(source));
+  }
+
+  stop(): Promise<void> {
+    if (!this.completion) {
+      const braking = this.abortRun();
+      void this.waitForBrake(braking).then(() =>
+        this.printLine({ level: "status", text: "Stopped." }),
+      );
+      return braking;
+    }
+    return this.completion;
+  }
+
+  private startRun(source: string): void {
+    const { arena } = this;
+    const failWithText = (text: string) => this.failRun({ level: "error", text });
+    const reportClosure = () =>
+      failWithText("Stopped. This page is no longer connected to the arena.");
+    if (arena.status === "closed") {
+      return reportClosure();
+    }
+    this.sandbox = new ProgramSandbox((message) => this.handleMessage(message), failWithText);
     this.listenerRemovers = [
       arena.on("tick", () => this.sendView()),
       arena.on("status", () => this.sendView()),
-      arena.on("close", () => this.stop()),
+      arena.on("close", reportClosure),
     ];
     this.sendMessage({ type: "start", source, view: copyView(arena) });
   }
 
-  stop(): void {
-    if (this.hasEnded) {
-      return;
-    }
-    if (this.hasDriven) {
-      void this.arena.drive({ left: 0, right: 0 });
-    }
-    this.endRun({ level: "status", text: "Stopped." });
+  private async waitForBrake(braking: Promise<void>): Promise<void> {
+    const notice = { level: "status", text: "Waiting for the rover to brake…" } as const;
+    const timer = setTimeout(() => this.printLine(notice), BRAKE_NOTICE_DELAY_MS);
+    await braking;
+    clearTimeout(timer);
   }
 
-  private endRun(lastLine: OutputLine): void {
-    this.hasEnded = true;
-    this.worker.terminate();
+  /** The last commands of a program that has finished keep their duration. */
+  private finishRun(): void {
+    this.completion = Promise.resolve();
+    this.endRun();
+    this.printLine({ level: "status", text: "Finished." });
+  }
+
+  private failRun(error: OutputLine): void {
+    void this.abortRun();
+    this.printLine(error);
+  }
+
+  private abortRun(): Promise<void> {
+    this.endRun();
+    this.completion = this.previousCompletion.then(() => this.heldCommands.cancelCommands());
+    return this.completion;
+  }
+
+  private endRun(): void {
+    this.sandbox?.terminateWorker();
     this.listenerRemovers.forEach((removeListener) => removeListener());
     this.arena.disableSensors();
-    this.printLine(lastLine);
     this.onEnd();
   }
 
   private sendMessage(message: PageMessage): void {
-    this.worker.postMessage(message);
+    this.sandbox?.sendMessage(message);
   }
 
   private sendView(): void {
@@ -85,7 +126,7 @@ export class ProgramRun {
       case "output":
         return this.printLine(message.line);
       case "exit":
-        return this.endRun(message.error ?? { level: "status", text: "Finished." });
+        return message.error ? this.failRun(message.error) : this.finishRun();
     }
   }
 
@@ -94,9 +135,16 @@ export class ProgramRun {
     if (!FORWARDED_METHODS.includes(method)) {
       return;
     }
-    this.hasDriven ||= method === "drive";
     try {
-      const value: unknown = await Reflect.apply(this.arena[method], this.arena, parameters);
+      const result: unknown = Reflect.apply(this.arena[method], this.arena, parameters);
+      if (method === "drive" || method === "applyForce") {
+        this.heldCommands.addCommand(
+          method,
+          parameters[0] ?? {},
+          result as Promise<CommandOutcome>,
+        );
+      }
+      const value = await result;
       this.results.push({ type: "result", callId, value });
     } catch (error) {
       this.results.push({ type: "result", callId, error: (error as Error).message });

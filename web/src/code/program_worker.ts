@@ -1,7 +1,8 @@
-// Runs a student's program. It gets no token, workers have neither localStorage nor sessionStorage,
-// and the gateway serves this file, by its name, with a policy that forbids network access.
+// Runs a student's program. It gets no token, and inherits the opaque origin and the policy of
+// program_frame.html, which deny it storage and network access.
 
 import { BODY_COLUMN_COUNT, BodyColumn, type CommandOutcome, TICKS_PER_SECOND } from "tickarena";
+import { formatValue } from "./format_value";
 import { ProgramArena } from "./program_arena";
 import { compileProgram, findLineNumber } from "./program_source";
 import type { ForwardedMethod, OutputLine, PageMessage, ViewCopy, WorkerMessage } from "./protocol";
@@ -11,17 +12,20 @@ const PENDING_CALL_COUNT_MAX = 256;
 /** Further lines in the same second are dropped, for the same reason. */
 const LINES_PER_SECOND_MAX = 500;
 const LINE_LENGTH_MAX = 2000;
+/** An unhandled rejection is reported by a later task, before which a program must not finish. */
+const REJECTION_DELAY_MS = 50;
 
 const pendingCalls = new Map<number, (result: PageMessage & { type: "result" }) => void>();
 const timerIds = new Set<number>();
 const warnings = new Set<string>();
 const output = { second: 0, lineCount: 0 };
+let pagePort: MessagePort;
 let arena: ProgramArena;
 let lastCallId = 0;
 let hasReturned = false;
 
 function sendMessage(message: WorkerMessage): void {
-  postMessage(message);
+  pagePort.postMessage(message);
 }
 
 function printLine(line: OutputLine): void {
@@ -38,18 +42,8 @@ function printLine(line: OutputLine): void {
   }
 }
 
-function formatValue(value: unknown): string {
-  try {
-    const isData =
-      value instanceof Object && !(value instanceof Error || value instanceof Function);
-    return isData ? JSON.stringify(value) : String(value);
-  } catch {
-    return "[an object that cannot be printed]";
-  }
-}
-
 function exitWithError(error: unknown, lineNumber = findLineNumber(error)): void {
-  const text = formatValue(error).replace(/ \(\d+:\d+\)$/, "");
+  const text = formatValue(error, LINE_LENGTH_MAX).replace(/ \(\d+:\d+\)$/, "");
   sendMessage({ type: "exit", error: { level: "error", text, lineNumber } });
 }
 
@@ -70,12 +64,14 @@ function callPage(method: ForwardedMethod, parameters: unknown[]): Promise<unkno
   if (pendingCalls.size >= PENDING_CALL_COUNT_MAX) {
     throw new Error("too many commands at once; add `await arena.waitForTick(3)` to the loop");
   }
-  const [callId, lineNumber] = [++lastCallId, findLineNumber(new Error())];
+  const [callId, callError] = [++lastCallId, new Error()];
+  const lineNumber = findLineNumber(callError);
   sendMessage({ type: "call", callId, method, parameters });
-  return new Promise((resolve) =>
+  return new Promise((resolve, reject) =>
     pendingCalls.set(callId, ({ value, error }) => {
       if (error !== undefined) {
-        return exitWithError(error, lineNumber);
+        setTimeout(() => undefined, REJECTION_DELAY_MS);
+        return reject(Object.assign(callError, { message: error }));
       }
       warnAboutOutcome(method, value as CommandOutcome | undefined, lineNumber);
       resolve(value);
@@ -107,12 +103,23 @@ function trackTimers(): void {
   });
 }
 
+/** In an opaque origin, even listing the stores throws. Opening one remains a SecurityError. */
+function listStoresAsEmpty(): void {
+  const listStores = () => Promise.resolve([]);
+  const open = () => Promise.reject(new DOMException("a program has no storage", "SecurityError"));
+  Object.defineProperty(self, "caches", { value: { keys: listStores, open } });
+  IDBFactory.prototype.databases = listStores;
+}
+
 async function runProgram(source: string, view: ViewCopy): Promise<void> {
   arena = new ProgramArena(view, callPage);
   const createPrinter =
     (level: OutputLine["level"]) =>
     (...values: unknown[]) =>
-      printLine({ level, text: values.map(formatValue).join(" ") });
+      printLine({
+        level,
+        text: values.map((value) => formatValue(value, LINE_LENGTH_MAX)).join(" "),
+      });
   const log = createPrinter("log");
   Object.assign(console, {
     log,
@@ -124,11 +131,12 @@ async function runProgram(source: string, view: ViewCopy): Promise<void> {
   Object.assign(self, { arena, joinArena: () => Promise.resolve(arena), process: { argv: [] } });
   Object.assign(self, { BODY_COLUMN_COUNT, BodyColumn, TICKS_PER_SECOND });
   trackTimers();
+  listStoresAsEmpty();
   await compileProgram(source)();
   hasReturned = true;
 }
 
-addEventListener("message", ({ data: message }: MessageEvent<PageMessage>) => {
+function handleMessage({ data: message }: MessageEvent<PageMessage>): void {
   if (message.type === "start") {
     runProgram(message.source, message.view).catch(exitWithError);
   } else if (message.type === "result") {
@@ -140,6 +148,11 @@ addEventListener("message", ({ data: message }: MessageEvent<PageMessage>) => {
     sendMessage({ type: "viewReceived" });
     arena.setView(message.view);
   }
+}
+
+addEventListener("message", ({ ports }) => {
+  [pagePort] = ports;
+  pagePort.onmessage = handleMessage;
 });
 addEventListener("error", (event) => {
   event.preventDefault();

@@ -108,6 +108,12 @@ export class Renderer {
     return this.pixi.canvas;
   }
 
+  /** Drops the shapes that are cached by body id, because a new log generation reuses ids. */
+  invalidateShapes(): void {
+    [this.scenery, this.polygons].forEach((cache) => cache.endFrame());
+    this.drawnState = "";
+  }
+
   /** Does nothing if the picture would be the same, so a resting arena costs no battery. */
   draw(view: WorldView, table: Float64Array, highlight: Highlight): void {
     const { width, height, center, scale } = this.camera;

@@ -1,0 +1,212 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import puppeteer from "puppeteer-core";
+import { clickButton, createProfile, useClusterAndBrowser, waitForStatus } from "./browser.js";
+import { TIMEOUT_MS, waitUntil } from "./cluster.js";
+
+const fixture = useClusterAndBrowser();
+const getEditor = (page) => page.getByRole("textbox", { name: "Program" });
+
+/** Returns the arena's id, and a function that opens a further tab of one student. */
+async function createStudent(t) {
+  const bounds = { min: [-400, -400], max: [400, 400] };
+  const scene = { gravity: [0, 0], bounds, bodies: [], rover_starts: [{ position: [0, 0] }] };
+  const { id, student } = await fixture.cluster.createArena(scene);
+  const openPage = await createProfile(t, fixture.browser, {
+    viewport: { width: 720, height: 400 },
+  });
+  const openTab = async () => {
+    const page = await openPage(`${student}&name=Ada`);
+    await waitForStatus(page, "Live");
+    return page;
+  };
+  return { id, openTab };
+}
+
+async function openCodePanel(t) {
+  const page = await (await createStudent(t)).openTab();
+  await clickButton(page, "Code");
+  return page;
+}
+
+async function waitForOutput(page, pattern) {
+  await page.getByLabel("Output").getByText(pattern).first().waitFor();
+  return page.getByLabel("Output").innerText();
+}
+
+async function runProgram(page, source, pattern = /Finished|Error/) {
+  await getEditor(page).fill(source);
+  await clickButton(page, "Run");
+  return waitForOutput(page, pattern);
+}
+
+/** Returns the distance that the rover moves in the next `tickCount` ticks. */
+function measureTravel(page, tickCount) {
+  return page.evaluate(async (count) => {
+    const start = arena.getRover();
+    await arena.waitForTick(count);
+    return Math.hypot(arena.getRover().x - start.x, arena.getRover().y - start.y);
+  }, tickCount);
+}
+
+test("a keystroke in an older tab keeps the program that a newer tab saved", async (t) => {
+  const { openTab } = await createStudent(t);
+  const older = await openTab();
+  await clickButton(older, "Code");
+  await getEditor(older).fill("// first");
+  const newer = await openTab();
+  await clickButton(newer, "Code");
+  await getEditor(newer).fill("// second");
+  await newer.close();
+  await getEditor(older).getByText("// second").waitFor();
+  await getEditor(older).press("Control+End");
+  await getEditor(older).press("!");
+  await older.reload();
+  await clickButton(older, "Code");
+  assert.equal(await getEditor(older).innerText(), "// second!");
+});
+
+const DRIVE = "left: 10, right: 10, durationTicks: 120";
+for (const [cause, source] of Object.entries({
+  "a force": "await arena.applyForce({ x: 100, durationTicks: 120 });",
+  "a scheduled drive": `const schedule = () => arena.drive({ ${DRIVE}, tick: arena.tickInfo.tick + 90 });
+    schedule(); setInterval(schedule, 500);`,
+  "a drive at the rate limit": `await arena.drive({ ${DRIVE} });
+    let pendingCount = 0;
+    await new Promise((resolve) => setInterval(async () => {
+      if (pendingCount >= 200) return;
+      pendingCount++;
+      if ((await arena.drive({ ${DRIVE} })).status === "refused") resolve();
+      pendingCount--;
+    }, 10));`,
+})) {
+  test(`the rover rests once a program with ${cause} has stopped`, async (t) => {
+    const page = await openCodePanel(t);
+    await runProgram(
+      page,
+      `${source}\nconsole.log("ready"); await arena.waitForTick(1e6);`,
+      "ready",
+    );
+    await clickButton(page, "Stop");
+    await waitForOutput(page, "Stopped.");
+    const distance = await measureTravel(page, 110);
+    assert.ok(distance < 0.1, `distance=${distance}`);
+  });
+}
+
+test("an error brakes the rover, and no brake reaches the next run", async (t) => {
+  const page = await openCodePanel(t);
+  await page.evaluate(() => {
+    const drive = arena.drive.bind(arena);
+    window.speeds = [];
+    arena.drive = (options) => (window.speeds.push(options.left), drive(options));
+  });
+  await runProgram(page, `await arena.drive({ ${DRIVE} }); await arena.waitForTick(20); fly();`);
+  await runProgram(
+    page,
+    "await arena.drive({ left: 3, right: 3 }); await arena.waitForTick(60);",
+    "Finished",
+  );
+  assert.match((await page.evaluate(() => window.speeds)).join(), /^10(,0)+,3$/);
+});
+
+test("the output keeps the values that JSON lacks, and a program can catch errors", async (t) => {
+  const page = await openCodePanel(t);
+  assert.equal(
+    await runProgram(
+      page,
+      `const cycle = {}; cycle.self = cycle;
+      console.log({ a: NaN, b: [-Infinity, undefined] }, new Set([1]), new Map([["k", 2n]]), cycle);`,
+    ),
+    '{"a":NaN,"b":[-Infinity,undefined]} Set {1} Map {"k" => 2} {"self":[circular]}\nFinished.',
+  );
+  const enable = "arena.enableSensors({ rangeMax: 1000 });";
+  assert.equal(
+    await runProgram(
+      page,
+      `try { ${enable} } catch (error) { console.log(error.code); }`,
+      /Finished|Line/,
+    ),
+    "invalid_argument\nFinished.",
+  );
+  assert.match(await runProgram(page, `// first\n${enable}`), /^Line 2: .*rangeMax=1000/);
+  const error = { code: "permission_denied", message: "denied" };
+  await page.route(/objects$/, (route) => route.fulfill({ status: 403, json: { error } }));
+  assert.equal(
+    await runProgram(
+      page,
+      "await arena.fetchDetails().catch(({ message }) => console.log(message));",
+    ),
+    "denied\nFinished.",
+  );
+  assert.equal(await runProgram(page, "// first\narena.fetchDetails();"), "Line 2: Error: denied");
+});
+
+test("a program cannot store data", async (t) => {
+  const page = await openCodePanel(t);
+  for (const source of [
+    'indexedDB.open("shared");',
+    'await caches.open("shared");',
+    "await navigator.storage.getDirectory();",
+  ]) {
+    assert.match(await runProgram(page, source), /^Line 1: \w+Error|^SecurityError/);
+  }
+});
+
+// Playwright reports the crash of a frame as that of its page, so this test uses Puppeteer.
+test("the page survives a program that exhausts its memory", async (t) => {
+  // Puppeteer's default arguments would disable the process isolation of sandboxed frames.
+  const browser = await puppeteer.launch({
+    executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
+    ignoreDefaultArgs: true,
+    args: [
+      ...puppeteer.defaultArgs().map((argument) => argument.replace("IsolateSandboxedIframes", "")),
+      "--no-sandbox",
+      "--js-flags=--max-old-space-size=256",
+    ],
+    timeout: TIMEOUT_MS,
+  });
+  t.after(() => browser.close());
+  const page = await browser.newPage();
+  page.setDefaultTimeout(TIMEOUT_MS);
+  await page.goto(`${(await fixture.cluster.createArena({ kind: "empty" })).student}&name=Ada`);
+  await page.locator("#code-toggle").click();
+  for (const [source, expected] of [
+    ["const rows = []; for (;;) rows.push(new Array(1e6).fill(0.5));", "out of memory"],
+    ["console.log(1);", "Finished"],
+  ]) {
+    await page.locator(".cm-content").click();
+    await page.$eval(".cm-content", (editor, text) => (editor.innerText = text), source);
+    await page.locator("#run-program").click();
+    await waitUntil(async () =>
+      (await page.$eval("#program-output", (node) => node.textContent)).includes(expected),
+    );
+  }
+});
+
+test("Tab indents, and Run ends on a closed page", async (t) => {
+  const page = await openCodePanel(t);
+  await getEditor(page).fill("");
+  await page.keyboard.press("Tab");
+  await page.keyboard.type("// was");
+  assert.equal(await getEditor(page).innerText(), "  // was");
+  await fixture.cluster.api.deleteArena(await page.evaluate(() => arena.id));
+  await waitForStatus(page, "Closed");
+  await runProgram(page, "await arena.waitForTick();", "no longer connected");
+  assert.ok(await page.getByRole("button", { name: "Stop" }).isDisabled());
+});
+
+test("the code panel opens with its layout after a first attempt during an outage", async (t) => {
+  const page = await (await createStudent(t)).openTab();
+  await page.route(/assets/, (route) => route.abort());
+  await clickButton(page, "Code");
+  await page.locator("#toasts p").waitFor();
+  await page.unrouteAll();
+  await clickButton(page, "Code");
+  await getEditor(page).waitFor();
+  assert.equal(
+    await page.locator("#code-panel").evaluate((panel) => getComputedStyle(panel).display),
+    "flex",
+  );
+  assert.equal(await runProgram(page, "console.log(1);"), "1\nFinished.");
+});

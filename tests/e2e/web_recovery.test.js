@@ -1,0 +1,82 @@
+import assert from "node:assert/strict";
+import { createHmac, randomBytes } from "node:crypto";
+import { appendFile, rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Api } from "tickarena";
+import {
+  clickButton,
+  createProfile,
+  launchBrowser,
+  waitForStatus,
+  waitForText,
+} from "./browser.js";
+import { isSequencer, startCluster, waitUntil } from "./cluster.js";
+
+/** Each test damages its cluster, so they share none. */
+async function startClusterAndProfile(t) {
+  const [cluster, browser] = await Promise.all([startCluster(), launchBrowser()]);
+  const openPage = await createProfile(t, browser, { viewport: { width: 800, height: 500 } });
+  t.after(() => Promise.all([browser.close(), cluster.stop()]));
+  return { cluster, openPage };
+}
+
+function signToken(claims, key) {
+  const text = [{ alg: "HS256", typ: "JWT" }, claims]
+    .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
+    .join(".");
+  return `${text}.${createHmac("sha256", key).update(text).digest("base64url")}`;
+}
+
+test("a tab with a valid link replaces an identity whose key was deleted", async (t) => {
+  const { cluster, openPage } = await startClusterAndProfile(t);
+  const { id } = await cluster.createArena({ kind: "empty" });
+  const reloadKeys = () =>
+    cluster.signalNodes(({ name }) => /^(gateway|router)/.test(name), "SIGHUP");
+  const [keyPath, key] = [join(cluster.directory, "token.key"), randomBytes(32).toString("hex")];
+  // As with a sign-in service, this key verifies the link, and another one signs the identity.
+  await appendFile(keyPath, `\n${key}\n`);
+  reloadKeys();
+  const { aud, exp } = JSON.parse(
+    Buffer.from(cluster.api.endpoint.token.split(".")[1], "base64url"),
+  );
+  const token = signToken({ aud, exp, role: "teacher", sub: "teacher-1", arena: id }, key);
+  await waitUntil(() => new Api({ baseUrl: cluster.url, token }).getArena(id).catch(() => false));
+  const page = await openPage(`${cluster.url}/#token=${token}`);
+  await waitForStatus(page, "Live");
+  const getIdentity = () => page.evaluate(() => [arena.participantId, arena.identityToken]);
+  const [participantId, identityToken] = await getIdentity();
+
+  await writeFile(keyPath, `${key}\n`);
+  await Promise.all([page.waitForEvent("load"), reloadKeys()]);
+  await waitForStatus(page, "Live");
+  const identity = await getIdentity();
+  assert.equal(identity[0], participantId);
+  assert.notEqual(identity[1], identityToken);
+});
+
+test("an open page recovers from a restore, without the state of the lost ticks", async (t) => {
+  const { cluster, openPage } = await startClusterAndProfile(t);
+  const { id, teacher } = await cluster.createArena({ kind: "empty" });
+  const backupDirectory = join(cluster.directory, "backup");
+  await cluster.runCommand("backup", backupDirectory);
+  const page = await openPage(teacher);
+  await waitForStatus(page, "Live");
+  const waitForPreset = (preset) =>
+    waitUntil(async () => (await page.locator("#permissions").inputValue()) === preset);
+  await cluster.runCommand("arena", "permissions", `${id}`, "--drive-only");
+  await waitForPreset("drive");
+
+  cluster.signalNodes(isSequencer, "SIGSTOP");
+  for (const { name } of cluster.nodes.filter(isSequencer)) {
+    await rm(join(cluster.directory, name, "data"), { recursive: true, maxRetries: 5 });
+  }
+  cluster.signalNodes(isSequencer, "SIGKILL");
+  await waitForText(page, "no longer exists");
+  await cluster.runCommand("wait");
+  await cluster.runCommand("restore", backupDirectory);
+  await waitForStatus(page, "Live");
+  await waitForPreset("scene");
+  await clickButton(page, "Pause");
+  await waitForText(page, "Paused by the teacher");
+});

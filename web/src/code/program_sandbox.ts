@@ -1,0 +1,82 @@
+import { createElement } from "../dom";
+import workerUrl from "./program_worker.ts?worker&url";
+import type { PageMessage, WorkerMessage } from "./protocol";
+
+const HEARTBEAT_INTERVAL_MS = 1000;
+/** Heartbeats are counted, not timed, so that a frozen or throttled page reports no crash. */
+const MISSED_HEARTBEAT_COUNT_MAX = 8;
+const START_FAILURE_TEXT = "The program could not be started. Try again.";
+
+/**
+ * The worker of one program, in a sandboxed frame. The frame's opaque origin has no storage, and
+ * Chromium gives it a separate process, so that the page survives a program that exhausts its memory.
+ */
+export class ProgramSandbox {
+  private readonly frame = createElement("iframe", { src: "program_frame.html", hidden: true });
+  private readonly workerChannel = new MessageChannel();
+  private readonly heartbeatChannel = new MessageChannel();
+  private heartbeatTimer?: ReturnType<typeof setInterval>;
+  private isTerminated = false;
+
+  constructor(
+    onMessage: (message: WorkerMessage) => void,
+    private readonly onFailure: (text: string) => void,
+  ) {
+    this.workerChannel.port1.onmessage = ({ data }: MessageEvent<WorkerMessage>) =>
+      this.isTerminated || onMessage(data);
+    this.startWorker().catch(() => this.reportFailure(START_FAILURE_TEXT));
+  }
+
+  /** Messages are queued until the worker has started. */
+  sendMessage(message: PageMessage): void {
+    this.workerChannel.port1.postMessage(message);
+  }
+
+  terminateWorker(): void {
+    this.isTerminated = true;
+    clearInterval(this.heartbeatTimer);
+    this.workerChannel.port1.close();
+    this.heartbeatChannel.port1.close();
+    this.frame.remove();
+  }
+
+  private reportFailure(text: string): void {
+    if (!this.isTerminated) {
+      this.onFailure(text);
+    }
+  }
+
+  private async startWorker(): Promise<void> {
+    // The frame has no network access.
+    const response = await fetch(workerUrl);
+    const script = await response.text();
+    if (!response.ok || this.isTerminated) {
+      return this.reportFailure(START_FAILURE_TEXT);
+    }
+    this.frame.sandbox.add("allow-scripts");
+    await new Promise((resolve) => (document.body.appendChild(this.frame).onload = resolve));
+    const ports = [this.workerChannel.port2, this.heartbeatChannel.port2];
+    this.frame.contentWindow?.postMessage(script, "*", ports);
+    this.startHeartbeats();
+  }
+
+  /** No event reports the crash of a frame. Its own thread answers while the program computes. */
+  private startHeartbeats(): void {
+    const port = this.heartbeatChannel.port1;
+    let missedCount = 0;
+    let failureText = START_FAILURE_TEXT;
+    port.onmessage = ({ data: isRunning }: MessageEvent<boolean>) => {
+      missedCount = 0;
+      failureText = "The program crashed. It has probably run out of memory.";
+      if (!isRunning) {
+        this.reportFailure(START_FAILURE_TEXT);
+      }
+    };
+    const sendHeartbeat = () =>
+      missedCount++ < MISSED_HEARTBEAT_COUNT_MAX
+        ? port.postMessage(null)
+        : this.reportFailure(failureText);
+    sendHeartbeat();
+    this.heartbeatTimer = setInterval(sendHeartbeat, HEARTBEAT_INTERVAL_MS);
+  }
+}
