@@ -37,6 +37,9 @@ constexpr Duration kWarningInterval = 1s;
 /// connection and discards output. Beyond this time or count, it is released at once.
 constexpr Duration kCloseTimeout = 5s;
 constexpr size_t kClosingStreamCountMax = 256;
+/// The timeout repeats while accepted output has not reached the kernel, for longer than an HTTP
+/// response may stall.
+constexpr uint8_t kCloseExtensionCountMax = 11;
 /// The kernel lowers it to net.core.somaxconn.
 constexpr int kListenBacklog = 65'535;
 
@@ -340,7 +343,12 @@ Instant SocketStreams::expire_streams(std::deque<Timeout>& timeouts, Instant now
       if (timeout.deadline > now) {
         return timeout.deadline;
       }
-      end_stream(*stream, asio::error::timed_out);
+      if (is_open && !stream->unsent_ciphertext.empty() && !stream->has_write_failed &&
+          stream->close_extension_count++ < kCloseExtensionCountMax) {
+        timeouts.push_back({now + kCloseTimeout, timeout.stream_id});
+      } else {
+        end_stream(*stream, asio::error::timed_out);
+      }
     }
   }
   return kNever;

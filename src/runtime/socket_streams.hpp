@@ -58,6 +58,7 @@ class SocketStreams final : public Poller {
     /// Shared with the handshake thread that advances it, during which the stream is not read.
     std::shared_ptr<TlsSession> tls;
     Bytes unsent_ciphertext;
+    uint8_t close_extension_count = 0;
     std::optional<Reactor::Socket> socket;
     /// Until a connect() has its `socket`.
     std::shared_ptr<TcpDial> dial;

@@ -118,6 +118,21 @@ TEST_P(StreamTest, CloseDeliversAcceptedBytesDespiteUnreadInput) {
   EXPECT_EQ(loopback.get_server().close_reason, std::nullopt);
 }
 
+TEST_P(StreamTest, CloseDeliversAcceptedBytesToAPeerThatPauses) {
+  ASSERT_TRUE(loopback.connect());
+  loopback.environment.set_reading(loopback.client_id, false);
+  const Bytes data = make_counting_bytes(16 << 20);
+  loopback.server.send(loopback.server_id, data);
+  loopback.runtime->run_until({}, 1s);
+  const size_t accepted_size = data.size() - loopback.get_server().unsent.size();
+  loopback.environment.close(loopback.server_id);
+  loopback.runtime->run_until({}, 6s);
+
+  loopback.environment.set_reading(loopback.client_id, true);
+  ASSERT_TRUE(loopback.run_until([&] { return !loopback.get_client().is_open; }));
+  EXPECT_EQ(loopback.get_client().received.size(), accepted_size);
+}
+
 TEST_P(StreamTest, FailedWriteEndsAStreamThatIsNotRead) {
   ASSERT_TRUE(loopback.connect());
   loopback.environment.set_reading(loopback.server_id, false);
