@@ -9,6 +9,10 @@ namespace {
 /// The longest time for which a frame waits for those of other tasks.
 constexpr Duration kFlushDelayMax = 400us;
 
+/// Retained frames are sent only while less than this waits for a router. Those of all arenas could
+/// overflow its link, again after each reconnection.
+constexpr size_t kBacklogBytesMax = size_t{16} << 20;
+
 }  // namespace
 
 pb::FrameDeliveries& RouterOutbox::get_deliveries(NodeId router_id) {
@@ -28,6 +32,16 @@ void RouterOutbox::send_snapshot(NodeId router_id, const ReplicaKey& key, ByteVi
   network_.send(router_id, Channel::kFrame, message, Lane::kBulk);
 }
 
+bool RouterOutbox::reserve_backlog(NodeId router_id, size_t size_bytes) {
+  size_t& reserved_bytes = backlog_bytes_[router_id];
+  if (network_.get_queued_bytes(router_id, Lane::kLive) + reserved_bytes + size_bytes >
+      kBacklogBytesMax) {
+    return false;
+  }
+  reserved_bytes += size_bytes;
+  return true;
+}
+
 Instant RouterOutbox::poll(Instant now, bool expects_frames) {
   if (!has_deliveries_) {
     return kNever;
@@ -38,6 +52,7 @@ Instant RouterOutbox::poll(Instant now, bool expects_frames) {
   }
   has_deliveries_ = false;
   flush_deadline_ = kNever;
+  backlog_bytes_.clear();
   for (auto& [router_id, message] : messages_) {
     const pb::FrameDeliveries& deliveries = message.deliveries();
     if (!deliveries.frames().empty() || !deliveries.ended_subscriptions().empty()) {
@@ -52,7 +67,15 @@ Instant RouterOutbox::poll(Instant now, bool expects_frames) {
 void FramePublisher::subscribe(NodeId router_id, Tick next_tick) {
   unsubscribe(router_id);
   subscriptions_.push_back({router_id, next_tick});
-  ring_.visit_outputs(next_tick, [&](const TickOutput& output) { send_frame(router_id, output); });
+  size_t size_bytes = 0;
+  Tick newest_tick = next_tick;
+  ring_.visit_outputs(next_tick, [&](const TickOutput& output) {
+    size_bytes += output.frame.size();
+    newest_tick = output.tick;
+  });
+  // After a gap, the router gives its viewers a snapshot, which it verifies with the newest frame.
+  ring_.visit_outputs(outbox_.reserve_backlog(router_id, size_bytes) ? next_tick : newest_tick,
+                      [&](const TickOutput& output) { send_frame(router_id, output); });
 }
 
 void FramePublisher::unsubscribe(NodeId router_id) {

@@ -21,6 +21,8 @@ class RouterOutbox {
   pb::FrameDeliveries& get_deliveries(NodeId router_id);
   void add_ended_subscription(NodeId router_id, const ReplicaKey& key);
   void send_snapshot(NodeId router_id, const ReplicaKey& key, ByteView snapshot);
+  /// Returns false if the link to `router_id` has no room for `size_bytes` of retained frames.
+  [[nodiscard]] bool reserve_backlog(NodeId router_id, size_t size_bytes);
   void remove_router(NodeId router_id) { messages_.erase(router_id); }
   /// Sends what has been collected. If `expects_frames`, it waits a little for those instead,
   /// because a write costs both ends as much as dozens of frames. Returns the next deadline.
@@ -29,6 +31,8 @@ class RouterOutbox {
  private:
   PeerNetwork& network_;
   std::map<NodeId, pb::FrameMessage> messages_;
+  /// Reserved since the last flush.
+  std::map<NodeId, size_t> backlog_bytes_;
   bool has_deliveries_ = false;
   Instant flush_deadline_ = kNever;
 };
@@ -38,7 +42,8 @@ class FramePublisher {
  public:
   FramePublisher(RouterOutbox& outbox, const ReplicaKey& key) : outbox_(outbox), key_(key) {}
 
-  /// Sends the retained frames from `next_tick` on, and then each published one.
+  /// Sends the retained frames from `next_tick` on, or only the newest if the link has no room, and
+  /// then each published one.
   void subscribe(NodeId router_id, Tick next_tick);
   void unsubscribe(NodeId router_id);
   void end_subscriptions();

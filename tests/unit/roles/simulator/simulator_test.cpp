@@ -1,9 +1,10 @@
 #include "roles/simulator/simulator.hpp"
-#include "base/coverage.hpp"
 
 #include <gmock/gmock.h>
 
+#include "base/coverage.hpp"
 #include "fake_peers.hpp"
+#include "roles/simulator/frame_publisher.hpp"
 #include "roles/simulator/rover_sensor.hpp"
 #include "support/simulation.hpp"
 
@@ -238,6 +239,25 @@ TEST_F(SimulatorRole, LateSubscriberGetsRingAndMatchingSnapshot) {
   EXPECT_EQ(
       view::View::load_snapshot(router_->received.snapshots(0).snapshot()).value().get_header(),
       view::parse_frame_header(get_log().arena.get_record({200}).frame).value());
+}
+
+TEST_F(SimulatorRole, RetainedFramesOfAllArenasFitInTheLinkOfAResubscribingRouter) {
+  RouterOutbox outbox(start_peer(simulation_.add_machine("publisher"), NodeId{30}));
+  const Bytes frame(8'000, 'x');
+  const NodeId router_id{20};
+  constexpr int kArenaCount = 100;
+  for (int index = 1; index <= kArenaCount; ++index) {
+    FramePublisher publisher(outbox, {.arena_id = make_arena_id(kTestPartitionId, index)});
+    for (const Tick tick : make_ticks(1, OutputRing::kSize)) {
+      publisher.publish_frame(
+          {.tick = tick, .frame = tick.value == OutputRing::kSize ? ByteView("newest") : frame});
+    }
+    publisher.subscribe(router_id, Tick{1});
+  }
+  const pb::FrameDeliveries& deliveries = outbox.get_deliveries(router_id);
+  EXPECT_LT(deliveries.ByteSizeLong(), size_t{32} << 20);
+  EXPECT_EQ(std::ranges::count(deliveries.frames(), "newest", &pb::ReplicaFrame::frame),
+            kArenaCount);
 }
 
 TEST_F(SimulatorRole, RebuiltReplicaOfStalledArenaServesSnapshot) {
