@@ -13,10 +13,20 @@ constexpr uint64_t kStepTickCount = 8;
 
 }  // namespace
 
-BoundedReplay::BoundedReplay(Tick last_tick, uint64_t work_max)
-    : last_tick_(last_tick), work_max_(work_max), replayer_([this](const world::World& world) {
-        work_ += 1 + world.get_engine().get_moved_bodies().size() +
-                 get_logged_commands(page_, world.get_tick()).size();
+BoundedReplay::BoundedReplay(Tick last_tick, uint64_t work_max, Replayer::TickObserver observer)
+    : last_tick_(last_tick),
+      work_max_(work_max),
+      replayer_([this, observer = std::move(observer)](const world::World& world) {
+        const size_t command_count = get_logged_commands(page_, world.get_tick()).size();
+        // A paused world still lists the bodies of its last step.
+        work_ +=
+            1 +
+            (world.is_idle() && command_count == 0 ? 0
+                                                   : world.get_engine().get_moved_bodies().size()) +
+            command_count;
+        if (observer) {
+          observer(world);
+        }
       }) {}
 
 void BoundedReplay::set_page(pb::HistoryPage page) {

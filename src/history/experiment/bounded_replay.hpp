@@ -9,12 +9,16 @@ namespace tickarena {
 /// The work of a tick is 1, plus its awake bodies, plus its commands. This much takes a few minutes
 /// of one core.
 inline constexpr uint64_t kReplayWorkMax = 300'000'000;
+/// Four hours with 5,000 awake bodies and 300 students. A fork or save may need all of an import's
+/// work, if its arena has no checkpoints.
+inline constexpr uint64_t kExperimentWorkMax = 4'500'000'000;
 
 /// A replay on a server: it runs in short slices, and refuses to exceed a limit on its work.
 class BoundedReplay {
  public:
   /// Stops after `last_tick`.
-  explicit BoundedReplay(Tick last_tick, uint64_t work_max = kReplayWorkMax);
+  explicit BoundedReplay(Tick last_tick, uint64_t work_max = kReplayWorkMax,
+                         Replayer::TickObserver observer = {});
   BoundedReplay(const BoundedReplay&) = delete;
   BoundedReplay& operator=(const BoundedReplay&) = delete;
 
@@ -27,6 +31,7 @@ class BoundedReplay {
   [[nodiscard]] bool is_complete() const {
     return find_world() != nullptr && replayer_.get_tick() >= last_tick_;
   }
+  [[nodiscard]] uint64_t get_work() const { return work_; }
   /// Null before the first slice.
   [[nodiscard]] const world::World* find_world() const { return replayer_.find_world(); }
 

@@ -35,7 +35,41 @@ std::optional<pb::UploadBlobRequest> ExperimentImporter::take_blob() {
   }
   pb::UploadBlobRequest blob = std::move(blobs_.front());
   blobs_.pop_front();
+  if (blob.name() != get_start_name({}, {record_.first_tick()})) {
+    attach_observations(blob);
+  }
   return blob;
+}
+
+void ExperimentImporter::observe_tick(const world::World& world) {
+  if (!start_state_.empty()) {
+    engine_version_ = world::read_engine_version(std::exchange(start_state_, {}));
+  }
+  if (const physics::EngineVersion version = world.get_engine().get_version();
+      version != engine_version_) {
+    pb::EngineUpgrade& upgrade = upgrades_.emplace_back();
+    upgrade.set_tick(world.get_tick().value);
+    upgrade.set_previous_version(std::exchange(engine_version_, version));
+  }
+  if (replay_->get_work() >= checkpoint_work_ + limits_.checkpoint_interval_work) {
+    checkpoint_work_ = replay_->get_work();
+    Bytes checkpoint;
+    world.save(checkpoint);
+    checkpoint_frames_.emplace_back(world.get_tick(), compress_blob(checkpoint));
+  }
+}
+
+void ExperimentImporter::attach_observations(pb::UploadBlobRequest& segment) {
+  const uint64_t end_tick =
+      segment.next_segment_first_tick() != 0 ? segment.next_segment_first_tick() : UINT64_MAX;
+  for (; !upgrades_.empty() && upgrades_.front().tick() < end_tick; upgrades_.pop_front()) {
+    *segment.add_engine_upgrades() = upgrades_.front();
+  }
+  for (; !checkpoint_frames_.empty() && checkpoint_frames_.front().first.value < end_tick;
+       checkpoint_frames_.pop_front()) {
+    segment.set_checkpoint_tick(checkpoint_frames_.front().first.value);
+    segment.set_checkpoint_frame(std::move(checkpoint_frames_.front().second));
+  }
 }
 
 double ExperimentImporter::get_progress() const {
@@ -68,7 +102,8 @@ Result<void> ExperimentImporter::read_header() {
   record_.add_segment_first_ticks(header->first_tick());
   record_.mutable_tail()->set_first_tick(header->verified_tick() + 1);
   chunk_.set_first_tick(header->first_tick());
-  replay_.emplace(Tick{header->verified_tick()}, limits_.work_max);
+  replay_.emplace(Tick{header->verified_tick()}, limits_.work_max,
+                  std::bind_front(&ExperimentImporter::observe_tick, this));
   record_.set_last_experiment_id(1);
   pb::Experiment& experiment = *record_.add_experiments();
   experiment.set_experiment_id(1);
@@ -91,7 +126,8 @@ Result<void> ExperimentImporter::convert_page() {
         fmt::format("import-{:016x}", reader_.get_checksum()));
     pb::UploadBlobRequest& blob = blobs_.emplace_back();
     blob.set_name(get_start_name({}, first_tick));
-    blob.set_frame(compress_blob(first_tick == Tick{1} ? page->scene() : page->checkpoint()));
+    start_state_ = first_tick == Tick{1} ? page->scene() : page->checkpoint();
+    blob.set_frame(compress_blob(start_state_));
   }
   pb::LoggedTick tick;
   for (const uint64_t state_hash : page->state_hashes()) {

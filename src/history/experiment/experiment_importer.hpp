@@ -18,8 +18,9 @@ struct ImportLimits {
   uint64_t content_bytes_max = uint64_t{8} << 30;
   /// 4 hours.
   uint64_t tick_count_max = 864'000;
-  /// That long with 5,000 awake bodies and 300 students.
-  uint64_t work_max = 4'500'000'000;
+  uint64_t work_max = kExperimentWorkMax;
+  /// The work between two checkpoints: a few seconds, as between those that a live arena keeps.
+  uint64_t checkpoint_interval_work = 40'000'000;
   /// A slice cannot end within a tick. A sequencer admits 2,048 new and 2,048 scheduled commands.
   int tick_command_count_max = 16'384;
 };
@@ -55,6 +56,9 @@ class ExperimentImporter {
   Result<void> read_header();
   Result<void> convert_page();
   void write_segment();
+  void observe_tick(const world::World& world);
+  /// Moves what was observed in the ticks of `segment` into it.
+  void attach_observations(pb::UploadBlobRequest& segment);
 
   ImportLimits limits_;
   Bytes input_;
@@ -70,6 +74,13 @@ class ExperimentImporter {
   /// At the end of the previous segment.
   uint64_t segment_state_hash_ = 0;
   std::deque<pb::UploadBlobRequest> blobs_;
+  /// Held until the replay has validated it.
+  Bytes start_state_;
+  physics::EngineVersion engine_version_ = 0;
+  uint64_t checkpoint_work_ = 0;
+  /// Of the replayed ticks whose segments have not been taken.
+  std::deque<pb::EngineUpgrade> upgrades_;
+  std::deque<std::pair<Tick, Bytes>> checkpoint_frames_;
 };
 
 }  // namespace tickarena

@@ -22,7 +22,7 @@ bool is_ascending(const Elements& elements, GetTick get_tick, uint64_t& tick, ui
 bool has_consistent_ticks(const pb::ArenaRecord& arena) {
   const uint64_t verified_tick = get_verified_tick(arena).value;
   uint64_t segment_tick = 0;
-  uint64_t checkpoint_tick = arena.first_tick() - 1;
+  uint64_t checkpoint_tick = 0;
   uint64_t scheduled_tick = get_committed_tick(arena).value;
   const auto& segments = arena.segment_first_ticks();
   return arena.first_tick() != 0 && arena.first_tick() <= verified_tick + 1 &&
@@ -30,6 +30,7 @@ bool has_consistent_ticks(const pb::ArenaRecord& arena) {
          is_ascending(segments, std::identity(), segment_tick, arena.tail().first_tick() - 1) &&
          is_ascending(arena.kept_checkpoints(), &pb::CheckpointRecord::tick, checkpoint_tick,
                       verified_tick) &&
+         (arena.checkpoints().empty() || arena.checkpoints(0).tick() >= arena.first_tick()) &&
          is_ascending(arena.checkpoints(), &pb::CheckpointRecord::tick, checkpoint_tick,
                       get_committed_tick(arena).value) &&
          is_ascending(arena.scheduled_ticks(), &pb::LoggedTick::tick, scheduled_tick, INT64_MAX) &&

@@ -15,10 +15,15 @@ std::vector<std::string> list_all_blobs(const pb::ArenaRecord& arena) {
   for (const uint64_t first_tick : arena.segment_first_ticks()) {
     names.push_back(get_segment_name(arena_id, {first_tick}));
   }
+  const auto history_blob_count = std::ssize(names);
   for (const auto* checkpoints : {&arena.kept_checkpoints(), &arena.checkpoints()}) {
     for (const pb::CheckpointRecord& checkpoint : *checkpoints) {
       names.push_back(get_checkpoint_name(arena_id, {checkpoint.tick()}));
     }
+  }
+  // An import gets checkpoints while its last segment is missing, and missing blobs come last.
+  if (arena.properties().is_imported()) {
+    std::ranges::rotate(names, names.begin() + history_blob_count);
   }
   return names;
 }
@@ -57,7 +62,8 @@ std::vector<Tick> get_start_ticks(const pb::ArenaRecord& arena) {
 }
 
 bool can_trim_at(const pb::ArenaRecord& arena, Tick tick) {
-  return !std::ranges::binary_search(get_start_ticks(arena), tick.next()) &&
+  return !arena.properties().is_imported() && tick.value >= arena.first_tick() &&
+         !std::ranges::binary_search(get_start_ticks(arena), tick.next()) &&
          std::ranges::count(arena.retired_start_ticks(), tick.next().value) == 0;
 }
 
@@ -99,6 +105,10 @@ void record_uploaded_blob(pb::ArenaRecord& arena, const pb::UploadBlobRequest& u
   }
   arena.set_command_count(arena.command_count() + upload.command_count());
   arena.set_uploaded_state_hash(upload.state_hash());
+  arena.mutable_engine_upgrades()->MergeFrom(upload.engine_upgrades());
+  if (upload.checkpoint_tick() != 0) {
+    arena.add_kept_checkpoints()->set_tick(upload.checkpoint_tick());
+  }
 }
 
 Bytes serialize_arena_record(const pb::ArenaRecord& arena, uint32_t format_version) {

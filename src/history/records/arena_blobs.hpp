@@ -31,9 +31,9 @@ inline constexpr uint32_t kPartitionFormatVersion = 2;
 
 /// Returns the ticks that have a start blob, in ascending order.
 [[nodiscard]] std::vector<Tick> get_start_ticks(const pb::ArenaRecord& arena);
-/// False if an experiment starts, or started, right after the checkpoint of `tick`. A trim would
-/// give that start blob another content, since a rebuild needs the replica's checkpoint and not
-/// only the world's.
+/// False for an import, if `tick` is trimmed already, or if an experiment starts, or started, right
+/// after the checkpoint of `tick`. A trim would give that start blob another content, since a
+/// rebuild needs the replica's checkpoint and not only the world's.
 [[nodiscard]] bool can_trim_at(const pb::ArenaRecord& arena, Tick tick);
 /// Records that an experiment that began at `first_tick` was deleted.
 void retire_start_tick(pb::ArenaRecord& arena, Tick first_tick);

@@ -95,4 +95,19 @@ void drop_unused_segments(pb::ArenaRecord& arena) {
   first_ticks.Truncate(kept_count);
 }
 
+void drop_unused_checkpoints(pb::ArenaRecord& arena) {
+  const auto is_unused = [&](const pb::CheckpointRecord& checkpoint) {
+    return checkpoint.tick() < arena.first_tick() &&
+           std::ranges::none_of(
+               arena.experiments(),
+               [&](const pb::Experiment& experiment) {
+                 return experiment.first_tick() <= checkpoint.tick() &&
+                        checkpoint.tick() < experiment.last_tick();
+               });
+  };
+  auto& checkpoints = *arena.mutable_kept_checkpoints();
+  checkpoints.erase(std::remove_if(checkpoints.begin(), checkpoints.end(), is_unused),
+                    checkpoints.end());
+}
+
 }  // namespace tickarena

@@ -19,5 +19,7 @@ Result<pb::Experiment> change_experiments(pb::ArenaRecord& arena, const pb::Cont
 
 /// Drops the segments that end before the arena's first_tick and that no experiment overlaps.
 void drop_unused_segments(pb::ArenaRecord& arena);
+/// Drops the kept checkpoints before the arena's first_tick that lie in no experiment.
+void drop_unused_checkpoints(pb::ArenaRecord& arena);
 
 }  // namespace tickarena

@@ -17,6 +17,8 @@ constexpr size_t kPendingWriteCountMax = 64;
 constexpr size_t kDeferredRequestCountMax = 65'536;
 /// An import or restore that has not uploaded all blobs after this time is deleted.
 constexpr std::chrono::seconds kIncompleteArenaRetention = 24h;
+/// A checkpoint that could not be read is not used for a trim during this time.
+constexpr Duration kTrimRetryDelay = 5min;
 
 }  // namespace
 
@@ -96,6 +98,7 @@ void ArenaArchiver::sweep_arenas() {
     load_arena({blob.arena_id()});
   }
   const Instant now = context_.node.environment.get_time();
+  std::erase_if(trim_retry_times_, [&](const auto& entry) { return now >= entry.second; });
   const ArenaRecords& arenas = context_.state.get_arenas();
   auto position = arenas.upper_bound(swept_resident_id_);
   for (int count = 0;
@@ -128,7 +131,16 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
   const bool lacks_blobs = arena.missing_blob_count() != 0 ||
                            !describe_lost_blobs(context_.state, context_.blobs, arena_id).empty();
   if (lacks_blobs && !is_expired(arena)) {
+    if (arena.missing_blob_count() != 0) {
+      spdlog::warn("arena {} is an unfinished import or restore; repeat that, or delete the arena",
+                   arena_id);
+      use_times_.erase(arena_id);
+    }
     return;
+  }
+  if (is_expired(arena)) {
+    spdlog::info("arena {} is deleted, because it was last used at unix_s={}", arena_id,
+                 arena.used_at_unix_s());
   }
   record_coverage("sequencer.archival");
   use_times_.erase(arena_id);
@@ -141,15 +153,15 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
 
 void ArenaArchiver::sweep_archived_arenas() {
   const std::chrono::seconds retention = context_.node.options.arena_retention;
-  if (retention == 0s) {
+  if (retention == 0s && context_.node.options.history_retention_ticks == 0) {
     return;
   }
   int count = 0;
   const ArenaId after_arena_id = std::exchange(swept_archived_id_, {});
   context_.state.get_catalog().visit_arenas(after_arena_id, "", [&](const auto& arena) {
     const ArenaId arena_id{arena.description().arena_id()};
-    if (arena.description().experiment_count() == 0 &&
-        has_outlived(arena.used_at_unix_s(), retention)) {
+    if (is_trim_due(arena) || (retention != 0s && arena.description().experiment_count() == 0 &&
+                               has_outlived(arena.used_at_unix_s(), retention))) {
       // Only the record names the blobs to delete.
       load_arena(arena_id);
     }
@@ -165,7 +177,7 @@ bool ArenaArchiver::is_expired(const pb::ArenaRecord& arena) const {
     return has_outlived(arena.used_at_unix_s(), kIncompleteArenaRetention);
   }
   const std::chrono::seconds retention = context_.node.options.arena_retention;
-  return retention != 0s && arena.experiments().empty() &&
+  return retention != 0s && arena.experiments().empty() && arena.archival_count() != 0 &&
          arena.used_revision() == get_revision(arena) &&
          has_outlived(arena.used_at_unix_s(), retention);
 }
@@ -175,21 +187,38 @@ bool ArenaArchiver::has_outlived(int64_t used_at_unix_s, std::chrono::seconds pe
          used_at_unix_s;
 }
 
-void ArenaArchiver::trim_history(const pb::ArenaRecord& arena) {
+bool ArenaArchiver::is_trim_due(ArenaId arena_id, Tick tick, Tick verified_tick) const {
   const uint64_t tick_count = context_.node.options.history_retention_ticks;
-  if (tick_count == 0 || is_trimming_ || arena.missing_blob_count() != 0) {
+  return tick_count != 0 && tick.value + tick_count <= verified_tick.value &&
+         !trim_retry_times_.contains({arena_id, tick});
+}
+
+bool ArenaArchiver::is_trim_due(const pb::ArchivedArena& arena) const {
+  const pb::ArenaDescription& description = arena.description();
+  return is_trim_due({description.arena_id()},
+                     {std::max(arena.next_trim_tick(), description.first_tick())},
+                     {description.verified_tick()});
+}
+
+void ArenaArchiver::trim_history(const pb::ArenaRecord& arena) {
+  if (context_.node.options.history_retention_ticks == 0 || is_trimming_ ||
+      arena.missing_blob_count() != 0) {
     return;
   }
+  const ArenaId arena_id{arena.arena_id()};
   const auto& checkpoints = arena.kept_checkpoints();
-  const auto end = std::partition_point(checkpoints.begin(), checkpoints.end(), [&](const auto& c) {
-    return c.tick() + tick_count <= get_verified_tick(arena).value;
-  });
-  if (end == checkpoints.begin() || !can_trim_at(arena, {std::prev(end)->tick()})) {
+  const auto position =
+      std::find_if(checkpoints.rbegin(), checkpoints.rend(), [&](const pb::CheckpointRecord& kept) {
+        return is_trim_due(arena_id, {kept.tick()}, get_verified_tick(arena)) &&
+               can_trim_at(arena, {kept.tick()});
+      });
+  // While nothing commits, the same trim stays due.
+  if (position == checkpoints.rend() ||
+      std::ranges::any_of(context_.pending_records, &pb::ControlRecord::has_history_trim)) {
     return;
   }
   is_trimming_ = true;
-  const ArenaId arena_id{arena.arena_id()};
-  const pb::CheckpointRecord& checkpoint = *std::prev(end);
+  const pb::CheckpointRecord& checkpoint = *position;
   context_.blobs.read_frame(
       get_checkpoint_name(arena_id, {checkpoint.tick()}),
       [this, token = lifetime_.get_token(), arena_id, checkpoint](Result<Bytes> frame) {
@@ -201,6 +230,9 @@ void ArenaArchiver::trim_history(const pb::ArenaRecord& arena) {
           pb::HistoryTrim& trim = *context_.add_record(arena_id).mutable_history_trim();
           *trim.mutable_checkpoint() = checkpoint;
           trim.set_frame(std::move(*frame));
+        } else {
+          trim_retry_times_[{arena_id, {checkpoint.tick()}}] =
+              context_.node.environment.get_time() + kTrimRetryDelay;
         }
       });
 }

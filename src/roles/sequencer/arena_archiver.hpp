@@ -36,6 +36,9 @@ class ArenaArchiver {
   void sweep_archived_arenas();
   [[nodiscard]] bool is_expired(const pb::ArenaRecord& arena) const;
   [[nodiscard]] bool has_outlived(int64_t used_at_unix_s, std::chrono::seconds period) const;
+  /// Returns true if the history through `tick` is older than its retention.
+  [[nodiscard]] bool is_trim_due(ArenaId arena_id, Tick tick, Tick verified_tick) const;
+  [[nodiscard]] bool is_trim_due(const pb::ArchivedArena& arena) const;
   void trim_history(const pb::ArenaRecord& arena);
 
   LeaderContext& context_;
@@ -51,6 +54,8 @@ class ArenaArchiver {
   ArenaId swept_archived_id_;
   /// At most one checkpoint is read for a trim at a time.
   bool is_trimming_ = false;
+  /// Of the checkpoints that could not be read.
+  std::map<std::pair<ArenaId, Tick>, Instant> trim_retry_times_;
   Lifetime lifetime_;
 };
 

@@ -16,6 +16,16 @@ std::string_view get_restore_source(const pb::ArenaRecord& arena) {
   return key.substr(0, key.find(':'));
 }
 
+/// See ArchivedArena.next_trim_tick.
+Tick find_next_trim_tick(const pb::ArenaRecord& arena) {
+  for (const pb::CheckpointRecord& checkpoint : arena.kept_checkpoints()) {
+    if (can_trim_at(arena, {checkpoint.tick()})) {
+      return {checkpoint.tick()};
+    }
+  }
+  return get_verified_tick(arena);
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id) {
@@ -75,6 +85,10 @@ Result<pb::ArenaDescription> ArenaLifecycle::add_uploaded_blob(pb::UploadBlobReq
                         arena_id);
     }
     blobs_.write_frame(upload.name(), std::move(*upload.mutable_frame()));
+    if (upload.checkpoint_tick() != 0) {
+      blobs_.write_frame(get_checkpoint_name(arena_id, {upload.checkpoint_tick()}),
+                         std::move(*upload.mutable_checkpoint_frame()));
+    }
     record_uploaded_blob(*arena, upload);
     arena->set_change_count(arena->change_count() + 1);
     if (arena->missing_blob_count() == 0) {
@@ -108,7 +122,10 @@ void ArenaLifecycle::archive_arena(ArenaId arena_id, const pb::ArenaArchival& ar
     delete_arena(*arena);
     return;
   }
-  if (arena->used_revision() != archival.revision()) {
+  // Until its first archival, an arena has the time of the one host that created it.
+  const bool is_version_1 = table_.get_entry_version() == 1;
+  if (arena->used_revision() != archival.revision() ||
+      (!is_version_1 && arena->archival_count() == 0)) {
     arena->set_used_revision(archival.revision());
     arena->set_used_at_unix_s(archival.unix_s());
   }
@@ -123,6 +140,9 @@ void ArenaLifecycle::archive_arena(ArenaId arena_id, const pb::ArenaArchival& ar
   archived.set_archival_count(arena->archival_count());
   archived.set_blob_name_digest(digest);
   archived.set_used_at_unix_s(arena->used_at_unix_s());
+  if (!is_version_1) {
+    archived.set_next_trim_tick(find_next_trim_tick(*arena).value);
+  }
   table_.get_catalog().insert_arena(archived);
   // The entry's version, so that a replay of the WAL writes the bytes that other members hold.
   blobs_.write(record_name, serialize_arena_record(*arena, table_.get_entry_version()));
@@ -149,10 +169,18 @@ void ArenaLifecycle::trim_history(pb::ArenaRecord& arena, pb::HistoryTrim& trim)
   }
   record_coverage("sequencer.history_trimmed");
   const std::vector<std::string> previous_names = list_arena_blobs(arena);
-  checkpoints.erase(checkpoints.begin(), position + 1);
+  const bool is_version_1 = table_.get_entry_version() == 1;
+  // The trim has raised the revision, but is no use of the arena.
+  if (!is_version_1 && arena.used_revision() + 1 == get_revision(arena)) {
+    arena.set_used_revision(get_revision(arena));
+  }
+  if (is_version_1) {
+    checkpoints.erase(checkpoints.begin(), position + 1);
+  }
   arena.set_first_tick(trim.checkpoint().tick() + 1);
   arena.set_start_digest(trim.checkpoint().digest());
   drop_unused_segments(arena);
+  drop_unused_checkpoints(arena);
   blobs_.write_frame(get_start_name({arena.arena_id()}, {arena.first_tick()}),
                      std::move(*trim.mutable_frame()));
   remove_unused_blobs(arena, previous_names);
@@ -164,6 +192,7 @@ Result<pb::Experiment> ArenaLifecycle::apply_experiment_change(pb::ArenaRecord& 
     const std::vector<std::string> previous_names = list_arena_blobs(arena);
     Result<pb::Experiment> experiment = change_experiments(arena, record);
     drop_unused_segments(arena);
+    drop_unused_checkpoints(arena);
     remove_unused_blobs(arena, previous_names);
     return experiment;
   }

@@ -120,6 +120,19 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
   return {};
 }
 
+/// Describes an archived arena, or an unfinished import or restore.
+Result<pb::ArenaResponse> inspect_unloaded_arena(const PartitionState& state, ArenaId arena_id) {
+  pb::ArenaResponse response;
+  if (const auto archived = state.get_catalog().find_arena(arena_id)) {
+    *response.mutable_arena() = archived->description();
+  } else if (state.get_arenas().contains(arena_id)) {
+    *response.mutable_arena() = summarize_arena(state.get_arenas().at(arena_id));
+  } else {
+    return make_arena_not_found_error(arena_id);
+  }
+  return response;
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_not_leader_error(PartitionId partition_id) {
@@ -156,8 +169,9 @@ ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas
     : context_(context), live_arenas_(live_arenas), archiver_(archiver) {}
 
 void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
-  if (const ArenaId arena_id = get_arena_id(request);
-      !request.has_deletion() && !archiver_.use_arena(arena_id)) {
+  if (const ArenaId arena_id = get_arena_id(request); !request.has_deletion() &&
+                                                      !request.inspect().is_for_deletion() &&
+                                                      !archiver_.use_arena(arena_id)) {
     if (!archiver_.defer_request(arena_id, [this, request, responder]() mutable {
           handle_request(request, responder);
         })) {
@@ -188,6 +202,11 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
 
 Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                                           const ArenaResponder& responder) {
+  if (const pb::AccessChange& change = request.change_access().change();
+      change.has_command() || change.keeps_running()) {
+    TICKARENA_RETURN_IF_ERROR(
+        check_can_wake(context_.state, context_.blobs, get_arena_id(request)));
+  }
   pb::SequencerEntry entry;
   context_.set_entry_header(entry);
   TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
@@ -275,7 +294,9 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
   }
   const ArenaId arena_id = get_arena_id(request);
   const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
-  if (arena == nullptr) {
+  if (arena == nullptr && request.inspect().is_for_deletion()) {
+    responder.send(inspect_unloaded_arena(context_.state, arena_id));
+  } else if (arena == nullptr) {
     responder.send(context_.state.make_lookup_error(arena_id));
   } else if (request.has_inspect()) {
     const pb::InspectArenaRequest& inspect = request.inspect();

@@ -223,7 +223,7 @@ void read_base_state(PartitionBlobs& blobs, const pb::ArenaRecord& arena, Tick l
   candidates[0].second.set_tick(arena.first_tick() - 1);
   candidates[0].second.set_digest(arena.start_digest());
   const auto add_candidate = [&](const pb::CheckpointRecord& checkpoint) {
-    if (checkpoint.tick() <= last_tick.value) {
+    if (checkpoint.tick() >= arena.first_tick() && checkpoint.tick() <= last_tick.value) {
       auto& [name, state] = candidates.emplace_back();
       name = get_checkpoint_name(arena_id, {checkpoint.tick()});
       state.set_tick(checkpoint.tick());

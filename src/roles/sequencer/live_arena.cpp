@@ -114,7 +114,8 @@ void LiveArena::supervise(Instant now) {
   const ArenaId arena_id{arena_.arena_id()};
   const bool is_due = ++deadline_count_ % kSupervisionInterval == 0 || !arena_.is_awake() ||
                       verifier_.has_diverged_replica();
-  if (pending_change_ != PendingChange::kNone || !is_due) {
+  if (pending_change_ != PendingChange::kNone || !is_due ||
+      (!arena_.is_awake() && !check_can_wake(context_.state, context_.blobs, arena_id))) {
     return;
   }
   if (is_waiting_for_capacity()) {
@@ -143,8 +144,7 @@ bool LiveArena::is_trial_due(Instant now) const {
   const uint32_t doubling_count =
       std::clamp(arena_.suspension_count(), 1U, kTrialDelayDoublingCountMax + 1) - 1;
   return is_suspended_for_crashes(arena_) &&
-         now >= stopped_at_ + kTrialDelayMin * (1 << doubling_count) &&
-         check_can_wake(context_.state, context_.blobs, {arena_.arena_id()}).has_value();
+         now >= stopped_at_ + kTrialDelayMin * (1 << doubling_count);
 }
 
 bool LiveArena::is_waiting_for_capacity() const {

@@ -15,6 +15,9 @@ namespace {
 /// No tick closes while this many entries are uncommitted. That bounds the burst of ticks that
 /// follows a stalled disk or link.
 constexpr size_t kUncommittedEntryCountMax = 8;
+/// Further control records wait for the next entry, so that what gathered during a pause does not
+/// exceed the little disk space with which the log resumes.
+constexpr size_t kEntryRecordBytesMax = 256 << 10;
 
 }  // namespace
 
@@ -64,6 +67,7 @@ Instant PartitionLeader::poll(Instant now) {
     return deadline_;
   }
   get_roster_service().expire_queries(now);
+  drop_abandoned_openings();
   if (!is_entry_unproposed_ && uncommitted_indexes_.size() < kUncommittedEntryCountMax) {
     build_entry(now);
   }
@@ -72,6 +76,27 @@ Instant PartitionLeader::poll(Instant now) {
   }
   deadline_ = get_next_tick_deadline(context_.partition_id, deadline_, now);
   return deadline_;
+}
+
+SessionConnection* PartitionLeader::find_waiting_connection(
+    ArenaId arena_id, const pb::SessionOpening& opening) const {
+  SessionConnection* connection =
+      context_.node.connections.find({opening.gateway_node_id()}, opening.handle());
+  // The client may have left, and a restarted gateway may have reused the handle.
+  const bool is_waiting = connection != nullptr && connection->sessions == nullptr &&
+                          connection->arena_id == arena_id &&
+                          connection->session_id.value == opening.session_id() &&
+                          connection->epoch == opening.epoch();
+  return is_waiting ? connection : nullptr;
+}
+
+void PartitionLeader::drop_abandoned_openings() {
+  const auto is_abandoned = [&](const pb::ControlRecord& record) {
+    return record.has_session_opening() &&
+           find_waiting_connection({record.arena_id()}, record.session_opening()) == nullptr;
+  };
+  auto& records = context_.pending_records;
+  records.erase(std::remove_if(records.begin(), records.end(), is_abandoned), records.end());
 }
 
 void PartitionLeader::build_entry(Instant now) {
@@ -92,7 +117,13 @@ void PartitionLeader::build_entry(Instant now) {
       (position++)->second.add_update(entry_, now);
     }
   }
-  entry_.mutable_records()->Swap(&context_.pending_records);
+  auto& records = context_.pending_records;
+  auto end = records.begin();
+  for (size_t size_bytes = 0; end != records.end() && size_bytes < kEntryRecordBytesMax; ++end) {
+    size_bytes += end->ByteSizeLong();
+    entry_.add_records()->Swap(&*end);
+  }
+  records.erase(records.begin(), end);
   context_.set_entry_header(entry_);
   entry_.set_deadline_ns(to_nanoseconds(deadline_));
   is_entry_unproposed_ = !entry_.records().empty() || !entry_.updates().empty();
@@ -313,12 +344,8 @@ void PartitionLeader::on_access_changed(ArenaId arena_id, const pb::AccessChange
 
 void PartitionLeader::on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                                         const Result<ParticipantId>& participant_id) {
-  SessionConnection* connection =
-      context_.node.connections.find({opening.gateway_node_id()}, opening.handle());
-  // The client may have left, and a restarted gateway may have reused the handle.
-  if (connection == nullptr || connection->sessions != nullptr ||
-      connection->arena_id != arena_id || connection->session_id.value != opening.session_id() ||
-      connection->epoch != opening.epoch()) {
+  SessionConnection* connection = find_waiting_connection(arena_id, opening);
+  if (connection == nullptr) {
     return;
   }
   if (participant_id) {

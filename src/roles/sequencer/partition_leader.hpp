@@ -74,6 +74,10 @@ class PartitionLeader final : public StateObserver {
   [[nodiscard]] LiveArena& get_live_arena(ArenaId arena_id) {
     return *live_arena_index_.at(arena_id.value);
   }
+  [[nodiscard]] SessionConnection* find_waiting_connection(ArenaId arena_id,
+                                                           const pb::SessionOpening& opening) const;
+  /// Clients open one epoch after another while nothing commits, and wait only for the last.
+  void drop_abandoned_openings();
   void build_entry(Instant now);
   void propose_entry();
   /// Moves the live arenas into the generation that a restore has begun.

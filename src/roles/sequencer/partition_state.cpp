@@ -115,8 +115,10 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
     return;
   }
   const ArenaId arena_id{record.arena_id()};
-  pb::ArenaRecord* arena =
-      find_arena(arena_id) != nullptr ? table_.find_arena_to_change(arena_id) : nullptr;
+  const bool includes_incomplete = record.has_deletion() && table_.get_entry_version() >= 2;
+  pb::ArenaRecord* arena = includes_incomplete || find_arena(arena_id) != nullptr
+                               ? table_.find_arena_to_change(arena_id)
+                               : nullptr;
   if (arena != nullptr) {
     arena->set_change_count(arena->change_count() + 1);
   }

@@ -192,6 +192,9 @@ void HttpApi::load_arena(const std::shared_ptr<Call>& call) {
   }
   pb::ArenaRequest request;
   request.mutable_inspect()->set_arena_id(call->arena_id.value);
+  // A deletion is the remedy for a full disk or a lost record, with which no arena loads.
+  request.mutable_inspect()->set_is_for_deletion(call->route->method == "DELETE" &&
+                                                 call->route->path == "/v1/arenas/{id}");
   if (call->claims.arena_id) {
     pb::InspectArenaRequest& inspect = *request.mutable_inspect();
     inspect.mutable_caller()->set_subject(call->claims.subject);

@@ -82,8 +82,6 @@ void ImportJob::advance() {
   } else if (next_blob_) {
     pb::ArenaRequest request;
     pb::UploadBlobRequest& upload = *request.mutable_upload_blob() = *std::exchange(next_blob_, {});
-    has_stored_end_ = upload.name().find(".history.") != std::string::npos &&
-                      upload.next_segment_first_tick() == 0;
     upload.set_arena_id(arena_->arena_id());
     upload.set_name(arena_->next_blob_name());
     send_change(get_partition_id({arena_->arena_id()}), std::move(request));
@@ -143,20 +141,21 @@ void ImportJob::check_stored_end() {
   const auto conflict = make_error(
       ErrorCode::kConflict,
       "arena_id={} was imported from a file with the same beginning and another end", arena_id);
-  if (!arena_->next_blob_name().empty() || has_stored_end_) {
-    finish(arena_->next_blob_name().empty() ? Result<void>() : conflict);
+  if (!arena_->next_blob_name().empty()) {
+    finish(conflict);
     return;
   }
-  if (arena_->experiment_count() == 0) {
-    finish(make_error(ErrorCode::kConflict,
-                      "the file was imported as arena_id={}, whose experiment was deleted; delete "
-                      "that arena first",
-                      arena_id));
-    return;
-  }
+  // A concurrent import may have stored its own last segment first.
   const Tick last_tick = importer_.get_last_world().get_tick();
-  request_page(requester_, HistoryOrigin{arena_id}.make_request(last_tick),
+  request_page(requester_, HistoryOrigin{arena_id, 1}.make_request(last_tick),
                [=, this, self = shared_from_this()](const Result<Bytes>& bytes) {
+                 if (!bytes && bytes.error().code == ErrorCode::kNotFound) {
+                   finish(make_error(ErrorCode::kConflict,
+                                     "the file was imported as arena_id={}, whose experiment was "
+                                     "deleted; delete that arena first",
+                                     arena_id));
+                   return;
+                 }
                  finish(bytes.and_then([&](ByteView page) { return parse_page(page, last_tick); })
                             .and_then([&](const pb::HistoryPage& page) {
                               return find_logged_hash(page, last_tick) ==

@@ -60,8 +60,6 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
   bool is_reading_ = false;
   bool has_whole_file_ = false;
   bool is_step_running_ = false;
-  /// This job, and not an earlier one, has sent the last segment.
-  bool has_stored_end_ = false;
   bool is_finished_ = false;
 };
 

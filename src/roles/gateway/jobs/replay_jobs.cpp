@@ -1,20 +1,19 @@
 #include "roles/gateway/jobs/replay_jobs.hpp"
 
 #include "base/compression.hpp"
-#include "history/experiment/bounded_replay.hpp"
 
 namespace tickarena {
 
 struct ReplayJobs::Replay {
   Replay(UsageLease lease, HistoryOrigin source, Tick tick, bool needs_events, WorldReader read,
-         ResultCallback<Bytes> callback)
+         ResultCallback<Bytes> callback, uint64_t work_max)
       : lease(std::move(lease)),
         source(source),
         tick(tick),
         first_tick_max(needs_events ? tick : tick.next()),
         read(std::move(read)),
         callback(std::move(callback)),
-        replay(tick) {}
+        replay(tick, work_max) {}
 
   /// Returns the result of `read` once the replay is complete, and until then nothing.
   Result<Bytes> run_slice(ByteView page) {
@@ -44,18 +43,20 @@ void ReplayJobs::compute_checkpoint(const TokenClaims& caller, HistoryOrigin sou
     world.save(checkpoint);
     return compresses ? compress_blob(checkpoint) : checkpoint;
   };
-  read_world(caller, source, tick, /*needs_events=*/false, save_checkpoint, std::move(callback));
+  read_world(caller, source, tick, /*needs_events=*/false, save_checkpoint, std::move(callback),
+             kExperimentWorkMax);
 }
 
 void ReplayJobs::read_world(const TokenClaims& caller, HistoryOrigin source, Tick tick,
-                            bool needs_events, WorldReader read, ResultCallback<Bytes> callback) {
+                            bool needs_events, WorldReader read, ResultCallback<Bytes> callback,
+                            uint64_t work_max) {
   Result<UsageLease> lease = limiter_.acquire(caller);
   if (!lease) {
     callback(tl::unexpected(lease.error()));
     return;
   }
   continue_replay(std::make_shared<Replay>(std::move(*lease), source, tick, needs_events,
-                                           std::move(read), std::move(callback)),
+                                           std::move(read), std::move(callback), work_max),
                   {});
 }
 

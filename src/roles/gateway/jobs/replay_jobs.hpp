@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/usage_limiter.hpp"
+#include "history/experiment/bounded_replay.hpp"
 #include "roles/gateway/jobs/history_origin.hpp"
 
 namespace tickarena {
@@ -23,7 +24,8 @@ class ReplayJobs {
   /// Produces what `read` returns for the world after `tick`. With `needs_events`, that tick is
   /// replayed even if it has a checkpoint, so that World::get_events() describes it.
   void read_world(const TokenClaims& caller, HistoryOrigin source, Tick tick, bool needs_events,
-                  WorldReader read, ResultCallback<Bytes> callback);
+                  WorldReader read, ResultCallback<Bytes> callback,
+                  uint64_t work_max = kReplayWorkMax);
 
  private:
   struct Replay;

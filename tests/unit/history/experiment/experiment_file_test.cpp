@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "app/cli/csv_command.hpp"
+#include "base/compression.hpp"
 #include "base/text_file.hpp"
 #include "history/experiment/experiment_importer.hpp"
 #include "history/experiment/restore_validation.hpp"
@@ -53,6 +54,7 @@ Result<ImportedArena> import_file(ByteView content, const ImportLimits& limits =
     arena.record.set_missing_blob_count(1);
     record_uploaded_blob(arena.record, *blob);
     arena.frames[blob->name()] = blob->frame();
+    arena.frames[get_checkpoint_name({}, {blob->checkpoint_tick()})] = blob->checkpoint_frame();
   }
   return arena;
 }
@@ -156,6 +158,16 @@ TEST_F(ExperimentFile, ImportYieldsAValidArenaWithAllItsBlobs) {
   EXPECT_TRUE(parse_restored_record(serialize_arena_record(arena.record)));
   arena.record.add_segment_first_ticks(5);
   EXPECT_FALSE(parse_restored_record(serialize_arena_record(arena.record)));
+}
+
+TEST_F(ExperimentFile, ImportKeepsACheckpointPerIntervalOfWork) {
+  ImportedArena arena = import_file(write_file(), {.checkpoint_interval_work = 1}).value();
+  EXPECT_THAT(list_arena_blobs(arena.record),
+              testing::ElementsAre("0.checkpoint.40", "0.start.11", "0.history.11"));
+  const Bytes checkpoint = decompress_blob(arena.frames.at("0.checkpoint.40")).value();
+  EXPECT_EQ(world::World::load(checkpoint).value().get_hash(), *pages[1].state_hashes().rbegin());
+  arena.record.set_missing_blob_count(1);
+  EXPECT_EQ(get_next_blob_name(arena.record), "0.history.11");
 }
 
 TEST_F(ExperimentFile, ImportRefusesAWrongHashAndEachExceededLimit) {

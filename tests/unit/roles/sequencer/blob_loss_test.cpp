@@ -222,6 +222,8 @@ TEST_F(Members, QuarantineIsUsedWhileTheSurvivorIsDown) {
   }
   force_recovery(node_c);
   start_node(node_a);
+  // With all three answers, an ordinary recovery would cancel the forced one.
+  simulation.run_for(3s);
   start_node(node_b);
   simulation.run_for(10s);
   ASSERT_TRUE(branches.contains("blob.lost"));
@@ -332,6 +334,22 @@ TEST_F(LostBlob, SegmentIsReportedAndTheRestOfItsArenaIsReadable) {
   }
   EXPECT_EQ(ErrorCode(read_tick(blob.first_tick()).error_code()), ErrorCode::kCorruptData);
   check_deletion();
+}
+
+TEST_F(LostBlob, ActionIsRefusedAndDoesNotWakeAnArenaWithoutItsScene) {
+  start_cluster();
+  simulation.run_for(1s);
+  for (const NodeId node_id : kSequencerIds) {
+    ASSERT_TRUE(get_machine(node_id).get_disk().flip_random_bit(simulation.get_random(), ".scene"));
+  }
+  read_tick(1);
+  wait_until([&] { return !get_lost_blobs().empty(); }, 60s);
+  pb::ArenaRequest request;
+  request.mutable_change_access()->set_arena_id(arena_id.value);
+  request.mutable_change_access()->mutable_change()->mutable_command();
+  EXPECT_EQ(ErrorCode(call_leader(request).error_code()), ErrorCode::kCorruptData);
+  simulation.run_for(1s);
+  EXPECT_EQ(inspect_arena().replicas_size(), 0);
 }
 
 TEST_F(LostBlob, LaggingMemberCatchesUpWhileAnotherIsDown) {

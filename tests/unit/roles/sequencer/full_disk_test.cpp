@@ -1,11 +1,25 @@
 #include <gmock/gmock.h>
 
 #include "member_fixture.hpp"
+#include "proto/partition.pb.h"
 
 namespace tickarena {
 namespace {
 
-using FullDisk = Members;
+class FullDisk : public Members {
+ protected:
+  void set_disks_full(bool is_full) {
+    for (const NodeId node_id : kSequencerIds) {
+      get_machine(node_id).get_disk().set_full(is_full);
+    }
+  }
+
+  void fill_disks() {
+    set_disks_full(true);
+    simulation.run_for(60s);
+    ASSERT_THAT(create_arena("refused").error_message(), testing::HasSubstr("free disk space"));
+  }
+};
 
 TEST_F(FullDisk, DeletionsFreeSpaceWhileAllDisksAreFull) {
   log_options.segment_bytes = 1 << 20;
@@ -37,6 +51,58 @@ TEST_F(FullDisk, DeletionsFreeSpaceWhileAllDisksAreFull) {
   arena_id = {create_arena("next").arena().arena_id()};
   watch_arena();
   EXPECT_GT(count_verified_ticks(1s), 50);
+}
+
+TEST_F(FullDisk, ArchivedArenaAndUnfinishedImportAreInspectedAndDeleted) {
+  log_options.segment_bytes = 1 << 20;
+  options.archival_delay = 1s;
+  start_members();
+  const ArenaId archived_id{create_arena("archived").arena().arena_id()};
+  pb::ArenaRecord record;
+  record.mutable_properties()->set_owner("teacher");
+  record.mutable_properties()->set_idempotency_key("import");
+  record.set_first_tick(1);
+  record.mutable_tail()->set_first_tick(1);
+  record.set_used_at_unix_s(INT32_MAX);
+  pb::ArenaRequest request;
+  request.mutable_restore()->set_record(record.SerializeAsString());
+  const ArenaId unfinished_id{call_leader(request).arena().arena_id()};
+  simulation.run_for(10s);
+  fill_disks();
+
+  for (const ArenaId deleted_id : {archived_id, unfinished_id}) {
+    arena_id = deleted_id;
+    request.mutable_inspect()->set_arena_id(arena_id.value);
+    request.mutable_inspect()->set_is_for_deletion(true);
+    EXPECT_EQ(call_leader(request).arena().owner(), "teacher");
+    EXPECT_EQ(delete_arena().error_message(), "");
+    EXPECT_EQ(ErrorCode(call_leader(request).error_code()), ErrorCode::kNotFound);
+  }
+}
+
+TEST_F(FullDisk, OpeningsOfClosedConnectionsAreNotLoggedAfterThePause) {
+  log_options.segment_bytes = 1 << 20;
+  start_members();
+  fill_disks();
+  pb::OpenSession request;
+  request.set_arena_id(arena_id.value);
+  request.set_session_id(1);
+  request.set_epoch(1);
+  const FakeGateway::Handle* handle = nullptr;
+  for (int index = 0; index < 50; ++index) {
+    if (handle != nullptr) {
+      get_gateway().close_session(*handle);
+    }
+    request.set_subject(std::to_string(index));
+    handle = &get_gateway().open_session(wait_for_leader(), request);
+    simulation.run_for(20ms);
+  }
+  // A leader whose disk is the last with no space would resign, and drop its queue.
+  get_machine(wait_for_leader()).get_disk().set_full(false);
+  simulation.run_for(2s);
+  set_disks_full(false);
+  wait_until([&] { return handle->opened.has_value(); });
+  EXPECT_EQ(inspect_arena().participant_count(), 1);
 }
 
 TEST_F(FullDisk, FollowerWhoseSnapshotsFailStopsGrowingAndReturns) {
