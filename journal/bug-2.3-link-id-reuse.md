@@ -13,6 +13,8 @@ not among them gets nothing until the leader has answered a watch that was sent 
 
 **Attempts and limits.** A token also names an arena, whose id no longer repeats, and a subject, which is
 random or chosen by its issuer. No token names a participant id.
+The first version broke the links that `tickarena up` prints, which it signs itself without the nonce; the
+end-to-end tests showed that.
 
 **Test.** `LostLinkTest` in tests/regression/test_revocation_coverage.py; `RouterRevocations`;
 tests/independent/harness/stale_tokens.py.

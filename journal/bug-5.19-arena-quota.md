@@ -10,4 +10,5 @@ waits for one of them and counts again.
 
 **Test.** `QuotaTest` in tests/regression/test_api_requests.py.
 
-**Cost.** Near the limit, a creation waits for the owner's other creations and imports on that gateway.
+**Cost.** Near the limit, a creation waits for the owner's other creations and imports on that gateway. After 5 s
+it gets 503. The first version had no deadline, and an independent review made it wait 45 s behind an upload.

@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import json
+from urllib.parse import urlsplit
 
 from access_fixture import AccessTest
 from client.http_api import encode_base64
@@ -88,6 +89,22 @@ class InputTest(AccessTest):
 
 
 class QuotaTest(AccessTest):
+    async def test_last_creation_is_answered_while_an_import_stalls(self):
+        owner = await self.create_account("bob")
+        for _ in range(199):
+            await self.create_arena(owner)
+        address = urlsplit(self.url)
+        reader, writer = await asyncio.open_connection(address.hostname, address.port)
+        self.addCleanup(writer.close)
+        writer.write(
+            f"POST /v1/experiments HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {owner}\r\n"
+            "Content-Length: 9000\r\nExpect: 100-continue\r\n\r\n".encode()
+        )
+        await reader.readuntil(b"\r\n\r\n")
+        await self.call(owner, "GET", "/v1/arenas")
+        body = {"name": "a", "scene": {}}
+        self.assertEqual(await self.get_error(owner, "POST", "/v1/arenas", body), "unavailable")
+
     async def test_concurrent_creations_reach_the_quota_exactly(self):
         owner = await self.create_account("ada")
 

@@ -25,7 +25,8 @@ class ArenaCreator {
   Environment& environment_;
   ClusterClient& cluster_;
   ArenaRequester& requester_;
-  ArenaQuota quota_{cluster_,
+  ArenaQuota quota_{environment_,
+                    cluster_,
                     requester_,
                     {.arena_count_max = 200,
                      .is_counted = [](const pb::ArenaDescription& /*arena*/) { return true; },

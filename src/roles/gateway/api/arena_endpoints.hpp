@@ -23,6 +23,7 @@ class ArenaEndpoints {
   ArenaRequester& requester_;
   ArenaCreator& creator_;
   ArenaQuota running_quota_{
+      environment_,
       cluster_,
       requester_,
       {.arena_count_max = 3,

@@ -15,10 +15,11 @@ struct ArenaCount {
 
 void ArenaQuota::check_quota(const CallPointer& call, const std::function<void()>& on_passed) {
   ++owner_requests_[call->claims.subject].request_count;
-  decide_request(call, on_passed);
+  decide_request(call, on_passed, environment_.get_time() + ArenaRequester::kTimeout);
 }
 
-void ArenaQuota::decide_request(const CallPointer& call, const std::function<void()>& on_passed) {
+void ArenaQuota::decide_request(const CallPointer& call, const std::function<void()>& on_passed,
+                                Instant deadline) {
   const std::string owner = call->claims.subject;
   const size_t finished_count = owner_requests_.at(owner).finished_count;
   count_arenas(owner, [=, this](const Result<size_t>& arena_count) {
@@ -40,9 +41,16 @@ void ArenaQuota::decide_request(const CallPointer& call, const std::function<voi
       };
       on_passed();
     } else if (requests.finished_count > finished_count) {
-      decide_request(call, on_passed);
+      decide_request(call, on_passed, deadline);
+    } else if (environment_.get_time() >= deadline) {
+      finish_request(owner, /*has_passed=*/false);
+      call->respond(
+          make_error(ErrorCode::kUnavailable,
+                     "owner={} has {} requests in progress that may reach the maximum of {} arenas",
+                     owner, concurrent_count, limit_.arena_count_max));
     } else {
-      requests.deferred_checks.emplace_back([=, this] { decide_request(call, on_passed); });
+      requests.deferred_checks.emplace(deadline,
+                                       [=, this] { decide_request(call, on_passed, deadline); });
     }
   });
 }
@@ -53,10 +61,27 @@ void ArenaQuota::finish_request(const std::string& owner, bool has_passed) {
     owner_requests_.erase(owner);
   } else if (has_passed) {
     ++requests.finished_count;
-    for (const auto& repeat_check : std::exchange(requests.deferred_checks, {})) {
+    for (const auto& [deadline, repeat_check] : std::exchange(requests.deferred_checks, {})) {
       repeat_check();
     }
   }
+}
+
+Instant ArenaQuota::poll() {
+  Instant next_deadline = kNever;
+  for (auto& [owner, requests] : owner_requests_) {
+    auto& checks = requests.deferred_checks;
+    if (checks.empty()) {
+      continue;
+    }
+    next_deadline = std::min(next_deadline, checks.begin()->first);
+    if (next_deadline <= environment_.get_time()) {
+      // One per call, because the check may change `owner_requests_`.
+      checks.extract(checks.begin()).mapped()();
+      break;
+    }
+  }
+  return next_deadline;
 }
 
 void ArenaQuota::count_arenas(const std::string& owner, const CountCallback& callback) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <map>
 
 #include "roles/gateway/api/api_call.hpp"
@@ -9,7 +8,7 @@
 namespace tickarena {
 
 /// Limits how many arenas of one kind a teacher account has, over all partitions.
-class ArenaQuota {
+class ArenaQuota final : private Poller {
  public:
   struct Limit {
     size_t arena_count_max = 0;
@@ -18,11 +17,18 @@ class ArenaQuota {
     std::string_view error_suffix;
   };
 
-  ArenaQuota(ClusterClient& cluster, ArenaRequester& requester, Limit limit)
-      : cluster_(cluster), requester_(requester), limit_(std::move(limit)) {}
+  ArenaQuota(Environment& environment, ClusterClient& cluster, ArenaRequester& requester,
+             Limit limit)
+      : environment_(environment),
+        cluster_(cluster),
+        requester_(requester),
+        limit_(std::move(limit)) {
+    environment.add_poller(*this);
+  }
 
   /// Responds with the error, or calls `on_passed` if the caller may have one more such arena.
-  /// If that depends on the caller's requests in progress, it waits for their outcome.
+  /// If that depends on the caller's requests in progress, it waits for their outcome, and
+  /// fails with kUnavailable after ArenaRequester::kTimeout.
   void check_quota(const CallPointer& call, const std::function<void()>& on_passed);
 
  private:
@@ -32,16 +38,20 @@ class ArenaQuota {
     /// The requests that have passed, and those of them that have their response. Both only grow.
     size_t passed_count = 0;
     size_t finished_count = 0;
-    /// The checks to repeat once a passed request has its response.
-    std::list<std::function<void()>> deferred_checks;
+    /// The checks to repeat once a passed request has its response, by their deadline.
+    std::multimap<Instant, std::function<void()>> deferred_checks;
   };
 
   using CountCallback = std::function<void(Result<size_t> arena_count)>;
 
+  Instant poll() override;
+
   void count_arenas(const std::string& owner, const CountCallback& callback);
-  void decide_request(const CallPointer& call, const std::function<void()>& on_passed);
+  void decide_request(const CallPointer& call, const std::function<void()>& on_passed,
+                      Instant deadline);
   void finish_request(const std::string& owner, bool has_passed);
 
+  Environment& environment_;
   ClusterClient& cluster_;
   ArenaRequester& requester_;
   Limit limit_;
