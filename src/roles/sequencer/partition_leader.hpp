@@ -32,7 +32,7 @@ class PartitionLeader final : public StateObserver {
   void finish_entry();
 
   void open_session(NodeId gateway_id, const pb::OpenSession& request);
-  void watch_arena(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns = 0);
+  void watch_arena(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns);
   void unwatch_arena(NodeId router_id, ArenaId arena_id);
   void answer_participant_lookup(NodeId router_id, const pb::ParticipantLookup& lookup);
   /// Sends a complete assignment update to each connected simulator that lacks one.
