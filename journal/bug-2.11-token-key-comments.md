@@ -5,5 +5,7 @@
 - **Cause.** Every line was a key, and `up` wrote its key without a line end.
 - **Fix.** Comments and a byte order mark are skipped. A line that could be either, such as a key behind `#`, is refused.
   `up` ends the file with a line end, also an existing one.
-- **Tests.** `test_command_line.py`: the three tests of token keys.
-- **Cost.** A key that looks like a comment, or follows a byte order mark, must be replaced before the upgrade.
+- **Failed attempt.** Skipping the mark invalidated the links that were signed with it, as an independent test of the fix
+  showed. That form of the key now still verifies.
+- **Tests.** `test_command_line.py`: the four tests of token keys.
+- **Cost.** A key that looks like a comment must be replaced before the upgrade.

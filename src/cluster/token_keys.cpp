@@ -144,6 +144,10 @@ Result<std::vector<TokenKey>> parse_token_keys(std::string_view secret_keys,
     return make_error(ErrorCode::kInvalidArgument, "token key_count={} exceeds the maximum of {}",
                       keys.size(), kKeyCountMax);
   }
+  // Links of releases before 0.3.0 were signed with the mark as part of the key.
+  if (secret_keys.starts_with(kByteOrderMark)) {
+    keys.push_back({kSecretKeyAlgorithm, std::string(kByteOrderMark) + keys.front().text});
+  }
   return keys;
 }
 

@@ -31,6 +31,9 @@ class CommandLineTest(DeploymentTest):
         result = self.run_command("arena", "list")
         self.assertEqual(result.returncode, 0, result.stderr)
 
+        del os.environ["TICKARENA_URL"]
+        self.run_command("arena", "list").check_returncode()
+
     def test_conflicting_or_empty_cluster_options_are_refused(self):
         self.assertEqual(self.run_command(*TOKEN_COMMAND, "--data-directory", "a").returncode, 2)
         self.connection_options = ["--config", ""]
@@ -56,6 +59,14 @@ class CommandLineTest(DeploymentTest):
         for prefix in "# Replace this key at the end of each term\n", "#new\r\n", "\ufeff":
             self.key_file.write_text(f"{prefix}{self.key}\n")
             self.assert_signed_with_key(self.run_command(*TOKEN_COMMAND))
+
+    def test_token_that_was_signed_with_a_byte_order_mark_stays_valid(self):
+        self.key_file.write_text(f"\ufeff{self.key}\n")
+        self.start_cluster()
+        token = self.run_command(*TOKEN_COMMAND).stdout.strip()
+        claims = jwt.decode(token, options={"verify_signature": False})
+        token = jwt.encode(claims, f"\ufeff{self.key}")
+        self.run_command("arena", "list", "--token", token).check_returncode()
 
     def test_ambiguous_token_key_lines_are_refused(self):
         for line in "#" * 40, f"#{self.key}", f"{self.key} # current":

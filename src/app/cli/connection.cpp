@@ -31,16 +31,14 @@ Result<ApiEndpoint> select_endpoint(const ConnectionOptions& options) {
 }  // namespace
 
 void apply_environment(ConnectionOptions& options) {
-  if (const char* url = std::getenv("TICKARENA_URL");
-      url != nullptr && *url != 0 && options.url.empty()) {
-    if (!options.data_directory.empty() || !options.config_file.empty()) {
-      return;
-    }
-    options.url = url;
+  if (!options.data_directory.empty() || !options.config_file.empty()) {
+    return;
   }
-  if (const char* token = std::getenv("TICKARENA_TOKEN");
-      token != nullptr && options.token.empty()) {
-    options.token = token;
+  for (const auto& [name, value] :
+       {std::pair("TICKARENA_URL", &options.url), std::pair("TICKARENA_TOKEN", &options.token)}) {
+    if (const char* text = std::getenv(name); text != nullptr && value->empty()) {
+      *value = text;
+    }
   }
 }
 

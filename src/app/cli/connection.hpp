@@ -21,8 +21,8 @@ struct ConnectionOptions {
   std::string trusted_certificate_file;
 };
 
-/// Takes a missing `url` and `token` from TICKARENA_URL and TICKARENA_TOKEN. If `options` select a
-/// cluster by a file, that URL and its token are not used.
+/// Takes a missing `url` and `token` from TICKARENA_URL and TICKARENA_TOKEN, unless `options`
+/// select a cluster by its files.
 void apply_environment(ConnectionOptions& options);
 
 /// Loads the gateway configuration that `config_file` or `data_directory` selects.
