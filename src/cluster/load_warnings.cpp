@@ -4,6 +4,7 @@
 #include "cluster/resource_limits.hpp"
 #include "cluster/sequencer_load.hpp"
 #include "cluster/simulator_load.hpp"
+#include "cluster/wall_clocks.hpp"
 
 namespace tickarena {
 namespace {
@@ -39,6 +40,27 @@ void add_node_warnings(const pb::NodeEntry& node, std::vector<std::string>& warn
   }
 }
 
+void add_clock_warnings(const pb::ClusterMap& map, std::vector<std::string>& warnings) {
+  constexpr int64_t kClockOffsetMaxS = 60;
+  const auto has_clock = [](const pb::NodeEntry& node) {
+    return node.is_alive() && node.load().wall_time_unix_s() != 0;
+  };
+  std::vector<NodeId> node_ids;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    if (has_clock(node)) {
+      node_ids.push_back({node.description().node_id()});
+    }
+  }
+  const int64_t majority_unix_s = find_majority_unix_s(map, node_ids);
+  for (const pb::NodeEntry& node : map.nodes()) {
+    if (const int64_t offset_s = node.load().wall_time_unix_s() - majority_unix_s;
+        has_clock(node) && std::abs(offset_s) > kClockOffsetMaxS) {
+      warnings.push_back(fmt::format("the clock of node_id={} differs from the majority's by {} s",
+                                     node.description().node_id(), offset_s));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> find_load_warnings(const pb::ClusterMap& map) {
@@ -51,6 +73,7 @@ std::vector<std::string> find_load_warnings(const pb::ClusterMap& map) {
       add_node_warnings(node, warnings);
     }
   }
+  add_clock_warnings(map, warnings);
   return warnings;
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.hpp"
+#include "cluster/wall_clocks.hpp"
 #include "history/records/history_chunk.hpp"
 #include "roles/sequencer/lost_blobs.hpp"
 
@@ -98,6 +99,10 @@ void ArenaArchiver::sweep_arenas() {
     load_arena({blob.arena_id()});
   }
   const Instant now = context_.node.environment.get_time();
+  majority_unix_s_ = find_majority_unix_s(context_.node.cluster.get_map(),
+                                          context_.node.log_host.get_status(context_.partition_id)
+                                              .value_or(PartitionStatus{})
+                                              .voter_ids);
   std::erase_if(trim_retry_times_, [&](const auto& entry) { return now >= entry.second; });
   const ArenaRecords& arenas = context_.state.get_arenas();
   auto position = arenas.upper_bound(swept_resident_id_);
@@ -147,7 +152,7 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
   moving_arena_ids_.insert(arena_id);
   pb::ArenaArchival& archival = *context_.add_record(arena_id).mutable_archival();
   archival.set_revision(get_revision(arena));
-  archival.set_unix_s(context_.node.environment.get_wall_time().time_since_epoch().count());
+  archival.set_unix_s(std::max(get_local_unix_s(), majority_unix_s_));
   archival.set_is_expired(is_expired(arena));
 }
 
@@ -183,8 +188,11 @@ bool ArenaArchiver::is_expired(const pb::ArenaRecord& arena) const {
 }
 
 bool ArenaArchiver::has_outlived(int64_t used_at_unix_s, std::chrono::seconds period) const {
-  return (context_.node.environment.get_wall_time() - period).time_since_epoch().count() >
-         used_at_unix_s;
+  return std::min(get_local_unix_s(), majority_unix_s_) - period.count() > used_at_unix_s;
+}
+
+int64_t ArenaArchiver::get_local_unix_s() const {
+  return context_.node.environment.get_wall_time().time_since_epoch().count();
 }
 
 bool ArenaArchiver::is_trim_due(ArenaId arena_id, Tick tick, Tick verified_tick) const {

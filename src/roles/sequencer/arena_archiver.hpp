@@ -35,6 +35,8 @@ class ArenaArchiver {
   void sweep_resident_arena(const pb::ArenaRecord& arena, Instant now);
   void sweep_archived_arenas();
   [[nodiscard]] bool is_expired(const pb::ArenaRecord& arena) const;
+  [[nodiscard]] int64_t get_local_unix_s() const;
+  /// Returns true if `period` has passed by the clocks of this node and of a majority of voters.
   [[nodiscard]] bool has_outlived(int64_t used_at_unix_s, std::chrono::seconds period) const;
   /// Returns true if the history through `tick` is older than its retention.
   [[nodiscard]] bool is_trim_due(ArenaId arena_id, Tick tick, Tick verified_tick) const;
@@ -49,6 +51,8 @@ class ArenaArchiver {
   std::set<ArenaId> moving_arena_ids_;
   std::map<ArenaId, std::vector<Task>> deferred_requests_;
   size_t deferred_request_count_ = 0;
+  /// Of the partition's voters, at the start of the sweep.
+  int64_t majority_unix_s_ = 0;
   /// The sweeps continue after these.
   ArenaId swept_resident_id_;
   ArenaId swept_archived_id_;

@@ -22,6 +22,7 @@ namespace tickarena {
 struct NodeContext {
   Environment& environment;
   PeerNetwork& network;
+  const ClusterClient& cluster;
   LogHost& log_host;
   SequencerOptions options;
   SimulatorDirectory simulators;

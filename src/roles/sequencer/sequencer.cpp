@@ -46,11 +46,8 @@ class Sequencer::Implementation final : private StateMachineProvider,
  public:
   Implementation(Environment& environment, PeerNetwork& network, ClusterClient& cluster,
                  LogHost& log_host, SequencerOptions options)
-      : node_{environment,
-              network,
-              log_host,
-              options,
-              {network, cluster, environment.generate_random()}},
+      : node_{environment, network, cluster,
+              log_host,    options, {network, cluster, environment.generate_random()}},
         cluster_(cluster),
         blob_store_(environment),
         blob_repairer_(environment, network, blob_store_, is_recomputable_blob) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/load_warnings.hpp"
 #include "member_fixture.hpp"
 
 namespace tickarena {
@@ -96,6 +97,33 @@ TEST_F(Retention, TrimKeepsTheCheckpointsOfAnExperimentUntilItIsDeleted) {
   delete_experiment(experiment_id);
   simulation.run_for(1s);
   EXPECT_EQ(count_files(node_a, name), 0);
+}
+
+TEST_F(Retention, OneClockThatIsAheadDeletesNothing) {
+  options.arena_retention = 24h;
+  start_cluster();
+  simulation.run_for(10s);
+  get_machine(wait_for_leader()).set_wall_clock_offset(48h);
+  simulation.run_for(20s);
+  EXPECT_TRUE(find_listed_arena());
+  EXPECT_THAT(find_load_warnings(clusters[kGatewayId]->get_map()),
+              testing::Contains(testing::HasSubstr("clock")));
+
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).set_wall_clock_offset(48h);
+  }
+  simulation.run_for(20s);
+  EXPECT_FALSE(find_listed_arena());
+}
+
+TEST_F(Retention, OneClockThatWasBehindDeletesNothing) {
+  options.arena_retention = 24h;
+  start_cluster();
+  get_machine(wait_for_leader()).set_wall_clock_offset(-48h);
+  simulation.run_for(10s);
+  get_machine(wait_for_leader()).set_wall_clock_offset(0s);
+  simulation.run_for(20s);
+  EXPECT_TRUE(find_listed_arena());
 }
 
 }  // namespace

@@ -1,0 +1,13 @@
+# One wrong clock deleted new arenas
+
+- **Found by** trying bugs that other projects have reported.
+- **Symptom.** With `arena_days`, a sequencer whose clock was two years ahead deleted arenas that were minutes old, and
+  logged nothing.
+- **Cause.** The leader's clock alone decided. A clock that was behind, on the leader or on the creating gateway,
+  likewise stored an old time of last use.
+- **Fix.** An arena expires only by the clocks of the leader and of a majority of the partition's voters, which nodes
+  now report. The time of last use is the later of the two, and the first archival replaces the gateway's. Deletions are
+  logged, and `status` warns of a clock that is a minute off.
+- **Test.** `Retention.OneClockThatIsAheadDeletesNothing`, `Retention.OneClockThatWasBehindDeletesNothing`.
+- **Cost.** Nothing expires while the controller is down. A leader whose clock is ahead delays the expiry of the arenas
+  that it archives.
