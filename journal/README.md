@@ -4,6 +4,11 @@ One entry per design decision: the problem, the options with their measurements,
 Entries keep their history, so their figures and names may be outdated; [docs/](../README.md#documentation)
 describes the product as it is.
 
+## Bugs
+
+Each `bug-*.md` file records one bug: who found it, how it showed, its cause, the fix with its cost and failed attempts, and
+its test. [unmerged/](unmerged) has the entries of work after release 0.2.0 that failed its checks and was not merged.
+
 ## Foundations
 
 - [replication-lessons](replication-lessons.md): what lockstep games and replicated logs taught this design.
