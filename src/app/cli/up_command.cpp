@@ -5,6 +5,7 @@
 
 #include "app/cli/json_api.hpp"
 #include "app/local_cluster/cluster_directory.hpp"
+#include "base/text_file.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -16,6 +17,7 @@ constexpr const char* kDemoSubject = "demo";
 constexpr std::chrono::days kLinkLifetime{30};
 /// A restart prints a link again if it is younger than this, so that links do not accumulate.
 constexpr std::chrono::days kLinkReuseAge{1};
+constexpr size_t kTokenBytesMax = 4096;
 constexpr int kLinkParticipantLimit = 1'000;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kStartTimeout = 120s;
@@ -56,6 +58,16 @@ Result<Json> find_or_create_demo_arena(ApiClient& client) {
                       {{"name", "Demo arena"}, {"scene", {{"kind", "demo"}}}});
 }
 
+Result<TokenClaims> read_claims(const NodeConfig& gateway, const Result<std::string>& token) {
+  TICKARENA_RETURN_IF_ERROR(token);
+  const auto key = load_token_key(gateway);
+  TICKARENA_RETURN_IF_ERROR(key);
+  const auto authority = TokenAuthority::create(*key, gateway.cluster.id);
+  TICKARENA_RETURN_IF_ERROR(authority);
+  return authority->verify_token(
+      *token, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+}
+
 /// Returns the token of a link that the arena lists, so that a teacher can revoke it.
 Result<std::string> issue_link_token(ApiClient& client, const NodeConfig& gateway, ArenaId arena_id,
                                      Role role) {
@@ -66,21 +78,33 @@ Result<std::string> issue_link_token(ApiClient& client, const NodeConfig& gatewa
   const int64_t ttl_s = std::chrono::seconds(kLinkLifetime + kLinkReuseAge).count();
   const int64_t expiry_min =
       std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + kLinkLifetime);
+  // Only a link's token has its nonce, so a link can be printed again only from this file.
+  const std::filesystem::path token_file = std::filesystem::path(gateway.client.token_key_file)
+                                               .replace_filename(role_name + "_link.token");
+  Result<TokenClaims> link_claims =
+      read_claims(gateway, read_text_file(token_file, kTokenBytesMax));
   const Json& links = list->at("links");
-  const auto reusable = std::find_if(links.begin(), links.end(), [&](const Json& link) {
-    const int64_t expiry = link.at("expires_at");
-    return link.at("role") == role_name && !link.at("is_revoked").get<bool>() &&
-           expiry >= expiry_min && link.at("created_at") == expiry - ttl_s;
-  });
-  const Result<Json> link = reusable != links.end()
-                                ? Result<Json>(tl::in_place, *reusable)
-                                : request_json(client, "POST", path,
-                                               {{"role", role_name},
-                                                {"ttl_s", ttl_s},
-                                                {"participant_limit", kLinkParticipantLimit}});
-  TICKARENA_RETURN_IF_ERROR(link);
+  const bool is_reusable = link_claims && link_claims->arena_id == arena_id &&
+                           std::any_of(links.begin(), links.end(), [&](const Json& link) {
+                             const int64_t expiry = link.at("expires_at");
+                             return link.at("id") == link_claims->link_id &&
+                                    link.at("role") == role_name &&
+                                    !link.at("is_revoked").get<bool>() && expiry >= expiry_min &&
+                                    link.at("created_at") == expiry - ttl_s;
+                           });
+  if (!is_reusable) {
+    const Result<Json> link = request_json(
+        client, "POST", path,
+        {{"role", role_name}, {"ttl_s", ttl_s}, {"participant_limit", kLinkParticipantLimit}});
+    TICKARENA_RETURN_IF_ERROR(link);
+    const std::string token = link->at("token");
+    TICKARENA_RETURN_IF_ERROR(write_private_file(token_file, token));
+    link_claims = read_claims(gateway, token);
+    TICKARENA_RETURN_IF_ERROR(link_claims);
+  }
   TokenClaims claims{.role = role, .arena_id = arena_id};
-  claims.link_id = link->at("id");
+  claims.link_id = link_claims->link_id;
+  claims.link_nonce = link_claims->link_nonce;
   claims.grantor = kDemoSubject;
   return issue_token(gateway, claims, kLinkLifetime);
 }
