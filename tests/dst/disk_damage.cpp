@@ -4,6 +4,8 @@
 
 #include "base/assert.hpp"
 #include "dst/random_choice.hpp"
+#include "log/consensus/log_store.hpp"
+#include "log/storage/wal_block.hpp"
 
 namespace tickarena::dst {
 namespace {
@@ -11,6 +13,33 @@ namespace {
 std::optional<Bytes> read_file(const SimulatedNode& node, const std::string& path) {
   const auto file = node.machine->get_disk().open_file(path, OpenMode::kExisting);
   return file ? std::optional((*file)->read(0, Bytes::npos).value()) : std::nullopt;
+}
+
+DiskImage make_foreign_image(const SimulatedNode& node, Random& random) {
+  pb::WalBatch batch;
+  const ClusterHistoryId history_id{2 * (1 + random.draw_below(1000))};
+  raft::encode(raft::StoreIdentity{node.config.cluster.id, node.config.node_id, history_id, {9}},
+               *batch.mutable_identity());
+  const auto partitions = raft::read_stored_partitions(node.machine->get_disk());
+  for (const auto& [partition_id, partition] : partitions.value()) {
+    if (!partition.log) {
+      continue;
+    }
+    const uint64_t term = partition.log->term.value + random.draw_below(2) +
+                          (random.draw_below(2) << raft::kGenerationShift);
+    pb::WalRecord& record = *batch.add_records();
+    record.set_partition_id(partition_id.value);
+    record.set_log_id(partition.file.log_id.value);
+    record.set_term(term);
+    const LogIndex last_index = partition.log->log.get_last_index().next();
+    raft::encode(raft::Position{{term}, last_index}, *record.mutable_committed());
+    for (uint64_t index = 0; index < last_index.value; ++index) {
+      pb::LogEntry& entry = *record.add_entries();
+      entry.set_term(term);
+      raft::encode(partition.log->log.get_configuration(), *entry.mutable_configuration());
+    }
+  }
+  return {{"log/wal-00000001", encode_wal_blocks(1, batch.SerializeAsString())}};
 }
 
 }  // namespace
@@ -54,6 +83,17 @@ void DiskDamage::apply_fault(const SimulatedNode& node, DiskFault fault) {
     spdlog::info("FAULT {} disk for {}", is_wipe ? "an empty" : "an old", node.machine->get_host());
     node.machine->get_disk().restore_image(is_wipe ? DiskImage{}
                                                    : old_images_[node.config.node_id]);
+    return;
+  }
+  if (fault == DiskFault::kForeignImage) {
+    spdlog::info("FAULT a foreign disk for {}", node.machine->get_host());
+    node.machine->get_disk().restore_image(make_foreign_image(node, random_));
+    return;
+  }
+  if (fault == DiskFault::kCorruptPartitionFiles) {
+    for (const std::string& path : list_files(node, "log/partition-")) {
+      damage_file(node, path, /*removes_file=*/false);
+    }
     return;
   }
   const bool is_log = fault == DiskFault::kCorruptLogFile || fault == DiskFault::kMissingLogFile;

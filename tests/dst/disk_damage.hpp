@@ -14,6 +14,9 @@ enum class DiskFault : uint8_t {
   /// Moves the node back to the host that move_to_new_host() left, with that host's disk and
   /// memory.
   kFormerHost,
+  /// Holds longer logs of another cluster history, with the same partitions and members.
+  kForeignImage,
+  kCorruptPartitionFiles,
   kCorruptLogFile,
   kMissingLogFile,
   kCorruptBlobs,

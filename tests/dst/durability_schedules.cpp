@@ -147,8 +147,9 @@ void restart_outdated_majority(Harness& harness) {
 }
 
 void damage_members_in_turn(Harness& harness) {
-  const DiskFault fault = draw_choice(
-      harness.random, {DiskFault::kWipe, DiskFault::kCorruptBlobs, DiskFault::kMissingBlobs});
+  const DiskFault fault =
+      draw_choice(harness.random, {DiskFault::kWipe, DiskFault::kCorruptBlobs,
+                                   DiskFault::kMissingBlobs, DiskFault::kCorruptPartitionFiles});
   for (SimulatedNode* node : harness.draw_members(harness.draw_arena())) {
     if (!harness.run_until([&] { return harness.disk_damage.begin_fault(*node); }, 5s)) {
       return;

@@ -146,7 +146,12 @@ void FaultInjector::add_node() {
   if (added_node_count_++ < kAddedNodeCountMax) {
     // The participants know only the initial gateways and routers.
     const NodeRole role = random_.draw_below(2) == 0 ? NodeRole::kSequencer : NodeRole::kSimulator;
-    spdlog::info("FAULT add {}", cluster_.add_node(role).machine->get_host());
+    SimulatedNode& node = cluster_.add_node(role);
+    spdlog::info("FAULT add {}", node.machine->get_host());
+    if (random_.draw_below(3) == 0) {
+      undos_.emplace(simulation_.get_time() + random_.draw_duration(0s, 200ms),
+                     [this, &node] { crash_node(node); });
+    }
   }
 }
 
@@ -283,7 +288,9 @@ void FaultInjector::change_host() {
 }
 
 void FaultInjector::damage_log_file() {
-  damage_disk(random_.draw_below(4) == 0 ? DiskFault::kMissingLogFile : DiskFault::kCorruptLogFile);
+  damage_disk(draw_choice(
+      random_, {DiskFault::kMissingLogFile, DiskFault::kCorruptLogFile, DiskFault::kCorruptLogFile,
+                DiskFault::kCorruptLogFile, DiskFault::kCorruptPartitionFiles}));
 }
 
 void FaultInjector::damage_blobs() {

@@ -85,21 +85,18 @@ void damage_running_copies(Harness& harness, const std::vector<std::string>& pat
   }
 }
 
-/// docs/log.md: a member that had a leader in the last 2 s refuses a new generation until its
-/// process restarts. That may happen only just after the loss, so any later refusal stays.
-void schedule_restart_of_failed_members(Harness& harness) {
-  harness.simulation.schedule(2600ms, [&harness] {
-    for (SimulatedNode* node : harness.cluster.select_nodes(NodeRole::kSequencer)) {
-      if (node->is_running() &&
-          std::ranges::any_of(
-              node->node->find_log_host()->get_statuses(), [](const PartitionStatus& status) {
-                return status.problem.starts_with("another member was recovered by force");
-              })) {
-        Harness::kill_node(*node);
-        harness.cluster.start_node(*node);
-      }
+/// An accepted forced recovery must take effect, or say in `log status` why it has not.
+void check_cancellations(Harness& harness, const SurvivingPositions& positions) {
+  for (const auto& [id, position] : positions) {
+    const auto reports_request = [&](const SimulatedNode* node) {
+      const PartitionStatus status = node->find_member_status(id).value_or(PartitionStatus{});
+      return status.problem.starts_with("forced recovery") || status.term > position.first;
+    };
+    if (std::ranges::none_of(harness.cluster.select_nodes(NodeRole::kSequencer), reports_request)) {
+      harness.violations.push_back(
+          {"progress", fmt::format("the forced recovery of partition {} ended silently", id)});
     }
-  });
+  }
 }
 
 /// Restarts sequencers while the recovery takes effect.
@@ -190,7 +187,6 @@ void lose_majority(Harness& harness, bool is_interrupted) {
     harness.crash_node(*node);
   }
   const Instant loss_time = harness.get_time();
-  schedule_restart_of_failed_members(harness);
   for (const SimulatedNode* node : survivors) {
     harness.reset_all_streams(*node->machine);
     harness.set_isolated(*node->machine, false);
@@ -240,6 +236,9 @@ void lose_majority(Harness& harness, bool is_interrupted) {
   }
   // A restart or a better survivor cancels the command, and the operator then repeats it.
   if (!harness.run_until([&] { return !cluster.find_leaderless_partition(); }, 4s)) {
+    if (!is_interrupted) {
+      check_cancellations(harness, positions);
+    }
     force_leaderless_partitions(harness);
   }
   for (SimulatedMachine* machine : delayed_machines) {

@@ -13,6 +13,7 @@
 #include "dst/durability_schedules.hpp"
 #include "dst/fault_injector.hpp"
 #include "dst/forced_recovery.hpp"
+#include "dst/identity_schedules.hpp"
 #include "dst/teacher.hpp"
 
 namespace tickarena::dst {
@@ -40,6 +41,9 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"suspension", crash_simulators_until_suspension, ScheduleKind::kAvailability, 3},
     {"forced_recovery", force_recovery_of_lagging_survivor, ScheduleKind::kDataLoss, 6},
     {"interrupted_recovery", restart_during_forced_recovery, ScheduleKind::kDataLoss, 5},
+    {"foreign_disk", start_on_foreign_disk, ScheduleKind::kAvailability, 3},
+    {"former_members", erase_former_members, ScheduleKind::kAvailability, 1},
+    {"failed_addition", add_failing_sequencer, ScheduleKind::kAvailability, 2},
 });
 
 /// Returns null for a run with only random faults.
@@ -204,7 +208,7 @@ class Scenario {
 
   bool run_random_faults(FaultInjector& injector) {
     injects_faults_ = true;
-    harness_.run_for(injector.draw_run_duration() / (schedule_ == nullptr ? 1 : 3));
+    harness_.run_for(injector.draw_run_duration());
     injects_faults_ = false;
     teacher_.set_sending(false);
     injector.heal();

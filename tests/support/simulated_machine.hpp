@@ -49,6 +49,8 @@ class SimulatedMachine {
   void set_disk_hung(bool is_hung);
   /// Adds `delay` to every task of TaskQueue::kLive, kHeavy and kBackground.
   void set_compute_delay(Duration delay) { compute_delay_ = delay; }
+  /// Adds `delay` to every task of TaskQueue::kLog.
+  void set_log_write_delay(Duration delay) { log_write_delay_ = delay; }
   /// Adds a further `delay` to every task of TaskQueue::kHeavy.
   void set_heavy_task_delay(Duration delay) { heavy_task_delay_ = delay; }
   void set_wall_clock_offset(std::chrono::seconds offset) { wall_clock_offset_ = offset; }
@@ -90,6 +92,7 @@ class SimulatedMachine {
   std::chrono::seconds wall_clock_offset_{};
   Duration compute_delay_{};
   Duration heavy_task_delay_{};
+  Duration log_write_delay_{};
   bool is_paused_ = false;
   bool is_disk_hung_ = false;
   /// Increases when a process ends.

@@ -76,6 +76,7 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
   if (is_unnecessary || decode(response.best_peer_last()) > state_.log.get_last() ||
       !check_best_log()) {
     cancel_request();
+    cancelling_node_id_ = sender_id;
     record_coverage("recovery.force_cancelled");
     spdlog::warn(
         "Partition {}: forced recovery is cancelled, because the answer of node {} shows a leader, "

@@ -25,8 +25,15 @@ class ForcedRecovery {
     first_round_ = first_round;
     generation_min_ = generation_min;
     responders_.clear();
+    cancelling_node_id_.reset();
   }
-  void cancel_request() { first_round_.reset(); }
+  void cancel_request() {
+    first_round_.reset();
+    cancelling_node_id_.reset();
+  }
+  /// Returns the node whose answer has cancelled the request, until the next of the two calls
+  /// above.
+  [[nodiscard]] std::optional<NodeId> get_cancelling_node_id() const { return cancelling_node_id_; }
   /// Returns the first term of the new generation if the recovery answer `message` starts it.
   std::optional<Term> decide_request(NodeId sender_id, const pb::RaftMessage& message);
 
@@ -44,6 +51,7 @@ class ForcedRecovery {
   std::set<std::pair<NodeId, uint64_t>> responders_;
   /// The generation starts with an answer after this time.
   Instant start_time_;
+  std::optional<NodeId> cancelling_node_id_;
 };
 
 }  // namespace tickarena::raft

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "log/consensus/configuration.hpp"
@@ -20,18 +21,23 @@ class HistoryGuard {
   /// Adopts `history_id`, unless the local members with `statuses` have unidentified logs that no
   /// peer has accepted yet. Requires can_adopt().
   void offer_history(ClusterHistoryId history_id, const std::vector<PartitionStatus>& statuses);
-  /// Returns the adopted or offered id, or else a new one made from `random`.
+  /// Returns this node's id or that of a peer, or else a new one made from `random`.
   [[nodiscard]] ClusterHistoryId choose_history_id(uint64_t random) const;
 
   /// Returns false if `node_id`, which reports `history_id`, has data of another history.
   [[nodiscard]] bool admit_peer(NodeId node_id, ClusterHistoryId history_id);
   /// Makes admit_peer() fail until forget_peer().
   void mark_foreign_peer(NodeId node_id);
-  void forget_peer(NodeId node_id) { foreign_ids_.erase(node_id); }
+  void forget_peer(NodeId node_id);
+  /// Returns true if this node or an admitted peer has data of a history.
+  [[nodiscard]] bool has_known_history() const {
+    return identity_.history_id != kNoHistory || !peer_history_ids_.empty();
+  }
 
  private:
   StoreIdentity identity_;
-  ClusterHistoryId offered_id_;
+  /// Of the admitted peers that have one.
+  std::map<NodeId, ClusterHistoryId> peer_history_ids_;
   NodeSet foreign_ids_;
 };
 

@@ -58,6 +58,9 @@ class HostedPartition {
   /// As receive(), for a sender with data of another history or log. Each side counts the other as
   /// a member that has lost its disk.
   void receive_foreign_message(NodeId sender_id, pb::RaftMessage& message);
+  /// Answers the recovery request `message` from the tombstone, if any, and changes no state.
+  void answer_without_member(NodeId sender_id, const pb::RaftMessage& message,
+                             bool has_foreign_data);
   [[nodiscard]] bool has_foreign_origin(const pb::RaftMessage& message) const {
     return member_ && member_->has_foreign_origin(message);
   }
@@ -70,6 +73,7 @@ class HostedPartition {
   /// Brings the state machine up to date with the member, applying up to about `bytes_max` of
   /// entries, and returns their size.
   size_t update_state_machine(size_t bytes_max);
+  [[nodiscard]] bool is_recovered() const { return member_ && member_->is_recovered(); }
   [[nodiscard]] bool is_leading() const { return member_ && member_->is_leader(); }
   /// Returns the observed time at which the partition must be polled without an input.
   [[nodiscard]] Instant get_deadline() const;
@@ -101,8 +105,6 @@ class HostedPartition {
   void join_log(LogId log_id);
   void remove_member();
   void store_marker();
-  void answer_without_member(NodeId sender_id, const pb::RaftMessage& message,
-                             bool has_foreign_data);
   [[nodiscard]] bool is_invitation(const pb::RaftMessage& message) const;
   [[nodiscard]] bool is_serving() const;
   void fail(std::string problem);

@@ -30,7 +30,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
       : network_(network),
         options_(options),
         guard_(std::move(store.identity)),
-        transport_(environment, network, options_, guard_.get_identity()),
+        transport_(environment, network, options_, guard_),
         context_{environment,
                  transport_,
                  options_,
@@ -61,13 +61,15 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
 
   void observe_history(ClusterHistoryId history_id, bool is_current) override {
     if (is_current) {
-      transport_.set_history_superseded(!are_histories_compatible(history_id, get_history_id()));
+      is_history_superseded_ = !are_histories_compatible(history_id, get_history_id());
     }
     if (guard_.can_adopt(history_id)) {
       guard_.offer_history(history_id, get_statuses());
       context_.markers.set_history_id(get_history_id());
     }
   }
+
+  void watch_peer(NodeId node_id) override { transport_.is_alive(node_id); }
 
   [[nodiscard]] ClusterHistoryId choose_history_id() override {
     return guard_.choose_history_id(context_.environment.generate_random());
@@ -224,13 +226,20 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     }
     report_peer_changes();
     const bool is_foreign = !check_sender(node_id);
+    // The sender may be the only node on a foreign directory, so an empty one takes nothing from
+    // it.
+    const bool is_unconfirmed = get_history_id() == kNoHistory &&
+                                received_batch_.cluster_history_id() != kNoHistory.value &&
+                                !received_batch_.is_history_confirmed();
     for (pb::RaftMessage& message : *received_batch_.mutable_messages()) {
       if (message.partition_id() < kPartitionIdLimit) {
         HostedPartition& partition = get_partition(PartitionId{message.partition_id()});
         if (is_foreign) {
           partition.receive_foreign_message(node_id, message);
-        } else {
+        } else if (!is_unconfirmed) {
           partition.receive(node_id, message);
+        } else if (message.has_recovery_request()) {
+          partition.answer_without_member(node_id, message, /*has_foreign_data=*/false);
         }
         apply_if_leading(partition);
       }
@@ -252,7 +261,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
       network_.restrict_link(node_id);
       return false;
     }
-    if (!received_batch_.is_history_superseded()) {
+    if (received_batch_.is_history_confirmed()) {
       observe_history(history_id, /*is_current=*/false);
     }
     return true;
@@ -292,11 +301,13 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     std::swap(polled_partitions_, context_.dirty_partitions);
     for (HostedPartition* partition : polled_partitions_) {
       partition->poll_member();
+      has_recovered_member_ |= partition->is_recovered();
       if (partition->needs_write() && std::ranges::count(unwritten_partitions_, partition) == 0) {
         unwritten_partitions_.push_back(partition);
       }
     }
     deadline = std::min(deadline, start_write_if_due());
+    transport_.set_history_confirmed(has_recovered_member_ && !is_history_superseded_);
     deadline = std::min(deadline, transport_.flush(context_.is_disk_working));
     if (!polled_partitions_.empty()) {
       network_.flush();
@@ -456,6 +467,9 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
   LogOptions options_;
   raft::HistoryGuard guard_;
   raft::StoreIdentity written_identity_;
+  bool has_recovered_member_ = false;
+  /// True if the controller's last leader had another history.
+  bool is_history_superseded_ = false;
   raft::PeerTransport transport_;
   raft::HostContext context_;
   std::unique_ptr<Wal> wal_;

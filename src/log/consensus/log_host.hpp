@@ -34,6 +34,9 @@ class LogHost : public HistoryStore {
   virtual void add_provider(PartitionId first_id, PartitionId last_id,
                             StateMachineProvider& provider) = 0;
 
+  /// Exchanges heartbeats with `node_id` even without a shared partition, so that it learns of this
+  /// node's history.
+  virtual void watch_peer(NodeId node_id) = 0;
   /// Returns the id for a controller whose log names no history: a known one, or else a new one.
   [[nodiscard]] virtual ClusterHistoryId choose_history_id() = 0;
   /// Returns the highest id that set_log_id() has had for a partition that was not pending, also

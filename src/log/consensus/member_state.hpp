@@ -29,6 +29,8 @@ class RaftContext {
   /// Returns true if `node_id` reports that it syncs too slowly to win an election.
   [[nodiscard]] virtual bool has_slow_disk(NodeId /*node_id*/) const { return false; }
   [[nodiscard]] virtual ClusterHistoryId get_history_id() const { return kNoHistory; }
+  /// Returns true if this node or a linked sequencer has data of a cluster history.
+  [[nodiscard]] virtual bool has_known_history() const { return false; }
   [[nodiscard]] virtual bool has_send_capacity(NodeId node_id, Lane lane) const = 0;
   /// Messages may be lost or reordered.
   virtual void send(NodeId node_id, pb::RaftMessage&& message, Lane lane) = 0;

@@ -10,11 +10,11 @@ constexpr size_t kQueuedBytesMax = size_t{2} << 20;
 }  // namespace
 
 PeerTransport::PeerTransport(Environment& environment, PeerNetwork& network,
-                             const LogOptions& options, const StoreIdentity& identity)
+                             const LogOptions& options, const HistoryGuard& guard)
     : environment_(environment),
       network_(network),
       options_(options),
-      identity_(identity),
+      guard_(guard),
       clock_(environment.get_time(), 2 * options.heartbeat_interval),
       detector_(options) {}
 
@@ -71,8 +71,8 @@ void PeerTransport::send_batch(NodeId node_id, pb::RaftBatch& batch, Lane lane) 
   batch.set_is_unavailable(!is_available_);
   batch.set_leadership_penalty(static_cast<uint32_t>(penalty_));
   batch.set_has_slow_disk(has_slow_disk_);
-  batch.set_cluster_history_id(identity_.history_id.value);
-  batch.set_is_history_superseded(is_history_superseded_);
+  batch.set_cluster_history_id(get_history_id().value);
+  batch.set_is_history_confirmed(is_history_confirmed_);
   network_.send(node_id, Channel::kConsensus, batch, lane);
 }
 

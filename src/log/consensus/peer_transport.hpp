@@ -3,8 +3,8 @@
 #include <map>
 
 #include "log/consensus/failure_detector.hpp"
+#include "log/consensus/history_guard.hpp"
 #include "log/consensus/member_state.hpp"
-#include "log/consensus/store_identity.hpp"
 
 namespace tickarena::raft {
 
@@ -13,7 +13,7 @@ namespace tickarena::raft {
 class PeerTransport final : public RaftContext {
  public:
   PeerTransport(Environment& environment, PeerNetwork& network, const LogOptions& options,
-                const StoreIdentity& identity);
+                const HistoryGuard& guard);
 
   [[nodiscard]] Instant get_time() const override { return clock_.get_time(); }
   uint64_t generate_random() override { return environment_.generate_random(); }
@@ -22,8 +22,11 @@ class PeerTransport final : public RaftContext {
   void set_penalty(LeadershipPenalty penalty) { penalty_ = penalty; }
   [[nodiscard]] bool has_slow_disk(NodeId node_id) const override;
   void set_slow_disk(bool has_slow_disk) { has_slow_disk_ = has_slow_disk; }
-  [[nodiscard]] ClusterHistoryId get_history_id() const override { return identity_.history_id; }
-  void set_history_superseded(bool is_superseded) { is_history_superseded_ = is_superseded; }
+  [[nodiscard]] ClusterHistoryId get_history_id() const override {
+    return guard_.get_identity().history_id;
+  }
+  void set_history_confirmed(bool is_confirmed) { is_history_confirmed_ = is_confirmed; }
+  [[nodiscard]] bool has_known_history() const override { return guard_.has_known_history(); }
   [[nodiscard]] bool has_send_capacity(NodeId node_id, Lane lane) const override;
   void send(NodeId node_id, pb::RaftMessage&& message, Lane lane) override;
 
@@ -51,14 +54,14 @@ class PeerTransport final : public RaftContext {
   Environment& environment_;
   PeerNetwork& network_;
   const LogOptions& options_;
-  const StoreIdentity& identity_;
+  const HistoryGuard& guard_;
   ObservedClock clock_;
   FailureDetector detector_;
   std::map<NodeId, Outbox> outboxes_;
   LeadershipPenalty penalty_ = LeadershipPenalty::kNone;
   bool is_available_ = true;
   bool has_slow_disk_ = false;
-  bool is_history_superseded_ = false;
+  bool is_history_confirmed_ = false;
 };
 
 }  // namespace tickarena::raft

@@ -489,6 +489,12 @@ std::string RaftMember::find_problem() const {
   if (forced_recovery_.is_pending()) {
     return "forced recovery waits for a second node, or a third of five, and the cluster map";
   }
+  if (const std::optional<NodeId> node_id = forced_recovery_.get_cancelling_node_id()) {
+    return fmt::format(
+        "forced recovery was cancelled: node {} knew of a leader, a majority or a better log; "
+        "repeat it on the best log",
+        *node_id);
+  }
   if (!recovery_.has_floor()) {
     if (const NodeSet node_ids = recovery_.find_foreign_nodes();
         !node_ids.empty() && recovery_.find_unreachable_voters().empty()) {

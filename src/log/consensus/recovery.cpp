@@ -117,6 +117,7 @@ void Recovery::fill_response(pb::RecoveryResponse& response) const {
   response.set_has_recovered_on_disk(answer.has_recovered_on_disk);
   response.set_has_log(answer.has_log);
   encode(answer.lost_position, *response.mutable_lost_position());
+  response.set_has_known_history(state_.context.has_known_history());
   Position best_peer_last;
   for (const auto& [node_id, peer_answer] : answers_) {
     if (peer_answer.has_log && state_.context.is_alive(node_id)) {
@@ -211,8 +212,11 @@ NodeSet Recovery::find_wiped_majority() const {
 bool Recovery::lacks_every_log() const {
   const Answer best = select_best_answer(true);
   // A history begins with an entry of the controller's log.
-  const bool has_existed = state_.partition_id == kControllerPartitionId &&
-                           state_.context.get_history_id() != kNoHistory;
+  const bool has_existed =
+      state_.partition_id == kControllerPartitionId &&
+      (state_.context.has_known_history() || std::ranges::any_of(answers_, [](const auto& entry) {
+         return entry.second.has_known_history;
+       }));
   return best.last == Position{} &&
          (best.configuration.is_empty() || has_existed || !find_foreign_nodes().empty());
 }
@@ -269,7 +273,8 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .has_recovered_on_disk = response.has_recovered_on_disk(),
                        .has_log = response.has_log(),
                        .has_foreign_data = response.has_foreign_data(),
-                       .lost_position = decode(response.lost_position())};
+                       .lost_position = decode(response.lost_position()),
+                       .has_known_history = response.has_known_history()};
   if (!floor_ && find_best_answer().configuration != previous_configuration) {
     record_coverage("recovery.newer_configuration");
     expedite();

@@ -28,6 +28,7 @@ class Recovery {
     bool has_log = false;
     bool has_foreign_data = false;
     Position lost_position;
+    bool has_known_history = false;
   };
 
   /// `tombstone` is where this node last left the partition, if it ever did.

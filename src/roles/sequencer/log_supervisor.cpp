@@ -36,6 +36,10 @@ LogSupervisor::LogSupervisor(Environment& environment, ClusterClient& cluster, L
       linked_at_(environment.get_time()) {
   cluster.add_observer(*this);
   cluster.set_history_store(log_host);
+  // Controller hosts with empty directories must not begin a history beside this node's.
+  for (const ControllerAddress& controller : cluster.get_controllers()) {
+    log_host.watch_peer(controller.node_id);
+  }
 }
 
 void LogSupervisor::on_map_changed() {

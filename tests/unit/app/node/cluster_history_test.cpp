@@ -16,10 +16,7 @@ using Nodes = std::vector<SimulatedNode*>;
 
 class ClusterHistory : public testing::Test {
  protected:
-  void SetUp() override {
-    spdlog::set_level(spdlog::level::off);
-    ASSERT_TRUE(wait_for_health());
-  }
+  void SetUp() override { ASSERT_TRUE(wait_for_health()); }
 
   const ClusterClient& get_gateway_view() {
     return cluster.select_nodes(NodeRole::kGateway).front()->node->get_cluster();
@@ -114,6 +111,8 @@ class ClusterHistory : public testing::Test {
     }
   }
 
+  static void SetUpTestSuite() { spdlog::set_level(spdlog::level::off); }
+
   static dst::ClusterShape make_shape() {
     dst::ClusterShape shape;
     shape.resources.log_options.segment_bytes = 256 << 10;
@@ -204,12 +203,15 @@ TEST_F(ClusterHistory, ErasedFormerMembersDoNotCreateAPartitionAgain) {
   const Nodes members = add_three_sequencers();
   const auto send_request = [&](const Nodes& nodes, pb::NodeAction action) {
     for (const SimulatedNode* node : nodes) {
-      EXPECT_TRUE(call_api<void>([&](const auto& callback) {
+      const Result<void> result = call_api<void>([&](const auto& callback) {
         cluster.select_nodes(NodeRole::kGateway)
             .front()
             ->node->get_cluster()
             .send_node_request(node->config.node_id, action, callback);
-      }));
+      });
+      EXPECT_TRUE(result) << result.error().message;
+      // A drained host hands over the controller.
+      simulation.run_for(1s);
     }
   };
   send_request(controllers, pb::NODE_ACTION_DRAIN);
@@ -254,9 +256,12 @@ TEST_F(ClusterHistory, ForcedControllerLearnsThePartitionsThatItNeverKnew) {
 }
 
 TEST_F(ClusterHistory, WipedControllerHostsStartNoHistoryBesideOtherSequencers) {
-  const std::vector<ArenaId> arena_ids = create_arenas_on(add_three_sequencers());
+  const Nodes members = add_three_sequencers();
+  const std::vector<ArenaId> arena_ids = create_arenas_on(members);
+  stop_nodes(members);
   stop_nodes(controllers, DiskImage{});
   start_nodes({controllers[0]});
+  start_nodes(members);
   simulation.run_for(3s);
   start_nodes(controllers);
   simulation.run_for(5s);

@@ -51,23 +51,27 @@ TEST(LostMajority, OldDisksThatMarkersRefutePauseUnlessTheThirdHasEverything) {
 }
 
 TEST(LostMajority, IsDetectedAfterAnEarlierForcedRecovery) {
+  const DiskImage empty_image{{"log/wal-00000001", Bytes(64 << 10, '\0')}};
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     CheckedCluster cluster({kNodeA, kNodeB, kNodeC},
                            {.simulation = {.seed = seed, .disk_task_latency = {100us, 15ms}}});
+    // As for an established partition, only an invitation makes an empty node a member.
+    cluster.create_partition({});
+    cluster.set_desired_voters({kNodeA, kNodeB, kNodeC});
     for (int round = 0; round < 2; ++round) {
       cluster.kill_node(kNodeC);
       const LogIndex kept_index = cluster.get_status(kNodeA)->last_index;
       ASSERT_TRUE(cluster.commit_entries(5));
       cluster.kill_node(kNodeB);
       for (const NodeId node_id : {kNodeA, kNodeB}) {
-        seed % 2 == 0 ? cluster.restart_node(node_id, DiskImage{})
-                      : restart_process(cluster, node_id, {});
+        seed % 2 == 0 ? cluster.restart_node(node_id, empty_image)
+                      : restart_process(cluster, node_id, empty_image);
       }
       // Node 2 answers without a member until it has written a tombstone.
       cluster.run_for(1s);
       cluster.get_machine(kNodeB).get_disk().set_full(true);
       ASSERT_TRUE(cluster.start_node(kNodeC));
-      cluster.run_for(500ms);
+      cluster.run_for(3s);
       cluster.get_machine(kNodeB).get_disk().set_full(false);
       cluster.run_for(5s);
       ASSERT_THAT(cluster.find_leaders(), IsEmpty()) << "seed=" << seed << " round=" << round;
@@ -130,6 +134,22 @@ TEST(LostMajority, ForcedRecoveryDoesNotRaceWithAnOrdinaryElection) {
     ASSERT_TRUE(cluster.start_node(kNodeA));
     ASSERT_TRUE(cluster.wait_until_settled()) << "seed=" << seed << cluster.describe_members();
   }
+}
+
+TEST(LostMajority, CancelledForcedRecoveryIsReported) {
+  CheckedCluster cluster;
+  cluster.kill_node(kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(5));
+  cluster.get_machine(kNodeA).cut_power();
+  cluster.kill_node(kNodeB);
+  ASSERT_TRUE(cluster.start_node(kNodeC));
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+  ASSERT_TRUE(cluster.start_node(kNodeA));
+  cluster.run_for(3s);
+  EXPECT_THAT(cluster.get_status(kNodeC)->problem, HasSubstr("was cancelled: node 1"));
+  ASSERT_TRUE(cluster.start_node(kNodeB));
+  EXPECT_TRUE(cluster.converge());
 }
 
 TEST(LostMajority, AbandonedLogIsQuarantined) {

@@ -326,5 +326,38 @@ TEST(Storage, UnloadableSnapshotTakesOnlyThatMemberOutOfService) {
   EXPECT_TRUE(cluster.converge());
 }
 
+TEST(Replication, FollowerCatchesUpWhileSnapshotsOutpaceTheirTransfer) {
+  CheckedCluster cluster;
+  cluster.isolate_node(kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(1000));
+  cluster.get_network().set_delay(LogCluster::get_host(kNodeA), LogCluster::get_host(kNodeC), 30ms);
+  cluster.reconnect_node(kNodeC);
+  uint64_t lag_max = 0;
+  for (int count = 0; count < 1000; ++count) {
+    const Result<LogIndex> index = cluster.propose(kNodeA, kPartition, 300);
+    ASSERT_TRUE(index);
+    if (count >= 500) {
+      lag_max = std::max(lag_max, index->value - cluster.get_status(kNodeC)->commit_index.value);
+    }
+    cluster.get_log(kNodeA).request_snapshot(kPartition);
+    cluster.run_for(10ms);
+  }
+  EXPECT_LE(lag_max, 10U);
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(Election, PreferredMemberWithASlowDiskGetsNoHandoverUntilItIsFast) {
+  CheckedCluster cluster;
+  cluster.kill_node(kNodeA);
+  ASSERT_TRUE(cluster.commit_entries(1));
+  cluster.get_machine(kNodeA).set_log_write_delay(600ms);
+  ASSERT_TRUE(cluster.start_node(kNodeA));
+  const Term term = cluster.get_status(kNodeB)->term;
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_status(kNodeB)->term, term);
+  cluster.get_machine(kNodeA).set_log_write_delay(0ms);
+  EXPECT_TRUE(cluster.converge());
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -104,5 +104,14 @@ TEST(PartitionPlanner, KeepsALostMemberWithoutASpare) {
   EXPECT_EQ(count_memberships(input, NodeId{1}), 12);
 }
 
+TEST(PartitionPlanner, ReplacesALostMemberWithAHealthySpare) {
+  PlannerInput input{.partitions = {{{1}, {{1}, {2}, {3}}}}, .partitions_per_sequencer = 0};
+  add_sequencers(input, 5, 5);
+  input.sequencers[2].state = SequencerState::kLost;
+  input.sequencers[3].state = SequencerState::kDegraded;
+  plan_until_stable(input);
+  EXPECT_EQ(input.partitions[0].node_ids, (std::vector<NodeId>{{1}, {2}, {5}}));
+}
+
 }  // namespace
 }  // namespace tickarena
