@@ -36,7 +36,9 @@ bool CrashVector::has_disjoint_disks(const CrashVector& other) const {
         entry->second.disk_id_max == 0) {
       continue;
     }
-    if (element.disk_id_min <= entry->second.disk_id_max &&
+    if ((element.disk_id_min == kUnrecordedDiskId) ==
+            (entry->second.disk_id_min == kUnrecordedDiskId) &&
+        element.disk_id_min <= entry->second.disk_id_max &&
         entry->second.disk_id_min <= element.disk_id_max) {
       return false;
     }

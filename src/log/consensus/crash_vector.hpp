@@ -10,6 +10,9 @@ namespace tickarena::raft {
 
 using IncarnationList = google::protobuf::RepeatedPtrField<pb::MemberIncarnation>;
 
+/// Stands for the disks of a log that release 0.1.0 wrote, which recorded no disk ids.
+inline constexpr uint64_t kUnrecordedDiskId = 1;
+
 /// A period in which a member has lost nothing that it synced. Every start without a valid restart
 /// marker begins a greater one.
 struct Incarnation {

@@ -5,12 +5,6 @@
 #include "base/coverage.hpp"
 
 namespace tickarena::raft {
-namespace {
-
-/// Stands for the disks of a log that release 0.1.0 wrote, which recorded no disk ids.
-constexpr uint64_t kUnrecordedDiskId = 1;
-
-}  // namespace
 
 Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
     : state_(state), tombstone_(std::move(tombstone)) {

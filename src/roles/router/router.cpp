@@ -295,6 +295,16 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
     }
   }
 
+  void on_history_changed() override {
+    feeds_.clear();
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      context_.pending_updates[index].clear();
+      loops_[index].queue->post([&viewers = *loops_[index].viewers] {
+        viewers.fail_all_audiences({ErrorCode::kUnavailable, "the cluster's data was replaced"});
+      });
+    }
+  }
+
   void on_map_changed() override {
     update_router_ids();
     publish_handover_plan();

@@ -612,6 +612,15 @@ void ViewerLoop::sweep_audiences(Instant now) {
   callbacks_.report_viewer_counts(std::move(viewer_counts));
 }
 
+void ViewerLoop::fail_all_audiences(const Error& error) {
+  while (!viewers_.empty()) {
+    fail_viewer(viewers_.begin()->first, error);
+  }
+  while (!audiences_.empty()) {
+    close_audience(audiences_.begin()->first);
+  }
+}
+
 void ViewerLoop::fail_audience(const Audience& audience, const Error& error) {
   for (auto entry = viewers_.begin(); entry != viewers_.end();) {
     if (const Viewer& viewer = (entry++)->second; viewer.audience == &audience) {

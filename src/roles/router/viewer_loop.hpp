@@ -77,6 +77,8 @@ class ViewerLoop final : private HttpHandler,
   void apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at);
   /// Called with every cluster map. The first call makes the router ready.
   void set_handover_plan(HandoverPlan plan);
+  /// Closes every viewer with `error`, and discards all frames and snapshots.
+  void fail_all_audiences(const Error& error);
   /// Returns who watched `arena_id` on this loop at the last sweep.
   [[nodiscard]] ViewerPresence get_presence(ArenaId arena_id) const;
 

@@ -46,7 +46,16 @@ class ForcedRecoveryScenario(FaultScenario):
         # Until its router learns of the new generation, a resume repeats the viewer's stale tick.
         hashes = {d.state_hash for d in record.deliveries if is_revocable(d)}
 
+        # The new generation's first snapshot can be of a surviving tick. Frames then continue it.
+        continued_ids, previous_deliveries = set(), {}
+        for delivery in record.deliveries:
+            if not delivery.snapshot_reason:
+                continued_ids.add(id(previous_deliveries.get(delivery.viewer)))
+            previous_deliveries[delivery.viewer] = delivery
+
         def is_stale_repeat(delivery):
+            if id(delivery) in continued_ids:
+                return False
             is_stale = (delivery.local_closed_at or 0) < ended_at
             return delivery.snapshot_reason and is_stale and delivery.state_hash in hashes
 

@@ -58,25 +58,26 @@ TEST(LostMajority, IsDetectedAfterAnEarlierForcedRecovery) {
     // As for an established partition, only an invitation makes an empty node a member.
     cluster.create_partition({});
     cluster.set_desired_voters({kNodeA, kNodeB, kNodeC});
-    for (int round = 0; round < 2; ++round) {
-      cluster.kill_node(kNodeC);
+    for (const auto& [survivor_id, slow_id] : {std::pair(kNodeB, kNodeC), {kNodeC, kNodeB}}) {
+      cluster.kill_node(survivor_id);
       const LogIndex kept_index = cluster.get_status(kNodeA)->last_index;
       ASSERT_TRUE(cluster.commit_entries(5));
-      cluster.kill_node(kNodeB);
-      for (const NodeId node_id : {kNodeA, kNodeB}) {
+      cluster.kill_node(slow_id);
+      for (const NodeId node_id : {kNodeA, slow_id}) {
         seed % 2 == 0 ? cluster.restart_node(node_id, empty_image)
                       : restart_process(cluster, node_id, empty_image);
       }
-      // Node 2 answers without a member until it has written a tombstone.
+      // `slow_id` answers without a member until it has written a tombstone.
       cluster.run_for(1s);
-      cluster.get_machine(kNodeB).get_disk().set_full(true);
-      ASSERT_TRUE(cluster.start_node(kNodeC));
+      cluster.get_machine(slow_id).get_disk().set_full(true);
+      ASSERT_TRUE(cluster.start_node(survivor_id));
       cluster.run_for(3s);
-      cluster.get_machine(kNodeB).get_disk().set_full(false);
+      cluster.get_machine(slow_id).get_disk().set_full(false);
       cluster.run_for(5s);
-      ASSERT_THAT(cluster.find_leaders(), IsEmpty()) << "seed=" << seed << " round=" << round;
+      ASSERT_THAT(cluster.find_leaders(), IsEmpty())
+          << "seed=" << seed << " survivor_id=" << survivor_id.value;
       cluster.get_checker().forget_after(kept_index);
-      ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+      ASSERT_TRUE(cluster.get_log(survivor_id).force_recovery(kPartition, false));
       ASSERT_TRUE(cluster.converge());
     }
   }
