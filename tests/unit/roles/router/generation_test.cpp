@@ -32,5 +32,31 @@ TEST_F(NewLogGeneration, RouterInAnOlderGenerationSendsItsViewerOn) {
   EXPECT_EQ(viewer.redirect_url, "");
 }
 
+struct FixedHistoryStore final : HistoryStore {
+  [[nodiscard]] ClusterHistoryId get_history_id() const override { return {4}; }
+  void observe_history(ClusterHistoryId /*history_id*/, bool /*is_current*/) override {}
+};
+
+TEST_F(NewLogGeneration, RouterForgetsTheGenerationOfAnotherClusterHistory) {
+  map_.set_cluster_history_id(2);
+  start_router(kRouterA);
+  const RecordingViewer& viewer = join_viewer();
+  start_generation(viewer);
+
+  status_.set_log_generation(0);
+  for (const auto& [node_id, simulator] : simulators_) {
+    simulator->log_generation = 0;
+  }
+  for (const auto& [node_id, sequencer] : sequencers_) {
+    sequencer->links.cluster.set_history_store(machines_[node_id]->emplace<FixedHistoryStore>());
+  }
+  map_.set_cluster_history_id(4);
+  sequencers_[kLeaderId]->links.cluster.announce_leadership(kControllerPartitionId, {1}, true);
+  publish_map();
+  simulation_.run_for(1s);
+  EXPECT_TRUE(viewer.is_closed);
+  EXPECT_TRUE(wait_until_live(connect_viewer()));
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -1,0 +1,25 @@
+# A foreign data directory destroyed the intact members' data
+
+**Found by** an independent test of the operator's tools, and one modelled on public reports about etcd.
+
+**Symptom.** One sequencer started on another cluster's directory, or on its own from before a restore. The other two
+aborted, or took the foreign log.
+
+**Cause.** Nothing on disk or in a log message named its history, and two histories use the same terms and indexes.
+
+**Fix.** Every WAL batch and partition file names the cluster id, the node id and a random history id. A wrong cluster
+or node id stops the start. Nodes of different histories answer each other's recovery as empty disks, so the others
+still recover after a power loss.
+
+**First attempt.** An empty directory adopted the history of the first peer that it heard, which could be the foreign
+one. It now waits for a peer that has recovered.
+
+**Limit.** Directories of earlier releases are compared by the disk ids in their crash vectors. Release 0.1.0 stored
+none, so two of its directories cannot be told apart.
+
+**Tests.** `ClusterHistory.DirectoryOfAnEarlierHistoryIsNamedAndHarmsNoOtherNode` and
+`DirectoryOfAnotherNodeOrClusterIsRefusedAndLeftUntouched`; `tests/regression/test_cluster_history.py`; the schedule
+`foreign_disk`.
+
+**Cost.** Version 2 of the WAL, partition files and log batches. `cluster.id` and `node.id` can no longer be changed on
+existing data.
