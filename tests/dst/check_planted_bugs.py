@@ -112,7 +112,7 @@ PLANTED_BUGS = [
         "ignore_log_generation",
         ("identical",),
         "src/roles/sequencer/leader_context.hpp",
-        "return {raft::get_generation(term)};",
+        "return state.get_table().get_served_generation({raft::get_generation(term)});",
         "return {};",
         "forced_recovery",
     ),
