@@ -255,6 +255,8 @@ struct TokenAuthority::State {
   std::shared_ptr<const std::vector<TokenKey>> keys;
   std::shared_ptr<const RevocationSet> revocations = std::make_shared<RevocationSet>();
   std::atomic<bool> awaits_revocations = false;
+  std::atomic<bool> has_suspect_keys = false;
+  std::atomic<uint64_t> key_load_count = 0;
   std::map<uint64_t, std::chrono::sys_seconds> used_issuer_keys;
 
   /// `mutex` must be locked.
@@ -291,7 +293,31 @@ Result<void> TokenAuthority::set_keys(std::string_view secret_keys, std::string_
   TICKARENA_RETURN_IF_ERROR(keys);
   const std::scoped_lock lock(state_->mutex);
   state_->keys = std::make_shared<std::vector<TokenKey>>(std::move(*keys));
+  ++state_->key_load_count;
   state_->publish_revocations(*state_->revocations);
+  return {};
+}
+
+std::vector<uint64_t> TokenAuthority::get_key_fingerprints() const {
+  std::vector<uint64_t> fingerprints;
+  for (const auto keys = state_->get_keys(); const TokenKey& key : *keys) {
+    if (key.public_key == nullptr) {
+      fingerprints.push_back(hash_bytes(compute_signature(key, "fingerprint")));
+    }
+  }
+  return fingerprints;
+}
+
+void TokenAuthority::set_keys_suspect(bool are_suspect) {
+  state_->has_suspect_keys = are_suspect;
+}
+
+Result<void> TokenAuthority::check_keys() const {
+  if (state_->has_suspect_keys && state_->key_load_count == 1) {
+    return make_error(ErrorCode::kUnavailable,
+                      "client.token_key_file shares no key with most gateways and routers; install "
+                      "their file and reload, or reload to confirm this one");
+  }
   return {};
 }
 
@@ -350,6 +376,7 @@ Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,
     return make_error(ErrorCode::kUnavailable,
                       "the node has no cluster map yet, so it cannot check for revoked tokens");
   }
+  TICKARENA_RETURN_IF_ERROR(check_keys());
   const auto keys = state_->get_keys();
   const Result<SignedPayload> decoded = decode_token(token, *keys);
   TICKARENA_RETURN_IF_ERROR(decoded);

@@ -72,6 +72,13 @@ class TokenAuthority {
   /// `secret_keys` has one key of at least 32 bytes per line: the first signs, and all verify.
   /// `public_keys` has the PEM keys of sign-in services. Changes nothing on failure.
   Result<void> set_keys(std::string_view secret_keys, std::string_view public_keys);
+  /// Identifies each secret key without revealing it.
+  [[nodiscard]] std::vector<uint64_t> get_key_fingerprints() const;
+  /// While set, verify_token() fails with kUnavailable. It has no effect after a call of set_keys()
+  /// other than that of create(), by which the operator has confirmed the keys.
+  void set_keys_suspect(bool are_suspect);
+  /// Returns the error that set_keys_suspect() causes.
+  [[nodiscard]] Result<void> check_keys() const;
   /// Makes verify_token() fail with kUnavailable until set_revocations() is called.
   void require_revocations();
   /// Replaces the cluster-wide revocations.

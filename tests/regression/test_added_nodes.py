@@ -2,9 +2,10 @@
 
 import secrets
 import shutil
+import signal
 import subprocess
 
-from deployment import EXECUTABLE, GATEWAYS, DeploymentTest
+from deployment import EXECUTABLE, GATEWAYS, DeploymentTest, wait_until
 
 
 class AddedNodeTest(DeploymentTest):
@@ -39,3 +40,24 @@ class AddedNodeTest(DeploymentTest):
         for name in "ca.crt", "ca.key":
             shutil.copy(new_directory / name, self.output_directory)
         self.assertEqual(self.get_addition_error(), "")
+
+    def test_added_gateway_refuses_a_deleted_token_key(self):
+        self.add_nodes("--gateways", self.new_host)
+        added_config = self.config_files.pop(304)
+        current_key = secrets.token_hex(32)
+        for node_id in GATEWAYS:
+            self.config_files[node_id].with_name("token.key").write_text(current_key)
+        self.start_cluster()
+        self.config_files[304] = added_config
+        self.connection_options = ["--config", added_config]
+        self.start_node(304)
+
+        def is_refused():
+            result = self.run_command("arena", "list")
+            self.assertNotEqual(result.returncode, 0)
+            return "shares no key" in result.stderr
+
+        wait_until("the refusal", is_refused)
+        added_config.with_name("token.key").write_text(current_key)
+        self.signal_nodes([304], signal.SIGHUP)
+        wait_until("the reload", lambda: self.run_command("arena", "list").returncode == 0)

@@ -69,6 +69,8 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
   auto authority =
       TokenAuthority::create(resources.token_key, config.cluster.id, resources.token_public_keys);
   TICKARENA_RETURN_IF_ERROR(authority);
+  // First, since the RevocationObserver lets tokens pass with the first map.
+  token_key_observer_ = std::make_unique<TokenKeyObserver>(cluster_, *authority);
   revocation_observer_ = std::make_unique<RevocationObserver>(cluster_, *authority);
   const bool uses_tls = !config.client.tls_certificate_file.empty();
   if (config.role == NodeRole::kRouter) {

@@ -137,7 +137,9 @@ class Gateway::Implementation final : private HttpHandler {
     } else if (path == "/healthz") {
       respond(make_health_response());
     } else if (path == "/readyz") {
-      respond(check_readiness(cluster_).map(make_health_response));
+      respond(authority_.check_keys()
+                  .and_then([this] { return check_readiness(cluster_); })
+                  .map(make_health_response));
     } else if (path == base_path_) {
       respond(make_redirect_response(base_path_ + "/"));
     } else if (path.starts_with(kEncodedFragment)) {
