@@ -26,6 +26,19 @@ Result<void> call_member(Endpoints& endpoints, const CallPointer& call) {
   return (get_owner(endpoints, kMember).*kMember)(call);
 }
 
+/// For an endpoint whose answer an outdated cluster map would make incomplete.
+template <auto kMember>
+Result<void> call_with_confirmed_map(Endpoints& endpoints, const CallPointer& call) {
+  endpoints.controller.confirm_map([&endpoints, call](const Result<void>& confirmed) {
+    if (const Result<void> result =
+            confirmed.and_then([&] { return call_member<kMember>(endpoints, call); });
+        !result) {
+      call->respond(tl::unexpected(result.error()));
+    }
+  });
+  return {};
+}
+
 }  // namespace
 
 std::span<const ApiRoute> get_api_routes() {
@@ -35,7 +48,8 @@ std::span<const ApiRoute> get_api_routes() {
   static constexpr auto kRoutes = std::to_array<ApiRoute>({
       {"POST", "/v1/arenas", kTeacher, kAccount, call_member<&ArenaEndpoints::create_arena>,
        kAddsArena, kSceneBodyBytesMax},
-      {"GET", "/v1/arenas", kTeacher, kAccount, call_member<&ArenaEndpoints::list_arenas>},
+      {"GET", "/v1/arenas", kTeacher, kAccount,
+       call_with_confirmed_map<&ArenaEndpoints::list_arenas>},
       {"GET", "/v1/arenas/{id}", kTeacher, kArena, call_member<&ArenaEndpoints::inspect_arena>},
       {"DELETE", "/v1/arenas/{id}", kTeacher, kOwnedArena,
        call_member<&ArenaEndpoints::delete_arena>},

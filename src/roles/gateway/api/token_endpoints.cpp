@@ -46,7 +46,13 @@ Result<void> TokenEndpoints::revoke_subject(const CallPointer& call) {
 }
 
 Result<void> TokenEndpoints::list_revocations(const CallPointer& call) {
-  call->respond(api::make_revocation_list_response(cluster_.get_map()));
+  const Result<bool> is_confirmed = api::parse_query_flag(call->request, "is_confirmed");
+  TICKARENA_RETURN_IF_ERROR(is_confirmed);
+  const auto respond = [this, call](const Result<void>& result) {
+    call->respond(
+        result.map([&] { return api::make_revocation_list_response(cluster_.get_map()); }));
+  };
+  *is_confirmed ? controller_.confirm_map(respond) : respond({});
   return {};
 }
 

@@ -17,5 +17,13 @@ TEST_F(ClusterMapApi, PartitionWithoutLeaderListsTheMembersThatHoldItsLog) {
   EXPECT_EQ(response.json.at("partitions").at(1).at("member_node_ids").dump(), "[1,7,8]");
 }
 
+TEST_F(ClusterMapApi, ListsWaitForTheControllersConfirmation) {
+  sequencer.is_controller_answering = false;
+  const std::string token = sign_token(Role::kAdmin, {}, "root");
+  for (const char* target : {"/v1/arenas", "/v1/revocations?is_confirmed=true"}) {
+    EXPECT_EQ(call_api(token, "GET", target).status, 503);
+  }
+}
+
 }  // namespace
 }  // namespace tickarena

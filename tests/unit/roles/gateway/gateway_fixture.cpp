@@ -94,7 +94,7 @@ void ScriptedSequencer::on_peer_message(NodeId node_id, Channel channel, ByteVie
   if (channel == Channel::kController) {
     pb::ControllerMessage request;
     ASSERT_TRUE(request.ParseFromString(Bytes(message)));
-    if (request.has_partition_query() && is_answering) {
+    if (request.has_partition_query() && is_controller_answering && is_answering) {
       pb::ClusterMessage response;
       response.mutable_node_response()->set_request_id(request.partition_query().request_id());
       response.mutable_node_response()->set_error_code(static_cast<uint32_t>(ErrorCode::kNotFound));

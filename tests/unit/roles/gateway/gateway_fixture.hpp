@@ -29,6 +29,7 @@ class ScriptedSequencer final : private PeerHandler {
   void close_session(uint64_t handle, ErrorCode code);
 
   bool is_answering = true;
+  bool is_controller_answering = true;
   /// Refuses every arena request.
   bool is_overloaded = false;
   /// The load of every node in the next map.
