@@ -119,3 +119,11 @@ class BackupTest(BackupClusterTest):
         self.assertIn(
             path.name, await self.get_failure("backup", self.backup_directory, "--verify")
         )
+
+    async def test_revocation_that_a_rollback_lost_stays_in_the_backup(self):
+        await self.copy_disks()
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "mallory"})
+        await self.check_command("backup", self.backup_directory)
+        await self.roll_back_disks()
+        await self.check_command("backup", self.backup_directory)
+        self.assertIn("mallory", (self.backup_directory / "revocations.json").read_text())

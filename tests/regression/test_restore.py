@@ -12,6 +12,17 @@ GENERATION_NOTICE = 4
 NEW_GENERATION_REASON = 4
 
 
+async def wait_for_message(view, *prefix):
+    async with asyncio.timeout(TIMEOUT_S):
+        while not (await view.recv()).startswith(bytes(prefix)):
+            pass
+
+
+async def wait_for_new_generation(view):
+    await wait_for_message(view, messages.SNAPSHOT, NEW_GENERATION_REASON)
+    await wait_for_message(view, messages.FRAME)
+
+
 class RestoreTest(BackupClusterTest):
     async def test_copy_from_a_trial_restore_is_reported(self):
         arena_id, _ = await self.create_arenas(2)
@@ -116,12 +127,9 @@ class RestoreTest(BackupClusterTest):
         _, _, view = await self.connect_student(
             await self.create_link(self.admin, arena, "student")
         )
+        await wait_for_message(view, messages.FRAME)
         await self.check_command("restore", self.backup_directory, "--merge")
-        async with asyncio.timeout(TIMEOUT_S):
-            while (await view.recv())[:2] != bytes([messages.SNAPSHOT, NEW_GENERATION_REASON]):
-                pass
-            while (await view.recv())[0] != messages.FRAME:
-                pass
+        await wait_for_new_generation(view)
         await self.call(self.admin, "POST", f"{arena}/actions", {"action": "reset"})
 
     async def test_each_restore_begins_a_higher_generation(self):
@@ -158,3 +166,35 @@ class RestoreTest(BackupClusterTest):
         self.assertIn(path.name, await self.get_failure("restore", self.backup_directory))
         await self.pause_arena(arena_id)
         await self.check_command("replay", arena_id)
+
+    async def test_arenas_of_a_larger_cluster_keep_their_ids(self):
+        async def get_partition_count():
+            return len((await self.call(self.admin, "GET", "/v1/cluster"))["partitions"])
+
+        async def has_grown():
+            return await get_partition_count() > initial_count
+
+        initial_count = await get_partition_count()
+        self.cluster.write_configuration(4)
+        self.cluster.start_nodes([4])
+        await wait_until(has_grown)
+        arena_ids = await self.create_arenas(1)
+        while arena_ids[-1] % 10_000 < initial_count:
+            arena_ids += await self.create_arenas(1)
+        await self.check_command("backup", self.backup_directory)
+        self.cluster.kill_nodes([4])
+        await self.replace_cluster()
+        summary = await self.check_command("restore", self.backup_directory)
+        self.assertEqual((summary["arena_count"], summary["changed_ids"]), (len(arena_ids), []))
+
+    async def test_merge_of_a_lost_arena_begins_a_generation(self):
+        (kept_id,) = await self.create_arenas(1)
+        await self.copy_disks()
+        await self.create_arenas(1)
+        await self.check_command("backup", self.backup_directory)
+        await self.roll_back_disks()
+        link = await self.create_link(self.admin, f"/v1/arenas/{kept_id}", "student")
+        _, _, view = await self.connect_student(link)
+        await wait_for_message(view, messages.FRAME)
+        await self.check_command("restore", self.backup_directory, "--merge")
+        await wait_for_new_generation(view)

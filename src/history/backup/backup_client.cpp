@@ -7,7 +7,6 @@
 namespace tickarena {
 namespace {
 
-constexpr int kRequestAttemptCountMax = 10;
 constexpr Duration kRetryDelay = 500ms;
 constexpr size_t kThreadCountMax = 8;
 
@@ -45,10 +44,11 @@ Result<void> add_partition_arenas(ApiClient& client, PartitionId partition_id,
 }  // namespace
 
 Result<Bytes> send_with_retries(ApiClient& client, const std::string& method,
-                                const std::string& target, const Bytes& body) {
+                                const std::string& target, const Bytes& body,
+                                int attempt_count_max) {
   for (int attempt = 1;; ++attempt) {
     Result<Bytes> response = client.send_request(method, target, body);
-    if (response || !is_transient(response.error().code) || attempt == kRequestAttemptCountMax) {
+    if (response || !is_transient(response.error().code) || attempt == attempt_count_max) {
       return response;
     }
     std::this_thread::sleep_for(kRetryDelay);

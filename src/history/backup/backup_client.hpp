@@ -19,7 +19,8 @@ using ProgressObserver = std::function<void(size_t finished_count, size_t arena_
 /// Repeats the request for some time while the cluster is electing a leader or is overloaded. Every
 /// request of a backup or restore is idempotent.
 Result<Bytes> send_with_retries(ApiClient& client, const std::string& method,
-                                const std::string& target, const Bytes& body = {});
+                                const std::string& target, const Bytes& body = {},
+                                int attempt_count_max = 10);
 
 inline constexpr std::string_view kNewDirectoryAdvice =
     "after a forced recovery, a rollback or a restore, the cluster needs a new directory";

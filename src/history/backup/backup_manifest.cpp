@@ -43,6 +43,13 @@ Result<BackupManifest> decode_document(ByteView text, bool has_checksum) {
 
 }  // namespace
 
+void merge_revocations(const RevocationTimes& source, RevocationTimes& destination) {
+  for (const auto& [subject, unix_s] : source) {
+    int64_t& time = destination[subject];
+    time = std::max(time, unix_s);
+  }
+}
+
 Bytes encode_manifest(const BackupManifest& manifest) {
   return encode_document({{"revisions", manifest.revisions}}, manifest.revocations);
 }

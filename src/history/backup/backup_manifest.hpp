@@ -13,6 +13,8 @@ namespace tickarena {
 /// The Unix time of each revoked subject's revocation.
 using RevocationTimes = std::map<std::string, int64_t>;
 
+void merge_revocations(const RevocationTimes& source, RevocationTimes& destination);
+
 /// What a whole copy of the backup contains.
 struct BackupManifest {
   /// By entry. An interrupted backup leaves records with greater revisions.

@@ -6,6 +6,7 @@
 #include "base/compression.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
+#include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
 
 namespace tickarena {
@@ -16,19 +17,9 @@ tl::unexpected<Error> make_divergence_error(ArenaId arena_id) {
                     arena_id, kNewDirectoryAdvice);
 }
 
-/// An arena that the cluster lacks may also be lost, and `record` is then its only copy.
-Result<void> confirm_deletion(ApiClient& client, const std::string& entry,
-                              const pb::ArenaRecord& record) {
-  const ArenaId arena_id{record.arena_id()};
-  const Result<Bytes> data = send_with_retries(
-      client, "GET",
-      make_data_target(arena_id, "", BackupDirectory::get_log_generation(entry, record),
-                       record.lineage_position()) +
-          "&was_created=true");
-  if (data || data.error().code == ErrorCode::kConflict) {
-    return make_divergence_error(arena_id);
-  }
-  return data.error().code == ErrorCode::kNotFound ? Result<void>() : tl::unexpected(data.error());
+/// Deleted, trimmed or lost data cannot be compared.
+bool is_absence(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruptData;
 }
 
 /// For a record without a lineage position, whose history only its content identifies.
@@ -42,9 +33,7 @@ Result<void> compare_segments(ApiClient& client, const BackupDirectory& director
                           make_data_target(arena_id, name,
                                            BackupDirectory::get_log_generation(entry, record), {}))
             .and_then(decompress_blob);
-    // A trimmed or lost segment cannot be compared.
-    if (!current && current.error().code != ErrorCode::kNotFound &&
-        current.error().code != ErrorCode::kCorruptData) {
+    if (!current && !is_absence(current.error())) {
       return tl::unexpected(current.error());
     }
     const Result<Bytes> stored = directory.read_blob(entry, name).and_then(decompress_blob);
@@ -53,6 +42,52 @@ Result<void> compare_segments(ApiClient& client, const BackupDirectory& director
     }
   }
   return {};
+}
+
+/// True if `stored` can be an earlier state of `current`.
+bool has_earlier_records(const pb::ArenaRecord& stored, const pb::ArenaRecord& current) {
+  const auto is_unchanged = [&](const pb::Experiment& experiment) {
+    const pb::Experiment* other = find_experiment(current, experiment.experiment_id());
+    return other == nullptr || other->SerializeAsString() == experiment.SerializeAsString();
+  };
+  return stored.change_count() <= current.change_count() &&
+         stored.command_count() <= current.command_count() &&
+         stored.participants_size() <= current.participants_size() &&
+         stored.last_experiment_id() <= current.last_experiment_id() &&
+         stored.access().last_link_id() <= current.access().last_link_id() &&
+         stored.tail().first_tick() <= current.tail().first_tick() &&
+         std::all_of(stored.experiments().begin(), stored.experiments().end(), is_unchanged);
+}
+
+bool is_prefix(const pb::HistoryChunk& prefix, const pb::HistoryChunk& chunk) {
+  return std::ranges::mismatch(prefix.state_hashes(), chunk.state_hashes()).in1 ==
+         prefix.state_hashes().end();
+}
+
+/// As compare_segments(), for what the record itself holds. State hashes chain.
+Result<void> compare_records(ApiClient& client, const std::string& entry,
+                             const pb::ArenaRecord& stored) {
+  const ArenaId arena_id{stored.arena_id()};
+  const auto download_data = [&](const std::string& name) {
+    return send_with_retries(
+        client, "GET",
+        make_data_target(arena_id, name, BackupDirectory::get_log_generation(entry, stored), {}));
+  };
+  const Result<pb::ArenaRecord> current = download_data("").and_then(parse_arena_record);
+  if (current && !has_earlier_records(stored, *current)) {
+    return make_divergence_error(arena_id);
+  }
+  const Result<pb::HistoryChunk> chunk = current.and_then([&](const pb::ArenaRecord& record) {
+    return record.tail().first_tick() == stored.tail().first_tick()
+               ? record.tail()
+               : download_data(get_segment_name(arena_id, {stored.tail().first_tick()}))
+                     .and_then(decompress_blob)
+                     .and_then(parse_segment);
+  });
+  if (!chunk) {
+    return is_absence(chunk.error()) ? Result<void>() : tl::unexpected(chunk.error());
+  }
+  return is_prefix(stored.tail(), *chunk) ? Result<void>() : make_divergence_error(arena_id);
 }
 
 /// Returns nothing if the record is absent or damaged, which a backup repairs.
@@ -85,7 +120,9 @@ Result<void> check_entry(ApiClient& client, const BackupDirectory& directory,
   const bool is_unchanged =
       record->has_lineage_position() && get_revision(*record) == arena->revision();
   return record->lineage_position().leadership_id() == 0 && !is_unchanged
-             ? compare_segments(client, directory, entry, *record)
+             ? compare_records(client, entry, *record).and_then([&] {
+                 return compare_segments(client, directory, entry, *record);
+               })
              : Result<void>();
 }
 
@@ -109,6 +146,20 @@ Result<void> add_stored_records(const BackupDirectory& directory,
 }
 
 }  // namespace
+
+Result<void> confirm_deletion(ApiClient& client, const std::string& entry,
+                              const pb::ArenaRecord& record) {
+  const ArenaId arena_id{record.arena_id()};
+  const Result<Bytes> data = send_with_retries(
+      client, "GET",
+      make_data_target(arena_id, "", BackupDirectory::get_log_generation(entry, record),
+                       record.lineage_position()) +
+          "&was_created=true");
+  if (data || data.error().code == ErrorCode::kConflict) {
+    return make_divergence_error(arena_id);
+  }
+  return data.error().code == ErrorCode::kNotFound ? Result<void>() : tl::unexpected(data.error());
+}
 
 Result<BackupPlan> plan_backup(ApiClient& client, const BackupDirectory& directory) {
   const Result<std::vector<std::string>> entries = directory.list_entries();
@@ -147,8 +198,11 @@ Result<BackupPlan> plan_backup(ApiClient& client, const BackupDirectory& directo
       }));
   std::erase_if(plan.manifest.revisions,
                 [&](const auto& revision) { return find_arena(revision.first) == nullptr; });
-  return list_revocations(client).map([&](RevocationTimes revocations) {
-    plan.manifest.revocations = std::move(revocations);
+  // The directory keeps the revocations that the cluster has lost.
+  merge_revocations(directory.read_revocations().value_or(RevocationTimes()),
+                    plan.manifest.revocations);
+  return list_revocations(client).map([&](const RevocationTimes& revocations) {
+    merge_revocations(revocations, plan.manifest.revocations);
     return std::move(plan);
   });
 }

@@ -22,4 +22,9 @@ struct BackupPlan {
 /// Changes nothing. Fails with kConflict unless the cluster continues the history in `directory`.
 Result<BackupPlan> plan_backup(ApiClient& client, const BackupDirectory& directory);
 
+/// Fails with kConflict unless the cluster has deleted the arena of `record`, the entry's. An arena
+/// that the cluster lacks may also be lost, and `record` is then its only copy.
+Result<void> confirm_deletion(ApiClient& client, const std::string& entry,
+                              const pb::ArenaRecord& record);
+
 }  // namespace tickarena

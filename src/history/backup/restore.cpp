@@ -8,6 +8,7 @@
 #include <set>
 
 #include "history/backup/backup_directory.hpp"
+#include "history/backup/backup_plan.hpp"
 #include "history/backup/restore_target.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
@@ -21,6 +22,8 @@ namespace {
 /// ids in between, and their tokens must not open other arenas.
 constexpr uint64_t kReservedSerialNumberCount = 10'000;
 
+/// Covers the creation of partitions.
+constexpr int kReservationAttemptCountMax = 60;
 /// The limit of POST /v1/restore/record, since the record becomes one log entry.
 constexpr size_t kRecordBytesMax = (size_t{15} << 20) - 1024;
 
@@ -36,6 +39,13 @@ Result<Entries> select_entries(BackupDirectory& directory, const std::vector<uin
   return std::vector(entries.begin(), entries.end());
 }
 
+bool is_deleted(ApiClient& client, const BackupDirectory& directory, const std::string& entry) {
+  return directory.read_record(entry)
+      .and_then(
+          [&](const pb::ArenaRecord& record) { return confirm_deletion(client, entry, record); })
+      .has_value();
+}
+
 /// Also creates the partitions that `entries` need to keep their ids. Returns the new number of
 /// partitions.
 Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t partition_count) {
@@ -48,16 +58,11 @@ Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t
     }
   }
   for (uint32_t partition_id = partition_count; partition_id > 0; --partition_id) {
-    const Result<Bytes> reserved = send_with_retries(
-        client, "POST",
-        fmt::format(
-            "/v1/restore/reservation?partition_id={}&serial_number={}&creates_partition=true",
-            partition_id, serial_number_max + kReservedSerialNumberCount));
-    if (!reserved && reserved.error().code == ErrorCode::kNotFound && partition_id > 1) {
-      partition_count = partition_id - 1;
-      continue;
-    }
-    TICKARENA_RETURN_IF_ERROR(reserved);
+    const std::string target = fmt::format(
+        "/v1/restore/reservation?partition_id={}&serial_number={}&creates_partition=true",
+        partition_id, serial_number_max + kReservedSerialNumberCount);
+    TICKARENA_RETURN_IF_ERROR(
+        send_with_retries(client, "POST", target, {}, kReservationAttemptCountMax));
   }
   return partition_count;
 }
@@ -135,10 +140,7 @@ struct Restore {
       errors.push_back(revocations.error());
       return;
     }
-    for (const auto& [subject, unix_s] : *revocations) {
-      int64_t& time = manifest.revocations[subject];
-      time = std::max(time, unix_s);
-    }
+    merge_revocations(*revocations, manifest.revocations);
   }
 
   /// `entries` includes the retired ones, since a backup may end between a retirement and its
@@ -314,10 +316,16 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   restore.entry_count = entries->size();
   // First, so that a revoked token never opens a restored arena.
   TICKARENA_RETURN_IF_ERROR(restore_revocations(client, restore.manifest.revocations));
+  // A reservation interrupts the running arenas, so the return of deleted ones does without it.
+  const auto is_lost = [&](const std::string& entry) {
+    return !target.has_copy_or_id(entry) &&
+           (get_partition_id(get_blob_arena_id(entry)).value > listing->partition_count ||
+            !is_deleted(client, *directory, entry));
+  };
+  const bool needs_reservation = listing->arenas.empty() || std::ranges::any_of(*entries, is_lost);
   const Result<uint32_t> partition_count =
-      std::ranges::any_of(*all_entries, has_original)
-          ? listing->partition_count
-          : reserve_ids(client, *all_entries, listing->partition_count);
+      needs_reservation ? reserve_ids(client, *all_entries, listing->partition_count)
+                        : listing->partition_count;
   TICKARENA_RETURN_IF_ERROR(partition_count);
 
   const std::vector<Entries> queues = assign_entries(*entries, *partition_count);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <set>
+#include <utility>
 
 #include "base/hash.hpp"
 #include "history/backup/backup_directory.hpp"
@@ -60,6 +61,10 @@ bool RestoreTarget::has_original(const std::string& entry) const {
   return arena != arenas_.end() && BackupDirectory::get_entry_name(*arena->second) == entry;
 }
 
+bool RestoreTarget::has_copy_or_id(const std::string& entry) const {
+  return restored_arenas_.contains(entry) || arenas_.contains(get_blob_arena_id(entry));
+}
+
 const pb::ArenaDescription* RestoreTarget::find_arena(const std::string& entry,
                                                       const pb::ArenaRecord& record) const {
   if (const auto restored = restored_arenas_.find(entry); restored != restored_arenas_.end()) {
@@ -98,7 +103,10 @@ bool is_older_copy(const pb::ArenaDescription& arena, const std::string& entry,
   const std::string& key = arena.idempotency_key();
   const size_t colon_index = key.find(':');
   if (get_source_entry(arena) != entry || colon_index == std::string::npos) {
-    return arena.revision() < get_revision(record);
+    // The copy's own ticks raise its revision.
+    return arena.revision() < get_revision(record) ||
+           arena.command_count() < record.command_count() ||
+           std::cmp_less(arena.experiment_count(), record.experiments_size());
   }
   uint64_t restored_revision = 0;
   std::from_chars(key.data() + colon_index + 1, key.data() + key.size(), restored_revision);

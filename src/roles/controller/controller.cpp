@@ -298,6 +298,10 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
             .is_alive = true,
             .load = report.load()};
   leadership_->tracker.record_report(node_id, report);
+  if (report.requested_partition_count() > leadership_->requested_partition_count) {
+    leadership_->requested_partition_count = report.requested_partition_count();
+    schedule_update();
+  }
   if (!report.members().empty() && !partitions_.empty() &&
       partitions_.rbegin()->second.phase() == pb::PARTITION_PHASE_PENDING) {
     schedule_update();
@@ -433,7 +437,8 @@ PlannerInput Controller::make_planner_input(Instant now) {
   PlannerInput input{.replication_factor = options_.replication_factor,
                      .partitions_per_sequencer = options_.partitions_per_sequencer,
                      .allows_rebalancing = now >= leadership_->next_rebalance_time};
-  input.partition_count_min = leadership_->tracker.get_last_partition_id().value;
+  input.partition_count_min = std::max(leadership_->tracker.get_last_partition_id().value,
+                                       leadership_->requested_partition_count);
   for (const auto& [node_id, description] : nodes_) {
     if (description.role() != pb::NODE_ROLE_SEQUENCER) {
       continue;

@@ -58,6 +58,7 @@ class Controller final : private StateMachineProvider,
     std::map<NodeId, NodeStatus> statuses;
     std::map<PartitionId, pb::PartitionLoad> partition_loads;
     PartitionTracker tracker;
+    uint32_t requested_partition_count = 0;
     /// By then every live node has reported.
     Instant reports_complete_time{};
     /// Reported descriptions that differ from the replicated ones.

@@ -55,10 +55,7 @@ void ArenaTable::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
     id_allocator_.reserve_lost_serial_numbers();
   }
   for (const pb::ControlRecord& record : entry.records()) {
-    // The repetition of a restore does not interrupt the arenas that it has already restored.
-    if (record.restore_generation() != 0 &&
-        (restore_generation_ == LogGeneration{} ||
-         record.reserved_serial_number() > id_allocator_.get_highest_number())) {
+    if (record.restore_generation() != 0) {
       restore_generation_ = std::max(LogGeneration{record.restore_generation()},
                                      get_served_generation(log_generation_).next());
     }

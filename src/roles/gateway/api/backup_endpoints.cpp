@@ -1,7 +1,10 @@
 #include "roles/gateway/api/backup_endpoints.hpp"
 
+#include <utility>
+
 #include "base/limits.hpp"
 #include "history/experiment/restore_validation.hpp"
+#include "history/records/serial_numbers.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/jobs/background_task.hpp"
@@ -38,6 +41,13 @@ Result<void> parse_position(const HttpRequest& request, pb::LineagePosition& pos
 }
 
 }  // namespace
+
+void BackupEndpoints::add_load(pb::NodeReport& report) {
+  if (cluster_.find_partition({requested_partition_count_}) != nullptr) {
+    requested_partition_count_ = 0;
+  }
+  report.set_requested_partition_count(requested_partition_count_);
+}
 
 void BackupEndpoints::submit_backup_request(const CallPointer& call, PartitionId partition_id,
                                             Result<pb::ArenaRequest> request) {
@@ -99,8 +109,15 @@ Result<void> BackupEndpoints::reserve_ids(const CallPointer& call) {
   const Result<uint64_t> serial_number = api::parse_query_integer(
       call->request, "serial_number", 0, limits::kArenaIdMax / kPartitionIdLimit);
   TICKARENA_RETURN_IF_ERROR(serial_number);
+  const Result<bool> creates_partition = api::parse_query_flag(call->request, "creates_partition");
+  TICKARENA_RETURN_IF_ERROR(creates_partition);
   pb::ArenaRequest request;
   request.mutable_reserve_ids()->set_serial_number(*serial_number);
+  if (*creates_partition && partition_id->value <= kRestoredPartitionCountMax &&
+      std::cmp_greater(partition_id->value, cluster_.get_map().partitions_size())) {
+    requested_partition_count_ = std::max(requested_partition_count_, partition_id->value);
+    return make_error(ErrorCode::kUnavailable, "partition_id={} is being created", *partition_id);
+  }
   submit_backup_request(call, *partition_id, std::move(request));
   return {};
 }

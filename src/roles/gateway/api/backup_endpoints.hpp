@@ -6,10 +6,12 @@
 namespace tickarena {
 
 /// Serves `tickarena backup` and `tickarena restore`.
-class BackupEndpoints {
+class BackupEndpoints final : private ClusterObserver {
  public:
   BackupEndpoints(Environment& environment, ClusterClient& cluster, ArenaRequester& requester)
-      : environment_(environment), cluster_(cluster), requester_(requester) {}
+      : environment_(environment), cluster_(cluster), requester_(requester) {
+    cluster_.add_observer(*this);
+  }
 
   Result<void> list_stored_arenas(const CallPointer& call);
   Result<void> read_stored_data(const CallPointer& call);
@@ -18,6 +20,8 @@ class BackupEndpoints {
   Result<void> restore_blob(const CallPointer& call);
 
  private:
+  void add_load(pb::NodeReport& report) override;
+
   /// Responds with the leader's data, arena list or arena description as Protobuf.
   void submit_backup_request(const CallPointer& call, PartitionId partition_id,
                              Result<pb::ArenaRequest> request);
@@ -25,6 +29,8 @@ class BackupEndpoints {
   Environment& environment_;
   ClusterClient& cluster_;
   ArenaRequester& requester_;
+  /// Reported to the controller until the map has this many partitions.
+  uint32_t requested_partition_count_ = 0;
 };
 
 }  // namespace tickarena

@@ -50,7 +50,7 @@ TEST_F(Restore, DeeplyNestedUnknownFieldIsDiscarded) {
   EXPECT_NE(call_leader(request).arena().next_blob_name(), "");
 }
 
-TEST_F(Restore, ReservationMovesLiveArenasIntoAHigherGenerationOnce) {
+TEST_F(Restore, ReservationMovesLiveArenasIntoAHigherGeneration) {
   start_cluster();
   watch_arena();
   const FakeGateway::Handle& handle = open_session({});
@@ -62,7 +62,6 @@ TEST_F(Restore, ReservationMovesLiveArenasIntoAHigherGenerationOnce) {
   EXPECT_GT(generation, 0);
   EXPECT_TRUE(handle.closed);
 
-  call_leader(request);
   get_machine(wait_for_leader()).kill_process();
   simulation.run_for(3s);
   get_gateway().statuses.clear();
