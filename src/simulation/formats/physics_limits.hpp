@@ -35,6 +35,7 @@ inline constexpr Fixed kRestitutionMax = kFixedOne;
 /// Magnitude of each component of a velocity. The stepper caps them at this value.
 inline constexpr Fixed kSpeedMax = to_fixed(60);
 /// The stepper also caps the angular speed so that no point of a body turns faster than kSpeedMax.
+/// From version 3 on, that is the only cap of a circle.
 inline constexpr Fixed kAngularSpeedMax = to_fixed(100);
 /// Magnitude of each component of gravity.
 inline constexpr Fixed kGravityMax = to_fixed(100);

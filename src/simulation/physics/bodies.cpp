@@ -114,6 +114,14 @@ void reserve_body_arrays(State& state, uint32_t count) {
   state.tree.reserve(capacity);
 }
 
+Fixed compute_spin_max(const State& state, BodyIndex index, Fixed outer_radius) {
+  const int64_t radius = state.bounds[index].traits.gyration_radius;
+  const int64_t rim_limit = radius * kSpeedMax / outer_radius;
+  return narrow(is_fast_circle(state, index)
+                    ? rim_limit
+                    : std::min(rim_limit, (radius * kAngularSpeedMax) >> kFixedFractionBits));
+}
+
 /// Makes the next step delete the pairs of body `index`.
 void vacate_index(State& state, BodyIndex index) {
   if (state.properties[index].pair_count != 0) {
@@ -163,9 +171,15 @@ void initialize_body(State& state, BodyId id, BodyIndex index, const BodyDefinit
     body.extent.spin_leverage =
         narrow((int64_t{geometry.outer_radius} << kFixedFractionBits) / radius);
     traits.gyration_radius = geometry.gyration_radius;
-    traits.spin_max = narrow(std::min((radius * kAngularSpeedMax) >> kFixedFractionBits,
-                                      radius * kSpeedMax / geometry.outer_radius));
+    traits.spin_max = compute_spin_max(state, index, geometry.outer_radius);
     body.motion.spin = to_spin(state, index, definition.angular_velocity);
+  }
+}
+
+void upgrade_body(State& state, BodyIndex index) {
+  if (state.properties[index].type != BodyType::kStatic && is_fast_circle(state, index)) {
+    state.bounds[index].traits.spin_max =
+        compute_spin_max(state, index, state.bodies[index].extent.half_extents.x);
   }
 }
 
@@ -189,6 +203,19 @@ void register_body(State& state, BodyIndex index) {
   } else {
     state.awake_bodies.insert(index);
   }
+}
+
+void displace_body(const Pose& start, const Twist& displacement, Body& body) {
+  // Converts a sum of Q11.20 angular velocities to an Angle.
+  constexpr int64_t kAngleFactor = to_q<26>(4096 / (kRadiansPerTurn * kSubstepsPerSecond));
+  const int64_t angular_sum = shift_rounded(
+      int64_t{displacement.spin} * body.extent.inverse_gyration_radius, kInverseRadiusFractionBits);
+  body.motion.angle =
+      start.angle + static_cast<Angle>(shift_rounded(angular_sum * kAngleFactor, 26));
+  const Vector2 position = start.position + scale(displacement.linear, kSubstepDuration);
+  body.transform = {
+      {clamp_magnitude(position.x, kCoordinateMax), clamp_magnitude(position.y, kCoordinateMax)},
+      compute_rotation(body.motion.angle)};
 }
 
 Fixed to_spin(const State& state, BodyIndex index, Fixed angular_velocity) {
@@ -327,7 +354,7 @@ BodyDefinition Engine::get_body_definition(BodyIndex index) const {
           .position = body_state.pose.position,
           .angle = body_state.pose.angle,
           .velocity = body_state.velocity,
-          .angular_velocity = body_state.angular_velocity,
+          .angular_velocity = clamp_magnitude(body_state.angular_velocity, kAngularSpeedMax),
           .density = properties.density,
           .friction = properties.friction,
           .restitution = properties.restitution};

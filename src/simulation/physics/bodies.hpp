@@ -32,6 +32,9 @@ void register_body(State& state, BodyIndex index);
   return buffer;
 }
 
+/// Gives `body` the pose `start` plus `displacement`, which is a sum of velocities of substeps.
+void displace_body(const Pose& start, const Twist& displacement, Body& body);
+
 [[nodiscard]] Fixed to_spin(const State& state, BodyIndex index, Fixed angular_velocity);
 
 /// Returns body A's Q1.30 share of a change in the relative velocity; one body must be dynamic.
@@ -42,5 +45,14 @@ void register_body(State& state, BodyIndex index);
 /// The same without rounding, for a sum of forces. Saturates at 2^16 m/s.
 [[nodiscard]] Precise compute_precise_velocity_change(const BodyProperties& properties,
                                                       int64_t force);
+
+/// Returns true if kAngularSpeedMax does not apply to the body's motion.
+[[nodiscard]] inline bool is_fast_circle(const State& state, BodyIndex index) {
+  return get_rules(state.version).has_fast_circles &&
+         state.bodies[index].extent.half_extents.y == 0;
+}
+
+/// Recomputes what depends on State::version in an existing body.
+void upgrade_body(State& state, BodyIndex index);
 
 }  // namespace tickarena::physics

@@ -54,6 +54,20 @@ void ContactGraph::build_groups() {
   }
 }
 
+void ContactGraph::clear_groups() {
+  std::fill_n(group_sizes_.begin(), size_t{kBucketsPerColor} * used_overflow_color_count_, 0);
+  std::fill(group_sizes_.begin() + ptrdiff_t{kBucketsPerColor} * kOverflowColorCount,
+            group_sizes_.end(), 0);
+  groups_.clear();
+}
+
+void ContactGraph::dissolve_groups() {
+  clear_groups();
+  for (const Contact contact : get_contacts()) {
+    ++group_sizes_[contact.group_index];
+  }
+}
+
 void ContactGraph::clear(std::span<const BodyIndex> awake_bodies) {
   for (const BodyIndex index : awake_bodies) {
     used_colors_[index] = 0;
@@ -61,12 +75,9 @@ void ContactGraph::clear(std::span<const BodyIndex> awake_bodies) {
   if (used_overflow_color_count_ != 0) {
     std::fill(next_overflow_colors_.begin(), next_overflow_colors_.end(), 0);
   }
-  std::fill_n(group_sizes_.begin(), size_t{kBucketsPerColor} * used_overflow_color_count_, 0);
-  std::fill(group_sizes_.begin() + ptrdiff_t{kBucketsPerColor} * kOverflowColorCount,
-            group_sizes_.end(), 0);
+  clear_groups();
   used_overflow_color_count_ = 0;
   contact_count_ = 0;
-  groups_.clear();
 }
 
 }  // namespace tickarena::physics

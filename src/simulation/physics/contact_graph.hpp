@@ -102,6 +102,8 @@ class ContactGraph {
 
   /// Sorts the contacts into groups. Call it after the last add_contact() of a step.
   void build_groups();
+  /// Undoes build_groups(), so that more contacts can be added.
+  void dissolve_groups();
 
   /// `awake_bodies` must include every dynamic body that has a contact.
   void clear(std::span<const BodyIndex> awake_bodies);
@@ -132,6 +134,7 @@ class ContactGraph {
   static constexpr uint32_t kBucketsPerColor = 4;
 
   uint32_t assign_overflow_color(const Pair& pair, int32_t share_a);
+  void clear_groups();
 
   std::vector<Contact> contacts_;
   std::vector<Manifold> manifolds_;

@@ -624,9 +624,9 @@ void bounce_batches(const Settings& settings, Workspace& workspace) {
   }
 }
 
-bool solve_impact_batches(const State& state, Workspace& workspace) {
+bool solve_impact_batches(State& state, Workspace& workspace, int substep) {
   ImpactSolver& solver = workspace.impact_solver;
-  solver.begin_substep();
+  solver.begin_substep(substep);
   bool has_impact = false;
   while (solver.has_budget()) {
     for_each_batch(workspace, BatchImpactFinder(), state, workspace);
@@ -634,6 +634,7 @@ bool solve_impact_batches(const State& state, Workspace& workspace) {
       break;
     }
     has_impact = true;
+    workspace.contact_refresher.refresh_contacts(state, workspace, substep);
     for_each_batch(workspace, BatchSeparationUpdater(), workspace);
   }
   return has_impact;
@@ -677,8 +678,8 @@ void bounce_contacts(const Settings& settings, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(bounce_batches)(settings, workspace);
 }
 
-bool solve_impacts(const State& state, Workspace& workspace) {
-  return HWY_DYNAMIC_DISPATCH(solve_impact_batches)(state, workspace);
+bool solve_impacts(State& state, Workspace& workspace, int substep) {
+  return HWY_DYNAMIC_DISPATCH(solve_impact_batches)(state, workspace, substep);
 }
 
 void release_contacts(Workspace& workspace, int substep) {

@@ -18,7 +18,7 @@ void solve_contacts(const State& state, Workspace& workspace, SolverPass pass);
 
 /// Applies restitution to the impacts of this substep, whose warm start must be complete. Returns
 /// true if there was one.
-bool solve_impacts(const State& state, Workspace& workspace);
+bool solve_impacts(State& state, Workspace& workspace, int substep);
 
 /// Without Rules::has_impact_solver: applies restitution to the impacts of the next substep that
 /// exceed a fixed speed, one contact at a time.

@@ -1,5 +1,6 @@
 #include "simulation/physics/engine.hpp"
 
+#include "simulation/physics/bodies.hpp"
 #include "simulation/physics/memory.hpp"
 #include "simulation/physics/state.hpp"
 #include "simulation/physics/state_hash.hpp"
@@ -26,6 +27,9 @@ EngineVersion Engine::get_version() const {
 void Engine::upgrade_to(EngineVersion version) {
   TICKARENA_ASSERT(version >= state_->version && validate_engine_version(version).has_value());
   state_->version = version;
+  for (const auto& entry : state_->body_ids.get_entries()) {
+    upgrade_body(*state_, entry.index);
+  }
 }
 
 std::span<const BodyIndex> Engine::get_moved_bodies() const {
@@ -83,7 +87,8 @@ BodyState Engine::get_body_state(BodyIndex index) const {
   const Fixed angular_velocity =
       multiply(body.motion.spin, body.extent.inverse_gyration_radius, kInverseRadiusFractionBits);
   return {get_pose(index), body.motion.velocity,
-          clamp_magnitude(angular_velocity, kAngularSpeedMax),
+          is_fast_circle(*state_, index) ? angular_velocity
+                                         : clamp_magnitude(angular_velocity, kAngularSpeedMax),
           state_->awake_bodies.contains(index)};
 }
 

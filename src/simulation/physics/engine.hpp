@@ -156,6 +156,7 @@ class Engine {
   /// Returns kg with kMassFractionBits fraction bits; zero unless the body is dynamic.
   [[nodiscard]] int64_t get_mass(BodyIndex index) const;
   /// Returns the definition with the current pose and velocity, and with centered vertices.
+  /// Its angular velocity is limited to kAngularSpeedMax, so that it is valid.
   [[nodiscard]] BodyDefinition get_body_definition(BodyIndex index) const;
 
   /// Returns the definition with its actual `length`.

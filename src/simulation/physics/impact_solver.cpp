@@ -1,7 +1,10 @@
 #include "simulation/physics/impact_solver.hpp"
 
 #include <cstdlib>
+#include <optional>
+#include <tuple>
 
+#include "simulation/physics/accuracy.hpp"
 #include "simulation/physics/joint_solver.hpp"
 #include "simulation/physics/joints.hpp"
 #include "simulation/physics/workspace.hpp"
@@ -19,7 +22,9 @@ constexpr int64_t kRoundCost = 32;
 constexpr int64_t kImpactSetupCost = 3;
 constexpr int64_t kIsolatedIterationCountMax = 16;
 constexpr int64_t kCoupledIterationCountMin = 4;
-/// A round with more impacts is a crowd, which gets no supports and the fewest iterations.
+constexpr int kDirectSolveCountMax = 3;
+constexpr int kRefinementCountMax = 8;
+/// A round with more impacts gets no supports, and a group with more gets the fewest iterations.
 constexpr size_t kCrowdImpactCount = 8;
 /// Iteration ends when no impulse changes by more than this.
 constexpr int64_t kImpactTolerance = 8;
@@ -30,35 +35,39 @@ constexpr size_t kSupportCountMax = 32;
 constexpr size_t kImminentImpactCountMax = 1024;
 /// Bound on the impulse and on the velocity of a row.
 constexpr Fixed kImpactValueMax = to_fixed(500);
-
-int64_t get_share(const ImpactRow& row, int side) {
-  return side == 0 ? row.share_a : kUnitOne - row.share_a;
-}
+constexpr int32_t kDirectCompliance = kUnitOne >> 14;
+/// The multiplications of DirectSolver that take the time of one solve.
+constexpr int64_t kMultiplicationsPerSolve = 32;
+/// Impacts coincide if the later one has at most this gap, per substep duration, when the earlier
+/// one happens. The second value is for bodies with edges.
+constexpr Fixed kCoincidentGapMax = to_fixed(0.0001 * kSubstepsPerSecond);
+constexpr Fixed kCoincidentEdgeGapMax = to_fixed(0.001 * kSubstepsPerSecond);
+/// A smaller change of its velocity moves a body by less than 1 mm within a step.
+constexpr Fixed kDeflectionSpeedMin = to_fixed(0.05);
 
 /// Returns the change in the velocity of `row` per unit of impulse on `other`, of the same bodies.
-int64_t compute_row_coupling(const ImpactRow& row, const ImpactRow& other) {
+int64_t compute_row_coupling(const ConstraintRow& row, const ConstraintRow& other) {
   int64_t sum = dot(row.direction, other.direction);
   for (const int side : {0, 1}) {
-    sum += row.arms[side] * get_share(row, side) / kUnitOne * other.arms[side];
+    sum += row.arms[side] * row.get_share(side) / kUnitOne * other.arms[side];
   }
   return sum / kFixedOne;
 }
 
 /// Adds the effect of `impulse` on the body of `side` to `twist`.
-void add_response(const ImpactRow& row, int side, int64_t impulse, Fixed speed_max, Fixed spin_max,
-                  Twist& twist) {
-  const int64_t change = (side == 0 ? -impulse : impulse) * get_share(row, side) / kUnitOne;
+void add_response(const ConstraintRow& row, int side, int64_t impulse, Fixed speed_max,
+                  Fixed spin_max, Twist& twist) {
+  const int64_t change = (side == 0 ? -impulse : impulse) * row.get_share(side) / kUnitOne;
   twist = {{clamp_magnitude(twist.linear.x + change * row.direction.x / kFixedOne, speed_max),
             clamp_magnitude(twist.linear.y + change * row.direction.y / kFixedOne, speed_max)},
            clamp_magnitude(twist.spin + change * row.arms[side] / kFixedOne, spin_max)};
 }
 
-Fixed compute_row_velocity(const ImpactRow& row, const Workspace& workspace) {
-  const Twist& a = workspace.impact_bodies[row.body_indices[0]].velocity;
-  const Twist& b = workspace.impact_bodies[row.body_indices[1]].velocity;
-  const int64_t sum = dot(b.linear - a.linear, row.direction) + int64_t{b.spin} * row.arms[1] -
-                      int64_t{a.spin} * row.arms[0];
-  return clamp_magnitude(sum / kFixedOne, kImpactValueMax);
+Fixed compute_row_velocity(const ConstraintRow& row, const Workspace& workspace) {
+  const auto [index_a, index_b] = row.body_indices;
+  return clamp_magnitude(row.project_twists(workspace.impact_bodies[index_a].velocity,
+                                            workspace.impact_bodies[index_b].velocity),
+                         kImpactValueMax);
 }
 
 /// One Gauss-Seidel iteration on Workspace::impact_bodies.
@@ -66,7 +75,11 @@ class ImpactIteration {
  public:
   explicit ImpactIteration(Workspace& workspace) : workspace_(workspace) {}
 
-  void solve_joint_row(ImpactRow& row) { set_impulse(row, row.impulse + compute_residual(row)); }
+  void solve_joint_row(JointImpactRow& row) {
+    ConstraintRow& constraint = row.constraint;
+    set_impulse(constraint, std::clamp(constraint.impulse + compute_residual(constraint),
+                                       row.impulse_min, row.impulse_max));
+  }
 
   void solve_impact(Impact& impact) {
     auto& [first, second] = impact.normals;
@@ -77,7 +90,7 @@ class ImpactIteration {
     }
     // Friction opposes the sliding after the impact. If the normal impulse has reversed the
     // sliding, friction against it would do positive work until it is as fast as it was before.
-    ImpactRow& tangent = impact.tangent;
+    ConstraintRow& tangent = impact.tangent;
     const int64_t stopping_impulse =
         compute_impulse(tangent, -compute_row_velocity(tangent, workspace_));
     const int64_t reversing_impulse = compute_impulse(tangent, compute_residual(tangent));
@@ -91,16 +104,16 @@ class ImpactIteration {
   [[nodiscard]] bool has_converged() const { return has_converged_; }
 
  private:
-  [[nodiscard]] int64_t compute_residual(const ImpactRow& row) const {
+  [[nodiscard]] int64_t compute_residual(const ConstraintRow& row) const {
     return row.target_velocity - compute_row_velocity(row, workspace_);
   }
 
   /// Returns the total impulse that changes the velocity of `row` by `residual`.
-  static int64_t compute_impulse(const ImpactRow& row, int64_t residual) {
+  static int64_t compute_impulse(const ConstraintRow& row, int64_t residual) {
     return row.impulse + residual * kFixedOne / compute_row_coupling(row, row);
   }
 
-  void set_impulse(ImpactRow& row, int64_t impulse) {
+  void set_impulse(ConstraintRow& row, int64_t impulse) {
     const Fixed change = clamp_magnitude(impulse, kImpactValueMax) - row.impulse;
     row.impulse += change;
     has_converged_ &= std::abs(change) <= kImpactTolerance;
@@ -110,12 +123,12 @@ class ImpactIteration {
     }
   }
 
-  void solve_normal(ImpactRow& row) {
+  void solve_normal(ConstraintRow& row) {
     set_impulse(row, std::max<int64_t>(compute_impulse(row, compute_residual(row)), 0));
   }
 
   /// Inverts the 2 x 2 matrix: iteration hardly converges for the narrow end of a long box.
-  void solve_normal_pair(ImpactRow& first, ImpactRow& second) {
+  void solve_normal_pair(ConstraintRow& first, ConstraintRow& second) {
     constexpr int64_t kDeterminantMin = 16;
     const int64_t first_coupling = compute_row_coupling(first, first);
     const int64_t second_coupling = compute_row_coupling(second, second);
@@ -152,7 +165,7 @@ class ImpactIteration {
 /// The new velocities count for the whole substep, so this subtracts their part before the impact.
 void correct_displacements(const State& state, const Impact& impact, Workspace& workspace) {
   constexpr int32_t kEarlierSubstepCount = kSubstepCount - 1;
-  for (const ImpactRow& row : {impact.normals[0], impact.normals[1], impact.tangent}) {
+  for (const ConstraintRow& row : {impact.normals[0], impact.normals[1], impact.tangent}) {
     for (int side = 0; side < 2 && row.impulse != 0; ++side) {
       const BodyIndex index = row.body_indices[side];
       add_response(row, side, -int64_t{row.impulse} * impact.delay / kFixedOne,
@@ -161,6 +174,58 @@ void correct_displacements(const State& state, const Impact& impact, Workspace& 
                    workspace.solver_bodies[index].displacement);
     }
   }
+}
+
+/// Returns `twist` + `factor` * `change`, limited to `speed_max` per axis and to `spin_max`.
+Twist add_scaled(const Twist& twist, const Twist& change, int64_t factor, Fixed speed_max,
+                 Fixed spin_max) {
+  return {{clamp_magnitude(twist.linear.x + change.linear.x * factor / kFixedOne, speed_max),
+           clamp_magnitude(twist.linear.y + change.linear.y * factor / kFixedOne, speed_max)},
+          clamp_magnitude(twist.spin + change.spin * factor / kFixedOne, spin_max)};
+}
+
+/// Returns the row of `source` if it can resist an impact. A motor can resist with the impulse
+/// that it has for one step.
+std::optional<JointImpactRow> make_joint_row(const State& state, const Workspace& workspace,
+                                             const SourceRow& source) {
+  JointImpactRow row{source.constraint, -DirectSolver::kImpulseMax, DirectSolver::kImpulseMax};
+  row.constraint.impulse = 0;
+  const Fixed velocity = row.constraint.target_velocity =
+      compute_row_velocity(row.constraint, workspace);
+  if (source.kind == RowKind::kRigid) {
+    return row;
+  }
+  if (!get_rules(state.version).has_ordered_impacts || source.impulse_max == 0) {
+    return std::nullopt;
+  }
+  if (source.kind == RowKind::kMotor) {
+    const int64_t limit =
+        std::clamp<int64_t>(kSubstepCount * source.impulse_max, 0, DirectSolver::kImpulseMax);
+    return JointImpactRow{row.constraint, -limit, limit, true};
+  }
+  if (source.kind == RowKind::kLimit && source.error < kSupportDistanceMax &&
+      std::abs(velocity) <= kSupportSpeedMax) {
+    row.constraint.target_velocity = std::min(-velocity, 0);
+    row.impulse_min = 0;
+    return row;
+  }
+  return std::nullopt;
+}
+
+/// A motor that cannot hold its joint has no effect within the instant of an impact. `equations`
+/// begins with those of `rows`. Returns true if a motor was released.
+bool release_saturated_motors(std::span<JointImpactRow* const> rows,
+                              std::span<DirectRow> equations) {
+  bool has_released = false;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (JointImpactRow& row = *rows[index];
+        row.is_motor && row.impulse_max != 0 && !equations[index].is_free()) {
+      row.impulse_min = row.impulse_max = 0;
+      equations[index].impulse_min = equations[index].impulse_max = 0;
+      has_released = true;
+    }
+  }
+  return has_released;
 }
 
 bool has_rigid_joint(const State& state, BodyIndex index) {
@@ -185,32 +250,18 @@ Fixed compute_delay(const Settings& settings, const ImpactPoint& point) {
   return narrow(gap * kFixedOne / mean_speed);
 }
 
-std::array<Fixed, 2> convert_arms(int32_t arm_a, int32_t arm_b) {
-  constexpr int32_t kDivisor = (1 << kArmFractionBits) / kFixedOne;
-  return {arm_a / kDivisor, arm_b / kDivisor};
-}
-
 /// Returns an impact without points.
 Impact make_impact(const State& state, Workspace& workspace, uint32_t contact_index) {
-  constexpr int32_t kDivisor = kUnitOne / kFixedOne;
   const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
   const Manifold::Frame& frame = workspace.graph.get_manifolds()[contact_index].frame;
   const PairMaterial& material = state.pair_lists[contact.pair_kind].materials[contact.pair_index];
-  ImpactRow tangent{
-      .body_indices = {contact.index_a, contact.index_b},
-      .share_a = material.share_a,
-      .direction = rotate_quarter_turn({frame.normal.x / kDivisor, frame.normal.y / kDivisor}),
-      .arms = convert_arms(frame.tangent_arm_a, frame.tangent_arm_b)};
+  ConstraintRow tangent = make_tangent_row(contact, material.share_a, frame);
   tangent.target_velocity = -compute_row_velocity(tangent, workspace);
   return {.tangent = tangent, .friction = material.friction};
 }
 
-ImpactRow& add_normal_row(const Manifold::Point& point, Impact& impact) {
-  return impact.normals[impact.point_count++] = {
-             .body_indices = impact.tangent.body_indices,
-             .share_a = impact.tangent.share_a,
-             .direction = -rotate_quarter_turn(impact.tangent.direction),
-             .arms = convert_arms(point.arm_a, point.arm_b)};
+ConstraintRow& add_normal_row(const Manifold::Point& point, Impact& impact) {
+  return impact.normals[impact.point_count++] = make_normal_row(impact.tangent, point);
 }
 
 /// The support of a body that has just woken has no impulse yet, so the body was predicted to fall.
@@ -233,7 +284,7 @@ void cancel_predicted_fall(const Settings& settings, const Workspace& workspace,
     const int64_t cosine = dot(support_normal, impact.normals[0].direction) / kFixedOne;
     const int64_t change = (index == index_a ? -normal_fall : normal_fall) * cosine / kFixedOne *
                            std::exchange(impact.acceleration_factor, 0) / kFixedOne;
-    for (ImpactRow& row : impact.normals) {
+    for (ConstraintRow& row : impact.normals) {
       row.target_velocity = clamp_magnitude(row.target_velocity + change, kImpactValueMax);
     }
   }
@@ -241,11 +292,24 @@ void cancel_predicted_fall(const Settings& settings, const Workspace& workspace,
 
 }  // namespace
 
-void ImpactSolver::begin_substep() {
+ImpactSolver::ImpactSolver() {
+  // Impacts are rare, so a list could otherwise first grow long after an arena has settled.
+  const auto reserve_lists = [](auto&... lists) {
+    (lists.reserve(DirectSolver::kRowCountMax), ...);
+  };
+  reserve_lists(impacts_, imminent_impacts_, coupled_impacts_, joint_rows_, sorted_joint_rows_,
+                solved_rows_, direct_rows_, initial_velocities_);
+}
+
+void ImpactSolver::begin_substep(int substep) {
+  substep_ = substep;
+  delayed_bodies_.for_each([&](BodyIndex index) { delayed_bodies_.erase(index); });
   budget_ = kImpactBudget;
 }
 
-void ImpactSolver::add_body(const Workspace& workspace, BodyIndex index) {
+void ImpactSolver::add_body(const Workspace& workspace, BodyIndex index, Fixed delay) {
+  last_delays_[index] = std::max(delay, get_last_delay(index));
+  delayed_bodies_.insert(index);
   struck_bodies_.insert(index);
   initial_velocities_.emplace_back(index, workspace.impact_bodies[index].velocity);
 }
@@ -258,7 +322,16 @@ void ImpactSolver::add_impact(const State& state, Workspace& workspace, uint32_t
       delay = std::min(delay, compute_delay(state.settings, point));
     }
   }
-  if (delay != INT32_MAX) {
+  if (get_rules(state.version).has_ordered_impacts) {
+    for (const ImpactPoint& point : points) {
+      if (point.speed != 0 && !points[0].is_closing && !points[1].is_closing) {
+        delay = narrow(std::min<int64_t>(
+            delay, std::clamp<int64_t>(int64_t{point.gap} * kFixedOne / point.speed, 0,
+                                       int64_t{2} * kFixedOne)));
+      }
+    }
+    imminent_impacts_.push_back({contact_index, points, delay});
+  } else if (delay != INT32_MAX) {
     append_impact(state, workspace, contact_index, points, delay);
   } else if (imminent_impacts_.size() < kImminentImpactCountMax) {
     imminent_impacts_.push_back({contact_index, points});
@@ -274,7 +347,7 @@ Fixed ImpactSolver::find_delay(BodyIndex index) const {
 }
 
 void ImpactSolver::collect_simultaneous_impacts(const State& state, Workspace& workspace) {
-  for (const auto& [contact_index, points] : imminent_impacts_) {
+  for (const auto& [contact_index, points, delay] : imminent_impacts_) {
     const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
     const BodyIndex index =
         struck_bodies_.contains(contact.index_a) ? contact.index_a : contact.index_b;
@@ -282,6 +355,54 @@ void ImpactSolver::collect_simultaneous_impacts(const State& state, Workspace& w
       append_impact(state, workspace, contact_index, points, find_delay(index));
     }
   }
+  imminent_impacts_.clear();
+}
+
+void ImpactSolver::collect_earliest_impacts(const State& state, Workspace& workspace) {
+  std::ranges::sort(imminent_impacts_, {}, [](const ImminentImpact& impact) {
+    return std::tuple(!impact.is_closing(), impact.delay, impact.contact_index);
+  });
+  // An impact may also affect bodies that it does not touch yet. Waiting for it takes more rounds.
+  constexpr uint32_t kSerialContactCountMax = 256;
+  const bool is_serial = imminent_impacts_.size() <= 2 * kCrowdImpactCount &&
+                         state.contact_count <= kSerialContactCountMax &&
+                         budget_ > 3 * kImpactBudget / 4;
+  BodySet waiting_bodies;
+  for (const ImminentImpact& impact : imminent_impacts_) {
+    const ContactGraph::Contact contact = workspace.graph.get_contacts()[impact.contact_index];
+    const auto is_coincident = [&](Fixed earlier_delay) {
+      const int64_t speed = std::max(impact.points[0].speed, impact.points[1].speed);
+      return (impact.delay - earlier_delay) * speed / kFixedOne <=
+             (get_point_count(static_cast<PairKind>(contact.pair_kind)) == 2 ? kCoincidentEdgeGapMax
+                                                                             : kCoincidentGapMax);
+    };
+    std::optional<Fixed> struck_delay;
+    bool is_waiting = false;
+    for (const BodyIndex index : {contact.index_a, contact.index_b}) {
+      is_waiting |= waiting_bodies.contains(index);
+      if (struck_bodies_.contains(index)) {
+        struck_delay = last_delays_[index];
+        is_waiting |= !is_coincident(*struck_delay);
+      }
+    }
+    if (!struck_delay) {
+      if (!impact.is_closing()) {
+        continue;
+      }
+      is_waiting |= is_serial && !impacts_.empty() && !is_coincident(impacts_[0].delay);
+    }
+    if (!is_waiting) {
+      append_impact(state, workspace, impact.contact_index, impact.points,
+                    struck_delay.value_or(impact.delay));
+      continue;
+    }
+    for (const BodyIndex index : {contact.index_a, contact.index_b}) {
+      if (state.properties[index].type == BodyType::kDynamic && !struck_bodies_.contains(index)) {
+        waiting_bodies.insert(index);
+      }
+    }
+  }
+  budget_ -= std::ssize(imminent_impacts_) / 2;
   imminent_impacts_.clear();
 }
 
@@ -294,30 +415,38 @@ void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint3
   const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
   const Manifold& manifold = workspace.graph.get_manifolds()[contact_index];
   const PairMaterial& material = state.pair_lists[contact.pair_kind].materials[contact.pair_index];
-  bool is_jointed = false;
+  for (const BodyIndex index : {contact.index_a, contact.index_b}) {
+    const BodyProperties& properties = state.properties[index];
+    if (properties.type != BodyType::kDynamic || properties.joint_count == 0) {
+      continue;
+    }
+    const bool is_rigid = has_rigid_joint(state, index);
+    if (is_rigid) {
+      coupled_bodies_.insert(index);
+    }
+    // A mechanism bounces at once: a kink within a substep would change the energy of its joints.
+    if (get_rules(state.version).has_ordered_impacts ? material.restitution > 0 : is_rigid) {
+      delay = 0;
+    }
+  }
   for (const BodyIndex index : {contact.index_a, contact.index_b}) {
     if (state.properties[index].type != BodyType::kDynamic) {
       continue;
     }
-    if (has_rigid_joint(state, index)) {
-      is_jointed = true;
-      coupled_bodies_.insert(index);
-    }
     if (struck_bodies_.contains(index)) {
       coupled_bodies_.insert(index);
     } else {
-      add_body(workspace, index);
+      add_body(workspace, index, delay);
     }
   }
   Impact impact = make_impact(state, workspace, contact_index);
-  // A mechanism bounces at once: displacing one of its bodies would violate the joints.
-  impact.delay = is_jointed ? 0 : delay;
+  impact.delay = delay;
   impact.acceleration_factor =
       narrow(int64_t{impact.delay} * (kFixedOne + material.restitution) / kFixedOne);
   has_rebound_ |= material.restitution > 0;
   for (const int index : {0, 1}) {
     if (const ImpactPoint& point = points[index]; point.speed != 0) {
-      ImpactRow& row =
+      ConstraintRow& row =
           add_normal_row(index == 0 ? manifold.first_point : manifold.second_point, impact);
       // The rebound at the time of impact, extrapolated back to the start of the substep.
       const int64_t gain =
@@ -343,7 +472,7 @@ void ImpactSolver::add_support(const State& state, Workspace& workspace, uint32_
   for (int index = 0; index < get_point_count(static_cast<PairKind>(contact.pair_kind)); ++index) {
     const Manifold::Point& point = index == 0 ? manifold.first_point : manifold.second_point;
     if (point.separation < kSupportDistanceMax) {
-      ImpactRow& row = add_normal_row(point, support);
+      ConstraintRow& row = add_normal_row(point, support);
       const Fixed velocity = compute_row_velocity(row, workspace);
       if (std::abs(velocity) > kSupportSpeedMax) {
         return;
@@ -354,6 +483,7 @@ void ImpactSolver::add_support(const State& state, Workspace& workspace, uint32_
   if (support.point_count == 0) {
     return;
   }
+  support.is_support = true;
   support.delay = find_delay(upper_index);
   cancel_predicted_fall(state.settings, workspace, upper_index, support.normals[0].direction,
                         impacts_);
@@ -362,13 +492,21 @@ void ImpactSolver::add_support(const State& state, Workspace& workspace, uint32_
   if (state.properties[lower_index].type == BodyType::kDynamic) {
     coupled_bodies_.insert(lower_index);
     if (!struck_bodies_.contains(lower_index)) {
-      add_body(workspace, lower_index);
+      add_body(workspace, lower_index, support.delay);
     }
   }
 }
 
-void ImpactSolver::collect_supports(const State& state, Workspace& workspace) {
+void ImpactSolver::collect_supports(const State& state, Workspace& workspace, bool is_selective) {
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
+  const auto needs_support = [&](BodyIndex index) {
+    return struck_bodies_.contains(index) &&
+           (!is_selective || workspace.mechanism_solver.is_member(index));
+  };
+  if (std::ranges::none_of(initial_velocities_, needs_support,
+                           &std::pair<BodyIndex, Twist>::first)) {
+    return;
+  }
   examined_contacts_.assign(contacts.size(), false);
   const size_t impact_count_max = impacts_.size() + kSupportCountMax;
   for (size_t impact_count = 0; impact_count != impacts_.size() && budget_ > kImpactBudget / 2;) {
@@ -376,8 +514,7 @@ void ImpactSolver::collect_supports(const State& state, Workspace& workspace) {
     budget_ -= std::ssize(contacts) / kContactsPerSolve;
     for (uint32_t index = 0; index < contacts.size() && impacts_.size() < impact_count_max;
          ++index) {
-      if ((struck_bodies_.contains(contacts[index].index_a) ||
-           struck_bodies_.contains(contacts[index].index_b)) &&
+      if ((needs_support(contacts[index].index_a) || needs_support(contacts[index].index_b)) &&
           !examined_contacts_[index]) {
         add_support(state, workspace, index);
       }
@@ -396,48 +533,240 @@ void ImpactSolver::collect_joint_rows(const State& state, Workspace& workspace) 
       joints_.insert(joint_index);
       for (const BodyIndex index : state.joints[joint_index].body_indices) {
         if (state.properties[index].type == BodyType::kDynamic && !struck_bodies_.contains(index)) {
-          add_body(workspace, index);
+          add_body(workspace, index, 0);
         }
       }
     });
   }
   joints_.for_each([&](uint32_t joint_index) {
     joints_.erase(joint_index);
-    append_rigid_rows(workspace, joint_index, joint_rows_);
+    const JointRows joint = export_joint_rows(workspace, joint_index);
+    for (const SourceRow& source : joint.get_rows()) {
+      if (const auto row = make_joint_row(state, workspace, source)) {
+        joint_rows_.push_back(*row);
+      }
+    }
   });
-  for (ImpactRow& row : joint_rows_) {
-    row.target_velocity = compute_row_velocity(row, workspace);
+}
+
+bool ImpactSolver::iterate(Workspace& workspace, const Group& group, int64_t iteration_count_max) {
+  for (int64_t count = 0; count < iteration_count_max; ++count) {
+    ImpactIteration iteration(workspace);
+    for (Impact* const impact : group.impacts) {
+      iteration.solve_impact(*impact);
+    }
+    for (JointImpactRow* const row : group.joint_rows) {
+      iteration.solve_joint_row(*row);
+    }
+    budget_ -= group.get_size();
+    if (iteration.has_converged() || (!has_budget() && count > 0)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool ImpactSolver::solve_directly(Workspace& workspace, const Group& group) {
+  DirectSolver& solver = workspace.direct_solver;
+  direct_rows_.clear();
+  solved_rows_.clear();
+  const auto add_row = [&](ConstraintRow& row, Fixed target_velocity, int64_t impulse_min,
+                           int64_t impulse_max) {
+    for (const BodyIndex index : row.body_indices) {
+      solver.set_velocity(index, workspace.impact_bodies[index].velocity);
+    }
+    direct_rows_.push_back({.compliance = kDirectCompliance,
+                            .impulse = to_precise(row.impulse),
+                            .impulse_min = to_precise(impulse_min),
+                            .impulse_max = to_precise(impulse_max)});
+    direct_rows_.back().set_geometry(row);
+    solved_rows_.emplace_back(&row, target_velocity);
+  };
+  for (JointImpactRow* const row : group.joint_rows) {
+    add_row(row->constraint, row->constraint.target_velocity, row->impulse_min, row->impulse_max);
+  }
+  for (Impact* const impact : group.impacts) {
+    for (ConstraintRow& row : std::span(impact->normals).first(impact->point_count)) {
+      add_row(row, row.target_velocity, 0, DirectSolver::kImpulseMax);
+    }
+    ConstraintRow& tangent = impact->tangent;
+    add_row(tangent,
+            std::clamp(compute_row_velocity(tangent, workspace),
+                       std::min(tangent.target_velocity, 0), std::max(tangent.target_velocity, 0)),
+            0, 0);
+    direct_rows_.back().friction = impact->friction;
+    direct_rows_.back().normal_count = impact->point_count;
+  }
+  const int64_t initial_budget = budget_ / 2 * kMultiplicationsPerSolve;
+  int64_t budget = initial_budget;
+  bool is_in_range = true;
+  for (int count = 0; count < kRefinementCountMax; ++count) {
+    // The compliance applies only to the change of the impulse.
+    for (size_t index = 0; index < direct_rows_.size(); ++index) {
+      DirectRow& row = direct_rows_[index];
+      row.target =
+          to_precise(solved_rows_[index].second) + row.impulse / (kUnitOne / kDirectCompliance);
+    }
+    if (!solver.solve_rows(direct_rows_, budget)) {
+      budget_ /= 2;
+      return true;
+    }
+    is_in_range = std::ranges::all_of(direct_rows_, [](const DirectRow& row) {
+      return std::abs(row.impulse) < to_precise(kImpactValueMax);
+    });
+    if (!release_saturated_motors(group.joint_rows, direct_rows_) && is_in_range) {
+      break;
+    }
+  }
+  for (size_t row_index = 0; row_index < solved_rows_.size(); ++row_index) {
+    ConstraintRow& row = *solved_rows_[row_index].first;
+    row.impulse = clamp_magnitude(direct_rows_[row_index].impulse / to_precise(1), kImpactValueMax);
+    for (const BodyIndex index : row.body_indices) {
+      workspace.impact_bodies[index].velocity = solver.get_velocity(index, 0);
+    }
+  }
+  budget_ -= (initial_budget - budget) / kMultiplicationsPerSolve;
+  return is_in_range;
+}
+
+void ImpactSolver::solve_group(const State& state, Workspace& workspace, const Group& group) {
+  const bool is_pile =
+      std::ranges::count(group.impacts, false, &Impact::is_support) > int64_t{kCrowdImpactCount} &&
+      !is_small_experiment(state) &&
+      !workspace.mechanism_solver.is_member(group.impacts[0]->tangent.get_dynamic_body());
+  const bool has_motor = std::ranges::any_of(group.joint_rows, &JointImpactRow::is_motor);
+  if ((iterate(workspace, group, kCoupledIterationCountMin) && !has_motor) || is_pile) {
+    return;
+  }
+  // Iteration converges slowly for uneven masses, and for a narrow body on two tiles.
+  if (3 * group.impacts.size() + group.joint_rows.size() <= DirectSolver::kRowCountMax) {
+    for (int count = 0; count < kDirectSolveCountMax && has_budget(); ++count) {
+      if (!solve_directly(workspace, group) || iterate(workspace, group, 2)) {
+        return;
+      }
+    }
+  }
+  // Most of the budget stays for other groups and later rounds.
+  iterate(workspace, group,
+          budget_ / (8 * (std::ssize(coupled_impacts_) + std::ssize(joint_rows_))));
+}
+
+void ImpactSolver::synchronize_delays(const State& state, Workspace& workspace,
+                                      const Group& group) {
+  if (group.joint_rows.empty()) {
+    return;
+  }
+  // Turning a body back along its new path opens its joints by the square of this angle.
+  constexpr int64_t kTurnMax = to_fixed(0.03);
+  int64_t delay = (*std::ranges::min_element(group.impacts, {}, &Impact::delay))->delay;
+  const uint32_t root = workspace.partition.find_root(group.impacts[0]->tangent.get_dynamic_body());
+  for (const auto& [index, before] : initial_velocities_) {
+    if (state.properties[index].joint_count != 0 && workspace.partition.find_root(index) == root) {
+      const int64_t rate =
+          (int64_t{std::abs(workspace.impact_bodies[index].velocity.spin - before.spin)} *
+           state.bodies[index].extent.inverse_gyration_radius) >>
+          kInverseRadiusFractionBits;
+      delay = std::min(delay, kTurnMax * kSubstepsPerSecond * kFixedOne / (rate + 1));
+    }
+  }
+  budget_ -= std::ssize(initial_velocities_) / kContactsPerSolve;
+  for (const JointImpactRow* const row : group.joint_rows) {
+    for (const BodyIndex index : row->constraint.body_indices) {
+      last_delays_[index] = narrow(delay);
+    }
   }
 }
 
-void ImpactSolver::iterate(Workspace& workspace, std::span<Impact* const> impacts,
-                           std::span<ImpactRow> joint_rows, int64_t iteration_count_max) {
-  const int64_t size = std::ssize(impacts) + std::ssize(joint_rows);
-  for (int64_t count = 0; count < iteration_count_max; ++count) {
-    ImpactIteration iteration(workspace);
-    for (Impact* const impact : impacts) {
-      iteration.solve_impact(*impact);
-    }
-    for (ImpactRow& row : joint_rows) {
-      iteration.solve_joint_row(row);
-    }
-    budget_ -= size;
-    if (iteration.has_converged() || (!has_budget() && count > 0)) {
-      return;
+void ImpactSolver::solve_coupled_impacts(const State& state, Workspace& workspace) {
+  BodyPartition& partition = workspace.partition;
+  for (const auto& [index, velocity] : initial_velocities_) {
+    partition.set_parent(index, index);
+  }
+  for (const Impact* const impact : coupled_impacts_) {
+    impact->tangent.unite_bodies(partition);
+  }
+  for (const JointImpactRow& row : joint_rows_) {
+    row.constraint.unite_bodies(partition);
+  }
+  const auto find_row_root = [&](const JointImpactRow* row) {
+    return partition.find_root(row->constraint.get_dynamic_body());
+  };
+  const auto find_impact_root = [&](const Impact* impact) {
+    return partition.find_root(impact->tangent.get_dynamic_body());
+  };
+  // The addresses keep the order within a group.
+  std::ranges::sort(coupled_impacts_, {},
+                    [&](Impact* impact) { return std::pair(find_impact_root(impact), impact); });
+  std::ranges::sort(sorted_joint_rows_, {},
+                    [&](JointImpactRow* row) { return std::pair(find_row_root(row), row); });
+  for (auto first = coupled_impacts_.begin(); first != coupled_impacts_.end();) {
+    const uint32_t root = find_impact_root(*first);
+    const auto impacts =
+        std::ranges::equal_range(first, coupled_impacts_.end(), root, {}, find_impact_root);
+    const Group group{impacts,
+                      std::ranges::equal_range(sorted_joint_rows_, root, {}, find_row_root)};
+    solve_group(state, workspace, group);
+    synchronize_delays(state, workspace, group);
+    first = impacts.end();
+  }
+}
+
+void ImpactSolver::finish_round(const State& state, Workspace& workspace, bool has_rebound) {
+  const bool is_ordered = get_rules(state.version).has_ordered_impacts;
+  if (!is_ordered) {
+    for (const Impact& impact : impacts_) {
+      correct_displacements(state, impact, workspace);
     }
   }
+  for (const auto& [index, before] : initial_velocities_) {
+    const Fixed spin_max = state.bounds[index].traits.spin_max;
+    Twist& after = workspace.impact_bodies[index].velocity;
+    if (is_ordered) {
+      // The displacement must agree with the velocity at which the body will move.
+      after = add_scaled(after, {}, 0, kSpeedMax, spin_max);
+    }
+    const Twist change{after.linear - before.linear, after.spin - before.spin};
+    SolverBody& body = workspace.solver_bodies[index];
+    body.velocity = add_scaled(body.velocity, change, kFixedOne, kSolverSpeedMax, kSolverSpeedMax);
+    if (is_ordered) {
+      // The earlier substeps, and a reversal at the end of this one.
+      const int32_t substep_count = substep_ + 2;
+      body.displacement = add_scaled(body.displacement, change, -last_delays_[index],
+                                     substep_count * kSpeedMax, substep_count * spin_max);
+      if ((has_rebound || !is_crowded_or_damped(state)) &&
+          std::abs(change.linear.x) + std::abs(change.linear.y) + std::abs(change.spin) >
+              kDeflectionSpeedMin) {
+        deflected_bodies_.insert(index);
+      }
+    }
+    struck_bodies_.erase(index);
+    coupled_bodies_.erase(index);
+  }
+  initial_velocities_.clear();
+  impacts_.clear();
 }
 
 bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
-  collect_simultaneous_impacts(state, workspace);
+  const Rules rules = get_rules(state.version);
+  deflected_bodies_.for_each([&](BodyIndex index) { deflected_bodies_.erase(index); });
+  if (rules.has_ordered_impacts) {
+    collect_earliest_impacts(state, workspace);
+  } else {
+    collect_simultaneous_impacts(state, workspace);
+  }
   if (impacts_.empty()) {
     return false;
   }
   budget_ -= kRoundCost + state.contact_count / kContactsPerSolve;
   const bool is_crowd = impacts_.size() > kCrowdImpactCount && !is_small_experiment(state);
-  if ((std::exchange(has_rebound_, false) || is_small_experiment(state)) && !is_crowd &&
-      state.settings.gravity != Vector2{}) {
-    collect_supports(state, workspace);
+  const bool has_rebound = std::exchange(has_rebound_, false);
+  if (state.settings.gravity != Vector2{}) {
+    const bool has_landing =
+        rules.has_mechanism_solver && std::ranges::any_of(impacts_, [](const Impact& impact) {
+          return impact.tangent.share_a != 0 && impact.tangent.share_a != kUnitOne;
+        });
+    collect_supports(state, workspace,
+                     is_crowd || (!has_rebound && !has_landing && !is_small_experiment(state)));
   }
   collect_joint_rows(state, workspace);
   coupled_impacts_.clear();
@@ -446,29 +775,21 @@ bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
     if (coupled_bodies_.contains(index_a) || coupled_bodies_.contains(index_b)) {
       coupled_impacts_.push_back(&impact);
     } else {
-      iterate(workspace, std::array{&impact}, {}, kIsolatedIterationCountMax);
+      iterate(workspace, {std::array{&impact}, {}}, kIsolatedIterationCountMax);
     }
   }
-  if (const int64_t size = std::ssize(coupled_impacts_) + std::ssize(joint_rows_); size != 0) {
+  sorted_joint_rows_.clear();
+  for (JointImpactRow& row : joint_rows_) {
+    sorted_joint_rows_.push_back(&row);
+  }
+  if (rules.has_mechanism_solver) {
+    solve_coupled_impacts(state, workspace);
+  } else if (const Group group{coupled_impacts_, sorted_joint_rows_}; group.get_size() != 0) {
     // Most of the budget stays for later rounds.
-    iterate(workspace, coupled_impacts_, joint_rows_,
-            std::max(is_crowd ? 0 : budget_ / (4 * size), kCoupledIterationCountMin));
+    iterate(workspace, group,
+            std::max(is_crowd ? 0 : budget_ / (4 * group.get_size()), kCoupledIterationCountMin));
   }
-  for (const Impact& impact : impacts_) {
-    correct_displacements(state, impact, workspace);
-  }
-  for (const auto& [index, before] : initial_velocities_) {
-    const Twist& after = workspace.impact_bodies[index].velocity;
-    Twist& velocity = workspace.solver_bodies[index].velocity;
-    const Vector2 linear = velocity.linear + after.linear - before.linear;
-    velocity = {
-        {clamp_magnitude(linear.x, kSolverSpeedMax), clamp_magnitude(linear.y, kSolverSpeedMax)},
-        clamp_magnitude(velocity.spin + after.spin - before.spin, kSolverSpeedMax)};
-    struck_bodies_.erase(index);
-    coupled_bodies_.erase(index);
-  }
-  initial_velocities_.clear();
-  impacts_.clear();
+  finish_round(state, workspace, has_rebound);
   return true;
 }
 

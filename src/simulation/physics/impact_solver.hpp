@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "simulation/physics/state.hpp"
+#include "simulation/physics/direct_solver.hpp"
 
 namespace tickarena::physics {
 
@@ -24,33 +24,28 @@ struct ImpactPoint {
   bool is_closing = false;
 };
 
-/// One scalar constraint on the velocities of bodies A and B, in Q11.20 except for `share_a`.
-struct ImpactRow {
-  std::array<uint16_t, 2> body_indices{};
-  int32_t share_a = 0;
-  Vector2 direction;
-  std::array<Fixed, 2> arms{};
-  Fixed target_velocity = 0;
-  Fixed impulse = 0;
-};
-
 struct Impact {
-  std::array<ImpactRow, 2> normals;
+  std::array<ConstraintRow, 2> normals;
   uint32_t point_count = 0;
   /// Its `target_velocity` is the reverse of the sliding velocity before the impact.
-  ImpactRow tangent;
+  ConstraintRow tangent;
   Fixed friction = 0;
   /// The time from the start of the substep until the shapes touch, in substeps.
   Fixed delay = 0;
   /// The increase of each normal's `target_velocity` per unit of ImpactPoint::acceleration.
   Fixed acceleration_factor = 0;
+  /// It is a contact on which a struck body rests.
+  bool is_support = false;
 };
 
-/// Returns true if the world is small and undamped, so that every impact is worth solving exactly.
-[[nodiscard]] inline bool is_small_experiment(const State& state) {
-  constexpr uint32_t kContactCountMax = 32;
-  return state.settings.linear_damping == 0 && state.contact_count <= kContactCountMax;
-}
+/// A row of a joint, whose velocity an impact must not change.
+struct JointImpactRow {
+  ConstraintRow constraint;
+  /// As Fixed, but only DirectSolver can use the whole range.
+  int64_t impulse_min = 0;
+  int64_t impulse_max = 0;
+  bool is_motor = false;
+};
 
 /// Applies restitution, in rounds. The impacts of one round are solved together, with the rigid
 /// joints and the supports of their bodies, so a symmetric impact has a symmetric result. An impact
@@ -58,8 +53,10 @@ struct Impact {
 /// Newton's cradle. No impulse does positive work.
 class ImpactSolver {
  public:
+  ImpactSolver();
+
   /// Renews the budget that bounds the work of one substep.
-  void begin_substep();
+  void begin_substep(int substep);
 
   /// Adds an impact to this round, if the budget allows. If none of `points` is closing, the impact
   /// is solved only if one of its bodies has another impact in this round.
@@ -72,34 +69,68 @@ class ImpactSolver {
   /// Once this is false, the remaining impacts of the substep should stay inelastic.
   [[nodiscard]] bool has_budget() const { return budget_ > 0; }
 
+  /// Returns the bodies whose contacts the last round has outdated.
+  [[nodiscard]] const BodySet& get_deflected_bodies() const { return deflected_bodies_; }
+  /// Returns Impact::delay of the body's last impact in this substep, or zero.
+  [[nodiscard]] Fixed get_last_delay(BodyIndex index) const {
+    return delayed_bodies_.contains(index) ? last_delays_[index] : 0;
+  }
+
  private:
   struct ImminentImpact {
+    [[nodiscard]] bool is_closing() const { return points[0].is_closing || points[1].is_closing; }
+
     uint32_t contact_index = 0;
     std::array<ImpactPoint, 2> points;
+    /// Under Rules::has_ordered_impacts, as Impact::delay.
+    Fixed delay = 0;
+  };
+
+  /// Impacts and joint rows that share no dynamic body with others.
+  struct Group {
+    [[nodiscard]] int64_t get_size() const { return std::ssize(impacts) + std::ssize(joint_rows); }
+
+    std::span<Impact* const> impacts;
+    std::span<JointImpactRow* const> joint_rows;
   };
 
   void append_impact(const State& state, Workspace& workspace, uint32_t contact_index,
                      const std::array<ImpactPoint, 2>& points, Fixed delay);
   /// Appends those of `imminent_impacts_` that involve a struck body, at the time it is struck.
   void collect_simultaneous_impacts(const State& state, Workspace& workspace);
+  /// Appends those of `imminent_impacts_` that no earlier one can affect.
+  void collect_earliest_impacts(const State& state, Workspace& workspace);
   /// Returns Impact::delay of the first impact of a struck body.
   [[nodiscard]] Fixed find_delay(BodyIndex index) const;
-  void add_body(const Workspace& workspace, BodyIndex index);
+  void add_body(const Workspace& workspace, BodyIndex index, Fixed delay);
   /// Adds the contact as an inelastic impact if a struck body rests on it.
   void add_support(const State& state, Workspace& workspace, uint32_t contact_index);
   /// Adds what the struck bodies rest on, so that a ball bounces off a block as off the floor
-  /// below.
-  void collect_supports(const State& state, Workspace& workspace);
+  /// below. With `is_selective`, it does so only in mechanisms.
+  void collect_supports(const State& state, Workspace& workspace, bool is_selective);
   /// Adds the rigid joints that link to the struck bodies, directly or not, and their bodies.
   void collect_joint_rows(const State& state, Workspace& workspace);
-  void iterate(Workspace& workspace, std::span<Impact* const> impacts,
-               std::span<ImpactRow> joint_rows, int64_t iteration_count_max);
+  /// Returns true if the group has converged, or if the budget is spent.
+  bool iterate(Workspace& workspace, const Group& group, int64_t iteration_count_max);
+  /// Returns false if an impulse is too large for iterate() to continue.
+  bool solve_directly(Workspace& workspace, const Group& group);
+  void solve_group(const State& state, Workspace& workspace, const Group& group);
+  /// Makes the jointed bodies of a solved group change their velocities at one time.
+  void synchronize_delays(const State& state, Workspace& workspace, const Group& group);
+  void solve_coupled_impacts(const State& state, Workspace& workspace);
+  /// Passes the results of the round to Workspace::solver_bodies.
+  void finish_round(const State& state, Workspace& workspace, bool has_rebound);
 
   std::vector<Impact> impacts_;
-  /// The contacts of this round that almost close.
+  /// The contacts of this round that almost close and, under Rules::has_ordered_impacts, those that
+  /// do.
   std::vector<ImminentImpact> imminent_impacts_;
   std::vector<Impact*> coupled_impacts_;
-  std::vector<ImpactRow> joint_rows_;
+  std::vector<JointImpactRow> joint_rows_;
+  std::vector<JointImpactRow*> sorted_joint_rows_;
+  /// Parallel arrays of solve_directly(). The first has each row's target velocity.
+  std::vector<std::pair<ConstraintRow*, Fixed>> solved_rows_;
+  std::vector<DirectRow> direct_rows_;
   /// The dynamic bodies that this round may accelerate, as a set and with their velocities.
   BodySet struck_bodies_;
   std::vector<std::pair<BodyIndex, Twist>> initial_velocities_;
@@ -110,6 +141,11 @@ class ImpactSolver {
   std::vector<bool> examined_contacts_;
   /// An impact of this round has restitution.
   bool has_rebound_ = false;
+  BodySet deflected_bodies_;
+  /// By body index; valid for `delayed_bodies_`, which have been struck in this substep.
+  std::vector<Fixed> last_delays_ = std::vector<Fixed>(kBodyCountMax);
+  BodySet delayed_bodies_;
+  int substep_ = 0;
   int64_t budget_ = 0;
 };
 

@@ -27,6 +27,8 @@ constexpr Fixed kRestSpeed = to_fixed(0.05);
 constexpr Fixed kFrictionlessRestSpeed = to_fixed(0.002);
 /// Twice the speed that rounding leaves in a pile at rest.
 constexpr Fixed kNoiseSpeed = to_fixed(0.0001);
+/// The same for a body without a contact or joint, under Rules::has_strict_free_rest.
+constexpr Fixed kFreeNoiseSpeed = to_fixed(0.00004);
 /// The speed below which any body of a pile is slow.
 constexpr Fixed kCreepSpeed = to_fixed(0.005);
 /// A body that damping alone slows down may omit the last 1/64 of its travel, within this range.
@@ -53,6 +55,8 @@ struct BodyBatch {
   TwistVector displacement;
   IntVector dynamic_mask;
   IntVector spin_max;
+  /// The bound on the spin of `displacement` under Rules::has_ordered_impacts.
+  IntVector turn_max;
   PointVector start_position;
   IntVector start_angle;
   /// The pose of the last update_transforms().
@@ -156,6 +160,26 @@ HWY_INLINE TwistVector compute_travel_velocity(const BodyBatch& batch, const Row
                  end.spin)};
 }
 
+/// Converts a sum of velocities to a distance. Mirrored sums give mirrored distances.
+HWY_INLINE IntVector compute_travel(IntVector velocity_sum, int32_t dither) {
+  return round_shift<kUnitFractionBits>(velocity_sum * kSubstepDuration +
+                                        negate_if(velocity_sum < 0, dither) * 1);
+}
+
+/// Returns the Angle by which a sum of spins turns the bodies.
+HWY_INLINE IntVector compute_turn(const BodyBatch& batch, IntVector spin_sum,
+                                  bool has_fast_circles) {
+  // Converts a sum of Q11.20 angular velocities to an Angle.
+  constexpr int32_t kAngleFactor = to_q<28>(4096 / (kRadiansPerTurn * kSubstepsPerSecond));
+  const WideVector angular_sum = spin_sum * batch.inverse_gyration_radius;
+  if (!has_fast_circles) {
+    return round_shift<28>(round_shift<kInverseRadiusFractionBits>(angular_sum) * kAngleFactor);
+  }
+  // The sum reaches 4,800 rad/s, and the result 3.2 turns.
+  return shift_left_wrapping<3>(
+      round_shift<29>(round_shift<kInverseRadiusFractionBits + 2>(angular_sum) * kAngleFactor));
+}
+
 /// Returns the next BodyBatch::rest_state without Rules::has_exact_rest.
 HWY_INLINE IntVector count_slow_steps(const BodyBatch& batch, const Settings& settings,
                                       IntVector speed) {
@@ -168,20 +192,27 @@ HWY_INLINE IntVector count_slow_steps(const BodyBatch& batch, const Settings& se
 
 /// Returns the next BodyBatch::rest_state with Rules::has_exact_rest. `spin_speed` is that of the
 /// farthest point.
-HWY_INLINE IntVector count_resting_steps(const BodyBatch& batch, const Settings& settings,
+HWY_INLINE IntVector count_resting_steps(const BodyBatch& batch, const State& state,
                                          IntVector linear_speed, IntVector spin_speed) {
+  const Settings& settings = state.settings;
   const bool has_gravity = settings.gravity != Vector2{};
   const IntVector speed = max(linear_speed, spin_speed);
   const IntVector negligible_speed =
       clamp(shift_right<6>(has_gravity ? speed : linear_speed),
             shift_right<16>(batch.rest_state) & UINT16_MAX, UINT16_MAX);
+  const Mask is_free = is_equal(batch.used_colors | batch.joint_flags |
+                                    (get_rules(state.version).has_strict_free_rest ? 0 : 1),
+                                0);
+  const IntVector noise_speed = select(is_free, kFreeNoiseSpeed, kNoiseSpeed);
   const auto is_below = [&](IntVector value, IntVector limit) HWY_ATTR {
-    return value < max(max(limit, kNoiseSpeed) & batch.dynamic_mask, 1);
+    return value < max(max(limit, noise_speed) & batch.dynamic_mask, 1);
   };
   IntVector rest_increment = select(is_below(speed, 0), 1, 0);
   IntVector creep_increment = 0;
   if (has_gravity) {
-    rest_increment = select(is_below(speed, shift_right<4>(negligible_speed)), 1, 0);
+    // Nothing holds a free body, however slowly it falls.
+    rest_increment =
+        select(is_below(speed, select(is_free, 0, shift_right<4>(negligible_speed))), 1, 0);
     creep_increment = select(is_below(speed, max(negligible_speed, kCreepSpeed)), 1, 0);
   } else if (settings.linear_damping > 0) {
     // The remaining travel is speed / damping.
@@ -248,48 +279,117 @@ void refit_box_batches(State& state) {
   }
 }
 
-void load_body_batches(const State& state, Workspace& workspace) {
-  workspace.body_batches.reserve_bytes((state.moved_body_count / kLaneCount + 1) *
-                                       sizeof(BodyBatch));
-  const Vector2 gravity = Field(state).gravity;
+namespace {
+
+/// MechanismSolver writes these, so they may be newer than BodyBatch::displacement.
+HWY_INLINE TwistVector load_displacements(const Workspace& workspace, const BodyIndex* indices) {
+  const RowVectors rows =
+      load_rows(locate_rows(workspace.solver_bodies.data(), &SolverBody::displacement, indices));
+  return {rows.x, rows.y, rows.z};
+}
+
+HWY_INLINE void load_body_batch(const State& state, const Workspace& workspace,
+                                const BodyIndex* indices, Vector2 gravity, BodyBatch& batch) {
   const Body* const bodies = state.bodies.data();
+  const RowVectors transform = load_rows(locate_rows(bodies, &Body::transform, indices));
+  const RowVectors motion = load_rows(locate_rows(bodies, &Body::motion, indices));
+  const RowVectors extent = load_rows(locate_rows(bodies, &Body::extent, indices));
+  const RowVectors activity = load_rows(locate_rows(bodies, &Body::activity, indices));
+  const RowVectors traits =
+      load_rows(locate_rows(state.bounds.data(), &BodyBounds::traits, indices));
+  batch.inner_radius = traits.x;
+  batch.spin_max = traits.y;
+  batch.dynamic_mask = traits.z;
+  batch.acceleration = {(activity.x + gravity.x) & traits.z, (activity.y + gravity.y) & traits.z,
+                        activity.z & traits.z};
+  batch.rest_state = activity.w;
+  batch.used_colors =
+      load_rows([&](uint32_t lane) { return &workspace.graph.get_used_colors(indices[lane]); }).x;
+  batch.joint_flags = 0;
+  if (workspace.joint_batch_count != 0) {
+    int32_t lanes[kLaneCount];
+    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      lanes[lane] = (state.properties[indices[lane]].joint_count != 0 ? kHasJoint : 0) |
+                    (workspace.powered_bodies.contains(indices[lane]) ? kHasSpringOrMotor : 0);
+    }
+    batch.joint_flags = load_lanes(lanes);
+  }
+  batch.has_jointed_body = get_lane_bits(batch.joint_flags > 0) != 0;
+  batch.turn_max = multiply_narrow(batch.spin_max, kSubstepCount);
+  if (batch.has_jointed_body) {
+    // Only the speed of its rim limits the turn that a joint forces on a body.
+    int32_t lanes[kLaneCount];
+    store_lanes(batch.turn_max, lanes);
+    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      if (state.properties[indices[lane]].joint_count != 0) {
+        lanes[lane] = narrow(int64_t{kSubstepCount} * kSpeedMax * kFixedOne /
+                             state.bodies[indices[lane]].extent.spin_leverage);
+      }
+    }
+    batch.turn_max = load_lanes(lanes);
+  }
+  batch.displacement = {0, 0, 0};
+  batch.start_position = {transform.x, transform.y};
+  batch.start_angle = motion.w;
+  batch.inverse_gyration_radius = extent.z;
+  batch.spin_leverage = extent.w;
+  batch.free_velocity = {motion.x, motion.y, motion.z};
+}
+
+}  // namespace
+
+void load_body_batches(const State& state, Workspace& workspace) {
+  // An impact may wake any body within the step.
+  const size_t count_max = workspace.has_impacts ? state.bodies.size() : state.moved_body_count;
+  workspace.body_batches.reserve_bytes((count_max / kLaneCount + 1) * sizeof(BodyBatch));
+  const Vector2 gravity = Field(state).gravity;
   auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
     const BodyIndex* const indices = &state.moved_bodies[first];
-    const RowVectors transform = load_rows(locate_rows(bodies, &Body::transform, indices));
-    const RowVectors motion = load_rows(locate_rows(bodies, &Body::motion, indices));
-    const RowVectors extent = load_rows(locate_rows(bodies, &Body::extent, indices));
-    const RowVectors activity = load_rows(locate_rows(bodies, &Body::activity, indices));
-    const RowVectors traits =
-        load_rows(locate_rows(state.bounds.data(), &BodyBounds::traits, indices));
-    batch->inner_radius = traits.x;
-    batch->spin_max = traits.y;
-    batch->dynamic_mask = traits.z;
-    batch->acceleration = {(activity.x + gravity.x) & traits.z, (activity.y + gravity.y) & traits.z,
-                           activity.z & traits.z};
-    batch->rest_state = activity.w;
-    batch->used_colors =
-        load_rows([&](uint32_t lane) { return &workspace.graph.get_used_colors(indices[lane]); }).x;
-    batch->joint_flags = 0;
-    if (workspace.joint_batch_count != 0) {
-      int32_t lanes[kLaneCount];
-      for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-        lanes[lane] = (state.properties[indices[lane]].joint_count != 0 ? kHasJoint : 0) |
-                      (workspace.powered_bodies.contains(indices[lane]) ? kHasSpringOrMotor : 0);
-      }
-      batch->joint_flags = load_lanes(lanes);
-    }
-    batch->has_jointed_body = get_lane_bits(batch->joint_flags > 0) != 0;
-    batch->displacement = {0, 0, 0};
-    batch->start_position = {transform.x, transform.y};
-    batch->start_angle = motion.w;
-    batch->inverse_gyration_radius = extent.z;
-    batch->spin_leverage = extent.w;
-    batch->free_velocity = {motion.x, motion.y, motion.z};
+    load_body_batch(state, workspace, indices, gravity, *batch);
     if (workspace.has_restitution) {
-      store_rows({motion.x, motion.y, motion.z, 0},
+      const TwistVector& velocity = batch->free_velocity;
+      store_rows({velocity.x, velocity.y, velocity.spin, 0},
                  locate_rows(workspace.solver_bodies.data(), &SolverBody::velocity, indices));
     }
+  }
+}
+
+void extend_body_batches(const State& state, Workspace& workspace, uint32_t previous_count) {
+  const Field field(state);
+  for (uint32_t first = previous_count - previous_count % kLaneCount;
+       first < state.moved_body_count; first += kLaneCount) {
+    const BodyIndex* const indices = &state.moved_bodies[first];
+    BodyBatch batch;
+    load_body_batch(state, workspace, indices, field.gravity, batch);
+    batch.position = batch.start_position;
+    batch.angle = batch.start_angle;
+    batch.start_velocity = {0, 0, 0};
+    const TwistVector& free = batch.free_velocity =
+        compute_free_velocity(batch, {0, 0, 0, 0}, field);
+    int32_t previous_flags[kLaneCount];
+    for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+      previous_flags[lane] = first + lane < previous_count ? 1 : 0;
+      if (previous_flags[lane] == 0) {
+        workspace.solver_bodies[indices[lane]].velocity =
+            workspace.impact_bodies[indices[lane]].free_change = {
+                {get_lane(free.x, lane), get_lane(free.y, lane)}, get_lane(free.spin, lane)};
+      }
+    }
+    BodyBatch& stored = workspace.body_batches.get_elements<BodyBatch>()[first / kLaneCount];
+    if (first < previous_count) {
+      const Mask is_previous = load_lanes(previous_flags) > 0;
+      for (const auto member :
+           {&BodyBatch::free_velocity, &BodyBatch::start_velocity, &BodyBatch::displacement}) {
+        batch.*member = {select(is_previous, (stored.*member).x, (batch.*member).x),
+                         select(is_previous, (stored.*member).y, (batch.*member).y),
+                         select(is_previous, (stored.*member).spin, (batch.*member).spin)};
+      }
+      batch.start_position = select(is_previous, stored.start_position, batch.start_position);
+      batch.start_angle = select(is_previous, stored.start_angle, batch.start_angle);
+      batch.used_colors = select(is_previous, stored.used_colors, batch.used_colors);
+    }
+    stored = batch;
   }
 }
 
@@ -310,6 +410,11 @@ void accelerate_body_batches(const State& state, Workspace& workspace, bool is_f
                                        &state.moved_bodies[first]));
     }
     const TwistVector next = batch->free_velocity = compute_free_velocity(*batch, velocity, field);
+    if (workspace.has_impacts) {
+      store_rows({next.x - velocity.x, next.y - velocity.y, next.spin - velocity.z, 0},
+                 locate_rows(workspace.impact_bodies.data(), &ImpactBody::free_change,
+                             &state.moved_bodies[first]));
+    }
     store_rows({clamp_magnitude(next.x + velocity.x - previous.x, kSolverSpeedMax),
                 clamp_magnitude(next.y + velocity.y - previous.y, kSolverSpeedMax),
                 clamp_magnitude(next.spin + velocity.z - previous.spin, kSolverSpeedMax), 0},
@@ -355,6 +460,9 @@ void displace_body_batches(const State& state, Workspace& workspace) {
     const TwistVector travel = compute_travel_velocity(*batch, velocity, field,
                                                        get_rules(state.version).has_mean_velocity);
     TwistVector& sum = batch->displacement;
+    if (workspace.mechanism_solver.has_mechanisms()) {
+      sum = load_displacements(workspace, indices);
+    }
     sum = {sum.x + travel.x, sum.y + travel.y, sum.spin + travel.spin};
     store_rows({sum.x, sum.y, sum.spin, 0},
                locate_rows(bodies, &SolverBody::displacement, indices));
@@ -362,8 +470,8 @@ void displace_body_batches(const State& state, Workspace& workspace) {
 }
 
 void move_body_batches(State& state, Workspace& workspace, bool is_final) {
-  // Converts a sum of Q11.20 angular velocities to an Angle.
-  constexpr int32_t kAngleFactor = to_q<28>(4096 / (kRadiansPerTurn * kSubstepsPerSecond));
+  const Rules rules = get_rules(state.version);
+  const int32_t dither = rules.has_force_dither ? compute_dither(state) : 0;
   Body* const bodies = state.bodies.data();
   auto* batch = workspace.body_batches.get_elements<BodyBatch>();
   for (uint32_t first = 0; first < state.moved_body_count; first += kLaneCount, ++batch) {
@@ -371,16 +479,24 @@ void move_body_batches(State& state, Workspace& workspace, bool is_final) {
       continue;
     }
     const BodyIndex* const indices = &state.moved_bodies[first];
-    const TwistVector& sum = batch->displacement;
-    const IntVector angular_sum =
-        round_shift<kInverseRadiusFractionBits>(sum.spin * batch->inverse_gyration_radius);
+    TwistVector sum = batch->displacement;
+    if (workspace.mechanism_solver.has_mechanisms()) {
+      sum = load_displacements(workspace, indices);
+    }
+    if (rules.has_ordered_impacts) {
+      // The mask keeps the pose of a body without joints independent of the other lanes.
+      const IntVector mask = select(batch->joint_flags > (is_final ? -1 : 0), -1, 0);
+      sum = {clamp_magnitude(sum.x, kSubstepCount * kSpeedMax) & mask,
+             clamp_magnitude(sum.y, kSubstepCount * kSpeedMax) & mask,
+             clamp_magnitude(sum.spin, batch->turn_max) & mask};
+    }
     const IntVector angle =
-        add_wrapping(batch->start_angle, round_shift<28>(angular_sum * kAngleFactor));
+        add_wrapping(batch->start_angle, compute_turn(*batch, sum.spin, rules.has_fast_circles));
     const PointVector rotation = compute_rotation(angle);
     batch->angle = angle;
-    batch->position = {
-        clamp_magnitude(batch->start_position.x + scale(sum.x, kSubstepDuration), kCoordinateMax),
-        clamp_magnitude(batch->start_position.y + scale(sum.y, kSubstepDuration), kCoordinateMax)};
+    const PointVector travel{compute_travel(sum.x, dither), compute_travel(sum.y, dither)};
+    batch->position = {clamp_magnitude(batch->start_position.x + travel.x, kCoordinateMax),
+                       clamp_magnitude(batch->start_position.y + travel.y, kCoordinateMax)};
     store_rows({batch->position.x, batch->position.y, rotation.x, rotation.y},
                locate_rows(bodies, &Body::transform, indices));
     // Only joints read an angle before finish_integration() stores it.
@@ -422,8 +538,7 @@ void store_body_batches(State& state, Workspace& workspace) {
     const IntVector travel_speed = shift_left<5>(distance);
     const IntVector rest_state =
         get_rules(state.version).has_exact_rest
-            ? count_resting_steps(*batch, state.settings, max(linear_speed, travel_speed),
-                                  spin_speed)
+            ? count_resting_steps(*batch, state, max(linear_speed, travel_speed), spin_speed)
             : count_slow_steps(*batch, state.settings,
                                max(linear_speed + spin_speed, travel_speed));
     store_rows({0, 0, 0, rest_state}, locate_rows(bodies, &Body::activity, indices));
@@ -459,6 +574,7 @@ namespace tickarena::physics {
 
 HWY_EXPORT(refit_box_batches);
 HWY_EXPORT(load_body_batches);
+HWY_EXPORT(extend_body_batches);
 HWY_EXPORT(accelerate_body_batches);
 HWY_EXPORT(toggle_body_batches);
 HWY_EXPORT(absorb_impact_batches);
@@ -473,6 +589,10 @@ void refit_boxes(State& state) {
 
 void begin_integration(const State& state, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(load_body_batches)(state, workspace);
+}
+
+void extend_integration(const State& state, Workspace& workspace, uint32_t previous_count) {
+  HWY_DYNAMIC_DISPATCH(extend_body_batches)(state, workspace, previous_count);
 }
 
 void begin_substep(const State& state, Workspace& workspace, bool is_first) {

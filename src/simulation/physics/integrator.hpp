@@ -11,6 +11,10 @@ void refit_boxes(State& state);
 /// Writes the velocities to `workspace`.
 void begin_integration(const State& state, Workspace& workspace);
 
+/// Adds the bodies from position `previous_count` of State::moved_bodies on, which have woken since
+/// begin_substep().
+void extend_integration(const State& state, Workspace& workspace, uint32_t previous_count);
+
 /// Applies forces and damping, and repeats the velocity change that the
 /// constraints caused in the previous substep. That warm starts them without visiting them.
 void begin_substep(const State& state, Workspace& workspace, bool is_first);

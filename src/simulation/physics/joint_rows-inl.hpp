@@ -55,8 +55,8 @@ struct JointBatch {
   JointRow rows[kJointRowCountMax];
   IntVector angular_length, reference_angle;
   IntVector motor_speed, motor_impulse_max, lower_limit, upper_limit, limit_impulse_max;
-  /// `motor_impulse_max` in the unit of the finished motor row.
-  IntVector motor_row_impulse_max;
+  /// `motor_impulse_max` in the unit of the finished motor row, and the factor between the two.
+  IntVector motor_row_impulse_max, motor_row_length;
 };
 
 HWY_INLINE IntVector multiply_clamped(IntVector left, IntVector right, int32_t limit) {
@@ -149,6 +149,7 @@ inline void set_motor_and_limit_rows(JointBatch& batch, const JointRow& raw_row)
       row.direction.x * unscaled.direction.x + row.direction.y * unscaled.direction.y +
           row.weighted_arm_a * unscaled.arm_a + row.weighted_arm_b * unscaled.arm_b,
       kJacobianMax);
+  batch.motor_row_length = length;
   batch.motor_row_impulse_max = multiply_clamped(batch.motor_impulse_max, length, kJointImpulseMax);
   JointRow* const rows = &batch.rows[batch.rigid_row_count];
   rows[0] = rows[1] = row;

@@ -16,7 +16,6 @@ namespace {
 constexpr int32_t kRowSpeedMax = to_fixed(500);
 /// A rigid row corrects at most this much error at once, which limits it to about 14 m/s.
 constexpr int32_t kCorrectedErrorMax = to_fixed(0.2);
-constexpr int kStiffnessFractionBits = 23;
 
 std::span<JointBatch> get_batches(Workspace& workspace) {
   return {workspace.joint_batches.get_elements<JointBatch>(), workspace.joint_batch_count};
@@ -51,6 +50,14 @@ const Softness& select_softness(const State& state, const Joint& joint) {
                                                     : joint.constants.softness;
 }
 
+int32_t get_motor_impulse_max(const State& state, const Joint& joint) {
+  if (!get_rules(state.version).has_force_dither) {
+    return joint.constants.motor_impulse_max;
+  }
+  return physics::clamp_magnitude(
+      round_precise(joint.constants.precise_motor_impulse_max, compute_dither(state)), INT32_MAX);
+}
+
 void load_constants(JointBatch& batch, const State& state) {
   const Body* const bodies = state.bodies.data();
 #define TICKARENA_GATHER(expression) \
@@ -81,7 +88,7 @@ void load_constants(JointBatch& batch, const State& state) {
   }
   if (batch.layout.has_motor_or_limits) {
     batch.motor_speed = TICKARENA_GATHER(joint.constants.motor_speed);
-    batch.motor_impulse_max = TICKARENA_GATHER(joint.constants.motor_impulse_max);
+    batch.motor_impulse_max = TICKARENA_GATHER(get_motor_impulse_max(state, joint));
     batch.lower_limit = TICKARENA_GATHER(joint.constants.lower_limit);
     batch.upper_limit = TICKARENA_GATHER(joint.constants.upper_limit);
     batch.limit_impulse_max = TICKARENA_GATHER(joint.definition.has_limits ? kJointImpulseMax : 0);
@@ -199,6 +206,15 @@ void update_joint_batches(const State& state, Workspace& workspace) {
   }
 }
 
+void rebuild_joint_batch(const State& state, Workspace& workspace, uint32_t joint_index,
+                         JointBatchSet& rebuilt_batches) {
+  if (const uint32_t index = workspace.joint_lanes[joint_index] / kLaneCount;
+      !rebuilt_batches.contains(index)) {
+    rebuilt_batches.insert(index);
+    build_joint_rows(get_batches(workspace)[index], state.bodies.data());
+  }
+}
+
 void warm_start_joint_batches(Workspace& workspace) {
   SolverBody* const bodies = workspace.solver_bodies.data();
   for (const JointBatch& batch : get_batches(workspace)) {
@@ -234,16 +250,55 @@ void solve_joint_batches(Workspace& workspace, SolverPass pass) {
   }
 }
 
-void export_joint_rows(Workspace& workspace, uint32_t joint_index, std::vector<ImpactRow>& rows) {
+JointRows export_joint_lane(Workspace& workspace, uint32_t joint_index) {
   const JointBatch& batch = get_batches(workspace)[workspace.joint_lanes[joint_index] / kLaneCount];
   const uint32_t lane = workspace.joint_lanes[joint_index] % kLaneCount;
-  for (uint32_t index = 0; index < batch.rigid_row_count; ++index) {
+  const auto read = [lane](const IntVector& vector) HWY_ATTR { return get_lane(vector, lane); };
+  JointRows joint{.count = batch.row_count};
+  for (uint32_t index = 0; index < batch.row_count; ++index) {
     const JointRow& row = batch.rows[index];
-    rows.push_back({.body_indices = {batch.indices_a[lane], batch.indices_b[lane]},
-                    .share_a = get_lane(batch.share_a, lane),
-                    .direction = {get_lane(row.direction.x, lane), get_lane(row.direction.y, lane)},
-                    .arms = {get_lane(row.arm_a, lane), get_lane(row.arm_b, lane)}});
+    SourceRow& source = joint.rows[index] = {
+        .constraint = {.body_indices = {batch.indices_a[lane], batch.indices_b[lane]},
+                       .share_a = read(batch.share_a),
+                       .direction = {read(row.direction.x), read(row.direction.y)},
+                       .arms = {read(row.arm_a), read(row.arm_b)},
+                       .impulse = read(batch.impulses[index])},
+        .error = read(row.error),
+        .impulse_max = kJointImpulseMax};
+    if (index == batch.rigid_row_count) {
+      source.kind = RowKind::kMotor;
+      source.constraint.target_velocity = -source.error;
+      source.impulse_max = read(batch.motor_row_impulse_max);
+      if (source.impulse_max == kJointImpulseMax || read(batch.motor_impulse_max) == INT32_MAX) {
+        source.impulse_max = static_cast<int64_t>(
+            std::clamp<Int128>((Int128{batch.joints[lane]->constants.precise_motor_impulse_max} *
+                                read(batch.motor_row_length)) >>
+                                   (kFixedFractionBits + kPreciseShift),
+                               0, DirectSolver::kImpulseMax));
+      }
+    } else if (index > batch.rigid_row_count) {
+      source.kind = RowKind::kLimit;
+      source.impulse_max = read(batch.limit_impulse_max);
+    } else if (read(batch.is_spring) != 0) {
+      source.kind = RowKind::kSpring;
+      source.is_implicit = read(batch.stability_margin) == 0;
+      const JointConstants& constants = batch.joints[lane]->constants;
+      source.softness = source.is_implicit ? constants.midpoint_softness : constants.exact_softness;
+    }
   }
+  return joint;
+}
+
+void import_joint_lane(Workspace& workspace, uint32_t joint_index, uint32_t row_index,
+                       Fixed impulse) {
+  JointBatch& batch = get_batches(workspace)[workspace.joint_lanes[joint_index] / kLaneCount];
+  const Joint* const joint = batch.joints[workspace.joint_lanes[joint_index] % kLaneCount];
+  int32_t impulses[kLaneCount];
+  store_lanes(batch.impulses[row_index], impulses);
+  for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
+    impulses[lane] = batch.joints[lane] == joint ? impulse : impulses[lane];
+  }
+  batch.impulses[row_index] = load_lanes(impulses);
 }
 
 void finish_joint_batches(Workspace& workspace) {
@@ -266,9 +321,11 @@ namespace tickarena::physics {
 
 HWY_EXPORT(prepare_joint_batches);
 HWY_EXPORT(update_joint_batches);
+HWY_EXPORT(rebuild_joint_batch);
 HWY_EXPORT(warm_start_joint_batches);
 HWY_EXPORT(solve_joint_batches);
-HWY_EXPORT(export_joint_rows);
+HWY_EXPORT(export_joint_lane);
+HWY_EXPORT(import_joint_lane);
 HWY_EXPORT(finish_joint_batches);
 
 // The baseline target is scalar on x86, which is fastest while most lanes would be unused.
@@ -289,6 +346,11 @@ void update_joint_rows(const State& state, Workspace& workspace) {
   TICKARENA_DISPATCH_JOINTS(update_joint_batches)(state, workspace);
 }
 
+void rebuild_joint_rows(const State& state, Workspace& workspace, uint32_t joint_index,
+                        JointBatchSet& rebuilt_batches) {
+  TICKARENA_DISPATCH_JOINTS(rebuild_joint_batch)(state, workspace, joint_index, rebuilt_batches);
+}
+
 void warm_start_joints(Workspace& workspace) {
   TICKARENA_DISPATCH_JOINTS(warm_start_joint_batches)(workspace);
 }
@@ -297,8 +359,13 @@ void solve_joints(Workspace& workspace, SolverPass pass) {
   TICKARENA_DISPATCH_JOINTS(solve_joint_batches)(workspace, pass);
 }
 
-void append_rigid_rows(Workspace& workspace, uint32_t joint_index, std::vector<ImpactRow>& rows) {
-  TICKARENA_DISPATCH_JOINTS(export_joint_rows)(workspace, joint_index, rows);
+JointRows export_joint_rows(Workspace& workspace, uint32_t joint_index) {
+  return TICKARENA_DISPATCH_JOINTS(export_joint_lane)(workspace, joint_index);
+}
+
+void set_joint_impulse(Workspace& workspace, uint32_t joint_index, uint32_t row_index,
+                       Fixed impulse) {
+  TICKARENA_DISPATCH_JOINTS(import_joint_lane)(workspace, joint_index, row_index, impulse);
 }
 
 void finish_joints(Workspace& workspace) {

@@ -75,6 +75,7 @@ void compute_spring(const JointDefinition& definition, JointConstants& constants
   const int64_t damping = convert_damping_ratio(definition.damping_ratio);
   constants.softness =
       compute_softness(phase, phase > kUnitOne / 4 ? std::max(damping, phase / 2) : damping);
+  constants.midpoint_softness = compute_softness(phase, std::max(damping, phase / 2) + phase / 2);
   // 2 sin(phase / 2) cancels the error that the substep's length causes in the frequency.
   const int64_t square = phase * phase / kUnitOne;
   constants.exact_softness = compute_softness(phase - phase * square / kUnitOne / 24, damping);
@@ -85,12 +86,17 @@ void compute_motor_and_limits(const State& state, const Joint& joint, JointConst
   const JointDefinition& definition = joint.definition;
   const Fixed unit = definition.type == JointType::kRevolute ? constants.angular_length : kFixedOne;
   int64_t impulse = 0;
+  Precise precise_impulse = 0;
   for (const BodyIndex index : joint.body_indices) {
     if (state.properties[index].type == BodyType::kDynamic) {
       impulse += compute_velocity_change(state.properties[index], definition.motor_force_max);
+      precise_impulse +=
+          compute_precise_velocity_change(state.properties[index], definition.motor_force_max);
     }
   }
   constants.motor_impulse_max = clamp_magnitude((impulse << kFixedFractionBits) / unit, INT32_MAX);
+  constants.precise_motor_impulse_max =
+      static_cast<Precise>((Int128{precise_impulse} << kFixedFractionBits) / unit);
   constants.motor_speed = multiply(definition.motor_speed, unit, kFixedFractionBits);
   if (definition.has_limits) {
     constants.lower_limit = multiply(definition.lower_limit, unit, kFixedFractionBits);

@@ -1,7 +1,9 @@
 #include "simulation/physics/narrow_phase.hpp"
 
+#include <cstdlib>
 #include <utility>
 
+#include "simulation/physics/accuracy.hpp"
 #include "simulation/physics/simd_targets.hpp"
 #include "simulation/physics/sleep.hpp"
 
@@ -19,8 +21,10 @@ namespace {
 constexpr double kSweepDuration = 1.25 / kStepsPerSecond;
 /// A shorter approach during a sweep changes the geometry too little to matter.
 constexpr Fixed kSweepApproachMin = to_fixed(0.0005);
-/// A sweep ends at this distance.
+/// A sweep ends at this distance. In a small experiment it goes on to the second one, because a
+/// ball that grazes a floor passes a seam's corner within the first.
 constexpr Fixed kSweepTolerance = to_fixed(0.0001);
+constexpr Fixed kGrazingSweepTolerance = to_fixed(0.000002);
 constexpr int kSweepAdvanceCountMax = 8;
 /// Further contacts of one PairKind keep the geometry of the start of the step.
 constexpr size_t kSweepCountMax = 2048;
@@ -78,7 +82,7 @@ struct ContactBits {
 
 template <PairKind kKind>
 HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideBatch& a,
-                                      const SideBatch& b, bool has_swept_contacts) {
+                                      const SideBatch& b, const State& state) {
   const IntVector linear_speed =
       project({a.motion.x - b.motion.x, a.motion.y - b.motion.y}, manifold.normal);
   IntVector approach_speed = max(linear_speed, 0);
@@ -94,7 +98,7 @@ HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideB
                     step_approach + kContactDistance)};
   const IntVector approach = step_approach + shift_right<2>(step_approach);
   bits.open = get_lane_bits(approach + kTouchDistance < manifold.distance);
-  if (has_swept_contacts) {
+  if (get_rules(state.version).has_swept_contacts) {
     const Mask has_static_body =
         is_equal(min(a.shape.inverse_gyration_radius, b.shape.inverse_gyration_radius), 0);
     // Bodies that push each other keep reopening gaps, which close before the geometry changes.
@@ -107,9 +111,11 @@ HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideB
                                           approach > max(manifold.distance, kSweepApproachMin)));
     bits.contact |= bits.closing;
     // kEdgeOverlapMin already lets a box slide along a row of other boxes.
-    const Mask may_be_seam = kKind == PairKind::kBoxes || kKind == PairKind::kCircles
-                                 ? has_static_body
-                                 : mask_or(has_static_body, linear_speed > kMovableSeamSpeedMin);
+    const Mask may_be_seam =
+        kKind == PairKind::kBoxes || kKind == PairKind::kCircles
+            ? has_static_body
+            : mask_or(has_static_body,
+                      linear_speed > (has_few_bodies(state) ? INT32_MIN : kMovableSeamSpeedMin));
     bits.seam = bits.contact & ~bits.open & get_lane_bits(may_be_seam);
     if constexpr (kKind == PairKind::kBoxAndCircle || kKind == PairKind::kPolygonAndCircle) {
       bits.rolling =
@@ -196,8 +202,7 @@ void collide_pairs(State& state, Workspace& workspace, PairCursors& cursors) {
     const SideBatch a(bodies, indices_a);
     const SideBatch b(bodies, indices_b);
     const ManifoldBatch manifold = collide_shapes<kKind>(state, a, b);
-    const ContactBits found =
-        classify_pairs<kKind>(manifold, a, b, get_rules(state.version).has_swept_contacts);
+    const ContactBits found = classify_pairs<kKind>(manifold, a, b, state);
     const uint32_t lane_bits = (1U << lane_count) - 1;
     uint32_t targets[kLaneCount];
     record_contacts<kKind>(state, graph, first, lane_bits, found, targets);
@@ -255,6 +260,10 @@ HWY_INLINE ManifoldBatch sweep_shapes(const State& state, SideBatch& a, SideBatc
   constexpr int kPointCount = get_point_count(kKind);
   const SweptPath path_a(a);
   const SweptPath path_b(b);
+  const Fixed tolerance = kPointCount == 1 && get_rules(state.version).has_mechanism_solver &&
+                                  !is_crowded_or_damped(state)
+                              ? kGrazingSweepTolerance
+                              : kSweepTolerance;
   IntVector fraction = 0;
   ManifoldBatch manifold;
   PointBatch* const points[] = {&manifold.first_point, &manifold.second_point};
@@ -274,7 +283,7 @@ HWY_INLINE ManifoldBatch sweep_shapes(const State& state, SideBatch& a, SideBatc
     }
     // A lane that has stopped computes the same values again, so other lanes do not affect it.
     const Mask is_advancing =
-        mask_and(manifold.distance > kSweepTolerance, advance < kUnitOne - fraction);
+        mask_and(manifold.distance > tolerance, advance < kUnitOne - fraction);
     if (count == kSweepAdvanceCountMax || get_lane_bits(is_advancing) == 0) {
       break;
     }
@@ -338,19 +347,69 @@ void sweep_pairs(const State& state, Workspace& workspace) {
     graph.get_manifolds()[index].first_point.is_exact_impact =
         is_exact_impact(state, graph, graph.get_contacts()[index]) ? 1 : 0;
   }
-  contact_indices.clear();
 }
 
-/// Selects ImpactSolver also for the open contacts that approach too slowly for a sweep.
-void mark_open_contacts(ContactGraph& graph) {
-  for (size_t index = 0; index < graph.get_contacts().size(); ++index) {
-    const auto kind = static_cast<PairKind>(graph.get_contacts()[index].pair_kind);
-    Manifold& manifold = graph.get_manifolds()[index];
-    if (manifold.first_point.separation >= 0 &&
-        (get_point_count(kind) == 1 || manifold.second_point.separation >= 0)) {
-      manifold.first_point.is_exact_impact = 1;
-    }
+/// Returns the index of the only point that carries a load, or of a ball's point that no sweep has
+/// moved. Returns nothing if another contact may take over that of a ball.
+std::optional<int> find_pivot_point(const State& state, ContactGraph& graph, uint32_t index) {
+  const ContactGraph::Contact contact = graph.get_contacts()[index];
+  const Manifold::Point& point = graph.get_manifolds()[index].first_point;
+  const auto [first, second] =
+      state.pair_lists[contact.pair_kind].pairs[contact.pair_index].normal_impulses;
+  const auto has_other_contact = [&](BodyIndex body_index) {
+    return state.properties[body_index].shape_type == ShapeType::kCircle &&
+           std::popcount(graph.get_used_colors(body_index)) > 1;
+  };
+  const bool has_pivot = (first > 0) != (second > 0) ||
+                         (get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1 &&
+                          point.is_exact_impact == 0);
+  if (!has_pivot || point.separation >= kSeparationMax || point.release_substep != 0 ||
+      has_other_contact(contact.index_a) || has_other_contact(contact.index_b)) {
+    return std::nullopt;
   }
+  return second > 0 ? 1 : 0;
+}
+
+template <PairKind kKind>
+Manifold compute_midstep_manifold(const State& state, ContactGraph::Contact contact) {
+  uint16_t indices_a[kLaneCount];
+  uint16_t indices_b[kLaneCount];
+  std::fill_n(indices_a, kLaneCount, contact.index_a);
+  std::fill_n(indices_b, kLaneCount, contact.index_b);
+  SideBatch a(state.bodies.data(), indices_a);
+  SideBatch b(state.bodies.data(), indices_b);
+  constexpr int32_t kFraction = to_q<30>(0.5 / kStepsPerSecond / kSweepDuration);
+  SweptPath(a).move_side<kKind == PairKind::kCircles>(kFraction, a);
+  SweptPath(b).move_side<get_point_count(kKind) == 1>(kFraction, b);
+  Manifold manifold;
+  const uint32_t targets[kLaneCount] = {};
+  store_manifolds<kKind>(collide_shapes<kKind>(state, a, b), a.shape, b.shape, &manifold, targets);
+  return manifold;
+}
+
+template <PairKind kKind>
+PairSweep sweep_one_pair(const State& state, const Pair& pair, const std::array<Body, 2>& bodies) {
+  const uint16_t zero_indices[kLaneCount] = {};
+  uint16_t indices_a[kLaneCount];
+  uint16_t indices_b[kLaneCount];
+  std::fill_n(indices_a, kLaneCount, pair.index_a);
+  std::fill_n(indices_b, kLaneCount, pair.index_b);
+  SideBatch a(bodies.data(), zero_indices);
+  SideBatch b(bodies.data() + 1, zero_indices);
+  a.indices = indices_a;
+  b.indices = indices_b;
+  ManifoldBatch manifold = collide_shapes<kKind>(state, a, b);
+  const ContactBits bits = classify_pairs<kKind>(manifold, a, b, state);
+  if (bits.closing != 0) {
+    manifold = sweep_shapes<kKind>(state, a, b);
+  }
+  PairSweep sweep{.is_contact = bits.contact != 0,
+                  .is_closing = bits.closing != 0,
+                  .is_open = bits.open != 0,
+                  .may_be_seam = bits.seam != 0};
+  const uint32_t targets[kLaneCount] = {};
+  store_manifolds<kKind>(manifold, a.shape, b.shape, &sweep.manifold, targets);
+  return sweep;
 }
 
 }  // namespace
@@ -363,15 +422,51 @@ void collide_all_pairs(State& state, Workspace& workspace, PairCursors& cursors)
   collide_pairs<PairKind::kPolygonAndCircle>(state, workspace, cursors);
 }
 
+PairSweep sweep_any_pair(const State& state, PairKind kind, const Pair& pair,
+                         const std::array<Body, 2>& bodies) {
+  constexpr std::array kFunctionByKind = {
+      sweep_one_pair<PairKind::kCircles>, sweep_one_pair<PairKind::kBoxAndCircle>,
+      sweep_one_pair<PairKind::kPolygonAndCircle>, sweep_one_pair<PairKind::kBoxes>,
+      sweep_one_pair<PairKind::kPolygons>};
+  return kFunctionByKind[static_cast<size_t>(kind)](state, pair, bodies);
+}
+
+void refine_manifolds(const State& state, ContactGraph& graph) {
+  constexpr std::array kFunctionByKind = {compute_midstep_manifold<PairKind::kCircles>,
+                                          compute_midstep_manifold<PairKind::kBoxAndCircle>,
+                                          compute_midstep_manifold<PairKind::kPolygonAndCircle>,
+                                          compute_midstep_manifold<PairKind::kBoxes>,
+                                          compute_midstep_manifold<PairKind::kPolygons>};
+  // A greater change means that another corner or edge touches by then.
+  constexpr int32_t kCosineMin = to_q<30>(0.99);
+  constexpr int32_t kArmChangeMax = to_q<kArmFractionBits>(0.25);
+  for (uint32_t index = 0; index < graph.get_contacts().size(); ++index) {
+    const std::optional<int> point_index = find_pivot_point(state, graph, index);
+    if (!point_index) {
+      continue;
+    }
+    const ContactGraph::Contact contact = graph.get_contacts()[index];
+    const auto member = point_index == 0 ? &Manifold::first_point : &Manifold::second_point;
+    const Manifold midstep = kFunctionByKind[contact.pair_kind](state, contact);
+    Manifold& manifold = graph.get_manifolds()[index];
+    Manifold::Point& point = manifold.*member;
+    const Manifold::Point& moved = midstep.*member;
+    if (physics::project(midstep.frame.normal, manifold.frame.normal) > kCosineMin &&
+        std::max(std::abs(moved.arm_a - point.arm_a), std::abs(moved.arm_b - point.arm_b)) <
+            kArmChangeMax) {
+      manifold.frame = midstep.frame;
+      point.arm_a = moved.arm_a;
+      point.arm_b = moved.arm_b;
+    }
+  }
+}
+
 void sweep_all_pairs(const State& state, Workspace& workspace) {
   sweep_pairs<PairKind::kBoxes>(state, workspace);
   sweep_pairs<PairKind::kPolygons>(state, workspace);
   sweep_pairs<PairKind::kCircles>(state, workspace);
   sweep_pairs<PairKind::kBoxAndCircle>(state, workspace);
   sweep_pairs<PairKind::kPolygonAndCircle>(state, workspace);
-  if (get_rules(state.version).has_impact_solver && is_small_experiment(state)) {
-    mark_open_contacts(workspace.graph);
-  }
 }
 
 }  // namespace tickarena::physics::HWY_NAMESPACE
@@ -382,9 +477,86 @@ namespace tickarena::physics {
 
 HWY_EXPORT(collide_all_pairs);
 HWY_EXPORT(sweep_all_pairs);
+HWY_EXPORT(refine_manifolds);
+HWY_EXPORT(sweep_any_pair);
+
+void mark_open_contact(ContactGraph& graph, uint32_t contact_index) {
+  const auto kind = static_cast<PairKind>(graph.get_contacts()[contact_index].pair_kind);
+  Manifold& manifold = graph.get_manifolds()[contact_index];
+  if (manifold.first_point.separation >= 0 &&
+      (get_point_count(kind) == 1 || manifold.second_point.separation >= 0)) {
+    manifold.first_point.is_exact_impact = 1;
+  }
+}
+
+namespace {
+
+/// Selects ImpactSolver for the impacts of fast bodies on resting ones, unless there are so many
+/// that the pile is in motion anyway. The contacts of a pile would act as a trampoline.
+void mark_landings(const State& state, Workspace& workspace) {
+  constexpr Fixed kLandingSpeedMin = to_fixed(0.5);
+  constexpr Fixed kRestingSpeedMax = to_fixed(0.1);
+  std::array<uint32_t, 8> landings{};
+  size_t count = 0;
+  for (const std::vector<uint32_t>& contact_indices : workspace.closing_contacts) {
+    for (const uint32_t index : contact_indices) {
+      const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
+      const auto sum_speeds = [&](BodyIndex body_index) {
+        const Vector2 velocity = state.bodies[body_index].motion.velocity;
+        return std::abs(velocity.x) + std::abs(velocity.y);
+      };
+      const auto [low, high] =
+          std::minmax({sum_speeds(contact.index_a), sum_speeds(contact.index_b)});
+      if (low > kRestingSpeedMax || high < kLandingSpeedMin ||
+          state.pair_lists[contact.pair_kind].materials[contact.pair_index].immovable_mask != 0) {
+        continue;
+      }
+      if (count == landings.size()) {
+        return;
+      }
+      landings[count++] = index;
+    }
+  }
+  for (const uint32_t index : std::span(landings).first(count)) {
+    workspace.graph.get_manifolds()[index].first_point.is_exact_impact = 1;
+  }
+}
+
+void mark_open_contacts(const State& state, ContactGraph& graph) {
+  for (uint32_t index = 0; is_small_experiment(state) && index < state.contact_count; ++index) {
+    mark_open_contact(graph, index);
+  }
+}
+
+}  // namespace
+
+PairSweep sweep_pair(const State& state, PairKind kind, const Pair& pair,
+                     const std::array<Body, 2>& bodies) {
+  return HWY_DYNAMIC_DISPATCH(sweep_any_pair)(state, kind, pair, bodies);
+}
+
+void refine_contacts(const State& state, Workspace& workspace) {
+  workspace.start_manifolds.clear();
+  if (get_rules(state.version).has_mechanism_solver && !is_crowded_or_damped(state)) {
+    const auto manifolds = workspace.graph.get_manifolds().first(state.contact_count);
+    workspace.start_manifolds.assign(manifolds.begin(), manifolds.end());
+    HWY_DYNAMIC_DISPATCH(refine_manifolds)(state, workspace.graph);
+    mark_open_contacts(state, workspace.graph);
+  }
+}
 
 void sweep_contacts(const State& state, Workspace& workspace) {
   HWY_DYNAMIC_DISPATCH(sweep_all_pairs)(state, workspace);
+  if (get_rules(state.version).has_mechanism_solver && state.settings.gravity != Vector2{}) {
+    mark_landings(state, workspace);
+  }
+  for (std::vector<uint32_t>& contact_indices : workspace.closing_contacts) {
+    contact_indices.clear();
+  }
+  if (const Rules rules = get_rules(state.version);
+      rules.has_impact_solver && !rules.has_mechanism_solver) {
+    mark_open_contacts(state, workspace.graph);
+  }
 }
 
 void find_contacts(State& state, Workspace& workspace, PairCursors& cursors) {

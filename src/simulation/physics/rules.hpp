@@ -33,6 +33,16 @@ struct Rules {
   bool has_awake_motors;
   /// Every hash reads the pose of every body. Otherwise a resting one waits for the scrub.
   bool has_complete_hash;
+  /// Small islands use MechanismSolver, and coupled impacts DirectSolver. accuracy.hpp selects more
+  /// worlds.
+  bool has_mechanism_solver;
+  /// Impacts are solved in the order of their times, with the limits and motors that hold their
+  /// bodies, and ContactRefresher follows each round.
+  bool has_ordered_impacts;
+  /// Only the speed of its rim limits a circle's spin. Otherwise kAngularSpeedMax does too.
+  bool has_fast_circles;
+  /// A body without a contact or joint has a stricter bound for rest.
+  bool has_strict_free_rest;
 };
 
 constexpr Rules get_rules(EngineVersion version) {
@@ -46,7 +56,11 @@ constexpr Rules get_rules(EngineVersion version) {
           .has_force_dither = version >= 3,
           .has_watertight_rays = version >= 3,
           .has_awake_motors = version >= 3,
-          .has_complete_hash = version >= 3};
+          .has_complete_hash = version >= 3,
+          .has_mechanism_solver = version >= 3,
+          .has_ordered_impacts = version >= 3,
+          .has_fast_circles = version >= 3,
+          .has_strict_free_rest = version >= 3};
 }
 
 }  // namespace tickarena::physics

@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "simulation/physics/accuracy.hpp"
+
 namespace tickarena::physics {
 namespace {
 
@@ -94,6 +96,7 @@ SeamFilter::SeamFilter() {
 }
 
 void SeamFilter::select_candidates(const State& state, const ContactGraph& graph) {
+  const Fixed surface_speed_min = has_few_bodies(state) ? 0 : kDynamicSurfaceSpeedMin;
   size_t selected_count = 0;
   for (const Candidate candidate : candidates_) {
     const ContactGraph::Contact contact = graph.get_contacts()[candidate.contact_index];
@@ -102,9 +105,9 @@ void SeamFilter::select_candidates(const State& state, const ContactGraph& graph
     const BodyIndex moving_index = speed_a > speed_b ? contact.index_a : contact.index_b;
     // A body that is not dynamic has no colors.
     const uint32_t colors = graph.get_used_colors(moving_index);
-    const int64_t speed_min = std::max<int64_t>(
-        kSurfaceSpeedRatio * std::min(speed_a, speed_b),
-        graph.has_two_immovable_contacts(moving_index) ? 0 : kDynamicSurfaceSpeedMin);
+    const int64_t speed_min =
+        std::max<int64_t>(kSurfaceSpeedRatio * std::min(speed_a, speed_b),
+                          graph.has_two_immovable_contacts(moving_index) ? 0 : surface_speed_min);
     candidates_[selected_count] = {candidate.contact_index, moving_index};
     selected_count +=
         std::min<int64_t>(colors & (colors - 1), std::max(speed_a, speed_b) - speed_min) > 0 ? 1

@@ -9,70 +9,49 @@
 namespace tickarena::physics {
 namespace {
 
-/// Union-find over the awake bodies, in which all bodies that have not rested start in one set.
-class IslandFinder {
- public:
-  /// Returns false if no body has rested.
-  bool reset(const State& state, std::span<const BodyIndex> awake_bodies) {
-    bool has_rested_body = false;
-    parents_[kRestlessRoot] = kRestlessRoot;
-    for (const BodyIndex index : awake_bodies) {
-      const bool has_rested = state.bodies[index].activity.rest_step_count == kRestStepCount;
-      parents_[index] = has_rested ? index : kRestlessRoot;
-      has_rested_body |= has_rested;
-    }
-    return has_rested_body;
+/// The root of all bodies that must stay awake.
+constexpr uint32_t kRestlessRoot = BodyPartition::kExtraElement;
+
+/// Puts each rested body in a set of its own. Returns false if there is none.
+bool reset_islands(const State& state, std::span<const BodyIndex> bodies, BodyPartition& islands) {
+  bool has_rested_body = false;
+  for (const BodyIndex index : bodies) {
+    const bool has_rested = state.bodies[index].activity.rest_step_count == kRestStepCount;
+    islands.set_parent(index, has_rested ? index : kRestlessRoot);
+    has_rested_body |= has_rested;
   }
+  return has_rested_body;
+}
 
-  void unite(const State& state, BodyIndex index_a, BodyIndex index_b) {
-    if (parents_[index_a] != parents_[index_b] && state.awake_bodies.contains(index_a) &&
-        state.awake_bodies.contains(index_b)) {
-      const uint32_t root_a = find_root(index_a);
-      const uint32_t root_b = find_root(index_b);
-      parents_[std::min(root_a, root_b)] = std::max(root_a, root_b);
-    }
+void unite_islands(const State& state, BodyIndex index_a, BodyIndex index_b,
+                   BodyPartition& islands) {
+  if (!islands.have_equal_parents(index_a, index_b) && state.awake_bodies.contains(index_a) &&
+      state.awake_bodies.contains(index_b)) {
+    islands.unite(index_a, index_b);
   }
-
-  /// Returns the greatest index in the body's island, or kRestlessRoot.
-  uint32_t find_root(uint32_t index) {
-    while (parents_[index] != index) {
-      index = parents_[index] = parents_[parents_[index]];
-    }
-    return index;
-  }
-
-  void keep_awake(BodyIndex index) { parents_[find_root(index)] = kRestlessRoot; }
-
-  static constexpr uint16_t kRestlessRoot = kBodyCountMax;
-
- private:
-  std::array<uint16_t, kBodyCountMax + 1> parents_{};
-};
+}
 
 /// Keeps an island awake if a body fails the strict bound on its speed, unless it is a pile or lies
 /// in one. Nothing resists rolling, so in a pile some ball creeps through a cavity for minutes.
 void keep_moving_islands_awake(const State& state, std::span<const BodyIndex> bodies,
-                               IslandFinder& finder) {
+                               Workspace& workspace) {
+  BodyPartition& islands = workspace.partition;
   // A pile has this many neighbors with friction per body, or the second number in all.
   constexpr uint32_t kNeighborsPerBodyMin = 2;
   constexpr uint32_t kPileNeighborCount = 8;
   const auto is_moving = [&](BodyIndex index) {
     return state.bodies[index].activity.strict_rest_step_count < kRestStepCount &&
-           finder.find_root(index) != IslandFinder::kRestlessRoot;
+           islands.find_root(index) != kRestlessRoot;
   };
   if (std::ranges::none_of(bodies, is_moving)) {
     return;
   }
-  struct IslandCounts {
-    uint32_t body_count;
-    uint32_t neighbor_count;
-  };
-  thread_local std::vector<IslandCounts> counts(kBodyCountMax + 1);
+  std::vector<IslandCounts>& counts = workspace.island_counts;
   for (const BodyIndex index : bodies) {
     counts[index] = {};
   }
   for (const BodyIndex index : bodies) {
-    ++counts[finder.find_root(index)].body_count;
+    ++counts[islands.find_root(index)].body_count;
   }
   for (const PairList& list : state.pair_lists) {
     for (size_t pair_index = 0; pair_index < list.pairs.size(); ++pair_index) {
@@ -81,17 +60,17 @@ void keep_moving_islands_awake(const State& state, std::span<const BodyIndex> bo
            {list.pairs[pair_index].index_a, list.pairs[pair_index].index_b}) {
         if (material.friction > 0 && material.immovable_mask == 0 &&
             state.awake_bodies.contains(index)) {
-          ++counts[finder.find_root(index)].neighbor_count;
+          ++counts[islands.find_root(index)].neighbor_count;
         }
       }
     }
   }
   for (const BodyIndex index : bodies) {
-    const IslandCounts island = counts[finder.find_root(index)];
+    const IslandCounts island = counts[islands.find_root(index)];
     if (is_moving(index) &&
         island.neighbor_count <
             std::min(kNeighborsPerBodyMin * island.body_count, kPileNeighborCount)) {
-      finder.keep_awake(index);
+      islands.unite(index, kRestlessRoot);
     }
   }
 }
@@ -147,27 +126,27 @@ void put_body_to_sleep(State& state, BodyIndex index, BodyIndex next_in_island) 
   });
 }
 
-bool put_islands_to_sleep(State& state, const ContactGraph& graph) {
-  thread_local IslandFinder finder;
+bool put_islands_to_sleep(State& state, Workspace& workspace) {
+  BodyPartition& islands = workspace.partition;
   thread_local std::array<uint16_t, kBodyCountMax> previous_members;
   const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
-  if (!finder.reset(state, bodies)) {
+  if (!reset_islands(state, bodies, islands)) {
     return false;
   }
-  for (const ContactGraph::Contact& contact : graph.get_contacts()) {
-    finder.unite(state, contact.index_a, contact.index_b);
+  for (const ContactGraph::Contact& contact : workspace.graph.get_contacts()) {
+    unite_islands(state, contact.index_a, contact.index_b, islands);
   }
   state.awake_joints.for_each([&](uint32_t joint_index) {
     const auto [index_a, index_b] = state.joints[joint_index].body_indices;
-    finder.unite(state, index_a, index_b);
+    unite_islands(state, index_a, index_b, islands);
     if (get_rules(state.version).has_awake_motors &&
         is_motor_running(state.joints[joint_index].definition)) {
-      finder.keep_awake(state.awake_bodies.contains(index_a) ? index_a : index_b);
+      islands.unite(state.awake_bodies.contains(index_a) ? index_a : index_b, kRestlessRoot);
     }
   });
   // Without gravity the two bounds are equal.
   if (get_rules(state.version).has_exact_rest && state.settings.gravity != Vector2{}) {
-    keep_moving_islands_awake(state, bodies, finder);
+    keep_moving_islands_awake(state, bodies, workspace);
   }
   // Each member links to the next lower one, and the lowest to the root.
   for (const BodyIndex index : bodies) {
@@ -175,7 +154,7 @@ bool put_islands_to_sleep(State& state, const ContactGraph& graph) {
   }
   bool has_sleeper = false;
   for (const BodyIndex index : bodies) {
-    if (const uint32_t root = finder.find_root(index); root != IslandFinder::kRestlessRoot) {
+    if (const uint32_t root = islands.find_root(index); root != kRestlessRoot) {
       put_body_to_sleep(state, index, std::exchange(previous_members[root], index));
       has_sleeper = true;
     }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "simulation/physics/contact_graph.hpp"
-#include "simulation/physics/state.hpp"
+#include "simulation/physics/workspace.hpp"
 
 /// An island is a set of non-static bodies connected by contacts and joints. It sleeps and wakes as
 /// a whole. A sleeping island has no pairs; the overlaps of its shapes hold the load, so the
@@ -18,6 +17,6 @@ void wake_region(State& state, const Box& box);
 void put_body_to_sleep(State& state, BodyIndex index, BodyIndex next_in_island);
 
 /// Puts each island whose bodies have all rested to sleep. Returns true if there was one.
-bool put_islands_to_sleep(State& state, const ContactGraph& graph);
+bool put_islands_to_sleep(State& state, Workspace& workspace);
 
 }  // namespace tickarena::physics

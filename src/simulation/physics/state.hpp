@@ -166,6 +166,7 @@ struct PairList {
 };
 
 inline constexpr uint32_t kJointRowCountMax = 5;
+inline constexpr int kStiffnessFractionBits = 23;
 
 /// A spring and damper, integrated implicitly: the new impulse is
 /// `retention` * (old impulse - mass * velocity) - `stiffness` * mass * position error.
@@ -188,12 +189,16 @@ struct JointConstants {
   Vector2 axis;
   bool is_axis_on_b = false;
   int32_t motor_impulse_max = 0;
+  /// Replaces it under Rules::has_force_dither.
+  Precise precise_motor_impulse_max = 0;
   /// The definition's values, in m/s and m.
   Fixed motor_speed = 0;
   Fixed lower_limit = 0;
   Fixed upper_limit = 0;
   /// Stable in any network of joints.
   Softness softness;
+  /// The same for a spring in MechanismSolver, where the force uses the middle of the substep.
+  Softness midpoint_softness;
   /// Accurate, but stable only while neither body has more than `exact_joint_count_max` joints.
   Softness exact_softness;
   uint32_t exact_joint_count_max = 0;
@@ -256,12 +261,15 @@ struct alignas(64) State {
   BitSet<kJointCountMax> awake_joints;
 };
 
-/// Returns a Q1.30 value that is evenly distributed over (-1/2, 1/2) from step to step. Added
-/// before rounding, it makes a fraction of a unit count on average.
-inline int32_t compute_dither(const State& state) {
+/// Returns a Q1.30 value that is evenly distributed over (-1/2, 1/2) from step to step, and over
+/// the values of `substep`. Added before rounding, it makes a fraction of a unit count on average.
+inline int32_t compute_dither(const State& state, int substep = 0) {
   constexpr uint32_t kGoldenRatio = 0x9E3779B9;
   return get_rules(state.version).has_dither
-             ? (static_cast<int32_t>(state.step_count * kGoldenRatio) / 4) | 1
+             ? (static_cast<int32_t>(state.step_count * kGoldenRatio +
+                                     uint64_t{kQuarterTurn} * substep) /
+                4) |
+                   1
              : 0;
 }
 

@@ -12,7 +12,6 @@
 namespace tickarena::physics {
 namespace {
 
-constexpr uint32_t kLaneCountMax = 16;
 /// Steps between two searches for islands that may sleep.
 constexpr uint32_t kSleepPeriod = 4;
 /// Steps between two deletions of pairs whose boxes have separated. A multiple of kSleepPeriod.
@@ -45,7 +44,17 @@ void build_contact_graph(State& state, Workspace& workspace) {
   sweep_contacts(state, workspace);
   workspace.seam_filter.disable_covered_contacts(state, graph);
   find_departures(state, workspace);
+  refine_contacts(state, workspace);
   graph.build_groups();
+}
+
+void record_start_poses(const State& state, Workspace& workspace) {
+  state.awake_joints.for_each([&](uint32_t joint_index) {
+    for (const BodyIndex index : state.joints[joint_index].body_indices) {
+      const Body& body = state.bodies[index];
+      workspace.start_poses[index] = {body.transform.position, body.motion.angle};
+    }
+  });
 }
 
 void apply_bounces(const State& state, Workspace& workspace) {
@@ -56,15 +65,37 @@ void apply_bounces(const State& state, Workspace& workspace) {
   }
 }
 
-void apply_impacts(const State& state, Workspace& workspace) {
-  if (workspace.has_impacts && solve_impacts(state, workspace)) {
+void apply_impacts(State& state, Workspace& workspace, int substep) {
+  if (workspace.has_impacts && solve_impacts(state, workspace, substep)) {
     absorb_impacts(state, workspace);
+  }
+}
+
+void move_bodies(State& state, Workspace& workspace, int substep) {
+  MechanismSolver& mechanisms = workspace.mechanism_solver;
+  const bool is_final = substep == kSubstepCount - 1;
+  mechanisms.begin_substep(workspace);
+  integrate_displacements(state, workspace);
+  if (is_final || workspace.joint_batch_count != 0) {
+    update_transforms(state, workspace, is_final);
+  }
+  apply_bounces(state, workspace);
+  update_joint_rows(state, workspace);
+  mechanisms.move_mechanisms(state, workspace, substep);
+  if (is_final && mechanisms.has_mechanisms()) {
+    update_transforms(state, workspace, is_final);
   }
 }
 
 void solve_constraints(State& state, Workspace& workspace) {
   prepare_joints(state, workspace);
+  MechanismSolver& mechanisms = workspace.mechanism_solver;
+  mechanisms.begin_step();
+  mechanisms.prepare_mechanisms(state, workspace);
   prepare_contacts(state, workspace);
+  workspace.has_impacts |= mechanisms.has_mechanisms();
+  workspace.contact_refresher.begin_step();
+  record_start_poses(state, workspace);
   begin_integration(state, workspace);
   apply_bounces(state, workspace);
   for (int substep = 0; substep < kSubstepCount; ++substep) {
@@ -74,21 +105,23 @@ void solve_constraints(State& state, Workspace& workspace) {
     }
     warm_start_joints(workspace);
     release_contacts(workspace, substep);
-    apply_impacts(state, workspace);
+    apply_impacts(state, workspace, substep);
     solve_joints(workspace, SolverPass::kPush);
     solve_contacts(state, workspace, SolverPass::kPush);
-    integrate_displacements(state, workspace);
-    const bool is_final = substep == kSubstepCount - 1;
-    if (is_final || workspace.joint_batch_count != 0) {
-      update_transforms(state, workspace, is_final);
-    }
-    apply_bounces(state, workspace);
-    update_joint_rows(state, workspace);
+    move_bodies(state, workspace, substep);
     solve_joints(workspace, SolverPass::kRelax);
-    solve_contacts(state, workspace, is_final ? SolverPass::kFinalRelax : SolverPass::kRelax);
+    solve_contacts(state, workspace,
+                   substep == kSubstepCount - 1 ? SolverPass::kFinalRelax : SolverPass::kRelax);
+    if (mechanisms.has_mechanisms()) {
+      // The kernels may take over, so their warm start must stay that of their own impulses.
+      toggle_warm_start_tracking(state, workspace);
+      mechanisms.store_velocities(workspace);
+      toggle_warm_start_tracking(state, workspace);
+    }
   }
-  finish_joints(workspace);
   finish_contacts(state, workspace);
+  mechanisms.store_impulses(state, workspace);
+  finish_joints(workspace);
   finish_integration(state, workspace);
 }
 
@@ -110,10 +143,14 @@ void Engine::step() {
   refit_boxes(state);
   state.tree.rebuild_if_degraded(BoxTree::Usage::kStep);
   build_contact_graph(state, workspace);
+  const uint32_t awake_count = state.moved_body_count;
   solve_constraints(state, workspace);
+  if (state.moved_body_count != awake_count) {
+    list_awake_bodies(state);
+  }
   stop_at_static_bodies(state, workspace.sweeps);
   if (state.step_count % kSleepPeriod == 0 &&
-      (put_islands_to_sleep(state, workspace.graph) || state.step_count % kPrunePeriod == 0)) {
+      (put_islands_to_sleep(state, workspace) || state.step_count % kPrunePeriod == 0)) {
     prune_pairs(state);
   }
   workspace.graph.clear(get_moved_bodies());

@@ -7,6 +7,7 @@ Workspace::Workspace() {
     contact_indices.reserve(kContactListCapacity);
   }
   rolling_contacts.reserve(kContactListCapacity);
+  start_manifolds.reserve(kContactListCapacity);
 }
 
 Workspace& get_thread_workspace() {

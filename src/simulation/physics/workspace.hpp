@@ -8,13 +8,18 @@
 #include <vector>
 
 #include "simulation/physics/contact_graph.hpp"
+#include "simulation/physics/contact_refresher.hpp"
 #include "simulation/physics/impact_solver.hpp"
 #include "simulation/physics/joint_graph.hpp"
+#include "simulation/physics/mechanism_selector.hpp"
+#include "simulation/physics/mechanism_solver.hpp"
 #include "simulation/physics/memory.hpp"
 #include "simulation/physics/seam_filter.hpp"
 #include "simulation/physics/state.hpp"
 
 namespace tickarena::physics {
+
+inline constexpr uint32_t kLaneCountMax = 16;
 
 struct alignas(32) SolverBody {
   Twist velocity;
@@ -25,6 +30,13 @@ struct alignas(32) SolverBody {
 struct ImpactBody {
   /// At the start of the substep, before forces and warm starting.
   Twist velocity;
+  /// What forces and damping add to it in this substep.
+  Twist free_change;
+};
+
+struct IslandCounts {
+  uint32_t body_count = 0;
+  uint32_t neighbor_count = 0;
 };
 
 /// The memory of a step. One thread's engines share it; nothing in it outlives a step.
@@ -35,7 +47,17 @@ struct Workspace {
   std::vector<SolverBody> solver_bodies = std::vector<SolverBody>(kBodyCountMax);
   /// Like `solver_bodies`, but used only while `has_impacts` is set.
   std::vector<ImpactBody> impact_bodies = std::vector<ImpactBody>(kBodyCountMax);
+  /// By body index, the pose at the start of the step of each awake body with a joint. Under
+  /// Rules::has_ordered_impacts, other bodies keep that pose until the last substep.
+  std::vector<Pose> start_poses = std::vector<Pose>(kBodyCountMax);
   ImpactSolver impact_solver;
+  ContactRefresher contact_refresher;
+  MechanismSelector mechanism_selector;
+  MechanismSolver mechanism_solver;
+  DirectSolver direct_solver;
+  BodyPartition partition;
+  /// By the root in `partition`, for put_islands_to_sleep().
+  std::vector<IslandCounts> island_counts = std::vector<IslandCounts>(kBodyCountMax + 1);
   SeamFilter seam_filter;
   /// By PairKind, the contacts whose gap may close during this step.
   std::array<std::vector<uint32_t>, kPairKindCount> closing_contacts;
@@ -44,6 +66,8 @@ struct Workspace {
   /// The values of Manifold::Point::release_substep in this step.
   std::bitset<kSubstepCount> release_substeps;
   ContactGraph graph;
+  /// The manifolds of `graph` before refine_contacts(). Empty if that refines none.
+  std::vector<Manifold> start_manifolds;
   JointGraph joint_graph;
   AlignedBuffer body_batches;
   AlignedBuffer contact_batches;
@@ -54,7 +78,7 @@ struct Workspace {
   /// The bodies of awake springs and running motors. Valid unless `joint_batch_count` is zero.
   BodySet powered_bodies;
   bool has_restitution = false;
-  /// `has_restitution` under Rules::has_impact_solver.
+  /// `has_restitution` under Rules::has_impact_solver, or the step has mechanisms.
   bool has_impacts = false;
   /// Selects the vector width, and so the layout, of `joint_batches`.
   bool has_few_joints = false;

@@ -112,6 +112,9 @@ void World::save(Bytes& output) const {
     state_.motor_targets.write(writer);
     state_.rover_starts.write(writer);
   }
+  if (state_.engine.get_version() >= 3) {
+    writer.write(events_.has_stepped);
+  }
   state_.engine.save(output);
 }
 
@@ -143,6 +146,7 @@ Result<World> World::load(ByteView checkpoint) {
     state.motor_targets.read(reader);
     state.rover_starts.read(reader);
   }
+  const bool has_stepped = *version >= 3 && read_bool(reader);
   if (reader.has_failed()) {
     return make_error(ErrorCode::kCorruptData,
                       "the checkpoint of size={} is truncated or malformed", checkpoint.size());
@@ -157,7 +161,10 @@ Result<World> World::load(ByteView checkpoint) {
   }
   state.engine = std::move(*engine);
   TICKARENA_RETURN_IF_ERROR(validate_references(state));
-  return World(std::move(state));
+  World world(std::move(state));
+  // A measurement of the checkpoint's tick reports it.
+  world.events_.has_stepped = has_stepped;
+  return world;
 }
 
 bool World::is_checkpoint(ByteView bytes) {
@@ -168,6 +175,7 @@ Result<World> World::create_fork(ByteView checkpoint) {
   Result<World> world = load(checkpoint);
   TICKARENA_RETURN_IF_ERROR(world);
   WorldState& state = world->state_;
+  world->events_ = {};
   state.tick = {};
   state.hash = hash_bytes(checkpoint);
   state.counters.next_reset_tick = {};

@@ -72,7 +72,7 @@ Measurement measure_body(const World& world, physics::BodyIndex index) {
   const double density = body.type == physics::BodyType::kDynamic ? to_double(body.density) : 0;
   const Point position = to_point(body.position);
   const Point velocity = to_point(body.velocity);
-  const double angular_velocity = to_double(body.angular_velocity);
+  const double angular_velocity = to_double(engine.get_body_state(index).angular_velocity);
   const double kinetic_energy = density / 2 *
                                 (moments.area * std::norm(velocity) +
                                  moments.second_moment * angular_velocity * angular_velocity);

@@ -3,17 +3,6 @@
 namespace tickarena::physics {
 namespace {
 
-double get_mass(const TestWorld& world, BodyIndex index) {
-  return std::ldexp(static_cast<double>(world.engine.get_mass(index)), -kMassFractionBits);
-}
-
-/// Returns the kinetic energy per unit mass.
-double compute_kinetic_energy(const Sample& sample, double gyration_square) {
-  return (std::pow(sample.velocity_x, 2) + std::pow(sample.velocity_y, 2) +
-          gyration_square * std::pow(sample.angular_velocity, 2)) /
-         2;
-}
-
 TEST(ImpactProperty, GlidersOnATrackObeyTheRestitutionFormula) {
   run_trials(300, [](Trial& trial) {
     const double size = trial.draw_magnitude("size", 0.051, 2);
@@ -119,15 +108,12 @@ TEST(ImpactProperty, SymmetricDropReboundsToRestitutionSquaredWithoutSpin) {
                         .density = trial.draw_density(),
                         .friction = to_fixed(0.5 * trial.draw_index("has_friction", 2)),
                         .restitution = to_fixed(restitution)});
-    world.run_for(std::sqrt(2 * height / kGravity) * (1 + restitution) + 0.015);
+    run_until_after(world, std::sqrt(2 * height / kGravity));
     const Sample sample = world.get_sample(body);
     trial.expect_close("height",
                        sample.y - half_height + compute_kinetic_energy(sample, 0) / kGravity,
                        height * restitution * restitution, 2e-3);
-    // After a rebound of a millimeter the body is already settling.
-    if (restitution == 0 || height * restitution * restitution > 2e-3) {
-      trial.expect_close("angular_velocity", sample.angular_velocity, 0, 0.01);
-    }
+    trial.expect_close("angular_velocity", sample.angular_velocity, 0, 0.01);
   });
 }
 
@@ -326,7 +312,7 @@ TEST(ImpactProperty, BallBouncesOffABlockThatRestsOnTheFloor) {
                         .position = to_fixed(0, 0.7 + height),
                         .density = to_fixed(trial.draw_magnitude("density", 0.2, 100)),
                         .restitution = to_fixed(restitution)});
-    world.run_for(std::sqrt(2 * height / kGravity) * (1 + restitution) + 0.015);
+    run_until_after(world, std::sqrt(2 * height / kGravity));
     const Sample sample = world.get_sample(ball);
     trial.expect_close("height", sample.y - 0.7 + compute_kinetic_energy(sample, 0) / kGravity,
                        height * restitution * restitution, 2e-3);

@@ -10,7 +10,7 @@ TEST(MotionProperty, BodyWithoutFrictionKeepsMovingAndSpinning) {
     const bool has_floor = trial.draw_index("has_floor", 2) == 1;
     const int kind = trial.draw_index("kind", 4);
     const double size = trial.draw_magnitude("size", 0.051, 3);
-    const double speed = trial.draw_magnitude("speed", 0.002, 9);
+    const double speed = trial.draw_magnitude("speed", 0.0003, 9);
     const double spin =
         !has_floor || kind == kBallKind ? trial.draw_magnitude("spin", 0.003, 10) : 0;
     const double velocity = spin != 0 && trial.draw_index("only_spins", 2) == 1 ? 0 : speed;
@@ -41,7 +41,7 @@ TEST(MotionProperty, DampedBodyTravelsItsSpeedOverTheDampingAndSleeps) {
                                            .velocity = to_fixed(speed, 0),
                                            .angular_velocity = to_fixed(spin)});
     world.run_for(1 + 11 / std::min(damping, angular_damping));
-    trial.expect_close("x", world.get_sample(body).x, speed / damping, 1e-3);
+    trial.expect_close("x", world.get_sample(body).x, speed / damping, 8e-4);
     trial.expect_close("angle", world.get_sample(body).angle, spin / angular_damping, 3e-3);
     trial.expect_close("is_awake", world.get_sample(body).is_awake, 0);
   });
@@ -51,8 +51,7 @@ TEST(MotionProperty, BodyOnASlopeSlidesRollsOrStaysByItsFriction) {
   run_trials(300, [](Trial& trial) {
     const int kind = trial.draw_index("kind", 4);
     const double gravity = trial.draw_magnitude("gravity", 1.6, 25);
-    // A smaller ball would reach kAngularSpeedMax.
-    const double size = trial.draw_magnitude("size", kind == kBallKind ? 0.4 : 0.051, 2);
+    const double size = trial.draw_magnitude("size", 0.051, 2);
     const double slope = trial.draw_magnitude("slope", 0.003, 0.9);
     const double friction_ratio =
         std::array{0.0, 0.2, 0.6, 0.98, 1.02, 1.5}[trial.draw_index("friction_case", 6)];
@@ -74,8 +73,8 @@ TEST(MotionProperty, BodyOnASlopeSlidesRollsOrStaysByItsFriction) {
     const double acceleration =
         gravity * std::sin(slope) * std::max(1 - friction_ratio, kind == kBallKind ? 2.0 / 3 : 0);
     const Sample sample = incline.to_local(world.get_sample(body));
-    trial.expect_close("speed", sample.velocity_x, 3 * acceleration, 1e-3);
-    trial.expect_close("distance", sample.x, 4.5 * acceleration, 3e-3);
+    trial.expect_close("speed", sample.velocity_x, 3 * acceleration, 6e-4);
+    trial.expect_close("distance", sample.x, 4.5 * acceleration, 1e-3);
     if (acceleration == 0) {
       trial.expect_close("is_awake", sample.is_awake, 0);
     }
@@ -108,8 +107,8 @@ TEST(MotionProperty, FrictionStopsABlockAtTheTextbookDistance) {
 
 TEST(MotionProperty, SlidingDiscEndsUpRollingAtTwoThirdsOfItsSpeed) {
   run_trials(60, [](Trial& trial) {
-    const double radius = trial.draw_magnitude("radius", 0.1, 3);
-    const double speed = trial.draw_magnitude("speed", 0.005, 12);
+    const double radius = trial.draw_magnitude("radius", 0.05, 3);
+    const double speed = trial.draw_magnitude("speed", 0.005, 16);
     TestWorld world(kSideView);
     world.add_floor();
     const BodyIndex disc = world.add_body({.shape = make_ball(radius),
@@ -196,7 +195,7 @@ TEST(MotionProperty, PendulumKeepsItsPeriodAndAmplitude) {
   run_trials(100, [](Trial& trial) {
     const bool is_hinged = trial.draw_index("is_hinged", 2) == 1;
     const double length = trial.draw_magnitude("length", 0.25, 10);
-    const double angle = trial.draw_magnitude("angle", 0.005, 2);
+    const double angle = trial.draw_magnitude("angle", 0.005, 3);
     const double radius = trial.draw_magnitude("radius", 0.05, length / 2);
     TestWorld world(kSideView);
     const BodyIndex pivot = world.add_pivot();
@@ -221,7 +220,7 @@ TEST(MotionProperty, TetheredBallKeepsItsSpeedOnACircle) {
   run_trials(60, [](Trial& trial) {
     const bool is_hinged = trial.draw_index("is_hinged", 2) == 1;
     const double length = trial.draw_magnitude("length", 0.3, 4);
-    const double rate = trial.draw_magnitude("rate", 0.01, 7);
+    const double rate = trial.draw_magnitude("rate", 0.01, std::min(50 / length, 60.0));
     TestWorld world(kEmptySpace);
     const BodyIndex pivot = world.add_pivot();
     const BodyIndex ball = world.add_body({.shape = make_ball(0.2),

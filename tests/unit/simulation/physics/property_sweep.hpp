@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/random.hpp"
+#include "simulation/formats/fixed_math.hpp"
 #include "test_world.hpp"
 
 namespace tickarena::physics {
@@ -68,6 +69,23 @@ void run_trials(uint64_t trial_count, const Function& run_trial) {
     Trial trial(seed);
     run_trial(trial);
   }
+}
+
+inline double get_mass(const TestWorld& world, BodyIndex index) {
+  return std::ldexp(static_cast<double>(world.engine.get_mass(index)), -kMassFractionBits);
+}
+
+/// Returns the kinetic energy per unit mass.
+inline double compute_kinetic_energy(const Sample& sample, double gyration_square) {
+  return (std::pow(sample.velocity_x, 2) + std::pow(sample.velocity_y, 2) +
+          gyration_square * std::pow(sample.angular_velocity, 2)) /
+         2;
+}
+
+/// Runs to the first step that ends at least a substep after `seconds`. A later sample could follow
+/// the next landing of a body that rebounds at that time by 2 mm.
+inline void run_until_after(TestWorld& world, double seconds) {
+  world.run_for(std::ceil(60 * seconds + 0.25) / 60);
 }
 
 /// Returns a box, a polygon box, a hexagon or a ball, for a `kind` of 0 to 3. Its lowest side or

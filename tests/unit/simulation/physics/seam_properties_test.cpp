@@ -87,7 +87,7 @@ TEST(SeamProperty, BodyThatLandsOnTilesKeepsItsTangentialVelocity) {
     const Sample sample = incline.to_local(world.get_sample(body));
     trial.expect_close("speed", sample.velocity_x, speed, 0.005 * approach_speed);
     trial.expect_close("rebound_speed", sample.velocity_y, restitution * approach_speed,
-                       0.005 * std::hypot(speed, approach_speed));
+                       0.005 * approach_speed);
   });
 }
 
@@ -166,7 +166,7 @@ TEST(SeamProperty, RaisedTileStillStopsABlock) {
 
 TEST(SeamProperty, BallRollsOverARowOfRestingCrates) {
   run_trials(30, [](Trial& trial) {
-    const double speed = trial.draw_magnitude("speed", 0.3, 20);
+    const double speed = trial.draw_magnitude("speed", 0.05, 20);
     TestWorld world(kSideView);
     world.add_floor();
     for (int crate = 0; crate < 10 + 2 * speed; ++crate) {
@@ -185,7 +185,7 @@ TEST(SeamProperty, BallRollsOverARowOfRestingCrates) {
       hop = std::max(hop, world.get_sample(ball).y - 0.85);
     }
     trial.expect_below("hop", hop, 0.002);
-    trial.expect_close("speed", world.get_sample(ball).velocity_x, speed, 0.01);
+    trial.expect_close("speed", world.get_sample(ball).velocity_x, speed);
   });
 }
 

@@ -100,7 +100,7 @@ struct Oscillation {
 inline Oscillation measure_oscillation(TestWorld& world, const std::function<double()>& get_value) {
   std::vector<double> crossing_times;
   Oscillation oscillation;
-  for (int step = 0; step < 3600 && crossing_times.size() < 7; ++step) {
+  for (int step = 0; step < 7200 && crossing_times.size() < 7; ++step) {
     const double before = get_value();
     world.engine.step();
     const double after = get_value();

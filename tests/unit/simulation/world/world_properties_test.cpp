@@ -4,6 +4,7 @@
 
 #include "../physics/property_sweep.hpp"
 #include "simulation/scene/scene_document.hpp"
+#include "simulation/world/measurement.hpp"
 #include "simulation/world/world.hpp"
 
 namespace tickarena::world {
@@ -131,6 +132,50 @@ TEST(WorldProperty, WeakMotorBrakesInTimeForItsTarget) {
     trial.expect_below("overshoot", position_max - target, 0.001);
     trial.expect_below("error", std::abs(arena.get_joint_position(1) - target), 0.001);
   });
+}
+
+TEST(WorldProperty, ArmOfSeveralLinksHoldsItsTargets) {
+  run_trials(24, [](Trial& trial) {
+    const uint32_t link_count = 2 + trial.draw_index("extra_link_count", 7);
+    const double length = trial.draw_magnitude("length", 0.3, 2);
+    const int view = trial.draw_index("view", 3);
+    const double density = trial.draw_magnitude("density", 0.5, 30);
+    std::string bodies = R"({"name": "0", "type": "static", "radius": 0.05})";
+    std::string joints;
+    for (uint32_t link = 1; link <= link_count; ++link) {
+      bodies += fmt::format(
+          R"(, {{"name": "{}", "size": [{}, 0.1], "position": [{}, 0], "density": {}}})", link,
+          length, (link - 0.5) * length, density * trial.draw_magnitude("density_ratio", 0.3, 3));
+      joints += fmt::format(R"({}{{"type": "revolute", "body_a": "{}", "body_b": "{}",
+                                   "anchor_b": [{}, 0], "motor_force_max": 30000}})",
+                            link == 1 ? "" : ",", link - 1, link, -length / 2);
+    }
+    CommandedWorld arena(fmt::format(
+        R"({{"gravity": [0, {0}], "linear_damping": {1}, "angular_damping": {1},
+             "bodies": [{2}], "joints": [{3}]}})",
+        view == 0 ? -9.81 : 0, view == 1 ? 2 : 0, bodies, joints));
+    const double speed = trial.draw_magnitude("speed", 0.3, 1.5);
+    std::vector<double> targets;
+    for (uint32_t link = 1; link <= link_count; ++link) {
+      targets.push_back(trial.draw_uniform("target", -0.6, 0.6));
+      arena.run_command(SetMotorCommand{{link}, to_fixed(speed), to_fixed(targets.back())});
+    }
+    arena.run_for(5);
+    for (uint32_t link = 1; link <= link_count; ++link) {
+      trial.expect_below("error", std::abs(arena.get_joint_position(link) - targets[link - 1]),
+                         0.001);
+    }
+    trial.expect_close("is_idle", arena.world.is_idle(), 1);
+  });
+}
+
+TEST(WorldProperty, CheckpointOfASingleStepGivesTheSameMeasurement) {
+  CommandedWorld arena(R"({"bodies": [{"radius": 1, "velocity": [1, 0]}]})");
+  arena.run_command(SetPausedCommand{true});
+  arena.run_command(SingleStepCommand{});
+  Bytes checkpoint;
+  arena.world.save(checkpoint);
+  EXPECT_EQ(measure_body(World::load(checkpoint).value(), 0), measure_body(arena.world, 0));
 }
 
 TEST(WorldProperty, ResetKeepsEveryRoverOfACrowdedStart) {

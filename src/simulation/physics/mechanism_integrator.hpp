@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "simulation/physics/direct_solver.hpp"
+
+namespace tickarena::physics {
+
+struct Workspace;
+
+struct MechanismRow {
+  [[nodiscard]] bool is_contact() const {
+    return source.kind == RowKind::kNormal || source.kind == RowKind::kFriction;
+  }
+
+  SourceRow source;
+  /// The index of the joint or contact, and that of the row within it.
+  uint16_t constraint_index = 0;
+  uint16_t row_index = 0;
+  /// DirectRow::compliance for an interval of one substep.
+  int32_t compliance = 0;
+  /// The error or gap at the start of the interval.
+  Fixed start_error = 0;
+  /// The velocity that cancels the curvature of a joint's path.
+  Fixed curvature_velocity = 0;
+  /// Keeps a contact's gap continuous when its row turns; a distance per substep duration.
+  int64_t travel_offset = 0;
+  /// The impulse of the last interval, per substep duration.
+  Precise impulse = 0;
+  /// A joint's row at the end of the interval.
+  SourceRow next;
+};
+
+struct MechanismBody {
+  BodyIndex index = 0;
+  /// At the start of the interval. The displacement is as in SolverBody.
+  PreciseTwist displacement{};
+  PreciseTwist velocity{};
+  /// An impact has changed the displacement since the last substep.
+  bool is_displaced = false;
+  /// The kernels' result for the substep.
+  Twist fallback_displacement;
+  /// At the end of the substep.
+  Twist final_velocity;
+};
+
+/// The dynamic bodies of one mechanism, and its rows in two parallel arrays.
+struct MechanismView {
+  std::span<MechanismBody> bodies;
+  std::span<MechanismRow> rows;
+  std::span<DirectRow> equations;
+};
+
+/// Moves a mechanism through `substep`, which it halves at least `halving_count` times; see
+/// MechanismSolver. Updates that count and `budget`. Returns false, with the bodies where the
+/// kernels put them, if the mechanism jams or the budget runs out.
+[[nodiscard]] bool integrate_mechanism(State& state, Workspace& workspace,
+                                       const MechanismView& view, int substep, int& halving_count,
+                                       int64_t& budget);
+
+}  // namespace tickarena::physics

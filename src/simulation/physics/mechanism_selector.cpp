@@ -1,0 +1,194 @@
+#include "simulation/physics/mechanism_selector.hpp"
+
+#include "simulation/physics/accuracy.hpp"
+#include "simulation/physics/workspace.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+/// An island with more contacts is a pile, in which accuracy would cost most and show least. The
+/// second limit is for one without joints, and the third for one that also has even masses.
+constexpr uint32_t kJointedContactCountMax = 96;
+constexpr uint32_t kUnevenContactCountMax = 48;
+constexpr uint32_t kEvenContactCountMax = 24;
+/// The part of kMechanismRowBudget up to which islands without joints are selected.
+constexpr uint32_t kUnjointedRowBudget = 384;
+
+const PairMaterial& get_material(const State& state, ContactGraph::Contact contact) {
+  return state.pair_lists[contact.pair_kind].materials[contact.pair_index];
+}
+
+bool is_uneven(const State& state, const PairMaterial& material) {
+  return material.immovable_mask == 0 && std::min(material.share_a, kUnitOne - material.share_a) <
+                                             kUnitOne / (is_damped_floor(state) ? 32 : 9);
+}
+
+/// Returns the greater index of the dynamic bodies of a constraint.
+uint16_t select_body(uint16_t index_a, uint16_t index_b, int32_t share_a) {
+  return std::max(share_a == 0 ? index_b : index_a, share_a == kUnitOne ? index_a : index_b);
+}
+
+uint16_t select_body(const Joint& joint) {
+  return select_body(joint.body_indices[0], joint.body_indices[1], joint.constants.share_a);
+}
+
+uint32_t count_rows(const JointDefinition& joint) {
+  if (has_rest_length(joint.type)) {
+    return 1;
+  }
+  if (joint.type == JointType::kWeld) {
+    return 3;
+  }
+  return joint.has_limits || joint.motor_force_max != 0 ? kJointRowCountMax : 2;
+}
+
+/// Returns one body of each rigid joint that closes a loop. All bodies that are not dynamic count
+/// as one.
+BodySet find_loop_bodies(const State& state, BodyPartition& partition) {
+  state.awake_joints.for_each([&](uint32_t joint_index) {
+    for (const BodyIndex index : state.joints[joint_index].body_indices) {
+      partition.set_parent(index, state.properties[index].type == BodyType::kDynamic
+                                      ? index
+                                      : BodyPartition::kExtraElement);
+    }
+  });
+  BodySet bodies;
+  state.awake_joints.for_each([&](uint32_t joint_index) {
+    const Joint& joint = state.joints[joint_index];
+    const auto [index_a, index_b] = joint.body_indices;
+    if (joint.definition.type == JointType::kSpring) {
+      return;
+    }
+    if (partition.find_root(index_a) == partition.find_root(index_b)) {
+      bodies.insert(select_body(joint));
+    }
+    partition.unite(index_a, index_b);
+  });
+  return bodies;
+}
+
+}  // namespace
+
+MechanismSelector::MechanismSelector() {
+  roots_.reserve(kBodyCountMax);
+  constraints_.reserve(kMechanismRowBudget);
+}
+
+void MechanismSelector::measure_islands(const State& state, Workspace& workspace) {
+  BodyPartition& partition = workspace.partition;
+  const BodySet loop_bodies = find_loop_bodies(state, partition);
+  const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
+  for (const BodyIndex index : bodies) {
+    partition.set_parent(index, index);
+    islands_[index] = {};
+  }
+  // Each constraint is first counted at one of its bodies.
+  state.awake_joints.for_each([&](uint32_t joint_index) {
+    const Joint& joint = state.joints[joint_index];
+    if (joint.constants.share_a != 0 && joint.constants.share_a != kUnitOne) {
+      partition.unite(joint.body_indices[0], joint.body_indices[1]);
+    }
+    Island& part = islands_[select_body(joint)];
+    part.row_count += count_rows(joint.definition);
+    part.has_joint = true;
+    part.has_loop = loop_bodies.contains(select_body(joint));
+  });
+  for (const ContactGraph::Contact contact : workspace.graph.get_contacts()) {
+    const PairMaterial& material = get_material(state, contact);
+    if (material.immovable_mask == 0) {
+      partition.unite(contact.index_a, contact.index_b);
+    }
+    Island& part = islands_[select_body(contact.index_a, contact.index_b, material.share_a)];
+    part.row_count += get_point_count(static_cast<PairKind>(contact.pair_kind)) + 1;
+    ++part.contact_count;
+    part.has_uneven_masses |= is_uneven(state, material);
+  }
+  for (const BodyIndex index : bodies) {
+    const Island& part = islands_[index];
+    if (part.row_count != 0 && partition.find_root(index) != index) {
+      Island& island = islands_[partition.find_root(index)];
+      island.row_count += part.row_count;
+      island.contact_count += part.contact_count;
+      island.has_joint |= part.has_joint;
+      island.has_uneven_masses |= part.has_uneven_masses;
+      island.has_loop |= part.has_loop;
+    }
+  }
+  roots_.clear();
+  for (const BodyIndex index : bodies) {
+    if (const uint32_t row_count = islands_[index].row_count;
+        row_count != 0 && row_count <= DirectSolver::kRowCountMax &&
+        partition.find_root(index) == index) {
+      roots_.push_back(index);
+    }
+  }
+}
+
+bool MechanismSelector::assign_mechanisms(const State& state) {
+  uint16_t mechanism_count = 0;
+  uint32_t row_count = 0;
+  const auto assign_matching = [&](uint32_t row_budget, const auto& is_matching) {
+    for (const BodyIndex root : roots_) {
+      if (Island& island = islands_[root]; island.mechanism_index == kNoIndex &&
+                                           is_matching(island) &&
+                                           row_count + island.row_count <= row_budget) {
+        island.mechanism_index = mechanism_count++;
+        row_count += island.row_count;
+      }
+    }
+  };
+  assign_matching(kMechanismRowBudget, [](const Island& island) {
+    return island.has_joint && island.contact_count <= kJointedContactCountMax;
+  });
+  // The kernels solve a single contact exactly, whatever its masses are.
+  assign_matching(kUnjointedRowBudget, [](const Island& island) {
+    return island.has_uneven_masses && island.contact_count > 1 &&
+           island.contact_count <= kUnevenContactCountMax;
+  });
+  if (!is_damped_floor(state)) {
+    assign_matching(kUnjointedRowBudget, [](const Island& island) {
+      return island.contact_count > 1 && island.contact_count <= kEvenContactCountMax;
+    });
+  }
+  if (!is_crowded_or_damped(state)) {
+    assign_matching(kUnjointedRowBudget,
+                    [](const Island& island) { return island.contact_count == 1; });
+  }
+  return mechanism_count != 0;
+}
+
+std::span<const MechanismSelector::Constraint> MechanismSelector::select_constraints(
+    const State& state, Workspace& workspace) {
+  constraints_.clear();
+  const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
+  if (!get_rules(state.version).has_mechanism_solver ||
+      (state.awake_joints.is_empty() &&
+       std::ranges::none_of(contacts, [&](ContactGraph::Contact contact) {
+         return !is_damped_floor(state) || is_uneven(state, get_material(state, contact));
+       }))) {
+    return {};
+  }
+  measure_islands(state, workspace);
+  if (!assign_mechanisms(state)) {
+    return {};
+  }
+  const auto add_constraint = [&](uint16_t body_index, bool is_contact, uint32_t index) {
+    const Island& island = islands_[workspace.partition.find_root(body_index)];
+    if (island.mechanism_index != kNoIndex) {
+      constraints_.push_back({island.mechanism_index, body_index, is_contact,
+                              static_cast<uint16_t>(index), island.has_loop});
+    }
+  };
+  state.awake_joints.for_each(
+      [&](uint32_t index) { add_constraint(select_body(state.joints[index]), false, index); });
+  for (uint32_t index = 0; index < contacts.size(); ++index) {
+    const ContactGraph::Contact contact = contacts[index];
+    add_constraint(
+        select_body(contact.index_a, contact.index_b, get_material(state, contact).share_a), true,
+        index);
+  }
+  std::ranges::sort(constraints_);
+  return constraints_;
+}
+
+}  // namespace tickarena::physics

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "simulation/physics/state.hpp"
+
+namespace tickarena::physics {
+
+struct Workspace;
+
+/// The constraint rows of all mechanisms of a step.
+inline constexpr uint32_t kMechanismRowBudget = 1024;
+
+/// Selects the islands that MechanismSolver integrates, as far as a budget allows: first those with
+/// joints, then those in which a body touches a much lighter one, then other small ones.
+class MechanismSelector {
+ public:
+  /// A joint or contact of a mechanism. In ascending order, a chain has a banded matrix.
+  struct Constraint {
+    uint16_t mechanism_index = 0;
+    /// The greater index of its dynamic bodies.
+    uint16_t body_index = 0;
+    bool is_contact = false;
+    uint16_t index = 0;
+    /// The rigid joints of the mechanism form a loop.
+    bool has_loop = false;
+
+    auto operator<=>(const Constraint&) const = default;
+  };
+
+  MechanismSelector();
+
+  /// Returns the constraints in ascending order. Valid until the next call.
+  std::span<const Constraint> select_constraints(const State& state, Workspace& workspace);
+
+ private:
+  /// Stored at the index of the island's root.
+  struct Island {
+    uint32_t row_count = 0;
+    uint16_t contact_count = 0;
+    uint16_t mechanism_index = kNoIndex;
+    bool has_joint = false;
+    bool has_uneven_masses = false;
+    bool has_loop = false;
+  };
+
+  /// Fills Workspace::partition, `islands_` and `roots_`.
+  void measure_islands(const State& state, Workspace& workspace);
+  /// Sets Island::mechanism_index. Returns false if no island gets one.
+  bool assign_mechanisms(const State& state);
+
+  std::vector<Island> islands_ = std::vector<Island>(kBodyCountMax);
+  /// Of the islands that have a constraint and fit a DirectSolver.
+  std::vector<uint16_t> roots_;
+  std::vector<Constraint> constraints_;
+};
+
+}  // namespace tickarena::physics

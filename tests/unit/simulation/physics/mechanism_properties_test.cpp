@@ -1,0 +1,299 @@
+#include "property_sweep.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+using std::numbers::pi;
+
+/// Adds `count` balls that keep gliding on floors far above the origin, each with one contact.
+void add_distant_gliders(TestWorld& world, int count) {
+  if (count != 0) {
+    world.add_wall(make_crate(250, 0.5), 0, 199.5);
+  }
+  for (int index = 0; index < count; ++index) {
+    world.add_body({.shape = make_ball(0.1),
+                    .position = to_fixed(-240 + 0.5 * index, 200.1),
+                    .velocity = to_fixed(0.2, 0),
+                    .friction = 0});
+  }
+}
+
+/// A third of the trials have more than 512 contacts.
+void add_random_crowd(Trial& trial, TestWorld& world) {
+  add_distant_gliders(world, std::array{0, 100, 700}[trial.draw_index("crowd", 3)]);
+}
+
+TEST(MechanismProperty, PendulumSwingsThroughItsOwnPost) {
+  run_trials(30, [](Trial& trial) {
+    const double length = trial.draw_magnitude("length", 1, 8);
+    TestWorld world(kSideView);
+    const BodyIndex post =
+        world.add_wall(make_crate(trial.draw_magnitude("width", 0.051, 0.5), 10), 0, 0);
+    const BodyIndex bob =
+        world.add_body({.shape = make_ball(trial.draw_magnitude("radius", 0.051, 0.2)),
+                        .position = to_fixed(length, 0)});
+    world.add_joint(post, bob, {.type = JointType::kRevolute, .anchor_b = to_fixed(-length, 0)});
+    double x_min = 0;
+    for (int step = 0; step < 240; ++step) {
+      world.engine.step();
+      x_min = std::min(x_min, world.get_sample(bob).x);
+    }
+    trial.expect_close("x_min", x_min, -length);
+  });
+}
+
+TEST(MechanismProperty, BounceOnASprungPlatformAddsNoEnergy) {
+  run_trials(30, [](Trial& trial) {
+    const double height = trial.draw_magnitude("height", 0.2, 4);
+    TestWorld world(kSideView);
+    const BodyIndex base = world.add_wall(make_ball(0.05), 0, -20);
+    const BodyIndex platform =
+        world.add_body({.shape = make_crate(0.5, 0.05),
+                        .density = to_fixed(trial.draw_magnitude("density", 0.3, 10))});
+    const BodyIndex ball = world.add_body({.shape = make_ball(0.1),
+                                           .position = to_fixed(0, 0.15 + height),
+                                           .restitution = kFixedOne});
+    const double frequency = trial.draw_magnitude("frequency", 3, 30);
+    world.add_joint(
+        base, platform,
+        {.type = JointType::kSpring, .frequency = to_fixed(frequency), .damping_ratio = 0});
+    world.add_joint(base, platform, {.type = JointType::kPrismatic, .axis_angle = kQuarterTurn});
+    // The platform may contribute what it gains by sinking to its rest position.
+    const double platform_height = kGravity / std::pow(2 * pi * frequency, 2) / 2 *
+                                   get_mass(world, platform) / get_mass(world, ball);
+    double height_max = 0;
+    for (int step = 0; step < 1200; ++step) {
+      world.engine.step();
+      height_max = std::max(height_max, world.get_sample(ball).y - 0.15);
+    }
+    trial.expect_below("height_ratio", height_max / (height + platform_height), 1.02);
+  });
+}
+
+TEST(MechanismProperty, BallReboundsFromAPaddleThatALimitOrMotorHolds) {
+  run_trials(60, [](Trial& trial) {
+    const double speed = trial.draw_magnitude("speed", 0.1, 20);
+    const double restitution = trial.draw_restitution();
+    const bool has_limits = trial.draw_index("has_limits", 2) == 1;
+    const bool is_hinged = trial.draw_index("is_hinged", 2) == 1;
+    TestWorld world(kEmptySpace);
+    const BodyIndex base = world.add_wall(make_ball(0.05), 0, -0.5);
+    const BodyIndex paddle = world.add_body({.shape = make_crate(0.05, 0.5)});
+    world.add_joint(base, paddle,
+                    {.type = is_hinged ? JointType::kRevolute : JointType::kPrismatic,
+                     .anchor_b = to_fixed(0, -0.5),
+                     .axis_angle = 2 * kQuarterTurn,
+                     .has_limits = has_limits,
+                     .upper_limit = kFixedOne,
+                     .motor_force_max = has_limits ? 0 : kForceMax});
+    const BodyIndex ball = world.add_body(
+        {.shape = make_ball(0.2),
+         .position = to_fixed(-0.25 - speed * trial.draw_uniform("delay", 0.1, 0.9),
+                              trial.draw_uniform("y", -0.2, 0.4)),
+         .velocity = to_fixed(speed, 0),
+         .density = to_fixed(trial.draw_magnitude("density", 0.2, has_limits ? 1000 : 100)),
+         .restitution = to_fixed(restitution)});
+    add_random_crowd(trial, world);
+    world.run_for(1);
+    trial.expect_close("velocity", world.get_sample(ball).velocity_x, -restitution * speed, 0.002);
+  });
+}
+
+TEST(MechanismProperty, WeakMotorOrLimitBehindDoesNotResistAnImpact) {
+  run_trials(30, [](Trial& trial) {
+    const double speed = trial.draw_magnitude("speed", 1, 20);
+    const double force = trial.draw_magnitude("force", 0.01, 1);
+    TestWorld world(kEmptySpace);
+    const BodyIndex base = world.add_wall(make_ball(0.05), 0, -5);
+    const BodyIndex slider = world.add_body({.shape = make_ball(0.2)});
+    world.add_joint(base, slider,
+                    {.type = JointType::kPrismatic,
+                     .anchor_a = to_fixed(0, 5),
+                     .has_limits = true,
+                     .upper_limit = kJointLengthMax,
+                     .motor_force_max = to_force(force)});
+    const BodyIndex ball = world.add_body({.shape = make_ball(0.2),
+                                           .position = to_fixed(-0.4 - 0.1 * speed, 0),
+                                           .velocity = to_fixed(speed, 0),
+                                           .restitution = kFixedOne});
+    world.run_for(0.2);
+    trial.expect_close("ball_velocity", world.get_sample(ball).velocity_x, 0, 0.002);
+    trial.expect_close("slider_velocity", world.get_sample(slider).velocity_x,
+                       speed - 0.1 * force / get_mass(world, slider));
+  });
+}
+
+TEST(MechanismProperty, UnevenDoublePendulumKeepsItsEnergyInACrowd) {
+  run_trials(24, [](Trial& trial) {
+    const double length = trial.draw_magnitude("length", 0.5, 3);
+    const double mass_ratio = trial.draw_magnitude("mass_ratio", 1, 100);
+    TestWorld world(kSideView);
+    const BodyIndex pivot = world.add_wall(make_ball(0.05), 0, 10);
+    for (const int link : {1, 2}) {
+      world.add_body({.shape = make_ball(0.1),
+                      .position = to_fixed(link * length, 0),
+                      .density = to_fixed(link == 1 ? 1 : mass_ratio)});
+    }
+    world.add_joint(pivot, 1, {.anchor_a = to_fixed(0, -10)});
+    world.add_joint(1, 2, {});
+    add_random_crowd(trial, world);
+    world.run_for(10);
+    const auto compute_height = [&](BodyIndex index) {
+      const Sample sample = world.get_sample(index);
+      return sample.y + 2 * length + compute_kinetic_energy(sample, 0.005) / kGravity;
+    };
+    trial.expect_close("height",
+                       (compute_height(1) + mass_ratio * compute_height(2)) / (1 + mass_ratio),
+                       2 * length);
+  });
+}
+
+/// Adds a horizontal row of `link_count` boxes of `length` each, from the origin. Returns the last.
+BodyIndex add_chain(TestWorld& world, JointType type, int link_count, double length,
+                    double half_height) {
+  BodyIndex previous = world.add_wall(make_ball(0.05), 0, 100);
+  for (int link = 0; link < link_count; ++link) {
+    const BodyIndex body = world.add_body({.shape = make_crate(length / 2, half_height),
+                                           .position = to_fixed((link + 0.5) * length, 0)});
+    world.add_joint(std::exchange(previous, body), body,
+                    {.type = type,
+                     .anchor_a = link == 0 ? to_fixed(0, -100) : to_fixed(length / 2, 0),
+                     .anchor_b = to_fixed(-length / 2, 0)});
+  }
+  return previous;
+}
+
+TEST(MechanismProperty, WeldedCantileverStaysStraight) {
+  run_trials(20, [](Trial& trial) {
+    const int link_count = 3 + trial.draw_index("extra_link_count", 18);
+    const double length = trial.draw_magnitude("length", 0.2, 2);
+    TestWorld world(kSideView);
+    const BodyIndex tip = add_chain(world, JointType::kWeld, link_count, length,
+                                    trial.draw_magnitude("half_height", 0.051, 0.5));
+    double sag = 0;
+    for (int step = 0; step < 180; ++step) {
+      world.engine.step();
+      sag = std::max(sag, std::abs(world.get_sample(tip).y));
+    }
+    trial.expect_below("sag", sag, 0.005);
+  });
+}
+
+TEST(MechanismProperty, SwingingChainKeepsItsJointsClosed) {
+  run_trials(8, [](Trial& trial) {
+    const int link_count = 10 + trial.draw_index("extra_link_count", 31);
+    const double length = trial.draw_magnitude("length", 0.2, 0.6);
+    TestWorld world(kSideView);
+    const BodyIndex tip = add_chain(world, JointType::kRevolute, link_count, length, 0.05);
+    double gap_max = 0;
+    for (int step = 0; step < 480; ++step) {
+      world.engine.step();
+      for (BodyIndex index = 1; index < tip; ++index) {
+        const Sample a = world.get_sample(index);
+        const Sample b = world.get_sample(index + 1);
+        gap_max = std::max(
+            gap_max, std::hypot(b.x - a.x - length / 2 * (std::cos(a.angle) + std::cos(b.angle)),
+                                b.y - a.y - length / 2 * (std::sin(a.angle) + std::sin(b.angle))));
+      }
+    }
+    trial.expect_below("gap", gap_max, 0.005);
+  });
+}
+
+TEST(MechanismProperty, PendulumKeepsItsEnergyOverManyBouncesOffAWall) {
+  run_trials(12, [](Trial& trial) {
+    const double length = trial.draw_magnitude("length", 0.5, 4);
+    const Incline incline{trial.draw_uniform("angle", 0.2, 1.5)};
+    const bool is_hinged = trial.draw_index("is_hinged", 2) == 1;
+    TestWorld world(kSideView);
+    const BodyIndex pivot = world.add_pivot();
+    world.add_wall(make_crate(0.5, 10), -0.6, 0);
+    const BodyIndex bob = world.add_body({.shape = make_ball(0.1),
+                                          .position = incline.to_world(0, -length),
+                                          .friction = 0,
+                                          .restitution = kFixedOne});
+    world.add_joint(pivot, bob,
+                    {.type = is_hinged ? JointType::kRevolute : JointType::kDistance,
+                     .anchor_b = incline.to_world(0, is_hinged ? length : 0)});
+    world.run_for(120);
+    const Sample sample = world.get_sample(bob);
+    trial.expect_close("height",
+                       sample.y + length + compute_kinetic_energy(sample, 0.005) / kGravity,
+                       length * (1 - std::cos(incline.angle)));
+  });
+}
+
+TEST(MechanismProperty, InelasticJointedPairStopsAtAWall) {
+  run_trials(40, [](Trial& trial) {
+    const double speed = trial.draw_magnitude("speed", 0.02, 10);
+    const JointType type = std::array{JointType::kDistance, JointType::kRevolute,
+                                      JointType::kWeld}[trial.draw_index("type", 3)];
+    TestWorld world({.linear_damping = to_fixed(trial.draw_magnitude("damping", 0.01, 3))});
+    world.add_wall(make_crate(0.5, 10), 0.7, 0);
+    const double gap = speed * trial.draw_uniform("delay", 0.05, 0.1);
+    for (const int index : {0, 1}) {
+      world.add_body({.shape = make_crate(0.2, 0.2),
+                      .position = to_fixed(-gap - index, 0),
+                      .velocity = to_fixed(speed, 0),
+                      .density = to_fixed(trial.draw_magnitude("density", 1, 100))});
+    }
+    world.add_joint(1, 2,
+                    {.type = type, .anchor_b = to_fixed(type == JointType::kDistance ? 0 : 1, 0)});
+    add_random_crowd(trial, world);
+    world.run_for(0.5);
+    trial.expect_close("x", world.get_sample(1).x, 0, 0.002);
+    trial.expect_close("velocity", world.get_sample(2).velocity_x, 0, 0.005 * speed);
+  });
+}
+
+/// Drops an inelastic ball on the middle of `column_count` touching stacks of boxes, and returns
+/// how far it rises above its rest position after the impact.
+double measure_rebound_from_stacks(TestWorld& world, int column_count, int row_count, double height,
+                                   double density) {
+  world.add_floor();
+  for (int column = -column_count / 2; column <= column_count / 2; ++column) {
+    for (int row = 0; row < row_count; ++row) {
+      world.add_body(
+          {.shape = make_crate(0.4, 0.15), .position = to_fixed(0.8 * column, 0.15 + 0.3 * row)});
+    }
+  }
+  const double rest_y = 0.3 * (row_count + 1);
+  const BodyIndex ball = world.add_body({.shape = make_ball(0.3),
+                                         .position = to_fixed(0, rest_y + height),
+                                         .density = to_fixed(density)});
+  world.run_for(std::sqrt(2 * height / kGravity) + 0.02);
+  double rebound_height = 0;
+  for (int step = 0; step < 40; ++step) {
+    world.engine.step();
+    rebound_height = std::max(rebound_height, world.get_sample(ball).y - rest_y);
+  }
+  return rebound_height;
+}
+
+TEST(MechanismProperty, InelasticBallStaysOnAStackInACrowd) {
+  run_trials(40, [](Trial& trial) {
+    const int row_count = 1 + trial.draw_index("extra_row_count", 10);
+    const double height = trial.draw_magnitude("height", 0.2, 5);
+    const double density = trial.draw_magnitude("density", 1, 1000);
+    TestWorld world(kSideView);
+    add_random_crowd(trial, world);
+    trial.expect_below("rebound", measure_rebound_from_stacks(world, 1, row_count, height, density),
+                       0.003);
+  });
+}
+
+TEST(MechanismProperty, InelasticBallStaysOnAPile) {
+  run_trials(20, [](Trial& trial) {
+    const int column_count = 3 + 2 * trial.draw_index("extra_column_pairs", 15);
+    const int row_count = 1 + trial.draw_index("extra_row_count", 10);
+    const double height = trial.draw_magnitude("height", 0.2, 5);
+    const double density = trial.draw_magnitude("density", 1, 1000);
+    TestWorld world(kSideView);
+    trial.expect_below("rebound",
+                       measure_rebound_from_stacks(world, column_count, row_count, height, density),
+                       0.003);
+  });
+}
+
+}  // namespace
+}  // namespace tickarena::physics
