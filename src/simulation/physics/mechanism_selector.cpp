@@ -6,13 +6,12 @@
 namespace tickarena::physics {
 namespace {
 
-/// An island with more contacts is a pile, in which accuracy would cost most and show least. The
-/// second limit is for one without joints, and the third for one that also has even masses.
-constexpr uint32_t kJointedContactCountMax = 96;
-constexpr uint32_t kUnevenContactCountMax = 48;
-constexpr uint32_t kEvenContactCountMax = 24;
-/// The part of kMechanismRowBudget up to which islands without joints are selected.
-constexpr uint32_t kUnjointedRowBudget = 384;
+/// An island with more contacts is a pile, in which accuracy would cost most and show least. Each
+/// joint raises the first limit by one; the second is for an island of even masses without joints.
+constexpr uint32_t kContactCountMax = 8;
+constexpr uint32_t kEvenContactCountMax = 5;
+/// The part of kMechanismRowBudget that islands without joints may use.
+constexpr uint32_t kUnjointedRowBudget = 192;
 
 const PairMaterial& get_material(const State& state, ContactGraph::Contact contact) {
   return state.pair_lists[contact.pair_kind].materials[contact.pair_index];
@@ -90,7 +89,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     }
     Island& part = islands_[select_body(joint)];
     part.row_count += count_rows(joint.definition);
-    part.has_joint = true;
+    ++part.joint_count;
     part.has_loop = loop_bodies.contains(select_body(joint));
   });
   for (const ContactGraph::Contact contact : workspace.graph.get_contacts()) {
@@ -109,7 +108,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
       Island& island = islands_[partition.find_root(index)];
       island.row_count += part.row_count;
       island.contact_count += part.contact_count;
-      island.has_joint |= part.has_joint;
+      island.joint_count += part.joint_count;
       island.has_uneven_masses |= part.has_uneven_masses;
       island.has_loop |= part.has_loop;
     }
@@ -138,21 +137,21 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
     }
   };
   assign_matching(kMechanismRowBudget, [](const Island& island) {
-    return island.has_joint && island.contact_count <= kJointedContactCountMax;
+    return island.joint_count != 0 && island.contact_count <= kContactCountMax + island.joint_count;
   });
+  const uint32_t row_budget = std::min(row_count + kUnjointedRowBudget, kMechanismRowBudget);
   // The kernels solve a single contact exactly, whatever its masses are.
-  assign_matching(kUnjointedRowBudget, [](const Island& island) {
+  assign_matching(row_budget, [](const Island& island) {
     return island.has_uneven_masses && island.contact_count > 1 &&
-           island.contact_count <= kUnevenContactCountMax;
+           island.contact_count <= kContactCountMax;
   });
   if (!is_damped_floor(state)) {
-    assign_matching(kUnjointedRowBudget, [](const Island& island) {
+    assign_matching(row_budget, [](const Island& island) {
       return island.contact_count > 1 && island.contact_count <= kEvenContactCountMax;
     });
   }
   if (!is_crowded_or_damped(state)) {
-    assign_matching(kUnjointedRowBudget,
-                    [](const Island& island) { return island.contact_count == 1; });
+    assign_matching(row_budget, [](const Island& island) { return island.contact_count == 1; });
   }
   return mechanism_count != 0;
 }

@@ -42,7 +42,7 @@ class MechanismSelector {
     uint32_t row_count = 0;
     uint16_t contact_count = 0;
     uint16_t mechanism_index = kNoIndex;
-    bool has_joint = false;
+    uint16_t joint_count = 0;
     bool has_uneven_masses = false;
     bool has_loop = false;
   };
