@@ -16,6 +16,17 @@ constexpr size_t kDepthMax = 16;
 constexpr size_t kNodeCountMax = 500'000;
 
 struct LineCounter {
+  /// A line ends with LF, CR or CR LF.
+  void add_character(char character) {
+    if (character == '\r' || character == '\n') {
+      line += previous_character == '\r' && character == '\n' ? 0 : 1;
+    } else if (character != ' ' && character != '\t') {
+      token_line = line;
+    }
+    previous_character = character;
+  }
+
+  char previous_character = 0;
   uint32_t line = 1;
   /// The line of the last character that is not white space. The parser reads one character past a
   /// number, so `line` may be one too high.
@@ -37,12 +48,7 @@ struct CountingIterator {
 
   reference operator*() const { return *position; }
   CountingIterator& operator++() {
-    if (*position == '\n') {
-      ++counter->line;
-    } else if (*position != ' ' && *position != '\r' && *position != '\t') {
-      counter->token_line = counter->line;
-    }
-    ++position;
+    counter->add_character(*position++);
     return *this;
   }
   bool operator==(const CountingIterator&) const = default;
@@ -149,6 +155,15 @@ Result<JsonNode> parse_json(std::string_view document) {
   if (document.starts_with("\xFF\xFE") || document.starts_with("\xFE\xFF") ||
       document.substr(0, 2).find('\0') != std::string_view::npos) {
     return make_error(ErrorCode::kMalformed, "line 1: the document is UTF-16; save it as UTF-8");
+  }
+  // The parser would take a NUL for the end of the document.
+  if (const size_t offset = document.find('\0'); offset != std::string_view::npos) {
+    LineCounter counter;
+    for (const char character : document.substr(0, offset)) {
+      counter.add_character(character);
+    }
+    return make_error(ErrorCode::kMalformed, "line {}: the document contains a NUL byte",
+                      counter.line);
   }
   return TreeBuilder().parse_document(document);
 }

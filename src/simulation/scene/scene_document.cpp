@@ -204,7 +204,11 @@ physics::JointDefinition read_joint(const FieldReader& field, const BodyIdsByNam
   }
   joint.anchor_a = field.get_member("anchor_a").read_vector();
   joint.anchor_b = field.get_member("anchor_b").read_vector();
-  joint.length = field.get_member("length").read_fixed();
+  const FieldReader length = field.get_member("length");
+  joint.length = length.read_fixed();
+  if (length.is_present() && joint.length == 0) {
+    length.fail("the length must be above 0; omit it for the initial distance");
+  }
   joint.frequency = field.get_member("frequency").read_fixed(joint.frequency);
   joint.damping_ratio = field.get_member("damping_ratio").read_fixed(joint.damping_ratio);
   joint.axis_angle = field.get_member("axis_angle").read_angle();

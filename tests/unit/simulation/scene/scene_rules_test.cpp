@@ -69,5 +69,23 @@ TEST(SceneRules, BodyNamesFollowResetAndCheckpoint) {
   EXPECT_EQ(fork.get_body_name({4}), "b");
 }
 
+TEST(SceneText, ZeroLengthAndNulByteAreRefusedWithTheirLine) {
+  const auto get_message = [](const std::string& document) {
+    const Result<Bytes> scene = compile_scene(document);
+    return scene ? std::string() : scene.error().message;
+  };
+  for (const std::string_view line_end : {"\n", "\r", "\r\n"}) {
+    EXPECT_THAT(
+        get_message(fmt::format(
+            R"({{"bodies": [{{"name": "a", "radius": 1}}, {{"name": "b", "radius": 1}}],{0})"
+            R"("joints": [{{"type": "spring", "body_a": "a", "body_b": "b",{0})"
+            R"("length": 0}}]}})",
+            line_end)),
+        testing::ContainsRegex("line 3.*length must be above 0"));
+    EXPECT_THAT(get_message(fmt::format(R"({{"kind": "empty"}}{}{}text)", line_end, '\0')),
+                testing::ContainsRegex("line 2.*NUL"));
+  }
+}
+
 }  // namespace
 }  // namespace tickarena::scene
