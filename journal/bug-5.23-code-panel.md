@@ -14,7 +14,7 @@ again.
 process; missed heartbeats report a crash. Forwarded calls reject, and sensor options are checked
 synchronously. Run checks the status, Tab indents, and the style sheet loads with the page. The fix first
 seemed not to work: Playwright reported the crash as the page's, and Puppeteer's default arguments disable the
-process isolation. A loop of small objects had not ended after 30 s with the default heap size. Exhausting
+process isolation. A loop of small objects ended with a RangeError after 42 s with the default heap size. Exhausting
 memory was not tried in Firefox.
 
 **Test.** `tests/e2e/web_programs.test.js`. Its tests fail on 0.2.0.
