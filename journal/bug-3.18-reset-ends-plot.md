@@ -16,3 +16,7 @@ SDKs and the command line still measure the ids that they are given.
 **Test.** `tests/e2e/web_recording.test.js`, "plots and CSV follow". It fails on 0.2.0.
 
 **Cost.** One more replay pass over the rest of the range for each reset and body. Not measured.
+
+**Failed attempt.** The first version left the replay's view at the compared tick until the next frame, so the
+timeline showed that tick's time for a frame. `web_controls.test.js` failed on it under load. The view is now
+moved back at once.

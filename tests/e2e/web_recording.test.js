@@ -122,6 +122,11 @@ test("plots and CSV follow a rover and a body of the scene through resets", asyn
   const page = await openBlankPage(t);
   await page.goto(`${link}&experiment=${id}&replay=${middleTick}`);
   await page.waitForFunction((tick) => window.replay?.tick === tick, middleTick);
+  await page.evaluate(() => {
+    window.shownTicks = new Set();
+    const observer = new MutationObserver(() => window.shownTicks.add(replay.tick));
+    observer.observe(document.querySelector("#measurement-title"), { childList: true });
+  });
   await clickWorld(page, { x: 0, y: 4 });
   await clickWorld(page, { x: 0, y: 0 });
   const csv = await readFile(await downloadWithButton(page, "CSV"), "utf8");
@@ -144,6 +149,7 @@ test("plots and CSV follow a rover and a body of the scene through resets", asyn
   await waitForText(page, /^Reset at [\d.]+ s, [\d.]+ s\.$/);
   await clickWorld(page, { x: 4, y: 0 });
   await waitForText(page, "This body exists only from tick");
+  assert.deepEqual(await page.evaluate(() => [...window.shownTicks]), [middleTick]);
 });
 
 test("shortcuts work on the focused slider, and long axis labels are drawn whole", async (t) => {

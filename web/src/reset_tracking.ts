@@ -47,9 +47,10 @@ function findIdOffset(earlier: Signatures, later: Signatures): number | undefine
 
 /**
  * Returns the id that the body `bodyId` of `tick` has at `tick + direction`, if a reset lies in
- * between. It moves the view of `replay`, which the page moves back before it draws.
+ * between.
  */
 function findIdAcrossReset(replay: Replay, bodyId: number, tick: number, direction: number) {
+  const shownTick = replay.tick;
   const states = [tick, tick + direction]
     .sort((first, second) => first - second)
     .map((stateTick) => {
@@ -57,6 +58,7 @@ function findIdAcrossReset(replay: Replay, bodyId: number, tick: number, directi
       const bodies = replay.getBodies();
       return { bodies, signatures: readSignatures(replay, bodies) };
     });
+  replay.seek(shownTick);
   const [source, target] = direction > 0 ? states : [states[1], states[0]];
   const sourceBodies = new Map(source.bodies.map((body) => [body.id, body]));
   const body = sourceBodies.get(bodyId);
