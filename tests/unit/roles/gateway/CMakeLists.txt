@@ -1,1 +1,1 @@
-tickarena_add_test(gateway tickarena::gateway tickarena::support)
+tickarena_add_test(gateway tickarena::gateway tickarena::support tickarena::world_support)

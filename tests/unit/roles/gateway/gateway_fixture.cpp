@@ -118,6 +118,9 @@ void ScriptedSequencer::on_peer_message(NodeId node_id, Channel channel, ByteVie
 }
 
 pb::ArenaResponse ScriptedSequencer::serve_arena_request(const pb::ArenaRequest& request) {
+  if (answer_request) {
+    return answer_request(request);
+  }
   const PartitionId partition_id{request.partition_id()};
   pb::ArenaResponse response;
   response.set_request_id(request.request_id());

@@ -32,6 +32,8 @@ class ScriptedSequencer final : private PeerHandler {
   bool is_controller_answering = true;
   /// Refuses every arena request.
   bool is_overloaded = false;
+  /// If set, it answers every arena request.
+  std::function<pb::ArenaResponse(const pb::ArenaRequest&)> answer_request;
   /// The load of every node in the next map.
   pb::NodeLoad load;
   /// The further fields of the first partition in the next map.

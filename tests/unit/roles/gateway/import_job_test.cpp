@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include "gateway_fixture.hpp"
 #include "history/experiment/experiment_file.hpp"
 #include "simulation/physics/engine.hpp"
 #include "support/simulation.hpp"
+#include "world_support/recorded_arena.hpp"
 
 namespace tickarena {
 namespace {
@@ -42,6 +44,42 @@ TEST(ImportJob, EndsAtItsTimeout) {
   };
   EXPECT_THAT(get_error_after_pause(119min), testing::HasSubstr("is truncated"));
   EXPECT_THAT(get_error_after_pause(121min), testing::HasSubstr("maximum of 120 minutes"));
+}
+
+using ConcurrentImport = GatewayFixture;
+
+TEST_F(ConcurrentImport, FailsIfAnotherImportStoredItsLastSegmentFirst) {
+  RecordedArena source(R"({"kind": "pile", "bodies": 3})", 1);
+  source.run_tick();
+  pb::HistoryPage page = source.make_page({1}, {1}, {1});
+  page.set_scene(source.get_scene());
+  pb::ExperimentHeader header;
+  header.set_name("Lesson");
+  header.set_engine_version(physics::kEngineVersion);
+  header.set_first_tick(1);
+  header.set_last_tick(1);
+  header.set_verified_tick(1);
+  ExperimentFileEncoder encoder;
+  Bytes file = encoder.encode_header(header);
+  file += encoder.encode_page(page);
+  // The answer to an upload does not show whose blob was stored.
+  sequencer.answer_request = [&](const pb::ArenaRequest& request) {
+    pb::ArenaResponse response;
+    response.set_request_id(request.request_id());
+    response.mutable_arena()->set_arena_id(kArena.value);
+    if (request.has_restore()) {
+      response.mutable_arena()->set_next_blob_name(fmt::format("{}.scene", kArena));
+    } else if (request.upload_blob().name().ends_with(".scene")) {
+      response.mutable_arena()->set_next_blob_name(fmt::format("{}.history.1", kArena));
+    } else if (request.has_export_history()) {
+      response.set_history(page.SerializeAsString());
+    }
+    return response;
+  };
+  const std::string token = sign_token(Role::kAdmin, std::nullopt, "admin");
+  EXPECT_EQ(call_api(token, "POST", "/v1/experiments", file).status, 201);
+  page.set_state_hashes(0, page.state_hashes(0) + 1);
+  EXPECT_EQ(call_api(token, "POST", "/v1/experiments", file).status, 409);
 }
 
 }  // namespace

@@ -54,12 +54,14 @@ TEST_F(Retention, ArchivedArenaIsTrimmedOnceAndStillExpiresOnTime) {
 }
 
 TEST_F(Retention, LostCheckpointsDoNotStopTheTrimsOfAnotherArena) {
+  options.archival_delay = 1h;
   start_members();
   const ArenaId damaged_id = arena_id;
   arena_id = {create_arena("second").arena().arena_id()};
   ASSERT_GT(arena_id, damaged_id);
   watch_arena();
-  simulation.run_for(40s);
+  get_gateway().set_watched(node_a, damaged_id, false);
+  simulation.run_for(70s);
   for (const NodeId node_id : kSequencerIds) {
     get_machine(node_id).kill_process();
     auto image = get_machine(node_id).get_disk().copy_image();
@@ -69,7 +71,6 @@ TEST_F(Retention, LostCheckpointsDoNotStopTheTrimsOfAnotherArena) {
     get_machine(node_id).get_disk().restore_image(image);
   }
   options.history_retention_ticks = 600;
-  options.archival_delay = 1h;
   std::ranges::for_each(kSequencerIds, [&](NodeId node_id) { start_node(node_id); });
   simulation.run_for(40s);
   EXPECT_GT(inspect_arena().first_tick(), 1);
