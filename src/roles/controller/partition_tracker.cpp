@@ -27,13 +27,10 @@ void adopt_log(const pb::MemberReport& member, pb::PartitionEntry& partition) {
 
 void PartitionTracker::record_report(NodeId node_id, const pb::NodeReport& report) {
   forget_node(node_id);
-  uint32_t last_id = std::max(last_partition_id_.value, report.last_partition_id());
+  const uint32_t last_id = std::max(last_partition_id_.value, report.last_partition_id());
   for (const pb::MemberReport& member : report.members()) {
     members_[{member.partition_id()}][node_id] = member;
     reported_ids_[node_id].push_back({member.partition_id()});
-    if (member.has_payloads()) {
-      last_id = std::max(last_id, member.partition_id());
-    }
   }
   last_partition_id_ = {std::min<uint32_t>(last_id, kPartitionIdLimit - 1)};
 }
@@ -60,7 +57,8 @@ bool PartitionTracker::has_log(const pb::PartitionEntry& partition) const {
 
 bool PartitionTracker::has_leader(const pb::PartitionEntry& partition) const {
   return std::ranges::any_of(get_members(partition), [&](const auto& entry) {
-    return entry.second.log_id() == partition.log_id() && entry.second.is_leader();
+    return entry.second.log_id() == partition.log_id() &&
+           (entry.second.is_leader() || entry.second.has_payloads());
   });
 }
 

@@ -30,6 +30,7 @@ class PartitionTracker {
   using Members = std::map<NodeId, pb::MemberReport>;
 
   [[nodiscard]] const Members& get_members(const pb::PartitionEntry& partition) const;
+  /// Payloads count as a leader, because their log must not be replaced.
   [[nodiscard]] bool has_leader(const pb::PartitionEntry& partition) const;
 
   std::map<PartitionId, Members> members_;
