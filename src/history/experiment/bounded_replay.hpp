@@ -32,7 +32,7 @@ class BoundedReplay {
     return find_world() != nullptr && replayer_.get_tick() >= last_tick_;
   }
   [[nodiscard]] uint64_t get_work() const { return work_; }
-  /// Null before the first slice.
+  /// Null before the first slice. A slice may end within a tick; see World::apply_commands().
   [[nodiscard]] const world::World* find_world() const { return replayer_.find_world(); }
 
  private:
@@ -41,6 +41,8 @@ class BoundedReplay {
   uint64_t work_ = 0;
   Replayer replayer_;
   pb::HistoryPage page_;
+  /// The first command of the next tick that no slice has applied.
+  int command_index_ = 0;
   bool needs_page_ = true;
 };
 

@@ -21,7 +21,7 @@ struct ImportLimits {
   uint64_t work_max = kExperimentWorkMax;
   /// The work between two checkpoints: a few seconds, as between those that a live arena keeps.
   uint64_t checkpoint_interval_work = 40'000'000;
-  /// A slice cannot end within a tick. A sequencer admits 2,048 new and 2,048 scheduled commands.
+  /// A sequencer admits 2,048 new and 2,048 scheduled commands.
   int tick_command_count_max = 16'384;
 };
 

@@ -285,8 +285,11 @@ void Wal::prepare_segment(TaskQueue queue, Preparation& preparation) {
       },
       [this, file, &preparation] {
         preparation.is_running = false;
-        has_failed_preparation_ = !*file;
+        const bool had_failed = std::exchange(has_failed_preparation_, !*file);
         if (!*file) {
+          if (!had_failed) {
+            spdlog::error("Cannot create a WAL segment, retrying: {}", file->error().message);
+          }
           record_coverage("wal.preparation_failed");
           if (is_batch_waiting()) {
             record_failure(file->error());

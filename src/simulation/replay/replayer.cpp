@@ -4,7 +4,7 @@
 
 namespace tickarena {
 
-Result<void> Replayer::replay_page(const pb::HistoryPage& page) {
+Result<void> Replayer::open_page(const pb::HistoryPage& page) {
   if (!world_ && !page.checkpoint().empty()) {
     Result<world::World> world = world::World::load(page.checkpoint());
     TICKARENA_RETURN_IF_ERROR(world);
@@ -17,6 +17,19 @@ Result<void> Replayer::replay_page(const pb::HistoryPage& page) {
     TICKARENA_RETURN_IF_ERROR(world);
     world_.emplace(std::move(*world));
   }
+  return {};
+}
+
+Result<void> Replayer::apply_commands(const pb::HistoryPage& page, size_t end_index) {
+  TICKARENA_RETURN_IF_ERROR(open_page(page));
+  std::vector<world::TickCommand> commands;
+  convert_commands(get_logged_commands(page, {page.first_tick()}), commands);
+  world_->apply_commands(commands, end_index);
+  return {};
+}
+
+Result<void> Replayer::replay_page(const pb::HistoryPage& page) {
+  TICKARENA_RETURN_IF_ERROR(open_page(page));
   std::vector<world::TickCommand> commands;
   for (uint32_t index = 0; index < page.tick_count(); ++index) {
     const Tick tick = get_tick().next();

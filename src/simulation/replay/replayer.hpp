@@ -23,6 +23,9 @@ class Replayer {
   /// that is inconsistent or out of order; or the error of the scene. After an error the replayer
   /// must not get further pages.
   [[nodiscard]] Result<void> replay_page(const pb::HistoryPage& page);
+  /// Applies the commands before `end_index` of the first tick of `page`, which must have a tick.
+  /// The next page must start with the same tick. Fails as replay_page() does.
+  [[nodiscard]] Result<void> apply_commands(const pb::HistoryPage& page, size_t end_index);
 
   /// Null before the first page.
   [[nodiscard]] const world::World* find_world() const { return world_ ? &*world_ : nullptr; }
@@ -33,6 +36,9 @@ class Replayer {
   [[nodiscard]] std::optional<Tick> get_first_differing_tick() const { return differing_tick_; }
 
  private:
+  /// Validates `page`, and creates the world from the first one.
+  Result<void> open_page(const pb::HistoryPage& page);
+
   TickObserver observer_;
   std::optional<world::World> world_;
   uint64_t matched_hash_count_ = 0;

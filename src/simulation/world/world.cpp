@@ -104,18 +104,28 @@ Result<World> World::create(ByteView scene_bytes) {
 }
 
 void World::run_tick(std::span<const TickCommand> commands) {
-  clear_events(events_);
-  state_.tick = state_.tick.next();
-  const uint32_t upgrade_count = !commands.empty() && apply_upgrade(commands.back()) ? 1 : 0;
-  CommandExecutor executor(state_, events_);
-  for (const TickCommand& command : commands.first(commands.size() - upgrade_count)) {
-    executor.execute_command(command);
-  }
-  events_.command_count += upgrade_count;
-  if (!state_.controls.is_paused || executor.is_step_requested()) {
+  apply_commands(commands, commands.size());
+  events_.command_count += open_tick_->upgrade_count;
+  if (!state_.controls.is_paused || open_tick_->is_step_requested) {
     step();
   }
+  open_tick_.reset();
   state_.hash = compute_hash();
+}
+
+void World::apply_commands(std::span<const TickCommand> commands, size_t end_index) {
+  if (!open_tick_) {
+    clear_events(events_);
+    state_.tick = state_.tick.next();
+    const bool has_upgrade = !commands.empty() && apply_upgrade(commands.back());
+    open_tick_ = OpenTick{.upgrade_count = has_upgrade ? 1U : 0U, .is_step_requested = false};
+  }
+  CommandExecutor executor(state_, events_);
+  end_index = std::min(end_index, commands.size() - open_tick_->upgrade_count);
+  for (const TickCommand& command : commands.first(end_index).subspan(events_.command_count)) {
+    executor.execute_command(command);
+  }
+  open_tick_->is_step_requested |= executor.is_step_requested();
 }
 
 bool World::apply_upgrade(const TickCommand& command) {

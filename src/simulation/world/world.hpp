@@ -39,10 +39,15 @@ class World {
 
   /// Applies `commands` in order, steps unless the world is paused, and computes the next hash.
   void run_tick(std::span<const TickCommand> commands);
+  /// Runs the part of run_tick(`commands`) that precedes the command at `end_index`. Until
+  /// run_tick() completes the tick with the same `commands`, only get_tick() and calls with a
+  /// higher `end_index` are valid.
+  void apply_commands(std::span<const TickCommand> commands, size_t end_index);
   /// Prefetches what the next run_tick() will probably read.
   void prefetch(PrefetchStage stage) const;
 
-  [[nodiscard]] Tick get_tick() const { return state_.tick; }
+  /// Returns the last complete tick.
+  [[nodiscard]] Tick get_tick() const { return {state_.tick.value - (open_tick_ ? 1 : 0)}; }
   /// Covers the state after get_tick() and the hash before it.
   [[nodiscard]] uint64_t get_hash() const { return state_.hash; }
   /// Returns what the last run_tick() did.
@@ -65,6 +70,11 @@ class World {
   void corrupt_body(bool is_awake, uint64_t seed);
 
  private:
+  struct OpenTick {
+    uint32_t upgrade_count;
+    bool is_step_requested;
+  };
+
   explicit World(WorldState state) : state_(std::move(state)) {}
 
   [[nodiscard]] static bool is_checkpoint(ByteView bytes);
@@ -77,6 +87,7 @@ class World {
 
   WorldState state_;
   TickEvents events_;
+  std::optional<OpenTick> open_tick_;
 };
 
 }  // namespace tickarena::world

@@ -214,6 +214,7 @@ Result<void> ExperimentEndpoints::export_file(const CallPointer& call) {
 }
 
 Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
+  TICKARENA_RETURN_IF_ERROR(creator_.check_capacity());
   const auto fork = [this, call] {
     find_range(call, std::bind_front(&ExperimentEndpoints::submit_fork, this, call));
   };

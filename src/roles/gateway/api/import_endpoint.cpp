@@ -1,5 +1,6 @@
 #include "roles/gateway/api/import_endpoint.hpp"
 
+#include "cluster/resource_limits.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/jobs/import_job.hpp"
@@ -55,6 +56,7 @@ Result<void> ImportEndpoint::import_experiment(const CallPointer& call) {
   if (!call->request.read_body) {
     return make_error(ErrorCode::kMalformed, "the body is empty; it must be an experiment file");
   }
+  TICKARENA_RETURN_IF_ERROR(check_memory_capacity(cluster_.get_map()));
   Result<UsageLease> lease = limiter_.acquire(call->claims);
   TICKARENA_RETURN_IF_ERROR(lease);
   const auto response = std::make_shared<ProgressResponse>(call);

@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
 #include <cstring>
+#include <sstream>
 
 #include "base/hash.hpp"
 #include "log/storage/wal_block.hpp"
@@ -146,6 +148,23 @@ TEST(Wal, FullDiskDelaysABatchUntilThereIsSpace) {
   machine.get_disk().set_full(false);
   ASSERT_TRUE(machine.append("second"));
   EXPECT_THAT(*machine.restart(), ElementsAre("first", "second"));
+}
+
+TEST(Wal, LogsTheCauseOnceWhileItUsesItsReserve) {
+  WalMachine machine;
+  ASSERT_TRUE(machine.append("first"));
+  machine.get_disk().set_full(true);
+  std::ostringstream log;
+  const auto previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "test", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
+  while (!machine.get_wal().is_using_reserve() && machine.append("next")) {
+    machine.get_simulation().run_for(5s);
+  }
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_FALSE(machine.get_wal().get_error());
+  EXPECT_THAT(log.str(), testing::HasSubstr("no space left on device"));
+  EXPECT_THAT(log.str(), Contains('\n').Times(1));
 }
 
 TEST(Wal, DoesNotWaitForABacklogOfOtherDiskTasks) {
