@@ -38,14 +38,14 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 15, 60, 200, 0x6f0821af73d1d8f3, {1, 2}},
     PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0x283c0d8e83748609, {1, 2}},
     PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0xc597f7d23275db3d, {3, 3}},
-    PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0xfdd7cdc96bc5da1f, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0x7648609f0084033c, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0xecefde0f75e05df8, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0xb2bbc3174f3e1ef6, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 20, 100, 120, 0x55446cd2c18fc225, {3, 3}},
-    PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0x3c0683819f11f945, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0xe7a8e79458270db8, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0x109fe9debc09dc98, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0x1ddecdcca1b525a6, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 23, 10, 200, 0xdfe428c60b0373dc, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 24, 40, 120, 0x48fa325ab55669dd, {2, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0x107384d1471ee656, {1, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0x39407e5e38e90a4d, {1, 3}},
 };
 
 /// `verify-short` skips longer runs, which take minutes without optimization.

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "simulation/physics/accuracy.hpp"
+#include "simulation/physics/integrator.hpp"
 #include "simulation/physics/joint_solver.hpp"
 #include "simulation/physics/joints.hpp"
 #include "simulation/physics/workspace.hpp"
@@ -729,6 +730,13 @@ void ImpactSolver::finish_round(const State& state, Workspace& workspace, bool h
     SolverBody& body = workspace.solver_bodies[index];
     body.velocity = add_scaled(body.velocity, change, kFixedOne, kSolverSpeedMax, kSolverSpeedMax);
     if (is_ordered) {
+      // begin_substep() has damped the velocity before the impact.
+      const Twist loss{scale(change.linear, compute_damping_loss(state.settings.linear_damping)),
+                       multiply(change.spin, compute_damping_loss(state.settings.angular_damping),
+                                kUnitFractionBits)};
+      for (Twist* const twist : {&body.velocity, &workspace.impact_bodies[index].free_change}) {
+        *twist = add_scaled(*twist, loss, -kFixedOne, kSolverSpeedMax, kSolverSpeedMax);
+      }
       // The earlier substeps, and a reversal at the end of this one.
       const int32_t substep_count = substep_ + 2;
       body.displacement = add_scaled(body.displacement, change, -last_delays_[index],

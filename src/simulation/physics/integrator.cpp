@@ -445,6 +445,11 @@ void absorb_impact_batches(const State& state, Workspace& workspace) {
     TwistVector& free = batch->free_velocity;
     free = {free.x + velocity.x - start.x, free.y + velocity.y - start.y,
             free.spin + velocity.z - start.spin};
+    if (get_rules(state.version).has_ordered_impacts) {
+      const RowVectors change =
+          load_rows(locate_rows(workspace.impact_bodies.data(), &ImpactBody::free_change, indices));
+      free = {velocity.x + change.x, velocity.y + change.y, velocity.z + change.z};
+    }
     start = {velocity.x, velocity.y, velocity.z};
     batch->displacement = {displacement.x, displacement.y, displacement.z};
   }

@@ -107,6 +107,20 @@ TEST(ImpactSequenceProperty, FastImpactPassesAlongASpacedRow) {
   });
 }
 
+TEST(ImpactSequenceProperty, BounceOnADampedFloorAddsNoSpeed) {
+  run_trials(60, [](Trial& trial) {
+    const double damping = trial.draw_uniform("damping", 1, 15);
+    const double speed = trial.draw_magnitude("speed", 2, 50);
+    const double gap = speed * trial.draw_uniform("delay", 0.01, 0.03);
+    TestWorld world({.linear_damping = to_fixed(damping)});
+    world.add_wall(make_crate(0.5, 5), 0.6 + gap, 0);
+    const BodyIndex ball = world.add_body(make_elastic_ball(0.1, {}, to_fixed(speed, 0)));
+    world.run_for(0.1);
+    trial.expect_close("velocity", world.get_sample(ball).velocity_x,
+                       -speed * std::exp(-0.1 * damping));
+  });
+}
+
 TEST(ImpactSequenceProperty, BallStaysInFrontOfAFastPaddle) {
   run_trials(200, [](Trial& trial) {
     const double radius = trial.draw_magnitude("radius", 0.051, 0.2);

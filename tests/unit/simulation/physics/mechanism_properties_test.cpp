@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "property_sweep.hpp"
 
 namespace tickarena::physics {
@@ -123,28 +125,33 @@ TEST(MechanismProperty, WeakMotorOrLimitBehindDoesNotResistAnImpact) {
   });
 }
 
+/// Releases a double pendulum horizontally at the origin, and returns the fraction of its energy
+/// that remains after 10 s.
+double measure_double_pendulum(TestWorld& world, double length, double mass_ratio) {
+  const BodyIndex pivot = world.add_wall(make_ball(0.05), 0, 10);
+  for (const int link : {1, 2}) {
+    world.add_body({.shape = make_ball(0.1),
+                    .position = to_fixed(link * length, 0),
+                    .density = to_fixed(link == 1 ? 1 : mass_ratio)});
+  }
+  world.add_joint(pivot, pivot + 1, {.anchor_a = to_fixed(0, -10)});
+  world.add_joint(pivot + 1, pivot + 2, {});
+  world.run_for(10);
+  const auto compute_height = [&](BodyIndex index) {
+    const Sample sample = world.get_sample(index);
+    return sample.y + 2 * length + compute_kinetic_energy(sample, 0.005) / kGravity;
+  };
+  return (compute_height(pivot + 1) + mass_ratio * compute_height(pivot + 2)) / (1 + mass_ratio) /
+         (2 * length);
+}
+
 TEST(MechanismProperty, UnevenDoublePendulumKeepsItsEnergyInACrowd) {
   run_trials(24, [](Trial& trial) {
     const double length = trial.draw_magnitude("length", 0.5, 3);
     const double mass_ratio = trial.draw_magnitude("mass_ratio", 1, 100);
     TestWorld world(kSideView);
-    const BodyIndex pivot = world.add_wall(make_ball(0.05), 0, 10);
-    for (const int link : {1, 2}) {
-      world.add_body({.shape = make_ball(0.1),
-                      .position = to_fixed(link * length, 0),
-                      .density = to_fixed(link == 1 ? 1 : mass_ratio)});
-    }
-    world.add_joint(pivot, 1, {.anchor_a = to_fixed(0, -10)});
-    world.add_joint(1, 2, {});
     add_random_crowd(trial, world);
-    world.run_for(10);
-    const auto compute_height = [&](BodyIndex index) {
-      const Sample sample = world.get_sample(index);
-      return sample.y + 2 * length + compute_kinetic_energy(sample, 0.005) / kGravity;
-    };
-    trial.expect_close("height",
-                       (compute_height(1) + mass_ratio * compute_height(2)) / (1 + mass_ratio),
-                       2 * length);
+    trial.expect_close("energy_ratio", measure_double_pendulum(world, length, mass_ratio), 1);
   });
 }
 
@@ -293,6 +300,43 @@ TEST(MechanismProperty, InelasticBallStaysOnAPile) {
                        measure_rebound_from_stacks(world, column_count, row_count, height, density),
                        0.003);
   });
+}
+
+// Each of these shows an error that docs/physics.md lists, and is expected to fail.
+
+void expect_known_error(double error, double tolerance) {
+  testing::Test::RecordProperty("error", fmt::format("{:.3g}", error));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, tolerance), "tolerance");
+}
+
+TEST(KnownError, VeryUnevenDoublePendulumLosesEnergy) {
+  double loss = 0;
+  for (int mass_ratio = 50; mass_ratio <= 100; mass_ratio += 10) {
+    TestWorld world(kSideView);
+    loss = std::max(loss, 1 - measure_double_pendulum(world, 0.5, mass_ratio));
+  }
+  expect_known_error(loss, 0.02);
+}
+
+TEST(KnownError, WeldedBeamSagsUnderManyBodies) {
+  TestWorld world(kSideView);
+  const BodyIndex tip = add_chain(world, JointType::kWeld, 10, 0.5, 0.25);
+  for (int index = 0; index < 30; ++index) {
+    world.add_body({.shape = make_ball(0.05), .position = to_fixed(0.1 + 0.15 * index, 0.3)});
+  }
+  world.run_for(1);
+  expect_known_error(-world.get_sample(tip).y, 0.005);
+}
+
+TEST(KnownError, JointedBodyBouncesEarly) {
+  TestWorld world(kEmptySpace);
+  const BodyIndex rail = world.add_pivot();
+  world.add_wall(make_crate(0.5, 5), 1.63, 0);
+  const BodyIndex slider = world.add_body(
+      {.shape = make_ball(0.1), .velocity = to_fixed(10, 0), .restitution = kFixedOne});
+  world.add_joint(rail, slider, {.type = JointType::kPrismatic});
+  world.run_for(0.2);
+  expect_known_error(std::abs(world.get_sample(slider).x - 0.06), 0.005);
 }
 
 }  // namespace
