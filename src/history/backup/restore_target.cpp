@@ -30,8 +30,12 @@ std::string make_restore_key(const std::string& entry, pb::ArenaRecord record) {
   record.clear_used_at_unix_s();
   record.clear_used_revision();
   record.clear_lineage_position();
-  return fmt::format("{}{}:{}-{:016x}", kKeyPrefix, entry, get_revision(record),
-                     hash_bytes(record.SerializeAsString()));
+  // A repeated import finds its arena by the end of the key.
+  const std::string& key = record.properties().idempotency_key();
+  const std::string import_key = key.substr(std::min(key.find("import-"), key.size()));
+  return fmt::format("{}{}:{}-{:016x}{}", kKeyPrefix, entry, get_revision(record),
+                     hash_bytes(record.SerializeAsString()),
+                     record.properties().is_imported() ? import_key : "");
 }
 
 RestoreTarget::RestoreTarget(const std::vector<pb::ArenaDescription>& arenas) {

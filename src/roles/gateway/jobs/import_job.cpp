@@ -78,7 +78,7 @@ void ImportJob::advance() {
   }
   is_step_running_ = next_blob_ || !importer_.needs_input();
   if (next_blob_ && !arena_) {
-    create_arena();
+    find_or_create_arena({1}, 0);
   } else if (next_blob_) {
     pb::ArenaRequest request;
     pb::UploadBlobRequest& upload = *request.mutable_upload_blob() = *std::exchange(next_blob_, {});
@@ -98,6 +98,37 @@ void ImportJob::finish_step(const Result<void>& result) {
   is_step_running_ = false;
   result ? advance() : finish(result);
   read_ahead();
+}
+
+void ImportJob::find_or_create_arena(PartitionId partition_id, uint64_t after_arena_id) {
+  if (cluster_.find_partition(partition_id) == nullptr) {
+    create_arena();
+    return;
+  }
+  pb::ArenaRequest request;
+  request.mutable_list()->set_owner(request_.owner);
+  request.mutable_list()->set_after_arena_id(after_arena_id);
+  requester_.send_request(
+      partition_id, std::move(request),
+      [=, this, self = shared_from_this()](const Result<pb::ArenaResponse>& response) {
+        if (!response || is_finished_) {
+          finish_step(response.map([](const pb::ArenaResponse& /*listed*/) {}));
+          return;
+        }
+        const auto& arenas = response->list().arenas();
+        const std::string& key = importer_.get_record().properties().idempotency_key();
+        const auto found = std::find_if(arenas.begin(), arenas.end(), [&](const auto& arena) {
+          return arena.is_imported() && arena.idempotency_key().ends_with(key);
+        });
+        if (found != arenas.end()) {
+          arena_ = *found;
+          finish_step({});
+        } else if (response->list().has_more()) {
+          find_or_create_arena(partition_id, arenas.rbegin()->arena_id());
+        } else {
+          find_or_create_arena(partition_id.next(), 0);
+        }
+      });
 }
 
 void ImportJob::create_arena() {
@@ -147,23 +178,30 @@ void ImportJob::check_stored_end() {
   }
   // A concurrent import may have stored its own last segment first.
   const Tick last_tick = importer_.get_last_world().get_tick();
-  request_page(requester_, HistoryOrigin{arena_id, 1}.make_request(last_tick),
-               [=, this, self = shared_from_this()](const Result<Bytes>& bytes) {
-                 if (!bytes && bytes.error().code == ErrorCode::kNotFound) {
-                   finish(make_error(ErrorCode::kConflict,
-                                     "the file was imported as arena_id={}, whose experiment was "
-                                     "deleted; delete that arena first",
-                                     arena_id));
-                   return;
-                 }
-                 finish(bytes.and_then([&](ByteView page) { return parse_page(page, last_tick); })
-                            .and_then([&](const pb::HistoryPage& page) {
-                              return find_logged_hash(page, last_tick) ==
-                                             importer_.get_last_world().get_hash()
-                                         ? Result<void>()
-                                         : conflict;
-                            }));
-               });
+  request_page(
+      requester_, HistoryOrigin{arena_id, 1}.make_request(last_tick),
+      [=, this, self = shared_from_this()](const Result<Bytes>& bytes) {
+        if (!bytes && bytes.error().code == ErrorCode::kNotFound) {
+          finish(make_error(ErrorCode::kConflict,
+                            "the file was imported as arena_id={}, whose experiment was "
+                            "deleted; delete that arena first",
+                            arena_id));
+          return;
+        }
+        // The read's own error would say that the import has changed nothing.
+        if (!bytes && bytes.error().code != ErrorCode::kCorruptData) {
+          finish(make_error(ErrorCode::kTimeout, "the import may have taken effect; repeat it: {}",
+                            bytes.error().message));
+          return;
+        }
+        finish(bytes.and_then([&](ByteView page) { return parse_page(page, last_tick); })
+                   .and_then([&](const pb::HistoryPage& page) {
+                     return find_logged_hash(page, last_tick) ==
+                                    importer_.get_last_world().get_hash()
+                                ? Result<void>()
+                                : conflict;
+                   }));
+      });
 }
 
 void ImportJob::finish(const Result<void>& result) {

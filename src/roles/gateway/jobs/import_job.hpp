@@ -37,6 +37,8 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
   /// Starts the next step, unless one is in progress or needs input.
   void advance();
   void finish_step(const Result<void>& result);
+  /// An earlier import may be in any partition, if partitions were added or it was restored.
+  void find_or_create_arena(PartitionId partition_id, uint64_t after_arena_id);
   void create_arena();
   void send_change(PartitionId partition_id, pb::ArenaRequest request);
   /// An earlier import of a file with the same beginning may have stored another end.
