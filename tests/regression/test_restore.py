@@ -6,7 +6,7 @@ import shutil
 from backup_fixture import BackupClusterTest
 from client import messages
 from client.wire import Reader
-from fixture import TIMEOUT_S, wait_until
+from fixture import EPOCH_ENDED, TIMEOUT_S, receive_error, wait_until
 
 GENERATION_NOTICE = 4
 NEW_GENERATION_REASON = 4
@@ -198,3 +198,32 @@ class RestoreTest(BackupClusterTest):
         await wait_for_message(view, messages.FRAME)
         await self.check_command("restore", self.backup_directory, "--merge")
         await wait_for_new_generation(view)
+
+    async def test_unverified_ticks_are_verified_after_a_restore(self):
+        (arena_id,) = await self.create_arenas(1)
+        arena = f"/v1/arenas/{arena_id}"
+        await self.connect_student(await self.create_link(self.admin, arena, "student"))
+        await self.pause_arena(arena_id)
+        self.cluster.stop_nodes(self.cluster.simulators)
+        await asyncio.sleep(0.3)
+        expected_tick = (await self.call(self.admin, "GET", arena))["tick"]
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+
+        async def is_verified():
+            return (await self.call(self.admin, "GET", arena))["verified_tick"] >= expected_tick
+
+        await wait_until(is_verified)
+
+    async def test_resuming_client_retries_until_the_restore(self):
+        link = await self.create_link(self.admin, await self.create_arena(self.admin), "student")
+        token = await self.join(link)
+        await self.replace_cluster()
+        self.assertEqual(await receive_error(await self.open_view(token)), "not_found")
+        view = await self.connect(self.cluster.routers[0], "/v1/view")
+        await view.send(messages.encode_subscribe(10, 1, token))
+        self.assertEqual(await receive_error(view), "unavailable")
+        session = await self.connect(self.cluster.gateways[0], "/v1/commands")
+        await session.send(messages.encode_open_epoch(1, 2, 0, token))
+        self.assertEqual((await asyncio.wait_for(session.recv(), TIMEOUT_S))[0], EPOCH_ENDED)

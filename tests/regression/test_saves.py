@@ -1,6 +1,7 @@
 """A save, or a read of the log, covers the requested ticks or fails."""
 
 from backup_fixture import BackupClusterTest
+from fixture import REPOSITORY
 
 
 class SaveTest(BackupClusterTest):
@@ -14,3 +15,30 @@ class SaveTest(BackupClusterTest):
         imported_id = (await self.check_command("experiment", "import", path))["arena_id"]
         failure = await self.get_failure("arena", "log", imported_id, "--first-tick", 1)
         self.assertIn("begins at tick 5", failure)
+
+    async def test_save_without_an_end_does_not_repeat_one_with_an_end(self):
+        (arena_id,) = await self.create_arenas(1)
+        for _ in range(3):
+            await self.pause_arena(arena_id)
+        path = f"/v1/arenas/{arena_id}/experiments"
+        await self.call(self.admin, "POST", path, {"name": "Trial", "last_tick": 2})
+        self.assertEqual(
+            await self.get_error(self.admin, "POST", path, {"name": "Trial"}), "conflict"
+        )
+
+    async def test_save_without_simulators_can_be_retried(self):
+        (arena_id,) = await self.create_arenas(1)
+        arena = f"/v1/arenas/{arena_id}"
+        await self.call(self.admin, "POST", f"{arena}/settings", {"keeps_running": True})
+        await self.pause_arena(arena_id)
+        self.cluster.stop_nodes(self.cluster.simulators)
+        error = await self.get_error(self.admin, "POST", f"{arena}/experiments", {"name": "Trial"})
+        self.assertEqual(error, "unavailable")
+
+    async def test_import_finds_its_restored_arena(self):
+        path = REPOSITORY / "tests/releases/0.1.0/lesson.experiment"
+        imported = await self.check_command("experiment", "import", path)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        self.assertEqual(await self.check_command("experiment", "import", path), imported)

@@ -176,8 +176,9 @@ class Connection:
                 try:
                     join = await asyncio.wrap_future(run_in_thread(partial(request_join, link)))
                 except TickarenaError as error:
-                    # Any other error may come from a captive portal or a proxy.
-                    if error.code not in {*TOKEN_ERROR_CODES, "not_found"}:
+                    # Any other error may come from a captive portal or a proxy, or precede a
+                    # restore.
+                    if error.code not in TOKEN_ERROR_CODES:
                         continue
                     self._fail_connection(error)
                     return

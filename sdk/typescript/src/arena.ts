@@ -385,8 +385,8 @@ export class Arena extends WorldView {
         this.connection.setCredentials(join);
         break;
       } catch (error) {
-        // Any other error may come from a captive portal or a proxy.
-        if (isTokenError(error) || (error as TickarenaError).code === "not_found") {
+        // Any other error may come from a captive portal or a proxy, or precede a restore.
+        if (isTokenError(error)) {
           this.shutDown(error as TickarenaError);
         }
         if (this.closure) {

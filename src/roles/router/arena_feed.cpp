@@ -153,10 +153,14 @@ void ArenaFeed::discard_frames() {
 }
 
 void ArenaFeed::fail_watch(const pb::WatchedArena& status) {
-  publish(std::make_shared<const Error>(
-      status.loss_message().empty()
-          ? Error{ErrorCode::kNotFound, fmt::format("arena_id={} does not exist", arena_id_)}
-          : Error{ErrorCode::kCorruptData, status.loss_message()}));
+  if (status.is_unknown_id()) {
+    publish(UnknownArena{});
+  } else {
+    publish(std::make_shared<const Error>(
+        status.loss_message().empty()
+            ? Error{ErrorCode::kNotFound, fmt::format("arena_id={} does not exist", arena_id_)}
+            : Error{ErrorCode::kCorruptData, status.loss_message()}));
+  }
   arena_state_ = pb::ARENA_STATE_NOT_FOUND;
   mark_revocations_outdated();
   logged_replicas_.clear();

@@ -24,6 +24,10 @@ using SharedSnapshot = std::shared_ptr<const VerifiedSnapshot>;
 /// ones.
 using SharedError = std::shared_ptr<const Error>;
 
+/// As a SharedError, for an arena that the cluster never had. A viewer that holds one of its ticks
+/// has outlived the cluster's data, and retries until a restore.
+struct UnknownArena {};
+
 /// Precedes the frames of `generation`. It also starts each repetition of the stream for a loop
 /// that may have missed updates.
 struct StreamStart {
@@ -56,8 +60,9 @@ struct SensorRequest {
 
 /// Main loop to viewer loop. A snapshot follows the frame of its tick.
 struct FeedUpdate {
-  using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
-                             SharedRevocations, SharedError, StreamStart, SensorRefusal>;
+  using Event =
+      std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
+                   SharedRevocations, SharedError, StreamStart, SensorRefusal, UnknownArena>;
 
   ArenaId arena_id;
   Event event;

@@ -129,6 +129,8 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
       refuse_sensor(*refusal);
     } else if (const auto* error = std::get_if<SharedError>(&event)) {
       fail_audience(audience, **error);
+    } else if (std::holds_alternative<UnknownArena>(event)) {
+      fail_unknown_audience(audience);
     }
   }
 }
@@ -619,6 +621,17 @@ void ViewerLoop::fail_all_audiences(const Error& error) {
   while (!audiences_.empty()) {
     close_audience(audiences_.begin()->first);
   }
+}
+
+void ViewerLoop::fail_unknown_audience(const Audience& audience) {
+  const std::string message = fmt::format("arena_id={} does not exist", audience.arena_id);
+  for (auto entry = viewers_.begin(); entry != viewers_.end();) {
+    if (const Viewer& viewer = (entry++)->second;
+        viewer.audience == &audience && viewer.next_tick != Tick{}) {
+      fail_viewer(viewer.stream_id, {ErrorCode::kUnavailable, message + " until it is restored"});
+    }
+  }
+  fail_audience(audience, {ErrorCode::kNotFound, message});
 }
 
 void ViewerLoop::fail_audience(const Audience& audience, const Error& error) {

@@ -119,6 +119,7 @@ class ViewerLoop final : private HttpHandler,
   void sweep_audiences(Instant now);
   /// These two destroy the audience.
   void fail_audience(const Audience& audience, const Error& error);
+  void fail_unknown_audience(const Audience& audience);
   void close_audience(ArenaId arena_id);
   [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now,
                                                    std::chrono::sys_seconds wall_time);

@@ -56,7 +56,9 @@ bool runs_without_clients(const pb::ArenaRecord& arena) {
     return is_suspended_for_crashes(arena) &&
            (arena.keeps_running() || arena.suspension_count() <= kUnattendedSuspensionCountMax);
   }
-  return !arena.scheduled_ticks().empty() || arena.keeps_running();
+  // Hibernation waits for the verification of all ticks, but a backup does not.
+  return !arena.scheduled_ticks().empty() || arena.keeps_running() ||
+         (!arena.is_awake() && get_verified_tick(arena) < get_committed_tick(arena));
 }
 
 LiveArena::LiveArena(LeaderContext& context, const pb::ArenaRecord& arena)

@@ -259,6 +259,7 @@ void PartitionLeader::answer_watch(NodeId router_id, ArenaId arena_id, int64_t w
   status.set_arena_id(arena_id.value);
   status.set_log_generation(context_.get_generation().value);
   status.set_state(pb::ARENA_STATE_NOT_FOUND);
+  status.set_is_unknown_id(!context_.state.get_table().has_used_id(arena_id));
   if (result.error().code == ErrorCode::kCorruptData) {
     status.set_loss_message(result.error().message);
   }
@@ -306,9 +307,10 @@ pb::PartitionLoad PartitionLeader::measure_load(Instant now) {
 }
 
 void PartitionLeader::on_arena_created(const Result<pb::ArenaDescription>& arena) {
-  if (arena && arena->keeps_running()) {
+  if (arena) {
     // The record of a restored arena is found once its last blob is committed.
-    if (const pb::ArenaRecord* record = context_.state.find_arena({arena->arena_id()})) {
+    const pb::ArenaRecord* record = context_.state.find_arena({arena->arena_id()});
+    if (record != nullptr && runs_without_clients(*record)) {
       wake_arena(*record);
     }
   }
@@ -352,6 +354,10 @@ void PartitionLeader::on_session_opened(ArenaId arena_id, const pb::SessionOpeni
     wake_arena(*context_.state.find_arena(arena_id))
         .get_sessions()
         .attach(*connection, *participant_id);
+  } else if (opening.epoch() > 1 && !context_.state.get_table().has_used_id(arena_id)) {
+    context_.node.connections.close(
+        *connection,
+        make_error(ErrorCode::kUnavailable, "arena_id={} has not been restored", arena_id).value());
   } else {
     context_.node.connections.close(*connection, participant_id.error());
   }

@@ -52,7 +52,7 @@ void ExperimentEndpoints::wait_for_verification(const CallPointer& call, Tick ti
     on_ready();
     return;
   }
-  verification_waiter_.wait_for_tick(
+  verification_waiter_.require_tick(
       call->arena_id, tick,
       [call, on_ready = std::move(on_ready)](const Result<Tick>& verified_tick) {
         if (!verified_tick) {
@@ -67,10 +67,19 @@ void ExperimentEndpoints::wait_for_verification(const CallPointer& call, Tick ti
 Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
   pb::ArenaDescription endless_arena = call->arena;
   endless_arena.set_verified_tick(kOpenEnd);
-  const Result<pb::Experiment> requested =
+  Result<pb::Experiment> requested =
       api::parse_experiment_request(call->request.body, endless_arena);
-  const auto submit = [this, call] { submit_experiment(call); };
-  if (!requested || requested->last_tick() != kOpenEnd) {
+  // A range of trimmed ticks may repeat an earlier save.
+  const bool may_be_trimmed = !requested;
+  if (may_be_trimmed) {
+    endless_arena.set_first_tick(1);
+    requested = api::parse_experiment_request(call->request.body, endless_arena);
+  }
+  const auto submit = [this, call,
+                       has_explicit_end = requested && requested->last_tick() != kOpenEnd] {
+    submit_experiment(call, has_explicit_end);
+  };
+  if (!requested || (requested->last_tick() != kOpenEnd && !may_be_trimmed)) {
     wait_for_verification(call, {requested ? requested->last_tick() : 0}, submit);
     return {};
   }
@@ -84,8 +93,12 @@ Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
           return;
         }
         for (const pb::Experiment& saved : response->experiment_list().experiments()) {
+          const bool has_same_end =
+              requested->last_tick() == kOpenEnd
+                  ? !saved.has_explicit_end() && saved.created_at_unix_s() >= created_at_min
+                  : saved.last_tick() == requested->last_tick();
           if (saved.name() == requested->name() && saved.first_tick() == requested->first_tick() &&
-              saved.created_at_unix_s() >= created_at_min) {
+              has_same_end) {
             call->respond(api::make_experiment_response(201, call->arena, saved));
             return;
           }
@@ -95,13 +108,14 @@ Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
   return {};
 }
 
-void ExperimentEndpoints::submit_experiment(const CallPointer& call) {
+void ExperimentEndpoints::submit_experiment(const CallPointer& call, bool has_explicit_end) {
   Result<pb::Experiment> experiment =
       api::parse_experiment_request(call->request.body, call->arena);
   if (!experiment) {
     call->respond(tl::unexpected(experiment.error()));
     return;
   }
+  experiment->set_has_explicit_end(has_explicit_end);
   experiment->set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
   const auto submit = [this, call, experiment = *experiment](Result<Bytes> start_frame) {
     if (!start_frame) {

@@ -29,6 +29,14 @@ void VerificationWaiter::wait_for_tick(ArenaId arena_id, Tick tick, Callback cal
               .deadline = environment_.get_time() + kVerificationTimeout});
 }
 
+void VerificationWaiter::require_tick(ArenaId arena_id, Tick tick, Callback callback) {
+  check_tick({.arena_id = arena_id,
+              .tick = tick,
+              .callback = std::move(callback),
+              .deadline = environment_.get_time() + kVerificationTimeout,
+              .is_required = true});
+}
+
 Instant VerificationWaiter::poll() {
   while (!waits_.empty() && environment_.get_time() >= waits_.front().next_check_time) {
     const Wait wait = std::move(waits_.front());
@@ -49,6 +57,11 @@ void VerificationWaiter::check_tick(const Wait& wait) {
         const Instant now = environment_.get_time();
         if (verified_tick && *verified_tick < wait.tick && now < wait.deadline) {
           waits_.emplace_back(wait).next_check_time = now + kVerificationInterval;
+        } else if (verified_tick && *verified_tick < wait.tick && wait.is_required &&
+                   get_current_tick(response->arena()) > *verified_tick) {
+          wait.callback(make_error(ErrorCode::kUnavailable,
+                                   "no two simulators have verified tick={} of arena_id={} yet",
+                                   wait.tick, wait.arena_id));
         } else {
           wait.callback(verified_tick);
         }

@@ -20,6 +20,8 @@ class VerificationWaiter final : private Poller {
   VerificationWaiter(Environment& environment, ArenaRequester& requester);
 
   void wait_for_tick(ArenaId arena_id, Tick tick, Callback callback);
+  /// As wait_for_tick(), but a timeout is kUnavailable unless the arena has stopped ticking.
+  void require_tick(ArenaId arena_id, Tick tick, Callback callback);
 
  private:
   struct Wait {
@@ -28,6 +30,7 @@ class VerificationWaiter final : private Poller {
     Callback callback;
     Instant deadline;
     Instant next_check_time;
+    bool is_required = false;
   };
 
   Instant poll() override;
