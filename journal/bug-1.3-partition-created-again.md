@@ -17,6 +17,9 @@ data.
 members discard their logs, so a wrong clock would destroy data. A log id in the first entry cannot be compared until
 that entry commits.
 
+**First attempt.** A reported payload also counted as proof that a partition was established. In a browser test, a client that
+outlived a wipe reached a pending partition, which voided all the others (`PartitionTracker` test).
+
 **Limit.** If every sequencer that knew a partition is down during a forced recovery of the controller, and new
 sequencers are then added, its id is used again. The old members keep their data, out of service.
 

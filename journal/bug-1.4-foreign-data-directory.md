@@ -14,8 +14,13 @@ still recover after a power loss.
 **First attempt.** An empty directory adopted the history of the first peer that it heard, which could be the foreign
 one. It now waits for a peer that has recovered.
 
-**Limit.** Directories of earlier releases are compared by the disk ids in their crash vectors. Release 0.1.0 stored
-none, so two of its directories cannot be told apart.
+**Review.** An independent review of the change found two more faults. An empty node that copied logs of an earlier release and
+won the election drew an id that those logs could not adopt; it now counts as holding them (`HistoryGuard` test). And a
+foreign directory of 0.1.0 joined a cluster upgraded from 0.1.0; each member may now bring only one such disk.
+
+**Limits.** Directories of earlier releases are compared by the disk ids in their crash vectors, and 0.1.0 stored none. So a
+foreign one is undetected at that node's first start after 0.1.0. And a node's own is refused, until it is emptied, if the
+others have run 0.2.0 without it.
 
 **Tests.** `ClusterHistory.DirectoryOfAnEarlierHistoryIsNamedAndHarmsNoOtherNode` and
 `DirectoryOfAnotherNodeOrClusterIsRefusedAndLeftUntouched`; `tests/regression/test_cluster_history.py`; the schedule

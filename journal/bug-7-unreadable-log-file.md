@@ -4,10 +4,15 @@
 
 **Cause.** A read error on a WAL segment or partition file ended the start, although peers can supply what a damaged file held.
 
-**Fix.** The file is renamed to `NAME.unreadable` and counts as missing. Skipping only the bad blocks was rejected: after a
-transient error they would reappear with sequence numbers that had been used again. A file that cannot be opened still
-stops the node, since that is usually a wrong owner.
+**Fix.** After three failed reads a segment is skipped, and new batches leave a gap in the sequence numbers, so that it can be
+read again at a later start. A partition file is renamed to `NAME.unreadable`. A file that cannot be opened still stops the
+node, since that is usually a wrong owner.
 
-**Test.** `DiskRepair.UnreadableFileIsKeptAndSuppliedByPeers`.
+**First attempt.** Segments were renamed too, after one failed read. A review of the change injected one transient error on all
+three sequencers: they looked empty, began a new history and deleted every blob. A node with an unreadable segment now begins
+no history.
 
-**Cost.** The renamed file keeps its space until an operator deletes it.
+**Tests.** `DiskRepair.UnreadableFileIsKeptAndSuppliedByPeers` and
+`ClusterHistory.ReadErrorsAtOneStartOfEverySequencerLoseNothing`.
+
+**Cost.** The unreadable file keeps its space.

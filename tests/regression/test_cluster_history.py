@@ -11,10 +11,10 @@ WAL_BLOCK_BYTES = 4096
 
 
 class ClusterHistoryTest(BackupClusterTest):
-    def install_release_data(self, version, node_ids):
+    def install_release_data(self, version, node_ids, name="data"):
         """Replaces the data directories of `node_ids` with those that release `version` wrote."""
-        directory = self.cluster.directory / version
-        with tarfile.open(REPOSITORY / f"tests/releases/{version}/data.tar.xz") as archive:
+        directory = self.cluster.directory / version / name
+        with tarfile.open(REPOSITORY / f"tests/releases/{version}/{name}.tar.xz") as archive:
             archive.extractall(directory)
         self.erase_sequencers(node_ids)
         for node_id in node_ids:
@@ -27,9 +27,9 @@ class ClusterHistoryTest(BackupClusterTest):
 
         await wait_until(has_problem)
 
-    async def check_foreign_directory(self, version):
+    async def check_foreign_directory(self, version, name="data"):
         arena_ids = await self.list_arena_ids()
-        self.install_release_data(version, [3])
+        self.install_release_data(version, [3], name)
         self.cluster.start_nodes([3])
         await self.wait_for_log_problem(3, "different cluster histories")
         self.erase_sequencers([3])
@@ -45,6 +45,11 @@ class ClusterHistoryTest(BackupClusterTest):
             self.install_release_data(version, self.cluster.sequencers)
             await self.start_cluster()
             await self.check_foreign_directory(foreign_version)
+
+    async def test_second_directory_of_the_first_release_does_not_join(self):
+        self.install_release_data("0.1.0", self.cluster.sequencers)
+        await self.start_cluster()
+        await self.check_foreign_directory("0.1.0", "demoted")
 
     async def test_two_empty_directories_pause_the_first_start_after_an_upgrade(self):
         self.erase_sequencers([2, 3])

@@ -47,6 +47,15 @@ bool CrashVector::has_disjoint_disks(const CrashVector& other) const {
   return disjoint_count > 1;
 }
 
+bool CrashVector::has_other_upgraded_disk(NodeId node_id, const CrashVector& other) const {
+  const auto known = elements_.find(node_id);
+  const auto reported = other.elements_.find(node_id);
+  return known != elements_.end() && reported != other.elements_.end() &&
+         reported->second.disk_id_min == kUnrecordedDiskId &&
+         known->second.disk_id_max > kUnrecordedDiskId &&
+         known->second.disk_id_max != reported->second.disk_id_max;
+}
+
 void CrashVector::encode(IncarnationList& list) const {
   for (const auto& [node_id, element] : elements_) {
     pb::MemberIncarnation& message = *list.Add();

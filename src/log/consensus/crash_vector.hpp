@@ -41,6 +41,9 @@ class CrashVector {
   /// Returns true if both vectors know disks of several members, and none of them in common. Two
   /// members with entries of one log share the disks that its first leader knew.
   [[nodiscard]] bool has_disjoint_disks(const CrashVector& other) const;
+  /// Returns true if `other` shows `node_id` on a disk of release 0.1.0, and this vector shows that
+  /// it has already started on a different disk.
+  [[nodiscard]] bool has_other_upgraded_disk(NodeId node_id, const CrashVector& other) const;
   /// Changes with the content.
   [[nodiscard]] uint64_t get_hash() const { return hash_; }
   void encode(IncarnationList& list) const;

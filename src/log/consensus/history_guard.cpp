@@ -9,7 +9,7 @@ void HistoryGuard::record_partition(PartitionId partition_id) {
 }
 
 bool HistoryGuard::can_adopt(ClusterHistoryId history_id) const {
-  return !is_identified(identity_.history_id) && is_identified(history_id) &&
+  return !is_identified(identity_.history_id) && history_id > identity_.history_id &&
          are_histories_compatible(history_id, identity_.history_id);
 }
 

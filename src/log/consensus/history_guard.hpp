@@ -12,7 +12,9 @@ namespace tickarena::raft {
 /// Decides which cluster history a data directory joins, and which peers share it. Performs no I/O.
 class HistoryGuard {
  public:
-  explicit HistoryGuard(StoreIdentity identity) : identity_(std::move(identity)) {}
+  /// With `has_unreadable_data`, the directory may have a history that `identity` lacks.
+  explicit HistoryGuard(StoreIdentity identity, bool has_unreadable_data = false)
+      : identity_(std::move(identity)), has_unreadable_data_(has_unreadable_data) {}
 
   [[nodiscard]] const StoreIdentity& get_identity() const { return identity_; }
   void record_partition(PartitionId partition_id);
@@ -31,11 +33,12 @@ class HistoryGuard {
   void forget_peer(NodeId node_id);
   /// Returns true if this node or an admitted peer has data of a history.
   [[nodiscard]] bool has_known_history() const {
-    return identity_.history_id != kNoHistory || !peer_history_ids_.empty();
+    return identity_.history_id != kNoHistory || has_unreadable_data_ || !peer_history_ids_.empty();
   }
 
  private:
   StoreIdentity identity_;
+  bool has_unreadable_data_;
   /// Of the admitted peers that have one.
   std::map<NodeId, ClusterHistoryId> peer_history_ids_;
   NodeSet foreign_ids_;

@@ -61,8 +61,8 @@ class HostedPartition {
   /// Answers the recovery request `message` from the tombstone, if any, and changes no state.
   void answer_without_member(NodeId sender_id, const pb::RaftMessage& message,
                              bool has_foreign_data);
-  [[nodiscard]] bool has_foreign_origin(const pb::RaftMessage& message) const {
-    return member_ && member_->has_foreign_origin(message);
+  [[nodiscard]] bool has_foreign_origin(NodeId sender_id, const pb::RaftMessage& message) const {
+    return member_ && member_->has_foreign_origin(sender_id, message);
   }
   void on_peer_changed(NodeId node_id);
   void on_disk_changed();

@@ -29,7 +29,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
              raft::LogStore store)
       : network_(network),
         options_(options),
-        guard_(std::move(store.identity)),
+        guard_(std::move(store.identity), store.wal->has_unreadable_segment()),
         transport_(environment, network, options_, guard_),
         context_{environment,
                  transport_,
@@ -251,7 +251,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     const ClusterHistoryId history_id{received_batch_.cluster_history_id()};
     const auto has_foreign_origin = [&](const pb::RaftMessage& message) {
       const auto entry = partitions_.find({message.partition_id()});
-      return entry != partitions_.end() && entry->second.has_foreign_origin(message);
+      return entry != partitions_.end() && entry->second.has_foreign_origin(node_id, message);
     };
     if ((history_id == kUnidentifiedHistory || get_history_id() == kUnidentifiedHistory) &&
         std::ranges::any_of(received_batch_.messages(), has_foreign_origin)) {

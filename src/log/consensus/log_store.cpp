@@ -14,9 +14,11 @@ namespace {
 constexpr uint32_t kFileVersion = 2;
 constexpr const char* kDirectory = "log";
 constexpr std::string_view kFilePrefix = "partition-";
+constexpr const char* kUnreadableSuffix = ".unreadable";
 
 using PartitionMap = std::map<PartitionId, StoredPartition>;
-using IdentityVisitor = std::function<void(const pb::StoreIdentity&)>;
+/// Gets null for a batch or file of format version 1.
+using IdentityVisitor = std::function<void(const pb::StoreIdentity*)>;
 
 Result<void> decode_partition_file(ByteView content, PartitionMap& partitions,
                                    const IdentityVisitor& visit_identity) {
@@ -41,9 +43,7 @@ Result<void> decode_partition_file(ByteView content, PartitionMap& partitions,
   StoredPartition& partition = partitions[PartitionId{header.partition_id()}];
   partition.file = {header.removal_count(), Term{header.term()}, decode(header.tombstone())};
   partition.file.log_id = {header.log_id()};
-  if (header.has_identity()) {
-    visit_identity(header.identity());
-  }
+  visit_identity(header.has_identity() ? &header.identity() : nullptr);
   if (header.has_snapshot()) {
     partition.file.snapshot = std::make_shared<Snapshot>(
         Snapshot{decode(header.snapshot()), Bytes(reader.get_remaining())});
@@ -64,9 +64,13 @@ Result<void> read_partition_files(FileSystem& file_system, bool is_read_only,
     }
     const std::string path = fmt::format("{}/{}", kDirectory, name);
     const auto content = is_read_only ? Result<std::optional<Bytes>>(read_file(file_system, path))
-                                      : read_or_quarantine_file(file_system, path);
+                                      : read_file_if_readable(file_system, path);
     TICKARENA_RETURN_IF_ERROR(content);
     if (!*content) {
+      // A tombstone that became readable again would void the records written meanwhile.
+      spdlog::warn("{0} is renamed to {0}{1}; peers supply whatever it held", path,
+                   kUnreadableSuffix);
+      TICKARENA_RETURN_IF_ERROR(file_system.rename_file(path, path + kUnreadableSuffix));
       continue;
     }
     if (const auto result = decode_partition_file(**content, partitions, visit_identity); !result) {
@@ -147,8 +151,8 @@ Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions,
     if (!batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return;
     }
-    if (batch.has_identity()) {
-      visit_identity(batch.identity());
+    if (!bytes.empty()) {
+      visit_identity(batch.has_identity() ? &batch.identity() : nullptr);
     }
     for (pb::WalRecord& record : *batch.mutable_records()) {
       replay_record(sequence, record, partitions[PartitionId{record.partition_id()}]);
@@ -219,9 +223,12 @@ Result<LogStore> open_log_store(Environment& environment, const LogOptions& opti
                                 const StoreIdentity& owner) {
   LogStore store{RestartMarkerTable(environment.get_runtime_memory()), owner};
   std::optional<Result<void>> ownership;
-  const auto visit_identity = [&](const pb::StoreIdentity& stored) {
-    if (!ownership || *ownership) {
-      ownership = merge_identity(stored, store.identity);
+  bool has_version_1_data = false;
+  const auto visit_identity = [&](const pb::StoreIdentity* stored) {
+    if (stored == nullptr) {
+      has_version_1_data = true;
+    } else if (!ownership || *ownership) {
+      ownership = merge_identity(*stored, store.identity);
     }
   };
   TICKARENA_RETURN_IF_ERROR(read_partition_files(environment.get_file_system(),
@@ -235,7 +242,7 @@ Result<LogStore> open_log_store(Environment& environment, const LogOptions& opti
                        [&] { return ownership.value_or(Result<void>()); });
   TICKARENA_RETURN_IF_ERROR(wal);
   store.wal = std::move(*wal);
-  if (!ownership && !store.partitions.empty()) {
+  if (has_version_1_data && store.identity.history_id == kNoHistory && !store.partitions.empty()) {
     store.identity.history_id = kUnidentifiedHistory;
   }
   finish_replays(store.partitions);
@@ -250,7 +257,7 @@ Result<LogStore> open_log_store(Environment& environment, const LogOptions& opti
 
 Result<PartitionMap> read_stored_partitions(FileSystem& file_system) {
   PartitionMap partitions;
-  const auto ignore_identity = [](const pb::StoreIdentity& /*identity*/) {};
+  const auto ignore_identity = [](const pb::StoreIdentity* /*identity*/) {};
   TICKARENA_RETURN_IF_ERROR(
       read_partition_files(file_system, /*is_read_only=*/true, partitions, ignore_identity));
   TICKARENA_RETURN_IF_ERROR(

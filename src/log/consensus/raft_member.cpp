@@ -130,9 +130,15 @@ void RaftMember::adopt_term(Term term) {
   forget_leader(state_.options.heartbeat_interval);
 }
 
-bool RaftMember::has_foreign_origin(const pb::RaftMessage& message) const {
-  return message.has_entries() && state_.log.get_last_index() != LogIndex{} &&
-         state_.crash_vector.has_disjoint_disks(CrashVector(message.crash_vector()));
+bool RaftMember::has_foreign_origin(NodeId sender_id, const pb::RaftMessage& message) const {
+  if (!message.has_entries() || state_.log.get_last_index() == LogIndex{}) {
+    return false;
+  }
+  const CrashVector crash_vector(message.crash_vector());
+  // Nothing shows the origin of a log of release 0.1.0, so each member may bring only one.
+  return state_.crash_vector.has_disjoint_disks(crash_vector) ||
+         (is_identified(state_.context.get_history_id()) &&
+          state_.crash_vector.has_other_upgraded_disk(sender_id, crash_vector));
 }
 
 void RaftMember::discard_log() {

@@ -55,7 +55,7 @@ class RaftMember {
   void install_snapshot(SharedSnapshot snapshot);
 
   /// Returns true if `message` shows that its sender's entries stem from other disks than these.
-  [[nodiscard]] bool has_foreign_origin(const pb::RaftMessage& message) const;
+  [[nodiscard]] bool has_foreign_origin(NodeId sender_id, const pb::RaftMessage& message) const;
   /// Ends this member, whose log has no payloads, because its partition was created again.
   void discard_log();
 

@@ -3,19 +3,23 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.hpp"
+#include "base/random.hpp"
 
 namespace tickarena::raft {
 
 Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
     : state_(state), tombstone_(std::move(tombstone)) {
   if (state_.crash_vector.get_incarnation(state_.node_id) == Incarnation{}) {
+    uint64_t disk_id = state_.context.generate_random();
     if (state_.log.get_commit_index() != LogIndex{} &&
         state_.context.get_history_id() == kUnidentifiedHistory) {
       for (const NodeId node_id : state_.log.get_configuration().get_members()) {
         state_.crash_vector.record_empty_disk(node_id, kUnrecordedDiskId);
       }
+      // A start that is interrupted before its first write must yield the same id again.
+      disk_id = mix_bits(mix_bits(state_.term.value) + state_.log.get_last_index().value) | 2;
     }
-    state_.crash_vector.record_empty_disk(state_.node_id, state_.context.generate_random());
+    state_.crash_vector.record_empty_disk(state_.node_id, disk_id);
   }
   if (state_.marker) {
     state_.incarnation = state_.marker->incarnation;

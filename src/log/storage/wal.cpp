@@ -84,6 +84,14 @@ Result<std::unique_ptr<Wal>> Wal::open(Environment& environment, WalOptions opti
       TICKARENA_RETURN_IF_ERROR(wal->load_segment(*number, assembler));
     }
   }
+  if (wal->has_unreadable_segment_) {
+    // If it is readable at a later start, its batches must precede all new ones. The clock covers
+    // a segment that alone holds the batches after an earlier such gap.
+    constexpr uint64_t kSequenceGap = uint64_t{1} << 24;
+    const uint64_t wall_time_s =
+        std::clamp<int64_t>(environment.get_wall_time().time_since_epoch().count(), 0, UINT32_MAX);
+    wal->next_sequence_ = std::max(wal->next_sequence_, wall_time_s * kSequenceGap) + kSequenceGap;
+  }
   if (!names->empty()) {
     // The previous process may have ended between creating a file and syncing its directory.
     TICKARENA_RETURN_IF_ERROR(file_system.sync_directory(wal->options_.directory));
@@ -134,10 +142,12 @@ Result<void> Wal::read_batches(FileSystem& file_system, const std::string& direc
 Result<void> Wal::load_segment(uint64_t number, WalBatchAssembler& assembler) {
   const std::string path = get_segment_path(number);
   FileSystem& file_system = environment_.get_file_system();
-  const auto result = read_or_quarantine_file(file_system, path);
+  const auto result = read_file_if_readable(file_system, path);
   TICKARENA_RETURN_IF_ERROR(result);
   const std::optional<Bytes>& content = *result;
   if (!content) {
+    spdlog::warn("{} is skipped; peers supply whatever it held", path);
+    has_unreadable_segment_ = true;
     next_segment_number_ = std::max(next_segment_number_, number + 1);
     return {};
   }

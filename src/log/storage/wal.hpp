@@ -55,6 +55,8 @@ class Wal {
   /// Returns true if open() visited the batch `sequence` in the remainder of a recycled segment.
   /// Such a batch is overwritten whatever release_before() allows.
   [[nodiscard]] bool is_recycled(uint64_t sequence) const { return sequence <= recycled_sequence_; }
+  /// Returns true if open() skipped a segment because of read errors.
+  [[nodiscard]] bool has_unreadable_segment() const { return has_unreadable_segment_; }
   /// Returns the lowest argument of release_before() that leaves at most `bytes` in full segments.
   [[nodiscard]] uint64_t find_release_sequence(size_t bytes) const;
   /// Returns true if less than the reserve is free and no further segment can be created.
@@ -129,6 +131,7 @@ class Wal {
   Preparation spare_preparation_;
   Preparation urgent_preparation_;
   bool has_failed_preparation_ = false;
+  bool has_unreadable_segment_ = false;
   Instant write_retry_time_ = kNever;
   Instant preparation_retry_time_ = kNever;
   std::optional<Error> error_;

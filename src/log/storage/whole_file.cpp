@@ -10,18 +10,18 @@ Result<Bytes> read_file(FileSystem& file_system, const std::string& path) {
   return (*file)->get_size().and_then([&](uint64_t size) { return (*file)->read(0, size); });
 }
 
-Result<std::optional<Bytes>> read_or_quarantine_file(FileSystem& file_system,
-                                                     const std::string& path) {
+Result<std::optional<Bytes>> read_file_if_readable(FileSystem& file_system,
+                                                   const std::string& path) {
   // A failure to open, such as a missing permission, is no damage.
   TICKARENA_RETURN_IF_ERROR(file_system.open_file(path, OpenMode::kExisting));
-  Result<Bytes> content = read_file(file_system, path);
-  if (content) {
-    return std::move(*content);
+  constexpr int kAttemptCount = 3;
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    Result<Bytes> content = read_file(file_system, path);
+    if (content) {
+      return std::move(*content);
+    }
+    spdlog::error("{} is unreadable: {}", path, content.error().message);
   }
-  const std::string new_path = path + std::string(kUnreadableSuffix);
-  spdlog::error("{} is unreadable ({}) and is renamed to {}; peers supply whatever it held", path,
-                content.error().message, new_path);
-  TICKARENA_RETURN_IF_ERROR(file_system.rename_file(path, new_path));
   return std::nullopt;
 }
 

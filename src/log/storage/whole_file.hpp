@@ -18,13 +18,9 @@ inline constexpr size_t kBulkWriteBytes = size_t{256} << 10;
 /// Blocks.
 Result<Bytes> read_file(FileSystem& file_system, const std::string& path);
 
-/// Ends the name of a file that read_or_quarantine_file() could not read.
-inline constexpr std::string_view kUnreadableSuffix = ".unreadable";
-
-/// As read_file(), but a file that opens and cannot be read gets kUnreadableSuffix, and the result
-/// is empty. The rename is durable once the caller has synced the directory.
-Result<std::optional<Bytes>> read_or_quarantine_file(FileSystem& file_system,
-                                                     const std::string& path);
+/// As read_file(), but the result is empty if the file opens and repeated reads of it fail.
+Result<std::optional<Bytes>> read_file_if_readable(FileSystem& file_system,
+                                                   const std::string& path);
 
 /// Gives `path` the `content` atomically. It is durable once the caller has synced the directory.
 /// Blocks.

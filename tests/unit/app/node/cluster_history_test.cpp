@@ -180,6 +180,28 @@ TEST_F(ClusterHistory, DirectoryOfAnotherNodeOrClusterIsRefusedAndLeftUntouched)
   }
 }
 
+TEST_F(ClusterHistory, ReadErrorsAtOneStartOfEverySequencerLoseNothing) {
+  const std::vector<ArenaId> arena_ids = create_arenas(12);
+  stop_nodes(controllers);
+  for (const SimulatedNode* node : controllers) {
+    MemoryFileSystem& disk = node->machine->get_disk();
+    for (const auto& [path, content] : disk.copy_image()) {
+      if (path.starts_with("log/wal-")) {
+        disk.make_file_unreadable(path);
+      }
+    }
+  }
+  start_nodes(controllers);
+  simulation.run_for(10s);
+  EXPECT_EQ(cluster.find_leader(kControllerPartitionId), nullptr);
+  for (SimulatedNode* node : controllers) {
+    stop_nodes({node}, node->machine->get_disk().copy_image());
+  }
+  start_nodes(controllers);
+  EXPECT_TRUE(wait_for_health());
+  expect_arenas(arena_ids);
+}
+
 TEST_F(ClusterHistory, PartitionThatLostEveryDiskPausesUntilItIsForced) {
   const Nodes members = add_three_sequencers();
   const ArenaId arena_id = create_arenas_on(members).at(0);
