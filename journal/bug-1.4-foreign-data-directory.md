@@ -19,8 +19,8 @@ won the election drew an id that those logs could not adopt; it now counts as ho
 foreign directory of 0.1.0 joined a cluster upgraded from 0.1.0; each member may now bring only one such disk.
 
 **Limits.** Directories of earlier releases are compared by the disk ids in their crash vectors, and 0.1.0 stored none. So a
-foreign one is undetected at that node's first start after 0.1.0. And a node's own is refused, until it is emptied, if the
-others have run 0.2.0 without it.
+foreign one is undetected at that node's first start after 0.1.0. The review also found that a node's own was refused if
+the others had run 0.2.0 without it. It was then declared lost, so it now quarantines its logs (`Upgrade` test).
 
 **Tests.** `ClusterHistory.DirectoryOfAnEarlierHistoryIsNamedAndHarmsNoOtherNode` and
 `DirectoryOfAnotherNodeOrClusterIsRefusedAndLeftUntouched`; `tests/regression/test_cluster_history.py`; the schedule

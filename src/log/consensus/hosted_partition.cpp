@@ -29,6 +29,9 @@ HostedPartition::HostedPartition(HostContext& host, PartitionId partition_id,
       file_(std::move(stored.file)),
       pinned_sequence_(stored.pinned_sequence) {
   if (stored.log) {
+    has_unfinished_creation_ =
+        stored.has_version_1_record && std::max({stored.log->log.get_last(), stored.log->committed,
+                                                 stored.log->lost_position}) == Position{};
     create_member(std::move(*stored.log));
   }
 }
@@ -72,7 +75,10 @@ void HostedPartition::set_log_id(LogId log_id, PartitionPhase phase) {
   }
 }
 
-void HostedPartition::create_empty_member() {
+void HostedPartition::create_empty_member(const std::vector<NodeId>& initial_node_ids) {
+  if (has_unfinished_creation_) {
+    create(initial_node_ids);
+  }
   if (std::ranges::count(desired_ids_, host_.node_id) > 0) {
     join_log(assigned_log_id_);
   }

@@ -41,7 +41,7 @@ class HostedPartition {
 
   void set_provider(StateMachineProvider& provider) { provider_ = &provider; }
   void set_log_id(LogId log_id, PartitionPhase phase);
-  void create_empty_member();
+  void create_empty_member(const std::vector<NodeId>& initial_node_ids);
   void create(const std::vector<NodeId>& initial_node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids);
   Result<LogIndex> propose(Bytes payload);
@@ -132,6 +132,8 @@ class HostedPartition {
   LogId assigned_log_id_;
   bool is_pending_ = false;
   bool is_established_ = false;
+  /// True if an earlier release left this member waiting for its first entry.
+  bool has_unfinished_creation_ = false;
   /// True if the member has data of a log other than the established one. It is out of service.
   bool has_log_conflict_ = false;
   std::optional<RaftMember> member_;

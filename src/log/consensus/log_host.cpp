@@ -86,8 +86,9 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     }
   }
 
-  void create_empty_member(PartitionId partition_id) override {
-    get_partition(partition_id).create_empty_member();
+  void create_empty_member(PartitionId partition_id,
+                           const std::vector<NodeId>& initial_node_ids) override {
+    get_partition(partition_id).create_empty_member(initial_node_ids);
   }
 
   void create_partition(PartitionId partition_id,

@@ -47,8 +47,10 @@ class LogHost : public HistoryStore {
   /// payloads, and is otherwise out of service. Call it for every partition of every map.
   virtual void set_log_id(PartitionId partition_id, LogId log_id, PartitionPhase phase) = 0;
   /// For a partition of which no running node has a log: makes a desired voter a member, which
-  /// reports that and accepts force_recovery(), but never starts the log by itself.
-  virtual void create_empty_member(PartitionId partition_id) = 0;
+  /// reports that and accepts force_recovery(), but never starts the log by itself. Only a creation
+  /// on `initial_node_ids` that an earlier release left unfinished continues.
+  virtual void create_empty_member(PartitionId partition_id,
+                                   const std::vector<NodeId>& initial_node_ids) = 0;
   /// Starts the log of `partition_id`. `initial_node_ids` must be the same on every node and in
   /// every call for one LogId. Idempotent and cheap: call it for every pending partition of a map.
   /// It has an effect only on an initial member that holds no state for the partition; all initial

@@ -155,7 +155,9 @@ Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions,
       visit_identity(batch.has_identity() ? &batch.identity() : nullptr);
     }
     for (pb::WalRecord& record : *batch.mutable_records()) {
-      replay_record(sequence, record, partitions[PartitionId{record.partition_id()}]);
+      StoredPartition& partition = partitions[PartitionId{record.partition_id()}];
+      replay_record(sequence, record, partition);
+      partition.has_version_1_record |= !batch.has_identity();
     }
   };
 }

@@ -31,6 +31,8 @@ struct StoredPartition {
   std::optional<uint64_t> pinned_sequence;
   /// True if the WAL continues a snapshot that the file lacks.
   bool has_lost_snapshot = false;
+  /// True if a WAL batch of format version 1 has a record of the partition.
+  bool has_version_1_record = false;
 };
 
 struct LogStore {

@@ -135,6 +135,16 @@ bool RaftMember::has_foreign_origin(NodeId sender_id, const pb::RaftMessage& mes
     return false;
   }
   const CrashVector crash_vector(message.crash_vector());
+  // A member that was declared lost quarantines its log, whatever its origin.
+  const bool is_sender_banned =
+      state_.crash_vector.get_incarnation(sender_id).loss_count > message.loss_count() &&
+      get_generation(Term{message.term()}) <= get_generation(state_.term);
+  const bool is_banned =
+      !recovery_.has_floor() && !is_identified(state_.context.get_history_id()) &&
+      crash_vector.get_incarnation(state_.node_id).loss_count > state_.incarnation.loss_count;
+  if (is_sender_banned || is_banned) {
+    return false;
+  }
   // Nothing shows the origin of a log of release 0.1.0, so each member may bring only one.
   return state_.crash_vector.has_disjoint_disks(crash_vector) ||
          (is_identified(state_.context.get_history_id()) &&

@@ -63,7 +63,7 @@ void LogSupervisor::on_map_changed() {
       if (phase == PartitionPhase::kPending) {
         log_host_.create_partition(partition_id, convert_node_ids(entry.initial_node_ids()));
       } else if (entry.has_no_log() && !cluster_.find_leader(partition_id)) {
-        log_host_.create_empty_member(partition_id);
+        log_host_.create_empty_member(partition_id, convert_node_ids(entry.initial_node_ids()));
       }
     }
   }
