@@ -3,7 +3,7 @@
 - **Found by** reading the code. Both showed in the tests below.
 - **Cause.** Only the creation of an arena checked the memory and the simulators' cores. The quota counts the arenas that a
   listing shows, and an unfinished import is in none, so one account could leave any number of them for a day.
-- **Fix.** A fork passes the same check as a creation, before its replay. An import never ticks, and passes the memory check.
+- **Fix.** Both pass the memory check before their replay. The cores are checked when a fork wakes.
   A partition's leader refuses an owner's ninth unfinished import and names the other eight. Resuming one is always allowed.
 - **Rejected.** Counting unfinished imports among the 200 arenas: an account at that limit could not have resumed one.
 - **Tests.** `Admission.ForksAndImportsAreRefusedWhileMemoryIsShort`, `UnfinishedImports.*`.

@@ -98,6 +98,8 @@ struct ProcessUsage {
   float throttled_core_count = 0;
   /// The used share of the control group's memory limit, or 0 without one.
   float memory_utilization = 0;
+  /// Equal for the processes of one host that have the same cores; 0 under a lower CPU quota.
+  uint64_t cpu_set_id = 0;
 };
 
 /// One event loop: everything that a core may use of the outside world. Production runs cores on

@@ -110,7 +110,16 @@ void ClusterClient::send_node_request(NodeId node_id, pb::NodeAction action,
 }
 
 void ClusterClient::confirm_controller(NodeRequestCallback callback) {
+  send_confirmation_query(/*collects_reports=*/false, std::move(callback));
+}
+
+void ClusterClient::collect_reports(NodeRequestCallback callback) {
+  send_confirmation_query(/*collects_reports=*/true, std::move(callback));
+}
+
+void ClusterClient::send_confirmation_query(bool collects_reports, NodeRequestCallback callback) {
   pb::ControllerMessage message;
+  message.mutable_partition_query()->set_collects_reports(collects_reports);
   message.mutable_partition_query()->set_request_id(++last_request_id_);
   send_controller_request(message, [callback = std::move(callback)](const Result<void>& result) {
     callback(!result && result.error().code == ErrorCode::kNotFound ? Result<void>() : result);
@@ -331,8 +340,9 @@ void ClusterClient::send_report(Instant now) {
     const std::chrono::duration<float> elapsed = now - last_usage_time_;
     const Duration loop_time =
         usage.thread_cpu_time - last_thread_cpu_time_.value_or(usage.thread_cpu_time);
-    main_loop_utilization_ += (loop_time / elapsed - main_loop_utilization_) *
-                              (elapsed / (elapsed + kUtilizationTimeConstant));
+    const float weight = elapsed / (elapsed + kUtilizationTimeConstant);
+    main_loop_utilization_ += (loop_time / elapsed - main_loop_utilization_) * weight;
+    mean_busy_core_count_ += (busy_core_count_ - mean_busy_core_count_) * weight;
     const Metrics& metrics = environment_.get_metrics();
     tick_lateness_.add_samples(get_tick_ages(metrics, description_.role()), now - last_usage_time_);
     sync_lateness_.add_samples(metrics.wal_sync, now - last_usage_time_);
@@ -345,6 +355,8 @@ void ClusterClient::send_report(Instant now) {
   *report.mutable_description() = description_;
   report.mutable_load()->set_core_count(usage.core_count);
   report.mutable_load()->set_busy_core_count(busy_core_count_);
+  report.mutable_load()->set_mean_busy_core_count(mean_busy_core_count_);
+  report.mutable_load()->set_cpu_set_id(usage.cpu_set_id);
   report.mutable_load()->set_main_loop_utilization(main_loop_utilization_);
   report.mutable_load()->set_throttled_core_count(usage.throttled_core_count);
   report.mutable_load()->set_memory_utilization(usage.memory_utilization);
@@ -356,6 +368,7 @@ void ClusterClient::send_report(Instant now) {
   report.mutable_load()->set_map_sequence(map_.sequence());
   report.mutable_load()->set_is_stopping(is_stopping_);
   report.mutable_load()->set_problem(find_problem());
+  add_impaired_links(*report.mutable_load());
   for (ClusterObserver* observer : observers_) {
     observer->add_load(report);
   }
@@ -373,6 +386,21 @@ void ClusterClient::send_report(Instant now) {
   load_ = report.load();
   if (controller_id) {
     network_.send(*controller_id, Channel::kController, message);
+  }
+}
+
+void ClusterClient::add_impaired_links(pb::NodeLoad& load) const {
+  for (const pb::NodeEntry& node : map_.nodes()) {
+    const NodeId node_id{node.description().node_id()};
+    if (!node.is_alive() || node_id == network_.get_node_id() ||
+        !needs_link(description_.role(), node.description().role())) {
+      continue;
+    }
+    if (!network_.is_responsive(node_id)) {
+      load.add_unlinked_node_ids(node_id.value);
+    } else if (network_.is_relayed(node_id)) {
+      load.add_relayed_node_ids(node_id.value);
+    }
   }
 }
 

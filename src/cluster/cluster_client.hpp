@@ -98,6 +98,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Succeeds once a majority has confirmed the controller's leader, whose earlier maps have then
   /// arrived. `callback` may run during the call.
   void confirm_controller(NodeRequestCallback callback);
+  /// As confirm_controller(). On success, every node that get_map() shows as alive and without a
+  /// problem has reported since this call.
+  void collect_reports(NodeRequestCallback callback);
   /// For a partition that get_map() lacks, which may be outdated. Calls `callback` with kNotFound
   /// and `not_found_message` only if the controller confirms that `partition_id` does not exist,
   /// and otherwise with kUnavailable. `callback` may run during the call.
@@ -132,7 +135,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   void leave_history();
   void send_message(NodeId node_id, pb::ClusterMessage message);
   void broadcast(pb::ClusterMessage message);
+  void send_confirmation_query(bool collects_reports, NodeRequestCallback callback);
   void send_report(Instant now);
+  void add_impaired_links(pb::NodeLoad& load) const;
   /// Returns what keeps a node of any role from being ready, or an empty string.
   [[nodiscard]] std::string find_problem() const;
   /// `message` must carry `last_request_id_`.
@@ -181,6 +186,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   Instant last_usage_time_;
   Duration last_cpu_time_;
   float busy_core_count_ = 0;
+  float mean_busy_core_count_ = 0;
   /// Empty before the first report, because the constructor may run on another thread.
   std::optional<Duration> last_thread_cpu_time_;
   float main_loop_utilization_ = 0;

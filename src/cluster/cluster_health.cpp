@@ -18,6 +18,35 @@ size_t count_possible_memberships(const pb::ClusterMap& map, uint32_t node_id) {
   });
 }
 
+bool has_direct_link(const pb::NodeEntry& node, const pb::NodeEntry& peer) {
+  const uint32_t peer_id = peer.description().node_id();
+  return std::ranges::count(node.load().unlinked_node_ids(), peer_id) == 0 &&
+         std::ranges::count(node.load().relayed_node_ids(), peer_id) == 0;
+}
+
+/// Returns true if `node` reaches `peer` even after any third node stops.
+bool has_redundant_link(const pb::ClusterMap& map, const pb::NodeEntry& node,
+                        const pb::NodeEntry& peer) {
+  const auto can_relay = [&](const pb::NodeEntry& relay) {
+    return relay.description().role() == pb::NODE_ROLE_SEQUENCER && relay.is_alive() &&
+           &relay != &node && &relay != &peer && has_direct_link(node, relay) &&
+           has_direct_link(peer, relay);
+  };
+  return has_direct_link(node, peer) ||
+         (std::ranges::count(node.load().relayed_node_ids(), peer.description().node_id()) > 0 &&
+          std::ranges::count_if(map.nodes(), can_relay) >= 2);
+}
+
+/// Returns a live node in service that `node` does not reach redundantly, or null.
+const pb::NodeEntry* find_cut_peer(const pb::ClusterMap& map, const pb::NodeEntry& node) {
+  const auto peer = std::ranges::find_if(map.nodes(), [&](const pb::NodeEntry& other) {
+    return other.is_alive() && !has_redundant_link(map, node, other) &&
+           (!other.is_drain_requested() ||
+            std::ranges::count(map.controller_node_ids(), other.description().node_id()) > 0);
+  });
+  return peer == map.nodes().end() ? nullptr : &*peer;
+}
+
 }  // namespace
 
 size_t count_nodes_in_service(const pb::ClusterMap& map, pb::NodeRole role, NodeId excluded_id) {
@@ -66,6 +95,16 @@ std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map) {
       problems.push_back(fmt::format("node_id={} is stopping", node_id));
     } else if (!node.load().problem().empty()) {
       problems.push_back(fmt::format("node_id={}: {}", node_id, node.load().problem()));
+    } else if (const pb::NodeEntry* peer = find_cut_peer(map, node)) {
+      problems.push_back(fmt::format("node_id={} has no direct link to node_id={}", node_id,
+                                     peer->description().node_id()));
+    }
+  }
+  for (const uint32_t node_id : map.controller_node_ids()) {
+    if (std::ranges::none_of(map.nodes(), [&](const pb::NodeEntry& node) {
+          return node.description().node_id() == node_id;
+        })) {
+      problems.push_back(fmt::format("node_id={} is down", node_id));
     }
   }
   for (const pb::PartitionEntry& partition : map.partitions()) {

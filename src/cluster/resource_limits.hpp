@@ -13,6 +13,10 @@ inline constexpr float kMemoryUtilizationMax = 0.85F;
   return static_cast<double>(load.core_count()) - load.throttled_core_count();
 }
 
+/// Fails with kOverloaded if half of the simulators or sequencers in service run on cores that the
+/// cluster's nodes together saturate. The load of other programs does not count.
+[[nodiscard]] Result<void> check_shared_core_capacity(const pb::ClusterMap& map);
+
 /// Fails with kOverloaded if half of the nodes in service of any role exceed kMemoryUtilizationMax.
 [[nodiscard]] Result<void> check_memory_capacity(const pb::ClusterMap& map);
 

@@ -40,6 +40,7 @@ Result<void> check_simulator_capacity(const pb::ClusterMap& map) {
                       "cores, and further ones start only below {:.0f}%",
                       used_core_count, core_count, 100 * kAdmissionUtilizationMax);
   }
+  TICKARENA_RETURN_IF_ERROR(check_shared_core_capacity(map));
   return check_memory_capacity(map);
 }
 

@@ -16,7 +16,7 @@ void add_replica_load(pb::NodeLoad& load, Duration tick_cost);
 [[nodiscard]] double get_replica_core_count(Duration tick_cost);
 
 /// Fails with kOverloaded if the simulators in service have no room for another awake arena, or
-/// check_memory_capacity() fails.
+/// check_shared_core_capacity() or check_memory_capacity() fails.
 [[nodiscard]] Result<void> check_simulator_capacity(const pb::ClusterMap& map);
 
 }  // namespace tickarena

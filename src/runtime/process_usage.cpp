@@ -7,11 +7,27 @@
 #include <algorithm>
 #include <cmath>
 #include <ctime>
+#include <fstream>
 #include <limits>
 
+#include "base/hash.hpp"
 #include "runtime/control_group.hpp"
 
 namespace tickarena {
+namespace {
+
+uint64_t hash_cpu_set(const cpu_set_t& cores) {
+  static const uint64_t kHostHash = [] {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    return boot_id.empty() ? 0 : hash_bytes(boot_id);
+  }();
+  return kHostHash == 0
+             ? 0
+             : hash_bytes({reinterpret_cast<const char*>(&cores), sizeof(cores)}, kHostHash);
+}
+
+}  // namespace
 
 ProcessUsage measure_process_usage() {
   static const ControlGroup kControlGroup("/proc/self/cgroup", "/sys/fs/cgroup");
@@ -32,7 +48,8 @@ ProcessUsage measure_process_usage() {
           std::min<rlim_t>(file_limit.rlim_cur, std::numeric_limits<int32_t>::max())),
       .thread_cpu_time = std::chrono::seconds(thread_time.tv_sec) + Duration(thread_time.tv_nsec),
       .throttled_core_count = static_cast<float>(std::ceil(core_count) - core_count),
-      .memory_utilization = static_cast<float>(kControlGroup.measure_memory_utilization())};
+      .memory_utilization = static_cast<float>(kControlGroup.measure_memory_utilization()),
+      .cpu_set_id = core_count < CPU_COUNT(&cores) ? 0 : hash_cpu_set(cores)};
 }
 
 void use_hard_open_file_limit() {

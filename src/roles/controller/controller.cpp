@@ -215,6 +215,8 @@ void Controller::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView m
     network_.reset_link(node_id);
   } else if (parsed.has_node_request()) {
     queue_request(node_id, parsed.node_request());
+  } else if (parsed.partition_query().collects_reports() && leadership_) {
+    queue_report_query(node_id, parsed.partition_query());
   } else if (parsed.has_partition_query()) {
     answer_partition_query(node_id, parsed.partition_query());
   } else if (parsed.has_report() && leadership_) {
@@ -238,6 +240,26 @@ void Controller::queue_request(NodeId gateway_id, const pb::NodeRequest& request
     leadership_->queued_requests.push_back(std::move(queued));
     schedule_update();
   }
+}
+
+void Controller::queue_report_query(NodeId gateway_id, const pb::PartitionQuery& query) {
+  std::deque<ReportQuery>& queries = leadership_->report_queries;
+  if (queries.size() >= kQueuedRequestCountMax) {
+    // Its gateway repeats it after a timeout.
+    queries.pop_front();
+  }
+  queries.push_back({gateway_id, query, leadership_->map_sequence + 1});
+  schedule_update();
+}
+
+bool Controller::has_complete_reports() const {
+  const std::deque<ReportQuery>& queries = leadership_->report_queries;
+  return !queries.empty() && std::ranges::all_of(leadership_->statuses, [&](const auto& entry) {
+    const pb::NodeLoad& load = entry.second.load;
+    return !entry.second.is_alive || !load.problem().empty() ||
+           (load.map_term() == leadership_->term.value &&
+            load.map_sequence() >= queries.front().map_sequence);
+  });
 }
 
 void Controller::answer_partition_query(NodeId node_id, const pb::PartitionQuery& query) {
@@ -298,6 +320,9 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
             .is_alive = true,
             .load = report.load()};
   leadership_->tracker.record_report(node_id, report);
+  if (has_complete_reports()) {
+    schedule_update();
+  }
   if (report.requested_partition_count() > leadership_->requested_partition_count) {
     leadership_->requested_partition_count = report.requested_partition_count();
     schedule_update();
@@ -350,6 +375,9 @@ Instant Controller::poll() {
     }
     ++leadership_->map_sequence;
     cluster_.publish_map(make_map());
+    for (auto& queries = leadership_->report_queries; has_complete_reports(); queries.pop_front()) {
+      answer_partition_query(queries.front().gateway_id, queries.front().query);
+    }
     if (!leadership_->has_unapplied_proposal) {
       if (const auto applied = std::exchange(leadership_->proposed_request, std::nullopt)) {
         send_response(*applied, {});
@@ -485,6 +513,8 @@ pb::ClusterMap Controller::make_map() const {
   map.set_term(leadership_->term.value);
   map.set_cluster_history_id(history_id_.value);
   map.set_sequence(leadership_->map_sequence);
+  map.set_requests_reports(!leadership_->report_queries.empty() &&
+                           leadership_->report_queries.back().map_sequence == map.sequence());
   for (const ControllerAddress& controller : cluster_.get_controllers()) {
     map.add_controller_node_ids(controller.node_id.value);
   }

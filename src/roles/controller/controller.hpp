@@ -51,6 +51,14 @@ class Controller final : private StateMachineProvider,
     pb::NodeRequest request;
   };
 
+  /// A PartitionQuery that waits for reports.
+  struct ReportQuery {
+    NodeId gateway_id;
+    pb::PartitionQuery query;
+    /// Of the first map after the query arrived.
+    uint64_t map_sequence = 0;
+  };
+
   /// What only the leader holds.
   struct Leadership {
     Term term;
@@ -67,6 +75,7 @@ class Controller final : private StateMachineProvider,
     /// Plans are made on applied state only, so one proposal is in flight at a time.
     bool has_unapplied_proposal = false;
     std::deque<QueuedRequest> queued_requests;
+    std::deque<ReportQuery> report_queries;
     /// Part of the last proposal. It is answered after the next map that shows its effect.
     std::optional<QueuedRequest> proposed_request;
     Instant next_update_time{};
@@ -88,6 +97,9 @@ class Controller final : private StateMachineProvider,
   Result<void> apply_update(ByteView bytes);
   void record_report(NodeId node_id, const pb::NodeReport& report);
   void queue_request(NodeId gateway_id, const pb::NodeRequest& request);
+  void queue_report_query(NodeId gateway_id, const pb::PartitionQuery& query);
+  /// Returns true if there is a ReportQuery, and the oldest one has all its reports.
+  [[nodiscard]] bool has_complete_reports() const;
   void answer_partition_query(NodeId node_id, const pb::PartitionQuery& query);
   /// Adds the first valid queued request to `update`, and refuses the invalid ones before it.
   void add_next_request(pb::ControllerUpdate& update);

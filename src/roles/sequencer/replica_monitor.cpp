@@ -71,7 +71,11 @@ bool ReplicaMonitor::has_replica(NodeId node_id, ReplicaId replica_id) const {
 
 bool ReplicaMonitor::is_under_replicated() const {
   const size_t count = std::ranges::count_if(replicas_, [&](const MonitoredReplica& replica) {
-    return !replica.predecessor_id && replica.has_caught_up &&
+    const HashVerifier::ReplicaReports& reports = *verifier_.find_replica(replica.replica_id);
+    return !replica.predecessor_id && replica.has_caught_up && !reports.diverged_tick &&
+           reports.reported_tick.value + kCaughtUpTickCount >=
+               verifier_.get_verified_tick().value &&
+           network_.is_responsive(replica.node_id) &&
            network_.get_incarnation(replica.node_id) == replica.incarnation;
   });
   return arena_.is_awake() && !arena_.is_suspended() && count < limits::kReplicaCount;

@@ -60,7 +60,8 @@ class ReplicaMonitor {
   [[nodiscard]] std::span<const MonitoredReplica> get_replicas() const { return replicas_; }
   /// Returns true if the committed set has `replica_id` on `node_id`.
   [[nodiscard]] bool has_replica(NodeId node_id, ReplicaId replica_id) const;
-  /// Returns true if the arena is awake and fewer than three linked replicas have caught up.
+  /// Returns true if the arena is awake and fewer than three responsive replicas are within
+  /// half a second of its verified tick.
   [[nodiscard]] bool is_under_replicated() const;
   /// Counts the replicas whose process is disconnected or has ended.
   [[nodiscard]] int count_lost_replicas() const;

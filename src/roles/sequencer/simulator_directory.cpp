@@ -8,6 +8,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "cluster/sequencer_load.hpp"
 #include "cluster/simulator_load.hpp"
 
 namespace tickarena {
@@ -56,7 +57,9 @@ void SimulatorDirectory::update() {
     }
   }
   simulators_ = std::move(simulators);
-  has_capacity_ = check_simulator_capacity(cluster_.get_map()).has_value();
+  const pb::NodeEntry* sequencer = cluster_.find_node(network_.get_node_id());
+  has_capacity_ = check_simulator_capacity(cluster_.get_map()) &&
+                  (sequencer == nullptr || check_sequencer_capacity(*sequencer));
 }
 
 std::vector<NodeId> SimulatorDirectory::get_node_ids() const {

@@ -35,6 +35,29 @@ TEST(Load, LateShareFollowsRecentSamplesAndDecaysWithoutAny) {
   EXPECT_LT(meter.get_late_share(), 0.01);
 }
 
+TEST(Load, NodesThatTogetherSaturateSharedCoresRefuseArenas) {
+  pb::ClusterMap map;
+  const auto add_node = [&](pb::NodeRole role, uint64_t cpu_set_id) {
+    pb::NodeLoad& load = add_loaded_node(map, role);
+    load.set_core_count(4);
+    load.set_cpu_set_id(cpu_set_id);
+    load.set_replica_core_count(0.9F);
+    load.set_busy_core_count(0.9F);
+    load.set_mean_busy_core_count(0.9F);
+  };
+  add_node(pb::NODE_ROLE_SEQUENCER, 1);
+  add_node(pb::NODE_ROLE_SIMULATOR, 1);
+  add_node(pb::NODE_ROLE_SIMULATOR, 1);
+  // Neither a gateway's replays nor another host count.
+  add_node(pb::NODE_ROLE_GATEWAY, 1);
+  add_node(pb::NODE_ROLE_ROUTER, 2);
+  EXPECT_TRUE(check_simulator_capacity(map));
+
+  add_node(pb::NODE_ROLE_ROUTER, 1);
+  EXPECT_FALSE(check_simulator_capacity(map));
+  EXPECT_THAT(find_load_warnings(map), ElementsAre(HasSubstr("cores that nodes [2, 3] run on")));
+}
+
 TEST(Load, FractionalCpuQuotaLowersTheCapacity) {
   pb::ClusterMap map;
   pb::NodeLoad& sequencer = add_loaded_node(map, pb::NODE_ROLE_SEQUENCER);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/simulator_load.hpp"
+#include "cluster/resource_limits.hpp"
 #include "roles/gateway/api/arena_quota.hpp"
 #include "roles/gateway/api/placement.hpp"
 #include "roles/gateway/jobs/arena_requester.hpp"
@@ -17,9 +17,9 @@ class ArenaCreator {
   void check_arena_quota(const CallPointer& call, const std::function<void()>& on_passed) {
     quota_.check_quota(call, on_passed);
   }
-  /// Fails with kOverloaded if the cluster lacks the cores or memory for a new arena.
+  /// Fails with kOverloaded if the cluster lacks the memory for a new arena.
   [[nodiscard]] Result<void> check_capacity() const {
-    return check_simulator_capacity(cluster_.get_map());
+    return check_memory_capacity(cluster_.get_map());
   }
   /// Returns the partition for a new arena.
   Result<PartitionId> select_partition();

@@ -20,6 +20,8 @@ class ControllerRequester final : private ClusterObserver, private Poller {
   void send_node_request(NodeId node_id, pb::NodeAction action, Callback callback);
   /// On success, the cluster map has every revocation that was answered before this call.
   void confirm_map(Callback callback);
+  /// See ClusterClient.
+  void collect_reports(Callback callback);
 
  private:
   struct Pending {

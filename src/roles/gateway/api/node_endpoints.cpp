@@ -29,7 +29,18 @@ Result<void> NodeEndpoints::inspect_cluster(const CallPointer& call) {
 }
 
 Result<void> NodeEndpoints::inspect_redundancy(const CallPointer& call) {
-  call->respond(api::make_redundancy_response(find_cluster_problems(cluster_)));
+  if (const auto problems = find_cluster_problems(cluster_); !problems.empty()) {
+    call->respond(api::make_redundancy_response(problems));
+    return {};
+  }
+  // The map shows a node that failed silently as alive until its reports time out.
+  controller_.collect_reports([this, call](const Result<void>& collected) {
+    std::vector<std::string> problems = find_cluster_problems(cluster_);
+    if (!collected && problems.empty()) {
+      problems.emplace_back("the controller has not confirmed that all nodes respond");
+    }
+    call->respond(api::make_redundancy_response(problems));
+  });
   return {};
 }
 

@@ -143,6 +143,26 @@ TEST_F(Placement, BeyondCapacityAStoredArenaWaitsAndRunningOnesContinue) {
   wait_until([&] { return get_status().state() == pb::ARENA_STATE_LIVE; });
 }
 
+TEST_F(Placement, SaturatedLeaderWakesNoArenaForAnEarlierToken) {
+  struct LoadInjector : ClusterObserver {
+    void add_load(pb::NodeReport& report) override {
+      report.mutable_load()->set_main_loop_utilization(utilization);
+    }
+    float utilization = 0.9F;
+  };
+  start_cluster(3);
+  const NodeId leader_id = wait_for_leader();
+  auto& injector = get_machine(leader_id).emplace<LoadInjector>();
+  clusters.at(leader_id)->add_observer(injector);
+  simulation.run_for(2s);
+  get_gateway().set_watched(leader_id, arena_id, true);
+  simulation.run_for(2s);
+  EXPECT_EQ(get_status().state(), pb::ARENA_STATE_OVERLOADED);
+  EXPECT_THAT(get_status().replicas(), IsEmpty());
+  injector.utilization = 0;
+  wait_until([&] { return get_status().state() == pb::ARENA_STATE_LIVE; });
+}
+
 TEST_F(Placement, LeaderThatReachesOneSimulatorHandsOver) {
   start_cluster(3);
   open_session({});
