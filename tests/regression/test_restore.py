@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import unittest
 
 from backup_fixture import BackupClusterTest
 from client import messages
@@ -227,3 +228,12 @@ class RestoreTest(BackupClusterTest):
         session = await self.connect(self.cluster.gateways[0], "/v1/commands")
         await session.send(messages.encode_open_epoch(1, 2, 0, token))
         self.assertEqual((await asyncio.wait_for(session.recv(), TIMEOUT_S))[0], EPOCH_ENDED)
+
+    @unittest.expectedFailure
+    async def test_first_merged_backup_of_format_1_does_not_take_the_clusters_own_ids(self):
+        """Format 1 does not record which cluster it is from."""
+        directory = self.extract_first_release("other_cluster")
+        arena_id = int(next(directory.glob("arenas/*")).name.split("-")[0])
+        own_token = self.cluster.sign_token(role="teacher", sub="ada", arena=arena_id)
+        await self.check_command("restore", directory, "--merge")
+        self.assertEqual(await self.get_error(own_token, "POST", "/v1/join"), "not_found")
