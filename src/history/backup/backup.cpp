@@ -156,7 +156,7 @@ Result<size_t> retire_entries(const BackupDirectory& directory, const Names& del
   for (const std::string& entry : deleted_entries) {
     retired = retired.and_then([&] { return directory.retire_entry(entry); });
   }
-  const Result<size_t> pruned_count = directory.prune_retired_entries(retention);
+  Result<size_t> pruned_count = directory.prune_retired_entries(retention);
   return retired.and_then([&] { return pruned_count; });
 }
 
