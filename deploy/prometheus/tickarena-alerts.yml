@@ -27,7 +27,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "No gateway answers scrapes, so nobody can join or send commands"
+          summary: "No gateway answers scrapes, so nobody can join or use the HTTP API"
       - alert: TickarenaNoRouter
         expr: absent(tickarena_node_id{role="router"})
         for: 15s
