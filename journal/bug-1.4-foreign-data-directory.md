@@ -7,12 +7,13 @@ aborted, or took the foreign log.
 
 **Cause.** Nothing on disk or in a log message named its history, and two histories use the same terms and indexes.
 
-**Fix.** Every WAL batch and partition file names the cluster id, the node id and a random history id. A wrong cluster
-or node id stops the start. Nodes of different histories answer each other's recovery as empty disks, so the others
+**Fix.** Every WAL batch and partition file names the node id and a random history id. A wrong node id stops the start. Nodes of different histories answer each other's recovery as empty disks, so the others
 still recover after a power loss.
 
 **First attempt.** An empty directory adopted the history of the first peer that it heard, which could be the foreign
 one. It now waits for a peer that has recovered.
+
+A wrong `cluster.id` first stopped the start too. After a power loss the other two then paused, for lack of its answer.
 
 **Review.** An independent review of the change found two more faults. An empty node that copied logs of an earlier release and
 won the election drew an id that those logs could not adopt; it now counts as holding them (`HistoryGuard` test). And a
@@ -23,8 +24,8 @@ foreign one is undetected at that node's first start after 0.1.0. The review als
 the others had run 0.2.0 without it. It was then declared lost, so it now quarantines its logs (`Upgrade` test).
 
 **Tests.** `ClusterHistory.DirectoryOfAnEarlierHistoryIsNamedAndHarmsNoOtherNode` and
-`DirectoryOfAnotherNodeOrClusterIsRefusedAndLeftUntouched`; `tests/regression/test_cluster_history.py`; the schedule
+`DirectoryOfAnotherNodeIsRefusedAndLeftUntouched`; `tests/regression/test_cluster_history.py`; the schedule
 `foreign_disk`.
 
-**Cost.** Version 2 of the WAL, partition files and log batches. `cluster.id` and `node.id` can no longer be changed on
+**Cost.** Version 2 of the WAL, partition files and log batches. `node.id` can no longer be changed on
 existing data.

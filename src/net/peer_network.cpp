@@ -621,11 +621,6 @@ void PeerNetwork::restrict_link(NodeId node_id) {
   }
 }
 
-std::string PeerNetwork::get_cluster_id() const {
-  const std::string& qualified_id = implementation_->get_identity().cluster_id;
-  return qualified_id.substr(0, qualified_id.find('\0'));
-}
-
 NodeId PeerNetwork::get_node_id() const {
   return implementation_->get_identity().node_id;
 }

@@ -99,7 +99,6 @@ class PeerNetwork {
 
   [[nodiscard]] NodeId get_node_id() const;
   /// Without the instance id of ClusterConfig::get_qualified_id().
-  [[nodiscard]] std::string get_cluster_id() const;
   [[nodiscard]] bool is_connected(NodeId node_id) const;
   /// Returns true if `node_id` is connected through a relay.
   [[nodiscard]] bool is_relayed(NodeId node_id) const;

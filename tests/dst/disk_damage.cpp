@@ -18,7 +18,7 @@ std::optional<Bytes> read_file(const SimulatedNode& node, const std::string& pat
 DiskImage make_foreign_image(const SimulatedNode& node, Random& random) {
   pb::WalBatch batch;
   const ClusterHistoryId history_id{2 * (1 + random.draw_below(1000))};
-  raft::encode(raft::StoreIdentity{node.config.cluster.id, node.config.node_id, history_id, {9}},
+  raft::encode(raft::StoreIdentity{node.config.node_id, history_id, {9}},
                *batch.mutable_identity());
   const auto partitions = raft::read_stored_partitions(node.machine->get_disk());
   for (const auto& [partition_id, partition] : partitions.value()) {

@@ -502,8 +502,7 @@ Result<std::unique_ptr<LogHost>> LogHost::open(Environment& environment, PeerNet
         "which must be positive",
         to_milliseconds(options.failure_timeout), to_milliseconds(options.heartbeat_interval));
   }
-  auto store =
-      raft::open_log_store(environment, options, {network.get_cluster_id(), network.get_node_id()});
+  auto store = raft::open_log_store(environment, options, {network.get_node_id()});
   TICKARENA_RETURN_IF_ERROR(store);
   return std::make_unique<WalLogHost>(environment, network, options, std::move(*store));
 }

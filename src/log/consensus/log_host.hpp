@@ -25,7 +25,7 @@ class LogHost : public HistoryStore {
 
   /// Reads the WAL and the snapshots in the directory "log", blocking. Damaged data is not an
   /// error, because peers repair it; an unknown format version, an unusable directory or that of
-  /// another node or cluster is.
+  /// another node is.
   static Result<std::unique_ptr<LogHost>> open(Environment& environment, PeerNetwork& network,
                                                const LogOptions& options = {});
 

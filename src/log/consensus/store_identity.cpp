@@ -3,18 +3,17 @@
 namespace tickarena::raft {
 
 void encode(const StoreIdentity& identity, pb::StoreIdentity& message) {
-  message.set_cluster_id(identity.cluster_id);
   message.set_node_id(identity.node_id.value);
   message.set_cluster_history_id(identity.history_id.value);
   message.set_last_partition_id(identity.last_partition_id.value);
 }
 
 Result<void> merge_identity(const pb::StoreIdentity& stored, StoreIdentity& identity) {
-  if (stored.cluster_id() != identity.cluster_id || stored.node_id() != identity.node_id.value) {
+  if (stored.node_id() != identity.node_id.value) {
     return make_error(ErrorCode::kConflict,
-                      "node.data_directory belongs to node.id={} of cluster.id={}, not to "
-                      "node.id={} of cluster.id={}; use this node's own directory or an empty one",
-                      stored.node_id(), stored.cluster_id(), identity.node_id, identity.cluster_id);
+                      "node.data_directory belongs to node.id={}, not to node.id={}; use this "
+                      "node's own directory or an empty one",
+                      stored.node_id(), identity.node_id);
   }
   const ClusterHistoryId history_id{stored.cluster_history_id()};
   if (!are_histories_compatible(history_id, identity.history_id)) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string>
-
 #include "base/cluster_history.hpp"
 #include "base/error.hpp"
 #include "proto/consensus.pb.h"
@@ -10,7 +8,6 @@ namespace tickarena::raft {
 
 /// The owner of a data directory. Every WAL batch and partition file repeats it.
 struct StoreIdentity {
-  std::string cluster_id;
   NodeId node_id;
   ClusterHistoryId history_id;
   /// The highest id of a partition that is known to have been established.

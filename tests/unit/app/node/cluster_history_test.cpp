@@ -161,12 +161,12 @@ TEST_F(ClusterHistory, DirectoryOfAnEarlierHistoryIsNamedAndHarmsNoOtherNode) {
   expect_arenas(arena_ids);
 }
 
-TEST_F(ClusterHistory, DirectoryOfAnotherNodeOrClusterIsRefusedAndLeftUntouched) {
+TEST_F(ClusterHistory, DirectoryOfAnotherNodeIsRefusedAndLeftUntouched) {
   stop_nodes(controllers);
   const DiskImage image = controllers[0]->machine->get_disk().copy_image();
   controllers[1]->machine->get_disk().restore_image(image);
-  controllers[0]->config.cluster.id = "another";
-  for (const SimulatedNode* node : {controllers[0], controllers[1]}) {
+  controllers[2]->machine->get_disk().restore_image(image);
+  for (const SimulatedNode* node : {controllers[1], controllers[2]}) {
     auto started =
         Node::start(node->machine->start_process(), node->config, make_shape().resources);
     if (started) {
@@ -174,8 +174,7 @@ TEST_F(ClusterHistory, DirectoryOfAnotherNodeOrClusterIsRefusedAndLeftUntouched)
     }
     ASSERT_FALSE(started);
     node->machine->kill_process();
-    EXPECT_THAT(started.error().message,
-                HasSubstr("belongs to node.id=1 of cluster.id=simulation"));
+    EXPECT_THAT(started.error().message, HasSubstr("belongs to node.id=1,"));
     EXPECT_TRUE(node->machine->get_disk().copy_image() == image);
   }
 }
