@@ -331,12 +331,8 @@ class MechanismIntegrator {
       if (row.source.kind != RowKind::kRigid && row.source.kind != RowKind::kSpring) {
         continue;
       }
-      const Vector2 direction = row.source.constraint.direction;
-      const Int128 product = Int128{std::abs(view_.equations[index].impulse)} *
-                             (std::abs(direction.x) + std::abs(direction.y)) *
-                             estimate_curvature(state_, state_.joints[row.constraint_index]);
-      if (product >> (kPreciseShift + 2 * kFixedFractionBits + halving_count_) >
-          Int128{kPhaseSquareMax} * kSubstepsPerSecond) {
+      if (is_tension_excessive(state_, row.constraint_index, row.source.constraint,
+                               std::abs(view_.equations[index].impulse) >> halving_count_)) {
         return true;
       }
     }
@@ -481,6 +477,15 @@ class MechanismIntegrator {
 };
 
 }  // namespace
+
+bool is_tension_excessive(const State& state, uint32_t joint_index, const ConstraintRow& row,
+                          Precise impulse) {
+  const Int128 product = Int128{std::abs(impulse)} *
+                         (std::abs(row.direction.x) + std::abs(row.direction.y)) *
+                         estimate_curvature(state, state.joints[joint_index]);
+  return product >> (kPreciseShift + 2 * kFixedFractionBits) >
+         Int128{kPhaseSquareMax} * kSubstepsPerSecond;
+}
 
 bool integrate_mechanism(State& state, Workspace& workspace, const MechanismView& view, int substep,
                          int& halving_count, int64_t& budget) {

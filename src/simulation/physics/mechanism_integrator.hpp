@@ -53,6 +53,11 @@ struct MechanismView {
   std::span<DirectRow> equations;
 };
 
+/// Returns true if `impulse` per substep on a `row` of the joint could make one of its bodies
+/// vibrate faster than a substep can follow accurately.
+[[nodiscard]] bool is_tension_excessive(const State& state, uint32_t joint_index,
+                                        const ConstraintRow& row, Precise impulse);
+
 /// Moves a mechanism through `substep`, which it halves at least `halving_count` times; see
 /// MechanismSolver. Updates that count and `budget`. Returns false, with the bodies where the
 /// kernels put them, if the mechanism jams or the budget runs out.

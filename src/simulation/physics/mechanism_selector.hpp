@@ -35,6 +35,8 @@ class MechanismSelector {
 
   /// Returns the constraints in ascending order. Valid until the next call.
   std::span<const Constraint> select_constraints(const State& state, Workspace& workspace);
+  /// `root` is that of an island with a joint in Workspace::partition, as the last call left it.
+  [[nodiscard]] bool has_loop(uint32_t root) const { return islands_[root].has_loop; }
 
  private:
   /// Stored at the index of the island's root.

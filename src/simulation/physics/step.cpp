@@ -92,6 +92,7 @@ void solve_constraints(State& state, Workspace& workspace) {
   MechanismSolver& mechanisms = workspace.mechanism_solver;
   mechanisms.begin_step();
   mechanisms.prepare_mechanisms(state, workspace);
+  workspace.joint_block_solver.select_joints(state, workspace);
   prepare_contacts(state, workspace);
   workspace.has_impacts |= mechanisms.has_mechanisms();
   workspace.contact_refresher.begin_step();
@@ -107,9 +108,11 @@ void solve_constraints(State& state, Workspace& workspace) {
     release_contacts(workspace, substep);
     apply_impacts(state, workspace, substep);
     solve_joints(workspace, SolverPass::kPush);
+    workspace.joint_block_solver.solve_block(state, workspace, /*corrects_errors=*/true);
     solve_contacts(state, workspace, SolverPass::kPush);
     move_bodies(state, workspace, substep);
     solve_joints(workspace, SolverPass::kRelax);
+    workspace.joint_block_solver.solve_block(state, workspace, /*corrects_errors=*/false);
     solve_contacts(state, workspace,
                    substep == kSubstepCount - 1 ? SolverPass::kFinalRelax : SolverPass::kRelax);
     if (mechanisms.has_mechanisms()) {

@@ -10,6 +10,7 @@
 #include "simulation/physics/contact_graph.hpp"
 #include "simulation/physics/contact_refresher.hpp"
 #include "simulation/physics/impact_solver.hpp"
+#include "simulation/physics/joint_block_solver.hpp"
 #include "simulation/physics/joint_graph.hpp"
 #include "simulation/physics/mechanism_selector.hpp"
 #include "simulation/physics/mechanism_solver.hpp"
@@ -54,6 +55,7 @@ struct Workspace {
   ContactRefresher contact_refresher;
   MechanismSelector mechanism_selector;
   MechanismSolver mechanism_solver;
+  JointBlockSolver joint_block_solver;
   DirectSolver direct_solver;
   BodyPartition partition;
   /// By the root in `partition`, for put_islands_to_sleep().

@@ -186,6 +186,61 @@ TEST(MechanismProperty, WeldedCantileverStaysStraight) {
   });
 }
 
+TEST(MechanismProperty, WeldedCantileverCarriesManyBodies) {
+  run_trials(12, [](Trial& trial) {
+    const int link_count = 4 + trial.draw_index("extra_link_count", 7);
+    const Fixed density = to_fixed(trial.draw_magnitude("density", 1, 50));
+    TestWorld world(kSideView);
+    const BodyIndex tip = add_chain(world, JointType::kWeld, link_count, 0.75, 0.25);
+    for (int index = 0; index < 5 * link_count; ++index) {
+      world.add_body({.shape = make_test_shape(index % 4, 0.051, 1),
+                      .position = to_fixed(0.075 + 0.15 * index, 0.301),
+                      .density = density});
+    }
+    double sag = 0;
+    for (int step = 0; step < 180; ++step) {
+      world.engine.step();
+      sag = std::max(sag, std::abs(world.get_sample(tip).y));
+    }
+    trial.expect_below("sag", sag, 0.005);
+  });
+}
+
+TEST(MechanismProperty, ChainThatFallsIntoAPileGainsNoEnergy) {
+  run_trials(6, [](Trial& trial) {
+    const int link_count = 5 + trial.draw_index("extra_link_count", 25);
+    const Fixed density = trial.draw_density();
+    TestWorld world(kSideView);
+    const BodyIndex tip = add_chain(world, JointType::kRevolute, link_count, 0.4, 0.05);
+    for (int index = 0; index < 6 * link_count; ++index) {
+      const int column = index / 3;
+      world.add_body({.shape = make_ball(0.1),
+                      .position = to_fixed(0.2 * column, 0.15 + 0.2 * (index % 3)),
+                      .density = density});
+    }
+    const BodyIndex floor = world.add_wall(make_crate(100, 0.5), 0, -2.5);
+    const auto compute_mean_height = [&] {
+      double energy = 0;
+      double mass = 0;
+      for (BodyIndex index = 1; index < floor; ++index) {
+        const Sample sample = world.get_sample(index);
+        mass += get_mass(world, index);
+        energy += get_mass(world, index) *
+                  (kGravity * sample.y +
+                   compute_kinetic_energy(sample, index <= tip ? 0.0425 / 3 : 0.005));
+      }
+      return energy / mass / kGravity;
+    };
+    const double initial_height = compute_mean_height();
+    double gain = 0;
+    for (int step = 0; step < 240; ++step) {
+      world.engine.step();
+      gain = std::max(gain, compute_mean_height() - initial_height);
+    }
+    trial.expect_below("height_gain", gain, 0.005);
+  });
+}
+
 TEST(MechanismProperty, SwingingChainKeepsItsJointsClosed) {
   run_trials(8, [](Trial& trial) {
     const int link_count = 10 + trial.draw_index("extra_link_count", 31);
@@ -318,12 +373,9 @@ TEST(KnownError, VeryUnevenDoublePendulumLosesEnergy) {
   expect_known_error(loss, 0.02);
 }
 
-TEST(KnownError, WeldedBeamSagsUnderManyBodies) {
+TEST(KnownError, BeamOfTwoHundredWeldsSags) {
   TestWorld world(kSideView);
-  const BodyIndex tip = add_chain(world, JointType::kWeld, 10, 0.5, 0.25);
-  for (int index = 0; index < 30; ++index) {
-    world.add_body({.shape = make_ball(0.05), .position = to_fixed(0.1 + 0.15 * index, 0.3)});
-  }
+  const BodyIndex tip = add_chain(world, JointType::kWeld, 200, 0.2, 0.25);
   world.run_for(1);
   expect_known_error(-world.get_sample(tip).y, 0.005);
 }

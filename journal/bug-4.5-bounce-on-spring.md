@@ -1,0 +1,16 @@
+# A bounce on a sprung platform added energy
+
+**Found by.** An independent test of the world, on a real cluster.
+
+**How it showed.** A ball dropped from 1 m reached 3 m.
+
+**Cause.** Probably two things, which I did not separate: the velocity of a sprung body was half a substep ahead of its
+position, and an impact displaced it within the substep.
+
+**Fix.** Springs are integrated with velocity and position at one time, and a sprung body bounces at the start of the
+substep.
+
+**Test.** `MechanismProperty.BounceOnASprungPlatformAddsNoEnergy` and `PendulumKeepsItsEnergyOverManyBouncesOffAWall`.
+
+**Cost.** Engine version 3. Any jointed body bounces up to 1/240 s early: 6 cm of position at 10 m/s in
+`KnownError.JointedBodyBouncesEarly`.
