@@ -23,4 +23,7 @@ its eight trials reaches 3.1 mm, so it is 5 mm.
 ratios of 50 to 100 a double pendulum loses up to 13% in that test (20% in the worst of 360 trials), and a beam of 200
 welds sags.
 
-**Cost.** COST
+**Cost.** For all of engine version 3, `tickarena-bench physics` took 13% more CPU time than version 2 on `field`, 3%
+more on `scrum` and 29% more on `pile`. That is one run each, with both builds sharing a core of a busy machine. Small
+worlds with joints or few contacts pay more: 200 seeds of the cluster simulation took 220 instead of 88 s of CPU time,
+with other changes in between. I did not measure `hot_arena`.
