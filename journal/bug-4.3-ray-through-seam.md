@@ -9,6 +9,9 @@
 **Fix.** A ray also tests each shape widened by 0.05 mm, or by 12.5 mm for the center of a body. The struck ball now
 also gets a contact with the wall (bug 4.9).
 
+**Failed attempts.** At first a ray that ended just before a surface hit the widened shape, so a reading depended on the
+ray's length. `RoverSensor.MatchesTheEngineOfARebuiltReplica` showed that.
+
 **Test.** `ImpactSequenceProperty.RayAlongASeamHitsTheWall` and `StruckBallReboundsFromASeam`.
 
 **Cost.** Engine version 3.

@@ -39,7 +39,7 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0x283c0d8e83748609, {1, 2}},
     PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0xc597f7d23275db3d, {3, 3}},
     PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0x9ca7eff025b16a5c, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0xb2bbc3174f3e1ef6, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0xc9b2bd7e8526eee6, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 20, 100, 120, 0x55446cd2c18fc225, {3, 3}},
     PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0x109fe9debc09dc98, {3, 3}},
     PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0x1ddecdcca1b525a6, {3, 3}},

@@ -69,12 +69,17 @@ std::optional<Intersection> intersect_edges(const Ray& ray, const Polygon& polyg
 }
 
 std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& polygon) {
-  const std::optional<Intersection> exact = intersect_edges(ray, polygon, 0);
-  const std::optional<Intersection> grazing = intersect_edges(ray, polygon, ray.margin);
-  if (!grazing || (exact && exact->normal == grazing->normal)) {
-    return exact;
+  if (ray.margin == 0) {
+    return intersect_edges(ray, polygon, 0);
   }
-  return Intersection{std::min(grazing->distance + ray.margin, ray.length), grazing->normal};
+  // The distance of a hit must not depend on the ray's length.
+  const Ray long_ray{ray.origin, ray.direction, kRayLengthMax};
+  std::optional<Intersection> hit = intersect_edges(long_ray, polygon, 0);
+  if (const auto grazing = intersect_edges(long_ray, polygon, ray.margin);
+      grazing && (!hit || hit->normal != grazing->normal)) {
+    hit = {grazing->distance + ray.margin, grazing->normal};
+  }
+  return hit && hit->distance <= ray.length ? hit : std::nullopt;
 }
 
 std::optional<Intersection> intersect_body(const State& state, BodyIndex index, const Ray& ray) {

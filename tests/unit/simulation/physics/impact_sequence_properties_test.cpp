@@ -43,6 +43,13 @@ TEST(ImpactSequenceProperty, RayAlongASeamHitsTheWall) {
   });
 }
 
+TEST(ImpactSequenceProperty, RayThatEndsJustBeforeAWallMissesIt) {
+  TestWorld world(kEmptySpace);
+  world.add_wall(make_crate(1, 1), 3, 0);
+  EXPECT_FALSE(world.engine.cast_ray({}, 0, to_fixed(1.99999)));
+  EXPECT_EQ(world.engine.cast_ray({}, 0, to_fixed(2.00001)).value().distance, to_fixed(2));
+}
+
 TEST(ImpactSequenceProperty, StruckBallReboundsFromASeam) {
   run_trials(100, [](Trial& trial) {
     const Incline frame = draw_frame(trial);
