@@ -237,3 +237,9 @@ class RestoreTest(BackupClusterTest):
         own_token = self.cluster.sign_token(role="teacher", sub="ada", arena=arena_id)
         await self.check_command("restore", directory, "--merge")
         self.assertEqual(await self.get_error(own_token, "POST", "/v1/join"), "not_found")
+
+    @unittest.expectedFailure
+    async def test_partial_copy_of_format_1_is_reported(self):
+        directory = self.extract_first_release("release")
+        shutil.rmtree(next(directory.glob("arenas/*")))
+        await self.get_failure("restore", directory)
