@@ -79,6 +79,50 @@ testPrograms(
 );
 
 testPrograms(
+  "the end of a forked process delivers the last command of its last thread",
+  {
+    Python: `import multiprocessing
+def spawn_after_main_thread(arena):
+    threading.main_thread().join()
+    arena.wait_for_tick(10)
+    arena.spawn_body("circle", 1, 2, radius=0.2)
+def run_controller():
+    threading.Thread(target=spawn_after_main_thread, args=[join()]).start()
+inherited_arena = join()
+multiprocessing.get_context("fork").Process(target=run_controller).start()`,
+  },
+  expectSpawnedBody,
+);
+
+for (const expression of ["arena.get_bodies()[0].id", "arena.drive(0, 0).result().status"]) {
+  testPrograms(
+    `close() delivers a command from a signal handler that interrupts ${expression}`,
+    {
+      Python: `import signal
+from tickarena._core import _FUNCTIONS
+arena = join()
+def handle_signal(*_):
+    future = arena.spawn_body("circle", 1, 2, radius=0.2)
+    arena.close()
+    assert future.result(0).status in ("saved", "applied")
+def call_and_interrupt(function, *values):
+    result = function(*values)
+    _FUNCTIONS.update(original_functions)
+    signal.raise_signal(signal.SIGINT)
+    return result
+signal.signal(signal.SIGINT, handle_signal)
+expected_values = [arena.get_bodies()[0].id, "saved", "unresolved"]
+original_functions = dict(_FUNCTIONS)
+for name in "get_bodies", "submit_command":
+    _FUNCTIONS[name] = functools.partial(call_and_interrupt, _FUNCTIONS[name])
+assert ${expression} in expected_values
+assert arena.status == "closed"`,
+    },
+    expectSpawnedBody,
+  );
+}
+
+testPrograms(
   "a command may outlive its asyncio event loop",
   {
     Python: `

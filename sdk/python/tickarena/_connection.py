@@ -2,16 +2,19 @@
 
 import asyncio
 import atexit
+import contextlib
 import json
+import multiprocessing
+import os
 import secrets
 import socket as socket_module
 import threading
 import time
 import weakref
 from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 from ._core import Core
@@ -25,6 +28,7 @@ _CLOSE_TIMEOUT_S = 5
 _POLL_INTERVAL_MAX_MS = 1000.0
 # A larger gain of the wall clock on the monotonic clock means that the machine slept.
 _CLOCK_JUMP_MIN_S = 0.05
+_EXIT_THREAD_NAME = "tickarena-exit"
 
 
 def _get_credentials(join: dict[str, Any]) -> list[bytes]:
@@ -40,7 +44,8 @@ class _EventLoop(asyncio.SelectorEventLoop):
 class Connection:
     """Runs on its own thread, so that the view advances while a controller computes.
 
-    The public methods are thread-safe.
+    The public methods are thread-safe. A signal handler may interrupt any of them and close the
+    connection, whose thread then runs although the interrupted method holds the lock.
     """
 
     def __init__(self, base_url: str, join: dict[str, Any]) -> None:
@@ -52,6 +57,8 @@ class Connection:
         self.socket_error: TickarenaError | None = None
         self._identity_link = Link(base_url, join["token"], join["arena_id"])
         self._lock = threading.RLock()
+        self._stop_condition = threading.Condition(self._lock)
+        self._is_stopped = False
         token, urls = _get_credentials(join)
         sends_commands = join["role"] != "spectator"
         self._core = Core("create_client", token, sends_commands, urls, secrets.randbits(64))
@@ -70,13 +77,18 @@ class Connection:
         self._thread = threading.Thread(target=self._run_thread, name="tickarena", daemon=True)
         self._thread.start()
         _connections.add(self)
+        if multiprocessing.parent_process():
+            _start_exit_thread(os.getpid())
 
     def get_status(self) -> str:
         with self._lock:
             if self._closure:
                 return "closed"
-            status = self._core.call_for_bytes("get_status", self._get_time_ms()).decode()
+            status = self._core.run_query("get_status", self._get_time_ms()).decode()
             return "closed" if status == "failed" else status
+
+    def is_running(self) -> bool:
+        return self._thread.is_alive()
 
     def get_identity_link(self) -> Link:
         return self._identity_link
@@ -93,7 +105,9 @@ class Connection:
             else:
                 number = self._core.call("submit_command", self._get_time_ms(), text.encode(), tick)
                 self._commands[int(number)] = future
-                self._loop.call_soon_threadsafe(self._dispatch_events)
+                self._schedule_callback(self._dispatch_events)
+                if self._is_stopped:
+                    self._resolve_remaining_commands()
         return future
 
     def set_sensors(self, angles: Sequence[float] | None, range_max: float = 0) -> None:
@@ -106,16 +120,15 @@ class Connection:
                 self._core.call_or_raise("enable_sensors", range_max, data, len(data))
             self.has_sensors = angles is not None
             if not self._closure:
-                self._loop.call_soon_threadsafe(self._dispatch_events)
+                self._schedule_callback(self._dispatch_events)
 
     def wait_for_tick(self, tick_count: int) -> "Future[TickInfo]":
         future: Future[TickInfo] = create_future()
         with self._lock:
+            target_tick = self.tick_info.tick + tick_count if self.tick_info.view_hash else 0
+            self._tick_waiters.append((target_tick, future))
             if self._closure:
-                future.set_exception(self._closure)
-            else:
-                target_tick = self.tick_info.tick + tick_count if self.tick_info.view_hash else 0
-                self._tick_waiters.append((target_tick, future))
+                self._fail_tick_waiters()
         return future
 
     def wait_for_session(self, timeout_s: float) -> None:
@@ -131,15 +144,25 @@ class Connection:
             if self._closure:
                 return
             self._closure = error or TickarenaError("unavailable", "the client is closed")
-            for _, future in self._tick_waiters:
-                future.set_exception(self._closure)
-            self._tick_waiters = []
+            self._fail_tick_waiters()
             self._session_event.set()
-            self._loop.call_soon_threadsafe(self._start_closing)
+            self._schedule_callback(self._start_closing)
 
     def wait_until_closed(self) -> None:
-        self._thread.join(2 * _CLOSE_TIMEOUT_S)
+        # Unlike Thread.join(), this releases the lock of a method that a signal interrupted.
+        with self._lock:
+            if self.is_running():
+                self._stop_condition.wait_for(lambda: self._is_stopped, 2 * _CLOSE_TIMEOUT_S)
         self._callback_thread.wait_until_stopped(_CLOSE_TIMEOUT_S)
+
+    def _schedule_callback(self, callback: Callable[[], None]) -> None:
+        # The event loop may have been closed during a signal handler.
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(callback)
+
+    def _fail_tick_waiters(self) -> None:
+        while self._tick_waiters:
+            self._tick_waiters.pop(0)[1].set_exception(self._closure)
 
     def _start_closing(self) -> None:
         self._loop.call_later(_CLOSE_TIMEOUT_S, self._close_event.set)
@@ -152,15 +175,15 @@ class Connection:
     def _run_thread(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._run_until_closed())
+        with self._lock:
+            self._is_stopped = True
+            self._stop_condition.notify_all()
 
     async def _run_until_closed(self) -> None:
         self._dispatch_events()
         rejoin_task = asyncio.create_task(self._refresh_addresses())
         await self._close_event.wait()
-        for command_id in list(self._commands):
-            tick = self._saved_ticks.get(command_id, 0)
-            outcome = CommandOutcome("saved" if tick else "unresolved", tick)
-            self._resolve_command(command_id, outcome)
+        self._resolve_remaining_commands()
         self._callback_thread.request_stop()
         for index in list(self._sockets):
             self._close_socket(index)
@@ -208,7 +231,7 @@ class Connection:
             while event := self._core.call_for_bytes("take_event"):
                 header, _, payload = event.partition(b"\n")
                 self._handle_event(json.loads(header.decode()), payload)
-            if self._closure and len(self._saved_ticks) == len(self._commands):
+            if self._closure and self._commands.keys() <= self._saved_ticks.keys():
                 self._close_event.set()
 
     def _schedule_dispatch(self, deadline_s: float) -> None:
@@ -267,7 +290,15 @@ class Connection:
 
     def _resolve_command(self, command_id: int, outcome: CommandOutcome) -> None:
         self._saved_ticks.pop(command_id, None)
-        self._commands.pop(command_id).set_result(outcome)
+        # An interrupted submit_command() has not stored its future yet.
+        if future := self._commands.pop(command_id, None):
+            future.set_result(outcome)
+
+    def _resolve_remaining_commands(self) -> None:
+        for command_id in list(self._commands):
+            tick = self._saved_ticks.get(command_id, 0)
+            outcome = CommandOutcome("saved" if tick else "unresolved", tick)
+            self._resolve_command(command_id, outcome)
 
     def _report_socket_event(self, socket: Socket, name: str, values: tuple[object, ...]) -> None:
         with self._lock:
@@ -290,11 +321,29 @@ _connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 @atexit.register
 def _close_connections() -> None:
     """Delivers the last commands of a program that ends without close()."""
-    connections = list(_connections)
+    # A forked process inherits connections without their threads.
+    connections = [connection for connection in list(_connections) if connection.is_running()]
     for connection in connections:
         connection.close()
     for connection in connections:
         connection.wait_until_closed()
+
+
+@cache
+def _start_exit_thread(_process_id: int) -> None:
+    """A forked child of multiprocessing runs no atexit function, but waits for its threads."""
+    threading.Thread(target=_close_after_threads, name=_EXIT_THREAD_NAME, daemon=False).start()
+
+
+def _close_after_threads() -> None:
+    threading.main_thread().join()
+    while threads := [
+        thread
+        for thread in threading.enumerate()
+        if not thread.daemon and thread.name != _EXIT_THREAD_NAME and thread.is_alive()
+    ]:
+        threads[0].join()
+    _close_connections()
 
 
 def _get_applied_outcome(event: dict[str, Any]) -> CommandOutcome:

@@ -77,6 +77,7 @@ class Core:
 
     def __init__(self, constructor_name: str, *values: object) -> None:
         self._handle = _FUNCTIONS[constructor_name](*values)
+        self._output_owner: object = None
         # At exit, the connection's thread may still be using the handle.
         weakref.finalize(self, _FUNCTIONS["destroy"], self._handle).atexit = False
 
@@ -84,11 +85,25 @@ class Core:
         return _FUNCTIONS[name](self._handle, *values)
 
     def call_for_bytes(self, name: str, *values: object) -> bytes:
+        self._output_owner = None
         size = _FUNCTIONS[name](self._handle, *values)
         return ctypes.string_at(_FUNCTIONS["get_output"](self._handle), size) if size else b""
 
+    def run_query(self, name: str, *values: object) -> bytes:
+        """As call_for_bytes(), for a function without side effects.
+
+        Repeats the call if its output was replaced while a signal handler interrupted it.
+        """
+        while True:
+            self._output_owner = owner = object()
+            size = _FUNCTIONS[name](self._handle, *values)
+            address = _FUNCTIONS["get_output"](self._handle)
+            output = ctypes.string_at(address, size if self._output_owner is owner else 0)
+            if self._output_owner is owner:
+                return output
+
     def call_for_numbers(self, name: str, *values: object) -> "array[float]":
-        return array("d", self.call_for_bytes(name, *values))
+        return array("d", self.run_query(name, *values))
 
     def call_or_raise(self, name: str, *values: object) -> None:
         """Calls a function that outputs nothing, or an error code, a line feed and a message."""
