@@ -60,6 +60,10 @@ Result<CommandId> CommandSession::submit_command(Instant now, ByteView payload, 
     return make_error(ErrorCode::kLimitExceeded, "unresolved_count={} is at its maximum",
                       get_unresolved_count());
   }
+  if (!submission_bucket_.try_consume(now)) {
+    return make_error(ErrorCode::kRateLimited, "the limit is {} commands per second",
+                      limits::kCommandsPerSecondMax);
+  }
   const CommandId id = last_command_id_ = last_command_id_.next();
   Command command{.id = id,
                   .payload = Bytes(payload),
@@ -163,7 +167,9 @@ void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochOp
       std::exchange(generation_, announced_generation_) != announced_generation_;
   participant_id_ = opened.participant_id;
   opened_tick_ = opened.tick;
-  end_code_ = ErrorCode::kUnavailable;
+  if (end_code_ != ErrorCode::kRateLimited) {
+    end_code_ = ErrorCode::kUnavailable;
+  }
   for (const protocol::SavedCommand& command : opened.saved_commands) {
     record_coverage("client.pending_command_saved");
     handle(now, path, protocol::Acknowledgement{.arena_id = opened.arena_id, .command = command});
@@ -179,6 +185,7 @@ void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochOp
     unsent_.push_front(std::move(sent_.extract(std::prev(sent_.end())).mapped()));
   }
   refuse_expired_commands(now);
+  end_code_ = ErrorCode::kUnavailable;
   phase_ = Phase::kOpen;
   for (Path& entry : paths_) {
     entry = {.is_active = entry.is_active};

@@ -6,7 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/limits.hpp"
 #include "base/random.hpp"
+#include "base/token_bucket.hpp"
 #include "client/core/path_interfaces.hpp"
 #include "client/protocol/command_messages.hpp"
 
@@ -82,8 +84,9 @@ class CommandSession final : public PathObserver {
 
   /// Sends `payload` (world/command.hpp) for `target_tick`, or for the next tick if that is 0.
   /// Commands are applied in the order of submission, unless they name different ticks. Returns
-  /// kTooLarge, kLimitExceeded with limits::kUnresolvedCommandCountMax commands unresolved, or the
-  /// session's failure; such a command is never applied.
+  /// kTooLarge, kLimitExceeded with limits::kUnresolvedCommandCountMax commands unresolved,
+  /// kRateLimited above kSubmissionsPerSecondMax, or the session's failure; such a command is never
+  /// applied.
   Result<CommandId> submit_command(Instant now, ByteView payload, Tick target_tick = {});
 
   /// Returns the error that stopped the session, such as kTokenExpired.
@@ -100,6 +103,12 @@ class CommandSession final : public PathObserver {
   [[nodiscard]] SessionCheckpoint save_checkpoint() const;
 
  private:
+  /// Above the sequencer's limit, but below that of a router, which answers an excess by ending the
+  /// epoch and thereby delays every command.
+  static constexpr double kSubmissionsPerSecondMax = 2 * limits::kCommandsPerSecondMax;
+  static constexpr double kSubmissionBurstMax =
+      limits::kUnresolvedCommandCountMax + limits::kCommandBurstMax;
+
   enum class Phase : uint8_t { kDisconnected, kWaitingToOpen, kOpening, kOpen };
 
   struct Path {
@@ -150,6 +159,7 @@ class CommandSession final : public PathObserver {
   Duration progress_timeout_;
   Duration send_timeout_;
   Random random_;
+  TokenBucket submission_bucket_{kSubmissionsPerSecondMax, kSubmissionBurstMax};
   std::optional<Error> failure_;
   std::array<Path, kPathCount> paths_{};
   /// The last sequence whose outcome was reported as late.

@@ -265,6 +265,32 @@ TEST_F(CommandSessionTest, EnforcesSizeAndUnresolvedLimits) {
   EXPECT_EQ(commands->submit_command(now, "x").error().code, ErrorCode::kLimitExceeded);
 }
 
+TEST_F(CommandSessionTest, FloodIsRefusedBeforeItExceedsTheRateOfARouter) {
+  constexpr int kDurationS = 20;
+  constexpr int kRouterMessagesPerSecondMax = 200;
+  uint64_t sequence = 0;
+  for (const Instant end = now + kDurationS * 1s; now < end; now += 1ms) {
+    if (const auto id = commands->submit_command(now, "x")) {
+      ASSERT_TRUE(commands->on_session_message(
+          now, 0, encode(Acknowledgement{kArenaId, {++sequence, {10}, 0}})));
+    } else {
+      ASSERT_EQ(id.error().code, ErrorCode::kRateLimited);
+    }
+  }
+  EXPECT_LT(sequence, kDurationS * kRouterMessagesPerSecondMax);
+  EXPECT_GT(sequence,
+            limits::kUnresolvedCommandCountMax + kDurationS * limits::kCommandsPerSecondMax);
+}
+
+TEST_F(CommandSessionTest, CommandThatExpiresAfterARateLimitedEpochIsRateLimited) {
+  submit_commands({"x"});
+  deliver_message(EpochEnded{1, ErrorCode::kRateLimited, 500});
+  advance_time(10min);
+  accept_connection();
+  confirm_epoch();
+  EXPECT_THAT(events, ElementsAre("1 pending", "1 rate_limited"));
+}
+
 TEST_F(CommandSessionTest, BacksOffWithJitterWhileEveryRouterIsDown) {
   std::set<Duration> delays;
   for (int attempt = 0; attempt < 30; ++attempt) {
