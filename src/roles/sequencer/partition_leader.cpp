@@ -340,6 +340,9 @@ void PartitionLeader::on_access_changed(ArenaId arena_id, const pb::AccessChange
     if (!change.has_command()) {
       live_arena.enforce_revocations();
     }
+  } else if (LiveArena* live_arena = find_live_arena(arena_id); result && live_arena != nullptr) {
+    // Routers must know a new link in order to admit its viewers while there is no leader.
+    live_arena->enforce_revocations();
   }
   arena_service_.finish_access_change(result);
 }

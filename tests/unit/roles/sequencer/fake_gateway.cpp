@@ -66,6 +66,9 @@ void FakeGateway::on_peer_message(NodeId /*node_id*/, Channel channel, ByteView 
     pb::WatchUpdate update;
     ASSERT_TRUE(update.ParseFromString(Bytes(message)));
     statuses.insert(statuses.end(), update.arenas().begin(), update.arenas().end());
+    for (const pb::ArenaRevocations& revocations : update.revocations()) {
+      last_revocations = revocations;
+    }
   } else {
     pb::SessionResponseBatch batch;
     ASSERT_TRUE(batch.ParseFromString(Bytes(message)));

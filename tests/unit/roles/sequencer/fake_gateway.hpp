@@ -41,6 +41,7 @@ class FakeGateway final : private PeerHandler {
 
   std::map<uint64_t, pb::ArenaResponse> responses;
   std::vector<pb::WatchedArena> statuses;
+  pb::ArenaRevocations last_revocations;
 
  private:
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
