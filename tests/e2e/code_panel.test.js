@@ -1,6 +1,16 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect, createServer } from "node:net";
+import { pipeline } from "node:stream";
 import { test } from "node:test";
-import { clickButton, joinInBrowser, saveScreenshot, useClusterAndBrowser } from "./browser.js";
+import {
+  clickButton,
+  joinInBrowser,
+  saveScreenshot,
+  useClusterAndBrowser,
+  waitForStatus,
+} from "./browser.js";
+import { TIMEOUT_MS } from "./cluster.js";
 
 const fixture = useClusterAndBrowser();
 
@@ -37,6 +47,31 @@ test("an example drives the student's own rover, and the draft survives a reload
   await page.reload();
   await clickButton(page, "Code");
   assert.equal(await page.getByRole("textbox", { name: "Program" }).innerText(), "// was 1");
+});
+
+test("a program runs again while the gateway of its page is unreachable", async (t) => {
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  // The request interception of joinInBrowser() would disable the HTTP cache.
+  const context = await fixture.browser.newContext();
+  t.after(() => context.close());
+  context.setDefaultTimeout(TIMEOUT_MS);
+  const link = new URL(`${links.student}&name=Ada`);
+  const gatewayPort = link.port;
+  const sockets = [];
+  const proxy = createServer((socket) => {
+    sockets.push(socket);
+    pipeline(socket, connect(gatewayPort, link.hostname), socket, () => undefined);
+  }).unref();
+  await once(proxy.listen(0, link.hostname), "listening");
+  link.port = proxy.address().port;
+  const page = await context.newPage();
+  await page.goto(link.href);
+  await waitForStatus(page, "Live");
+  await clickButton(page, "Code");
+  await runProgram(page, "");
+  proxy.close();
+  sockets.forEach((socket) => socket.destroy());
+  assert.match(await runProgram(page, "console.log(6 * 7);", /42|could not/), /42/);
 });
 
 test("errors name their line, and an endless loop can be stopped", async (t) => {

@@ -98,11 +98,14 @@ HttpResponse serve_static_file(const StaticFiles& files, const HttpRequest& requ
        find_header(request.headers, "If-Match") == "W/" + entity_tag)) {
     return {.status = 412};
   }
+  // A page loads the frame for each run, also while this gateway is down. Its URL is unique to the
+  // page, so a cached copy outlives no reload.
+  const bool is_immutable = path == kProgramFramePath && request.find_query_parameter("page");
   return {.status = is_cached ? 304U : 200U,
           .headers = {{"Content-Type", get_content_type(path)},
                       {"Content-Security-Policy",
                        path == kProgramFramePath ? kProgramFramePolicy : kContentSecurityPolicy},
-                      {"Cache-Control", "no-cache"},
+                      {"Cache-Control", is_immutable ? "private, max-age=86400" : "no-cache"},
                       {"ETag", entity_tag},
                       {"Content-Length", std::to_string(file->second.size())}},
           .read_body = is_cached ? BodyReader() : make_reader(file->second)};

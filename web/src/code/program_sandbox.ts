@@ -6,13 +6,22 @@ const HEARTBEAT_INTERVAL_MS = 1000;
 /** Heartbeats are counted, not timed, so that a frozen or throttled page reports no crash. */
 const MISSED_HEARTBEAT_COUNT_MAX = 8;
 const START_FAILURE_TEXT = "The program could not be started. Try again.";
+/** The parameter lets the browser cache the frame for this page, whose gateway may go down. */
+const FRAME_URL = `program_frame.html?page=${performance.timeOrigin}`;
+
+let workerScript: string | undefined;
+
+async function fetchWorkerScript(): Promise<string | undefined> {
+  const response = await fetch(workerUrl);
+  return response.ok ? response.text() : undefined;
+}
 
 /**
  * The worker of one program, in a sandboxed frame. The frame's opaque origin has no storage, and
  * Chromium gives it a separate process, so that the page survives a program that exhausts its memory.
  */
 export class ProgramSandbox {
-  private readonly frame = createElement("iframe", { src: "program_frame.html", hidden: true });
+  private readonly frame = createElement("iframe", { src: FRAME_URL, hidden: true });
   private readonly workerChannel = new MessageChannel();
   private readonly heartbeatChannel = new MessageChannel();
   private heartbeatTimer?: ReturnType<typeof setInterval>;
@@ -48,9 +57,8 @@ export class ProgramSandbox {
 
   private async startWorker(): Promise<void> {
     // The frame has no network access.
-    const response = await fetch(workerUrl);
-    const script = await response.text();
-    if (!response.ok || this.isTerminated) {
+    const script = (workerScript ??= await fetchWorkerScript());
+    if (!script || this.isTerminated) {
       return this.reportFailure(START_FAILURE_TEXT);
     }
     this.frame.sandbox.add("allow-scripts");
