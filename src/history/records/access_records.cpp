@@ -78,15 +78,16 @@ int prune_links(pb::ArenaAccess& access, int64_t unix_s) {
   const bool is_full = links.size() >= kLinkCountMax;
   links.erase(std::remove_if(links.begin(), links.end(),
                              [&](const pb::ShareLink& link) {
-                               return link.expires_at_unix_s() < unix_s || (is_full && link.is_revoked());
+                               return link.expires_at_unix_s() < unix_s ||
+                                      (is_full && link.is_revoked());
                              }),
               links.end());
   return links.size();
 }
 
 /// Erases one link from a full list: a revoked one, or else the one that expired first. So a
-/// `unix_s` that is ahead erases no valid link while there is another choice. A parent stays, because
-/// revocations reach its descendants through it. Returns the number of valid links.
+/// `unix_s` that is ahead erases no valid link while there is another choice. A parent stays,
+/// because revocations reach its descendants through it. Returns the number of valid links.
 int evict_link(pb::ArenaAccess& access, int64_t unix_s) {
   auto& links = *access.mutable_links();
   const auto get_end_time = [](const pb::ShareLink& link) {
@@ -125,7 +126,8 @@ Result<pb::ShareLink> create_link(pb::ArenaRecord& arena, const pb::AccessChange
   if (link.parent_link_id() != 0 && (parent == nullptr || parent->is_revoked())) {
     return make_revoked_link_error(link.parent_link_id());
   }
-  const int link_count = entry_version >= 2 ? evict_link(access, link.created_at_unix_s()) : prune_links(access, link.created_at_unix_s());
+  const int link_count = entry_version >= 2 ? evict_link(access, link.created_at_unix_s())
+                                            : prune_links(access, link.created_at_unix_s());
   if (link_count >= kLinkCountMax) {
     return make_error(ErrorCode::kLimitExceeded,
                       "arena_id={} has the maximum of {} valid links; revoke one", arena.arena_id(),

@@ -34,7 +34,8 @@ class AccessRecords : public testing::Test {
     return change_access(arena, change);
   }
 
-  Result<pb::AccessChangeResult> create_link(int64_t unix_s, int64_t expires_at_unix_s, uint64_t parent_link_id = 0) {
+  Result<pb::AccessChangeResult> create_link(int64_t unix_s, int64_t expires_at_unix_s,
+                                             uint64_t parent_link_id = 0) {
     pb::AccessChange change = begin_change();
     change.mutable_created_link()->set_created_at_unix_s(unix_s);
     change.mutable_created_link()->set_expires_at_unix_s(expires_at_unix_s);
