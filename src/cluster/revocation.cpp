@@ -43,6 +43,11 @@ Result<void> RevocationSet::check_credential(const Credential& credential) const
       std::ranges::any_of(credential.delegator_hashes, is_revoked)) {
     return make_error(ErrorCode::kTokenRevoked, "the token's subject or grantor was revoked");
   }
+  if (issuer_hash != 0 && confirmed_issuer_key_hashes_ &&
+      !confirmed_issuer_key_hashes_->contains(issuer_hash)) {
+    return make_error(ErrorCode::kUnavailable, "no gateway has reported issuer_key={} yet",
+                      issuer_hash);
+  }
   return {};
 }
 

@@ -43,8 +43,13 @@ class RevocationSet {
   void remove_issuer_keys(std::set<uint64_t> key_hashes) {
     removed_issuer_key_hashes_ = std::move(key_hashes);
   }
+  /// Defers every other nonzero Credential::issuer_key_hash, whose key may be new or removed.
+  void confirm_issuer_keys(std::set<uint64_t> key_hashes) {
+    confirmed_issuer_key_hashes_ = std::move(key_hashes);
+  }
 
-  /// Fails with kTokenRevoked, or with kUnauthenticated for a removed key.
+  /// Fails with kTokenRevoked, with kUnauthenticated for a removed key, or with kUnavailable for an
+  /// unconfirmed one.
   [[nodiscard]] Result<void> check_credential(const Credential& credential) const;
   /// Returns the earliest time from `wall_time` on at which a valid token of `subject` is issued.
   [[nodiscard]] std::chrono::sys_seconds get_issue_time(std::string_view subject,
@@ -56,6 +61,7 @@ class RevocationSet {
   std::optional<std::set<uint64_t>> valid_key_hashes_;
   bool requires_issuer_keys_ = false;
   std::set<uint64_t> removed_issuer_key_hashes_;
+  std::optional<std::set<uint64_t>> confirmed_issuer_key_hashes_;
 };
 
 }  // namespace tickarena

@@ -1,13 +1,15 @@
 """Deleting a sign-in service's key ends the access that came from its tokens."""
 
+import asyncio
 import signal
 import time
 
 import jwt
 from access_fixture import AccessTest
+from client.messages import ERROR_NAMES
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from fixture import receive_error, wait_until
+from fixture import CONNECTION_ERROR, TIMEOUT_S, receive_error, wait_until
 from harness.cluster import CLUSTER_ID
 
 
@@ -29,6 +31,15 @@ class SignInKeyTest(AccessTest):
 
         await wait_until(is_reloaded)
 
+    async def get_view_error(self, token):
+        """Returns the error in a router's first message, or None. Retries after `unavailable`."""
+        async with asyncio.timeout(TIMEOUT_S):
+            while (message := await (await self.open_view(token)).recv())[0] == CONNECTION_ERROR:
+                if (error := ERROR_NAMES[message[1]]) != "unavailable":
+                    return error
+                await asyncio.sleep(0.2)
+        return None
+
     async def test_identities_and_links_last_as_long_as_the_key(self):
         (old_key, old_token), (new_key, new_token) = generate_service(), generate_service()
         await self.reload_keys(old_key, old_token, None)
@@ -36,6 +47,7 @@ class SignInKeyTest(AccessTest):
         teacher = (await self.call(old_token, "POST", f"{arena}/join"))["token"]
         link = await self.create_link(old_token, arena, "student")
         await self.reload_keys(old_key.replace(b"\n", b"\r\n") + b"\n" + new_key, new_token, None)
+        self.assertIsNone(await self.get_view_error(teacher))
         student, session, view = await self.connect_student(link)
 
         await self.reload_keys(new_key, old_token, "unauthenticated")
@@ -46,5 +58,7 @@ class SignInKeyTest(AccessTest):
         self.cluster.kill_nodes(self.cluster.routers)
         self.cluster.start_nodes(self.cluster.routers)
         await self.wait_for_cluster()
-        self.assertEqual(await receive_error(await self.open_view(teacher)), "unauthenticated")
-        await self.connect_student(await self.create_link(new_token, arena, "student"))
+        self.assertEqual(await self.get_view_error(teacher), "unauthenticated")
+        link = await self.create_link(new_token, arena, "student")
+        self.assertIsNone(await self.get_view_error(await self.join(link)))
+        await self.connect_student(link)

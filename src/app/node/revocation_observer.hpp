@@ -42,6 +42,7 @@ class RevocationObserver final : private ClusterObserver {
     } else {
       update_removed_issuer_keys();
       revocations.remove_issuer_keys(removed_issuer_keys_);
+      revocations.confirm_issuer_keys(reported_issuer_keys_);
     }
     authority_.set_revocations(std::move(revocations));
   }
