@@ -28,6 +28,24 @@ double get_viewer_limit(const pb::NodeLoad& load) {
                   kViewersPerLoopMax * std::max(load.viewer_loop_count(), 1U));
 }
 
+bool has_room(const pb::NodeEntry* node) {
+  return node->load().viewer_count() < get_viewer_limit(node->load()) &&
+         !node->load().is_overloaded();
+}
+
+std::string get_view_url(const pb::NodeEntry& node) {
+  return node.description().client_url() + "/v1/view";
+}
+
+std::string find_drained_router_url(const pb::ClusterMap& map, NodeId own_id) {
+  const auto found = std::ranges::find_if(map.nodes(), [&](const pb::NodeEntry& node) {
+    return node.description().role() == pb::NODE_ROLE_ROUTER &&
+           node.description().node_id() != own_id.value && node.is_alive() &&
+           node.is_drain_requested() && !node.load().is_stopping() && has_room(&node);
+  });
+  return found == map.nodes().end() ? "" : get_view_url(*found);
+}
+
 }  // namespace
 
 HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id,
@@ -53,12 +71,16 @@ HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id,
       if (viewer_count > std::max(kBalancedUtilizationMin * limit, kImbalanceMax * even_share)) {
         plan.surplus_fraction = 1 - even_share / viewer_count;
       }
-    } else if (viewer_count < limit && !node->load().is_overloaded()) {
+    } else if (has_room(node)) {
       plan.targets.push_back({.node_id = node_id,
-                              .url = node->description().client_url() + "/v1/view",
+                              .url = get_view_url(*node),
                               .room = limit - viewer_count,
                               .deficit = even_share - viewer_count});
     }
+  }
+  // A drained router admits viewers under the same condition, so it does not redirect them back.
+  if (std::ranges::none_of(routers, has_room)) {
+    plan.overflow_url = find_drained_router_url(map, own_id);
   }
   return plan;
 }

@@ -28,6 +28,8 @@ struct HandoverPlan {
   bool is_draining = false;
   /// The fraction of this router's viewers beyond its even share; 0 if moving them would not pay.
   double surplus_fraction = 0;
+  /// A drained router with room, while no router in service has any; otherwise empty.
+  std::string overflow_url;
 };
 
 /// `peer_ids` are the routers that are in service and linked to this one. The map alone would list
@@ -69,6 +71,9 @@ class Handover {
   /// `audience_size` is the number of viewers of `arena_id` on this loop.
   [[nodiscard]] std::string_view select_refusal_url(ArenaId arena_id, uint32_t audience_size,
                                                     Priority priority) {
+    if (priority == kStudentPriority && !plan_.overflow_url.empty()) {
+      return plan_.overflow_url;
+    }
     return select_url(arena_id, audience_size, priority, &HandoverTarget::room);
   }
 

@@ -137,6 +137,33 @@ TEST_F(HandoverTest, SmallAudiencesAndLightLoadsAreNotMoved) {
   EXPECT_EQ(count_moved(spectators) + count_moved(later_spectators), 0);
 }
 
+using FullRouter = RouterFixture;
+
+TEST_F(FullRouter, RedirectsAStudentToADrainedRouterUnlessThatIsStopping) {
+  start_router(kRouterA, {.viewer_capacity = 4}, 0);
+  start_router(kRouterB).set_draining(true);
+  for (int index = 0; index < 4; ++index) {
+    join_viewer({.role = Role::kStudent, .subject = std::to_string(index)});
+  }
+  get_map_entry(kRouterA).mutable_load()->set_viewer_capacity(4);
+  get_map_entry(kRouterA).mutable_load()->set_viewer_count(4);
+  get_map_entry(kRouterB).mutable_load()->set_viewer_capacity(400);
+  get_map_entry(kRouterB).set_is_drain_requested(true);
+  get_map_entry(kRouterB).set_is_draining(true);
+  const auto get_redirect_url = [&] {
+    publish_map();
+    simulation_.run_for(10ms);
+    const RecordingViewer& student = connect_viewer({.role = Role::kStudent});
+    simulation_.run_for(100ms);
+    return student.redirect_url;
+  };
+  EXPECT_EQ(get_redirect_url(), kUrlB);
+  EXPECT_TRUE(join_viewer({.role = Role::kStudent, .router_id = kRouterB}).is_live());
+
+  get_map_entry(kRouterB).mutable_load()->set_is_stopping(true);
+  EXPECT_EQ(get_redirect_url(), "");
+}
+
 TEST(Handover, RefusalsKeepAClassTogetherAndSpreadALargeAudienceByRoom) {
   Handover handover(/*seed=*/1, /*loop_count=*/1);
   handover.set_plan({.targets = {{{1}, "a", 100}, {{2}, "b", 100}, {{3}, "c", 800}}}, {});
