@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "member_fixture.hpp"
 #include "proto/partition.pb.h"
@@ -51,6 +52,24 @@ TEST_F(FullDisk, DeletionsFreeSpaceWhileAllDisksAreFull) {
   arena_id = {create_arena("next").arena().arena_id()};
   watch_arena();
   EXPECT_GT(count_verified_ticks(1s), 50);
+}
+
+TEST_F(FullDisk, DeletionFreesSpaceOnAMemberWhoseDiskFilledFirstIsExpectedToFail) {
+  log_options.segment_bytes = 1 << 20;
+  start_members();
+  simulation.run_for(10s);
+  get_machine(node_c).get_disk().set_full(true);
+  simulation.run_for(120s);
+  fill_disks();
+  ASSERT_GT(count_arena_files(node_c), 0);
+
+  ASSERT_EQ(delete_arena().error_message(), "");
+  simulation.run_for(60s);
+  ASSERT_EQ(count_arena_files(node_a), 0);
+  ASSERT_EQ(count_arena_files(node_b), 0);
+  // A known issue: `node_c` has used up its WAL reserve, so it cannot append the deletion.
+  const auto file_count = count_arena_files(node_c);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(file_count, 0), "file_count");
 }
 
 TEST_F(FullDisk, ArchivedArenaAndUnfinishedImportAreInspectedAndDeleted) {
