@@ -12,7 +12,8 @@ has confirmed the controller. A router takes no frames of an arena after 1 s wit
 
 **Attempts and limits.** An isolated gateway still shows its old map to a revoked admin, and an isolated
 router its last, paused view. Closing that needs leases, which would end every view when the controller is
-down.
+down. `IsolatedGatewayMapTest` and `IsolatedRouterViewTest` in tests/regression/test_known_issues.py show both,
+and are expected to fail.
 
 **Test.** `SlowGatewayTest` and `IsolatedGatewayTest` in tests/regression/test_revocation_coverage.py;
 `RouterRevocations.RouterWithoutALeaderStopsSendingFrames`.

@@ -10,7 +10,8 @@ Creating a link erased expired ones, and with them the path to their children.
 and has its creator's `iat`. Entries of version 2 erase no link that has a child.
 
 **Attempts and limits.** Links of earlier releases do not record their creator, so only revoking them or their
-parent covers them.
+parent covers them. `LinkWithoutCreatorTest` in tests/regression/test_known_issues.py shows it, and is expected
+to fail.
 
 **Test.** `CoverageTest` in tests/regression/test_revocation_coverage.py;
 `AccessRecords.FullListKeepsTheExpiredParentOfAValidLink`.

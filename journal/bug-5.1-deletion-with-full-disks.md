@@ -7,5 +7,6 @@
 - **Fix.** The inspection for a deletion answers from the catalog, and a deletion also finds an unfinished import. The
   leader logs the id of each such import. Still open: a sequencer whose disk filled long before the others learns of no
   deletion, and needs space or an empty directory.
+  `FullDisk.DeletionFreesSpaceOnAMemberWhoseDiskFilledFirstIsExpectedToFail` shows it.
 - **Test.** `FullDisk.ArchivedArenaAndUnfinishedImportAreInspectedAndDeleted`.
 - **Cost.** None known.

@@ -14,6 +14,4 @@ Released clients gain too.
 
 **Cost.** One further connection attempt for each evicted standby.
 
-**Seed 50010449 has another cause.** With only this fix on c174df9, it still fails. One of its two routers is truly full.
-The other began to drain a second before the schedule cancelled that drain, and serves nobody afterwards. Why the
-cancellation had no effect was not found. On later code the seed draws another schedule, so its pass proves nothing.
+**Seed 50010449 has another cause.** See bug-5.7-full-router-omits-drained-router.md.

@@ -9,9 +9,10 @@ key.
 **Fix.** Identities and links carry a hash of that key's DER form. Gateways require the key. Routers have no
 such keys, so they refuse one that no live gateway reports.
 
-**Attempts and limits.** A router that started after the deletion accepts such tokens for about 5 s from the
-first one, because a new key looks the same until a gateway has reported it. Tokens of earlier releases name
-no key.
+**Attempts and limits.** At first, a router that started after the deletion accepted such tokens for about 5 s,
+because a new key looks the same until a gateway has reported it. An independent test of the fix reset a world
+that way. A router now answers `unavailable` for a key that no gateway has reported to it, so a new key's users
+wait for the next map, and for the controller if that is down. Tokens of earlier releases name no key.
 
 **Test.** tests/regression/test_sign_in_keys.py.
 
