@@ -124,6 +124,9 @@ class ProtocolVersionOneGenerationTest(AccessTest):
         async with asyncio.timeout(TIMEOUT_S):
             while True:
                 session, error = await self.open_session(token)
+                if error in messages.RETRYABLE_ERRORS:
+                    await asyncio.sleep(0.1)
+                    continue
                 if error:
                     return None
                 await session.send(
