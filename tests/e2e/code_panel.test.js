@@ -49,7 +49,7 @@ test("an example drives the student's own rover, and the draft survives a reload
   assert.equal(await page.getByRole("textbox", { name: "Program" }).innerText(), "// was 1");
 });
 
-test("a program runs again while the gateway of its page is unreachable", async (t) => {
+async function expectRunWithoutGateway(t, { hasEarlierRun }) {
   const links = await fixture.cluster.createArena({ kind: "empty" });
   // The request interception of joinInBrowser() would disable the HTTP cache.
   const context = await fixture.browser.newContext();
@@ -68,11 +68,20 @@ test("a program runs again while the gateway of its page is unreachable", async 
   await page.goto(link.href);
   await waitForStatus(page, "Live");
   await clickButton(page, "Code");
-  await runProgram(page, "");
+  await (hasEarlierRun
+    ? runProgram(page, "")
+    : page.getByRole("textbox", { name: "Program" }).waitFor());
   proxy.close();
   sockets.forEach((socket) => socket.destroy());
   assert.match(await runProgram(page, "console.log(6 * 7);", /42|could not/), /42/);
-});
+}
+
+test("a program runs again while the gateway of its page is unreachable", (t) =>
+  expectRunWithoutGateway(t, { hasEarlierRun: true }));
+
+test("a first program runs while the gateway of its page is unreachable", { todo: true }, (t) =>
+  expectRunWithoutGateway(t, { hasEarlierRun: false }),
+);
 
 test("errors name their line, and an endless loop can be stopped", async (t) => {
   const page = await openCodePanel(t, "empty");
