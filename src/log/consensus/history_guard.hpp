@@ -14,7 +14,7 @@ class HistoryGuard {
  public:
   /// With `has_unreadable_data`, the directory may have a history that `identity` lacks.
   explicit HistoryGuard(StoreIdentity identity, bool has_unreadable_data = false)
-      : identity_(std::move(identity)), has_unreadable_data_(has_unreadable_data) {}
+      : identity_(identity), has_unreadable_data_(has_unreadable_data) {}
 
   [[nodiscard]] const StoreIdentity& get_identity() const { return identity_; }
   void record_partition(PartitionId partition_id);

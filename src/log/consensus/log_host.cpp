@@ -29,7 +29,7 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
              raft::LogStore store)
       : network_(network),
         options_(options),
-        guard_(std::move(store.identity), store.wal->has_unreadable_segment()),
+        guard_(store.identity, store.wal->has_unreadable_segment()),
         transport_(environment, network, options_, guard_),
         context_{environment,
                  transport_,
