@@ -37,15 +37,15 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 14, 10, 300, 0x62df9947ad024074, {2, 2}},
     PinnedRun{CommandStream::Profile::kHeap, 15, 60, 200, 0x6f0821af73d1d8f3, {1, 2}},
     PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0x283c0d8e83748609, {1, 2}},
-    PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0xc597f7d23275db3d, {3, 3}},
-    PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0x9ca7eff025b16a5c, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0xc9b2bd7e8526eee6, {3, 3}},
-    PinnedRun{CommandStream::Profile::kHeap, 20, 100, 120, 0x55446cd2c18fc225, {3, 3}},
-    PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0x109fe9debc09dc98, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0x1ddecdcca1b525a6, {3, 3}},
+    PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0x2dc4aed6c0dd4607, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0x0abbfe4aa1c84181, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0xbdacbc7a8be75386, {3, 3}},
+    PinnedRun{CommandStream::Profile::kHeap, 20, 100, 120, 0x4961194fb8c1e557, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0xdd9f7c06b17fd0f9, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0x879cf3f50fc8433d, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 23, 10, 200, 0xdfe428c60b0373dc, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 24, 40, 120, 0x48fa325ab55669dd, {2, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0x39407e5e38e90a4d, {1, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0xc108cd16a9710f76, {1, 3}},
 };
 
 /// `verify-short` skips longer runs, which take minutes without optimization.

@@ -45,6 +45,12 @@ constexpr Fixed kCoincidentGapMax = to_fixed(0.0001 * kSubstepsPerSecond);
 constexpr Fixed kCoincidentEdgeGapMax = to_fixed(0.001 * kSubstepsPerSecond);
 /// A smaller change of its velocity moves a body by less than 1 mm within a step.
 constexpr Fixed kDeflectionSpeedMin = to_fixed(0.05);
+/// Bound on the rounding error of a velocity after the solve of a group, as a Fixed.
+constexpr int64_t kVelocityErrorMax = 64;
+/// The inverse of the relative error that the energy balance of a converged group may have.
+constexpr int64_t kEnergyToleranceInverse = 1024;
+/// A group whose impulses need a smaller factor to add no energy is solved again.
+constexpr Fixed kImpulseScaleMin = to_fixed(0.875);
 
 /// Returns the change in the velocity of `row` per unit of impulse on `other`, of the same bodies.
 int64_t compute_row_coupling(const ConstraintRow& row, const ConstraintRow& other) {
@@ -291,6 +297,15 @@ void cancel_predicted_fall(const Settings& settings, const Workspace& workspace,
   }
 }
 
+/// Returns the work of the row's impulse at `velocity`, as a mass times two Fixed velocities.
+Int128 compute_row_work(const State& state, const ConstraintRow& row, int64_t velocity) {
+  // The greater share has the smaller relative rounding error.
+  const int side = row.share_a >= kUnitOne / 2 ? 0 : 1;
+  const Int128 mass =
+      Int128{state.properties[row.body_indices[side]].mass} * row.get_share(side) / kUnitOne;
+  return mass * row.impulse * velocity;
+}
+
 }  // namespace
 
 ImpactSolver::ImpactSolver() {
@@ -299,7 +314,7 @@ ImpactSolver::ImpactSolver() {
     (lists.reserve(DirectSolver::kRowCountMax), ...);
   };
   reserve_lists(impacts_, imminent_impacts_, coupled_impacts_, joint_rows_, sorted_joint_rows_,
-                solved_rows_, direct_rows_, initial_velocities_);
+                solved_rows_, direct_rows_, initial_velocities_, group_velocities_);
 }
 
 void ImpactSolver::begin_substep(int substep) {
@@ -442,6 +457,7 @@ void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint3
   }
   Impact impact = make_impact(state, workspace, contact_index);
   impact.delay = delay;
+  impact.restitution = material.restitution;
   impact.acceleration_factor =
       narrow(int64_t{impact.delay} * (kFixedOne + material.restitution) / kFixedOne);
   has_rebound_ |= material.restitution > 0;
@@ -652,6 +668,97 @@ void ImpactSolver::solve_group(const State& state, Workspace& workspace, const G
           budget_ / (8 * (std::ssize(coupled_impacts_) + std::ssize(joint_rows_))));
 }
 
+Fixed ImpactSolver::compute_impulse_scale(const State& state, const Workspace& workspace,
+                                          const Group& group) const {
+  // Impulses scaled by s add the energy s * linear_term + s^2 * quadratic_term / 2.
+  Int128 linear_term = 0;
+  Int128 quadratic_term = 0;
+  Int128 tolerance = 0;
+  for (const auto& [index, before] : group_velocities_) {
+    const Twist& after = workspace.impact_bodies[index].velocity;
+    const Twist change{after.linear - before.linear, after.spin - before.spin};
+    const Int128 mass = state.properties[index].mass;
+    linear_term += mass * (dot(change.linear, before.linear) + int64_t{change.spin} * before.spin);
+    quadratic_term +=
+        mass * (dot(change.linear, change.linear) + int64_t{change.spin} * change.spin);
+    tolerance += mass * kVelocityErrorMax *
+                 (kVelocityErrorMax + std::abs(before.linear.x) + std::abs(before.linear.y) +
+                  std::abs(before.spin));
+  }
+  // Kinematic bodies, motors and gravity may do work.
+  bool is_work_unknown = false;
+  const auto exclude_work = [&](const ConstraintRow& row, int64_t velocity) {
+    linear_term -= compute_row_work(state, row, velocity);
+    is_work_unknown |=
+        std::abs(row.impulse) == kImpactValueMax && std::abs(velocity) > kVelocityErrorMax;
+  };
+  group.for_each_row([&](const ConstraintRow& row) {
+    const auto get_kinematic_velocity = [&](int side) {
+      const BodyIndex index = row.body_indices[side];
+      return row.get_share(side) == 0 ? workspace.impact_bodies[index].velocity : Twist{};
+    };
+    exclude_work(row, -row.project_twists(get_kinematic_velocity(0), get_kinematic_velocity(1)));
+  });
+  for (const JointImpactRow* const row : group.joint_rows) {
+    if (row->is_motor) {
+      exclude_work(row->constraint, row->constraint.target_velocity);
+    }
+  }
+  const int64_t gravity = std::abs(state.settings.gravity.x) + std::abs(state.settings.gravity.y);
+  Fixed restitution = 0;
+  for (const Impact* const impact : group.impacts) {
+    restitution = std::max(restitution, impact->restitution);
+    for (const ConstraintRow& row : std::span(impact->normals).first(impact->point_count)) {
+      tolerance +=
+          compute_row_work(state, row, gravity * impact->delay / kFixedOne / kSubstepsPerSecond);
+    }
+  }
+  if (is_work_unknown || quadratic_term == 0 ||
+      linear_term + quadratic_term / 2 <= tolerance + quadratic_term / kEnergyToleranceInverse) {
+    return kFixedOne;
+  }
+  return static_cast<Fixed>(
+      std::clamp<Int128>(-linear_term * (kFixedOne + restitution) / quadratic_term, 0, kFixedOne));
+}
+
+void ImpactSolver::scale_impulses(Workspace& workspace, const Group& group, Fixed factor) {
+  for (const auto& [index, before] : group_velocities_) {
+    Twist& after = workspace.impact_bodies[index].velocity;
+    after = add_scaled(before, {after.linear - before.linear, after.spin - before.spin}, factor,
+                       kSolverSpeedMax, kSolverSpeedMax);
+  }
+  group.for_each_row(
+      [&](ConstraintRow& row) { row.impulse = narrow(int64_t{row.impulse} * factor / kFixedOne); });
+}
+
+void ImpactSolver::solve_group_passively(const State& state, Workspace& workspace,
+                                         const Group& group) {
+  group_velocities_.clear();
+  BodySet bodies;
+  group.for_each_row([&](const ConstraintRow& row) {
+    for (const int side : {0, 1}) {
+      if (const BodyIndex index = row.body_indices[side];
+          row.get_share(side) != 0 && !bodies.contains(index)) {
+        bodies.insert(index);
+        group_velocities_.emplace_back(index, workspace.impact_bodies[index].velocity);
+      }
+    }
+  });
+  solve_group(state, workspace, group);
+  Fixed factor = compute_impulse_scale(state, workspace, group);
+  if (factor < kImpulseScaleMin) {
+    // Where friction locks a mechanism, DirectSolver can find huge impulses whose friction does
+    // positive work. Iteration from zero impulses bounds that work in every pass.
+    scale_impulses(workspace, group, 0);
+    iterate(workspace, group,
+            std::max(budget_ / (4 * group.get_size()), kCoupledIterationCountMin));
+    factor = compute_impulse_scale(state, workspace, group);
+  }
+  if (factor < kFixedOne) {
+    scale_impulses(workspace, group, factor);
+  }
+}
+
 void ImpactSolver::synchronize_delays(const State& state, Workspace& workspace,
                                       const Group& group) {
   if (group.joint_rows.empty()) {
@@ -706,7 +813,7 @@ void ImpactSolver::solve_coupled_impacts(const State& state, Workspace& workspac
         std::ranges::equal_range(first, coupled_impacts_.end(), root, {}, find_impact_root);
     const Group group{impacts,
                       std::ranges::equal_range(sorted_joint_rows_, root, {}, find_row_root)};
-    solve_group(state, workspace, group);
+    solve_group_passively(state, workspace, group);
     synchronize_delays(state, workspace, group);
     first = impacts.end();
   }

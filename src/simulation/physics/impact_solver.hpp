@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -30,6 +31,7 @@ struct Impact {
   /// Its `target_velocity` is the reverse of the sliding velocity before the impact.
   ConstraintRow tangent;
   Fixed friction = 0;
+  Fixed restitution = 0;
   /// The time from the start of the substep until the shapes touch, in substeps.
   Fixed delay = 0;
   /// The increase of each normal's `target_velocity` per unit of ImpactPoint::acceleration.
@@ -90,6 +92,17 @@ class ImpactSolver {
   struct Group {
     [[nodiscard]] int64_t get_size() const { return std::ssize(impacts) + std::ssize(joint_rows); }
 
+    template <typename Function>
+    void for_each_row(const Function& visit_row) const {
+      for (Impact* const impact : impacts) {
+        std::ranges::for_each(std::span(impact->normals).first(impact->point_count), visit_row);
+        visit_row(impact->tangent);
+      }
+      for (JointImpactRow* const row : joint_rows) {
+        visit_row(row->constraint);
+      }
+    }
+
     std::span<Impact* const> impacts;
     std::span<JointImpactRow* const> joint_rows;
   };
@@ -115,6 +128,14 @@ class ImpactSolver {
   /// Returns false if an impulse is too large for iterate() to continue.
   bool solve_directly(Workspace& workspace, const Group& group);
   void solve_group(const State& state, Workspace& workspace, const Group& group);
+  /// Returns kFixedOne if the impulses of a solved `group` add no energy. Otherwise returns the
+  /// factor for them at which the group as a whole rebounds with its greatest restitution.
+  [[nodiscard]] Fixed compute_impulse_scale(const State& state, const Workspace& workspace,
+                                            const Group& group) const;
+  /// Multiplies the impulses of `group`, and the velocity changes that they caused, by `factor`.
+  void scale_impulses(Workspace& workspace, const Group& group, Fixed factor);
+  /// Calls solve_group(), and corrects a result that adds energy because it has not converged.
+  void solve_group_passively(const State& state, Workspace& workspace, const Group& group);
   /// Makes the jointed bodies of a solved group change their velocities at one time.
   void synchronize_delays(const State& state, Workspace& workspace, const Group& group);
   void solve_coupled_impacts(const State& state, Workspace& workspace);
@@ -134,6 +155,8 @@ class ImpactSolver {
   /// The dynamic bodies that this round may accelerate, as a set and with their velocities.
   BodySet struck_bodies_;
   std::vector<std::pair<BodyIndex, Twist>> initial_velocities_;
+  /// The part of `initial_velocities_` that belongs to the group being solved.
+  std::vector<std::pair<BodyIndex, Twist>> group_velocities_;
   /// The bodies that have an impact, and a second one or a rigid joint.
   BodySet coupled_bodies_;
   /// Orders the joints, which a body lists in no defined order.

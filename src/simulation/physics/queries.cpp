@@ -48,14 +48,12 @@ std::optional<Intersection> intersect_circle(const Ray& ray, Fixed radius) {
   return Intersection{distance, rotate(normalize({-half_chord, -center.y}), ray.direction)};
 }
 
-/// Moves each edge outward by `offset`.
-std::optional<Intersection> intersect_edges(const Ray& ray, const Polygon& polygon, Fixed offset) {
+std::optional<Intersection> intersect_edges(const Ray& ray, const Polygon& polygon) {
   std::optional<Intersection> entry;
   int64_t exit_distance = ray.length;
   for (const Polygon::Edge& edge : polygon.get_edges()) {
     const Vector2 normal = edge.get_normal();
-    const int64_t height =
-        dot(ray.origin - edge.get_start(), normal) - (int64_t{offset} << kUnitFractionBits);
+    const int64_t height = dot(ray.origin - edge.get_start(), normal);
     const int32_t descent = -project(ray.direction, normal);
     if (height < 0) {
       exit_distance = descent < 0 ? std::min(exit_distance, height / descent) : exit_distance;
@@ -70,14 +68,20 @@ std::optional<Intersection> intersect_edges(const Ray& ray, const Polygon& polyg
 
 std::optional<Intersection> intersect_polygon(const Ray& ray, const Polygon& polygon) {
   if (ray.margin == 0) {
-    return intersect_edges(ray, polygon, 0);
+    return intersect_edges(ray, polygon);
   }
   // The distance of a hit must not depend on the ray's length.
   const Ray long_ray{ray.origin, ray.direction, kRayLengthMax};
-  std::optional<Intersection> hit = intersect_edges(long_ray, polygon, 0);
-  if (const auto grazing = intersect_edges(long_ray, polygon, ray.margin);
-      grazing && (!hit || hit->normal != grazing->normal)) {
-    hit = {grazing->distance + ray.margin, grazing->normal};
+  const std::optional<Intersection> exact_hit = intersect_edges(long_ray, polygon);
+  std::optional<Intersection> hit = exact_hit;
+  // A ray that enters a seam misses the polygon or hits an inner edge, unlike a parallel ray.
+  for (const Fixed offset : {-ray.margin, ray.margin}) {
+    const std::optional<Intersection> grazing = intersect_edges(
+        {ray.origin + rotate({0, offset}, ray.direction), ray.direction, kRayLengthMax}, polygon);
+    if (grazing && (!exact_hit || exact_hit->normal != grazing->normal) &&
+        (!hit || grazing->distance < hit->distance)) {
+      hit = grazing;
+    }
   }
   return hit && hit->distance <= ray.length ? hit : std::nullopt;
 }

@@ -58,21 +58,42 @@ StartPose avoid_full_position(const WorldState& state, const StartPose& pose) {
   return {position, pose.angle};
 }
 
-std::optional<StartPose> find_free_return_pose(BodyId rover_id, const WorldState& state) {
-  // A start may be closer to a wall than kRoverClearance, so the rover's width is the last resort.
+/// Returns true if another body reaches into the outline that the rover would have at `pose`.
+bool overlaps_rover_outline(const WorldState& state, BodyId rover_id, const StartPose& pose) {
   constexpr physics::Vector2 kHalfExtents = kRoverDefinition.shape.half_extents;
-  constexpr physics::Fixed kClearanceMin = std::min(kHalfExtents.x, kHalfExtents.y) * 15 / 16;
+  constexpr physics::Fixed kInsetMax = std::min(kHalfExtents.x, kHalfExtents.y);
+  constexpr physics::Fixed kOverlapTolerance = kInsetMax / 16;
+  const physics::Vector2 rotation = physics::compute_rotation(pose.angle);
+  // Inscribed circles of decreasing radius cover each corner.
+  for (const physics::Fixed inset : {kInsetMax, kInsetMax / 3, kInsetMax / 9}) {
+    const auto [x, y] = kHalfExtents - physics::Vector2{inset, inset};
+    for (const physics::Vector2 center : {physics::Vector2{x, y}, {-x, y}, {x, -y}, {-x, -y}}) {
+      if (state.engine.overlaps_circle(pose.position + physics::rotate(center, rotation),
+                                       inset - kOverlapTolerance, rover_id)) {
+        return true;
+      }
+    }
+  }
+  return state.engine.overlaps_circle(pose.position, kInsetMax - kOverlapTolerance, rover_id);
+}
+
+std::optional<StartPose> find_free_return_pose(BodyId rover_id, const WorldState& state) {
   std::optional<StartPose> other_start;
-  for (const physics::Fixed clearance : {kRoverClearance, kClearanceMin}) {
+  // A start may be closer to a wall than kRoverClearance, so the outline is the last resort.
+  for (const bool needs_clearance : {true, false}) {
+    const auto is_free = [&](const StartPose& pose) {
+      return needs_clearance
+                 ? !state.engine.overlaps_circle(pose.position, kRoverClearance, rover_id)
+                 : !overlaps_rover_outline(state, rover_id, pose);
+    };
     if (const StartPose start = state.rover_starts.get_value(rover_id);
-        state.rover_starts.contains(rover_id) &&
-        !state.engine.overlaps_circle(start.position, clearance, rover_id)) {
+        state.rover_starts.contains(rover_id) && is_free(start)) {
       return start;
     }
     if (uint32_t placement_count = state.counters.placement_count; !other_start) {
       other_start = select_start_pose(state, placement_count, rover_id);
     }
-    if (!state.engine.overlaps_circle(other_start->position, clearance, rover_id)) {
+    if (is_free(*other_start)) {
       return other_start;
     }
   }

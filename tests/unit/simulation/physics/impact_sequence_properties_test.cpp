@@ -68,6 +68,39 @@ TEST(ImpactSequenceProperty, StruckBallReboundsFromASeam) {
   });
 }
 
+TEST(ImpactSequenceProperty, CrushedBallDoesNotPassThroughASeam) {
+  for (const double speed : {0.3, 1.0, 5.0}) {
+    TestWorld world(kEmptySpace);
+    const BodyIndex ball = world.add_body({.shape = make_ball(0.1), .position = to_fixed(-0.4, 0)});
+    world.add_body({.type = BodyType::kKinematic,
+                    .shape = make_crate(0.5, 0.5),
+                    .position = to_fixed(-1.3, 0),
+                    .velocity = to_fixed(speed, 0)});
+    world.add_wall(make_crate(0.05, 1), 0.05, -1);
+    world.add_wall(make_crate(0.05, 1), 0.05, 1);
+    world.run_for(1.5 / speed);
+    EXPECT_LT(world.get_sample(ball).x, 0) << "speed=" << speed;
+  }
+}
+
+TEST(ImpactSequenceProperty, FastBallPassesASharpCorner) {
+  run_trials(40, [](Trial& trial) {
+    const double speed = trial.draw_uniform("speed", 10, 40);
+    const double distance = trial.draw_uniform("distance", 2, 3);
+    TestWorld world(kEmptySpace);
+    // The corner is at the origin.
+    world.add_wall({.type = ShapeType::kPolygon,
+                    .vertex_count = 3,
+                    .vertices = {to_fixed(-3, -0.1), to_fixed(1.5, -0.1), to_fixed(1.5, 0.2)}},
+                   3, 0.1);
+    const BodyIndex ball = world.add_body({.shape = make_ball(0.05),
+                                           .position = to_fixed(-0.13 - distance, -distance),
+                                           .velocity = to_fixed(speed, speed)});
+    world.run_for(0.5);
+    trial.expect_below("error", std::abs(world.get_sample(ball).y + distance - speed / 2), 0.001);
+  });
+}
+
 TEST(ImpactSequenceProperty, SecondImpactHasTheGeometryOfItsOwnTime) {
   run_trials(300, [](Trial& trial) {
     const Incline frame = draw_frame(trial);

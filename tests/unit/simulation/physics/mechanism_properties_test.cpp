@@ -285,6 +285,31 @@ TEST(MechanismProperty, PendulumKeepsItsEnergyOverManyBouncesOffAWall) {
   });
 }
 
+TEST(MechanismProperty, PendulumThatStrikesTheFloorWithFrictionGainsNoEnergy) {
+  run_trials(200, [](Trial& trial) {
+    const double length = trial.draw_uniform("length", 1, 3);
+    const double height = length + trial.draw_uniform("clearance", -0.1, 0.18);
+    TestWorld world(kSideView);
+    const BodyIndex floor = world.add_floor();
+    const BodyIndex bob =
+        world.add_body({.shape = make_crate(0.05, 0.2),
+                        .position = to_fixed(length, height),
+                        .friction = to_fixed(trial.draw_uniform("friction", 0.2, 1)),
+                        .restitution = to_fixed(trial.draw_restitution())});
+    world.add_joint(floor, bob,
+                    {.type = JointType::kDistance, .anchor_a = to_fixed(0, height + 0.5)});
+    double energy_max = 0;
+    for (int step = 0; step < 240; ++step) {
+      world.engine.step();
+      const Sample sample = world.get_sample(bob);
+      energy_max =
+          std::max(energy_max, kGravity * sample.y +
+                                   compute_kinetic_energy(sample, (0.05 * 0.05 + 0.2 * 0.2) / 3));
+    }
+    trial.expect_below("energy_max", energy_max, 1.02 * kGravity * height);
+  });
+}
+
 TEST(MechanismProperty, InelasticJointedPairStopsAtAWall) {
   run_trials(40, [](Trial& trial) {
     const double speed = trial.draw_magnitude("speed", 0.02, 10);

@@ -228,6 +228,23 @@ TEST(WorldProperty, ReturnedRoverAvoidsABodyOnItsStart) {
   });
 }
 
+TEST(WorldProperty, ReturnedRoverAvoidsASmallBodyWithinItsOutline) {
+  run_trials(40, [](Trial& trial) {
+    CommandedWorld arena(R"({"kind": "empty", "rover_area": {"min": [0, 0], "max": [0, 0]},
+                             "rover_starts": [{"position": [0, 0]}]})");
+    const BodyId rover_id{arena.run_command(ClaimRoverCommand{}).value};
+    arena.run_command(DriveCommand{rover_id, to_fixed(3), to_fixed(3), 60});
+    arena.run_for(2);
+    arena.run_command(SetPausedCommand{true});
+    const bool is_inside = trial.draw_index("is_inside", 4) != 0;
+    const double x = trial.draw_uniform("x", -0.4, 0.4);
+    const double y = is_inside ? trial.draw_uniform("y", -0.25, 0.25) : 0.36;
+    arena.run_command(make_wall_spawn(0.051, x, y));
+    EXPECT_EQ(arena.run_command(ReturnRoverCommand{rover_id}).status,
+              is_inside ? CommandStatus::kArenaFull : CommandStatus::kOk);
+  });
+}
+
 TEST(WorldProperty, ClearKeepsABlockThatATeacherCanLift) {
   CommandedWorld arena(R"({"kind": "empty"})");
   arena.run_command(ClaimRoverCommand{}, {2});
