@@ -39,7 +39,7 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0x283c0d8e83748609, {1, 2}},
     PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0x2dc4aed6c0dd4607, {3, 3}},
     PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0x0abbfe4aa1c84181, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0xbdacbc7a8be75386, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0x3439f5fc1241250c, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 20, 100, 120, 0x4961194fb8c1e557, {3, 3}},
     PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0xdd9f7c06b17fd0f9, {3, 3}},
     PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0x879cf3f50fc8433d, {3, 3}},

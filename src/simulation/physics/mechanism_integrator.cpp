@@ -17,6 +17,10 @@ constexpr Fixed kRowChangeMax = to_fixed(0.06);
 /// The greatest square of the radians by which a vibration across a joint advances in one interval.
 constexpr Fixed kPhaseSquareMax = to_fixed(0.5);
 constexpr uint32_t kCorrectionCountMax = 8;
+/// From this halving count on, an interval need not converge if no joint's error changes by more
+/// than the second value.
+constexpr int kInexactHalvingCountMin = 3;
+constexpr Fixed kInexactErrorChangeMax = to_fixed(0.0001);
 constexpr Fixed kCorrectionSpeedMax = to_fixed(3);
 /// Closing larger errors as quickly as small ones would jerk a taut chain.
 constexpr Fixed kFineCorrectionSpeedMax = to_fixed(0.02);
@@ -347,6 +351,13 @@ class MechanismIntegrator {
     });
   }
 
+  [[nodiscard]] bool has_excess_error_change() const {
+    return std::ranges::any_of(view_.rows, [](const MechanismRow& row) {
+      return row.source.kind == RowKind::kRigid &&
+             std::abs(row.next.error - row.start_error) > kInexactErrorChangeMax;
+    });
+  }
+
   /// Moves the targets of the rigid rows by what their errors exceed the expected ones. Returns
   /// false if all are within the tolerance.
   bool correct_targets(uint32_t correction_count) {
@@ -421,7 +432,11 @@ class MechanismIntegrator {
       if (!correct_targets(count)) {
         return true;
       }
-      if (count == kCorrectionCountMax || !solver_.resolve_rows(view_.equations, budget_)) {
+      if (count == kCorrectionCountMax) {
+        // A long lever on a light body amplifies rounding, which a shorter interval cannot reduce.
+        return halving_count_ >= kInexactHalvingCountMin && !has_excess_error_change();
+      }
+      if (!solver_.resolve_rows(view_.equations, budget_)) {
         return false;
       }
     }

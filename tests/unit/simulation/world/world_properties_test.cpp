@@ -169,6 +169,27 @@ TEST(WorldProperty, ArmOfSeveralLinksHoldsItsTargets) {
   });
 }
 
+TEST(WorldProperty, StrongMotorOnALightHubHoldsItsTarget) {
+  run_trials(8, [](Trial& trial) {
+    std::string bodies = R"({"name": "0", "type": "static", "radius": 0.05, "position": [0, -12]},
+                            {"name": "1", "size": [0.1, 0.1]})";
+    std::string joints = fmt::format(
+        R"({{"type": "revolute", "body_a": "0", "body_b": "1", "motor_force_max": {}}})",
+        trial.draw_uniform("torque", 15'000, 30'000));
+    for (int link = 2; link <= 6; ++link) {
+      bodies += fmt::format(R"(, {{"name": "{}", "size": [1, 0.1], "position": [{}, 0]}})", link,
+                            link - 1.5);
+      joints +=
+          fmt::format(R"(, {{"type": "weld", "body_a": "{}", "body_b": "{}"}})", link - 1, link);
+    }
+    CommandedWorld arena(fmt::format(R"({{"bodies": [{}], "joints": [{}]}})", bodies, joints));
+    arena.run_command(
+        SetMotorCommand{{1}, to_fixed(trial.draw_uniform("speed", 3, 8)), to_fixed(1)});
+    arena.run_for(5);
+    trial.expect_below("error", std::abs(arena.get_joint_position(1) - 1), 0.001);
+  });
+}
+
 TEST(WorldProperty, CheckpointOfASingleStepGivesTheSameMeasurement) {
   CommandedWorld arena(R"({"bodies": [{"radius": 1, "velocity": [1, 0]}]})");
   arena.run_command(SetPausedCommand{true});
