@@ -405,6 +405,35 @@ TEST(KnownError, BeamOfTwoHundredWeldsSags) {
   expect_known_error(-world.get_sample(tip).y, 0.005);
 }
 
+TEST(KnownError, OverconstrainedLinkageGainsEnergy) {
+  TestWorld world(kSideView);
+  const BodyIndex base = world.add_wall(make_crate(4, 0.5), 1, 4.5);
+  const auto add_part = [&](const Shape& shape, Vector2 position, double density) {
+    return world.add_body({.shape = shape, .position = position, .density = to_fixed(density)});
+  };
+  const BodyIndex slider = add_part(make_ball(0.06), to_fixed(0, -1), 1);
+  const BodyIndex bracket = add_part(make_crate(0.05, 0.05), to_fixed(0, 1), 1);
+  const BodyIndex load = add_part(make_crate(0.45, 0.05), to_fixed(1, -1), 50);
+  const BodyIndex carriage = add_part(make_ball(0.2), {}, 1);
+  world.add_joint(carriage, slider, {.type = JointType::kPrismatic, .anchor_a = to_fixed(0, -1)});
+  world.add_joint(base, carriage, {.type = JointType::kPrismatic, .anchor_a = to_fixed(-1, -4.5)});
+  world.add_joint(carriage, bracket, {.type = JointType::kWeld, .anchor_a = to_fixed(0, 1)});
+  world.add_joint(slider, carriage, {.type = JointType::kDistance});
+  world.add_joint(bracket, load,
+                  {.type = JointType::kPrismatic,
+                   .anchor_a = to_fixed(1, -2),
+                   .has_limits = true,
+                   .lower_limit = to_fixed(-0.5),
+                   .upper_limit = to_fixed(0.5)});
+  // The joints allow only horizontal motion, so the linkage should stay at rest.
+  double speed_max = 0;
+  for (int step = 0; step < 600; ++step) {
+    world.engine.step();
+    speed_max = std::max(speed_max, std::abs(world.get_sample(slider).velocity_x));
+  }
+  expect_known_error(speed_max, 0.1);
+}
+
 TEST(KnownError, JointedBodyBouncesEarly) {
   TestWorld world(kEmptySpace);
   const BodyIndex rail = world.add_pivot();
