@@ -11,6 +11,7 @@ timeout. The range was checked before the repetition, and `arena log` clamped it
 **Fix.** An experiment stores `has_explicit_end`. The timeout is `unavailable`. A repetition is looked up first, and
 `arena log` fails for ticks before the history.
 
-**Test.** `test_saves.py`. The repeated save of trimmed ticks has no regression test, since a trim needs a day of ticks.
+**Test.** `test_saves.py`, and `test_restored_records.py` for the repeated save. A trim needs a day of ticks, so that test
+raises `first_tick` in a backup. Release 0.2.0 answers its repeated save with 400.
 
 **Cost.** One stored field.

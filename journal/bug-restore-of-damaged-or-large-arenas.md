@@ -11,7 +11,7 @@ Verification visited only the cluster's arenas.
 **Fix.** A restore leaves out damaged checkpoints, and the oldest display names of a record above 15 MiB, and reports
 both. Those names are lost until their participants return. `--verify` also reads `deleted/`.
 
-**Test.** `test_arena_is_restored_without_its_damaged_checkpoint`, `test_verification_covers_deleted_arenas`. The large
-record has no regression test.
+**Test.** `test_arena_is_restored_without_its_damaged_checkpoint`, `test_verification_covers_deleted_arenas`.
+`LargeRecordTest` restores 60,000 participants; its assertion that all keep their names is expected to fail.
 
 **Cost.** A restore reads each checkpoint twice.

@@ -49,7 +49,7 @@ test("an example drives the student's own rover, and the draft survives a reload
   assert.equal(await page.getByRole("textbox", { name: "Program" }).innerText(), "// was 1");
 });
 
-async function expectRunWithoutGateway(t, { hasEarlierRun }) {
+async function openCodePanelThroughProxy(t) {
   const links = await fixture.cluster.createArena({ kind: "empty" });
   // The request interception of joinInBrowser() would disable the HTTP cache.
   const context = await fixture.browser.newContext();
@@ -68,20 +68,29 @@ async function expectRunWithoutGateway(t, { hasEarlierRun }) {
   await page.goto(link.href);
   await waitForStatus(page, "Live");
   await clickButton(page, "Code");
-  await (hasEarlierRun
-    ? runProgram(page, "")
-    : page.getByRole("textbox", { name: "Program" }).waitFor());
-  proxy.close();
-  sockets.forEach((socket) => socket.destroy());
-  assert.match(await runProgram(page, "console.log(6 * 7);", /42|could not/), /42/);
+  const closeProxy = () => {
+    proxy.close();
+    sockets.forEach((socket) => socket.destroy());
+  };
+  return { page, closeProxy };
 }
 
-test("a program runs again while the gateway of its page is unreachable", (t) =>
-  expectRunWithoutGateway(t, { hasEarlierRun: true }));
+test("a program runs again while the gateway of its page is unreachable", async (t) => {
+  const { page, closeProxy } = await openCodePanelThroughProxy(t);
+  await runProgram(page, "");
+  closeProxy();
+  assert.match(await runProgram(page, "console.log(6 * 7);", /42|could not/), /42/);
+});
 
-test("a first program runs while the gateway of its page is unreachable", { todo: true }, (t) =>
-  expectRunWithoutGateway(t, { hasEarlierRun: false }),
-);
+test("the first program of a page whose gateway is unreachable", async (t) => {
+  const { page, closeProxy } = await openCodePanelThroughProxy(t);
+  await page.getByRole("textbox", { name: "Program" }).waitFor();
+  closeProxy();
+  const output = await runProgram(page, "console.log(6 * 7);", /42|could not/);
+  await t.test("runs", { todo: "the first run loads the frame and the worker" }, () => {
+    assert.match(output, /42/);
+  });
+});
 
 test("errors name their line, and an endless loop can be stopped", async (t) => {
   const page = await openCodePanel(t, "empty");

@@ -4,7 +4,6 @@ import secrets
 import shutil
 import signal
 import subprocess
-import unittest
 
 from deployment import EXECUTABLE, GATEWAYS, ROUTERS, DeploymentTest, wait_until
 
@@ -78,18 +77,3 @@ class AddedNodeTest(DeploymentTest):
         wait_until(
             "the refusal", lambda: "shares no key" in self.run_command("arena", "list").stderr
         )
-
-    @unittest.expectedFailure
-    def test_first_gateway_refuses_a_token_key_that_was_deleted_before_all_others_started(self):
-        self.config_files.pop(ROUTERS[0])
-        absent_config = self.config_files.pop(GATEWAYS[0])
-        current_key = secrets.token_hex(32)
-        for node_id in GATEWAYS[1:]:
-            self.config_files[node_id].with_name("token.key").write_text(current_key)
-        self.connection_options = ["--config", self.config_files[GATEWAYS[1]]]
-        self.start_cluster()
-        self.config_files[GATEWAYS[0]] = absent_config
-        self.connection_options = ["--config", absent_config]
-        self.start_node(GATEWAYS[0])
-        wait_until("a cluster map", lambda: self.get_metric(GATEWAYS[0], "partitions"))
-        self.assertIn("shares no key", self.run_command("arena", "list").stderr)

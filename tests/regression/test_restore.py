@@ -229,17 +229,30 @@ class RestoreTest(BackupClusterTest):
         await session.send(messages.encode_open_epoch(1, 2, 0, token))
         self.assertEqual((await asyncio.wait_for(session.recv(), TIMEOUT_S))[0], EPOCH_ENDED)
 
-    @unittest.expectedFailure
-    async def test_first_merged_backup_of_format_1_does_not_take_the_clusters_own_ids(self):
-        """Format 1 does not record which cluster it is from."""
+
+class ForeignBackupMergeTest(BackupClusterTest):
+    """Format 1 does not record which cluster it is from."""
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
         directory = self.extract_first_release("other_cluster")
         arena_id = int(next(directory.glob("arenas/*")).name.split("-")[0])
         own_token = self.cluster.sign_token(role="teacher", sub="ada", arena=arena_id)
         await self.check_command("restore", directory, "--merge")
-        self.assertEqual(await self.get_error(own_token, "POST", "/v1/join"), "not_found")
+        self.join_error = await self.get_error(own_token, "POST", "/v1/join")
 
     @unittest.expectedFailure
-    async def test_partial_copy_of_format_1_is_reported(self):
+    def test_first_merged_backup_of_format_1_does_not_take_the_clusters_own_ids(self):
+        self.assertEqual(self.join_error, "not_found")
+
+
+class PartialBackupCopyTest(BackupClusterTest):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
         directory = self.extract_first_release("release")
         shutil.rmtree(next(directory.glob("arenas/*")))
-        await self.get_failure("restore", directory)
+        self.exit_code, _ = await self.cluster.run_admin_command("restore", directory)
+
+    @unittest.expectedFailure
+    def test_partial_copy_of_format_1_is_reported(self):
+        self.assertEqual(self.exit_code, 1)

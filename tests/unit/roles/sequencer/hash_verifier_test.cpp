@@ -1,6 +1,7 @@
 #include "roles/sequencer/hash_verifier.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace tickarena {
 namespace {
@@ -61,6 +62,17 @@ TEST_F(HashVerifierTest, ReplicaThatLagsBySecondsDivergesAtItsFirstWrongTick) {
   report_hashes(2, 11, std::vector<uint64_t>(300, 1));
   report_hashes(3, 11, std::vector<uint64_t>(300, 9));
   EXPECT_EQ(verifier.find_replica({3})->diverged_tick, Tick{11});
+}
+
+// Expected failure: the verifier keeps the hashes of only 512 ticks.
+TEST_F(HashVerifierTest, ReplicaThatLagsBeyondTheRecentHashesDivergesAtItsFirstWrongTick) {
+  committed_tick = {610};
+  report_hashes(1, 11, std::vector<uint64_t>(600, 1));
+  report_hashes(2, 11, std::vector<uint64_t>(600, 1));
+  report_hashes(3, 11, std::vector<uint64_t>(600, 9));
+  const std::optional<Tick> diverged_tick = verifier.find_replica({3})->diverged_tick;
+  ASSERT_TRUE(diverged_tick.has_value());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(diverged_tick, Tick{11}), "diverged_tick");
 }
 
 TEST_F(HashVerifierTest, ThirdReplicaDecidesATieAndTheLoserStopsCounting) {

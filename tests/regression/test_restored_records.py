@@ -1,0 +1,149 @@
+"""Restores of arena records that take too long to produce, and are therefore edited in a backup."""
+
+import ctypes
+import unittest
+
+import xxhash
+from backup_fixture import BackupClusterTest
+from client.wire import encode_varint
+
+# Field numbers of ArenaRecord, ArenaProperties, ParticipantRecord and ArenaDescription.
+PROPERTIES, PARTICIPANTS, FIRST_TICK, START_DIGEST, CHANGE_COUNT = 2, 6, 18, 19, 22
+IDEMPOTENCY_KEY = 3
+SUBJECT, NAME = 1, 30
+NEXT_BLOB_NAME = 23
+
+BLOB_VERSION_BYTES, BLOB_CHECKSUM_BYTES = 4, 8
+SHARD_ARENA_COUNT = 256
+RECORD_BYTES_MAX = 32 << 20
+
+
+def encode_field(number, value):
+    if isinstance(value, int):
+        return encode_varint(number << 3) + encode_varint(value)
+    return encode_varint(number << 3 | 2) + encode_varint(len(value)) + value
+
+
+def encode_fixed64_field(number, value):
+    return encode_varint(number << 3 | 1) + value.to_bytes(8, "little")
+
+
+def call_zstd(function_name, source, *arguments):
+    function = ctypes.CDLL("libzstd.so.1")[function_name]
+    function.argtypes = [ctypes.c_char_p, ctypes.c_size_t] * 2
+    function.restype = ctypes.c_ssize_t
+    output = ctypes.create_string_buffer(RECORD_BYTES_MAX)
+    size = function(output, len(output), source, len(source), *arguments)
+    if size < 0:
+        raise ValueError(f"{function_name} returned error code {-size}")
+    return output[:size]
+
+
+def read_frame(path):
+    return path.read_bytes()[BLOB_VERSION_BYTES:-BLOB_CHECKSUM_BYTES]
+
+
+class RecordTest(BackupClusterTest):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        (self.arena_id,) = await self.create_arenas(1)
+        self.arena = f"/v1/arenas/{self.arena_id}"
+
+    def read_record(self):
+        return call_zstd("ZSTD_decompress", read_frame(self.find_entry(self.arena_id) / "record"))
+
+    def merge_into_record(self, encoded_fields):
+        path = self.find_entry(self.arena_id) / "record"
+        content = path.read_bytes()[:BLOB_VERSION_BYTES]
+        content += call_zstd("ZSTD_compress", self.read_record() + encoded_fields, 1)
+        shard = self.arena_id // 10_000 // SHARD_ARENA_COUNT
+        seed = xxhash.xxh3_64_intdigest(f"blobs/0/{shard}/{path.parent.name}/record")
+        checksum = xxhash.xxh3_64_intdigest(content, seed)
+        path.write_bytes(content + checksum.to_bytes(BLOB_CHECKSUM_BYTES, "little"))
+
+
+class TrimmedHistoryTest(RecordTest):
+    async def test_repeated_save_of_trimmed_ticks_returns_the_experiment(self):
+        await self.pause_arena(self.arena_id)
+        # Stores the start state that a history with first_tick=5 needs.
+        ticks = "--first-tick", 5, "--last-tick", 9
+        await self.check_command("experiment", "save", self.arena_id, "Kept", *ticks)
+        path = f"{self.arena}/experiments"
+        body = {"name": "Trimmed", "first_tick": 2, "last_tick": 4}
+        saved = await self.call(self.admin, "POST", path, body)
+        await self.check_command("backup", self.backup_directory)
+        frame = read_frame(self.find_entry(self.arena_id) / f"{self.arena_id}.start.5")
+        digest = xxhash.xxh3_64_intdigest(call_zstd("ZSTD_decompress", frame))
+        self.merge_into_record(
+            encode_field(FIRST_TICK, 5) + encode_fixed64_field(START_DIGEST, digest)
+        )
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        failure = await self.get_failure("arena", "log", self.arena_id, "--first-tick", 2)
+        self.assertIn("begins at tick 5", failure)
+        self.assertEqual(await self.call(self.admin, "POST", path, body), saved)
+
+
+class LargeRecordTest(RecordTest):
+    PARTICIPANT_COUNT = 60_000
+    DISPLAY_NAME = b"N" * 128
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        await self.check_command("backup", self.backup_directory)
+        name = encode_field(NAME, self.DISPLAY_NAME)
+        self.merge_into_record(
+            b"".join(
+                encode_field(PARTICIPANTS, encode_field(SUBJECT, b"%0128d" % index) + name)
+                for index in range(self.PARTICIPANT_COUNT)
+            )
+        )
+        await self.replace_cluster()
+        await self.cluster.run_admin_command("restore", self.backup_directory)
+        self.backup_directory.rename(self.cluster.directory / "restored_backup")
+        await self.check_command("backup", self.backup_directory)
+        self.name_count = self.read_record().count(name)
+        self.assertGreater(self.name_count, self.PARTICIPANT_COUNT * 0.9)
+
+    @unittest.expectedFailure
+    def test_all_participants_keep_their_names(self):
+        self.assertEqual(self.name_count, self.PARTICIPANT_COUNT)
+
+
+class TrialCopyWithoutRevisionTest(RecordTest):
+    async def upload_trial_copy(self):
+        """Uses the idempotency key of 0.2.0, and the revision of a copy that has kept running."""
+        entry = self.find_entry(self.arena_id)
+        key = encode_field(IDEMPOTENCY_KEY, f"restore-{entry.name}".encode())
+        record = self.read_record() + encode_field(PROPERTIES, key)
+        record += encode_field(CHANGE_COUNT, 1_000_000)
+        serial_number, partition_id = divmod(self.arena_id, 10_000)
+        query = f"partition_id={partition_id}&serial_number={serial_number + 10_000}"
+        await self.call(self.admin, "POST", f"/v1/restore/reservation?{query}")
+        target = f"/v1/restore/record?partition_id={partition_id}"
+        description = await self.call(self.admin, "POST", target, record)
+        paths = list(entry.glob(f"{self.arena_id}.*"))
+        for _ in paths:
+            (path,) = [
+                path
+                for path in paths
+                if encode_field(NEXT_BLOB_NAME, path.name.encode()) in description
+            ]
+            target = f"/v1/restore/blob?arena_id={self.arena_id}&name={path.name}"
+            description = await self.call(self.admin, "POST", target, read_frame(path))
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        link = await self.create_link(self.admin, self.arena, "student")
+        await self.check_command("backup", self.backup_directory)
+        await self.call(self.admin, "DELETE", f"{self.arena}/links/{link['id']}")
+        final_directory = self.cluster.directory / "final"
+        await self.check_command("backup", final_directory)
+        await self.replace_cluster()
+        await self.upload_trial_copy()
+        await self.join(link)
+        self.exit_code, _ = await self.cluster.run_admin_command("restore", final_directory)
+
+    @unittest.expectedFailure
+    def test_copy_that_lacks_only_a_link_revocation_is_reported(self):
+        self.assertEqual(self.exit_code, 1)
