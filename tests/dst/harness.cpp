@@ -56,6 +56,9 @@ void Harness::run_step() {
   simulation.advance_to(get_time() + kStepInterval);
   disk_damage.release_repaired_disks();
   monitor.check_step(get_time(), arenas);
+  if (on_time_advanced) {
+    on_time_advanced();
+  }
 }
 
 void Harness::run_for(Duration duration) {

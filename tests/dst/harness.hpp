@@ -53,6 +53,7 @@ class Harness {
   std::function<void(std::string_view name)> on_branch;
   /// Called every 10 simulated milliseconds, outside any process.
   Task on_step;
+  std::function<void()> on_time_advanced;
   std::vector<Violation> violations;
 
   Simulation simulation;

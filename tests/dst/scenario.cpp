@@ -64,7 +64,8 @@ class Scenario {
       : schedule_(schedule),
         harness_(seed, schedule != nullptr && schedule->needs_small_segments) {}
 
-  ScenarioResult run() {
+  ScenarioResult run(std::function<void()> on_time_advanced) {
+    harness_.on_time_advanced = std::move(on_time_advanced);
     if (harness_.wait_for_recovery("at the first start") && create_arenas()) {
       run_faults();
     }
@@ -280,8 +281,9 @@ std::vector<std::string> list_schedule_names() {
   return names;
 }
 
-ScenarioResult run_scenario(uint64_t seed, std::string_view schedule_name) {
-  return Scenario(seed, find_schedule(seed, schedule_name)).run();
+ScenarioResult run_scenario(uint64_t seed, std::string_view schedule_name,
+                            std::function<void()> on_time_advanced) {
+  return Scenario(seed, find_schedule(seed, schedule_name)).run(std::move(on_time_advanced));
 }
 
 }  // namespace tickarena::dst

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -23,7 +24,9 @@ struct ScenarioResult {
 
 /// Runs the cluster, clients and faults that `seed` determines, heals the faults, demands
 /// progress, and checks every promise. Log messages carry the simulated time and host.
-/// `seed` also selects the schedule if `schedule_name` is empty.
-[[nodiscard]] ScenarioResult run_scenario(uint64_t seed, std::string_view schedule_name);
+/// `seed` also selects the schedule if `schedule_name` is empty. `on_time_advanced` follows each
+/// step of simulated time.
+[[nodiscard]] ScenarioResult run_scenario(uint64_t seed, std::string_view schedule_name,
+                                          std::function<void()> on_time_advanced = {});
 
 }  // namespace tickarena::dst

@@ -28,10 +28,11 @@ struct RunSummary {
 };
 
 [[noreturn]] void run_child(RunSummary& summary, std::string_view schedule_name) {
-  alarm(kRunTimeoutSeconds);
-  ScenarioResult result = run_scenario(summary.seed, schedule_name);
+  const auto restart_timeout = [] { alarm(kRunTimeoutSeconds); };
+  restart_timeout();
+  ScenarioResult result = run_scenario(summary.seed, schedule_name, restart_timeout);
   if (summary.seed % kRepeatInterval == 0 &&
-      run_scenario(summary.seed, schedule_name).trace_hash != result.trace_hash) {
+      run_scenario(summary.seed, schedule_name, restart_timeout).trace_hash != result.trace_hash) {
     result.violations.push_back({"determinism", "a second run gave another trace"});
   }
   for (const Violation& violation : result.violations) {
