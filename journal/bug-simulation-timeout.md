@@ -7,6 +7,8 @@
   time. Engine version 3 makes seed 25 take 16 CPU seconds in a release build; six stack samples were all in the solvers
   for mechanisms and impacts.
 - **Fix.** The alarm starts again after each step of simulated time. Every wait has its own limit in simulated time.
+- **Failed attempt.** A second reader found that an export of empty pages could then loop for ever. That is now an error, and the
+  alarm stops restarting after 1,000 simulated seconds.
 - **Test.** None; the timeout is part of the tests.
 - **Cost.** A run that is only slow no longer fails. The step time of arenas with many linked bodies is not measured on
   version 3.

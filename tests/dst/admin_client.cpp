@@ -97,6 +97,10 @@ Result<History> AdminClient::export_history(ArenaId arena_id) {
       return make_error(page.error().code, "arena {}: tick {} cannot be exported: {}", arena_id,
                         next_tick, page.error().message);
     }
+    if (page->tick_count() == 0 && !history.empty()) {
+      return make_error(ErrorCode::kNotFound, "arena {}: the page of tick {} is empty", arena_id,
+                        next_tick);
+    }
     next_tick.value += page->tick_count();
     history.push_back(std::move(*page));
   }

@@ -16,6 +16,8 @@ namespace {
 
 /// Ends a run that loops without advancing simulated time.
 constexpr unsigned kRunTimeoutSeconds = 120;
+/// After this many steps of 10 simulated milliseconds, the timeout no longer starts again.
+constexpr int kStepCountMax = 100'000;
 constexpr uint64_t kRepeatInterval = 20;
 
 /// Written by a child process into shared memory.
@@ -28,7 +30,12 @@ struct RunSummary {
 };
 
 [[noreturn]] void run_child(RunSummary& summary, std::string_view schedule_name) {
-  const auto restart_timeout = [] { alarm(kRunTimeoutSeconds); };
+  int step_count = 0;
+  const auto restart_timeout = [&step_count] {
+    if (step_count++ < kStepCountMax) {
+      alarm(kRunTimeoutSeconds);
+    }
+  };
   restart_timeout();
   ScenarioResult result = run_scenario(summary.seed, schedule_name, restart_timeout);
   if (summary.seed % kRepeatInterval == 0 &&

@@ -251,8 +251,9 @@ class PartialBackupCopyTest(BackupClusterTest):
         await super().asyncSetUp()
         directory = self.extract_first_release("release")
         shutil.rmtree(next(directory.glob("arenas/*")))
-        self.exit_code, _ = await self.cluster.run_admin_command("restore", directory)
+        self.exit_code, self.output = await self.cluster.run_admin_command("restore", directory)
 
     @unittest.expectedFailure
     def test_partial_copy_of_format_1_is_reported(self):
         self.assertEqual(self.exit_code, 1)
+        self.assertTrue(self.output["error"]["message"])

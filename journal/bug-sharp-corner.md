@@ -6,8 +6,8 @@
 
 **Cause.** Moving the ramp's edges out by 12.5 mm extended its tip by 0.33 m.
 
-**Fix.** The parallel rays of bug review4-2 leave the polygon unchanged.
+**Fix.** The parallel rays of [the seam fix](bug-crushed-ball-seam.md) leave the polygon unchanged.
 
 **Test.** `ImpactSequenceProperty.FastBallPassesASharpCorner`.
 
-**Cost.** As for bug review4-2.
+**Cost.** As for [the seam fix](bug-crushed-ball-seam.md).
