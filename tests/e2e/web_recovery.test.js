@@ -72,7 +72,12 @@ test("an open page recovers from a restore, without the state of the lost ticks"
     await rm(join(cluster.directory, name, "data"), { recursive: true, maxRetries: 5 });
   }
   cluster.signalNodes(isSequencer, "SIGKILL");
-  await waitForText(page, "no longer exists");
+  await waitUntil(() =>
+    cluster.api.getArena(id).then(
+      () => false,
+      ({ code }) => code === "not_found",
+    ),
+  );
   await cluster.runCommand("wait");
   await cluster.runCommand("restore", backupDirectory);
   await waitForStatus(page, "Live");
