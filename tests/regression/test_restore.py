@@ -133,6 +133,28 @@ class RestoreTest(BackupClusterTest):
         await wait_for_new_generation(view)
         await self.call(self.admin, "POST", f"{arena}/actions", {"action": "reset"})
 
+    async def get_generation(self, token):
+        view = await self.connect(self.cluster.routers[0], "/v1/view")
+        await view.send(messages.encode_subscribe(0, 0, token, version=2))
+        generation = 0
+        async with asyncio.timeout(TIMEOUT_S):
+            while (message := await view.recv())[0] != messages.SNAPSHOT:
+                if message[0] == GENERATION_NOTICE:
+                    generation = Reader(message[1:]).read_varint()
+        return generation
+
+    async def test_restore_exceeds_a_generation_from_a_clock_that_was_ahead(self):
+        (arena_id,) = await self.create_arenas(1)
+        token = self.cluster.sign_token(role="student", sub="ada", arena=arena_id)
+        query = f"partition_id={arena_id % 10_000}&served_generation={2**32}"
+        await self.call(self.admin, "POST", f"/v1/restore/reservation?{query}")
+        previous_generation = await self.get_generation(token)
+        self.assertGreater(previous_generation, 2**32)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        self.assertGreater(await self.get_generation(token), previous_generation)
+
     async def test_each_restore_begins_a_higher_generation(self):
         link = await self.create_link(self.admin, await self.create_arena(self.admin), "student")
         token = await self.join(link)
@@ -142,13 +164,7 @@ class RestoreTest(BackupClusterTest):
             # A generation is a time in seconds.
             await asyncio.gather(self.replace_cluster(), asyncio.sleep(1))
             await self.check_command("restore", self.backup_directory)
-            view = await self.connect(self.cluster.routers[0], "/v1/view")
-            await view.send(messages.encode_subscribe(0, 0, token, version=2))
-            generation = 0
-            async with asyncio.timeout(TIMEOUT_S):
-                while (message := await view.recv())[0] != messages.SNAPSHOT:
-                    if message[0] == GENERATION_NOTICE:
-                        generation = Reader(message[1:]).read_varint()
+            generation = await self.get_generation(token)
             self.assertGreater(generation, previous_generation)
             previous_generation = generation
 
@@ -246,14 +262,31 @@ class ForeignBackupMergeTest(BackupClusterTest):
         self.assertEqual(self.join_error, "not_found")
 
 
-class PartialBackupCopyTest(BackupClusterTest):
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+class BackupCopyTest(BackupClusterTest):
+    async def test_partial_copy_of_format_1_is_not_called_complete(self):
         directory = self.extract_first_release("release")
         shutil.rmtree(next(directory.glob("arenas/*")))
-        self.exit_code, self.output = await self.cluster.run_admin_command("restore", directory)
+        self.assertIsNone((await self.check_command("restore", directory))["is_backup_complete"])
+        for name in "arenas", "deleted":
+            shutil.rmtree(directory / name, ignore_errors=True)
+        self.assertIn("partial copy", await self.get_failure("restore", directory, "--merge"))
 
-    @unittest.expectedFailure
-    def test_partial_copy_of_format_1_is_reported(self):
-        self.assertEqual(self.exit_code, 1)
-        self.assertTrue(self.output["error"]["message"])
+    async def test_copy_over_an_older_copy_revives_no_deleted_arena(self):
+        pruned_id, deleted_id, kept_id = await self.create_arenas(3)
+        copy_directory = self.cluster.directory / "copy"
+
+        async def update_copy(*options):
+            await self.check_command("backup", self.backup_directory, *options)
+            shutil.copytree(self.backup_directory, copy_directory, dirs_exist_ok=True)
+
+        await update_copy()
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{pruned_id}")
+        await update_copy("--keep-deleted-days", 0)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{deleted_id}")
+        await update_copy()
+        await self.replace_cluster()
+        failure = await self.get_failure("restore", copy_directory)
+        self.assertIn(f"first of 1 errors: the manifest lacks arenas/{pruned_id}", failure)
+        self.assertEqual(await self.list_arena_ids(), [kept_id])
+        await self.check_command("restore", copy_directory, "--arena", pruned_id)
+        self.assertCountEqual(await self.list_arena_ids(), [kept_id, pruned_id])

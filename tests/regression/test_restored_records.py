@@ -1,7 +1,6 @@
 """Restores of arena records that take too long to produce, and are therefore edited in a backup."""
 
 import ctypes
-import unittest
 
 import xxhash
 from backup_fixture import BackupClusterTest
@@ -88,26 +87,21 @@ class LargeRecordTest(RecordTest):
     PARTICIPANT_COUNT = 60_000
     DISPLAY_NAME = b"N" * 128
 
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_all_participants_keep_their_names(self):
         await self.check_command("backup", self.backup_directory)
         name = encode_field(NAME, self.DISPLAY_NAME)
-        self.merge_into_record(
-            b"".join(
-                encode_field(PARTICIPANTS, encode_field(SUBJECT, b"%0128d" % index) + name)
-                for index in range(self.PARTICIPANT_COUNT)
-            )
+        participants = b"".join(
+            encode_field(PARTICIPANTS, encode_field(SUBJECT, b"%0128d" % index) + name)
+            for index in range(self.PARTICIPANT_COUNT)
         )
+        self.merge_into_record(participants)
         await self.replace_cluster()
-        await self.cluster.run_admin_command("restore", self.backup_directory)
+        await self.check_command("restore", self.backup_directory)
+        self.cluster.kill_nodes(self.cluster.node_ids)
+        await self.start_cluster()
         self.backup_directory.rename(self.cluster.directory / "restored_backup")
         await self.check_command("backup", self.backup_directory)
-        self.name_count = self.read_record().count(name)
-        self.assertGreater(self.name_count, self.PARTICIPANT_COUNT * 0.9)
-
-    @unittest.expectedFailure
-    def test_all_participants_keep_their_names(self):
-        self.assertEqual(self.name_count, self.PARTICIPANT_COUNT)
+        self.assertEqual(self.read_record().count(participants), 1)
 
 
 class TrialCopyWithoutRevisionTest(RecordTest):
@@ -132,18 +126,28 @@ class TrialCopyWithoutRevisionTest(RecordTest):
             target = f"/v1/restore/blob?arena_id={self.arena_id}&name={path.name}"
             description = await self.call(self.admin, "POST", target, read_frame(path))
 
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
-        link = await self.create_link(self.admin, self.arena, "student")
+    async def check_difference(self, method, target, body=None):
+        """Sends the request between the trial's backup and the final one."""
         await self.check_command("backup", self.backup_directory)
-        await self.call(self.admin, "DELETE", f"{self.arena}/links/{link['id']}")
+        await self.call(self.admin, method, target, body)
         final_directory = self.cluster.directory / "final"
         await self.check_command("backup", final_directory)
         await self.replace_cluster()
         await self.upload_trial_copy()
-        await self.join(link)
-        self.exit_code, _ = await self.cluster.run_admin_command("restore", final_directory)
+        # The copy's own changes raise all its counts above those of the final backup.
+        await self.create_link(self.admin, self.arena, "student")
+        for _ in range(3):
+            await self.pause_arena(self.arena_id)
+        self.assertIn("older backup", await self.get_failure("restore", final_directory))
+        summary = await self.check_command("restore", self.backup_directory)
+        self.assertEqual(summary["skipped_arena_count"], 1)
 
-    @unittest.expectedFailure
-    def test_copy_that_lacks_only_a_link_revocation_is_reported(self):
-        self.assertEqual(self.exit_code, 1)
+    async def test_copy_that_lacks_only_a_link_revocation_is_reported(self):
+        link = await self.create_link(self.admin, self.arena, "student")
+        await self.check_difference("DELETE", f"{self.arena}/links/{link['id']}")
+
+    async def test_copy_with_another_link_of_the_same_id_is_reported(self):
+        await self.check_difference("POST", f"{self.arena}/links", {"role": "student"})
+
+    async def test_copy_with_other_commands_is_reported(self):
+        await self.check_difference("POST", f"{self.arena}/actions", {"action": "lock_spawning"})

@@ -149,6 +149,12 @@ Result<void> run_restore(ApiClient& client, const StorageOptions& options, bool 
                  {"experiment_count", summary->experiment_count},
                  {"skipped_arena_count", summary->skipped_arena_count},
                  {"is_backup_complete", summary->is_backup_complete}};
+  if (!summary->is_copy_verified) {
+    result["is_backup_complete"] = summary->is_backup_complete ? Json() : Json(false);
+    fmt::print(stderr,
+               "Note: a backup of release 0.1.0 or 0.2.0 has no manifest, so a missing arena or a "
+               "changed revocations.json cannot be detected; check both against the original\n");
+  }
   Json changed_ids = Json::array();
   for (const auto& [old_id, new_id] : summary->changed_ids) {
     changed_ids.push_back({{"old_id", old_id.value}, {"new_id", new_id.value}});

@@ -22,8 +22,7 @@ std::string format_position(const pb::LineagePosition& position) {
 }
 
 Result<void> add_partition_arenas(ApiClient& client, PartitionId partition_id,
-                                  const pb::LineagePosition& position,
-                                  std::vector<pb::ArenaDescription>& arenas) {
+                                  const pb::LineagePosition& position, ClusterListing& listing) {
   pb::ArenaList list;
   do {
     const Result<Bytes> response = send_with_retries(
@@ -36,7 +35,8 @@ Result<void> add_partition_arenas(ApiClient& client, PartitionId partition_id,
       return make_error(ErrorCode::kMalformed, "the list of partition_id={} does not parse",
                         partition_id);
     }
-    arenas.insert(arenas.end(), list.arenas().begin(), list.arenas().end());
+    listing.arenas.insert(listing.arenas.end(), list.arenas().begin(), list.arenas().end());
+    listing.served_generation = std::max(listing.served_generation, list.served_generation());
   } while (list.has_more());
   return {};
 }
@@ -60,7 +60,7 @@ Result<ClusterListing> list_stored_arenas(ApiClient& client, LineagePositions po
   for (ClusterListing listing;; ++listing.partition_count) {
     const PartitionId partition_id{listing.partition_count + 1};
     const Result<void> added =
-        add_partition_arenas(client, partition_id, positions[partition_id], listing.arenas);
+        add_partition_arenas(client, partition_id, positions[partition_id], listing);
     if (added) {
       continue;
     }

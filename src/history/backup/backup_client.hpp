@@ -31,6 +31,8 @@ struct ClusterListing {
   /// At least 1. Partition ids are consecutive from 1.
   uint32_t partition_count = 0;
   std::vector<pb::ArenaDescription> arenas;
+  /// The highest ArenaList.served_generation.
+  uint64_t served_generation = 0;
 };
 
 /// Fails with kConflict if the history of a partition lacks its element of `positions`.

@@ -152,6 +152,10 @@ Result<void> BackupDirectory::retire_entry(const std::string& entry) const {
   return file_system_->sync_directory("arenas");
 }
 
+bool BackupDirectory::has_retired_record(const std::string& entry) const {
+  return read_file(*file_system_, fmt::format("deleted/{}/{}", entry, kRecordFile)).has_value();
+}
+
 Result<void> BackupDirectory::erase_retired_entry(const std::string& entry) const {
   std::error_code error;
   std::filesystem::remove_all(fmt::format("{}/deleted/{}", path_, entry), error);

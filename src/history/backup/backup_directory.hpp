@@ -37,6 +37,7 @@ class BackupDirectory {
   /// Moves the entry of a deleted arena to where a restore ignores it. An entry that was retired
   /// before is merged, and its retention starts again.
   Result<void> retire_entry(const std::string& entry) const;
+  [[nodiscard]] bool has_retired_record(const std::string& entry) const;
   /// Returns the entries of `arena_id`, also retired ones, and makes those readable.
   Result<std::vector<std::string>> select_entries(ArenaId arena_id);
   /// Erases the entries that an earlier call found retired at least `retention` ago, and returns
@@ -55,6 +56,8 @@ class BackupDirectory {
   Result<void> write_blob(const std::string& entry, const std::string& name, ByteView frame) const;
 
   Result<RevocationTimes> read_revocations() const;
+  /// False for format version 1, in which nothing shows a missing arena or a changed revocation.
+  [[nodiscard]] bool has_manifest() const { return has_manifest_; }
   /// Returns an empty manifest for format version 1, which has none.
   Result<BackupManifest> read_manifest() const;
   /// Also writes the revocations, and raises the format version.
@@ -73,7 +76,6 @@ class BackupDirectory {
 
   std::string path_;
   std::unique_ptr<FileSystem> file_system_;
-  /// False for format version 1.
   bool has_manifest_;
   std::set<std::string> selected_retired_entries_;
 };

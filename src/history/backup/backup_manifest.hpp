@@ -21,6 +21,8 @@ struct BackupManifest {
   std::map<std::string, uint64_t> revisions;
   /// A second copy, so that one damaged file takes no revocation back.
   RevocationTimes revocations;
+  /// The highest log generation that the cluster's clients have seen, which a restore exceeds.
+  uint64_t served_generation = 0;
 };
 
 [[nodiscard]] Bytes encode_manifest(const BackupManifest& manifest);

@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "base/compression.hpp"
-#include "history/records/arena_blobs.hpp"
+#include "history/backup/record_comparison.hpp"
 #include "history/records/blob_names.hpp"
-#include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
 
 namespace tickarena {
@@ -15,79 +13,6 @@ namespace {
 tl::unexpected<Error> make_divergence_error(ArenaId arena_id) {
   return make_error(ErrorCode::kConflict, "this backup has another history of arena_id={}; {}",
                     arena_id, kNewDirectoryAdvice);
-}
-
-/// Deleted, trimmed or lost data cannot be compared.
-bool is_absence(const Error& error) {
-  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruptData;
-}
-
-/// For a record without a lineage position, whose history only its content identifies.
-Result<void> compare_segments(ApiClient& client, const BackupDirectory& directory,
-                              const std::string& entry, const pb::ArenaRecord& record) {
-  const ArenaId arena_id{record.arena_id()};
-  for (const uint64_t first_tick : record.segment_first_ticks()) {
-    const std::string name = get_segment_name(arena_id, {first_tick});
-    const Result<Bytes> current =
-        send_with_retries(client, "GET",
-                          make_data_target(arena_id, name,
-                                           BackupDirectory::get_log_generation(entry, record), {}))
-            .and_then(decompress_blob);
-    if (!current && !is_absence(current.error())) {
-      return tl::unexpected(current.error());
-    }
-    const Result<Bytes> stored = directory.read_blob(entry, name).and_then(decompress_blob);
-    if (current && stored && *current != *stored) {
-      return make_divergence_error(arena_id);
-    }
-  }
-  return {};
-}
-
-/// True if `stored` can be an earlier state of `current`.
-bool has_earlier_records(const pb::ArenaRecord& stored, const pb::ArenaRecord& current) {
-  const auto is_unchanged = [&](const pb::Experiment& experiment) {
-    const pb::Experiment* other = find_experiment(current, experiment.experiment_id());
-    return other == nullptr || other->SerializeAsString() == experiment.SerializeAsString();
-  };
-  return stored.change_count() <= current.change_count() &&
-         stored.command_count() <= current.command_count() &&
-         stored.participants_size() <= current.participants_size() &&
-         stored.last_experiment_id() <= current.last_experiment_id() &&
-         stored.access().last_link_id() <= current.access().last_link_id() &&
-         stored.tail().first_tick() <= current.tail().first_tick() &&
-         std::all_of(stored.experiments().begin(), stored.experiments().end(), is_unchanged);
-}
-
-bool is_prefix(const pb::HistoryChunk& prefix, const pb::HistoryChunk& chunk) {
-  return std::ranges::mismatch(prefix.state_hashes(), chunk.state_hashes()).in1 ==
-         prefix.state_hashes().end();
-}
-
-/// As compare_segments(), for what the record itself holds. State hashes chain.
-Result<void> compare_records(ApiClient& client, const std::string& entry,
-                             const pb::ArenaRecord& stored) {
-  const ArenaId arena_id{stored.arena_id()};
-  const auto download_data = [&](const std::string& name) {
-    return send_with_retries(
-        client, "GET",
-        make_data_target(arena_id, name, BackupDirectory::get_log_generation(entry, stored), {}));
-  };
-  const Result<pb::ArenaRecord> current = download_data("").and_then(parse_arena_record);
-  if (current && !has_earlier_records(stored, *current)) {
-    return make_divergence_error(arena_id);
-  }
-  const Result<pb::HistoryChunk> chunk = current.and_then([&](const pb::ArenaRecord& record) {
-    return record.tail().first_tick() == stored.tail().first_tick()
-               ? record.tail()
-               : download_data(get_segment_name(arena_id, {stored.tail().first_tick()}))
-                     .and_then(decompress_blob)
-                     .and_then(parse_segment);
-  });
-  if (!chunk) {
-    return is_absence(chunk.error()) ? Result<void>() : tl::unexpected(chunk.error());
-  }
-  return is_prefix(stored.tail(), *chunk) ? Result<void>() : make_divergence_error(arena_id);
 }
 
 /// Returns nothing if the record is absent or damaged, which a backup repairs.
@@ -119,11 +44,12 @@ Result<void> check_entry(ApiClient& client, const BackupDirectory& directory,
   // A partition has an empty position until its first entry of format version 2.
   const bool is_unchanged =
       record->has_lineage_position() && get_revision(*record) == arena->revision();
-  return record->lineage_position().leadership_id() == 0 && !is_unchanged
-             ? compare_records(client, entry, *record).and_then([&] {
-                 return compare_segments(client, directory, entry, *record);
-               })
-             : Result<void>();
+  if (record->lineage_position().leadership_id() != 0 || is_unchanged) {
+    return {};
+  }
+  const Result<bool> is_continued = continues_record(client, directory, entry, *record, *arena);
+  TICKARENA_RETURN_IF_ERROR(is_continued);
+  return *is_continued ? Result<void>() : make_divergence_error({arena->arena_id()});
 }
 
 /// Sets the positions and the manifest's revisions.
@@ -169,6 +95,8 @@ Result<BackupPlan> plan_backup(ApiClient& client, const BackupDirectory& directo
   Result<ClusterListing> listing = list_stored_arenas(client, plan.positions);
   TICKARENA_RETURN_IF_ERROR(listing);
   plan.arenas = std::move(listing->arenas);
+  plan.manifest.served_generation =
+      std::max(plan.manifest.served_generation, listing->served_generation);
 
   std::map<ArenaId, const pb::ArenaDescription*> arenas;
   for (const pb::ArenaDescription& arena : plan.arenas) {

@@ -7,8 +7,10 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/compression.hpp"
 #include "history/backup/backup_directory.hpp"
 #include "history/backup/backup_plan.hpp"
+#include "history/backup/record_comparison.hpp"
 #include "history/backup/restore_target.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
@@ -24,8 +26,8 @@ constexpr uint64_t kReservedSerialNumberCount = 10'000;
 
 /// Covers the creation of partitions.
 constexpr int kReservationAttemptCountMax = 60;
-/// The limit of POST /v1/restore/record, since the record becomes one log entry.
-constexpr size_t kRecordBytesMax = (size_t{15} << 20) - 1024;
+/// Keeps a request within the limit of 15 MiB, even with the longest subjects and names.
+constexpr int kParticipantsPerRequest = 8192;
 
 using Entries = std::vector<std::string>;
 
@@ -48,7 +50,8 @@ bool is_deleted(ApiClient& client, const BackupDirectory& directory, const std::
 
 /// Also creates the partitions that `entries` need to keep their ids. Returns the new number of
 /// partitions.
-Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t partition_count) {
+Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t partition_count,
+                             uint64_t served_generation) {
   uint64_t serial_number_max = 0;
   for (const std::string& entry : entries) {
     const ArenaId arena_id = get_blob_arena_id(entry);
@@ -59,8 +62,9 @@ Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t
   }
   for (uint32_t partition_id = partition_count; partition_id > 0; --partition_id) {
     const std::string target = fmt::format(
-        "/v1/restore/reservation?partition_id={}&serial_number={}&creates_partition=true",
-        partition_id, serial_number_max + kReservedSerialNumberCount);
+        "/v1/restore/reservation?partition_id={}&serial_number={}&creates_partition=true"
+        "&served_generation={}",
+        partition_id, serial_number_max + kReservedSerialNumberCount, served_generation);
     TICKARENA_RETURN_IF_ERROR(
         send_with_retries(client, "POST", target, {}, kReservationAttemptCountMax));
   }
@@ -106,6 +110,24 @@ Result<pb::ArenaDescription> post_data(ApiClient& client, const std::string& tar
   return description;
 }
 
+/// Removes the participants that exceed one request from `arena`. Returns their uploads by name.
+std::map<std::string, Bytes> extract_participants(pb::ArenaRecord& arena) {
+  std::map<std::string, Bytes> frames;
+  auto& participants = *arena.mutable_participants();
+  while (participants.size() > kParticipantsPerRequest) {
+    pb::ArenaRecord part;
+    part.set_arena_id(arena.arena_id());
+    const auto first = participants.end() - kParticipantsPerRequest;
+    part.mutable_participants()->Assign(first, participants.end());
+    participants.erase(first, participants.end());
+    arena.set_missing_participant_count(arena.missing_participant_count() +
+                                        kParticipantsPerRequest);
+    frames[get_participants_name({arena.arena_id()}, arena.missing_participant_count())] =
+        compress_blob(serialize_arena_record(part));
+  }
+  return frames;
+}
+
 /// True for an error that concerns one arena, so that the others can still be restored.
 bool is_arena_error(ErrorCode code) {
   return code == ErrorCode::kCorruptData || code == ErrorCode::kNotFound ||
@@ -132,6 +154,7 @@ struct Restore {
   void read_manifest() {
     if (Result<BackupManifest> stored = directory.read_manifest()) {
       manifest = std::move(*stored);
+      summary.is_copy_verified = directory.has_manifest();
     } else {
       errors.push_back(stored.error());
     }
@@ -156,6 +179,29 @@ struct Restore {
     }
   }
 
+  /// Copying a backup over an older copy leaves the directories of the arenas deleted in between.
+  void exclude_unlisted_entries(Entries& entries) {
+    std::erase_if(entries, [&](const std::string& entry) {
+      if (!summary.is_copy_verified || manifest.revisions.contains(entry)) {
+        return false;
+      }
+      if (directory.has_retired_record(entry)) {
+        return true;
+      }
+      // An interrupted backup has entries that its manifest does not list yet.
+      if (summary.is_backup_complete) {
+        ++failed_arena_count;
+        errors.push_back(
+            {ErrorCode::kConflict,
+             fmt::format(
+                 "the manifest lacks arenas/{}, so the arena was deleted or this copy mixes "
+                 "two backups; remove that directory, or restore it with --arena {}",
+                 entry, get_blob_arena_id(entry))});
+      }
+      return summary.is_backup_complete;
+    });
+  }
+
   void add_error(Error error) {
     const std::lock_guard lock(mutex);
     errors.push_back(std::move(error));
@@ -172,28 +218,13 @@ struct Restore {
     }
   }
 
-  /// A participant's next session sets the name again.
-  void drop_excess_names(pb::ArenaRecord& arena) {
-    size_t record_bytes = arena.ByteSizeLong();
-    int index = 0;
-    for (; record_bytes > kRecordBytesMax && index < arena.participants_size(); ++index) {
-      record_bytes -= std::exchange(*arena.mutable_participants(index)->mutable_name(), {}).size();
-    }
-    if (index != 0) {
-      add_error({ErrorCode::kTooLarge,
-                 fmt::format("the record of arena_id={} exceeds {} bytes, so its oldest {} "
-                             "participants have no name until they return",
-                             arena.arena_id(), kRecordBytesMax, index)});
-    }
-  }
-
   Result<pb::ArenaDescription> upload_arena(ApiClient& client, const std::string& entry,
                                             pb::ArenaRecord arena, PartitionId partition_id) {
     const ArenaId old_id{arena.arena_id()};
     const std::string key = make_restore_key(entry, arena);
     arena.mutable_properties()->set_idempotency_key(key);
     drop_damaged_checkpoints(entry, arena);
-    drop_excess_names(arena);
+    const std::map<std::string, Bytes> participant_frames = extract_participants(arena);
     if (is_sequential_id(old_id) && !keeps_sequential_ids) {
       arena.clear_arena_id();
     }
@@ -201,8 +232,10 @@ struct Restore {
         post_data(client, fmt::format("/v1/restore/record?partition_id={}", partition_id),
                   serialize_arena_record(arena));
     while (restored && restored->idempotency_key() == key && !restored->next_blob_name().empty()) {
-      const Result<Bytes> frame =
-          directory.read_blob(entry, rename_blob(restored->next_blob_name(), old_id));
+      const std::string name = rename_blob(restored->next_blob_name(), old_id);
+      const Result<Bytes> frame = participant_frames.contains(name)
+                                      ? participant_frames.at(name)
+                                      : directory.read_blob(entry, name);
       TICKARENA_RETURN_IF_ERROR(frame);
       restored = post_data(client,
                            fmt::format("/v1/restore/blob?arena_id={}&name={}", restored->arena_id(),
@@ -215,10 +248,19 @@ struct Restore {
     return restored;
   }
 
+  Result<bool> has_content(ApiClient& client, const pb::ArenaDescription& arena,
+                           const std::string& entry, const pb::ArenaRecord& record) const {
+    const std::optional<bool> is_older = is_older_copy(arena, entry, record);
+    return is_older ? !*is_older : continues_record(client, directory, entry, record, arena);
+  }
+
   Result<void> restore_record(ApiClient& client, const std::string& entry,
                               const pb::ArenaRecord& record, PartitionId partition_id) {
     const pb::ArenaDescription* present = target.find_arena(entry, record);
-    if (present != nullptr && is_older_copy(*present, entry, record)) {
+    const Result<bool> is_current =
+        present == nullptr ? true : has_content(client, *present, entry, record);
+    TICKARENA_RETURN_IF_ERROR(is_current);
+    if (!*is_current) {
       return make_error(ErrorCode::kConflict,
                         "the cluster has arena_id={} from an older backup, and keeps that copy; "
                         "restore into an empty cluster, or delete the arena first",
@@ -311,6 +353,12 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
     TICKARENA_RETURN_IF_ERROR(target.check_is_empty(*entries));
   }
   restore.report_missing_entries(*all_entries);
+  restore.exclude_unlisted_entries(*entries);
+  if (!directory->has_manifest() && all_entries->empty()) {
+    restore.add_error(
+        {ErrorCode::kNotFound,
+         "this backup has neither an arena nor a manifest; it may be a partial copy"});
+  }
   const auto has_original = std::bind_front(&RestoreTarget::has_original, &target);
   restore.summary.skipped_arena_count = std::erase_if(*entries, has_original);
   restore.entry_count = entries->size();
@@ -324,7 +372,8 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   };
   const bool needs_reservation = listing->arenas.empty() || std::ranges::any_of(*entries, is_lost);
   const Result<uint32_t> partition_count =
-      needs_reservation ? reserve_ids(client, *all_entries, listing->partition_count)
+      needs_reservation ? reserve_ids(client, *all_entries, listing->partition_count,
+                                      restore.manifest.served_generation)
                         : listing->partition_count;
   TICKARENA_RETURN_IF_ERROR(partition_count);
 

@@ -21,6 +21,8 @@ struct RestoreSummary {
   size_t experiment_count = 0;
   /// False if the latest backup into the directory was interrupted.
   bool is_backup_complete = false;
+  /// False if the backup has no manifest, so that a partial or altered copy would pass.
+  bool is_copy_verified = false;
   /// The new id of each arena that could not keep its own.
   std::map<ArenaId, ArenaId> changed_ids;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <charconv>
 #include <set>
-#include <utility>
 
 #include "base/hash.hpp"
 #include "history/backup/backup_directory.hpp"
@@ -99,18 +98,15 @@ bool RestoreTarget::has_other_origin(const std::vector<std::string>& entries) co
   return has_origin && std::ranges::none_of(entries, has_kept_id);
 }
 
-bool is_older_copy(const pb::ArenaDescription& arena, const std::string& entry,
-                   const pb::ArenaRecord& record) {
+std::optional<bool> is_older_copy(const pb::ArenaDescription& arena, const std::string& entry,
+                                  const pb::ArenaRecord& record) {
   if (arena.history_id() == record.properties().history_id()) {
     return false;
   }
   const std::string& key = arena.idempotency_key();
   const size_t colon_index = key.find(':');
   if (get_source_entry(arena) != entry || colon_index == std::string::npos) {
-    // The copy's own ticks raise its revision.
-    return arena.revision() < get_revision(record) ||
-           arena.command_count() < record.command_count() ||
-           std::cmp_less(arena.experiment_count(), record.experiments_size());
+    return std::nullopt;
   }
   uint64_t restored_revision = 0;
   std::from_chars(key.data() + colon_index + 1, key.data() + key.size(), restored_revision);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -40,7 +41,9 @@ class RestoreTarget {
 };
 
 /// True if `arena`, which find_arena() returned, was restored from a state that precedes `record`.
-[[nodiscard]] bool is_older_copy(const pb::ArenaDescription& arena, const std::string& entry,
-                                 const pb::ArenaRecord& record);
+/// Returns nothing if its key has no digest of `entry`, so that only its content can tell.
+[[nodiscard]] std::optional<bool> is_older_copy(const pb::ArenaDescription& arena,
+                                                const std::string& entry,
+                                                const pb::ArenaRecord& record);
 
 }  // namespace tickarena

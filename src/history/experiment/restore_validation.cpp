@@ -6,6 +6,7 @@
 #include "base/limits.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/history_chunk.hpp"
+#include "history/records/session_records.hpp"
 
 namespace tickarena {
 namespace {
@@ -41,6 +42,29 @@ bool has_consistent_ticks(const pb::ArenaRecord& arena) {
                      });
 }
 
+/// A backup has no sessions; see discard_sessions().
+Result<void> validate_participants(const pb::ArenaRecord& arena) {
+  for (const pb::ParticipantRecord& participant : arena.participants()) {
+    if (!participant.sessions().empty()) {
+      return make_error(ErrorCode::kMalformed, "the record of arena_id={} has sessions",
+                        arena.arena_id());
+    }
+  }
+  return {};
+}
+
+/// Bounds the size of the whole record, which no request's size limit does.
+Result<void> validate_uploaded_participants(const pb::ArenaRecord& part) {
+  constexpr size_t kParticipantBytesMax = 512;
+  for (const pb::ParticipantRecord& participant : part.participants()) {
+    if (participant.ByteSizeLong() > kParticipantBytesMax) {
+      return make_error(ErrorCode::kTooLarge, "a participant exceeds {} bytes",
+                        kParticipantBytesMax);
+    }
+  }
+  return validate_participants(part);
+}
+
 }  // namespace
 
 Result<pb::ArenaRecord> parse_restored_record(ByteView content) {
@@ -48,23 +72,21 @@ Result<pb::ArenaRecord> parse_restored_record(ByteView content) {
   TICKARENA_RETURN_IF_ERROR(arena);
   TICKARENA_RETURN_IF_ERROR(validate_chunk(arena->tail()));
   if (!has_consistent_ticks(*arena) || arena->arena_id() > limits::kArenaIdMax ||
+      arena->missing_participant_count() > kParticipantCountMax ||
       arena->properties().idempotency_key().empty()) {
     return make_error(ErrorCode::kMalformed, "the record of arena_id={} is inconsistent",
                       arena->arena_id());
   }
-  // A backup has no sessions; see discard_sessions().
-  for (const pb::ParticipantRecord& participant : arena->participants()) {
-    if (!participant.sessions().empty()) {
-      return make_error(ErrorCode::kMalformed, "the record of arena_id={} has sessions",
-                        arena->arena_id());
-    }
-  }
+  TICKARENA_RETURN_IF_ERROR(validate_participants(*arena));
   return arena;
 }
 
 Result<void> validate_restored_blob(std::string_view name, ByteView frame) {
   const Result<Bytes> content = decompress_blob(frame);
   TICKARENA_RETURN_IF_ERROR(content);
+  if (name.find(".participants.") != std::string_view::npos) {
+    return parse_arena_record(*content).and_then(validate_uploaded_participants);
+  }
   if (name.find(".history.") == std::string_view::npos) {
     return {};
   }

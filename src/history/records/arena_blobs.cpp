@@ -47,6 +47,10 @@ std::string get_record_name(ArenaId arena_id, uint64_t archival_count) {
   return fmt::format("{}.record.{}", arena_id, archival_count);
 }
 
+std::string get_participants_name(ArenaId arena_id, uint32_t missing_count) {
+  return fmt::format("{}.participants.{}", arena_id, missing_count);
+}
+
 std::string rename_blob(std::string_view name, ArenaId arena_id) {
   return fmt::format("{}{}", arena_id, name.substr(std::min(name.find('.'), name.size())));
 }
@@ -93,6 +97,9 @@ std::vector<std::string> list_arena_blobs(const pb::ArenaRecord& arena) {
 std::string get_next_blob_name(const pb::ArenaRecord& arena) {
   if (arena.missing_blob_count() == 0) {
     return {};
+  }
+  if (arena.missing_participant_count() != 0) {
+    return get_participants_name({arena.arena_id()}, arena.missing_participant_count());
   }
   return *(list_all_blobs(arena).end() - arena.missing_blob_count());
 }

@@ -26,6 +26,8 @@ inline constexpr uint32_t kPartitionFormatVersion = 2;
 [[nodiscard]] std::string get_checkpoint_name(ArenaId arena_id, Tick tick);
 /// The ArenaRecord of an archived arena.
 [[nodiscard]] std::string get_record_name(ArenaId arena_id, uint64_t archival_count);
+/// Not stored: the upload of a restored arena's next participants, while `missing_count` remain.
+[[nodiscard]] std::string get_participants_name(ArenaId arena_id, uint32_t missing_count);
 /// Returns the name that the blob `name` has in the arena `arena_id`.
 [[nodiscard]] std::string rename_blob(std::string_view name, ArenaId arena_id);
 

@@ -1,7 +1,9 @@
 #include "roles/sequencer/arena_lifecycle.hpp"
 
 #include <algorithm>
+#include <utility>
 
+#include "base/compression.hpp"
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
 #include "history/records/experiment_records.hpp"
@@ -24,6 +26,22 @@ Tick find_next_trim_tick(const pb::ArenaRecord& arena) {
     }
   }
   return get_verified_tick(arena);
+}
+
+Result<void> add_uploaded_participants(pb::ArenaRecord& arena, ByteView frame) {
+  Result<pb::ArenaRecord> part = decompress_blob(frame).and_then(parse_arena_record);
+  TICKARENA_RETURN_IF_ERROR(part);
+  const int count = part->participants_size();
+  if (std::cmp_greater(count, arena.missing_participant_count())) {
+    return make_error(ErrorCode::kMalformed, "participant_count={} exceeds the missing {}", count,
+                      arena.missing_participant_count());
+  }
+  // Nested unknown fields could exceed Protobuf's recursion limit once they are in a snapshot.
+  part->DiscardUnknownFields();
+  arena.mutable_participants()->MergeFrom(part->participants());
+  arena.set_missing_participant_count(arena.missing_participant_count() - count);
+  arena.set_change_count(arena.change_count() + 1);
+  return {};
 }
 
 }  // namespace
@@ -78,6 +96,11 @@ Result<pb::ArenaDescription> ArenaLifecycle::add_uploaded_blob(pb::UploadBlobReq
     return make_arena_not_found_error(arena_id);
   }
   if (arena->missing_blob_count() != 0 && upload.name() == get_next_blob_name(*arena)) {
+    if (arena->missing_participant_count() != 0) {
+      return add_uploaded_participants(*arena, upload.frame()).map([&] {
+        return summarize_arena(*arena);
+      });
+    }
     if (upload.previous_state_hash() != arena->uploaded_state_hash()) {
       return make_error(ErrorCode::kConflict,
                         "arena_id={} is an interrupted import of a file with the same beginning "

@@ -102,8 +102,10 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
   } else if (request.has_reserve_ids()) {
     record.set_reserved_serial_number(request.reserve_ids().serial_number());
     // Exceeds the generation of any earlier forced recovery.
-    record.set_restore_generation(node.environment.get_wall_time().time_since_epoch().count() +
-                                  kForcedGenerationSpread);
+    const uint64_t clock_generation =
+        node.environment.get_wall_time().time_since_epoch().count() + kForcedGenerationSpread;
+    record.set_restore_generation(
+        std::max(clock_generation, request.reserve_ids().served_generation() + 1));
   } else if (request.has_save_experiment()) {
     pb::SaveExperimentRequest& save = *record.mutable_saved_experiment();
     save.Swap(request.mutable_save_experiment());
@@ -364,6 +366,7 @@ pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request
   const auto& arenas = context_.state.get_arenas();
   pb::ArenaResponse response;
   pb::ArenaList& list = *response.mutable_list();
+  list.set_served_generation(context_.get_generation().value);
   auto position = arenas.upper_bound({request.after_arena_id()});
   const auto has_room = [&] {
     list.set_has_more(static_cast<uint32_t>(list.arenas_size()) == count_max);

@@ -111,7 +111,11 @@ Result<void> BackupEndpoints::reserve_ids(const CallPointer& call) {
   TICKARENA_RETURN_IF_ERROR(serial_number);
   const Result<bool> creates_partition = api::parse_query_flag(call->request, "creates_partition");
   TICKARENA_RETURN_IF_ERROR(creates_partition);
+  const Result<uint64_t> served_generation =
+      api::parse_query_integer(call->request, "served_generation", 0, uint64_t{1} << 52);
+  TICKARENA_RETURN_IF_ERROR(served_generation);
   pb::ArenaRequest request;
+  request.mutable_reserve_ids()->set_served_generation(*served_generation);
   request.mutable_reserve_ids()->set_serial_number(*serial_number);
   if (*creates_partition && partition_id->value <= kRestoredPartitionCountMax &&
       std::cmp_greater(partition_id->value, cluster_.get_map().partitions_size())) {
