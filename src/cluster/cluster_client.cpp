@@ -169,12 +169,14 @@ void ClusterClient::finish_node_request(const pb::NodeResponse& response) {
   }
 }
 
-void ClusterClient::announce_leadership(PartitionId partition_id, Term term, bool is_leader) {
+void ClusterClient::announce_leadership(PartitionId partition_id, Term term, bool is_leader,
+                                        const std::vector<pb::TermEnd>& term_ends) {
   pb::ClusterMessage message;
   pb::LeaderAnnouncement& announcement = *message.mutable_announcement();
   announcement.set_partition_id(partition_id.value);
   announcement.set_term(term.value);
   announcement.set_is_leader(is_leader);
+  announcement.mutable_term_ends()->Assign(term_ends.begin(), term_ends.end());
   broadcast(message);
   if (is_leader && !map_.pending_partitions().empty()) {
     // The report establishes a pending partition.
@@ -185,6 +187,13 @@ void ClusterClient::announce_leadership(PartitionId partition_id, Term term, boo
   } else {
     own_announcements_.erase(partition_id);
   }
+}
+
+void ClusterClient::request_term_end(PartitionId partition_id, Term term) {
+  pb::ClusterMessage message;
+  message.mutable_term_end_query()->set_partition_id(partition_id.value);
+  message.mutable_term_end_query()->set_term(term.value);
+  broadcast(std::move(message));
 }
 
 void ClusterClient::publish_map(pb::ClusterMap map) {
@@ -244,6 +253,7 @@ void ClusterClient::leave_history() {
   map_.Clear();
   neighborhoods_ = {};
   leaders_.clear();
+  term_ends_ = {};
   // That ends all subscriptions and sessions, and makes the sequencers repeat their announcements.
   for (const NodeId node_id : network_.get_connected_nodes()) {
     network_.reset_link(node_id);
@@ -310,6 +320,16 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
     stopping_ids_.insert(node_id);
   } else if (parsed.has_node_response()) {
     finish_node_request(parsed.node_response());
+  } else if (parsed.has_term_end_query()) {
+    if (const pb::TermEnd* term_end = term_ends_.find_term_end(parsed.term_end_query())) {
+      pb::ClusterMessage answer;
+      *answer.mutable_term_end() = *term_end;
+      network_.send(node_id, Channel::kCluster, answer);
+    }
+  } else if (parsed.has_term_end()) {
+    for (ClusterObserver* observer : observers_) {
+      observer->on_term_end(parsed.term_end());
+    }
   }
 }
 
@@ -541,9 +561,7 @@ void ClusterClient::connect_nodes(const pb::ClusterMap& map) {
 void ClusterClient::forward_map() {
   for (const pb::NodeEntry& node : map_.nodes()) {
     const NodeId node_id{node.description().node_id()};
-    const bool serves_clients = node.description().role() == pb::NODE_ROLE_GATEWAY ||
-                                node.description().role() == pb::NODE_ROLE_ROUTER;
-    if (serves_clients && !node.is_alive() && network_.is_connected(node_id)) {
+    if (!node.is_alive() && network_.is_connected(node_id)) {
       send_map(node_id);
     }
   }
@@ -560,6 +578,9 @@ void ClusterClient::send_map(NodeId node_id) {
 void ClusterClient::record_announcement(NodeId node_id,
                                         const pb::LeaderAnnouncement& announcement) {
   const PartitionId partition_id{announcement.partition_id()};
+  for (const pb::TermEnd& term_end : announcement.term_ends()) {
+    term_ends_.add_term_end(term_end);
+  }
   const Leader announced{Term{announcement.term()},
                          announcement.is_leader() ? std::optional(node_id) : std::nullopt};
   Leader& leader = leaders_[partition_id];

@@ -10,6 +10,7 @@
 #include "base/cluster_history.hpp"
 #include "cluster/lateness.hpp"
 #include "cluster/neighborhood.hpp"
+#include "cluster/term_end_table.hpp"
 #include "net/peer_network.hpp"
 #include "proto/cluster.pb.h"
 
@@ -32,6 +33,8 @@ class ClusterObserver {
   /// ClusterClient::find_leader() changed for `partition_id`, or its leader began a new term.
   /// State that the previous leader held for this node is gone.
   virtual void on_leader_changed(PartitionId /*partition_id*/) {}
+  /// A node has answered ClusterClient::request_term_end().
+  virtual void on_term_end(const pb::TermEnd& /*term_end*/) {}
   /// Adds the role's load to the periodic report to the controller, and sets its `problem` if the
   /// role is not ready.
   virtual void add_load(pb::NodeReport& /*report*/) {}
@@ -107,7 +110,10 @@ class ClusterClient final : private PeerHandler, private Poller {
   void explain_unknown_partition(PartitionId partition_id, std::string not_found_message,
                                  std::function<void(tl::unexpected<Error>)> callback);
   /// Tells all nodes, this one included, that this sequencer gained or lost leadership.
-  void announce_leadership(PartitionId partition_id, Term term, bool is_leader);
+  void announce_leadership(PartitionId partition_id, Term term, bool is_leader,
+                           const std::vector<pb::TermEnd>& term_ends = {});
+  /// Asks all linked nodes, this one included, whether a leader has announced the end of `term`.
+  void request_term_end(PartitionId partition_id, Term term);
   /// Sends the controller's `map` to all nodes, this one included.
   void publish_map(pb::ClusterMap map);
 
@@ -145,8 +151,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   void finish_node_request(const pb::NodeResponse& response);
   void receive_map(NodeId sender_id, pb::ClusterMap&& map);
   void install_map(NodeId sender_id, pb::ClusterMap&& map);
-  /// Sends the map to the linked gateways and routers that the controller does not reach. They
-  /// still serve clients, and would otherwise go on accepting revoked tokens.
+  /// Sends the map to the linked nodes that the controller does not reach. They still serve, and
+  /// would otherwise go on accepting revoked tokens and using outdated placements.
   void forward_map();
   void connect_nodes(const pb::ClusterMap& map);
   void send_map(NodeId node_id);
@@ -173,6 +179,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   uint64_t map_confirmation_count_ = 0;
   std::array<Neighborhoods, pb::NodeRole_ARRAYSIZE> neighborhoods_;
   std::map<PartitionId, Leader> leaders_;
+  TermEndTable term_ends_;
   /// The announcements of the partitions that this node leads.
   std::map<PartitionId, pb::ClusterMessage> own_announcements_;
   bool is_stopping_ = false;

@@ -62,31 +62,14 @@ bool is_tick_revocable(const ArenaRecord& record, Tick tick) {
              [&](const auto& entry) { return entry.second > record.rollback->complete_time; });
 }
 
-struct LoggedCopies {
+std::vector<LogPosition> find_copies(const LogIndexByCommand& log, const CommandRecord& command) {
   std::vector<LogPosition> positions;
-  /// Further copies, which only an abandoned entry had fenced. A deposed leader that survives may
-  /// hold them as uncommitted entries.
-  size_t unfenced_count = 0;
-};
-
-LoggedCopies find_copies(const LogIndexByCommand& log, const ArenaRecord& record,
-                         const CommandRecord& command) {
-  LoggedCopies copies;
-  for (size_t index = 0; index < command.copies.size(); ++index) {
-    const auto [first, last] =
-        log.equal_range({command.session_id, command.copies[index].sequence});
-    const bool is_acknowledged =
-        index + 1 == command.copies.size() && !command.acknowledgements.empty();
-    if (!is_acknowledged && std::distance(first, last) == 1 &&
-        is_decision_revocable(record, command, index)) {
-      record_coverage("dst.fence_rolled_back");
-      ++copies.unfenced_count;
-    } else {
-      std::transform(first, last, std::back_inserter(copies.positions),
-                     [](const auto& entry) { return entry.second; });
-    }
+  for (const SentCopy& copy : command.copies) {
+    const auto [first, last] = log.equal_range({command.session_id, copy.sequence});
+    std::transform(first, last, std::back_inserter(positions),
+                   [](const auto& entry) { return entry.second; });
   }
-  return copies;
+  return positions;
 }
 
 std::string describe_command(const CommandRecord& command) {
@@ -202,8 +185,8 @@ std::optional<Violation> check_saved_commands(const ArenaRecord& record, const H
   std::optional<Tick> first_lost_tick;
   Tick last_surviving_tick;
   for (const CommandRecord& command : record.commands) {
-    const auto [copies, unfenced_count] = find_copies(log, record, command);
-    copy_count += copies.size() + unfenced_count;
+    const std::vector<LogPosition> copies = find_copies(log, command);
+    copy_count += copies.size();
     if (command.acknowledgements.empty()) {
       continue;
     }
@@ -320,7 +303,12 @@ std::optional<Violation> check_outcomes(const ArenaRecord& record, const History
       continue;
     }
     const ErrorCode code = command.refusals.front();
-    if (!find_copies(log, record, command).positions.empty()) {
+    // Only the last copy can be the one whose outcome a forced recovery left unknown.
+    const bool has_undecided_copy =
+        code == ErrorCode::kOutcomeUnknown && !command.copies.empty() &&
+        is_decision_revocable(record, command, command.copies.size() - 1) &&
+        log.contains({command.session_id, command.copies.back().sequence});
+    if (find_copies(log, command).size() > (has_undecided_copy ? 1U : 0U)) {
       return make_violation("outcome", record, "{} was refused ({}) but is in the log",
                             describe_command(command), get_error_name(code));
     }

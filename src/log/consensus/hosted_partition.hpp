@@ -50,6 +50,14 @@ class HostedPartition {
   void request_read_index(LogHost::ReadIndexCallback callback);
   void request_snapshot();
   Result<ForcedRecoveryReport> force_recovery(bool is_dry_run);
+  [[nodiscard]] std::vector<EntryDigest> find_term_ends() const {
+    return member_ ? member_->get_log().find_term_ends() : std::vector<EntryDigest>{};
+  }
+  void record_term_end(const EntryDigest& term_end) {
+    if (member_) {
+      member_->record_term_end(term_end);
+    }
+  }
   Result<bool> declare_lost(const NodeSet& node_ids, bool is_dry_run);
   [[nodiscard]] std::optional<PartitionStatus> get_status() const;
   [[nodiscard]] bool is_healthy() const;

@@ -161,6 +161,14 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
 
   [[nodiscard]] bool is_disk_working() const override { return context_.is_disk_working; }
 
+  std::vector<EntryDigest> find_term_ends(PartitionId partition_id) override {
+    return get_partition(partition_id).find_term_ends();
+  }
+
+  void record_term_end(PartitionId partition_id, const EntryDigest& term_end) override {
+    get_partition(partition_id).record_term_end(term_end);
+  }
+
   Result<ForcedRecoveryReport> force_recovery(PartitionId partition_id, bool is_dry_run) override {
     return get_partition(partition_id).force_recovery(is_dry_run);
   }

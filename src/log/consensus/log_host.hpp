@@ -101,6 +101,12 @@ class LogHost : public HistoryStore {
   /// `is_dry_run` it only returns the report.
   virtual LossReport declare_lost(const std::vector<NodeId>& node_ids, bool is_dry_run) = 0;
 
+  /// Returns the last committed entries of the recent terms that have ended.
+  [[nodiscard]] virtual std::vector<EntryDigest> find_term_ends(PartitionId partition_id) = 0;
+  /// Takes an element of any member's find_term_ends(). A forced recovery then discards the later
+  /// entries of that term, which were never committed.
+  virtual void record_term_end(PartitionId partition_id, const EntryDigest& term_end) = 0;
+
   /// The operator's last resort for a partition that has lost its majority for good: this member
   /// becomes the only voter once it reaches a majority of the desired ones, then adds them.
   /// Acknowledged entries may be lost. An answer with a leader or a better log cancels it. With

@@ -63,6 +63,17 @@ enum class LeadershipPenalty : uint8_t {
 /// Returns the snake_case name of `role`.
 [[nodiscard]] std::string_view get_role_name(MemberRole role);
 
+/// Identifies an entry by its content too, because terms and indexes repeat in another cluster and
+/// after a rollback of all disks.
+struct EntryDigest {
+  Term term;
+  LogIndex index;
+  /// Of the last payload of `term` at or before `index`.
+  uint64_t payload_hash = 0;
+
+  bool operator==(const EntryDigest&) const = default;
+};
+
 /// One member's view of its partition.
 struct PartitionStatus {
   PartitionId partition_id;
@@ -76,6 +87,7 @@ struct PartitionStatus {
   /// The unreachable members for whose answers the recovery of this leaderless member waits.
   std::vector<NodeId> missing_ids;
   LogIndex last_index;
+  Term last_term;
   LogIndex commit_index;
   LogIndex applied_index;
   LogIndex snapshot_index;

@@ -2,12 +2,16 @@
 
 #include "base/assert.hpp"
 #include "base/coverage.hpp"
+#include "base/hash.hpp"
 
 namespace tickarena::raft {
 namespace {
 
 /// Counted per entry on top of its payload, so that tiny entries are bounded too.
 constexpr size_t kEntryOverheadBytes = 64;
+/// A sequencer's entry begins with a clock reading, so this prefix tells entries apart.
+constexpr size_t kDigestBytesMax = 4096;
+constexpr size_t kTermEndCountMax = 8;
 
 }  // namespace
 
@@ -46,6 +50,46 @@ void RaftLog::copy_entries(LogIndex previous_index, size_t bytes_max, EntryList&
     index = index.next();
     *entries.Add() = get_entry(index);
   }
+}
+
+std::optional<EntryDigest> RaftLog::find_digest(LogIndex index) const {
+  if (index <= base_.index || index > get_last_index()) {
+    return std::nullopt;
+  }
+  const Term term = get_position(index).term;
+  for (LogIndex source = index; source > base_.index && contains({term, source}); --source.value) {
+    if (const pb::LogEntry& entry = get_entry(source); !entry.has_configuration()) {
+      return EntryDigest{term, index,
+                         hash_bytes(ByteView(entry.payload()).substr(0, kDigestBytesMax))};
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<EntryDigest> RaftLog::find_term_ends() const {
+  std::vector<EntryDigest> term_ends;
+  // Every term begins with a configuration.
+  for (auto entry = configurations_.rbegin();
+       entry != configurations_.rend() && entry->first > base_.index &&
+       term_ends.size() < kTermEndCountMax;
+       ++entry) {
+    const Term term = get_position(entry->first).term;
+    const std::optional<EntryDigest> previous = find_digest({entry->first.value - 1});
+    if (entry->first <= commit_index_ && previous && previous->term != term &&
+        get_generation(previous->term) == get_generation(term)) {
+      term_ends.push_back(*previous);
+    }
+  }
+  return term_ends;
+}
+
+bool RaftLog::exceeds_term_end(const EntryDigest& term_end) const {
+  if (term_end.index < commit_index_ || !contains({term_end.term, term_end.index.next()})) {
+    return false;
+  }
+  // The snapshot may have replaced the hashed payload.
+  const std::optional<EntryDigest> digest = find_digest(term_end.index);
+  return digest ? *digest == term_end : base_.term == term_end.term;
 }
 
 LogIndex RaftLog::get_snapshot_index() const {

@@ -6,6 +6,7 @@
 
 #include "base/bytes.hpp"
 #include "log/consensus/configuration.hpp"
+#include "log/consensus/partition_status.hpp"
 
 namespace tickarena::raft {
 
@@ -44,6 +45,15 @@ class RaftLog {
   [[nodiscard]] size_t count_bytes(LogIndex previous_index, LogIndex last_index) const;
   /// Copies the entries after `previous_index` until they reach `bytes_max`.
   void copy_entries(LogIndex previous_index, size_t bytes_max, EntryList& entries) const;
+
+  /// Returns nothing unless the log holds `index` and a payload of its term at or before it.
+  [[nodiscard]] std::optional<EntryDigest> find_digest(LogIndex index) const;
+  /// Returns the last entries of the recent terms that a committed term of the same generation
+  /// follows.
+  [[nodiscard]] std::vector<EntryDigest> find_term_ends() const;
+  /// Returns true if this log continues the term of `term_end`, an element of any member's
+  /// find_term_ends(). Those further entries were never committed.
+  [[nodiscard]] bool exceeds_term_end(const EntryDigest& term_end) const;
 
   [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
   [[nodiscard]] LogIndex get_durable_index() const { return durable_index_; }

@@ -188,7 +188,21 @@ Result<ForcedRecoveryReport> RaftMember::force_recovery(bool is_dry_run, uint64_
   return report;
 }
 
+void RaftMember::record_term_end(const EntryDigest& term_end) {
+  if (state_.log.exceeds_term_end(term_end)) {
+    term_end_ = term_end;
+  }
+}
+
 void RaftMember::start_generation(Term term) {
+  if (term_end_ && state_.log.exceeds_term_end(*term_end_)) {
+    // The successor may have told clients that the commands of these entries were not saved.
+    record_coverage("recovery.superseded_entries_discarded");
+    spdlog::warn(
+        "Partition {}: discarding the entries after index {}, which a later leader had replaced",
+        state_.partition_id, term_end_->index);
+    state_.log.truncate_after(term_end_->index);
+  }
   recovery_.force_completion();
   state_.term = term;
   state_.committed = {};
@@ -478,6 +492,7 @@ PartitionStatus RaftMember::get_status() const {
                          .voter_ids = {voter_ids.begin(), voter_ids.end()},
                          .learner_ids = {learner_ids.begin(), learner_ids.end()},
                          .last_index = log.get_last_index(),
+                         .last_term = log.get_last().term,
                          .commit_index = log.get_commit_index(),
                          .applied_index = state_.applied_index,
                          .snapshot_index = log.get_snapshot_index(),

@@ -72,6 +72,8 @@ class RaftMember {
   /// Requires is_established_leader().
   [[nodiscard]] uint64_t find_confirmed_round() const;
   Result<ForcedRecoveryReport> force_recovery(bool is_dry_run, uint64_t generation_min);
+  /// See LogHost::record_term_end().
+  void record_term_end(const EntryDigest& term_end);
   /// See Recovery::declare_lost().
   Result<bool> declare_lost(const NodeSet& node_ids, bool is_dry_run);
 
@@ -130,6 +132,8 @@ class RaftMember {
   bool has_rival_generation_ = false;
   /// A removal from before this position is out of date.
   Position membership_position_;
+  /// A forced recovery discards the entries of this term that follow it.
+  std::optional<EntryDigest> term_end_;
   std::optional<Removal> removal_;
 };
 

@@ -69,6 +69,13 @@ void LogSupervisor::on_map_changed() {
   }
 }
 
+void LogSupervisor::on_term_end(const pb::TermEnd& term_end) {
+  if (const PartitionId partition_id{term_end.partition_id()}; log_host_.get_status(partition_id)) {
+    log_host_.record_term_end(partition_id,
+                              {{term_end.term()}, {term_end.index()}, term_end.payload_hash()});
+  }
+}
+
 void LogSupervisor::add_load(pb::NodeReport& report) {
   update_penalty();
   pb::NodeLoad& load = *report.mutable_load();
@@ -84,6 +91,10 @@ void LogSupervisor::add_load(pb::NodeReport& report) {
     load.set_leader_count(load.leader_count() + (status.role == MemberRole::kLeader ? 1 : 0));
     if (is_arena_partition && status.last_index != LogIndex{}) {
       write_member(status, *report.add_members());
+    }
+    // A forced recovery may follow, and the nodes that know the answer may restart before it.
+    if (is_arena_partition && !status.leader_id && status.last_index > status.commit_index) {
+      cluster_.request_term_end(status.partition_id, status.last_term);
     }
     for (const NodeId node_id : status.missing_ids) {
       if (std::ranges::count(report.missing_member_ids(), node_id.value) == 0) {

@@ -14,6 +14,7 @@ class LogSupervisor final : private ClusterObserver {
 
  private:
   void on_map_changed() override;
+  void on_term_end(const pb::TermEnd& term_end) override;
   void add_load(pb::NodeReport& report) override;
 
   void update_penalty();
@@ -21,7 +22,7 @@ class LogSupervisor final : private ClusterObserver {
   [[nodiscard]] std::string find_member_problem(const PartitionStatus& status) const;
 
   Environment& environment_;
-  const ClusterClient& cluster_;
+  ClusterClient& cluster_;
   LogHost& log_host_;
   /// When the node last reached enough simulators, routers and gateways.
   Instant linked_at_;

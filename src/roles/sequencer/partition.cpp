@@ -59,7 +59,15 @@ void Partition::apply_entry(const CommittedEntry& entry) {
 
 void Partition::on_leadership_gained(Term term) {
   leader_ = std::make_unique<PartitionLeader>(node_, partition_id_, term, state_, *blobs_);
-  cluster_.announce_leadership(partition_id_, term, true);
+  std::vector<pb::TermEnd> term_ends;
+  for (const EntryDigest& digest : node_.log_host.find_term_ends(partition_id_)) {
+    pb::TermEnd& term_end = term_ends.emplace_back();
+    term_end.set_partition_id(partition_id_.value);
+    term_end.set_term(digest.term.value);
+    term_end.set_index(digest.index.value);
+    term_end.set_payload_hash(digest.payload_hash);
+  }
+  cluster_.announce_leadership(partition_id_, term, true, term_ends);
   maintain_blobs();
 }
 

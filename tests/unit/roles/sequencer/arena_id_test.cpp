@@ -71,6 +71,9 @@ TEST_F(Members, UncommittedCreationOfAForcedSurvivorDoesNotTakeALostId) {
     network.set_delay(get_machine(node_a).get_host(), get_machine(node_id).get_host(), 0s);
   }
   start_node(node_a);
+  // A node that remembered the successor would make the survivor discard the creation.
+  restart_all_but_one_gateway();
+  restart_node(kOtherGatewayId);
   simulation.run_for(5s);
   force_recovery(node_a);
   start_node(node_b);

@@ -24,6 +24,20 @@ class Members : public Experiments {
     get_machine(node_id).get_disk().restore_image({});
   }
 
+  void restart_node(NodeId node_id) {
+    get_machine(node_id).kill_process();
+    start_node(node_id);
+  }
+
+  /// Restarts `node_a`, the simulators and one of the two gateways.
+  void restart_all_but_one_gateway() {
+    for (const auto& [node_id, simulator] : simulators) {
+      restart_node(node_id);
+    }
+    restart_node(node_a);
+    restart_node(kGatewayId);
+  }
+
   void force_recovery(NodeId node_id) {
     for (const PartitionStatus& status : log_hosts[node_id]->get_statuses()) {
       ASSERT_TRUE(log_hosts[node_id]->force_recovery(status.partition_id, false));
