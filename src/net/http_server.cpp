@@ -18,6 +18,9 @@ constexpr size_t kChunkFramingBytesMax = 20;
 /// Many clients read no response before their upload ends, so a refused one is read until it pauses
 /// for this long.
 constexpr Duration kDiscardTimeout = 2s;
+/// A request body may fall behind this rate by kBodyLagTimeoutCount transfer timeouts.
+constexpr Duration kBodyTimePerByteMax = Duration(1s) / 1024;
+constexpr int kBodyLagTimeoutCount = 4;
 
 using PartCallback = std::function<void(Result<Bytes>)>;
 
@@ -59,6 +62,10 @@ struct HttpConnection {
   bool is_head_request = false;
   OutputBuffer output;
   Instant deadline = kNever;
+  /// Set while the server waits for a part of the request body.
+  std::optional<Instant> body_awaited_since;
+  /// The time of such waits beyond kBodyTimePerByteMax.
+  Duration body_lag{};
 };
 
 using HttpState = HttpConnection::State;
@@ -116,8 +123,13 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
 
   void on_stream_data(StreamId stream_id, ByteView data) override {
     HttpConnection& connection = connections_.at(stream_id);
+    if (const std::optional<Instant> since = std::exchange(connection.body_awaited_since, {})) {
+      connection.body_lag +=
+          environment_.get_time() - *since - std::ssize(data) * kBodyTimePerByteMax;
+      connection.body_lag = std::max(connection.body_lag, Duration{});
+    }
     if (connection.state == HttpState::kDiscardingBody) {
-      set_deadline(connection, environment_.get_time() + kDiscardTimeout);
+      await_body(connection, kDiscardTimeout);
       return;
     }
     connection.parser->add_input(data);
@@ -162,6 +174,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     connection.parser = std::move(parser);
     connection.state = HttpState::kReadingHeader;
     connection.has_request_started = false;
+    connection.body_lag = {};
     connection.is_head_request = false;
     set_deadline(connection, environment_.get_time() + options_.transfer_timeout);
     // Reading resumes once the buffered requests are answered, which bounds the buffer.
@@ -219,7 +232,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
 
   Result<bool> parse_body(HttpConnection& connection) {
     HttpParser<HttpRequest>& parser = *connection.parser;
-    set_deadline(connection, environment_.get_time() + options_.transfer_timeout);
+    await_body(connection, options_.transfer_timeout);
     if (std::exchange(connection.state, HttpState::kReadingBody) == HttpState::kReadingBody) {
       return parser.parse_body(connection.body_policy.bytes_max);
     }
@@ -258,9 +271,10 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
             .map([&](bool /*is_complete*/) { return parser.take_body(); });
     const bool needs_input = part && part->empty() && !parser.is_complete();
     environment_.set_reading(connection.id, needs_input);
-    set_deadline(connection,
-                 needs_input ? environment_.get_time() + options_.transfer_timeout : kNever);
-    if (!needs_input) {
+    if (needs_input) {
+      await_body(connection, options_.transfer_timeout);
+    } else {
+      set_deadline(connection, kNever);
       std::exchange(connection.on_body_part, {})(std::move(part));
     }
   }
@@ -353,13 +367,21 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     } else if (is_uploading) {
       connection.state = HttpState::kDiscardingBody;
       environment_.set_reading(connection.id, true);
-      set_deadline(connection, environment_.get_time() + kDiscardTimeout);
+      await_body(connection, kDiscardTimeout);
     } else {
       close_connection(connection);
     }
   }
 
+  void await_body(HttpConnection& connection, Duration stall_timeout) {
+    const Instant now = environment_.get_time();
+    const Duration lag_max = kBodyLagTimeoutCount * options_.transfer_timeout;
+    set_deadline(connection, now + std::min(stall_timeout, lag_max - connection.body_lag));
+    connection.body_awaited_since = now;
+  }
+
   void set_deadline(HttpConnection& connection, Instant deadline) {
+    connection.body_awaited_since.reset();
     deadlines_.erase({std::exchange(connection.deadline, deadline), connection.id});
     if (deadline != kNever) {
       deadlines_.emplace(deadline, connection.id);

@@ -40,7 +40,8 @@ struct HttpServerOptions {
   /// longest for a request.
   size_t connection_count_max = 4'096;
   /// A stream is closed if it is idle for longer, if receiving a request header takes longer, or if
-  /// a request body or a response stalls for longer.
+  /// a request body or a response stalls for longer. A request body may also fall behind 1 KiB/s by
+  /// at most four times this.
   Duration transfer_timeout = 30s;
   /// Added to every response other than an upgrade.
   HttpHeaders response_headers;

@@ -216,6 +216,34 @@ TEST_F(HttpTest, HeaderThatTricklesInTimesOut) {
   EXPECT_FALSE(is_open(stream_id));
 }
 
+TEST_F(HttpTest, BodyTimesOutOnlyBelowTheMinimumRate) {
+  const std::function<void(Result<Bytes>)> read_parts = [&](const Result<Bytes>& previous_part) {
+    if (previous_part) {
+      echo.read_body(read_parts);
+    }
+  };
+  // The body is buffered, streamed, or discarded after the response.
+  for (const std::string_view target : {"/", "/hold?stream", "/?stream"}) {
+    const StreamId stream_id = send_raw(fmt::format(
+        "POST {} HTTP/1.1\r\nHost: a\r\nContent-Length: {}\r\n\r\n", target, kBodyBytesMax));
+    if (target == "/hold?stream") {
+      read_parts(Bytes());
+    }
+    const auto send_parts = [&](int part_count, size_t part_size) {
+      for (int index = 0; index < part_count && is_open(stream_id); ++index) {
+        simulation.run_for(1s);
+        raw_client.send(stream_id, Bytes(part_size, 'x'));
+        simulation.run_for(10ms);
+      }
+    };
+    send_parts(300, 1'100);
+    EXPECT_TRUE(is_open(stream_id)) << target;
+    send_parts(125, 1);
+    EXPECT_FALSE(is_open(stream_id)) << target;
+  }
+  EXPECT_EQ(echo.lease.use_count(), 1);
+}
+
 TEST_F(HttpTest, StalledBodyHoldsItsLeaseUntilItsStreamTimesOut) {
   const StreamId stalled_id = send_raw("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n");
   EXPECT_EQ(echo.lease.use_count(), 2);
