@@ -10,9 +10,14 @@ the view was not live, so over 90 commands arrived together.
 **Fix.** A command that has waited for 2 s always ends the epoch. Later commands wait for the next, which may use the
 identity's reserve.
 
-**Failed attempts and limits.** Other clients must still open the next epoch themselves. A leader cannot tell a stall
-from a burst after idling, which it promises to refuse beyond 90.
+For clients that keep their epoch, the leader takes a steady sender's silence of over 1.5 s for a stall, and raises the burst
+by what that sender can have issued meanwhile.
 
-**Test.** `CommandSessionTest.StalledEpochTakesNoFurtherCommandsAlthoughItsConnectionStays`.
+**Limits.** A client that only starts to send during a stall must still open the next epoch. Its commands arrive exactly
+like a burst after idling, which the leader promises to refuse beyond 90.
 
-**Cost.** On a link whose acknowledgements take over 2 s, commands also wait for each new epoch.
+**Test.** `CommandSessionTest.StalledEpochTakesNoFurtherCommandsAlthoughItsConnectionStays`,
+`RateLimiter.BacklogOfAStalledSenderIsAdmittedInTheSameEpoch`.
+
+**Cost.** On a link whose acknowledgements take over 2 s, commands also wait for each new epoch. A steady sender
+that pauses may then exceed a burst of 90, though never its mean rate.

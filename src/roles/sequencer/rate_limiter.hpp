@@ -19,6 +19,10 @@ class RateLimiter {
   void refund_command();
 
  private:
+  /// A stalled connection delivers the commands of its silence together. So after a silence of a
+  /// steady sender, the burst grows by what that sender can have issued meanwhile.
+  void record_arrival(Instant now);
+
   static constexpr double kReserveCapacity =
       limits::kCommandBurstMax + limits::kUnresolvedCommandCountMax;
 
@@ -30,6 +34,11 @@ class RateLimiter {
   /// Each command takes a token from both.
   TokenBucket burst_{kTokensPerSecond, limits::kCommandBurstMax};
   TokenBucket reserve_{kTokensPerSecond, kReserveCapacity};
+  std::optional<Instant> last_arrival_at_;
+  /// Commands have arrived since then without a refusal, and without a silence other than a stall.
+  Instant steady_since_{};
+  /// An exponential moving average with a time constant of 1 s.
+  double commands_per_s_ = 0;
 };
 
 }  // namespace tickarena

@@ -22,6 +22,45 @@ TEST(RateLimiter, PoissonArrivalsAtTheLimitWithBunchingAreNeverRefused) {
   }
 }
 
+TEST(RateLimiter, BacklogOfAStalledSenderIsAdmittedInTheSameEpoch) {
+  Random random(1);
+  for (const double commands_per_s : {10, 29}) {
+    for (const Duration stall_duration : {3'800ms, 8'000ms, 14'000ms}) {
+      RateLimiter limiter;
+      Duration due_time{};
+      for (int index = 0; index < 20'000; ++index) {
+        const double gap_s = -std::log(1 - random.draw_fraction()) / commands_per_s;
+        due_time += std::chrono::duration_cast<Duration>(gap_s * 1s);
+        // The end of each minute is a stall.
+        const Duration stall_end = (due_time / 1min + 1) * 1min;
+        ASSERT_TRUE(limiter.try_consume(
+            Instant(stall_end - due_time < stall_duration ? stall_end : due_time)))
+            << commands_per_s << " " << stall_duration / 1ms << " " << index;
+      }
+    }
+  }
+}
+
+int count_admitted_commands(RateLimiter& limiter, Instant now) {
+  int admitted_count = 0;
+  while (limiter.try_consume(now)) {
+    ++admitted_count;
+  }
+  return admitted_count;
+}
+
+TEST(RateLimiter, SilenceWithoutEarlierSteadySendingDoesNotRaiseTheBurst) {
+  RateLimiter limiter;
+  for (int index = 0; index < 80; ++index) {
+    ASSERT_TRUE(limiter.try_consume(Instant(index * 1ms)));
+  }
+  EXPECT_EQ(count_admitted_commands(limiter, Instant(10s)), limits::kCommandBurstMax);
+  for (Instant now(10s); now < Instant(15s); now += 10ms) {
+    count_admitted_commands(limiter, now);
+  }
+  EXPECT_EQ(count_admitted_commands(limiter, Instant(30s)), limits::kCommandBurstMax);
+}
+
 TEST(RateLimiter, ReopeningSessionsDoesNotRaiseTheSustainedRate) {
   RateLimiter limiter;
   int admitted_count = 0;
