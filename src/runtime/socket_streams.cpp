@@ -16,6 +16,9 @@ constexpr size_t kTlsChunkSize = 32 << 10;
 /// A client that has waited this long in the backlog of a TLS or throttled listener is closed.
 /// Otherwise a backlog grows until each client times out during its handshake, and none succeeds.
 constexpr Duration kBacklogDelayMax = 1800ms;
+/// Clients' handshakes have a low priority until the backlog has lasted this long. Busy event loops
+/// would otherwise leave them so little time that a student is dropped from it again and again.
+constexpr Duration kLowPriorityBacklogDurationMax = 250ms;
 /// With this many handshake steps in progress, new connections stay in the kernel, where they cost
 /// nothing.
 constexpr size_t kHandshakeStepCountMax = 16;
@@ -178,6 +181,10 @@ bool SocketStreams::has_handshake_backlog() const {
 void SocketStreams::accept_connection(Listener& listener) {
   const int socket = accept4(listener.socket->get_descriptor(), nullptr, nullptr, SOCK_CLOEXEC);
   const SystemError error = socket < 0 ? get_last_system_error() : SystemError();
+  if (listener.options.uses_tls) {
+    tls_backlog_since_ =
+        error == asio::error::would_block ? kNever : std::min(tls_backlog_since_, get_time());
+  }
   if (error == asio::error::would_block) {
     listener.next_accept_time = kNever;
     return;
@@ -299,7 +306,9 @@ void SocketStreams::start_handshake_step(Stream& stream, ByteView ciphertext) {
   };
   // Handshakes that have begun go first.
   const Instant order = stream.has_sent_handshake ? Instant{} : kNever;
-  tls_context_.run_handshake_step(is_public, order, [this, step, finish_step] {
+  const bool has_low_priority =
+      is_public && tls_backlog_since_ > get_time() - kLowPriorityBacklogDurationMax;
+  tls_context_.run_handshake_step(has_low_priority, order, [this, step, finish_step] {
     if (const std::shared_ptr<TlsSession> session = step->session.lock()) {
       step->has_more = session->receive(step->input, step->plaintext, step->output);
     }

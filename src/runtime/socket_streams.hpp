@@ -122,6 +122,8 @@ class SocketStreams final : public Poller {
   std::pair<StreamId, std::string> connect_failure_;
   /// Steps of accepted client streams that are queued or running on the handshake threads.
   size_t handshake_step_count_ = 0;
+  /// Since when a TLS listener's backlog has not been empty.
+  Instant tls_backlog_since_ = kNever;
   /// Of TLS handshakes and of closed streams, in order of deadline.
   std::deque<Timeout> handshake_timeouts_;
   std::deque<Timeout> close_timeouts_;

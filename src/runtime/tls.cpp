@@ -286,8 +286,8 @@ TlsContext::TlsContext(TlsOptions options, size_t handshake_thread_count)
       handshake_pool_("handshake", handshake_thread_count),
       public_handshake_pool_("accept", handshake_thread_count, kPublicHandshakeNiceness) {}
 
-void TlsContext::run_handshake_step(bool is_public, Instant order, Task step) const {
-  if (!is_public) {
+void TlsContext::run_handshake_step(bool has_low_priority, Instant order, Task step) const {
+  if (!has_low_priority) {
     handshake_pool_.submit(order, std::move(step));
     return;
   }

@@ -89,10 +89,10 @@ class TlsContext {
   /// certificate from the cluster's CA.
   [[nodiscard]] std::unique_ptr<TlsSession> make_mutual_session(bool is_server) const;
 
-  /// Runs `step` on a handshake thread. Steps with an earlier `order` run first. With `is_public`,
-  /// for a stream that anyone may open, the thread has a low priority: no event loop should wait
-  /// for a surge of handshakes, each of which takes 0.4 ms or, with an RSA key, several times that.
-  void run_handshake_step(bool is_public, Instant order, Task step) const;
+  /// Runs `step` on a handshake thread. Steps with an earlier `order` run first. With
+  /// `has_low_priority`, no event loop waits for it: a handshake takes 0.4 ms or, with an RSA key,
+  /// several times that.
+  void run_handshake_step(bool has_low_priority, Instant order, Task step) const;
   /// Waits for running steps. Queued and later steps never run.
   void stop_handshakes();
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "runtime/certificate.hpp"
@@ -229,6 +230,38 @@ TEST(Tls, ClientThatWaitedTooLongInTheBacklogIsClosedWithoutAHandshake) {
   }
   EXPECT_EQ(client.get_client().close_reason, CloseReason::kClosedByPeer);
   EXPECT_TRUE(server.connect());
+}
+
+int count_threads(std::string_view thread_name) {
+  int thread_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(entry.path() / "comm") >> name;
+    thread_count += name == thread_name ? 1 : 0;
+  }
+  return thread_count;
+}
+
+TEST(Tls, PersistentBacklogMovesHandshakesToAThreadOfNormalPriority) {
+  const TemporaryDirectory directory;
+  const TlsOptions tls = write_certificate(directory.get_path() + "/own", "127.0.0.1");
+  Loopback server(tls, true);
+  server.environment.set_accept_interval(50ms);
+  {
+    Loopback client(tls, true);
+    const Instant deadline = server.environment.get_time() + kTimeout;
+    while (server.server.get_opened_count() < 10) {
+      ASSERT_LT(server.environment.get_time(), deadline);
+      for (int index = 0; index < 3; ++index) {
+        client.client.connect(server.address, client.options);
+      }
+      client.runtime->run_until({}, 20ms);
+      server.runtime->run_until({}, 20ms);
+    }
+  }
+  // A pool starts its threads on demand, and those of the client have ended.
+  EXPECT_GT(count_threads("accept"), 0);
+  EXPECT_GT(count_threads("handshake"), 0);
 }
 
 TEST(Tls, NamesAKeyThatDoesNotMatch) {
