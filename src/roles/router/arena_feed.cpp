@@ -46,6 +46,9 @@ void ArenaFeed::repeat_stream(size_t loop_index) {
   if (revocations_) {
     updates.push_back({arena_id_, revocations_});
   }
+  if (commit_position_) {
+    updates.push_back({arena_id_, *commit_position_});
+  }
   for (Tick tick = ring_.get_first_tick(); tick < ring_.get_end_tick(); tick = tick.next()) {
     updates.push_back({arena_id_, ring_.get_frame(tick)});
   }
@@ -132,6 +135,7 @@ void ArenaFeed::start_generation(LogGeneration generation) {
   }
   generation_ = generation;
   replica_set_version_ = 0;
+  commit_position_.reset();
   subscriptions_.start_generation(generation);
   relay_.start_generation(generation);
   sensors_.start_generation();
@@ -153,7 +157,10 @@ void ArenaFeed::discard_frames() {
 }
 
 void ArenaFeed::fail_watch(const pb::WatchedArena& status) {
-  if (status.is_unknown_id()) {
+  const bool expects_restore =
+      status.log_generation() != 0 ||
+      context_.environment.get_time() < context_.restore_deadline.value_or(kNever);
+  if (status.is_unknown_id() && expects_restore) {
     publish(UnknownArena{});
   } else {
     publish(std::make_shared<const Error>(
@@ -178,6 +185,10 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
   }
   if (generation > generation_) {
     start_generation(generation);
+  }
+  if (generation != LogGeneration{}) {
+    commit_position_ = CommitPosition{{status.committed_tick()}, confirmed_at_};
+    publish(*commit_position_);
   }
   if (status.replica_set_version() < replica_set_version_) {
     return;

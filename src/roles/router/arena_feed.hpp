@@ -22,6 +22,10 @@ struct FeedContext {
   std::vector<NodeId> router_ids;
   /// By viewer loop: the updates to post at the end of the iteration.
   std::vector<std::vector<FeedUpdate>> pending_updates;
+  /// Until then, and once a restore has begun, an arena that the cluster never had is published as
+  /// UnknownArena. kNever once the router has outlived a sequencer, and so perhaps the cluster's
+  /// data.
+  std::optional<Instant> restore_deadline;
 };
 
 /// The router's verified stream of one arena. Watches the arena at its leader, matches the frames
@@ -139,6 +143,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   Instant revocations_outdated_at_;
   /// When the newest answered watch was sent.
   Instant confirmed_at_ = Instant::min();
+  std::optional<CommitPosition> commit_position_;
   protocol::StreamState published_state_ = protocol::StreamState::kLive;
 };
 

@@ -33,6 +33,8 @@ struct Viewer
   LogGeneration generation;
   /// False in protocol version 1, whose ticks never decrease.
   bool can_rewind = true;
+  /// Set once a new generation has cleared a `next_tick` that the viewer had.
+  bool has_left_generation = false;
   /// Set while the viewer needs a snapshot.
   std::optional<protocol::SnapshotReason> snapshot_reason;
   /// Set until the ring has confirmed the view that a resuming viewer holds.
@@ -88,6 +90,10 @@ struct Audience {
   /// The viewers that no `revocations` have admitted yet.
   std::set<StreamId> unchecked_stream_ids;
   bool are_revocations_requested = false;
+  /// Of `generation`.
+  std::optional<CommitPosition> commit_position;
+  /// The viewers that cannot rewind.
+  std::set<StreamId> version_1_stream_ids;
   ViewerPresence presence;
   bool has_had_student = false;
 

@@ -54,10 +54,21 @@ bool prefers_snapshot(const Viewer& viewer) {
              audience.snapshot->payload.size() + kSmallBacklogBytes;
 }
 
-/// Returns true if the stream has yet to reach the tick that the viewer holds.
+/// Returns the earliest tick whose frame may follow the viewer's next snapshot. A client of version
+/// 1 would take the result of an abandoned command from the new generation's frame of that tick. So
+/// it skips the ticks that a view with a lag of 1 s can have been acknowledged.
+Tick get_next_frame_tick_min(const Viewer& viewer) {
+  const bool may_await_abandoned_result =
+      !viewer.can_rewind && viewer.priority == kStudentPriority && viewer.next_tick != Tick{} &&
+      viewer.generation < viewer.audience->generation;
+  return {viewer.next_tick.value +
+          (may_await_abandoned_result ? limits::kScheduleAheadTicksMax + kTicksPerSecond : 0)};
+}
+
+/// Returns true if the stream has yet to reach the tick from which the viewer can continue.
 bool is_ahead_of_stream(const Viewer& viewer) {
   return viewer.generation > viewer.audience->generation ||
-         viewer.next_tick > viewer.audience->ring.get_end_tick();
+         get_next_frame_tick_min(viewer) > viewer.audience->ring.get_end_tick();
 }
 
 /// Handles a viewer that may hold an abandoned tick. One that cannot rewind waits until the stream
@@ -65,8 +76,8 @@ bool is_ahead_of_stream(const Viewer& viewer) {
 void leave_generation(Viewer& viewer) {
   viewer.resume_view_hash.reset();
   viewer.snapshot_reason = viewer.snapshot_reason.value_or(SnapshotReason::kRouterResync);
-  if (viewer.can_rewind) {
-    viewer.next_tick = {};
+  if (viewer.can_rewind && std::exchange(viewer.next_tick, {}) != Tick{}) {
+    viewer.has_left_generation = true;
   }
 }
 
@@ -106,7 +117,7 @@ void start_resync(Viewer& viewer, Instant now) {
 bool has_usable_snapshot(const Viewer& viewer) {
   const Audience& audience = *viewer.audience;
   return audience.snapshot && audience.ring.contains(audience.snapshot->tick) &&
-         audience.snapshot->tick.next() >= viewer.next_tick &&
+         audience.snapshot->tick.next() >= get_next_frame_tick_min(viewer) &&
          audience.ring.get_end_tick().value <=
              audience.snapshot_received_at.value + kSnapshotReuseTickCount;
 }
@@ -169,6 +180,7 @@ void FanOut::start_stream(Audience& audience, LogGeneration generation) {
     audience.generation_message = make_websocket_message(protocol::GenerationNotice{generation});
     audience.ring.clear();
     audience.snapshot = nullptr;
+    audience.commit_position.reset();
     move_viewers(audience.current_viewers, catch_up_queues_);
   }
   audience.is_snapshot_requested = false;

@@ -56,6 +56,9 @@ class FanOut {
 
   /// Returns true if a spectator has waited longer than pacing explains.
   [[nodiscard]] bool is_behind(Instant now) const;
+  [[nodiscard]] bool has_waiting_student() const {
+    return !live_queues_[kStudentPriority].empty() || !catch_up_queues_[kStudentPriority].empty();
+  }
   /// Returns true if a further spectator would make the others late.
   [[nodiscard]] bool is_overloaded(Instant now) const;
 

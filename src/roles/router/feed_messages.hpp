@@ -34,6 +34,12 @@ struct StreamStart {
   LogGeneration generation;
 };
 
+/// The arena's newest committed tick at a time after `confirmed_at`. Not sent in generation 0.
+struct CommitPosition {
+  Tick tick;
+  Instant confirmed_at;
+};
+
 using SharedRevocations = std::shared_ptr<const ArenaAccess>;
 
 /// A sensor reading that two counted replicas produced identically.
@@ -60,9 +66,9 @@ struct SensorRequest {
 
 /// Main loop to viewer loop. A snapshot follows the frame of its tick.
 struct FeedUpdate {
-  using Event =
-      std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
-                   SharedRevocations, SharedError, StreamStart, SensorRefusal, UnknownArena>;
+  using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
+                             SharedRevocations, SharedError, StreamStart, SensorRefusal,
+                             UnknownArena, CommitPosition>;
 
   ArenaId arena_id;
   Event event;

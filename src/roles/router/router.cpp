@@ -20,6 +20,8 @@ constexpr size_t kReportedAudienceCountMax = 16;
 constexpr size_t kParseBufferBytes = 64 << 10;
 /// The number of frames by which fetching a feed's memory precedes its use.
 constexpr int kPrefetchDistance = 3;
+/// From the first cluster map to FeedContext::restore_deadline.
+constexpr Duration kRestoreTimeout = 10s;
 
 /// Leaves descriptors for peer links and for connections that have not subscribed yet.
 uint32_t compute_viewer_capacity(const RouterOptions& options, const Environment& environment) {
@@ -263,6 +265,10 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   void on_peer_connected(NodeId /*node_id*/) override { update_router_ids(); }
 
   void on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) override {
+    if (const pb::NodeEntry* node = context_.cluster.find_node(node_id);
+        node != nullptr && node->description().role() == pb::NODE_ROLE_SEQUENCER) {
+      context_.restore_deadline = kNever;
+    }
     for (const auto& [arena_id, feed] : feeds_) {
       feed->get_subscriptions().record_disconnection(node_id);
       feed->remove_router(node_id);
@@ -306,6 +312,8 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
   }
 
   void on_map_changed() override {
+    context_.restore_deadline =
+        context_.restore_deadline.value_or(context_.environment.get_time() + kRestoreTimeout);
     update_router_ids();
     publish_handover_plan();
   }
@@ -321,6 +329,7 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
 
   void add_load(pb::NodeReport& report) override {
     pb::NodeLoad& load = *report.mutable_load();
+    quota_.set_main_loop_utilization(load.main_loop_utilization());
     load.set_viewer_count(quota_.get_viewer_count());
     load.set_viewer_capacity(quota_.get_capacity(kSpectatorPriority));
     load.set_viewer_loop_count(loops_.size());

@@ -20,6 +20,14 @@ constexpr Duration kAcceptIntervalWhileBehind = 500us;
 constexpr Duration kRetryTimeMin = 250ms;
 constexpr Duration kRetryTimeMax = 3s;
 constexpr Duration kStandbyRetryTime = 10s;
+/// Spreads the closes of a late router, each of which costs a write.
+constexpr int kStandbyClosesPerSweepMax = 64;
+/// A loop that is behind for this long makes the router late.
+constexpr Duration kLateDuration = 500ms;
+/// By priority: the longest wait of a viewer of version 1 for a new generation to reach its tick.
+/// A student's commands are applied meanwhile.
+constexpr std::array<uint64_t, kPriorityCount> kAbandonedTickCountsMax{5s / kTickPeriod,
+                                                                       60s / kTickPeriod};
 constexpr Duration kLinkCheckTimeout = 3s;
 /// Per loop, so that clients that connect together do not replace each other before their requests.
 constexpr uint32_t kHttpConnectionCountMin = 16;
@@ -102,7 +110,9 @@ Result<void> ViewerLoop::listen(const RouterOptions& options, bool shares_addres
 }
 
 void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant posted_at) {
-  fan_out_.get_pacer().record_delay(environment_.get_time() - posted_at,
+  const Instant now = environment_.get_time();
+  updates_late_until_ = now - posted_at > kTickPeriod ? now + 2 * kTickPeriod : now;
+  fan_out_.get_pacer().record_delay(now - posted_at,
                                     spectator_counts_.in_small_audiences * loop_count_);
   apply_revocations(updates);
   for (const auto& [arena_id, event] : updates) {
@@ -127,6 +137,8 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
       send_reading(**reading);
     } else if (const auto* refusal = std::get_if<SensorRefusal>(&event)) {
       refuse_sensor(*refusal);
+    } else if (const auto* position = std::get_if<CommitPosition>(&event)) {
+      set_commit_position(audience, *position);
     } else if (const auto* error = std::get_if<SharedError>(&event)) {
       fail_audience(audience, **error);
     } else if (std::holds_alternative<UnknownArena>(event)) {
@@ -179,11 +191,47 @@ Result<void> ViewerLoop::check_arena_revocations(Viewer& viewer) {
     if (!is_standby(viewer)) {
       viewer.unlink();
     }
-    if (!std::exchange(audience.are_revocations_requested, true)) {
-      callbacks_.send_request({FeedRequest::Kind::kRevocations, audience.arena_id});
-    }
+    request_revocations(audience);
   }
   return {};
+}
+
+void ViewerLoop::request_revocations(Audience& audience) {
+  if (!std::exchange(audience.are_revocations_requested, true)) {
+    callbacks_.send_request({FeedRequest::Kind::kRevocations, audience.arena_id});
+  }
+}
+
+void ViewerLoop::set_commit_position(Audience& audience, const CommitPosition& position) {
+  audience.commit_position = position;
+  for (auto entry = audience.version_1_stream_ids.begin();
+       entry != audience.version_1_stream_ids.end();) {
+    const StreamId stream_id = *entry++;
+    if (const Result<void> checked = check_abandoned_tick(viewers_.at(stream_id)); !checked) {
+      fail_viewer(stream_id, checked.error());
+    }
+  }
+}
+
+Result<void> ViewerLoop::check_abandoned_tick(const Viewer& viewer) {
+  Audience& audience = *viewer.audience;
+  if (viewer.generation >= audience.generation || !audience.commit_position) {
+    return {};
+  }
+  const Tick end_tick =
+      std::max(audience.commit_position->tick.next(), audience.ring.get_end_tick());
+  if (viewer.next_tick.value <= end_tick.value + kAbandonedTickCountsMax[viewer.priority]) {
+    return {};
+  }
+  if (audience.commit_position->confirmed_at < viewer.subscribed_at) {
+    // The viewer may have got a newer tick of this generation from another router.
+    request_revocations(audience);
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "a restore or forced recovery abandoned tick={}, and a view of protocol "
+                    "version 1 cannot rewind; join again",
+                    viewer.next_tick.value - 1);
 }
 
 void ViewerLoop::schedule_catch_up(Viewer& viewer) {
@@ -263,6 +311,7 @@ Instant ViewerLoop::poll() {
   if (fan_out_.is_overloaded(now)) {
     quota_.record_overload(now);
   }
+  measure_lateness(now);
   if (now >= next_sweep_at_) {
     next_sweep_at_ = now + kSweepInterval;
     sweep_viewers(now);
@@ -272,6 +321,14 @@ Instant ViewerLoop::poll() {
   }
   move_due_viewers(now);
   return std::min({deadline, next_sweep_at_, handover_.get_next_move_time()});
+}
+
+void ViewerLoop::measure_lateness(Instant now) {
+  const bool is_behind = fan_out_.has_waiting_student() || now < updates_late_until_;
+  late_since_ = is_behind ? std::min(late_since_, now) : kNever;
+  if (late_since_ <= now - kLateDuration) {
+    quota_.record_lateness(now);
+  }
 }
 
 void ViewerLoop::move_due_viewers(Instant now) {
@@ -381,15 +438,13 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
                       "the token names no arena; exchange it at POST /v1/arenas/{{id}}/join");
   }
   viewer.priority = claims->role == Role::kSpectator ? kSpectatorPriority : kStudentPriority;
+  if (subscribe.is_standby &&
+      (!quota_.has_standby_room() || quota_.is_late(environment_.get_time()))) {
+    redirect_viewer(viewer.stream_id, {.retry_after_ms = kStandbyRetryTime / 1ms});
+    return {};
+  }
   if (!quota_.has_standby_room()) {
-    if (subscribe.is_standby) {
-      redirect_viewer(viewer.stream_id, {.retry_after_ms = kStandbyRetryTime / 1ms});
-      return {};
-    }
-    if (!standby_viewers_.empty()) {
-      // Without a retry time: the client may have just made this its only path.
-      redirect_viewer(standby_viewers_.front().stream_id, {});
-    }
+    close_standbys(1);
   }
   Result<UsageLease> lease = quota_.get_limiter().acquire(*claims);
   if (!lease && lease.error().code != ErrorCode::kOverloaded) {
@@ -427,6 +482,10 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   } else {
     viewer.snapshot_reason = protocol::SnapshotReason::kJoin;
   }
+  if (!viewer.can_rewind) {
+    audience.version_1_stream_ids.insert(viewer.stream_id);
+    TICKARENA_RETURN_IF_ERROR(check_abandoned_tick(viewer));
+  }
   if (subscribe.is_standby) {
     return set_delivery(viewer, {.delivery = protocol::Delivery::kStandby});
   }
@@ -440,6 +499,12 @@ Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDeliver
                       "SetDelivery and SubscribeStandby need role=student or role=teacher");
   }
   const bool was_standby = is_standby(viewer);
+  const bool is_alternating = message.delivery == protocol::Delivery::kEvenTicks ||
+                              message.delivery == protocol::Delivery::kOddTicks;
+  if (was_standby && is_alternating && quota_.is_late(environment_.get_time())) {
+    redirect_viewer(viewer.stream_id, {});
+    return {};
+  }
   viewer.delivery = message.delivery;
   if (is_standby(viewer) && !was_standby) {
     count_standby(*viewer.audience, 1);
@@ -461,6 +526,13 @@ Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDeliver
   }
   schedule_catch_up(viewer);
   return {};
+}
+
+void ViewerLoop::close_standbys(int count_max) {
+  for (int count = 0; count < count_max && !standby_viewers_.empty(); ++count) {
+    // Without a retry time: the client may have just made this its only path.
+    redirect_viewer(standby_viewers_.front().stream_id, {});
+  }
 }
 
 void ViewerLoop::count_standby(Audience& audience, int count) {
@@ -568,6 +640,9 @@ void ViewerLoop::count_spectator(const Viewer& viewer) {
 }
 
 void ViewerLoop::sweep_viewers(Instant now) {
+  if (quota_.is_late(now)) {
+    close_standbys(kStandbyClosesPerSweepMax);
+  }
   const std::shared_ptr<const RevocationSet> revocations = token_authority_.get_revocations();
   for (auto& [arena_id, audience] : audiences_) {
     audience.presence.clear();
@@ -627,7 +702,8 @@ void ViewerLoop::fail_unknown_audience(const Audience& audience) {
   const std::string message = fmt::format("arena_id={} does not exist", audience.arena_id);
   for (auto entry = viewers_.begin(); entry != viewers_.end();) {
     if (const Viewer& viewer = (entry++)->second;
-        viewer.audience == &audience && viewer.next_tick != Tick{}) {
+        viewer.audience == &audience &&
+        (viewer.next_tick != Tick{} || viewer.has_left_generation)) {
       fail_viewer(viewer.stream_id, {ErrorCode::kUnavailable, message + " until it is restored"});
     }
   }
@@ -669,6 +745,7 @@ void ViewerLoop::remove_viewer(StreamId stream_id) {
     }
     quota_.release();
     audience->unchecked_stream_ids.erase(stream_id);
+    audience->version_1_stream_ids.erase(stream_id);
     --audience->viewer_count;
     audience->emptied_at = environment_.get_time();
   }

@@ -28,8 +28,14 @@ class ViewerQuota {
 
   void add_standby_count(int count) { standby_count_ += count; }
   void record_overload(Instant now) { overloaded_until_ = now + 1s; }
+  void record_lateness(Instant now) { late_until_ = now + 1s; }
+  void set_main_loop_utilization(float utilization) { is_main_loop_full_ = utilization > 0.9F; }
 
   [[nodiscard]] bool is_overloaded(Instant now) const { return now < overloaded_until_.load(); }
+  /// A late router declines standby connections, whose arenas and writes would make it later.
+  [[nodiscard]] bool is_late(Instant now) const {
+    return is_main_loop_full_ || now < late_until_.load() || is_overloaded(now);
+  }
   [[nodiscard]] uint32_t get_count() const { return count_; }
   /// As get_count(), without the standby connections.
   [[nodiscard]] uint32_t get_viewer_count() const {
@@ -46,6 +52,8 @@ class ViewerQuota {
   std::atomic<uint32_t> count_ = 0;
   std::atomic<int> standby_count_ = 0;
   std::atomic<Instant> overloaded_until_ = Instant::min();
+  std::atomic<Instant> late_until_ = Instant::min();
+  std::atomic<bool> is_main_loop_full_ = false;
 };
 
 /// One event loop's share of a router's viewers: admission, timeouts, delivery and commands. Every
@@ -98,6 +106,12 @@ class ViewerLoop final : private HttpHandler,
   void apply_revocations(const std::vector<FeedUpdate>& updates);
   /// Fails if the viewer's arena has revoked it. Otherwise updates Viewer::awaits_link_check.
   Result<void> check_arena_revocations(Viewer& viewer);
+  /// Has the leader repeat the arena's revocations and commit position.
+  void request_revocations(Audience& audience);
+  void set_commit_position(Audience& audience, const CommitPosition& position);
+  /// Fails if `viewer`, which cannot rewind, holds an abandoned tick and must not wait for it.
+  Result<void> check_abandoned_tick(const Viewer& viewer);
+  void measure_lateness(Instant now);
   void schedule_catch_up(Viewer& viewer);
   Result<void> handle_request(Viewer& viewer, ByteView message);
   Result<void> handle_session_request(Viewer& viewer, ByteView message);
@@ -108,6 +122,8 @@ class ViewerLoop final : private HttpHandler,
   Duration record_refusal(Instant now);
   void move_due_viewers(Instant now);
   Result<void> set_delivery(Viewer& viewer, const protocol::SetDelivery& message);
+  /// Closes the oldest standby connections.
+  void close_standbys(int count_max);
   /// Adds `count` to the standby connections, and subtracts it from the viewers.
   void count_standby(Audience& audience, int count);
   Result<void> set_sensor(Viewer& viewer, const protocol::SetSensor& message);
@@ -152,6 +168,10 @@ class ViewerLoop final : private HttpHandler,
   /// Of the current series of refusals.
   Instant first_refusal_at_{};
   Instant last_refusal_at_ = Instant::min();
+  /// In the future while the newest updates were late.
+  Instant updates_late_until_ = Instant::min();
+  /// Since when students have waited for a write, or updates were late, without interruption.
+  Instant late_since_ = kNever;
   Instant next_sweep_at_ = Instant::min();
 };
 

@@ -253,6 +253,44 @@ TEST_F(Admission, WatchErrorEndsWithItsCauseAlthoughViewersKeepRetrying) {
   }
 }
 
+TEST_F(Admission, OnlyARouterThatOutlivedASequencerAwaitsARestoreWithoutATimeout) {
+  start_router(kRouterA);
+  const view::FrameHeader header = *join_viewer().header;
+  kill_node(kFollowerId);
+  status_.set_state(pb::ARENA_STATE_NOT_FOUND);
+  status_.set_is_unknown_id(true);
+  publish_status();
+  start_router(kRouterB);
+  const auto get_resume_error = [&](NodeId router_id) {
+    const RecordingViewer& viewer = connect_viewer({.router_id = router_id, .resume_from = header});
+    simulation_.run_for(200ms);
+    return viewer.error_code;
+  };
+  EXPECT_EQ(get_resume_error(kRouterB), ErrorCode::kUnavailable);
+  simulation_.run_for(15s);
+  EXPECT_EQ(get_resume_error(kRouterA), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_resume_error(kRouterB), ErrorCode::kNotFound);
+}
+
+TEST_F(Admission, ResumingViewersRetryBetweenTheStartOfARestoreAndTheirArena) {
+  start_router(kRouterA);
+  const view::FrameHeader header = *join_viewer().header;
+  simulation_.run_for(15s);
+  status_.set_state(pb::ARENA_STATE_NOT_FOUND);
+  status_.set_is_unknown_id(true);
+  status_.set_log_generation(1);
+  publish_status();
+  // Overlapping attempts keep the feed, which therefore knows the generation.
+  std::vector<const RecordingViewer*> viewers;
+  for (int index = 0; index < 200; ++index) {
+    viewers.push_back(&connect_viewer({.resume_from = header}));
+    simulation_.run_for(200us);
+  }
+  simulation_.run_for(200ms);
+  EXPECT_EQ(std::ranges::count(viewers, ErrorCode::kUnavailable, &RecordingViewer::error_code),
+            viewers.size());
+}
+
 TEST_F(Admission, EvictedStandbyHasNoRetryTimeBecauseItsClientMayHavePromotedIt) {
   start_router(kRouterA, {.viewer_capacity = 4}, 0);
   const view::FrameHeader header = *join_viewer().header;

@@ -76,6 +76,43 @@ TEST_F(FanOutLoad, StudentsWhoFillTheLoopDoNotStarveAdmittedSpectators) {
   EXPECT_LE(take_lag_ticks_max(students), 2);
 }
 
+TEST_F(FanOutLoad, LateRouterDeclinesStandbysUntilItIsPunctualAgain) {
+  int standby_count = 0;
+  const auto connect_standby = [&] {
+    const std::string token =
+        sign_token({Role::kStudent, kArenaId, fmt::format("standby-{}", ++standby_count),
+                    viewer_environment_->get_wall_time() + 1h});
+    return &connect_raw_viewer(
+        protocol::encode(protocol::Subscribe{.token = token, .is_standby = true}));
+  };
+  Viewers standbys(400);
+  std::ranges::generate(standbys, connect_standby);
+  simulation_.run_for(2s);
+  ASSERT_EQ(std::ranges::count_if(standbys, &RecordingViewer::is_closed), 0);
+
+  const Viewers students = connect_viewers(3'600, Role::kStudent);
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return std::ranges::any_of(standbys, &RecordingViewer::is_closed); }, 3s));
+  RecordingViewer& activated = *standbys.back();
+  RecordingViewer& promoted = *standbys[standbys.size() - 2];
+  activated.send(protocol::encode(protocol::SetDelivery{protocol::Delivery::kOddTicks}));
+  promoted.send(protocol::encode(protocol::SetDelivery{protocol::Delivery::kEveryTick}));
+  const RecordingViewer& refused = *connect_standby();
+  simulation_.run_for(200ms);
+  EXPECT_GT(refused.retry_after_ms, 0);
+  EXPECT_TRUE(activated.is_closed);
+  simulation_.run_for(3s);
+  EXPECT_FALSE(promoted.is_closed);
+  EXPECT_EQ(std::ranges::count_if(standbys, &RecordingViewer::is_closed), standbys.size() - 1);
+
+  std::ranges::for_each(students, &RecordingViewer::close);
+  simulation_.run_for(3s);
+  const RecordingViewer& accepted = *connect_standby();
+  simulation_.run_for(1s);
+  EXPECT_FALSE(accepted.is_closed);
+  EXPECT_TRUE(promoted.is_live());
+}
+
 TEST_F(FanOutLoad, BatchedSpectatorsGetTheirProbeAnswers) {
   const Viewers spectators = connect_viewers(500);
   warm_up({&spectators});

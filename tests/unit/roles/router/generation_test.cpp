@@ -1,3 +1,4 @@
+#include "base/limits.hpp"
 #include "router_fixture.hpp"
 
 namespace tickarena {
@@ -30,6 +31,67 @@ TEST_F(NewLogGeneration, RouterInAnOlderGenerationSendsItsViewerOn) {
   simulation_.run_for(4s);
   EXPECT_FALSE(viewer.header);
   EXPECT_EQ(viewer.redirect_url, "");
+}
+
+class VersionOneViewer : public RouterFixture {
+ protected:
+  VersionOneViewer() { start_router(kRouterA); }
+
+  RecordingViewer& subscribe_viewer(Role role, std::optional<Tick> resume_tick = {}) {
+    const std::string token =
+        sign_token({role, kArenaId, "ada", viewer_environment_->get_wall_time() + 1h});
+    RecordingViewer& viewer = connect_raw_viewer(protocol::encode(
+        protocol::Subscribe{.resume_tick = resume_tick, .token = token, .version = 1}));
+    simulation_.run_for(300ms);
+    return viewer;
+  }
+
+  void publish_generation(uint64_t committed_tick) {
+    status_.set_log_generation(1);
+    status_.set_committed_tick(committed_tick);
+    publish_status();
+    for (const auto& [node_id, simulator] : simulators_) {
+      simulator->log_generation = 1;
+    }
+    simulation_.run_for(300ms);
+  }
+};
+
+TEST_F(VersionOneViewer, StudentWithManyAbandonedTicksGetsAFinalErrorAndASpectatorWaits) {
+  const RecordingViewer& student = subscribe_viewer(Role::kStudent);
+  const RecordingViewer& spectator = subscribe_viewer(Role::kSpectator);
+  simulation_.run_for(6s);
+  publish_generation(1);
+  EXPECT_EQ(student.error_code, ErrorCode::kConflict);
+  EXPECT_EQ(student.snapshot_reasons.size(), 1);
+  EXPECT_TRUE(wait_until_live(spectator));
+}
+
+TEST_F(VersionOneViewer, ResumeFromAnAbandonedTickFailsInsteadOfStalling) {
+  const uint64_t tick = stream_.get_newest_tick().value;
+  publish_generation(tick);
+  EXPECT_EQ(subscribe_viewer(Role::kStudent, Tick{tick + 400}).error_code, ErrorCode::kConflict);
+  // The router already watches the arena now.
+  EXPECT_EQ(subscribe_viewer(Role::kStudent, Tick{tick + 600}).error_code, ErrorCode::kConflict);
+  EXPECT_EQ(subscribe_viewer(Role::kSpectator, Tick{tick + 600}).error_code, std::nullopt);
+  EXPECT_EQ(subscribe_viewer(Role::kSpectator, Tick{tick + 6000}).error_code, ErrorCode::kConflict);
+}
+
+TEST_F(VersionOneViewer, StudentWhoIsOnlyAheadOfTheRouterResumes) {
+  join_viewer();
+  publish_generation(stream_.get_newest_tick().value);
+  const Tick resume_tick{stream_.get_newest_tick().value + 60};
+  status_.set_committed_tick(resume_tick.value);
+  EXPECT_TRUE(wait_until_live(subscribe_viewer(Role::kStudent, resume_tick), 5s));
+}
+
+TEST_F(VersionOneViewer, StudentGetsNoFrameOfATickForWhichALostCommandMayBeScheduled) {
+  const RecordingViewer& student = subscribe_viewer(Role::kStudent);
+  const uint64_t tick = stream_.get_newest_tick().value;
+  publish_generation(tick + 1);
+  ASSERT_TRUE(simulation_.run_until([&] { return student.snapshot_reasons.size() == 2; }, 5s));
+  EXPECT_GT(student.header->tick.value, tick + limits::kScheduleAheadTicksMax);
+  EXPECT_TRUE(wait_until_live(student));
 }
 
 struct FixedHistoryStore final : HistoryStore {
