@@ -11,3 +11,13 @@
 - **Test.** `Retention.OneClockThatIsAheadDeletesNothing`, `Retention.OneClockThatWasBehindDeletesNothing`.
 - **Cost.** Nothing expires while the controller is down. A leader whose clock is ahead delays the expiry of the arenas
   that it archives.
+
+## With one member down
+
+- **Found by** an independent test of the core.
+- **Symptom.** After a restart of all nodes without one of them, a leader whose clock was behind stored an old time of last use.
+  Once the clock was corrected, its arenas were deleted.
+- **Cause.** The stored time was one that a majority had reached, which of two clocks is the earlier.
+- **Fix.** It is now one that a majority has not passed. No arena is archived until a majority has reported its clocks.
+- **Test.** `Retention.OneClockThatWasBehindDeletesNothingWhileAnotherMemberIsDown`.
+- **Cost.** A sequencer that has had no map since its start keeps unused arenas in memory.

@@ -99,10 +99,11 @@ void ArenaArchiver::sweep_arenas() {
     load_arena({blob.arena_id()});
   }
   const Instant now = context_.node.environment.get_time();
-  majority_unix_s_ = find_majority_unix_s(context_.node.cluster.get_map(),
-                                          context_.node.log_host.get_status(context_.partition_id)
-                                              .value_or(PartitionStatus{})
-                                              .voter_ids);
+  const std::vector<NodeId> voter_ids = context_.node.log_host.get_status(context_.partition_id)
+                                            .value_or(PartitionStatus{})
+                                            .voter_ids;
+  majority_unix_s_ = find_majority_unix_s(context_.node.cluster.get_map(), voter_ids);
+  majority_unix_s_max_ = find_majority_unix_s_max(context_.node.cluster.get_map(), voter_ids);
   std::erase_if(trim_retry_times_, [&](const auto& entry) { return now >= entry.second; });
   const ArenaRecords& arenas = context_.state.get_arenas();
   auto position = arenas.upper_bound(swept_resident_id_);
@@ -130,7 +131,8 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
     return;
   }
   const Instant use_time = use_times_.try_emplace(arena_id, now).first->second;
-  if (now - use_time < context_.node.options.archival_delay) {
+  // An archival stores the time of last use, which the local clock alone must not decide.
+  if (now - use_time < context_.node.options.archival_delay || majority_unix_s_max_ == 0) {
     return;
   }
   const bool lacks_blobs = arena.missing_blob_count() != 0 ||
@@ -152,7 +154,7 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
   moving_arena_ids_.insert(arena_id);
   pb::ArenaArchival& archival = *context_.add_record(arena_id).mutable_archival();
   archival.set_revision(get_revision(arena));
-  archival.set_unix_s(std::max(get_local_unix_s(), majority_unix_s_));
+  archival.set_unix_s(std::max(get_local_unix_s(), majority_unix_s_max_));
   archival.set_is_expired(is_expired(arena));
 }
 

@@ -53,6 +53,7 @@ class ArenaArchiver {
   size_t deferred_request_count_ = 0;
   /// Of the partition's voters, at the start of the sweep.
   int64_t majority_unix_s_ = 0;
+  int64_t majority_unix_s_max_ = 0;
   /// The sweeps continue after these.
   ArenaId swept_resident_id_;
   ArenaId swept_archived_id_;

@@ -127,5 +127,20 @@ TEST_F(Retention, OneClockThatWasBehindDeletesNothing) {
   EXPECT_TRUE(find_listed_arena());
 }
 
+TEST_F(Retention, OneClockThatWasBehindDeletesNothingWhileAnotherMemberIsDown) {
+  options.arena_retention = 24h;
+  start_cluster();
+  const NodeId leader_id = wait_for_leader();
+  get_machine(leader_id).set_wall_clock_offset(-48h);
+  restart_sequencers();
+  get_machine({leader_id.value % 3 + 1}).kill_process();
+  simulation.run_for(20s);
+  ASSERT_EQ(wait_for_leader(), leader_id);
+  ASSERT_EQ(count_files(leader_id, ".record."), 1);
+  get_machine(leader_id).set_wall_clock_offset(0s);
+  simulation.run_for(20s);
+  EXPECT_TRUE(find_listed_arena());
+}
+
 }  // namespace
 }  // namespace tickarena
