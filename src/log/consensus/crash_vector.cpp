@@ -23,6 +23,11 @@ bool CrashVector::has_disk(NodeId node_id) const {
   return entry != elements_.end() && entry->second.disk_id_max != 0;
 }
 
+bool CrashVector::has_unrecorded_disk(NodeId node_id) const {
+  const auto entry = elements_.find(node_id);
+  return entry != elements_.end() && entry->second.disk_id_min == kUnrecordedDiskId;
+}
+
 bool CrashVector::has_replaced_disk(NodeId node_id) const {
   const auto entry = elements_.find(node_id);
   return entry != elements_.end() && entry->second.disk_id_min < entry->second.disk_id_max;

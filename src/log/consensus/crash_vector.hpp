@@ -36,6 +36,8 @@ class CrashVector {
   [[nodiscard]] Incarnation get_incarnation(NodeId node_id) const;
   /// Returns true if `node_id` is known to have been a member.
   [[nodiscard]] bool has_disk(NodeId node_id) const;
+  /// Returns true if `node_id` was a member under release 0.1.0.
+  [[nodiscard]] bool has_unrecorded_disk(NodeId node_id) const;
   /// Returns true if `node_id` has started on an empty disk more than once.
   [[nodiscard]] bool has_replaced_disk(NodeId node_id) const;
   /// Returns true if both vectors know disks of several members, and none of them in common. Two

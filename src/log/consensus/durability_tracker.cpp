@@ -60,6 +60,9 @@ pb::RaftMessage& DurabilityTracker::add_response(NodeId recipient_id,
   if (!request.crash_vector().empty()) {
     state_.crash_vector.encode(*message.mutable_crash_vector());
   }
+  if (!request.entry_digests().empty()) {
+    state_.log.add_digests(message);
+  }
   return message;
 }
 

@@ -257,8 +257,12 @@ void HostedPartition::receive_foreign_message(NodeId sender_id, pb::RaftMessage&
   if (message.has_recovery_request()) {
     record_coverage("recovery.foreign_member");
     answer_without_member(sender_id, message, /*has_foreign_data=*/true);
-  } else if (member_ && message.log_id() == file_.log_id.value &&
-             message.recovery_response().has_foreign_data()) {
+  } else if (member_ && message.log_id() == file_.log_id.value && message.has_recovery_response()) {
+    // Only the side with the longer log may have noticed the difference.
+    message.clear_term();
+    message.clear_crash_vector();
+    message.mutable_recovery_response()->Clear();
+    message.mutable_recovery_response()->set_has_foreign_data(true);
     member_->receive(sender_id, message);
     mark_dirty();
   }

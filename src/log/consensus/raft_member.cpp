@@ -145,7 +145,10 @@ bool RaftMember::has_foreign_origin(NodeId sender_id, const pb::RaftMessage& mes
   if (is_sender_banned || is_banned) {
     return false;
   }
-  // Nothing shows the origin of a log of release 0.1.0, so each member may bring only one.
+  if (message.log_id() == state_.log_id.value && state_.log.contradicts_digests(message)) {
+    return true;
+  }
+  // Nothing else shows the origin of a log of release 0.1.0, so each member may bring only one.
   return state_.crash_vector.has_disjoint_disks(crash_vector) ||
          (is_identified(state_.context.get_history_id()) &&
           state_.crash_vector.has_other_upgraded_disk(sender_id, crash_vector));
@@ -536,6 +539,13 @@ std::string RaftMember::find_problem() const {
     if (const NodeSet node_ids = recovery_.find_wiped_majority(); !node_ids.empty()) {
       return fmt::format("nodes [{}] have lost their logs; see `tickarena log force-recovery`",
                          fmt::join(node_ids, ", "));
+    }
+    if (const std::optional<NodeId> node_id = recovery_.find_unconfirmed_upgrade()) {
+      return fmt::format(
+          "only node {0} has the last committed entries of release 0.1.0; if its data directory is "
+          "of another cluster, start node {0} on an empty one, and otherwise see `tickarena log "
+          "force-recovery`",
+          *node_id);
     }
     const NodeSet missing_ids = recovery_.find_missing_voters();
     if (missing_ids.empty() && !has_leader() && recovery_.lacks_every_log()) {

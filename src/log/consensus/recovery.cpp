@@ -207,6 +207,29 @@ NodeSet Recovery::find_wiped_majority() const {
   return is_majority ? node_ids : NodeSet{};
 }
 
+std::optional<NodeId> Recovery::find_unconfirmed_upgrade() const {
+  std::map<NodeId, Answer> answers = answers_;
+  std::erase_if(answers,
+                [&](const auto& entry) { return !state_.rounds.is_countable(entry.second.round); });
+  answers[state_.node_id] = make_own_answer();
+  const auto best =
+      std::ranges::max_element(answers, {}, [](const auto& entry) { return entry.second.last; });
+  const Answer& claim = best->second;
+  if (!claim.has_log || claim.has_recovered_on_disk || claim.configuration.is_joint() ||
+      !state_.crash_vector.has_unrecorded_disk(best->first)) {
+    return std::nullopt;
+  }
+  const auto contradicts_claim = [&](NodeId node_id) {
+    const auto answer = answers.find(node_id);
+    return answer != answers.end() && answer->second.last != Position{} &&
+           std::max(answer->second.last, answer->second.committed) < claim.committed;
+  };
+  const bool is_unconfirmed =
+      std::ranges::count_if(claim.configuration.get_members(), contradicts_claim) > 1 &&
+      !claim.configuration.has_quorum(std::not_fn(contradicts_claim));
+  return is_unconfirmed ? std::optional(best->first) : std::nullopt;
+}
+
 bool Recovery::lacks_every_log() const {
   const Answer best = select_best_answer(true);
   // A history begins with an entry of the controller's log.
@@ -308,6 +331,9 @@ std::optional<Term> Recovery::evaluate_answers() {
     record_coverage("recovery.majority_wiped");
     return std::nullopt;
   }
+  if (find_unconfirmed_upgrade()) {
+    return std::nullopt;
+  }
 
   Position floor = make_own_answer().committed;
   Term term = state_.term;
@@ -375,6 +401,9 @@ Instant Recovery::send_requests() {
     pb::RaftMessage message = state_.make_message();
     pb::RecoveryRequest& request = *message.mutable_recovery_request();
     state_.crash_vector.encode(*message.mutable_crash_vector());
+    if (state_.context.get_history_id() == kUnidentifiedHistory) {
+      state_.log.add_digests(message);
+    }
     if (best.configuration.is_member(node_id)) {
       encode(best.last, *request.mutable_membership_position());
     }

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "checked_cluster.hpp"
 #include "log/consensus/configuration.hpp"
@@ -8,24 +8,26 @@
 namespace tickarena {
 namespace {
 
-/// Returns a directory that names no history, as earlier releases wrote them.
+/// Returns a directory that names no history, as earlier releases wrote them. The last of
+/// `payloads` is not known to be committed.
 DiskImage make_unidentified_image(int entry_count, const raft::CrashVector& crash_vector = {},
-                                  const Bytes& payload = "") {
+                                  const std::vector<Bytes>& payloads = {}, uint64_t term = 1) {
   pb::WalBatch batch;
   pb::WalRecord& record = *batch.add_records();
   record.set_partition_id(kPartition.value);
   crash_vector.encode(*record.mutable_crash_vector());
   for (int index = 1; index <= entry_count; ++index) {
-    record.set_term(1);
-    record.mutable_committed()->set_term(1);
+    record.set_term(term);
+    record.mutable_committed()->set_term(term);
     record.mutable_committed()->set_index(index);
     pb::LogEntry& entry = *record.add_entries();
-    entry.set_term(1);
+    entry.set_term(term);
     raft::encode({.voter_ids = {kNodeA, kNodeB, kNodeC}}, *entry.mutable_configuration());
   }
-  if (!payload.empty()) {
+  for (const Bytes& payload : payloads) {
+    record.mutable_committed()->set_index(record.entries_size());
     pb::LogEntry& entry = *record.add_entries();
-    entry.set_term(1);
+    entry.set_term(term);
     entry.set_payload(payload);
   }
   return {{"log/wal-00000001", encode_wal_blocks(1, batch.SerializeAsString())}};
@@ -66,17 +68,58 @@ TEST(Upgrade, MemberThatWasDeclaredLostReturnsOnADirectoryWithoutDiskIds) {
   EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
 }
 
-/// A known issue: release 0.1.0 stored nothing that shows a directory's origin.
 TEST(Upgrade, ForeignDirectoryWithoutDiskIdsIsRefusedAtTheFirstStart) {
+  for (const size_t foreign_count : {1, 5, 9}) {
+    SCOPED_TRACE(foreign_count);
+    LogCluster cluster;
+    publish_partition(cluster);
+    for (const NodeId node_id : cluster.get_node_ids()) {
+      const auto payloads = node_id == kNodeC ? std::vector<Bytes>(foreign_count, "other")
+                                              : std::vector<Bytes>(5, "own");
+      cluster.restart_node(node_id, make_unidentified_image(1, {}, payloads));
+    }
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      cluster.run_for(5s);
+      EXPECT_THAT(cluster.get_status(kNodeC)->problem, testing::HasSubstr("different cluster"));
+      EXPECT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
+      cluster.restart_node(kNodeC);
+    }
+    cluster.restart_node(kNodeC, DiskImage{});
+    EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+    EXPECT_EQ(cluster.get_violations(), "");
+  }
+}
+
+TEST(Upgrade, LogThatNoMajorityConfirmsPausesUntilItIsEmptiedOrForced) {
+  for (const bool is_foreign : {true, false}) {
+    SCOPED_TRACE(is_foreign);
+    LogCluster cluster;
+    publish_partition(cluster);
+    cluster.restart_node(kNodeA, make_unidentified_image(1, {}, {"own", "own"}));
+    cluster.restart_node(kNodeB, make_unidentified_image(1, {}, {"own", "own"}));
+    cluster.restart_node(kNodeC,
+                         make_unidentified_image(1, {}, std::vector<Bytes>(50, "other"), 3));
+    cluster.run_for(5s);
+    for (const NodeId node_id : cluster.get_node_ids()) {
+      EXPECT_THAT(cluster.get_status(node_id)->problem, testing::HasSubstr("only node 3 has"));
+    }
+    if (is_foreign) {
+      cluster.restart_node(kNodeC, DiskImage{});
+    } else {
+      ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, /*is_dry_run=*/false));
+    }
+    ASSERT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+    EXPECT_EQ(cluster.get_status(kNodeA)->last_index < LogIndex{50}, is_foreign);
+  }
+}
+
+TEST(Upgrade, OneLaggingAndOneEmptyDirectoryRecoverFromTheThird) {
   LogCluster cluster;
   publish_partition(cluster);
-  for (const NodeId node_id : cluster.get_node_ids()) {
-    cluster.restart_node(node_id,
-                         make_unidentified_image(1, {}, node_id == kNodeC ? "other" : "own"));
-  }
-  cluster.run_for(5s);
-  const bool is_refused = !cluster.get_status(kNodeC)->is_healthy;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  cluster.restart_node(kNodeA, make_unidentified_image(1, {}, std::vector<Bytes>(9, "own")));
+  cluster.restart_node(kNodeB, make_unidentified_image(1, {}, {"own"}));
+  cluster.restart_node(kNodeC, DiskImage{});
+  EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
 }
 
 }  // namespace
