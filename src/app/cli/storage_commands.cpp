@@ -151,6 +151,8 @@ Result<void> run_restore(ApiClient& client, const StorageOptions& options, bool 
                  {"is_backup_complete", summary->is_backup_complete}};
   if (!summary->is_copy_verified) {
     result["is_backup_complete"] = summary->is_backup_complete ? Json() : Json(false);
+  }
+  if (!summary->is_copy_verified && !prints_json) {
     fmt::print(stderr,
                "Note: a backup of release 0.1.0 or 0.2.0 has no manifest, so a missing arena or a "
                "changed revocations.json cannot be detected; check both against the original\n");
