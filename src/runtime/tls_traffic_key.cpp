@@ -29,19 +29,12 @@ size_t get_suite_index(TlsCipherSuite suite) {
   return static_cast<size_t>(suite) - static_cast<size_t>(TlsCipherSuite::kAes128GcmSha256);
 }
 
-/// The connections of a thread share one context: expanding the key for each record costs less
-/// than the cache misses of a context per connection (journal/tls-records.md).
-EVP_CIPHER_CTX* get_cipher_context(TlsCipherSuite suite) {
-  using CipherContext = OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free>;
-  thread_local std::array<CipherContext, kSuiteAlgorithms.size()> contexts;
-  const size_t index = get_suite_index(suite);
-  CipherContext& context = contexts.at(index);
-  if (!context) {
-    context.reset(EVP_CIPHER_CTX_new());
-    const EVP_CIPHER* cipher = EVP_get_cipherbyname(kSuiteAlgorithms[index].cipher_name);
-    TICKARENA_ASSERT_EQ(EVP_EncryptInit_ex2(context.get(), cipher, nullptr, nullptr, nullptr), 1);
-  }
-  return context.get();
+/// Overwrites the key of this thread's latest record.
+void erase_context_key(TlsCipherSuite suite) {
+  constexpr std::array<unsigned char, 32> kZeros{};
+  const int status = EVP_EncryptInit_ex2(get_cipher_context(suite), nullptr, kZeros.data(),
+                                         kZeros.data(), nullptr);
+  TICKARENA_ASSERT_EQ(status, 1);
 }
 
 /// HKDF-Expand-Label with an empty context (RFC 8446, 7.1).
@@ -74,9 +67,26 @@ bool transform_text(EVP_CIPHER_CTX* context, std::span<char> text) {
 
 }  // namespace
 
+EVP_CIPHER_CTX* get_cipher_context(TlsCipherSuite suite) {
+  using CipherContext = OpenSslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free>;
+  thread_local std::array<CipherContext, kSuiteAlgorithms.size()> contexts;
+  const size_t index = get_suite_index(suite);
+  CipherContext& context = contexts.at(index);
+  if (!context) {
+    context.reset(EVP_CIPHER_CTX_new());
+    const EVP_CIPHER* cipher = EVP_get_cipherbyname(kSuiteAlgorithms[index].cipher_name);
+    TICKARENA_ASSERT_EQ(EVP_EncryptInit_ex2(context.get(), cipher, nullptr, nullptr, nullptr), 1);
+  }
+  return context.get();
+}
+
 TlsTrafficKey::TlsTrafficKey(TlsCipherSuite suite, const TlsTrafficSecret& secret)
     : suite_(suite), secret_(secret) {
   derive_key();
+}
+
+TlsTrafficKey::~TlsTrafficKey() {
+  erase_context_key(suite_);
 }
 
 void TlsTrafficKey::derive_key() {
@@ -90,6 +100,7 @@ void TlsTrafficKey::update_secret() {
   const SuiteAlgorithms& algorithms = kSuiteAlgorithms.at(get_suite_index(suite_));
   expand_label(algorithms, secret_, "traffic upd", {secret_.data(), algorithms.hash_size});
   derive_key();
+  erase_context_key(suite_);
 }
 
 EVP_CIPHER_CTX* TlsTrafficKey::start_record(ByteView record, bool is_sealing) {

@@ -36,11 +36,16 @@ struct SecretBytes : std::array<unsigned char, kSize> {
 /// A suite uses as many of the bytes as its hash has.
 using TlsTrafficSecret = SecretBytes<48>;
 
+/// The connections of a thread share one context: expanding the key for each record costs less
+/// than the cache misses of a context per connection (journal/tls-records.md).
+[[nodiscard]] EVP_CIPHER_CTX* get_cipher_context(TlsCipherSuite suite);
+
 /// Protects the TLS 1.3 records of one direction (RFC 8446, 5.2 to 5.4, 7.2 and 7.3) with OpenSSL's
 /// AEAD and key derivation. Each record takes the next sequence number.
 class TlsTrafficKey {
  public:
   TlsTrafficKey(TlsCipherSuite suite, const TlsTrafficSecret& secret);
+  ~TlsTrafficKey();
   /// A copy would repeat nonces.
   TlsTrafficKey(const TlsTrafficKey&) = delete;
   TlsTrafficKey& operator=(const TlsTrafficKey&) = delete;

@@ -91,6 +91,30 @@ struct Endpoint {
 const Bytes kKeyUpdate = decode_hex("1800000100");
 const Bytes kKeyUpdateRequest = decode_hex("1800000101");
 
+/// Returns a function of the key in this thread's context.
+std::array<unsigned char, 16> read_context_key_stream(TlsCipherSuite suite) {
+  std::array<unsigned char, 16> block{};
+  int size = 0;
+  EVP_CIPHER_CTX* const context = get_cipher_context(suite);
+  EXPECT_EQ(EVP_EncryptInit_ex2(context, nullptr, nullptr, block.data(), nullptr), 1);
+  EXPECT_EQ(EVP_EncryptUpdate(context, block.data(), &size, block.data(), block.size()), 1);
+  return block;
+}
+
+TEST(TlsTrafficKey, LeavesNoEndedKeyInItsThread) {
+  for (const TlsCipherSuite suite : {kSuite, TlsCipherSuite::kChaCha20Poly1305Sha256}) {
+    std::optional<TlsTrafficKey> key(std::in_place, suite, make_secrets().client);
+    for (const bool is_update : {true, false}) {
+      Bytes record;
+      key->seal_record(kApplicationData, "text", record);
+      const auto key_stream = read_context_key_stream(suite);
+      ASSERT_EQ(read_context_key_stream(suite), key_stream);
+      is_update ? key->update_secret() : key.reset();
+      EXPECT_NE(read_context_key_stream(suite), key_stream);
+    }
+  }
+}
+
 TEST(TlsRecordLayer, WritesTheClientRecordsOfRfc8448) {
   Endpoint client(/*is_server=*/false);
   client.layer.encrypt(kTracePayload, client.output);
