@@ -461,6 +461,9 @@ std::string ClusterClient::find_problem() const {
   if (find_node(NodeId{description_.node_id()}) == nullptr || map_.partitions().empty()) {
     return "the controller has not registered the node or created partitions yet";
   }
+  if (find_node(NodeId{description_.node_id()})->description().role() != description_.role()) {
+    return "node.id is registered with another role; choose an unused id";
+  }
   for (const pb::PartitionEntry& partition : map_.partitions()) {
     if (!find_leader(PartitionId{partition.partition_id()})) {
       return fmt::format("partition_id={} has no leader that the node reaches",

@@ -194,7 +194,11 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
   if (decoded.key->algorithm == kSecretKeyAlgorithm) {
     claims.grantor = reader.read_string("grantor");
     claims.link_id = reader.read_integer("link").value_or(0);
-    claims.link_nonce = reader.read_integer("link_nonce").value_or(0);
+    // Tokens without a nonce expire with their link, except those that `up` of 0.2.0 printed.
+    const bool has_link_expiry = claims.link_id != 0 && claims.grantor != "demo";
+    claims.link_nonce =
+        reader.read_integer("link_nonce")
+            .value_or(has_link_expiry ? claims.expires_at.time_since_epoch().count() : 0);
     claims.delegator_hashes = reader.read_integers("delegators");
     claims.issuer_key_hash = reader.read_integer("issuer_key").value_or(0);
   } else if (claims.role == Role::kAdmin || claims.subject.empty()) {
@@ -252,6 +256,7 @@ std::string generate_token_key() {
 
 struct TokenAuthority::State {
   std::mutex mutex;
+  std::string secret_keys;
   std::shared_ptr<const std::vector<TokenKey>> keys;
   std::shared_ptr<const RevocationSet> revocations = std::make_shared<RevocationSet>();
   std::atomic<bool> awaits_revocations = false;
@@ -293,9 +298,15 @@ Result<void> TokenAuthority::set_keys(std::string_view secret_keys, std::string_
   TICKARENA_RETURN_IF_ERROR(keys);
   const std::scoped_lock lock(state_->mutex);
   state_->keys = std::make_shared<std::vector<TokenKey>>(std::move(*keys));
+  state_->secret_keys = secret_keys;
   ++state_->key_load_count;
   state_->publish_revocations(*state_->revocations);
   return {};
+}
+
+std::string TokenAuthority::get_secret_keys() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->secret_keys;
 }
 
 std::vector<uint64_t> TokenAuthority::get_key_fingerprints() const {
@@ -314,9 +325,10 @@ void TokenAuthority::set_keys_suspect(bool are_suspect) {
 
 Result<void> TokenAuthority::check_keys() const {
   if (state_->has_suspect_keys && state_->key_load_count == 1) {
-    return make_error(ErrorCode::kUnavailable,
-                      "client.token_key_file shares no key with most gateways and routers; install "
-                      "their file and reload, or reload to confirm this one");
+    return make_error(
+        ErrorCode::kUnavailable,
+        "client.token_key_file shares no key with most gateways and routers, or has one that they "
+        "deleted; install their file and reload, or reload to confirm this one");
   }
   return {};
 }

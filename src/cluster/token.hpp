@@ -44,7 +44,7 @@ struct TokenClaims {
   uint64_t link_id = 0;
   /// The name in the roster: UTF-8 without control characters. May be empty.
   std::string name;
-  /// The pb::ShareLink::nonce of `link_id`.
+  /// The pb::ShareLink::nonce of `link_id`. For a link without one, its expiry time, or else 0.
   uint64_t link_nonce = 0;
   /// hash_bytes() of each other subject that created a link of the chain. Revoking one of them
   /// revokes this token.
@@ -72,6 +72,8 @@ class TokenAuthority {
   /// `secret_keys` has one key of at least 32 bytes per line: the first signs, and all verify.
   /// `public_keys` has the PEM keys of sign-in services. Changes nothing on failure.
   Result<void> set_keys(std::string_view secret_keys, std::string_view public_keys);
+  /// Returns the `secret_keys` in use.
+  [[nodiscard]] std::string get_secret_keys() const;
   /// Identifies each secret key without revealing it.
   [[nodiscard]] std::vector<uint64_t> get_key_fingerprints() const;
   /// While set, verify_token() fails with kUnavailable. It has no effect after a call of set_keys()

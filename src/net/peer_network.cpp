@@ -454,7 +454,10 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
   Result<void> receive_hello(Link& link, ByteView payload) {
     const Result<peer_wire::Hello> hello = peer_wire::decode_hello(payload);
     TICKARENA_RETURN_IF_ERROR(hello);
-    if (hello->cluster_id != identity_.cluster_id) {
+    const peer_wire::Hello& dialer = link.is_dialed ? identity_ : *hello;
+    const bool accepts_any_cluster = stream_options_.uses_mutual_tls && !link.is_relayed &&
+                                     is_operator_id(dialer.node_id) && dialer.cluster_id.empty();
+    if (hello->cluster_id != identity_.cluster_id && !accepts_any_cluster) {
       return make_error(ErrorCode::kPermissionDenied,
                         "the peer's cluster_id differs from cluster_id={}", identity_.cluster_id);
     }

@@ -64,7 +64,7 @@ class PeerHandler {
 /// (PeerRelay), within 0.3 s if it is in use. A direct link replaces that one when a dial succeeds.
 class PeerNetwork {
  public:
-  /// Peers with another `cluster_id` are rejected.
+  /// Peers with another `cluster_id` are rejected. With mutual TLS, an operator may leave it empty.
   PeerNetwork(Environment& environment, NodeId node_id, std::string cluster_id,
               PeerSecurity security = PeerSecurity::kNone);
   ~PeerNetwork();

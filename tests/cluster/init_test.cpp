@@ -75,11 +75,11 @@ TEST(Init, RoleOptionsOverrideHostsAndTokenKeyStaysOnClientHosts) {
 TEST(Init, ReplicationFactorSetsTheControllersAlsoOfAddedNodes) {
   const TemporaryDirectory directory;
   const fs::path root = directory.get_path() / "cluster";
-  run_json_command({"init", "--output-directory", root, "--replication-factor", "5", "a", "b", "c",
-                    "d", "e", "f"});
-  run_json_command({"init", "--output-directory", root, "--add", "g"});
-  for (const char* path :
-       {"hosts/a/sequencer.toml", "hosts/f/gateway.toml", "hosts/g/sequencer.toml"}) {
+  run_json_command({"init", "--output-directory", root, "--replication-factor", "5", "127.0.9.1",
+                    "127.0.9.2", "127.0.9.3", "127.0.9.4", "127.0.9.5", "127.0.9.6"});
+  run_json_command({"init", "--output-directory", root, "--add", "127.0.9.7"});
+  for (const char* path : {"hosts/127.0.9.1/sequencer.toml", "hosts/127.0.9.6/gateway.toml",
+                           "hosts/127.0.9.7/sequencer.toml"}) {
     const ClusterConfig cluster = get_value(load_node_config(root / path)).cluster;
     EXPECT_EQ(cluster.replication_factor, 5);
     EXPECT_EQ(cluster.controllers.size(), 5);

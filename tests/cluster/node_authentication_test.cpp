@@ -137,6 +137,19 @@ TEST_F(NodeAuthentication, OperatorChannelNeedsTheSequencersOwnKey) {
       TestPeer(sequencer, kOperatorId, get_mutual_tls_options(sequencer)).send_operator_request());
 }
 
+TEST_F(NodeAuthentication, TokenKeysNeedTheGatewaysOwnKey) {
+  const NodeConfig gateway = cluster.load_config(NodeId{301});
+  const CommandProcess& node = cluster.start_node(gateway.node_id);
+  NodeConfig any_cluster = gateway;
+  any_cluster.cluster.id.clear();
+  TestPeer(any_cluster, kOperatorId, get_mutual_tls_options(simulator))
+      .expect_refusal(node, R"(its certificate names \"node-101\")");
+  EXPECT_FALSE(
+      TestPeer(gateway, kSimulatorId, get_mutual_tls_options(simulator)).send_operator_request());
+  EXPECT_TRUE(
+      TestPeer(any_cluster, kOperatorId, get_mutual_tls_options(gateway)).send_operator_request());
+}
+
 TEST_F(NodeAuthentication, NodeRefusesToStartWithWrongCertificate) {
   copy_certificate(simulator, sequencer);
   EXPECT_THAT(check_config(kSequencerId).output,

@@ -39,7 +39,8 @@ class AddedNodeTest(DeploymentTest):
         self.assertIn("put the current ca.crt and ca.key", self.get_addition_error())
         for name in "ca.crt", "ca.key":
             shutil.copy(new_directory / name, self.output_directory)
-        self.assertEqual(self.get_addition_error(), "")
+        self.add_nodes(self.new_host)
+        subprocess.check_output([EXECUTABLE, "node", "--check", "--config", self.config_files[4]])
 
     def test_added_gateway_refuses_a_deleted_token_key(self):
         self.add_nodes("--gateways", self.new_host)

@@ -1,16 +1,21 @@
 """Restores of arena records that take too long to produce, and are therefore edited in a backup."""
 
 import ctypes
+import time
 
 import xxhash
 from backup_fixture import BackupClusterTest
+from client import messages
 from client.wire import encode_varint
+from fixture import CONNECTION_ERROR
 
 # Field numbers of ArenaRecord, ArenaProperties, ParticipantRecord and ArenaDescription.
 PROPERTIES, PARTICIPANTS, FIRST_TICK, START_DIGEST, CHANGE_COUNT = 2, 6, 18, 19, 22
 IDEMPOTENCY_KEY = 3
 SUBJECT, NAME = 1, 30
 NEXT_BLOB_NAME = 23
+# Of ArenaRecord, ArenaAccess and ShareLink.
+ACCESS, LINKS, LINK_ID, EXPIRES_AT, PARTICIPANT_LIMIT = 30, 1, 1, 4, 5
 
 BLOB_VERSION_BYTES, BLOB_CHECKSUM_BYTES = 4, 8
 SHARD_ARENA_COUNT = 256
@@ -102,6 +107,28 @@ class LargeRecordTest(RecordTest):
         self.backup_directory.rename(self.cluster.directory / "restored_backup")
         await self.check_command("backup", self.backup_directory)
         self.assertEqual(self.read_record().count(participants), 1)
+
+
+class LinkWithoutNonceTest(RecordTest):
+    async def test_link_of_another_cluster_with_the_same_ids_opens_nothing(self):
+        expiry_time = int(time.time()) + 3600
+        fields = {LINK_ID: 1, EXPIRES_AT: expiry_time, PARTICIPANT_LIMIT: 10}
+        link = b"".join(encode_field(*field) for field in fields.items())
+        await self.check_command("backup", self.backup_directory)
+        self.merge_into_record(encode_field(ACCESS, encode_field(LINKS, link)))
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory, "--merge")
+        claims = {"role": "student", "arena": self.arena_id, "link": 1}
+        # The second is a link as `up` of 0.2.0 printed it.
+        for grantor, exp in ("ada", expiry_time), ("demo", expiry_time - 60):
+            token = self.cluster.sign_token(**claims, grantor=grantor, exp=exp)
+            identity, _, _ = await self.connect_student({"token": token})
+            view = await self.open_view(identity)
+            while (message := await view.recv())[0] != messages.FRAME:
+                self.assertNotEqual(message[0], CONNECTION_ERROR)
+        await self.expect_revoked(
+            self.cluster.sign_token(**claims, grantor="ada", sub="guest", exp=expiry_time + 1)
+        )
 
 
 class TrialCopyWithoutRevisionTest(RecordTest):

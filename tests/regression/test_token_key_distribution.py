@@ -1,57 +1,122 @@
-"""Token keys are never sent between nodes, so a node has only those of its files."""
+"""Nodes that are added after a rotation, or that missed one."""
 
 import secrets
-import unittest
+import shutil
+import signal
+import subprocess
 
-from deployment import GATEWAYS, ROUTERS, DeploymentTest, wait_until
+from deployment import EXECUTABLE, GATEWAYS, ROUTERS, DeploymentTest, wait_until
 
 
-class TokenKeyDistributionTest(DeploymentTest):
+class RotationTest(DeploymentTest):
     def setUp(self):
+        """Runs the nodes on a copy, so that a rotation leaves the output directory outdated."""
         super().setUp()
         self.generate_cluster()
-        self.add_nodes("--gateways", f"{self.subnet}.4")
-        added_config = self.config_files.pop(304)
-        current_key = secrets.token_hex(32)
-        for node_id in GATEWAYS:
-            self.config_files[node_id].with_name("token.key").write_text(current_key)
+        self.output_directory = shutil.copytree(self.output_directory, self.directory / "kept")
+        self.old_key = self.config_files[GATEWAYS[0]].with_name("token.key").read_text()
+        self.new_key = secrets.token_hex(32) + "\n"
+        self.new_host = f"{self.subnet}.4"
+
+    def install_keys(self, gateway_ids, text):
+        for node_id in gateway_ids:
+            self.config_files[node_id].with_name("token.key").write_text(text)
+
+    def reload_nodes(self, node_ids):
+        for node_id in node_ids:
+            self.signal_nodes([node_id], signal.SIGHUP)
+            wait_until("the reload", lambda: "reloaded the token keys" in self.read_log(node_id))
+
+    def kill_nodes(self, node_ids):
+        self.signal_nodes(node_ids, signal.SIGKILL)
+        for node_id in node_ids:
+            self.processes.pop(node_id).wait()
+
+    def restart_nodes(self, node_ids):
+        self.kill_nodes(node_ids)
+        for node_id in node_ids:
+            self.start_node(node_id)
+
+    def list_arenas(self, gateway_id, *options):
+        self.connection_options = ["--config", self.config_files[gateway_id], *options]
+        return self.run_command("arena", "list")
+
+    def wait_for_acceptance(self, gateway_id, *options):
+        wait_until("a listing", lambda: self.list_arenas(gateway_id, *options).returncode == 0)
+
+    def wait_for_refusal(self, gateway_id):
+        wait_until("the refusal", lambda: "shares no key" in self.list_arenas(gateway_id).stderr)
+
+
+class TokenKeyDistributionTest(RotationTest):
+    def test_added_gateway_accepts_a_key_that_the_output_directory_lacks(self):
+        self.start_cluster()
+        old_token = self.get_client_options()[-1]
+        self.install_keys(GATEWAYS, self.new_key)
+        self.reload_nodes(ROUTERS + GATEWAYS)
+        self.wait_for_acceptance(GATEWAYS[0])
+        new_token = self.get_client_options()[-1]
+        self.add_nodes("--gateways", self.new_host)
+        self.start_node(304)
+        self.wait_for_acceptance(304, "--token", new_token)
+        self.assertIn("not signed", self.list_arenas(304, "--token", old_token).stderr)
+
+    def test_addition_during_a_rotation_is_refused(self):
+        self.start_cluster()
+        self.install_keys(GATEWAYS[:1], self.old_key + self.new_key)
+        self.reload_nodes(GATEWAYS[:1])
+        command = [EXECUTABLE, "init", "--add", "--output-directory", self.output_directory]
+        result = subprocess.run([*command, self.new_host], capture_output=True, text=True)
+        self.assertIn("different token keys", result.stderr)
+        self.assertFalse((self.output_directory / "hosts" / self.new_host).exists())
+
+    def test_node_from_the_directory_of_a_new_authority_joins(self):
+        self.output_directory = self.directory / "new_authority"
+        subprocess.check_output(
+            [EXECUTABLE, "init", "--output-directory", self.output_directory, *self.hosts]
+        )
+        for path in self.config_files.values():
+            for name in "ca.crt", f"{path.stem}.crt", f"{path.stem}.key":
+                shutil.copy(self.output_directory / "hosts" / path.parent.name / name, path.parent)
         self.start_cluster()
         token = self.get_client_options()[-1]
-        self.config_files[304] = added_config
-        self.connection_options = ["--config", added_config, "--token", token]
+        self.add_nodes("--gateways", self.new_host)
         self.start_node(304)
-        wait_until("a cluster map", lambda: self.get_metric(304, "partitions"))
-        self.exit_code = self.run_command("arena", "list").returncode
-
-    @unittest.expectedFailure
-    def test_added_gateway_accepts_a_key_that_the_output_directory_lacks(self):
-        self.assertEqual(self.exit_code, 0)
+        self.wait_for_acceptance(304, "--token", token)
 
 
-class MissedRotationTest(DeploymentTest):
-    """Only the first host has the deleted key, and all others have started without it."""
-
-    def setUp(self):
-        super().setUp()
-        self.generate_cluster()
-        current_key = secrets.token_hex(32)
-        for node_id in GATEWAYS[1:]:
-            self.config_files[node_id].with_name("token.key").write_text(current_key)
-        del self.config_files[ROUTERS[0]]
-        outdated_config = self.config_files.pop(GATEWAYS[0])
-        self.connection_options = ["--config", self.config_files[GATEWAYS[1]]]
+class MissedRotationTest(RotationTest):
+    def check_missed_deletion(self, host_count):
+        """The first host is down while the others delete the old key, and then all restart."""
+        for node_id in ROUTERS[host_count:] + GATEWAYS[host_count:]:
+            del self.config_files[node_id]
         self.start_cluster()
-        self.config_files[GATEWAYS[0]] = outdated_config
-        self.connection_options = ["--config", outdated_config]
-        self.start_node(GATEWAYS[0])
-        wait_until("a cluster map", lambda: self.get_metric(GATEWAYS[0], "partitions"))
-        wait_until("an accepted or refused token", self.submit_deleted_key)
+        absent_ids = [ROUTERS[0], GATEWAYS[0]]
+        self.kill_nodes(absent_ids)
+        self.install_keys(GATEWAYS[1:host_count], self.new_key)
+        self.reload_nodes(ROUTERS[1:host_count] + GATEWAYS[1:host_count])
+        self.wait_for_acceptance(GATEWAYS[1])
+        # The controller commits this after the deletion, since one report has both.
+        wait_until("a commit", lambda: self.run_command("revoke", "someone").returncode == 0)
+        self.restart_nodes(list(self.processes))
+        for node_id in absent_ids:
+            self.start_node(node_id)
+        self.wait_for_refusal(GATEWAYS[0])
+        self.wait_for_acceptance(GATEWAYS[1])
 
-    def submit_deleted_key(self):
-        """Returns whether the gateway has decided on the token."""
-        self.result = self.run_command("arena", "list")
-        return self.result.returncode == 0 or "shares no key" in self.result.stderr
-
-    @unittest.expectedFailure
     def test_first_gateway_refuses_the_deleted_key(self):
-        self.assertIn("shares no key", self.result.stderr)
+        self.check_missed_deletion(host_count=3)
+
+    def test_first_of_two_hosts_refuses_the_deleted_key(self):
+        self.check_missed_deletion(host_count=2)
+
+    def test_host_that_missed_only_the_last_step_refuses_the_deleted_key(self):
+        self.install_keys(GATEWAYS, self.new_key + self.old_key)
+        self.check_missed_deletion(host_count=3)
+
+    def test_first_gateway_refuses_a_key_that_was_deleted_without_a_reload(self):
+        self.start_cluster()
+        self.install_keys(GATEWAYS[1:], self.new_key)
+        self.restart_nodes(ROUTERS + GATEWAYS)
+        self.wait_for_refusal(GATEWAYS[0])
+        self.wait_for_acceptance(GATEWAYS[1])

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "app/cli/haproxy_config.hpp"
+#include "app/cli/running_cluster.hpp"
 #include "app/cli/table.hpp"
 #include "app/local_cluster/node_numbering.hpp"
 #include "base/address.hpp"
@@ -262,16 +263,59 @@ std::string format_prometheus_targets(const std::vector<PlannedNode>& nodes) {
   return groups.dump(2) + '\n';
 }
 
-Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNode>& nodes) {
+Result<std::string> read_stored_token_key(const std::vector<fs::path>& config_files) {
+  std::optional<std::string> token_key;
+  for (fs::path path : config_files) {
+    const Result<std::string> text =
+        read_text_file(path.replace_filename("token.key"), kPemBytesMax);
+    TICKARENA_RETURN_IF_ERROR(text);
+    if (token_key.value_or(*text) != *text) {
+      return make_error(ErrorCode::kConflict,
+                        "{} differs from another host's; put the installed token.key into "
+                        "every directory of hosts/ that has one",
+                        path.string());
+    }
+    token_key = *text;
+  }
+  // With a line end, so that a second key can be appended.
+  return token_key.value_or(generate_token_key() + "\n");
+}
+
+/// Returns the token key file of the new nodes, and sets their cluster id. The running nodes take
+/// precedence over `root`, which a rotation may have outdated.
+Result<std::string> adopt_cluster_secrets(const fs::path& root, std::vector<PlannedNode>& nodes,
+                                          bool prints_json) {
+  std::vector<fs::path> config_files;
+  for (const PlannedNode& node : nodes) {
+    if (!node.is_new && serves_clients(node.config.role)) {
+      config_files.push_back(get_config_path(root, node));
+    }
+  }
+  const auto fetched = fetch_cluster_secrets(config_files);
+  TICKARENA_RETURN_IF_ERROR(fetched);
+  if (const std::optional<pb::ClusterSecrets>& secrets = *fetched) {
+    for (PlannedNode& node : nodes) {
+      node.config.cluster.id = secrets->cluster_id();
+    }
+    return secrets->token_keys() + "\n";
+  }
+  if (!config_files.empty() && !prints_json) {
+    fmt::print(stderr,
+               "Note: no gateway or router answered with the certificates of {0}, so the new nodes "
+               "get its CA and token key. If either was replaced, update {0} first.\n",
+               root.string());
+  }
+  return read_stored_token_key(config_files);
+}
+
+Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNode>& nodes,
+                               const std::string& token_key) {
   const auto authority = nodes.front().is_new ? generate_authority() : load_authority(root);
   TICKARENA_RETURN_IF_ERROR(authority);
   FileSet files;
   if (nodes.front().is_new) {
     add_certificate(files, root / "ca", *authority);
   }
-  // With a line end, so that a second key can be appended.
-  Result<std::string> token_key = generate_token_key() + "\n";
-  std::set<std::string> token_keys;
   std::set<std::string> client_hosts;
   for (const PlannedNode& node : nodes) {
     const fs::path directory = root / "hosts" / node.host;
@@ -281,16 +325,6 @@ Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNo
         return make_error(ErrorCode::kConflict,
                           "{} lacks the certificate of {}; put the current ca.crt and ca.key there",
                           (directory / "ca.crt").string(), root.string());
-      }
-      if (serves_clients(node.config.role)) {
-        token_key = read_text_file(directory / "token.key", kPemBytesMax);
-        TICKARENA_RETURN_IF_ERROR(token_key);
-        if (token_keys.insert(*token_key); token_keys.size() > 1) {
-          return make_error(ErrorCode::kConflict,
-                            "{} differs from another host's; put the installed token.key into "
-                            "every directory of hosts/ that has one",
-                            (directory / "token.key").string());
-        }
       }
       continue;
     }
@@ -313,7 +347,7 @@ Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNo
   const auto client_certificate = generate_certificate({client_hosts.begin(), client_hosts.end()});
   TICKARENA_RETURN_IF_ERROR(client_certificate);
   for (const std::string& host : client_hosts) {
-    files[root / "hosts" / host / "token.key"] = *token_key;
+    files[root / "hosts" / host / "token.key"] = token_key;
     add_certificate(files, root / "hosts" / host / "tls", *client_certificate);
   }
   return files;
@@ -368,9 +402,11 @@ Result<void> write_node_lists(const fs::path& root, const std::vector<PlannedNod
 
 Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
   const fs::path& root = options.output_directory;
-  const auto nodes = options.adds_nodes ? plan_added_nodes(options) : plan_nodes(options);
+  auto nodes = options.adds_nodes ? plan_added_nodes(options) : plan_nodes(options);
   TICKARENA_RETURN_IF_ERROR(nodes);
-  const auto files = generate_files(root, *nodes);
+  const Result<std::string> token_key = adopt_cluster_secrets(root, *nodes, prints_json);
+  TICKARENA_RETURN_IF_ERROR(token_key);
+  const auto files = generate_files(root, *nodes, *token_key);
   TICKARENA_RETURN_IF_ERROR(files);
   // `root` sorts first, so nothing is written if it exists.
   std::set<fs::path> directories = {root};
@@ -386,6 +422,13 @@ Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
     }
   }
   TICKARENA_RETURN_IF_ERROR(write_new_files(*files));
+  // A host that gets a further role installs its whole directory again.
+  for (const PlannedNode& node : *nodes | std::views::filter(&PlannedNode::is_new)) {
+    const fs::path path = root / "hosts" / node.host / "token.key";
+    if (const auto text = read_text_file(path, kPemBytesMax); text && *text != *token_key) {
+      TICKARENA_RETURN_IF_ERROR(write_private_file(path, *token_key));
+    }
+  }
   TICKARENA_RETURN_IF_ERROR(write_node_lists(root, *nodes));
 
   Json rows = Json::array();

@@ -1,81 +1,26 @@
 #include "app/cli/log_commands.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <thread>
 
+#include "app/cli/operator_link.hpp"
 #include "app/cli/table.hpp"
-#include "app/local_cluster/cluster_directory.hpp"
-#include "app/node/node.hpp"
-#include "base/address.hpp"
+#include "app/node/operator_service.hpp"
 #include "base/config_file.hpp"
-#include "base/node_identity.hpp"
-#include "proto/operator.pb.h"
-#include "runtime/runtime.hpp"
 
 namespace tickarena::cli {
 namespace {
 
-constexpr Duration kReplyTimeout = 5s;
-
-class SequencerLink final : private PeerHandler {
- public:
-  static Result<std::unique_ptr<SequencerLink>> open(const std::string& config_file) {
-    auto config = load_node_config(config_file);
-    TICKARENA_RETURN_IF_ERROR(config);
-    if (config->role != NodeRole::kSequencer) {
-      return make_error(ErrorCode::kInvalidArgument, "{} has node.role = \"{}\", not a sequencer",
-                        config_file, get_role_name(config->role));
-    }
-    auto runtime = Runtime::create({.tls = {.mutual = get_mutual_tls_options(*config)}});
-    TICKARENA_RETURN_IF_ERROR(runtime);
-    TICKARENA_RETURN_IF_ERROR(
-        (*runtime)->resolve_host(parse_host_and_port(config->peer_address)->host));
-    // Link events would mix with the command's output.
-    spdlog::set_level(spdlog::level::off);
-    return std::make_unique<SequencerLink>(std::move(*runtime), std::move(*config));
+Result<std::unique_ptr<OperatorLink>> open_sequencer_link(const std::string& config_file) {
+  auto config = load_node_config(config_file);
+  TICKARENA_RETURN_IF_ERROR(config);
+  if (config->role != NodeRole::kSequencer) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has node.role = \"{}\", not a sequencer",
+                      config_file, get_role_name(config->role));
   }
+  return OperatorLink::open(std::move(*config));
+}
 
-  SequencerLink(std::unique_ptr<Runtime> runtime, NodeConfig config)
-      : runtime_(std::move(runtime)),
-        config_(std::move(config)),
-        network_(runtime_->get_environment(),
-                 NodeId{static_cast<uint32_t>(runtime_->get_environment().generate_random()) |
-                        kOperatorNodeIdBit},
-                 config_.cluster.get_qualified_id(), get_peer_security(config_)) {
-    network_.add_handler(Channel::kOperator, *this);
-    network_.connect(config_.node_id, config_.peer_address);
-  }
-
-  Result<pb::OperatorReply> send_request(const pb::OperatorRequest& request) {
-    reply_.reset();
-    if (runtime_->run_until([&] { return network_.is_connected(config_.node_id); },
-                            kReplyTimeout)) {
-      network_.send(config_.node_id, Channel::kOperator, request);
-      network_.flush();
-      runtime_->run_until([&] { return reply_.has_value(); }, kReplyTimeout);
-    }
-    if (!reply_) {
-      return make_error(ErrorCode::kTimeout, "sequencer {} does not answer at {}", config_.node_id,
-                        config_.peer_address);
-    }
-    return *reply_;
-  }
-
- private:
-  void on_peer_message(NodeId /*node_id*/, Channel /*channel*/, ByteView message) override {
-    if (!reply_.emplace().ParseFromArray(message.data(), static_cast<int>(message.size()))) {
-      reply_.reset();
-    }
-  }
-
-  std::unique_ptr<Runtime> runtime_;
-  NodeConfig config_;
-  PeerNetwork network_;
-  std::optional<pb::OperatorReply> reply_;
-};
-
-Result<std::vector<uint32_t>> select_partitions(SequencerLink& link,
+Result<std::vector<uint32_t>> select_partitions(OperatorLink& link,
                                                 const RecoveryOptions& options) {
   if (options.partition_id) {
     return std::vector{*options.partition_id};
@@ -94,7 +39,7 @@ Result<std::vector<uint32_t>> select_partitions(SequencerLink& link,
   return partition_ids;
 }
 
-Result<void> wait_for_leaders(SequencerLink& link) {
+Result<void> wait_for_leaders(OperatorLink& link) {
   const Instant deadline = std::chrono::steady_clock::now() + OperatorService::kDeclarationDuration;
   while (true) {
     const auto reply = link.send_request({});
@@ -116,7 +61,7 @@ Result<void> wait_for_leaders(SequencerLink& link) {
 }  // namespace
 
 Result<void> show_log_status(const std::string& config_file, bool prints_json) {
-  const auto link = SequencerLink::open(config_file);
+  const auto link = open_sequencer_link(config_file);
   TICKARENA_RETURN_IF_ERROR(link);
   const auto reply = (*link)->send_request({});
   TICKARENA_RETURN_IF_ERROR(reply);
@@ -142,7 +87,7 @@ Result<void> show_log_status(const std::string& config_file, bool prints_json) {
 
 Result<void> declare_lost(const std::string& config_file, const RecoveryOptions& options,
                           bool prints_json) {
-  const auto link = SequencerLink::open(config_file);
+  const auto link = open_sequencer_link(config_file);
   TICKARENA_RETURN_IF_ERROR(link);
   pb::OperatorRequest request;
   request.mutable_declare_lost()->mutable_node_ids()->Add(options.lost_node_ids.begin(),
@@ -171,7 +116,7 @@ Result<void> declare_lost(const std::string& config_file, const RecoveryOptions&
 
 Result<void> force_recovery(const std::string& config_file, const RecoveryOptions& options,
                             bool prints_json) {
-  const auto link = SequencerLink::open(config_file);
+  const auto link = open_sequencer_link(config_file);
   TICKARENA_RETURN_IF_ERROR(link);
   const auto partition_ids = select_partitions(**link, options);
   TICKARENA_RETURN_IF_ERROR(partition_ids);

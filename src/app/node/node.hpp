@@ -8,6 +8,7 @@
 #include "app/node/node_monitor.hpp"
 #include "app/node/operator_service.hpp"
 #include "app/node/revocation_observer.hpp"
+#include "app/node/secret_service.hpp"
 #include "app/node/token_key_observer.hpp"
 #include "base/node_config.hpp"
 #include "roles/controller/controller.hpp"
@@ -76,6 +77,7 @@ class Node {
   std::unique_ptr<Simulator> simulator_;
   std::unique_ptr<TokenKeyObserver> token_key_observer_;
   std::unique_ptr<RevocationObserver> revocation_observer_;
+  std::unique_ptr<SecretService> secret_service_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<Gateway> gateway_;
   std::unique_ptr<NodeLifecycle> lifecycle_;

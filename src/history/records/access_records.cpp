@@ -36,6 +36,12 @@ pb::ShareLink* find_link_to_change(pb::ArenaRecord& arena, uint64_t link_id) {
   return const_cast<pb::ShareLink*>(find_link(arena, link_id));
 }
 
+/// Releases without nonces gave the same arena and link ids to every cluster.
+bool matches_nonce(const pb::ShareLink& link, uint64_t nonce) {
+  return nonce == link.nonce() ||
+         (link.nonce() == 0 && std::cmp_equal(nonce, link.expires_at_unix_s()));
+}
+
 tl::unexpected<Error> make_revoked_link_error(uint64_t link_id) {
   return make_error(ErrorCode::kTokenRevoked, "link_id={} was revoked", link_id);
 }
@@ -305,7 +311,7 @@ Result<pb::AccessChangeResult> change_access(pb::ArenaRecord& arena,
 Result<void> check_caller(const pb::ArenaRecord& arena, const pb::CallerIdentity& caller) {
   if (const pb::ShareLink* link = find_link(arena, caller.link_id());
       caller.link_id() != 0 &&
-      (link == nullptr || link->is_revoked() || link->nonce() != caller.link_nonce())) {
+      (link == nullptr || link->is_revoked() || !matches_nonce(*link, caller.link_nonce()))) {
     return make_revoked_link_error(caller.link_id());
   }
   if (std::ranges::count(arena.access().removed_subjects(), caller.subject()) != 0) {
@@ -351,6 +357,9 @@ pb::ArenaRevocations describe_revocations(const pb::ArenaRecord& arena) {
     if (!link.is_revoked()) {
       revocations.add_valid_link_ids(link.link_id());
       revocations.add_valid_link_nonces(link.nonce());
+      if (link.nonce() == 0) {
+        (*revocations.mutable_expiry_times())[link.link_id()] = link.expires_at_unix_s();
+      }
     }
   }
   *revocations.mutable_removed_subjects() = arena.access().removed_subjects();

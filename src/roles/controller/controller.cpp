@@ -93,6 +93,7 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   nodes_.clear();
   drained_ids_.clear();
   revocations_.clear();
+  deleted_key_fingerprints_.clear();
   partitions_.clear();
   history_id_ = kNoHistory;
 }
@@ -156,6 +157,8 @@ void Controller::save_snapshot(SnapshotCallback callback) {
     snapshot.add_drained_node_ids(node_id.value);
   }
   write_revocations(revocations_, *snapshot.mutable_revocations());
+  snapshot.mutable_deleted_token_key_fingerprints()->Add(deleted_key_fingerprints_.begin(),
+                                                         deleted_key_fingerprints_.end());
   callback(snapshot.SerializeAsString());
 }
 
@@ -163,6 +166,7 @@ Result<void> Controller::load_snapshot(ByteView snapshot) {
   nodes_.clear();
   drained_ids_.clear();
   revocations_.clear();
+  deleted_key_fingerprints_.clear();
   partitions_.clear();
   return apply_update(snapshot);
 }
@@ -194,6 +198,8 @@ Result<void> Controller::apply_update(ByteView bytes) {
     drained_ids_.erase(NodeId{node_id});
   }
   merge_revocations(update.revocations(), revocations_);
+  deleted_key_fingerprints_.insert(update.deleted_token_key_fingerprints().begin(),
+                                   update.deleted_token_key_fingerprints().end());
   for (const uint32_t node_id : update.removed_node_ids()) {
     nodes_.erase(NodeId{node_id});
     drained_ids_.erase(NodeId{node_id});
@@ -263,7 +269,8 @@ bool Controller::has_complete_reports() const {
 }
 
 void Controller::answer_partition_query(NodeId node_id, const pb::PartitionQuery& query) {
-  if (!leadership_) {
+  // The answer confirms the asker's map, so it must follow the first map of this term.
+  if (!leadership_ || leadership_->map_sequence == 0) {
     network_.send(node_id, Channel::kCluster,
                   make_response(query.request_id(), make_no_leader_error()));
     return;
@@ -309,6 +316,11 @@ void Controller::send_response(const QueuedRequest& queued, const Result<void>& 
 }
 
 void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
+  // A certificate proves only an id, which therefore keeps its role until it is removed.
+  if (const auto registered = nodes_.find(node_id);
+      registered != nodes_.end() && registered->second.role() != report.description().role()) {
+    return;
+  }
   NodeStatus& status = leadership_->statuses[node_id];
   if (!status.is_alive || status.load.is_stopping() != report.load().is_stopping()) {
     schedule_update();
@@ -397,6 +409,12 @@ void Controller::propose_changes(Instant now) {
     if (now - leadership_->statuses.at(node_id).last_seen_time > kRemovalDelay &&
         !is_partition_member(node_id) && !drained_ids_.contains(node_id)) {
       update.add_removed_node_ids(node_id.value);
+    }
+    for (const uint64_t fingerprint :
+         leadership_->statuses.at(node_id).load.deleted_token_key_fingerprints()) {
+      if (!deleted_key_fingerprints_.contains(fingerprint)) {
+        update.add_deleted_token_key_fingerprints(fingerprint);
+      }
     }
   }
   write_revocations(std::exchange(leadership_->unsaved_revocations, {}),
@@ -543,6 +561,8 @@ pb::ClusterMap Controller::make_map() const {
     }
   }
   write_revocations(revocations_, *map.mutable_revocations());
+  map.mutable_deleted_token_key_fingerprints()->Add(deleted_key_fingerprints_.begin(),
+                                                    deleted_key_fingerprints_.end());
   return map;
 }
 

@@ -121,6 +121,7 @@ class Controller final : private StateMachineProvider,
   std::set<NodeId> drained_ids_;
   /// The time of each revocation, by subject.
   std::map<std::string, int64_t> revocations_;
+  std::set<uint64_t> deleted_key_fingerprints_;
   PartitionEntries partitions_;
   ClusterHistoryId history_id_;
   std::optional<Leadership> leadership_;

@@ -56,7 +56,7 @@ class ControllerTest : public testing::Test {
     simulation.run_for(5s);
   }
 
-  void start_node(uint32_t id) {
+  void start_node(uint32_t id, std::optional<pb::NodeRole> role = {}) {
     TestNode& node = nodes[id];
     Environment& environment = node.machine->start_process();
     pb::NodeDescription description;
@@ -64,6 +64,7 @@ class ControllerTest : public testing::Test {
     description.set_role(id <= 4   ? pb::NODE_ROLE_SEQUENCER
                          : id == 5 ? pb::NODE_ROLE_SIMULATOR
                                    : pb::NODE_ROLE_ROUTER);
+    description.set_role(role.value_or(description.role()));
     description.set_zone(std::to_string(id));
     description.set_peer_address(std::to_string(id) + ":1");
     node.network = &node.machine->emplace<PeerNetwork>(environment, NodeId{id}, "test");
@@ -110,6 +111,16 @@ TEST_F(ControllerTest, RecordOfAnUnknownVersionStopsTheControllerAndIsKeptAcross
   simulation.run_for(5s);
   EXPECT_FALSE(get_router_view().find_leader(kControllerPartitionId));
   EXPECT_FALSE(get_router_view().get_map().partitions().empty());
+}
+
+TEST_F(ControllerTest, RegisteredNodeCannotChangeItsRole) {
+  nodes[5].machine->kill_process();
+  start_node(5, pb::NODE_ROLE_GATEWAY);
+  simulation.run_for(5s);
+  const pb::NodeEntry& node = *get_router_view().find_node({5});
+  EXPECT_EQ(node.description().role(), pb::NODE_ROLE_SIMULATOR);
+  EXPECT_FALSE(node.is_alive());
+  EXPECT_NE(nodes[5].cluster->get_load().problem().find("another role"), std::string::npos);
 }
 
 TEST_F(ControllerTest, NodesRegisterAndOpenTheLinksOfTheirRole) {

@@ -37,7 +37,7 @@ void MockSequencer::publish_status() {
   revocations.mutable_removed_subjects()->Add(removed_subjects.begin(), removed_subjects.end());
   for (uint64_t link_id = 1; link_id <= link_count; ++link_id) {
     revocations.add_valid_link_ids(link_id);
-    revocations.add_valid_link_nonces(0);
+    revocations.add_valid_link_nonces(link_id);
   }
   for (const NodeId node_id : watcher_ids) {
     revocations.set_watched_at_ns(watch_times_ns_[node_id]);

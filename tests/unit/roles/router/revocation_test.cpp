@@ -45,7 +45,8 @@ TEST_F(RouterRevocations, UnknownLinkWithoutALeaderGetsARetryableError) {
 
 TEST_F(RouterRevocations, RemovedStudentTakesNoLinkWithThem) {
   sequencers_[kLeaderId]->removed_subjects = {"assistant"};
-  EXPECT_TRUE(wait_until_live(connect_with_claims({.grantor = "assistant", .link_id = 1})));
+  EXPECT_TRUE(wait_until_live(
+      connect_with_claims({.grantor = "assistant", .link_id = 1, .link_nonce = 1})));
 }
 
 TEST_F(RouterRevocations, RouterWithoutALeaderStopsSendingFrames) {

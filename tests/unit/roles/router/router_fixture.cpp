@@ -125,7 +125,8 @@ RecordingViewer& RouterFixture::connect_viewer(const ViewerOptions& options) {
                   .subject = options.subject.value_or(fmt::format("viewer-{}", ++identity_count_)),
                   .expires_at = viewer_environment_->get_wall_time() +
                                 std::chrono::floor<std::chrono::seconds>(options.token_lifetime),
-                  .link_id = options.link_id});
+                  .link_id = options.link_id,
+                  .link_nonce = options.link_id});
   protocol::Subscribe subscribe{.token = token};
   if (options.resume_from) {
     subscribe.resume_tick = options.resume_from->tick;
