@@ -75,6 +75,10 @@ Result<void> check_readiness(const ClusterClient& cluster) {
                         partition.partition_id());
     }
   }
+  // Only the controller updates which nodes are alive.
+  if (!cluster.find_leader(kControllerPartitionId)) {
+    return make_error(ErrorCode::kNoQuorum, "{}", cluster.describe_controller_outage());
+  }
   const auto count_live_nodes = [&](pb::NodeRole role) {
     return std::ranges::count_if(map.nodes(), [&](const pb::NodeEntry& node) {
       return node.is_alive() && node.description().role() == role;
