@@ -16,6 +16,8 @@ constexpr int kSequenceField = 0;
 constexpr int kTickField = 1;
 constexpr int kIndexField = 2;
 constexpr int kOutcomeFieldCount = 3;
+/// Further connected sessions of one participant do not enlarge their table.
+constexpr uint32_t kConnectedSessionCountMax = 128;
 
 /// Returns the offset in recent_outcomes of the session's saved command number `position`, from 0.
 int get_outcome_offset(uint64_t position) {
@@ -29,7 +31,9 @@ void discard_oldest_session(pb::ParticipantRecord& participant) {
 }
 
 void add_session(pb::ParticipantRecord& participant, const pb::SessionOpening& opening) {
-  if (participant.sessions_size() == kSessionCountMax) {
+  const auto connected_count =
+      static_cast<int>(std::min(opening.connected_session_count(), kConnectedSessionCountMax));
+  if (participant.sessions_size() >= std::max(kSessionCountMax, 2 * connected_count)) {
     record_coverage("sequencer.session_evicted");
     discard_oldest_session(participant);
   }

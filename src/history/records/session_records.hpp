@@ -16,7 +16,8 @@ namespace tickarena {
 inline constexpr int kParticipantCountMax = 65'536;
 /// The last of them are for teachers, so that the holder of a student link cannot lock them out.
 inline constexpr int kReservedParticipantCount = 1'024;
-/// Per participant. A further session discards the one that was opened longest ago.
+/// Per participant, or twice their connected sessions if that is more. A further session discards
+/// the one that was opened longest ago.
 inline constexpr int kSessionCountMax = 16;
 /// Per session. Older outcomes are looked up in history.
 inline constexpr int kRecentOutcomeCountMax = 32;

@@ -207,6 +207,11 @@ void ArenaSessions::close_revoked() {
   }
 }
 
+size_t ArenaSessions::count_sessions(ParticipantId participant_id) const {
+  return connections_.upper_bound({participant_id, SessionId{UINT64_MAX}}) -
+         connections_.lower_bound({participant_id, SessionId{}});
+}
+
 bool ArenaSessions::is_connected(ParticipantId participant_id) const {
   return std::any_of(connections_.lower_bound({participant_id, SessionId{}}),
                      connections_.upper_bound({participant_id, SessionId{UINT64_MAX}}),

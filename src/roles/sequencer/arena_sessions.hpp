@@ -45,6 +45,7 @@ class ArenaSessions {
   void fence_command(const pb::ProposedCommand& command);
 
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
+  [[nodiscard]] size_t count_sessions(ParticipantId participant_id) const;
   [[nodiscard]] bool is_connected(ParticipantId participant_id) const;
   /// Fails with kLimitExceeded if the link's participant_limit of participants are connected.
   [[nodiscard]] Result<void> check_link_capacity(uint64_t link_id) const;

@@ -201,6 +201,11 @@ void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& 
   opening.set_limits_connected_participants(true);
   opening.set_link_nonce(request.link_nonce());
   opening.set_records_revision(true);
+  LiveArena* arena = find_live_arena({request.arena_id()});
+  if (const auto id = context_.state.find_participant({request.arena_id()}, request.subject());
+      id && arena != nullptr) {
+    opening.set_connected_session_count(arena->get_sessions().count_sessions(*id));
+  }
 }
 
 void PartitionLeader::continue_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns) {

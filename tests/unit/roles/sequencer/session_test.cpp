@@ -225,7 +225,7 @@ TEST_F(Sessions, EvictedSessionIsClosedAndResolvedFromHistoryInEachLaterEpoch) {
   const auto& handle = open_session({});
   submit_commands(handle, 1, 3);
   for (uint64_t index = 0; index < kSessionCountMax; ++index) {
-    open_session({.session_id = 100 + index});
+    get_gateway().close_session(open_session({.session_id = 100 + index}));
   }
   get_gateway().submit_command(handle, 4);
   wait_until([&] { return handle.closed.has_value(); });
@@ -234,6 +234,19 @@ TEST_F(Sessions, EvictedSessionIsClosedAndResolvedFromHistoryInEachLaterEpoch) {
               get_acknowledged_commands(handle));
   }
   EXPECT_THAT(export_commands(), SizeIs(3));
+}
+
+TEST_F(Sessions, ConnectedSessionsOfOneIdentityDoNotEvictEachOther) {
+  start_cluster();
+  std::vector<const FakeGateway::Handle*> handles;
+  while (std::ssize(handles) < int64_t{2} * kSessionCountMax) {
+    handles.push_back(&open_session({.session_id = 100 + handles.size()}));
+  }
+  for (const FakeGateway::Handle* handle : handles) {
+    get_gateway().submit_command(*handle, 1);
+    wait_until([&] { return handle->closed || !handle->outcomes.empty(); });
+    EXPECT_THAT(get_acknowledged_commands(*handle), SizeIs(1));
+  }
 }
 
 TEST_F(Sessions, ScheduledCommandSurvivesItsLeaderAndPrecedesTheOthersOfItsTick) {
