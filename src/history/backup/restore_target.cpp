@@ -29,12 +29,13 @@ std::string make_restore_key(const std::string& entry, pb::ArenaRecord record) {
   record.clear_used_at_unix_s();
   record.clear_used_revision();
   record.clear_lineage_position();
-  // A repeated import finds its arena by the end of the key.
+  // A repeated import, creation or fork finds its arena by the end of the key.
   const std::string& key = record.properties().idempotency_key();
-  const std::string import_key = key.substr(std::min(key.find("import-"), key.size()));
+  const size_t request_key_index =
+      key.find(record.properties().is_imported() ? "import-" : "request-");
   return fmt::format("{}{}:{}-{:016x}{}", kKeyPrefix, entry, get_revision(record),
                      hash_bytes(record.SerializeAsString()),
-                     record.properties().is_imported() ? import_key : "");
+                     key.substr(std::min(request_key_index, key.size())));
 }
 
 RestoreTarget::RestoreTarget(const std::vector<pb::ArenaDescription>& arenas) {

@@ -3,19 +3,23 @@
 #include "base/hash.hpp"
 #include "cluster/sequencer_load.hpp"
 #include "roles/gateway/api/api_responses.hpp"
+#include "roles/gateway/jobs/creation_lookup.hpp"
 
 namespace tickarena {
 namespace {
 
 /// Only its own partition knows an idempotency key, so every gateway must choose the same one.
-Result<PartitionId> select_partition_by_key(const pb::ClusterMap& map, std::string_view key) {
-  const auto partition = std::ranges::max_element(
-      map.partitions(), {},
-      [&](const pb::PartitionEntry& entry) { return hash_bytes(key, entry.partition_id()); });
-  if (partition == map.partitions().end()) {
-    return make_no_partition_error();
+/// Returns each partition that was that choice as the cluster grew. The last is the present one.
+std::vector<PartitionId> list_partitions_by_key(const pb::ClusterMap& map, std::string_view key) {
+  std::vector<PartitionId> partition_ids;
+  uint64_t hash_max = 0;
+  for (const pb::PartitionEntry& partition : map.partitions()) {
+    if (const uint64_t hash = hash_bytes(key, partition.partition_id()); hash >= hash_max) {
+      hash_max = hash;
+      partition_ids.push_back({partition.partition_id()});
+    }
   }
-  return PartitionId{partition->partition_id()};
+  return partition_ids;
 }
 
 }  // namespace
@@ -33,21 +37,43 @@ Result<PartitionId> ArenaCreator::select_partition() {
 
 Result<void> ArenaCreator::submit_creation(const CallPointer& call,
                                            pb::CreateArenaRequest creation) {
-  const bool has_key = !creation.idempotency_key().empty();
-  const Result<PartitionId> partition_id =
-      has_key ? select_partition_by_key(cluster_.get_map(), creation.idempotency_key())
-              : select_partition();
-  TICKARENA_RETURN_IF_ERROR(partition_id);
-  TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, *partition_id));
-  if (!has_key) {
+  if (creation.idempotency_key().empty()) {
     creation.set_idempotency_key(generate_identifier(environment_));
+    return select_partition().and_then([&](PartitionId partition_id) {
+      return send_creation(call, partition_id, std::move(creation));
+    });
   }
+  CreationQuery query{call->claims.subject, creation.idempotency_key(),
+                      list_partitions_by_key(cluster_.get_map(), creation.idempotency_key())};
+  if (query.partition_ids.empty()) {
+    return make_no_partition_error();
+  }
+  const PartitionId partition_id = query.partition_ids.back();
+  find_created_arena(
+      requester_, std::move(query),
+      [=, this, creation = std::move(creation)](const auto& found) mutable {
+        if (!found) {
+          call->respond(tl::unexpected(found.error()));
+        } else if (*found) {
+          call->respond(api::make_arena_response(201, **found));
+        } else if (const Result<void> sent = send_creation(call, partition_id, std::move(creation));
+                   !sent) {
+          call->respond(tl::unexpected(sent.error()));
+        }
+      });
+  return {};
+}
+
+Result<void> ArenaCreator::send_creation(const CallPointer& call, PartitionId partition_id,
+                                         pb::CreateArenaRequest creation) {
+  TICKARENA_RETURN_IF_ERROR(call->quota_result);
+  TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, partition_id));
   creation.set_owner(call->claims.subject);
   creation.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
   pb::ArenaRequest request;
   *request.mutable_create() = std::move(creation);
   requester_.send_request(
-      *partition_id, std::move(request), [call](const Result<pb::ArenaResponse>& response) {
+      partition_id, std::move(request), [call](const Result<pb::ArenaResponse>& response) {
         call->respond(response.map(
             [](const auto& created) { return api::make_arena_response(201, created.arena()); }));
       });

@@ -13,7 +13,7 @@ class ArenaCreator {
   ArenaCreator(Environment& environment, ClusterClient& cluster, ArenaRequester& requester)
       : environment_(environment), cluster_(cluster), requester_(requester) {}
 
-  /// Responds with the error, or calls `on_passed` if the caller may own one more arena.
+  /// Responds with the error, or sets ApiCall::quota_result and calls `on_passed`.
   void check_arena_quota(const CallPointer& call, const std::function<void()>& on_passed) {
     quota_.check_quota(call, on_passed);
   }
@@ -23,10 +23,14 @@ class ArenaCreator {
   }
   /// Returns the partition for a new arena.
   Result<PartitionId> select_partition();
-  /// Responds with the new arena, unless it returns an error.
+  /// Responds with the new arena, or with that of the same idempotency key, unless it returns an
+  /// error.
   Result<void> submit_creation(const CallPointer& call, pb::CreateArenaRequest creation);
 
  private:
+  Result<void> send_creation(const CallPointer& call, PartitionId partition_id,
+                             pb::CreateArenaRequest creation);
+
   Environment& environment_;
   ClusterClient& cluster_;
   ArenaRequester& requester_;
@@ -35,7 +39,8 @@ class ArenaCreator {
                     requester_,
                     {.arena_count_max = 200,
                      .is_counted = [](const pb::ArenaDescription& /*arena*/) { return true; },
-                     .error_suffix = "arenas; delete one first"}};
+                     .error_suffix = "arenas; delete one first",
+                     .defers_refusal = true}};
   PartitionSelector partition_selector_{environment_.generate_random()};
 };
 

@@ -28,10 +28,16 @@ void ArenaQuota::decide_request(const CallPointer& call, const std::function<voi
     const size_t concurrent_count = requests.passed_count - finished_count;
     if (!arena_count || *arena_count >= limit_.arena_count_max) {
       finish_request(owner, /*has_passed=*/false);
-      call->respond(arena_count
-                        ? make_error(ErrorCode::kLimitExceeded, "owner={} has the maximum of {} {}",
-                                     owner, limit_.arena_count_max, limit_.error_suffix)
-                        : tl::unexpected(arena_count.error()));
+      const auto error =
+          arena_count ? make_error(ErrorCode::kLimitExceeded, "owner={} has the maximum of {} {}",
+                                   owner, limit_.arena_count_max, limit_.error_suffix)
+                      : tl::unexpected(arena_count.error());
+      if (arena_count && limit_.defers_refusal) {
+        call->quota_result = error;
+        on_passed();
+      } else {
+        call->respond(error);
+      }
     } else if (*arena_count + concurrent_count < limit_.arena_count_max) {
       ++requests.passed_count;
       call->respond = [this, owner,

@@ -15,6 +15,8 @@ class ArenaQuota final : private Poller {
     std::function<bool(const pb::ArenaDescription&)> is_counted;
     /// Follows the maximum in the error message.
     std::string_view error_suffix;
+    /// At the maximum, the request continues with the error in ApiCall::quota_result.
+    bool defers_refusal = false;
   };
 
   ArenaQuota(Environment& environment, ClusterClient& cluster, ArenaRequester& requester,

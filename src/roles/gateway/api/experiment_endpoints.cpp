@@ -246,6 +246,10 @@ void ExperimentEndpoints::submit_fork(const CallPointer& call, const pb::Experim
     call->respond(tl::unexpected(fork.error()));
     return;
   }
+  if (!call->quota_result && fork->idempotency_key.empty()) {
+    call->respond(tl::unexpected(call->quota_result.error()));
+    return;
+  }
   replays_.compute_checkpoint(
       call->claims, {call->arena_id, call->item_id}, fork->tick,
       /*compresses=*/false, [this, call, request = *fork](Result<Bytes> checkpoint) {

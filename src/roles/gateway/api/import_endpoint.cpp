@@ -63,7 +63,8 @@ Result<void> ImportEndpoint::import_experiment(const CallPointer& call) {
   ImportJob::Request request{.owner = call->claims.subject,
                              .read_file = call->request.read_body,
                              .lease = std::move(*lease),
-                             .validate_name = api::validate_name};
+                             .validate_name = api::validate_name,
+                             .quota_result = call->quota_result};
   request.on_progress = [response, sends_progress = *sends_progress](double fraction) {
     if (sends_progress) {
       response->send_progress(fraction);

@@ -4,6 +4,7 @@
 
 #include "base/hash.hpp"
 #include "history/records/arena_blobs.hpp"
+#include "roles/gateway/jobs/creation_lookup.hpp"
 #include "simulation/replay/logged_ticks.hpp"
 
 namespace tickarena {
@@ -78,7 +79,7 @@ void ImportJob::advance() {
   }
   is_step_running_ = next_blob_ || !importer_.needs_input();
   if (next_blob_ && !arena_) {
-    find_or_create_arena({1}, 0);
+    find_or_create_arena();
   } else if (next_blob_) {
     pb::ArenaRequest request;
     pb::UploadBlobRequest& upload = *request.mutable_upload_blob() = *std::exchange(next_blob_, {});
@@ -100,41 +101,27 @@ void ImportJob::finish_step(const Result<void>& result) {
   read_ahead();
 }
 
-void ImportJob::find_or_create_arena(PartitionId partition_id, uint64_t after_arena_id) {
-  if (cluster_.find_partition(partition_id) == nullptr) {
-    create_arena();
-    return;
+void ImportJob::find_or_create_arena() {
+  CreationQuery query{request_.owner, importer_.get_record().properties().idempotency_key()};
+  for (const pb::PartitionEntry& partition : cluster_.get_map().partitions()) {
+    query.partition_ids.push_back({partition.partition_id()});
   }
-  pb::ArenaRequest request;
-  request.mutable_list()->set_owner(request_.owner);
-  request.mutable_list()->set_after_arena_id(after_arena_id);
-  requester_.send_request(
-      partition_id, std::move(request),
-      [=, this, self = shared_from_this()](const Result<pb::ArenaResponse>& response) {
-        if (!response || is_finished_) {
-          finish_step(response.map([](const pb::ArenaResponse& /*listed*/) {}));
-          return;
-        }
-        const auto& arenas = response->list().arenas();
-        const std::string& key = importer_.get_record().properties().idempotency_key();
-        const auto found = std::find_if(arenas.begin(), arenas.end(), [&](const auto& arena) {
-          return arena.is_imported() && arena.idempotency_key().ends_with(key);
-        });
-        if (found != arenas.end()) {
-          arena_ = *found;
-          finish_step({});
-        } else if (response->list().has_more()) {
-          find_or_create_arena(partition_id, arenas.rbegin()->arena_id());
-        } else {
-          find_or_create_arena(partition_id.next(), 0);
-        }
-      });
+  find_created_arena(requester_, std::move(query),
+                     [this, self = shared_from_this()](const auto& found) {
+                       if (found && !*found && !is_finished_) {
+                         create_arena();
+                       } else {
+                         finish_step(found.map([&](const auto& arena) { arena_ = arena; }));
+                       }
+                     });
 }
 
 void ImportJob::create_arena() {
   pb::ArenaRecord record = importer_.get_record();
   pb::ArenaProperties& properties = *record.mutable_properties();
-  if (const Result<void> validation = request_.validate_name(properties.name()); !validation) {
+  if (const Result<void> validation =
+          request_.quota_result.and_then([&] { return request_.validate_name(properties.name()); });
+      !validation) {
     finish(validation);
     return;
   }

@@ -19,6 +19,8 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
     BodyReader read_file;
     UsageLease lease;
     std::function<Result<void>(std::string name)> validate_name;
+    /// An error fails the job, unless it repeats an earlier import.
+    Result<void> quota_result;
     /// Called about once a second after the whole file has arrived.
     std::function<void(double fraction)> on_progress;
     /// Called once. `experiment` is valid if `arena` is.
@@ -38,7 +40,7 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
   void advance();
   void finish_step(const Result<void>& result);
   /// An earlier import may be in any partition, if partitions were added or it was restored.
-  void find_or_create_arena(PartitionId partition_id, uint64_t after_arena_id);
+  void find_or_create_arena();
   void create_arena();
   void send_change(PartitionId partition_id, pb::ArenaRequest request);
   /// An earlier import of a file with the same beginning may have stored another end.

@@ -20,5 +20,33 @@ TEST_F(Admission, ForksAndImportsAreRefusedWhileMemoryIsShort) {
   }
 }
 
+TEST_F(Admission, RepeatedCreationFindsItsArenaAfterAPartitionWasAdded) {
+  std::map<uint32_t, pb::ArenaList> lists;
+  sequencer.answer_request = [&](const pb::ArenaRequest& request) {
+    pb::ArenaList& list = lists[request.partition_id()];
+    pb::ArenaResponse response;
+    response.set_request_id(request.request_id());
+    if (request.has_list()) {
+      *response.mutable_list() = list;
+    } else {
+      response.mutable_arena()->set_idempotency_key(request.create().idempotency_key());
+      *list.add_arenas() = response.arena();
+    }
+    return response;
+  };
+  const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
+  for (const bool has_second_partition : {false, true}) {
+    sequencer.has_second_partition = has_second_partition;
+    sequencer.publish_map();
+    simulation.run_for(100ms);
+    for (int index = 0; index < 20; ++index) {
+      const Bytes body =
+          fmt::format(R"({{"name": "a", "scene": {{}}, "idempotency_key": "{}"}})", index);
+      EXPECT_EQ(call_api(token, "POST", "/v1/arenas", body).status, 201);
+    }
+  }
+  EXPECT_EQ(lists[kSecondPartition.value].arenas_size(), 0);
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -71,7 +71,9 @@ void ScriptedSequencer::publish_map() {
     *node.mutable_load() = load;
   }
   (*map.add_partitions() = first_partition).set_partition_id(kFirstPartition.value);
-  map.add_partitions()->set_partition_id(kSecondPartition.value);
+  if (has_second_partition) {
+    map.add_partitions()->set_partition_id(kSecondPartition.value);
+  }
   cluster_.publish_map(map);
 }
 

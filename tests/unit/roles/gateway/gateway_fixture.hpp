@@ -39,6 +39,8 @@ class ScriptedSequencer final : private PeerHandler {
   pb::NodeLoad load;
   /// The further fields of the first partition in the next map.
   pb::PartitionEntry first_partition;
+  /// Of the next map.
+  bool has_second_partition = true;
   std::map<ArenaId, pb::ArenaDescription> arenas;
   std::vector<pb::ArenaRequest> arena_requests;
   /// All session requests so far.

@@ -1,0 +1,19 @@
+# A repeated creation made a second arena, or got 429
+
+**Found by.** An independent test of the clients.
+
+**How it showed.** With the same `idempotency_key`, 10 of 40 repetitions made a second arena after a sequencer was added, and
+all 40 after a restore. The repetition of the request that made a teacher's 200th arena got 429.
+
+**Cause.** A gateway asked only the partition that the key selects now. A restore replaced the key. The quota was checked
+before the key.
+
+**Fix.** The gateway first searches each partition that the key selected as the cluster grew. A restored arena's key ends with
+its original one. At the quota, a creation, fork or import is refused only once that search has found nothing.
+
+**Limits.** An arena whose id a restore changed, or that an earlier release restored, is not found.
+
+**Test.** `tests/regression/test_repeated_creation.py`, `Admission.RepeatedCreationFindsItsArenaAfterAPartitionWasAdded`.
+
+**Cost.** A creation with a key lists its owner's arenas in about ln(n) of n partitions, and needs their leaders. At the quota,
+an invalid request gets 400 instead of 429.

@@ -1,0 +1,45 @@
+"""A repetition of a creation, fork or import returns the arena of the first request."""
+
+from backup_fixture import BackupClusterTest
+
+
+class RepeatedCreationTest(BackupClusterTest):
+    async def create_with_key(self, token, key):
+        body = {"name": "a", "scene": {}, "idempotency_key": key}
+        return (await self.call(token, "POST", "/v1/arenas", body))["id"]
+
+    async def test_creation_is_found_after_a_restore(self):
+        arena_ids = [await self.create_with_key(self.admin, key) for key in "abcd"]
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        self.assertEqual([await self.create_with_key(self.admin, key) for key in "abcd"], arena_ids)
+
+    async def test_only_repetitions_pass_at_the_quota(self):
+        owner = await self.create_account("ada")
+        arena_id = await self.create_with_key(owner, "first")
+        arena = f"/v1/arenas/{arena_id}"
+        files = []
+        for name in "ab":
+            await self.pause_arena(arena_id)
+            experiment = await self.call(owner, "POST", f"{arena}/experiments", {"name": name})
+            target = f"{arena}/experiments/{experiment['id']}/file"
+            files.append(await self.call(owner, "GET", target))
+
+        async def fork_and_import():
+            fork = await self.call(owner, "POST", f"{arena}/fork", {"idempotency_key": "fork"})
+            imported = await self.call(owner, "POST", "/v1/experiments", files[0])
+            return fork["id"], imported["arena_id"]
+
+        arena_ids = await fork_and_import()
+        for _ in range(197):
+            await self.create_arena(owner)
+        self.assertEqual(await self.create_with_key(owner, "first"), arena_id)
+        self.assertEqual(await fork_and_import(), arena_ids)
+        for target, body in [
+            ("/v1/arenas", {"name": "a", "scene": {}, "idempotency_key": "other"}),
+            (f"{arena}/fork", {"idempotency_key": "other"}),
+            (f"{arena}/fork", {"name": "other"}),
+            ("/v1/experiments", files[1]),
+        ]:
+            self.assertEqual(await self.get_error(owner, "POST", target, body), "limit_exceeded")
