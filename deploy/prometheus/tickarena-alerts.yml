@@ -57,9 +57,12 @@ groups:
         annotations:
           summary: "A replica diverged and was fenced; see the log of {{ $labels.instance }}"
       - alert: TickarenaStorageFailing
+        # increase() misses what a starting node counts before its first scrape.
         expr: >-
-          increase(tickarena_events_total{event=~"wal.write_failed|wal.preparation_failed|blob.write_failed|log.snapshot_failed|blob.damage_detected|blob.lost|wal.damaged_block"}[10m])
-          > 0
+          increase(tickarena_events_total{event=~"wal.(write|preparation)_failed|wal.damaged_block|blob.(write_failed|damage_detected|lost)|log.(snapshot_failed|damaged_partition_file|unreadable_file)"}[10m])
+          > 0 or
+          tickarena_events_total{event=~"wal.(write|preparation)_failed|wal.damaged_block|blob.(write_failed|damage_detected|lost)|log.(snapshot_failed|damaged_partition_file|unreadable_file)"}
+          > 0 and on (instance) time() - tickarena_start_time_seconds < 600
         labels: {severity: critical}
         annotations:
           summary: "Sequencer {{ $labels.instance }} reports {{ $labels.event }}"

@@ -22,6 +22,12 @@ CRITICAL_ALERTS = {
     "ArenaSuspended",
     "StorageFailing",
 }
+DAMAGE_EVENTS = [
+    "blob.lost",
+    "log.damaged_partition_file",
+    "log.unreadable_file",
+    "wal.damaged_block",
+]
 
 
 def make_gauge(healthy_value, faulty_value):
@@ -31,6 +37,14 @@ def make_gauge(healthy_value, faulty_value):
 def make_counter(healthy_step, faulty_step):
     last_index = SAMPLE_COUNT - 1
     return f"0+{healthy_step}x{last_index} {healthy_step * SAMPLE_COUNT}+{faulty_step}x{last_index}"
+
+
+def make_event_at_start(event):
+    """A node starts at minutes 0 and 35, and both times counts `event` before its first scrape."""
+    return {
+        f'tickarena_events_total{{event="{event}"}}': make_gauge(1, 1),
+        "tickarena_start_time_seconds": "0x419 2100x59",
+    }
 
 
 def make_events(event, faulty_step=1):
@@ -115,8 +129,9 @@ class AlertTest(unittest.TestCase):
         alerts = re.findall(r"alert: Tickarena(\w+)", RULE_FILE.read_text())
         self.assertCountEqual(FAULTS, alerts)
         tests = [make_rule_test(alert) for alert in alerts]
-        for event in "blob.lost", "wal.damaged_block":
+        for event in DAMAGE_EVENTS:
             tests.append(make_rule_test("StorageFailing", make_events(event)))
+            tests.append(make_rule_test("StorageFailing", make_event_at_start(event)))
         with tempfile.NamedTemporaryFile("w") as file:
             json.dump(
                 {"rule_files": [str(RULE_FILE)], "evaluation_interval": "1m", "tests": tests}, file

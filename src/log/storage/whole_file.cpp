@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/coverage.hpp"
+
 namespace tickarena {
 
 Result<Bytes> read_file(FileSystem& file_system, const std::string& path) {
@@ -22,6 +24,7 @@ Result<std::optional<Bytes>> read_file_if_readable(FileSystem& file_system,
     }
     spdlog::error("{} is unreadable: {}", path, content.error().message);
   }
+  record_coverage("log.unreadable_file");
   return std::nullopt;
 }
 

@@ -1,3 +1,4 @@
+#include "base/coverage.hpp"
 #include "checked_cluster.hpp"
 #include "log/consensus/log_store.hpp"
 #include "log/storage/wal_block.hpp"
@@ -69,7 +70,12 @@ TEST(DiskRepair, UnreadableFileIsKeptAndSuppliedByPeers) {
     const DiskImage image = cluster.copy_disk(kNodeB);
     const auto& [path, content] = *image.lower_bound(prefix);
     cluster.get_machine(kNodeB).get_disk().make_file_unreadable(path);
-    ASSERT_TRUE(cluster.start_node(kNodeB)) << path;
+    int event_count = 0;
+    set_coverage_observer(
+        [&](std::string_view name) { event_count += name == "log.unreadable_file" ? 1 : 0; });
+    EXPECT_TRUE(cluster.start_node(kNodeB)) << path;
+    set_coverage_observer({});
+    EXPECT_EQ(event_count, 1) << path;
     ASSERT_TRUE(cluster.converge());
     cluster.restart_node(kNodeB);
     EXPECT_TRUE(cluster.converge());
