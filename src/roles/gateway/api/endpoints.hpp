@@ -8,6 +8,7 @@
 #include "roles/gateway/api/experiment_endpoints.hpp"
 #include "roles/gateway/api/import_endpoint.hpp"
 #include "roles/gateway/api/join_endpoint.hpp"
+#include "roles/gateway/api/map_lease.hpp"
 #include "roles/gateway/api/node_endpoints.hpp"
 #include "roles/gateway/api/token_endpoints.hpp"
 
@@ -19,6 +20,7 @@ struct Endpoints {
             const TokenAuthority& authority)
       : requester(environment, network, cluster),
         controller(environment, cluster),
+        map_lease(environment, network, cluster, authority, controller),
         creator(environment, cluster, requester),
         replays(environment, requester),
         verification_waiter(environment, requester),
@@ -39,6 +41,7 @@ struct Endpoints {
 
   ArenaRequester requester;
   ControllerRequester controller;
+  MapLease map_lease;
   ArenaCreator creator;
   ReplayJobs replays;
   VerificationWaiter verification_waiter;
