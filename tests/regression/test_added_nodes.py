@@ -40,7 +40,8 @@ class AddedNodeTest(DeploymentTest):
         for name in "ca.crt", "ca.key":
             shutil.copy(new_directory / name, self.output_directory)
         self.add_nodes(self.new_host)
-        subprocess.check_output([EXECUTABLE, "node", "--check", "--config", self.config_files[4]])
+        for path in self.config_files.values():
+            subprocess.check_output([EXECUTABLE, "node", "--check", "--config", path])
 
     def test_added_gateway_refuses_a_deleted_token_key(self):
         self.add_nodes("--gateways", self.new_host)
@@ -78,3 +79,23 @@ class AddedNodeTest(DeploymentTest):
         wait_until(
             "the refusal", lambda: "shares no key" in self.run_command("arena", "list").stderr
         )
+
+
+class RenewedCertificateTest(DeploymentTest):
+    def test_proxy_keeps_trusting_renewed_certificates(self):
+        self.generate_cluster("--proxy-address", f"{self.subnet}.9")
+        self.output_directory = shutil.copytree(self.output_directory, self.directory / "kept")
+        bundle_file = self.output_directory / "proxy/tickarena-nodes.crt"
+        # Any other certificates serve as the successors.
+        installed_path, appended_path = (self.config_files[node_id] for node_id in ROUTERS[:2])
+        for suffix in ".crt", ".key":
+            shutil.copy(
+                installed_path.with_suffix(suffix), self.node_certificate.with_suffix(suffix)
+            )
+        with bundle_file.open("a") as file:
+            file.write(appended_path.with_suffix(".crt").read_text())
+        self.start_node(GATEWAYS[0])
+        wait_until("the gateway", lambda: self.fetch_from_node(GATEWAYS[0], "/healthz"))
+        self.add_nodes("--simulators", f"{self.subnet}.4")
+        for path in installed_path, appended_path:
+            self.assertIn(path.with_suffix(".crt").read_text(), bundle_file.read_text())

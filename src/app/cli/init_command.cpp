@@ -16,6 +16,7 @@
 #include "base/text_file.hpp"
 #include "cluster/token.hpp"
 #include "runtime/certificate.hpp"
+#include "runtime/runtime.hpp"
 
 namespace tickarena::cli {
 namespace {
@@ -281,10 +282,40 @@ Result<std::string> read_stored_token_key(const std::vector<fs::path>& config_fi
   return token_key.value_or(generate_token_key() + "\n");
 }
 
-/// Returns the token key file of the new nodes, and sets their cluster id. The running nodes take
-/// precedence over `root`, which a rotation may have outdated.
-Result<std::string> adopt_cluster_secrets(const fs::path& root, std::vector<PlannedNode>& nodes,
-                                          bool prints_json) {
+/// Reissues the certificates with which existing nodes would not start, as after a change of the
+/// CA.
+Result<void> renew_invalid_certificates(const fs::path& root,
+                                        const std::vector<PlannedNode>& nodes) {
+  const Result<CertificateAndKey> authority = load_authority(root);
+  TICKARENA_RETURN_IF_ERROR(authority);
+  FileSet files;
+  for (const PlannedNode& node : nodes | std::views::filter(std::not_fn(&PlannedNode::is_new))) {
+    const std::string prefix = get_config_path(root, node).replace_extension();
+    const fs::path ca_file = root / "hosts" / node.host / "ca.crt";
+    const Result<std::string> trusted = read_text_file(ca_file, kPemBytesMax);
+    if (trusted && trusted->find(authority->certificate_pem) == std::string::npos) {
+      return make_error(ErrorCode::kConflict,
+                        "{} lacks the certificate of {}; put the current ca.crt and ca.key there",
+                        ca_file.string(), root.string());
+    }
+    if (trusted &&
+        !Runtime::create({.tls = {.mutual = {ca_file, prefix + ".crt", prefix + ".key",
+                                             get_certificate_name(node.config.node_id)}}})) {
+      const auto certificate = issue_node_certificate(*authority, node.config.node_id);
+      TICKARENA_RETURN_IF_ERROR(certificate);
+      add_certificate(files, prefix, *certificate);
+    }
+  }
+  for (const auto& [path, content] : files) {
+    TICKARENA_RETURN_IF_ERROR(write_private_file(path, content));
+  }
+  return {};
+}
+
+/// The running nodes take precedence over `root`, which a rotation may have outdated.
+Result<pb::ClusterSecrets> select_cluster_secrets(const fs::path& root,
+                                                  const std::vector<PlannedNode>& nodes,
+                                                  bool prints_json) {
   std::vector<fs::path> config_files;
   for (const PlannedNode& node : nodes) {
     if (!node.is_new && serves_clients(node.config.role)) {
@@ -293,11 +324,9 @@ Result<std::string> adopt_cluster_secrets(const fs::path& root, std::vector<Plan
   }
   const auto fetched = fetch_cluster_secrets(config_files);
   TICKARENA_RETURN_IF_ERROR(fetched);
-  if (const std::optional<pb::ClusterSecrets>& secrets = *fetched) {
-    for (PlannedNode& node : nodes) {
-      node.config.cluster.id = secrets->cluster_id();
-    }
-    return secrets->token_keys() + "\n";
+  if (std::optional<pb::ClusterSecrets> secrets = *fetched) {
+    secrets->mutable_token_keys()->push_back('\n');
+    return *secrets;
   }
   if (!config_files.empty() && !prints_json) {
     fmt::print(stderr,
@@ -305,7 +334,12 @@ Result<std::string> adopt_cluster_secrets(const fs::path& root, std::vector<Plan
                "get its CA and token key. If either was replaced, update {0} first.\n",
                root.string());
   }
-  return read_stored_token_key(config_files);
+  return read_stored_token_key(config_files).map([&](const std::string& token_key) {
+    pb::ClusterSecrets secrets;
+    secrets.set_cluster_id(nodes.back().config.cluster.id);
+    secrets.set_token_keys(token_key);
+    return secrets;
+  });
 }
 
 Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNode>& nodes,
@@ -320,12 +354,6 @@ Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNo
   for (const PlannedNode& node : nodes) {
     const fs::path directory = root / "hosts" / node.host;
     if (!node.is_new) {
-      if (const auto trusted = read_text_file(directory / "ca.crt", kPemBytesMax);
-          trusted && trusted->find(authority->certificate_pem) == std::string::npos) {
-        return make_error(ErrorCode::kConflict,
-                          "{} lacks the certificate of {}; put the current ca.crt and ca.key there",
-                          (directory / "ca.crt").string(), root.string());
-      }
       continue;
     }
     const auto certificate = issue_node_certificate(*authority, node.config.node_id);
@@ -374,7 +402,8 @@ Result<void> write_new_files(const FileSet& files) {
 }
 
 /// Replaces the files that list all nodes.
-Result<void> write_node_lists(const fs::path& root, const std::vector<PlannedNode>& nodes) {
+Result<void> write_node_lists(const fs::path& root, const std::vector<PlannedNode>& nodes,
+                              const pb::ClusterSecrets& secrets) {
   TICKARENA_RETURN_IF_ERROR(
       write_private_file(root / "prometheus-targets.json", format_prometheus_targets(nodes)));
   const std::string proxy_address = find_proxy_address(nodes);
@@ -382,7 +411,8 @@ Result<void> write_node_lists(const fs::path& root, const std::vector<PlannedNod
     return {};
   }
   std::vector<NodeConfig> configs;
-  std::set<std::string> certificates;
+  std::set<std::string> certificates(secrets.client_certificates().begin(),
+                                     secrets.client_certificates().end());
   for (const PlannedNode& node : nodes) {
     if (serves_clients(node.config.role)) {
       std::string& address = configs.emplace_back(node.config).client.listen_address;
@@ -392,8 +422,15 @@ Result<void> write_node_lists(const fs::path& root, const std::vector<PlannedNod
       certificates.insert(*certificate);
     }
   }
-  TICKARENA_RETURN_IF_ERROR(write_private_file(root / "proxy/tickarena-nodes.crt",
-                                               fmt::to_string(fmt::join(certificates, ""))));
+  // The operator may have appended renewed certificates.
+  const fs::path bundle_file = root / "proxy/tickarena-nodes.crt";
+  std::string bundle = read_text_file(bundle_file, SIZE_MAX).value_or("");
+  for (const std::string& certificate : certificates) {
+    if (bundle.find(certificate) == std::string::npos) {
+      bundle += (bundle.empty() || bundle.ends_with('\n') ? "" : "\n") + certificate;
+    }
+  }
+  TICKARENA_RETURN_IF_ERROR(write_private_file(bundle_file, bundle));
   const uint16_t port = parse_host_and_port(proxy_address).value_or(HostAndPort{.port = 443}).port;
   return write_private_file(root / "proxy/haproxy.cfg", format_haproxy_config(configs, port));
 }
@@ -404,9 +441,16 @@ Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
   const fs::path& root = options.output_directory;
   auto nodes = options.adds_nodes ? plan_added_nodes(options) : plan_nodes(options);
   TICKARENA_RETURN_IF_ERROR(nodes);
-  const Result<std::string> token_key = adopt_cluster_secrets(root, *nodes, prints_json);
-  TICKARENA_RETURN_IF_ERROR(token_key);
-  const auto files = generate_files(root, *nodes, *token_key);
+  if (options.adds_nodes) {
+    TICKARENA_RETURN_IF_ERROR(renew_invalid_certificates(root, *nodes));
+  }
+  const Result<pb::ClusterSecrets> secrets = select_cluster_secrets(root, *nodes, prints_json);
+  TICKARENA_RETURN_IF_ERROR(secrets);
+  for (PlannedNode& node : *nodes) {
+    node.config.cluster.id = secrets->cluster_id();
+  }
+  const std::string& token_key = secrets->token_keys();
+  const auto files = generate_files(root, *nodes, token_key);
   TICKARENA_RETURN_IF_ERROR(files);
   // `root` sorts first, so nothing is written if it exists.
   std::set<fs::path> directories = {root};
@@ -425,11 +469,11 @@ Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
   // A host that gets a further role installs its whole directory again.
   for (const PlannedNode& node : *nodes | std::views::filter(&PlannedNode::is_new)) {
     const fs::path path = root / "hosts" / node.host / "token.key";
-    if (const auto text = read_text_file(path, kPemBytesMax); text && *text != *token_key) {
-      TICKARENA_RETURN_IF_ERROR(write_private_file(path, *token_key));
+    if (const auto text = read_text_file(path, kPemBytesMax); text && *text != token_key) {
+      TICKARENA_RETURN_IF_ERROR(write_private_file(path, token_key));
     }
   }
-  TICKARENA_RETURN_IF_ERROR(write_node_lists(root, *nodes));
+  TICKARENA_RETURN_IF_ERROR(write_node_lists(root, *nodes, *secrets));
 
   Json rows = Json::array();
   for (const PlannedNode& node : *nodes | std::views::filter(&PlannedNode::is_new)) {

@@ -10,7 +10,6 @@
 namespace tickarena::cli {
 namespace {
 
-/// Further nodes are asked only if none of these answers.
 constexpr size_t kConcurrentQueryCountMax = 32;
 
 /// The result is empty if the node does not answer.
@@ -41,7 +40,7 @@ Result<std::optional<pb::ClusterSecrets>> fetch_cluster_secrets(
     std::span<const std::filesystem::path> config_files) {
   std::optional<pb::ClusterSecrets> secrets;
   std::filesystem::path source_file;
-  while (!secrets && !config_files.empty()) {
+  while (!config_files.empty()) {
     std::vector<std::pair<std::filesystem::path, std::future<pb::ClusterSecrets>>> queries;
     for (; !config_files.empty() && queries.size() < kConcurrentQueryCountMax;
          config_files = config_files.subspan(1)) {
@@ -60,7 +59,7 @@ Result<std::optional<pb::ClusterSecrets>> fetch_cluster_secrets(
             "install one token.key on every gateway and router, and reload them",
             source_file.string(), config_file.string());
       }
-      secrets = std::move(answer);
+      (secrets ? *secrets : secrets.emplace()).MergeFrom(answer);
       source_file = config_file;
     }
   }

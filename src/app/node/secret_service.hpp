@@ -1,8 +1,8 @@
 #pragma once
 
-#include <string>
-
+#include "base/node_config.hpp"
 #include "base/node_identity.hpp"
+#include "base/text_file.hpp"
 #include "cluster/token.hpp"
 #include "net/peer_network.hpp"
 #include "proto/operator.pb.h"
@@ -13,8 +13,8 @@ namespace tickarena {
 /// mutual TLS, so that an operator has this node's private key, which is stored beside those keys.
 class SecretService final : private PeerHandler {
  public:
-  SecretService(PeerNetwork& network, std::string cluster_id, TokenAuthority authority)
-      : network_(network), cluster_id_(std::move(cluster_id)), authority_(std::move(authority)) {
+  SecretService(PeerNetwork& network, NodeConfig config, TokenAuthority authority)
+      : network_(network), config_(std::move(config)), authority_(std::move(authority)) {
     network.add_handler(Channel::kOperator, *this);
   }
 
@@ -26,7 +26,12 @@ class SecretService final : private PeerHandler {
       return;
     }
     pb::ClusterSecrets secrets;
-    secrets.set_cluster_id(cluster_id_);
+    secrets.set_cluster_id(config_.cluster.id);
+    constexpr size_t kCertificateBytesMax = size_t{64} << 10;
+    if (const auto text =
+            read_text_file(config_.client.tls_certificate_file, kCertificateBytesMax)) {
+      secrets.add_client_certificates(*text);
+    }
     if (authority_.check_keys()) {
       secrets.set_token_keys(authority_.get_secret_keys());
     }
@@ -34,7 +39,7 @@ class SecretService final : private PeerHandler {
   }
 
   PeerNetwork& network_;
-  std::string cluster_id_;
+  NodeConfig config_;
   TokenAuthority authority_;
 };
 
