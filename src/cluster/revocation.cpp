@@ -15,7 +15,8 @@ Credential make_credential(const TokenClaims& claims) {
           claims.key_hash,
           claims.link_nonce,
           claims.delegator_hashes,
-          claims.issuer_key_hash};
+          claims.issuer_key_hash,
+          claims.origin_key_hash};
 }
 
 void RevocationSet::revoke_subject(std::string_view subject, std::chrono::sys_seconds revoked_at) {
@@ -31,7 +32,9 @@ Result<void> RevocationSet::check_credential(const Credential& credential) const
     return valid_key_hashes_ && !valid_key_hashes_->contains(key_hash);
   };
   const uint64_t issuer_hash = credential.issuer_key_hash;
-  if (is_unknown_key(credential.key_hash) || removed_issuer_key_hashes_.contains(issuer_hash) ||
+  if (is_unknown_key(credential.key_hash) ||
+      (credential.origin_key_hash != 0 && is_unknown_key(credential.origin_key_hash)) ||
+      removed_issuer_key_hashes_.contains(issuer_hash) ||
       (requires_issuer_keys_ && issuer_hash != 0 && is_unknown_key(issuer_hash))) {
     return make_error(ErrorCode::kUnauthenticated, "the key that signed the token was removed");
   }

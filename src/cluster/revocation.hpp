@@ -25,6 +25,7 @@ struct Credential {
   uint64_t link_nonce = 0;
   std::vector<uint64_t> delegator_hashes;
   uint64_t issuer_key_hash = 0;
+  uint64_t origin_key_hash = 0;
 };
 
 [[nodiscard]] Credential make_credential(const TokenClaims& claims);

@@ -125,6 +125,11 @@ std::string encode_part(const Json& object) {
   return encode_base64_url(object.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
+/// Reveals nothing of a secret.
+uint64_t hash_key(const TokenKey& key) {
+  return hash_bytes(key.public_key == nullptr ? compute_signature(key, "fingerprint") : key.text);
+}
+
 struct SignedPayload {
   Json payload;
   const TokenKey* key;
@@ -184,7 +189,7 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
                      .expires_at = reader.read_time("exp"),
                      .issued_at = reader.read_time("iat"),
                      .name = reader.read_string("name"),
-                     .key_hash = hash_bytes(decoded.key->text)};
+                     .key_hash = hash_key(*decoded.key)};
   if (const std::optional<uint64_t> arena = reader.read_integer("arena")) {
     claims.arena_id = ArenaId{*arena};
   }
@@ -201,6 +206,7 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
             .value_or(has_link_expiry ? claims.expires_at.time_since_epoch().count() : 0);
     claims.delegator_hashes = reader.read_integers("delegators");
     claims.issuer_key_hash = reader.read_integer("issuer_key").value_or(0);
+    claims.origin_key_hash = reader.read_integer("origin_key").value_or(claims.key_hash);
   } else if (claims.role == Role::kAdmin || claims.subject.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a sign-in service's token needs a subject and cannot have role=admin");
@@ -268,7 +274,7 @@ struct TokenAuthority::State {
   void publish_revocations(RevocationSet new_revocations) {
     std::set<uint64_t> key_hashes;
     for (const TokenKey& key : *keys) {
-      key_hashes.insert(hash_bytes(key.text));
+      key_hashes.insert(hash_key(key));
     }
     new_revocations.restrict_keys(std::move(key_hashes));
     revocations = std::make_shared<RevocationSet>(std::move(new_revocations));
@@ -313,7 +319,7 @@ std::vector<uint64_t> TokenAuthority::get_key_fingerprints() const {
   std::vector<uint64_t> fingerprints;
   for (const auto keys = state_->get_keys(); const TokenKey& key : *keys) {
     if (key.public_key == nullptr) {
-      fingerprints.push_back(hash_bytes(compute_signature(key, "fingerprint")));
+      fingerprints.push_back(hash_key(key));
     }
   }
   return fingerprints;
@@ -353,7 +359,7 @@ std::vector<uint64_t> TokenAuthority::list_issuer_keys() const {
   std::vector<uint64_t> key_hashes;
   for (const TokenKey& key : *keys) {
     if (key.algorithm != kSecretKeyAlgorithm) {
-      key_hashes.push_back(hash_bytes(key.text));
+      key_hashes.push_back(hash_key(key));
     }
   }
   return key_hashes;
@@ -377,9 +383,13 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
   add_claim(payload, "delegators", claims.delegator_hashes);
   add_claim(payload, "issuer_key", claims.issuer_key_hash);
   add_claim(payload, "arena", claims.arena_id.value_or(ArenaId{}).value);
+  const auto keys = state_->get_keys();
+  if (claims.origin_key_hash != hash_key(keys->front())) {
+    add_claim(payload, "origin_key", claims.origin_key_hash);
+  }
   const std::string input =
       encode_part({{"alg", kSecretKeyAlgorithm}, {"typ", "JWT"}}) + '.' + encode_part(payload);
-  return input + '.' + encode_base64_url(compute_signature(state_->get_keys()->front(), input));
+  return input + '.' + encode_base64_url(compute_signature(keys->front(), input));
 }
 
 Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,

@@ -53,6 +53,9 @@ struct TokenClaims {
   uint64_t issuer_key_hash = 0;
   /// Not a claim: identifies the key that verified the token.
   uint64_t key_hash = 0;
+  /// Identifies the secret key of the link or identity from which this token came. Deleting that
+  /// key ends this token, whichever key has signed it.
+  uint64_t origin_key_hash = 0;
 };
 
 /// Returns kPermissionDenied unless `claims` names `arena_id` or is an admin's.
