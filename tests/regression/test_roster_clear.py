@@ -52,7 +52,9 @@ class LargeRosterTest(RosterTest):
         asyncio.get_running_loop().set_debug(False)
         await asyncio.gather(*(add_offline_students() for _ in range(50)))
         await wait_until(are_offline)
-        await self.call(self.admin, "POST", f"{arena}/roster/clear", {"participant_ids": [1]})
+        for participant_id in 1, 2**32 + 2:
+            selection = {"participant_ids": [participant_id]}
+            await self.call(self.admin, "POST", f"{arena}/roster/clear", selection)
         self.assertEqual(await count_participants(), 50 * 41 - 1)
         await self.call(self.admin, "POST", f"{arena}/roster/clear")
         self.assertEqual(await count_participants(), 0)

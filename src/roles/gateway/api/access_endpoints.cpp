@@ -150,7 +150,8 @@ Result<void> AccessEndpoints::clear_offline_students(const CallPointer& call) {
   pb::OfflineStudentsRequest& query = *request.mutable_offline_students();
   query.set_arena_id(call->arena_id.value);
   if (const auto& ids = *selection) {
-    query.mutable_selection()->mutable_ids()->Add(ids->begin(), ids->end());
+    // No participant has an id beyond 32 bits.
+    query.mutable_selection()->mutable_ids()->Add(ids->begin(), ids->upper_bound(UINT32_MAX));
   }
   requester_.send_request(get_partition_id(call->arena_id), std::move(request),
                           [this, call](const Result<pb::ArenaResponse>& response) {
