@@ -10,8 +10,8 @@ spectators fell 140 ticks behind in 3 s.
 **Fix.** Once a spectator's next frame has waited ten ticks, spectators get every fourth write. In that scenario they
 stay within 14 ticks, and students within 2.
 
-**Failed attempts and limits.** The benchmark was not repeated, because it needs an idle machine. So it is not shown
-that this was its only cause.
+**Failed attempts and limits.** In three alternating runs of `school_day`, the spectators' p99 fell from 12-25 s at
+c174df9 to 0.6-1.4 s at 211b1af. The longest single waits at 211b1af were still 3, 19 and 23 s.
 
 **Test.** `FanOutLoad.StudentsWhoFillTheLoopDoNotStarveAdmittedSpectators`.
 
