@@ -12,7 +12,11 @@ node, since that is usually a wrong owner.
 three sequencers: they looked empty, began a new history and deleted every blob. A node with an unreadable segment now begins
 no history.
 
-**Tests.** `DiskRepair.UnreadableFileIsKeptAndSuppliedByPeers` and
+**Second attempt.** An independent test of the core then made the newest segment unreadable on a majority, after a reboot. With
+no restart marker to show the gap, the partitions went on without its entries. Such a member now answers recovery as one with a
+gap of unknown length, so a majority of them pauses. That is not stored: a start that reads the segment continues by itself.
+
+**Tests.** `UnreadableSegment.*`, `DiskRepair.UnreadableFileIsKeptAndSuppliedByPeers` and
 `ClusterHistory.ReadErrorsAtOneStartOfEverySequencerLoseNothing`.
 
-**Cost.** The unreadable file keeps its space.
+**Cost.** The unreadable file keeps its space, and its node counts as damaged after each reboot.

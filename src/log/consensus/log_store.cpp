@@ -249,6 +249,9 @@ Result<LogStore> open_log_store(Environment& environment, const LogOptions& opti
   }
   finish_replays(store.partitions);
   for (auto& [partition_id, partition] : store.partitions) {
+    if (partition.log) {
+      partition.log->has_unreadable_segment = store.wal->has_unreadable_segment();
+    }
     if (partition.pinned_sequence && store.wal->is_recycled(*partition.pinned_sequence)) {
       partition.log->log.request_complete_record();
     }

@@ -50,6 +50,8 @@ struct StoredLog {
   /// The position of a marker that the disk did not reach, until the member has recovered.
   Position lost_position;
   LogId log_id;
+  /// True if this start skipped a WAL segment, which may hold any later entry.
+  bool has_unreadable_segment = false;
 
   /// Returns what the RestartMarkerTable must hold.
   [[nodiscard]] std::optional<RestartMarker> get_marker() const {

@@ -93,6 +93,7 @@ Result<bool> Recovery::declare_lost(const NodeSet& node_ids, bool is_dry_run) {
 Recovery::Answer Recovery::make_own_answer() const {
   const RaftLog& log = state_.log;
   const bool is_behind_tombstone = log.get_last() < tombstone_.position;
+  const bool has_unknown_gap = state_.has_unreadable_segment && !is_complete_ && !state_.marker;
   return {.term = state_.term,
           .last = is_behind_tombstone ? tombstone_.position : log.get_last(),
           .configuration = is_behind_tombstone ? tombstone_.configuration : log.get_configuration(),
@@ -102,7 +103,7 @@ Recovery::Answer Recovery::make_own_answer() const {
           .is_intact = is_complete_ || state_.marker.has_value(),
           .has_recovered_on_disk = is_complete_ || state_.was_recovered,
           .has_log = !is_behind_tombstone,
-          .lost_position = state_.lost_position};
+          .lost_position = has_unknown_gap ? Position{Term{UINT64_MAX}} : state_.lost_position};
 }
 
 void Recovery::fill_response(pb::RecoveryResponse& response) const {
