@@ -9,10 +9,10 @@ majority, and failed through a drained gateway.
 Readiness was that of the answering gateway.
 
 **Fix.** 512 hashes are kept, and `is_tie` is reported. A partition without a leader lists its last reported members.
-`status` judges the cluster from its map if the gateway drains. A replica that lags by more than 512 ticks is still
-fenced with a later tick.
+`status` judges the cluster from its map if the gateway drains. The window of hashes grows with a replica's lag, up to 4,096
+ticks. Beyond that, or just after a change of leader, the fence says `may_differ_earlier`.
 
 **Test.** `HashVerifierTest.ReplicaThatLagsBySecondsDivergesAtItsFirstWrongTick`,
 `ClusterMapApi.PartitionWithoutLeaderListsTheMembersThatHoldItsLog`, `test_status.py`.
 
-**Cost.** 7.5 KiB more per live arena on its leader.
+**Cost.** 7.5 KiB more per live arena on its leader, and up to 64 KiB while a replica lags.

@@ -1,6 +1,7 @@
 #include "roles/sequencer/hash_verifier.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "cluster/replica_votes.hpp"
 
@@ -18,8 +19,7 @@ bool has_vote(const HashVerifier::ReplicaReports& replica) {
 
 }  // namespace
 
-HashVerifier::HashVerifier(Tick verified_tick)
-    : initial_tick_(verified_tick), verified_tick_(verified_tick) {}
+HashVerifier::HashVerifier(Tick verified_tick) : verified_tick_(verified_tick) {}
 
 void HashVerifier::add_replica(ReplicaId replica_id) {
   replicas_.push_back({.replica_id = replica_id});
@@ -59,11 +59,13 @@ void HashVerifier::add_report(const pb::HashReport& report, Tick committed_tick)
     replica->reported_tick = std::max(replica->reported_tick, tick);
     if (tick == expected_tick) {
       replica->unverified_hashes.push_back(hashes);
-    } else if (tick > initial_tick_ && tick <= verified_tick_ &&
-               tick.value + kRecentTickCount > verified_tick_.value &&
-               hashes != recent_hashes_[tick.value % kRecentTickCount]) {
-      set_diverged(*replica, tick);
-      return;
+    } else if (tick <= verified_tick_ &&
+               tick.value + recent_hashes_.size() > verified_tick_.value) {
+      if (hashes != recent_hashes_[tick.value + recent_hashes_.size() - verified_tick_.value - 1]) {
+        set_diverged(*replica, tick);
+        return;
+      }
+      replica->matched_tick = std::max(replica->matched_tick, tick);
     }
   }
   verify_next_ticks();
@@ -88,10 +90,19 @@ std::optional<HashVerifier::TickHashes> HashVerifier::find_matching_pair() const
   return std::nullopt;
 }
 
+void HashVerifier::retain_hashes(TickHashes hashes) {
+  const Tick reported_tick =
+      std::ranges::min_element(replicas_, {}, &ReplicaReports::reported_tick)->reported_tick;
+  const uint64_t lag = verified_tick_.value - std::min(reported_tick, verified_tick_).value;
+  recent_hashes_.rset_capacity(
+      std::bit_ceil(std::clamp<size_t>(lag, kRecentTickCount, kRecentTickCountMax)));
+  recent_hashes_.push_back(hashes);
+}
+
 void HashVerifier::verify_next_ticks() {
   while (const std::optional<TickHashes> hashes = find_matching_pair()) {
     verified_tick_ = verified_tick_.next();
-    recent_hashes_[verified_tick_.value % kRecentTickCount] = *hashes;
+    retain_hashes(*hashes);
     new_state_hashes_.push_back(hashes->state_hash);
     for (ReplicaReports& replica : replicas_) {
       if (replica.unverified_hashes.empty()) {
@@ -99,6 +110,7 @@ void HashVerifier::verify_next_ticks() {
       }
       if (replica.unverified_hashes.front() == *hashes) {
         replica.unverified_hashes.erase(replica.unverified_hashes.begin());
+        replica.matched_tick = verified_tick_;
       } else {
         set_diverged(replica, verified_tick_);
       }

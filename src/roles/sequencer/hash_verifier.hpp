@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
@@ -30,6 +31,8 @@ class HashVerifier {
     /// The newest reported tick; 0 before the first report.
     Tick reported_tick;
     std::optional<Tick> diverged_tick;
+    /// The newest tick that is known to agree with the verified hashes.
+    Tick matched_tick;
     /// The reported ticks that follow the verified one. Limited by the committed tick.
     std::vector<TickHashes> unverified_hashes;
   };
@@ -57,19 +60,21 @@ class HashVerifier {
   void take_new_hashes(google::protobuf::RepeatedField<uint64_t>& output);
 
  private:
-  /// A replica that lags by more is compared when it catches up: state hashes chain.
-  static constexpr uint64_t kRecentTickCount = 512;
+  static constexpr size_t kRecentTickCount = 512;
+  /// While a replica lags. One that lags by more is compared when it catches up: state hashes
+  /// chain.
+  static constexpr size_t kRecentTickCountMax = 4096;
 
+  void retain_hashes(TickHashes hashes);
   void verify_next_ticks();
   [[nodiscard]] std::optional<TickHashes> find_matching_pair() const;
 
-  Tick initial_tick_;
   Tick verified_tick_;
   /// The steady state fits in the inline storage.
   boost::container::small_vector<ReplicaReports, 3> replicas_;
   boost::container::small_vector<uint64_t, 2> new_state_hashes_;
-  /// The verified ticks after initial_tick_, indexed by tick modulo the size.
-  std::vector<TickHashes> recent_hashes_ = std::vector<TickHashes>(kRecentTickCount);
+  /// The last element is of `verified_tick_`.
+  boost::circular_buffer<TickHashes> recent_hashes_{kRecentTickCount};
 };
 
 }  // namespace tickarena

@@ -186,6 +186,8 @@ void ReplicaSupervisor::fence_replica(const MonitoredReplica& replica, bool is_t
   fence.set_node_id(replica.node_id.value);
   fence.set_tick(tick.value);
   fence.set_is_tie(is_tie);
+  fence.set_may_differ_earlier(verifier_.find_replica(replica.replica_id)->matched_tick.next() <
+                               tick);
   plan.remove_replica(replica);
 
   const bool is_repeated = fenced_at_ != Instant{} && now - fenced_at_ < kFenceBackoffResetDelay;

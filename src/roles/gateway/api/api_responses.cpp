@@ -68,7 +68,8 @@ Json format_fence(const pb::FencedReplica& fence) {
   return {{"replica_id", fence.replica_id()},
           {"node_id", fence.node_id()},
           {"tick", fence.tick()},
-          {"is_tie", fence.is_tie()}};
+          {"is_tie", fence.is_tie()},
+          {"may_differ_earlier", fence.may_differ_earlier()}};
 }
 
 Json format_lost_blob(const pb::LostBlob& blob) {

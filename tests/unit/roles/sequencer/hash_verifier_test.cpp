@@ -1,7 +1,6 @@
 #include "roles/sequencer/hash_verifier.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace tickarena {
 namespace {
@@ -64,15 +63,26 @@ TEST_F(HashVerifierTest, ReplicaThatLagsBySecondsDivergesAtItsFirstWrongTick) {
   EXPECT_EQ(verifier.find_replica({3})->diverged_tick, Tick{11});
 }
 
-// Expected failure: the verifier keeps the hashes of only 512 ticks.
 TEST_F(HashVerifierTest, ReplicaThatLagsBeyondTheRecentHashesDivergesAtItsFirstWrongTick) {
   committed_tick = {610};
   report_hashes(1, 11, std::vector<uint64_t>(600, 1));
   report_hashes(2, 11, std::vector<uint64_t>(600, 1));
   report_hashes(3, 11, std::vector<uint64_t>(600, 9));
-  const std::optional<Tick> diverged_tick = verifier.find_replica({3})->diverged_tick;
-  ASSERT_TRUE(diverged_tick.has_value());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(diverged_tick, Tick{11}), "diverged_tick");
+  EXPECT_EQ(verifier.find_replica({3})->diverged_tick, Tick{11});
+}
+
+TEST_F(HashVerifierTest, MatchedTickShowsWhetherADivergenceMayBeginEarlier) {
+  committed_tick = {5010};
+  verifier.add_replica({4});
+  report_hashes(3, 11, {1});
+  report_hashes(1, 11, std::vector<uint64_t>(5000, 1));
+  report_hashes(2, 11, std::vector<uint64_t>(5000, 1));
+  report_hashes(3, 12, std::vector<uint64_t>(4999, 9));
+  EXPECT_EQ(verifier.find_replica({3})->matched_tick, Tick{11});
+  EXPECT_EQ(verifier.find_replica({3})->diverged_tick, Tick{915});
+  report_hashes(4, 5000, {1, 9});
+  EXPECT_EQ(verifier.find_replica({4})->matched_tick, Tick{5000});
+  EXPECT_EQ(verifier.find_replica({4})->diverged_tick, Tick{5001});
 }
 
 TEST_F(HashVerifierTest, ThirdReplicaDecidesATieAndTheLoserStopsCounting) {
