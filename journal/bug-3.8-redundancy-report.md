@@ -15,3 +15,14 @@
 - **Test.** `RedundancyReport.*` in tests/unit/app/node.
 - **Cost.** An empty report costs two further maps and one report per node. With a silent node, the answer waits for that
   node's timeout. `wait` does not return while an overloaded simulator lags. The messages between nodes have new fields.
+
+## `/readyz`
+
+A comparison with its documented meaning found two wrong successes.
+
+| Node | Cause | Fix | Test |
+|---|---|---|---|
+| A restarted sequencer, far behind its leader | It compared its applied entries with its own commit index | It is unready while over 60 entries behind | `Members.RestartedMemberIsReadyOnlyOnceItHasCaughtUp` |
+| A gateway without the controller | It counted live simulators and routers in a map that nobody updated | It answers 503, and `status` fails | `GatewayReadiness.*` |
+
+A simulator with a lagging replica stays ready: it does its job, and the redundancy report lists the arena.

@@ -5,8 +5,22 @@
 - **Cause.** The gateway first inspects the arena for its owner, which loaded the record through the log. An unfinished
   import counted as missing.
 - **Fix.** The inspection for a deletion answers from the catalog, and a deletion also finds an unfinished import. The
-  leader logs the id of each such import. Still open: a sequencer whose disk filled long before the others learns of no
-  deletion, and needs space or an empty directory.
-  `FullDisk.DeletionFreesSpaceOnAMemberWhoseDiskFilledFirstIsExpectedToFail` shows it.
+  leader logs the id of each such import.
 - **Test.** `FullDisk.ArchivedArenaAndUnfinishedImportAreInspectedAndDeleted`.
 - **Cost.** None known.
+
+## The disk that filled first
+
+- **Symptom.** That member had used up its WAL reserve, so it could append no deletion and freed nothing.
+- **Fix.** The leader also sends each committed deletion outside the log. A member whose WAL cannot be written removes the arena's
+  files at once, and applies the entry when it has space. The notice is not repeated for a member that was stopped.
+- **Test.** `FullDisk.DeletionFreesSpaceOnAMemberWhoseDiskFilledFirst`.
+- **Cost.** If that member later survives a forced recovery, the deleted arena returns with lost blobs.
+
+## Expiry
+
+- **Found by** reading.
+- **Symptom.** `arena_days` deleted nothing on full disks, because it first loaded the arena through the log.
+- **Fix.** An archived arena expires by one small record that may use the WAL's reserve.
+- **Test.** `FullDisk.ArchivedArenaExpiresWhileAllDisksAreFull`.
+- **Cost.** A new field in entries of version 2.

@@ -5,5 +5,5 @@
 - **Cause.** Each repeated opening and each sweep added a record, and one entry took all of them.
 - **Fix.** Openings of closed connections are dropped, at most one trim waits, and an entry takes about 256 KiB of
   control records.
-- **Test.** `FullDisk.OpeningsOfClosedConnectionsAreNotLoggedAfterThePause`.
+- **Test.** `FullDisk.OpeningsOfClosedConnectionsAreNotLoggedAfterThePause`, `FullDisk.TrimThatStaysDueIsNotQueuedByEverySweep`.
 - **Cost.** A surge of openings or loads above 256 KiB spreads over several ticks.

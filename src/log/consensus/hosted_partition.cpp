@@ -187,6 +187,7 @@ std::optional<PartitionStatus> HostedPartition::get_status() const {
     return std::nullopt;
   }
   PartitionStatus status = member_->get_status();
+  status.is_pending = is_pending_;
   if (const SharedSnapshot& snapshot = member_->get_log().get_snapshot()) {
     status.snapshot_term = snapshot->metadata.position.term;
   }

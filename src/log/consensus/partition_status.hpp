@@ -89,11 +89,15 @@ struct PartitionStatus {
   LogIndex last_index;
   Term last_term;
   LogIndex commit_index;
+  /// As last reported to this follower. 0 if it follows no leader.
+  LogIndex leader_commit_index;
   LogIndex applied_index;
   LogIndex snapshot_index;
   Term snapshot_term;
   /// False if the log holds only configurations.
   bool has_payloads = false;
+  /// See PartitionPhase::kPending.
+  bool is_pending = false;
   /// True if the member has applied all that its leader last reported as committed.
   bool is_current = false;
   /// True if the member has recovered and its state machine is backfilled.

@@ -500,6 +500,9 @@ PartitionStatus RaftMember::get_status() const {
                          .applied_index = state_.applied_index,
                          .snapshot_index = log.get_snapshot_index(),
                          .has_payloads = log.has_payloads()};
+  if (follower_.get_leader_id()) {
+    status.leader_commit_index = follower_.get_leader_commit_index();
+  }
   // A new leader's commit index may be old until it has committed an entry of its term.
   status.is_current = recovery_.is_complete() && has_leader() &&
                       state_.applied_index == log.get_commit_index() &&
@@ -537,6 +540,12 @@ std::string RaftMember::find_problem() const {
           state_.node_id, fmt::join(node_ids, ", "));
     }
     if (const NodeSet node_ids = recovery_.find_wiped_majority(); !node_ids.empty()) {
+      if (state_.has_unreadable_segment) {
+        return fmt::format(
+            "a WAL segment is unreadable, and nodes [{}] may lack entries; restart them once "
+            "it is readable, or see `tickarena log force-recovery`",
+            fmt::join(node_ids, ", "));
+      }
       return fmt::format("nodes [{}] have lost their logs; see `tickarena log force-recovery`",
                          fmt::join(node_ids, ", "));
     }

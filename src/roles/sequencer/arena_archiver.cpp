@@ -165,10 +165,17 @@ void ArenaArchiver::sweep_archived_arenas() {
   }
   int count = 0;
   const ArenaId after_arena_id = std::exchange(swept_archived_id_, {});
+  pb::SequencerEntry expiries;
+  context_.set_entry_header(expiries);
   context_.state.get_catalog().visit_arenas(after_arena_id, "", [&](const auto& arena) {
     const ArenaId arena_id{arena.description().arena_id()};
-    if (is_trim_due(arena) || (retention != 0s && arena.description().experiment_count() == 0 &&
-                               has_outlived(arena.used_at_unix_s(), retention))) {
+    if (retention != 0s && arena.description().experiment_count() == 0 &&
+        has_outlived(arena.used_at_unix_s(), retention) && !moving_arena_ids_.contains(arena_id)) {
+      pb::ControlRecord& record = *expiries.add_records();
+      record.set_arena_id(arena_id.value);
+      record.mutable_archival()->set_unix_s(arena.used_at_unix_s());
+      record.mutable_archival()->set_expired_archival_count(arena.archival_count());
+    } else if (is_trim_due(arena)) {
       // Only the record names the blobs to delete.
       load_arena(arena_id);
     }
@@ -177,6 +184,15 @@ void ArenaArchiver::sweep_archived_arenas() {
     swept_archived_id_ = continues ? ArenaId{} : arena_id;
     return continues;
   });
+  // Unlike a pending record, this entry also commits on full disks.
+  if (!expiries.records().empty() && context_.node.log_host.propose_deletion(
+                                         context_.partition_id, expiries.SerializeAsString())) {
+    for (const pb::ControlRecord& record : expiries.records()) {
+      spdlog::info("arena {} is deleted, because it was last used at unix_s={}", record.arena_id(),
+                   record.archival().unix_s());
+      moving_arena_ids_.insert(ArenaId{record.arena_id()});
+    }
+  }
 }
 
 bool ArenaArchiver::is_expired(const pb::ArenaRecord& arena) const {

@@ -134,6 +134,14 @@ void ArenaLifecycle::delete_archived_arena(ArenaId arena_id) {
 }
 
 void ArenaLifecycle::archive_arena(ArenaId arena_id, const pb::ArenaArchival& archival) {
+  if (archival.expired_archival_count() != 0) {
+    if (const auto archived = table_.get_catalog().find_arena(arena_id);
+        archived && archived->archival_count() == archival.expired_archival_count()) {
+      record_coverage("sequencer.arena_expired");
+      delete_archived_arena(arena_id);
+    }
+    return;
+  }
   pb::ArenaRecord* arena = table_.find_arena_to_change(arena_id);
   if (arena == nullptr || arena->is_awake() ||
       (!arena->is_suspended() && !arena->scheduled_ticks().empty()) ||

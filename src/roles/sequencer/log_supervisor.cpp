@@ -7,6 +7,8 @@ namespace {
 
 /// Lets a link reopen before leadership moves.
 constexpr Duration kIsolationDelay = 400ms;
+/// One second of ticks. If another member stops, commits wait until this one has caught up.
+constexpr uint64_t kReadyLagEntryCountMax = kTicksPerSecond;
 
 std::vector<NodeId> convert_node_ids(const google::protobuf::RepeatedField<uint32_t>& values) {
   std::vector<NodeId> node_ids;
@@ -110,6 +112,10 @@ void LogSupervisor::add_load(pb::NodeReport& report) {
 std::string LogSupervisor::find_member_problem(const PartitionStatus& status) const {
   if (!status.problem.empty()) {
     return status.problem;
+  }
+  if (status.leader_commit_index.value > status.last_index.value + kReadyLagEntryCountMax) {
+    return fmt::format("the member is {} entries behind its leader",
+                       status.leader_commit_index.value - status.last_index.value);
   }
   const uint32_t node_id = cluster_.get_description().node_id();
   const pb::PartitionEntry* partition = cluster_.find_partition(status.partition_id);

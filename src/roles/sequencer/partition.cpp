@@ -54,7 +54,30 @@ void Partition::apply_entry(const CommittedEntry& entry) {
   }
   leader_->begin_entry(entry.index, parsed);
   state_.apply_entry(parsed, leader_.get());
+  send_deletion_notices(entry, parsed);
   leader_->finish_entry();
+}
+
+void Partition::send_deletion_notices(const CommittedEntry& entry,
+                                      const pb::SequencerEntry& parsed) const {
+  for (const pb::ControlRecord& record : parsed.records()) {
+    const ArenaId arena_id{record.arena_id()};
+    if ((!record.has_deletion() && !record.has_archival()) ||
+        state_.get_arenas().contains(arena_id) || state_.get_catalog().contains(arena_id)) {
+      continue;
+    }
+    const PartitionStatus status = node_.log_host.get_status(partition_id_).value();
+    pb::ArenaRequest request;
+    request.set_partition_id(partition_id_.value);
+    pb::DeletionNotice& notice = *request.mutable_deletion_notice();
+    notice.set_arena_id(arena_id.value);
+    notice.set_log_id(status.log_id.value);
+    notice.set_term(entry.term.value);
+    notice.set_log_index(entry.index.value);
+    for (const NodeId node_id : status.voter_ids) {
+      node_.network.send(node_id, Channel::kArena, request);
+    }
+  }
 }
 
 void Partition::on_leadership_gained(Term term) {
@@ -137,6 +160,16 @@ Result<void> Partition::load_snapshot(ByteView snapshot) {
   blobs_->reset();
   backfill_.audit_current_state();
   return state_.load_snapshot(snapshot);
+}
+
+void Partition::handle_deletion_notice(const pb::DeletionNotice& notice) {
+  const std::optional<PartitionStatus> status = node_.log_host.get_status(partition_id_);
+  // In another log or generation, and after the deletion, the id may name another arena.
+  if (!node_.log_host.is_disk_working() && status && status->log_id.value == notice.log_id() &&
+      raft::get_generation(status->term) == raft::get_generation(Term{notice.term()}) &&
+      status->applied_index.value < notice.log_index()) {
+    blobs_->remove_arena_early({notice.arena_id()});
+  }
 }
 
 void Partition::maintain_blobs() {

@@ -37,6 +37,8 @@ class Partition final : public StateMachine {
   }
   void complete_deletions(LogIndex index) override { blobs_->complete_removals(index); }
 
+  /// Frees the arena's space if this member's WAL has none for the deletion.
+  void handle_deletion_notice(const pb::DeletionNotice& notice);
   /// Repeats failed writes, and continues the backfill and archival.
   void maintain_blobs();
 
@@ -46,6 +48,9 @@ class Partition final : public StateMachine {
   [[nodiscard]] PartitionBlobs& get_blobs() { return *blobs_; }
 
  private:
+  /// Follows the application of `parsed`. A member whose WAL is full learns of its deletions only
+  /// this way.
+  void send_deletion_notices(const CommittedEntry& entry, const pb::SequencerEntry& parsed) const;
   void continue_snapshot(SnapshotCallback callback);
   void finish_snapshot(std::vector<Bytes> pieces, SnapshotCallback callback);
 

@@ -214,6 +214,16 @@ void PartitionBlobs::remove_arena(ArenaId arena_id) {
   }
 }
 
+void PartitionBlobs::remove_arena_early(ArenaId arena_id) {
+  // Failed writes would be repeated, and take the freed space.
+  std::erase_if(writes_,
+                [&](const auto& write) { return get_blob_arena_id(write.first) == arena_id; });
+  std::erase_if(failed_names_,
+                [&](const std::string& name) { return get_blob_arena_id(name) == arena_id; });
+  remove_arena_files(arena_id);
+  notify_if_durable();
+}
+
 void PartitionBlobs::complete_removals(LogIndex index) {
   const auto is_due = [&](const auto& removal) { return removal.second <= index; };
   for (const auto& removal : removals_) {

@@ -62,6 +62,8 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   void remove_orphan(const std::string& name);
   /// Removes all blobs of a deleted arena, without knowing their names.
   void remove_arena(ArenaId arena_id);
+  /// As remove_arena(), at once, for a committed deletion that this member has yet to apply.
+  void remove_arena_early(ArenaId arena_id);
   /// Deletes the files that the entries through `index` removed.
   void complete_removals(LogIndex index);
   /// Abandons unfinished writes and removals.

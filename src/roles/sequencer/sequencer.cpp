@@ -254,11 +254,20 @@ class Sequencer::Implementation final : private StateMachineProvider,
   }
 
   void handle_arena_request(NodeId gateway_id, pb::ArenaRequest& request) {
+    const PartitionId partition_id{request.partition_id()};
+    if (request.has_deletion_notice()) {
+      if (partitions_.contains(partition_id) && cluster_.get_sequencer_ids().contains(gateway_id)) {
+        partitions_.at(partition_id).handle_deletion_notice(request.deletion_notice());
+      }
+      return;
+    }
     const ArenaResponder responder(node_.network, gateway_id, request.request_id());
-    if (PartitionLeader* leader = find_leader({request.partition_id()})) {
+    // Another attempt may replace a pending partition. Only an outdated map leads a request to one.
+    if (PartitionLeader* leader = find_leader(partition_id);
+        leader != nullptr && !node_.log_host.get_status(partition_id).value().is_pending) {
       leader->get_arena_service().handle_request(request, responder);
     } else {
-      responder.send(make_not_leader_error({request.partition_id()}));
+      responder.send(make_not_leader_error(partition_id));
     }
   }
 

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "member_fixture.hpp"
 #include "proto/partition.pb.h"
@@ -54,7 +53,7 @@ TEST_F(FullDisk, DeletionsFreeSpaceWhileAllDisksAreFull) {
   EXPECT_GT(count_verified_ticks(1s), 50);
 }
 
-TEST_F(FullDisk, DeletionFreesSpaceOnAMemberWhoseDiskFilledFirstIsExpectedToFail) {
+TEST_F(FullDisk, DeletionFreesSpaceOnAMemberWhoseDiskFilledFirst) {
   log_options.segment_bytes = 1 << 20;
   start_members();
   simulation.run_for(10s);
@@ -67,9 +66,66 @@ TEST_F(FullDisk, DeletionFreesSpaceOnAMemberWhoseDiskFilledFirstIsExpectedToFail
   simulation.run_for(60s);
   ASSERT_EQ(count_arena_files(node_a), 0);
   ASSERT_EQ(count_arena_files(node_b), 0);
-  // A known issue: `node_c` has used up its WAL reserve, so it cannot append the deletion.
-  const auto file_count = count_arena_files(node_c);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(file_count, 0), "file_count");
+  ASSERT_FALSE(log_hosts[node_c]->is_disk_working());
+  EXPECT_EQ(count_arena_files(node_c), 0);
+
+  get_machine(node_c).kill_process();
+  set_disks_full(false);
+  start_node(node_c);
+  simulation.run_for(10s);
+  EXPECT_TRUE(are_members_healthy());
+  EXPECT_EQ(count_arena_files(node_c), 0);
+}
+
+TEST_F(FullDisk, ArchivedArenaExpiresWhileAllDisksAreFull) {
+  log_options.segment_bytes = 1 << 20;
+  options.archival_delay = 1s;
+  options.arena_retention = 90s;
+  start_members();
+  arena_id = {create_arena("archived").arena().arena_id()};
+  simulation.run_for(10s);
+  fill_disks();
+  ASSERT_GT(count_arena_files(node_a), 0);
+  simulation.run_for(30s);
+  for (const NodeId node_id : kSequencerIds) {
+    EXPECT_EQ(count_arena_files(node_id), 0);
+  }
+}
+
+TEST_F(FullDisk, TrimThatStaysDueIsNotQueuedByEverySweep) {
+  log_options.segment_bytes = 1 << 20;
+  start_members();
+  std::vector<ArenaId> arena_ids;
+  for (int index = 0; index < 4; ++index) {
+    arena_id = {create_arena(std::to_string(index)).arena().arena_id()};
+    arena_ids.push_back(arena_id);
+    watch_arena();
+  }
+  const auto count_control_records = [&] {
+    uint64_t record_count = 0;
+    for (const ArenaId inspected_id : arena_ids) {
+      arena_id = inspected_id;
+      const pb::ArenaDescription arena = inspect_arena();
+      record_count += arena.revision() - arena.committed_tick() - arena.verified_tick();
+    }
+    return record_count;
+  };
+  simulation.run_for(40s);
+  fill_disks();
+  options.history_retention_ticks = 600;
+  for (const NodeId node_id : kSequencerIds) {
+    restart_node(node_id);
+  }
+  // Covers 240 sweeps.
+  simulation.run_for(60s);
+  const uint64_t paused_record_count = count_control_records();
+  ASSERT_EQ(inspect_arena().first_tick(), 1);
+  get_machine(wait_for_leader()).get_disk().set_full(false);
+  simulation.run_for(2s);
+  set_disks_full(false);
+  simulation.run_for(3s);
+  EXPECT_GT(inspect_arena().first_tick(), 1);
+  EXPECT_LT(count_control_records() - paused_record_count, 60);
 }
 
 TEST_F(FullDisk, ArchivedArenaAndUnfinishedImportAreInspectedAndDeleted) {
