@@ -13,3 +13,20 @@ lagging member may hold with other content. An incomplete copy is replaced.
 **Test.** `test_copy_from_a_trial_restore_is_reported`, `test_merge_reports_damage_and_continues_from_a_newer_backup`.
 
 **Cost.** A migration must empty the trial cluster before its final restore.
+
+## Copies without a digest
+
+**Found by.** Two later independent tests of the operator's tools.
+
+**Symptom.** A trial copy that 0.2.0 had restored, or one from another backup directory, was skipped although it lacked a
+revocation. A newer copy from which an experiment had been deleted was called older.
+
+**Cause.** Without a digest in its key, the copy was judged by counts, which its own use changes.
+
+**Fix.** `continues_record()` reads the copy and checks that it has the backup's links, revocations, participants,
+experiments and state hashes, or a later state of each. Backups use the same check for directories of format 1.
+
+**Test.** `TrialCopyWithoutRevisionTest`.
+
+**Cost.** Such a restore downloads the history of each arena that it skips. Records do not order changes of a display name,
+nor, before 0.3.0, of `keeps_running`, so a difference in those alone can still pass.

@@ -20,3 +20,20 @@ and are expected to fail.
 
 **Cost.** A revocation takes up to 0.75 s longer. `POST /v1/tokens` for a subject needs the controller.
 Viewers of a router that reaches no sequencer must move.
+
+## Second attempt
+
+**Gateway: fixed.** Its map has a lease of 2 s, which any responsive sequencer renews, and a revocation waits for the
+leases of gateways that have just stopped reporting. Without a lease, the four endpoints that answer from the map wait
+5 s for the controller and then answer 503. A token from the last 2 s is exempt, so that `status --config` works with all
+sequencers down; one that is revoked within those seconds is accepted until they end. `IsolatedGatewayMapTest` now passes,
+in tests/regression/test_revocation_coverage.py.
+
+**Cost.** With all sequencers unreachable, `status --token` prints the cause instead of the old map. A revocation takes up
+to 5 s just after a gateway fails.
+
+**Router: closing the view is impossible within the promises.** A router receives the same input, none, whether it is cut off
+while a subject is revoked, or all sequencers are frozen and nobody is. In the second case it must keep telling every
+viewer that the arena is paused, so it must in the first. The viewer gets no tick later than 1 s after the router lost
+the leader, but can get the snapshot of that tick again. The same argument covers a gateway that reaches only sequencers
+without a controller, where `status` must work.

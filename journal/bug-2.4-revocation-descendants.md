@@ -17,3 +17,9 @@ to fail.
 `AccessRecords.FullListKeepsTheExpiredParentOfAValidLink`.
 
 **Cost.** A chain has at most 48 guest teachers, so that a token stays within 3,072 bytes.
+
+**Why old links cannot be covered.** On 0.1.0 and on 0.2.0, two guests of one teacher link each created a link. The two
+tokens differed only in their link ids, and neither guest's subject was in any file of the cluster. Exchanging the guests
+therefore gives the same tokens and data, so a rule that ends one guest's link also ends the other's, which must keep
+working. A link from `POST /v1/tokens` names no subject at all. After the upgrade, revoking the teacher link ended both
+guests and all their links; that step is needed anyway, since a revoked guest who has the link can join again.

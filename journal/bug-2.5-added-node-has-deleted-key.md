@@ -16,3 +16,20 @@ sent between nodes, so the operator must still install the current one.
 
 **Cost.** A node that is restarted with an entirely new key accepts no token until most nodes have that key, or it is
 reloaded.
+
+## An outdated output directory
+
+**Symptom.** If the operator skipped the new last step, the added node still did not work.
+
+**Fix.** `init --add` asks the running gateways and routers for their token keys and cluster id, on the operator channel.
+A node answers only a direct, mutually authenticated link with its own certificate, whose key is stored beside the token
+key. So the directory of a new CA, which has another cluster id, also adds working nodes. Passing keys between nodes was
+rejected: a majority with a leaked key would spread it.
+
+**Limits.** If no node answers, the directory's files are used, as before. The directory of a removed CA cannot sign a
+valid certificate.
+
+**Test.** `TokenKeyDistributionTest`, `NodeAuthentication.TokenKeysNeedTheGatewaysOwnKey`.
+
+**Cost.** `init --add` waits 5 s for nodes that are down, and is refused while nodes have different keys. A leaked private key
+of a gateway or router now also discloses later token keys, until the CA is replaced.

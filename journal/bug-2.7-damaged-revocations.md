@@ -12,3 +12,7 @@ the damaged file's name. Format 1 has no checksum to verify.
 **Test.** `test_damaged_revocations_are_reported_and_stay_in_force`.
 
 **Cost.** Backup format 2.
+
+**Format 1.** Its file is `{"revocations":[{"subject":"mallory","revoked_at":1799425945}]}`, and no other file depends on
+it. With another letter or digit it is the valid backup of a cluster that revoked another subject, or at another time,
+so no restore can tell. `restore` now says so, and does not call the backup complete.

@@ -15,3 +15,14 @@ rejected, because clients of protocol 1 could then never resume a view.
 
 **Cost.** Arenas that run during a merge rebuild their replicas once. The order of two restores depends on the leaders'
 clocks.
+
+## Clocks and reused ticks
+
+A generation from a clock that was ahead exceeded that of the next restore, so open clients ignored the restored arena.
+The manifest now has the highest served generation, and a restore exceeds it
+(`test_restore_exceeds_a_generation_from_a_clock_that_was_ahead`). Two restores of one backup still depend on the clocks,
+because nothing else survives between them.
+
+The original reproduction also flags any tick number that arrives with two hashes, and so still fails, although the
+protocol lets the snapshot of a higher generation go back. To avoid that, a restore would have to close all clients, or log
+an invented tick for every 1/60 s of the backup's age, during which bodies would move. Neither was built.

@@ -18,3 +18,18 @@ node of a role still trusts its file.
 
 **Cost.** One field in node reports. If most nodes are reloaded with an entirely new key, a node that has never been
 reloaded accepts no token until it is.
+
+## After restarts, and with two hosts
+
+An independent test of the operator's tools also found that with two hosts the outdated one won the tie.
+
+**Fix.** The controller stores the fingerprints of deleted keys. A majority of differing nodes now suffices, whatever their
+ids, unless it has only deleted keys; a deleted key loses a tie. A node that starts with both keys after the deletion is
+refused too.
+
+**Limits.** A deletion alone proves nothing, or one mistaken reload would stop the cluster. So outdated nodes that outnumber
+the running current ones trust their file.
+
+**Test.** `MissedRotationTest`.
+
+**Cost.** One stored field of the controller.

@@ -15,3 +15,13 @@ both. Those names are lost until their participants return. `--verify` also read
 `LargeRecordTest` restores 60,000 participants; its assertion that all keep their names is expected to fail.
 
 **Cost.** A restore reads each checkpoint twice.
+
+## The lost names
+
+**Fix.** The record request has at most 8,192 participants. The others follow in parts of that size, as uploads that
+precede the blobs, so an interrupted restore continues and the arena appears only with all of them. Raising the request
+limit was rejected, since 15 MiB is documented; compressing the record bounds nothing for random names.
+
+**Test.** `LargeRecordTest` now passes, and compares all 60,000 participants after a restart.
+
+**Cost.** One field in the stored record, set only during a restore.
