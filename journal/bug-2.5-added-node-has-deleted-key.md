@@ -9,8 +9,8 @@ no added node joined.
 
 **Fix.** Both procedures end by updating that directory, and `init --add` refuses one that is partly updated. Nodes
 report fingerprints of their keys, and one that starts with none of the majority's accepts no token. Recording deleted
-keys in the controller was rejected, because one mistaken reload would invalidate every link permanently. Keys are never
-sent between nodes, so the operator must still install the current one.
+keys in the controller was rejected, because one mistaken reload would invalidate every link permanently. With this first
+fix, the operator still had to install the current key.
 
 **Test.** `test_added_nodes.py`.
 

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "app/local_cluster/cluster_directory.hpp"
+#include "base/config_file.hpp"
 #include "base/node_identity.hpp"
 #include "base/text_file.hpp"
 #include "generated_cluster.hpp"
@@ -140,6 +141,7 @@ TEST_F(NodeAuthentication, OperatorChannelNeedsTheSequencersOwnKey) {
 TEST_F(NodeAuthentication, TokenKeysNeedTheGatewaysOwnKey) {
   const NodeConfig gateway = cluster.load_config(NodeId{301});
   const CommandProcess& node = cluster.start_node(gateway.node_id);
+  TestPeer(gateway, kOperatorId, {}).expect_refusal(node, "TLS failed");
   NodeConfig any_cluster = gateway;
   any_cluster.cluster.id.clear();
   TestPeer(any_cluster, kOperatorId, get_mutual_tls_options(simulator))
@@ -148,6 +150,17 @@ TEST_F(NodeAuthentication, TokenKeysNeedTheGatewaysOwnKey) {
       TestPeer(gateway, kSimulatorId, get_mutual_tls_options(simulator)).send_operator_request());
   EXPECT_TRUE(
       TestPeer(any_cluster, kOperatorId, get_mutual_tls_options(gateway)).send_operator_request());
+}
+
+TEST_F(NodeAuthentication, GatewayWithoutMutualTlsSendsNoTokenKeys) {
+  NodeConfig gateway = cluster.load_config(NodeId{301});
+  gateway.cluster.ca_file.clear();
+  gateway.tls_certificate_file.clear();
+  gateway.tls_private_key_file.clear();
+  get_value(write_private_file(cluster.get_config_files().at(gateway.node_id),
+                               format_node_config(gateway)));
+  cluster.start_node(gateway.node_id);
+  EXPECT_FALSE(TestPeer(gateway, kOperatorId, {}).send_operator_request());
 }
 
 TEST_F(NodeAuthentication, NodeRefusesToStartWithWrongCertificate) {

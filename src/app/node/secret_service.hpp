@@ -9,8 +9,8 @@
 
 namespace tickarena {
 
-/// Gives `init --add` the cluster id and token keys of a gateway or router. The network must use
-/// mutual TLS, so that an operator has this node's private key, which is stored beside those keys.
+/// Gives `init --add` the cluster id and token keys of a gateway or router, if mutual TLS proves
+/// that it has this node's private key, which is stored beside those keys.
 class SecretService final : private PeerHandler {
  public:
   SecretService(PeerNetwork& network, NodeConfig config, TokenAuthority authority)
@@ -21,7 +21,8 @@ class SecretService final : private PeerHandler {
  private:
   void on_peer_message(NodeId node_id, Channel /*channel*/, ByteView /*message*/) override {
     // On a relayed link, only a sequencer vouches for the id.
-    if (!is_operator_id(node_id) || network_.is_relayed(node_id)) {
+    if (config_.cluster.ca_file.empty() || !is_operator_id(node_id) ||
+        network_.is_relayed(node_id)) {
       network_.reset_link(node_id);
       return;
     }
