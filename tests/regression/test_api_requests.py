@@ -105,6 +105,23 @@ class QuotaTest(AccessTest):
         body = {"name": "a", "scene": {}}
         self.assertEqual(await self.get_error(owner, "POST", "/v1/arenas", body), "unavailable")
 
+    async def test_quotas_hold_across_gateways(self):
+        async def post_concurrently(owner, targets, body):
+            requests = [
+                self.send_to_gateway(index % 2, owner, "POST", target, body)
+                for index, target in enumerate(targets)
+            ]
+            return [status for status, _ in await asyncio.gather(*requests)]
+
+        await self.wait_for_redundancy()
+        owner = await self.create_account("eve")
+        arenas = [await self.create_arena(owner) for _ in range(195)]
+        statuses = await post_concurrently(owner, ["/v1/arenas"] * 20, {"name": "a", "scene": {}})
+        self.assertCountEqual(statuses, [201] * 5 + [429] * 15)
+        targets = [f"{arena}/settings" for arena in arenas[:12]]
+        statuses = await post_concurrently(owner, targets, {"keeps_running": True})
+        self.assertCountEqual(statuses, [204] * 3 + [429] * 9)
+
     async def test_concurrent_creations_reach_the_quota_exactly(self):
         owner = await self.create_account("ada")
 

@@ -14,6 +14,10 @@ class ArenaResponder {
 
   /// Sends nothing if the gateway has restarted, because it then reuses request ids.
   void send(Result<pb::ArenaResponse> response) const;
+  /// True while the gateway's process that sent the request has a link.
+  [[nodiscard]] bool is_connected() const {
+    return network_->get_incarnation(gateway_id_) == incarnation_;
+  }
 
  private:
   PeerNetwork* network_;

@@ -177,7 +177,7 @@ ArenaResponder::ArenaResponder(PeerNetwork& network, NodeId gateway_id, uint64_t
       request_id_(request_id) {}
 
 void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
-  if (network_->get_incarnation(gateway_id_) != incarnation_) {
+  if (!is_connected()) {
     return;
   }
   pb::ArenaResponse message;
@@ -199,6 +199,11 @@ ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas
     : context_(context), live_arenas_(live_arenas), archiver_(archiver) {}
 
 void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
+  if (request.has_quota_reservation()) {
+    quota_reservations_.handle_request(request.quota_reservation(), responder,
+                                       context_.node.environment.get_time());
+    return;
+  }
   if (const ArenaId arena_id = get_arena_id(request); !request.has_deletion() &&
                                                       !request.inspect().is_for_deletion() &&
                                                       !archiver_.use_arena(arena_id)) {

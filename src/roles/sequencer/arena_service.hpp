@@ -7,6 +7,7 @@
 #include "roles/sequencer/arena_archiver.hpp"
 #include "roles/sequencer/leader_context.hpp"
 #include "roles/sequencer/live_arena.hpp"
+#include "roles/sequencer/quota_reservations.hpp"
 #include "roles/sequencer/roster_service.hpp"
 
 namespace tickarena {
@@ -53,6 +54,7 @@ class ArenaService {
   const LiveArenas& live_arenas_;
   ArenaArchiver& archiver_;
   RosterService roster_service_{context_, live_arenas_};
+  QuotaReservations quota_reservations_;
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
   Lifetime lifetime_;

@@ -40,8 +40,15 @@ class ArenaQuota final : private Poller {
     /// The requests that have passed, and those of them that have their response. Both only grow.
     size_t passed_count = 0;
     size_t finished_count = 0;
-    /// The checks to repeat once a passed request has its response, by their deadline.
+    /// The checks to repeat once a passed request has its response, or else at their time.
     std::multimap<Instant, std::function<void()>> deferred_checks;
+  };
+
+  /// Tells the other gateways of one request, through the leader of `partition_id`.
+  struct Reservation {
+    PartitionId partition_id;
+    pb::ArenaRequest request;
+    Instant deadline;
   };
 
   using CountCallback = std::function<void(Result<size_t> arena_count)>;
@@ -50,8 +57,12 @@ class ArenaQuota final : private Poller {
 
   void count_arenas(const std::string& owner, const CountCallback& callback);
   void decide_request(const CallPointer& call, const std::function<void()>& on_passed,
-                      Instant deadline);
-  void finish_request(const std::string& owner, bool has_passed);
+                      const Reservation& reservation);
+  /// Counts the earlier reservations first: one that ends before that has its arena counted.
+  void count_usage(
+      const std::string& owner, const Reservation& reservation,
+      const std::function<void(Result<size_t> arena_count, size_t earlier_count)>& callback);
+  void finish_request(const std::string& owner, Reservation reservation, bool has_passed);
 
   Environment& environment_;
   ClusterClient& cluster_;

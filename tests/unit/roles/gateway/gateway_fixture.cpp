@@ -106,7 +106,12 @@ void ScriptedSequencer::on_peer_message(NodeId node_id, Channel channel, ByteVie
   }
   if (channel == Channel::kArena) {
     ASSERT_TRUE(arena_requests.emplace_back().ParseFromString(Bytes(message)));
-    if (is_answering) {
+    if (arena_requests.back().has_quota_reservation()) {
+      pb::ArenaResponse response;
+      response.set_request_id(arena_requests.back().request_id());
+      arena_requests.pop_back();
+      network_.send(node_id, channel, response);
+    } else if (is_answering) {
       network_.send(node_id, channel, serve_arena_request(arena_requests.back()));
     }
     return;
