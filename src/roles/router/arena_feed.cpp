@@ -186,10 +186,8 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
   if (generation > generation_) {
     start_generation(generation);
   }
-  if (generation != LogGeneration{}) {
-    commit_position_ = CommitPosition{{status.committed_tick()}, confirmed_at_};
-    publish(*commit_position_);
-  }
+  commit_position_ = CommitPosition{{status.committed_tick()}, confirmed_at_};
+  publish(*commit_position_);
   if (status.replica_set_version() < replica_set_version_) {
     return;
   }
@@ -226,7 +224,9 @@ void ArenaFeed::handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Inst
           ? context_.network.convert_peer_time(node_id, make_instant(frame.closed_at_ns()))
           : std::nullopt;
   // First, so that a client holds the reading of a tick when it gets the frame.
-  match_readings(frame);
+  if (!awaits_revocations(now)) {
+    match_readings(frame);
+  }
   verifier_.add_frame(replica_id, frame.frame(), closed_at, now);
   if (verifier_.has_matched_frames()) {
     advance(now);
@@ -250,7 +250,11 @@ void ArenaFeed::handle_snapshot(const pb::ReplicaSnapshot& snapshot) {
   advance_view(context_.environment.get_time());
 }
 
-void ArenaFeed::advance(Instant now) {
+bool ArenaFeed::awaits_revocations(Instant now) const {
+  return !are_revocations_current_ && now > revocations_outdated_at_ + kLeaderlessTimeMax;
+}
+
+void ArenaFeed::release_frames(Instant now) {
   while (SharedFrame frame = verifier_.take_frame(now)) {
     released_at_ = now;
     record_tick_age(context_.environment.get_metrics().tick_verified, frame->get_closed_at(), now);
@@ -260,8 +264,12 @@ void ArenaFeed::advance(Instant now) {
     relay_.publish_frame(*frame);
     ring_.add_frame(std::move(frame));
   }
-  if (!leader_id_ && !logged_replicas_.empty() &&
-      released_at_ > revocations_outdated_at_ + kLeaderlessTimeMax) {
+}
+
+void ArenaFeed::advance(Instant now) {
+  if (!awaits_revocations(now)) {
+    release_frames(now);
+  } else if (verifier_.has_matched_frames() && !logged_replicas_.empty()) {
     logged_replicas_.clear();
     select_sources();
   }

@@ -95,6 +95,9 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   void mark_revocations_outdated();
   /// Ends the stream with the error that `status` describes.
   void fail_watch(const pb::WatchedArena& status);
+  /// Returns true if a new frame or reading could be from after a revocation that the feed lacks.
+  [[nodiscard]] bool awaits_revocations(Instant now) const;
+  void release_frames(Instant now);
   /// Releases matched frames and starts whatever else is due.
   void advance(Instant now);
   void report_backlog(const VerifiedFrame& frame, Instant now);

@@ -92,8 +92,8 @@ struct Audience {
   bool are_revocations_requested = false;
   /// Of `generation`.
   std::optional<CommitPosition> commit_position;
-  /// The viewers that cannot rewind.
-  std::set<StreamId> version_1_stream_ids;
+  /// The viewers of version 1, and those that resumed in a higher generation than `generation`.
+  std::set<StreamId> tick_check_stream_ids;
   ViewerPresence presence;
   bool has_had_student = false;
 

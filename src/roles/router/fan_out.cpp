@@ -204,7 +204,11 @@ void FanOut::set_snapshot(Audience& audience, SharedSnapshot snapshot) {
   }
   audience.snapshot_received_at = audience.ring.get_end_tick();
   audience.is_snapshot_requested = false;
-  move_viewers(audience.viewers_awaiting_snapshot, catch_up_queues_);
+  // These viewers have had their turn. Behind a long queue, each snapshot would expire before it.
+  for (size_t priority = 0; priority < kPriorityCount; ++priority) {
+    ViewerList& queue = catch_up_queues_[priority];
+    queue.splice(queue.begin(), audience.viewers_awaiting_snapshot[priority]);
+  }
 }
 
 void FanOut::set_state(Audience& audience, StreamState state) {
@@ -226,6 +230,7 @@ Instant FanOut::write_slice(Instant now, SpectatorCounts counts) {
   if (!has_waiting_spectator(kOverloadDelay, now)) {
     kept_up_at_ = now;
   }
+  std::array<bool, kPriorityCount> has_served_catch_up{};
   for (size_t cost = 0, write_count = 1; cost < kSliceCost; ++write_count) {
     ViewerList* queue = select_queue(now);
     const size_t write_cost =
@@ -251,6 +256,7 @@ Instant FanOut::write_slice(Instant now, SpectatorCounts counts) {
     }
     Viewer& viewer = queue->front();
     queue->pop_front();
+    has_served_catch_up[viewer.priority] |= queue == &catch_up_queues_[viewer.priority];
     if (queue == &live_queues_[kStudentPriority] && skips_write(viewer)) {
       viewer.audience->current_viewers[kStudentPriority].push_back(viewer);
       continue;
@@ -259,6 +265,15 @@ Instant FanOut::write_slice(Instant now, SpectatorCounts counts) {
     cost += write_cost + serve_viewer(viewer, now) / kBytesPerCost;
     if (queue == &live_queues_[viewer.priority] || queue == &large_audience_queue_) {
       record_written_ticks(metrics_, viewer, first_tick, now);
+    }
+  }
+  // Live viewers that fill every slice would otherwise keep the admitted ones without a view.
+  for (size_t priority = 0; priority < kPriorityCount; ++priority) {
+    if (ViewerList& queue = catch_up_queues_[priority];
+        !has_served_catch_up[priority] && !queue.empty()) {
+      Viewer& viewer = queue.front();
+      queue.pop_front();
+      serve_viewer(viewer, now);
     }
   }
   return now;

@@ -34,7 +34,7 @@ struct StreamStart {
   LogGeneration generation;
 };
 
-/// The arena's newest committed tick at a time after `confirmed_at`. Not sent in generation 0.
+/// The arena's newest committed tick at a time after `confirmed_at`.
 struct CommitPosition {
   Tick tick;
   Instant confirmed_at;

@@ -63,6 +63,17 @@ void record_presence(const Viewer& viewer, Instant now) {
       .push_back(viewer.credential.subject_hash);
 }
 
+/// Returns true if the viewer could not continue soon from its audience's `commit_position`.
+bool is_beyond_commit_position(const Viewer& viewer) {
+  const Audience& audience = *viewer.audience;
+  if (viewer.can_rewind || viewer.generation >= audience.generation) {
+    return viewer.generation > audience.generation;
+  }
+  const Tick end_tick =
+      std::max(audience.commit_position->tick.next(), audience.ring.get_end_tick());
+  return viewer.next_tick.value > end_tick.value + kAbandonedTickCountsMax[viewer.priority];
+}
+
 /// Returns true if the viewer is queued for a write of frames.
 bool awaits_frames(const Viewer& viewer) {
   return viewer.is_linked() && !viewer.snapshot_reason && !viewer.resume_view_hash &&
@@ -204,8 +215,8 @@ void ViewerLoop::request_revocations(Audience& audience) {
 
 void ViewerLoop::set_commit_position(Audience& audience, const CommitPosition& position) {
   audience.commit_position = position;
-  for (auto entry = audience.version_1_stream_ids.begin();
-       entry != audience.version_1_stream_ids.end();) {
+  for (auto entry = audience.tick_check_stream_ids.begin();
+       entry != audience.tick_check_stream_ids.end();) {
     const StreamId stream_id = *entry++;
     if (const Result<void> checked = check_abandoned_tick(viewers_.at(stream_id)); !checked) {
       fail_viewer(stream_id, checked.error());
@@ -215,23 +226,19 @@ void ViewerLoop::set_commit_position(Audience& audience, const CommitPosition& p
 
 Result<void> ViewerLoop::check_abandoned_tick(const Viewer& viewer) {
   Audience& audience = *viewer.audience;
-  if (viewer.generation >= audience.generation || !audience.commit_position) {
-    return {};
-  }
-  const Tick end_tick =
-      std::max(audience.commit_position->tick.next(), audience.ring.get_end_tick());
-  if (viewer.next_tick.value <= end_tick.value + kAbandonedTickCountsMax[viewer.priority]) {
+  if (!audience.commit_position || !is_beyond_commit_position(viewer)) {
     return {};
   }
   if (audience.commit_position->confirmed_at < viewer.subscribed_at) {
-    // The viewer may have got a newer tick of this generation from another router.
+    // The viewer may have got a newer tick from another router.
     request_revocations(audience);
     return {};
   }
   return make_error(ErrorCode::kConflict,
-                    "a restore or forced recovery abandoned tick={}, and a view of protocol "
-                    "version 1 cannot rewind; join again",
-                    viewer.next_tick.value - 1);
+                    "a restore, forced recovery or rollback abandoned tick={}, and {}; join again",
+                    viewer.next_tick.value - 1,
+                    viewer.can_rewind ? "a view cannot return to an earlier log generation"
+                                      : "a view of protocol version 1 cannot rewind");
 }
 
 void ViewerLoop::schedule_catch_up(Viewer& viewer) {
@@ -482,8 +489,8 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   } else {
     viewer.snapshot_reason = protocol::SnapshotReason::kJoin;
   }
-  if (!viewer.can_rewind) {
-    audience.version_1_stream_ids.insert(viewer.stream_id);
+  if (!viewer.can_rewind || viewer.generation > audience.generation) {
+    audience.tick_check_stream_ids.insert(viewer.stream_id);
     TICKARENA_RETURN_IF_ERROR(check_abandoned_tick(viewer));
   }
   if (subscribe.is_standby) {
@@ -745,7 +752,7 @@ void ViewerLoop::remove_viewer(StreamId stream_id) {
     }
     quota_.release();
     audience->unchecked_stream_ids.erase(stream_id);
-    audience->version_1_stream_ids.erase(stream_id);
+    audience->tick_check_stream_ids.erase(stream_id);
     --audience->viewer_count;
     audience->emptied_at = environment_.get_time();
   }

@@ -109,7 +109,7 @@ class ViewerLoop final : private HttpHandler,
   /// Has the leader repeat the arena's revocations and commit position.
   void request_revocations(Audience& audience);
   void set_commit_position(Audience& audience, const CommitPosition& position);
-  /// Fails if `viewer`, which cannot rewind, holds an abandoned tick and must not wait for it.
+  /// Fails if `viewer` holds an abandoned tick that it can neither rewind from nor wait for.
   Result<void> check_abandoned_tick(const Viewer& viewer);
   void measure_lateness(Instant now);
   void schedule_catch_up(Viewer& viewer);

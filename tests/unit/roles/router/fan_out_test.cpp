@@ -76,6 +76,32 @@ TEST_F(FanOutLoad, StudentsWhoFillTheLoopDoNotStarveAdmittedSpectators) {
   EXPECT_LE(take_lag_ticks_max(students), 2);
 }
 
+TEST_F(FanOutLoad, StudentsWhoFillTheLoopDoNotStarveJoiners) {
+  connect_viewers(3'600, Role::kStudent);
+  simulation_.run_for(2s);
+  const RecordingViewer& student = connect_viewer({.role = Role::kStudent});
+  const RecordingViewer& spectator = connect_viewer();
+  EXPECT_TRUE(simulation_.run_until([&] { return student.header && spectator.header; }, 1s));
+}
+
+TEST_F(FanOutLoad, JoinerThatHasAwaitedASnapshotDoesNotQueueAgain) {
+  join_viewer();
+  Viewers joiners(2'000);
+  std::ranges::generate(joiners, [&] { return &connect_raw_viewer({}); });
+  // They connect, and the shared snapshot expires.
+  simulation_.run_for(2s);
+  const std::string token =
+      sign_token({Role::kSpectator, kArenaId, "", viewer_environment_->get_wall_time() + 1h});
+  const auto send_subscribe = [&](RecordingViewer* viewer) {
+    viewer->send(protocol::encode(protocol::Subscribe{.token = token}));
+  };
+  send_subscribe(joiners.front());
+  simulation_.run_for(3ms);
+  std::ranges::for_each(std::span(joiners).subspan(1), send_subscribe);
+  // One pass over the queue takes 200 ms.
+  EXPECT_TRUE(simulation_.run_until([&] { return joiners.front()->header.has_value(); }, 100ms));
+}
+
 TEST_F(FanOutLoad, LateRouterDeclinesStandbysUntilItIsPunctualAgain) {
   int standby_count = 0;
   const auto connect_standby = [&] {

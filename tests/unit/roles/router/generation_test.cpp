@@ -26,11 +26,23 @@ TEST_F(NewLogGeneration, RouterInAnOlderGenerationSendsItsViewerOn) {
   const view::FrameHeader header = *join_viewer().header;
   const std::string token =
       sign_token({Role::kSpectator, kArenaId, "", viewer_environment_->get_wall_time() + 1h});
-  RecordingViewer& viewer = connect_raw_viewer(protocol::encode(
-      protocol::Subscribe{header.tick, header.view_hash, token, LogGeneration{1}}));
+  const Bytes subscribe =
+      protocol::encode(protocol::Subscribe{header.tick, header.view_hash, token, LogGeneration{1}});
+  // No majority confirms the leader of a generation that has ended.
+  set_leader(kLeaderId, false);
+  simulation_.run_for(50ms);
+  const RecordingViewer& viewer = connect_raw_viewer(subscribe);
   simulation_.run_for(4s);
   EXPECT_FALSE(viewer.header);
   EXPECT_EQ(viewer.redirect_url, "");
+
+  // Unless the cluster has returned to its earlier disks.
+  set_leader(kLeaderId, true);
+  join_viewer();
+  const RecordingViewer& later_viewer = connect_raw_viewer(subscribe);
+  simulation_.run_for(1s);
+  EXPECT_FALSE(later_viewer.header);
+  EXPECT_EQ(later_viewer.error_code, ErrorCode::kConflict);
 }
 
 class VersionOneViewer : public RouterFixture {

@@ -60,5 +60,25 @@ TEST_F(RouterRevocations, RouterWithoutALeaderStopsSendingFrames) {
   EXPECT_TRUE(wait_until_live(viewer));
 }
 
+TEST_F(RouterRevocations, BacklogThatPrecedesTheLeadersAnswerReachesNoRevokedViewer) {
+  const RecordingViewer& viewer = join_viewer({.role = Role::kStudent, .subject = "eve"});
+  const RecordingViewer& other_viewer = join_viewer();
+  set_leader(kLeaderId, false);
+  is_ticking_ = false;
+  simulation_.run_for(2s);
+  sequencers_[kFollowerId]->removed_subjects = {"eve"};
+  const auto frame_count = viewer.frame_count;
+  for (int index = 0; index < 100; ++index) {
+    stream_.add_tick(simulation_.get_time());
+  }
+  is_ticking_ = true;
+  simulation_.run_for(50ms);
+  set_leader(kFollowerId, true);
+  EXPECT_TRUE(wait_until_live(other_viewer));
+  EXPECT_EQ(other_viewer.snapshot_reasons.size(), 1);
+  EXPECT_EQ(viewer.error_code, ErrorCode::kTokenRevoked);
+  EXPECT_EQ(viewer.frame_count, frame_count);
+}
+
 }  // namespace
 }  // namespace tickarena
