@@ -382,3 +382,149 @@ testPrograms(
     assert.equal(await run(proxy.link), 1);
   },
 );
+
+const TOKEN_REJECTION = JSON.stringify({ error: { code: "unauthenticated", message: "" } });
+const PRINT_CLOSURE_OR_PAUSE = {
+  TypeScript: `const arena = await join();
+    try {
+      while (!arena.getProperties().isPaused) await arena.waitForTick();
+      print("paused");
+    } catch ({ code }) {
+      print(code);
+    }
+    arena.close();`,
+  Python: `arena = join()
+try:
+    while not arena.get_properties().is_paused: arena.wait_for_tick()
+    print("paused")
+except tickarena.TickarenaError as error: print(error.code)`,
+};
+
+/** Starts a program as a spectator, and cuts it off from the routers once it has joined. */
+async function interruptProgram(t, links, run, gatewayCount) {
+  const proxy = await startFaultProxy(t, links.spectator);
+  const { origin, host } = new URL(proxy.link);
+  const headers = { Authorization: `Bearer ${parseLink(proxy.link).token}` };
+  const join = await (await fetch(`${origin}/v1/join`, { method: "POST", headers })).json();
+  join.gateway_urls = Array.from(
+    { length: gatewayCount },
+    (_, index) => `ws://${host}/${index}/v1/commands`,
+  );
+  const [snapshot] = await recordUpdates(links.spectator, 1);
+  proxy.rejectionCount = 0;
+  proxy.handleRequest = (response) => response.end(JSON.stringify(join));
+  proxy.handleUpgrade = (request, socket) =>
+    new WebSocketServer({ noServer: true }).handleUpgrade(
+      request,
+      socket,
+      Buffer.of(),
+      (client) => {
+        proxy.handleRequest = (response) => {
+          ++proxy.rejectionCount;
+          response.writeHead(401).end(TOKEN_REJECTION);
+        };
+        Object.assign(proxy, { handleUpgrade: undefined, isRefusing: true });
+        client.once("message", () => (client.send(snapshot), client.close()));
+      },
+    );
+  return { proxy, program: run(proxy.link) };
+}
+
+testPrograms(
+  "a client outlasts one gateway's rejection of its token",
+  PRINT_CLOSURE_OR_PAUSE,
+  async (t, links, run) => {
+    const { proxy, program } = await interruptProgram(t, links, run, 0);
+    await Promise.race([program, waitUntil(() => proxy.rejectionCount >= 2)]);
+    proxy.isRefusing = false;
+    await cluster.runCommand("arena", "pause", `${links.id}`);
+    assert.equal(await program, "paused");
+  },
+);
+
+testPrograms(
+  "a client without a router closes once every join rejects its token",
+  PRINT_CLOSURE_OR_PAUSE,
+  async (t, links, run) => {
+    assert.equal(await (await interruptProgram(t, links, run, 8)).program, "unauthenticated");
+  },
+);
+
+/** Forwards to the routers only those messages of a client for which `isForwarded` is true. */
+function filterClientMessages(proxy, isForwarded) {
+  const server = new WebSocketServer({ noServer: true });
+  proxy.handleUpgrade = (request, socket) => {
+    const router = new WebSocket(`ws://127.0.0.1:${request.url.slice(1)}/v1/view`);
+    socket.on("close", () => router.terminate());
+    router.on("error", () => socket.destroy());
+    router.on("open", () =>
+      server.handleUpgrade(request, socket, Buffer.of(), (client) => {
+        client.on("message", (data) => isForwarded(data, client) && router.send(data));
+        router.on("message", (data) => client.send(data));
+      }),
+    );
+  };
+}
+
+const [SUBMIT_COMMAND_TYPE, REFUSAL_TYPE, SUSPENDED_CODE] = [0x11, 0x14, 14];
+
+testPrograms(
+  "a join repeats a claim that a suspended arena refused",
+  {
+    TypeScript: `print(Boolean((await join()).getRover())); process.exit();`,
+    Python: `print(bool(join().get_rover()))`,
+  },
+  async (t, links, run) => {
+    const proxy = await startFaultProxy(t, links.student);
+    filterClientMessages(proxy, ([type, sequence], client) => {
+      const isFirstClaim = type === SUBMIT_COMMAND_TYPE && sequence === 1;
+      if (isFirstClaim) {
+        client.send(Buffer.of(REFUSAL_TYPE, sequence, SUSPENDED_CODE));
+      }
+      return !isFirstClaim;
+    });
+    assert.equal(await run(proxy.link), true);
+  },
+);
+
+testPrograms(
+  "close() of an asyncio client returns while a command is unresolved",
+  {
+    Python: `
+async def main():
+    arena = await tickarena.join_arena_async(sys.argv[1], timeout_s=60, claims_rover=False)
+    outcome = arena.drive(0, 0)
+    arena.close()
+    done, _ = await asyncio.wait([outcome], timeout=0.2)
+    print([arena.status, len(done)])
+asyncio.run(main())`,
+  },
+  async (t, links, run) => {
+    const proxy = await startFaultProxy(t, links.student);
+    filterClientMessages(proxy, ([type]) => type !== SUBMIT_COMMAND_TYPE);
+    assert.deepEqual(await run(proxy.link), ["closed", 0]);
+  },
+);
+
+testPrograms(
+  "a login page confirms no revocation and is no export",
+  {
+    TypeScript: `import { Api, parseLink } from "tickarena";
+      const api = new Api(parseLink(process.argv[1]));
+      const results = await Promise.allSettled([api.revokeLink(1, 1), api.exportExperiment(1, 1)]);
+      print(results.map(({ reason }) => reason?.code));`,
+    Python: `api, codes = tickarena.Api(sys.argv[1]), []
+for send_request in api.revoke_link, api.export_experiment:
+    try: send_request(1, 1)
+    except tickarena.TickarenaError as error: codes.append(error.code)
+print(codes)`,
+  },
+  async (t, links, run) => {
+    const proxy = await startFaultProxy(t, links.teacher);
+    proxy.handleRequest = (response) => {
+      const headers = response.req.method === "GET" ? { "Content-Type": "text/html" } : {};
+      response.writeHead(200, headers).end("Sign in");
+    };
+    assert.deepEqual(await run(proxy.link), ["malformed", "malformed"]);
+  },
+);

@@ -82,14 +82,11 @@ test("a program runs again while the gateway of its page is unreachable", async 
   assert.match(await runProgram(page, "console.log(6 * 7);", /42|could not/), /42/);
 });
 
-test("the first program of a page whose gateway is unreachable", async (t) => {
+test("the first program runs while the gateway of its page is unreachable", async (t) => {
   const { page, closeProxy } = await openCodePanelThroughProxy(t);
   await page.getByRole("textbox", { name: "Program" }).waitFor();
   closeProxy();
-  const output = await runProgram(page, "console.log(6 * 7);", /42|could not/);
-  await t.test("runs", { todo: "the first run loads the frame and the worker" }, () => {
-    assert.match(output, /42/);
-  });
+  assert.match(await runProgram(page, "console.log(6 * 7);", /42|could not/), /42/);
 });
 
 test("errors name their line, and an endless loop can be stopped", async (t) => {

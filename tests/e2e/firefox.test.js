@@ -26,6 +26,19 @@ test("Firefox joins over TLS behind HAProxy, runs a program and recovers from an
   await page.keyboard.press("Enter");
   await waitForText("status", /Live/);
 
+  await haproxy.stop();
+  await page.locator("#code-toggle").click();
+  await waitForText("toasts", /./);
+  haproxy.start();
+  await waitUntil(() =>
+    page.evaluate(() =>
+      fetch("healthz").then(
+        ({ ok }) => ok,
+        () => false,
+      ),
+    ),
+  );
+  await waitForText("status", /Live/);
   await page.locator("#code-toggle").click();
   await page.locator(".cm-content").click();
   await page.$eval(".cm-content", (editor) => {

@@ -142,6 +142,11 @@ test("the output keeps the values that JSON lacks, and a program can catch error
   assert.equal(await runProgram(page, "// first\narena.fetchDetails();"), "Line 2: Error: denied");
 });
 
+test("a program can generate UUIDs", async (t) => {
+  const output = await runProgram(await openCodePanel(t), "console.log(crypto.randomUUID());");
+  assert.match(output, /^[\da-f]{8}-[\da-f]{4}-4[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}\n/);
+});
+
 test("a program cannot store data", async (t) => {
   const page = await openCodePanel(t);
   for (const source of [

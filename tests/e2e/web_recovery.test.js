@@ -3,9 +3,10 @@ import { createHmac, randomBytes } from "node:crypto";
 import { appendFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Api } from "tickarena";
+import { Api, parseLink } from "tickarena";
 import {
   clickButton,
+  copyWithButton,
   createProfile,
   launchBrowser,
   waitForStatus,
@@ -55,6 +56,20 @@ test("a tab with a valid link replaces an identity whose key was deleted", async
   assert.notEqual(identity[1], identityToken);
 });
 
+test("the dashboard replaces a stored link whose creator's token was revoked", async (t) => {
+  const { cluster, openPage } = await startClusterAndProfile(t);
+  const createAccount = async () =>
+    (await cluster.runCommand("token", "--role", "teacher", "--subject", "ada")).token;
+  const copyLink = async (token) =>
+    copyWithButton(await openPage(`${cluster.url}/#token=${token}`), "Student link");
+  const token = await createAccount();
+  const { id } = await new Api({ baseUrl: cluster.url, token }).createArena("A", { kind: "empty" });
+  assert.equal(await copyLink(token), await copyLink(token));
+  await cluster.runCommand("revoke", "ada");
+  const link = await copyLink(await createAccount());
+  assert.deepEqual(await new Api(parseLink(link)).listExperiments(id), []);
+});
+
 test("an open page recovers from a restore, without the state of the lost ticks", async (t) => {
   const { cluster, openPage } = await startClusterAndProfile(t);
   const { id, teacher } = await cluster.createArena({ kind: "empty" });
@@ -66,6 +81,19 @@ test("an open page recovers from a restore, without the state of the lost ticks"
     waitUntil(async () => (await page.locator("#permissions").inputValue()) === preset);
   await cluster.runCommand("arena", "permissions", `${id}`, "--drive-only");
   await waitForPreset("drive");
+  await page.evaluate(() => arena.waitForTick(600));
+  await page.getByLabel("Experiment name").fill("Trial");
+  await clickButton(page, "Record");
+  await clickButton(page, "Code");
+  // The view is not live from the outage until the rewind, so this wait spans the rewind.
+  await page.getByRole("textbox", { name: "Program" }).fill(`arena.on("status", async () => {
+    const { tick } = arena.tickInfo;
+    if ((await arena.waitForTick(30)).tick < tick) console.log("rewound");
+  });
+  console.log("listening");`);
+  await clickButton(page, "Run");
+  const waitForOutput = (text) => page.getByLabel("Output").getByText(text).first().waitFor();
+  await waitForOutput("listening");
 
   cluster.signalNodes(isSequencer, "SIGSTOP");
   for (const { name } of cluster.nodes.filter(isSequencer)) {
@@ -79,8 +107,13 @@ test("an open page recovers from a restore, without the state of the lost ticks"
     ),
   );
   await cluster.runCommand("wait");
-  await cluster.runCommand("restore", backupDirectory);
+  await Promise.all([
+    cluster.runCommand("restore", backupDirectory),
+    waitForText(page, "so the recording was discarded"),
+  ]);
   await waitForStatus(page, "Live");
+  await waitForOutput("rewound");
+  await page.locator("#panel-toggle").click();
   await waitForPreset("scene");
   await clickButton(page, "Pause");
   await waitForText(page, "Paused by the teacher");

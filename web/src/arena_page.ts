@@ -49,6 +49,21 @@ function startPanels(link: PageLink, arena: Arena, camera: CameraControls) {
   return new RosterPanel(api, arena, camera, new PermissionsMenu(api, arena));
 }
 
+/** Firefox caches a failed import for the life of the page, so a repetition needs another URL. */
+async function importCodePanel(): Promise<typeof import("./code/code_panel")> {
+  try {
+    return await import("./code/code_panel");
+  } catch (error) {
+    const url = /https?:\S+\.js/.exec(String(error))?.[0];
+    if (!url) {
+      throw error;
+    }
+    return import(/* @vite-ignore */ `${url}?time=${Date.now()}`) as ReturnType<
+      typeof importCodePanel
+    >;
+  }
+}
+
 /** The editor is loaded on demand, so that joining a lesson does not download it. */
 function addCodeToggle(arena: Arena): void {
   const [toggle, panel, otherToggle] = ["code-toggle", "code-panel", "panel-toggle"].map(
@@ -63,7 +78,7 @@ function addCodeToggle(arena: Arena): void {
   otherToggle.addEventListener("click", () => setOpen(false));
   setAction("code-toggle", async () => {
     if (!isStarted) {
-      (await import("./code/code_panel")).startCodePanel(arena);
+      await (await importCodePanel()).startCodePanel(arena);
       isStarted = true;
     }
     if (otherToggle.ariaExpanded === "true") {

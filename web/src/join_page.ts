@@ -128,7 +128,7 @@ export async function joinWithStoredIdentity(link: PageLink, arenaId: number): P
       const text = JSON.stringify({ name: identity.name, identityToken: arena.identityToken });
       writeItem("sessionStorage", tabKey, text);
       arena.on("close", (error) => {
-        if (error?.code === "not_found" || error?.code === "unauthenticated") {
+        if (error && ["not_found", "unauthenticated", "conflict"].includes(error.code)) {
           void reloadWhenLinkOpens(link, arenaId);
         }
       });

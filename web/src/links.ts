@@ -1,5 +1,6 @@
 import {
-  type Api,
+  Api,
+  isRetryable,
   type Link,
   parseLink,
   parseLinkFragment,
@@ -82,6 +83,19 @@ function getStorageKey(arenaId: number, link: { id: number; expiresAt: number })
 
 type SharedRole = Exclude<Role, "admin">;
 
+/** The list of links does not show that a link's creator was revoked, or its signing key deleted. */
+async function isTokenAccepted(api: Api, arenaId: number, token: string): Promise<boolean> {
+  try {
+    await new Api({ ...api.endpoint, token }).listExperiments(arenaId);
+    return true;
+  } catch (error) {
+    if (isRetryable(error)) {
+      throw error;
+    }
+    return false;
+  }
+}
+
 /**
  * Returns a usable link that this browser created earlier, or else a new one. A teacher link is
  * never stored.
@@ -95,7 +109,7 @@ async function getShareLink(
     const token = readItem("localStorage", getStorageKey(arenaId, record));
     const isUsable =
       !record.isRevoked && record.expiresAt - Date.now() / 1000 > LINK_REUSE_TTL_MIN_S;
-    if (token && isUsable && record.role === role) {
+    if (token && isUsable && record.role === role && (await isTokenAccepted(api, arenaId, token))) {
       return { ...record, token };
     }
   }

@@ -18,13 +18,15 @@ from functools import cache, partial
 from typing import Any
 
 from ._core import Core
-from ._http import TOKEN_ERROR_CODES, Link, request_join
+from ._http import KEY_OR_CLOCK_ERROR_CODES, TOKEN_ERROR_CODES, Link, request_join
 from ._socket import Socket
 from ._threads import CallbackFuture, CallbackThread, create_future, run_in_thread
 from .types import CommandOutcome, TickarenaError, TickInfo
 
 # Covers a change of router and a change of leader.
 _CLOSE_TIMEOUT_S = 5
+# One URL may lead to several gateways, of which one has a wrong key or clock.
+_TOKEN_REJECTION_COUNT_MAX = 16
 _POLL_INTERVAL_MAX_MS = 1000.0
 # A larger gain of the wall clock on the monotonic clock means that the machine slept.
 _CLOCK_JUMP_MIN_S = 0.05
@@ -59,6 +61,8 @@ class Connection:
         self._lock = threading.RLock()
         self._stop_condition = threading.Condition(self._lock)
         self._is_stopped = False
+        # Consecutive joins that refused the token while no router answered.
+        self._token_rejection_count = 0
         token, urls = _get_credentials(join)
         sends_commands = join["role"] != "spectator"
         self._core = Core("create_client", token, sends_commands, urls, secrets.randbits(64))
@@ -199,18 +203,25 @@ class Connection:
                 try:
                     join = await asyncio.wrap_future(run_in_thread(partial(request_join, link)))
                 except TickarenaError as error:
-                    # Any other error may come from a captive portal or a proxy, or precede a
-                    # restore.
-                    if error.code not in TOKEN_ERROR_CODES:
+                    if not self._record_join_error(error):
                         continue
                     self._fail_connection(error)
                     return
                 gateway_urls = join["gateway_urls"]
+                self._token_rejection_count = 0
                 with self._lock:
                     self._core.call("set_credentials", *_get_credentials(join))
                 self._dispatch_events()
                 break
             self._rejoin_event.clear()
+
+    def _record_join_error(self, error: TickarenaError) -> bool:
+        """Returns True if `error` of a background join is final."""
+        if error.code in KEY_OR_CLOCK_ERROR_CODES:
+            self._token_rejection_count += self.get_status() == "connecting"
+            return self._token_rejection_count >= _TOKEN_REJECTION_COUNT_MAX
+        # Any other error may come from a captive portal or a proxy, or precede a restore.
+        return error.code in TOKEN_ERROR_CODES
 
     def _get_time_ms(self) -> float:
         now = time.monotonic()
@@ -272,7 +283,8 @@ class Connection:
                 outcome = CommandOutcome("refused", code=event["code"], message=message)
                 self._resolve_command(event["id"], outcome)
             case "unresolved":
-                self._resolve_command(event["id"], CommandOutcome("unresolved"))
+                outcome = CommandOutcome("unresolved", code="outcome_unknown")
+                self._resolve_command(event["id"], outcome)
             case "failed":
                 message = payload.decode(errors="replace")
                 self._fail_connection(TickarenaError(event["code"], message))
@@ -283,6 +295,7 @@ class Connection:
             offset = self.tick_info.tick - info.tick + 1
             self._tick_waiters = [(tick - offset, future) for tick, future in self._tick_waiters]
         self.tick_info = info
+        self._token_rejection_count = 0
         due_futures = [future for tick, future in self._tick_waiters if tick <= info.tick]
         self._tick_waiters = [waiter for waiter in self._tick_waiters if waiter[0] > info.tick]
         for future in due_futures:

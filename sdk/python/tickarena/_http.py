@@ -18,8 +18,10 @@ from .types import TickarenaError
 _Result = TypeVar("_Result")
 
 RETRYABLE_CODES = {"io_error", "no_quorum", "overloaded", "rate_limited", "timeout", "unavailable"}
+# Another server may accept the token, because its keys or its clock differ.
+KEY_OR_CLOCK_ERROR_CODES = {"unauthenticated", "token_expired"}
 # A gateway has refused the token itself.
-TOKEN_ERROR_CODES = {"unauthenticated", "token_expired", "token_revoked", "permission_denied"}
+TOKEN_ERROR_CODES = KEY_OR_CLOCK_ERROR_CODES | {"token_revoked", "permission_denied"}
 _RETRY_DELAY_S = 0.5
 # A save or a fork may replay for 30 s before it answers.
 _REQUEST_TIMEOUT_S = 60
@@ -73,6 +75,7 @@ def send_request(
     timeout_s: float = _REQUEST_TIMEOUT_S,
     on_upload: Callable[[float], None] | None = None,
     on_download: Callable[[bytearray], None] | None = None,
+    expected_status: int | None = None,
 ) -> bytes:
     """Sends a dict as JSON without its None values, and returns the body of a 2xx response.
 
@@ -91,6 +94,11 @@ def send_request(
     try:
         try:
             with urllib.request.urlopen(request, timeout=timeout_s) as response:
+                # A login proxy or a captive portal may answer instead of the gateway.
+                is_html = response.headers.get_content_type() == "text/html"
+                if is_html or expected_status not in (None, response.status):
+                    subject = f"the response of {link.base_url} with status={response.status}"
+                    raise TickarenaError("malformed", f"{subject} is not from a gateway")
                 content = bytearray()
                 while on_download and (part := response.read1(_PART_BYTES)):
                     content += part
@@ -103,6 +111,11 @@ def send_request(
                 raise _read_error(response) from None
     except (OSError, ValueError, http.client.HTTPException) as cause:
         raise create_network_error(link.base_url, cause) from cause
+
+
+def request_change(link: Link, method: str, path: str, body: dict[str, Any] | None = None) -> None:
+    """As send_request(), for a request that a gateway confirms with status 204."""
+    send_request(link, method, path, body, expected_status=204)
 
 
 def _read_error(response: urllib.error.HTTPError) -> Exception:

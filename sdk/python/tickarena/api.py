@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Literal, TypeVar
 
-from ._http import parse_json, parse_link, retry_request, send_request
+from ._http import parse_json, parse_link, request_change, retry_request, send_request
 from .types import TickarenaError
 
 _Record = TypeVar("_Record")
@@ -132,12 +132,12 @@ class Api:
     def set_keep_running(self, arena_id: int, keeps_running: bool) -> None:
         """Whether the arena runs without clients. An account's fourth raises "limit_exceeded"."""
         body = {"keeps_running": keeps_running}
-        send_request(self._link, "POST", f"/v1/arenas/{arena_id}/settings", body)
+        request_change(self._link, "POST", f"/v1/arenas/{arena_id}/settings", body)
 
     def delete_arena(self, arena_id: int, delete_experiments: bool = False) -> None:
         """Raises "conflict" if the arena has experiments, unless `delete_experiments` is set."""
         query = f"delete_experiments={str(delete_experiments).lower()}"
-        send_request(self._link, "DELETE", f"/v1/arenas/{arena_id}?{query}")
+        request_change(self._link, "DELETE", f"/v1/arenas/{arena_id}?{query}")
 
     def create_link(
         self,
@@ -160,7 +160,7 @@ class Api:
     def revoke_link(self, arena_id: int, link_id: int, remove_objects: bool = False) -> None:
         """Disconnects everyone who joined through the link."""
         query = f"remove_objects={str(remove_objects).lower()}"
-        send_request(self._link, "DELETE", f"/v1/arenas/{arena_id}/links/{link_id}?{query}")
+        request_change(self._link, "DELETE", f"/v1/arenas/{arena_id}/links/{link_id}?{query}")
 
     def get_roster(self, arena_id: int) -> list[RosterEntry]:
         entries = self._request_json("GET", f"/v1/arenas/{arena_id}/roster")["participants"]
@@ -168,7 +168,7 @@ class Api:
 
     def remove_student(self, arena_id: int, participant_id: int) -> None:
         """Disconnects a student, revokes their identity, and removes their rover and objects."""
-        send_request(self._link, "DELETE", f"/v1/arenas/{arena_id}/participants/{participant_id}")
+        request_change(self._link, "DELETE", f"/v1/arenas/{arena_id}/participants/{participant_id}")
 
     def save_experiment(
         self, arena_id: int, name: str, first_tick: int | None = None, last_tick: int | None = None
@@ -183,7 +183,7 @@ class Api:
         return [_read_record(Experiment, experiment) for experiment in response["experiments"]]
 
     def delete_experiment(self, arena_id: int, experiment_id: int) -> None:
-        send_request(self._link, "DELETE", get_source_path(arena_id, experiment_id))
+        request_change(self._link, "DELETE", get_source_path(arena_id, experiment_id))
 
     def export_experiment(
         self,

@@ -48,8 +48,12 @@ class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self._connection.close()
+        self.close()
         await asyncio.wrap_future(run_in_thread(self._connection.wait_until_closed))
+
+    def close(self) -> None:
+        """Returns at once. Earlier commands are still delivered, for up to 5 s."""
+        self._connection.close()
 
     async def wait_for_tick(self, tick_count: int = 1) -> TickInfo:
         """Waits until the view has advanced. Raises TickarenaError once the client is closed."""
@@ -139,7 +143,7 @@ def _open_connection(
     try:
         connection.wait_for_tick(1).result(deadline - time.monotonic())
         connection.wait_for_session(deadline - time.monotonic())
-        # Claiming is idempotent, so it is simply repeated after a failover.
+        # Claiming is idempotent, so it is simply repeated after a failover or a suspension.
         while claims_rover:
             outcome = connection.submit_command("claim_rover", 0).result(
                 deadline - time.monotonic()
@@ -159,5 +163,5 @@ def _open_connection(
 
 def _is_inconclusive(outcome: CommandOutcome) -> bool:
     if outcome.status == "refused":
-        return outcome.code in RETRYABLE_CODES
+        return outcome.code in RETRYABLE_CODES or outcome.code == "suspended"
     return outcome.status in ("saved", "unresolved")

@@ -144,7 +144,8 @@ class CommandOutcome(NamedTuple):
     failed: saved at `tick`, where it changed nothing because of `code`.
     saved: saved at `tick`, but this client did not see the frame that holds the result.
     refused: never applied; see `code` and `message`.
-    unresolved: the client closed first, or a restore or forced recovery replaced the history.
+    unresolved: the client closed first or, with `code` "outcome_unknown", a restore or forced
+        recovery replaced the history.
     """
 
     status: Literal["applied", "failed", "saved", "refused", "unresolved"]

@@ -1,4 +1,11 @@
-import { type Endpoint, parseJson, requestJson, retryRequest, sendRequest } from "./http.js";
+import {
+  type Endpoint,
+  parseJson,
+  requestChange,
+  requestJson,
+  retryRequest,
+  sendRequest,
+} from "./http.js";
 import { type ErrorCode, type Permissions, type Role, TickarenaError } from "./types.js";
 
 /** The servers take a file only as fast as they replay it, for at most this long. */
@@ -152,13 +159,13 @@ export class Api {
   /** Whether the arena runs without clients. Fails with "limit_exceeded" for an account's fourth. */
   async setKeepRunning(arenaId: number, keepsRunning: boolean): Promise<void> {
     const body = { keeps_running: keepsRunning };
-    await sendRequest(this.endpoint, "POST", `/v1/arenas/${arenaId}/settings`, body);
+    await requestChange(this.endpoint, "POST", `/v1/arenas/${arenaId}/settings`, body);
   }
 
   /** Fails with "conflict" if the arena has experiments, unless `deleteExperiments` is set. */
   async deleteArena(arenaId: number, { deleteExperiments = false } = {}): Promise<void> {
     const path = `/v1/arenas/${arenaId}?delete_experiments=${deleteExperiments}`;
-    await sendRequest(this.endpoint, "DELETE", path);
+    await requestChange(this.endpoint, "DELETE", path);
   }
 
   /** The range defaults to all verified ticks. Fails with "conflict" if `name` has another range. */
@@ -178,7 +185,11 @@ export class Api {
   }
 
   async deleteExperiment(arenaId: number, experimentId: number): Promise<void> {
-    await sendRequest(this.endpoint, "DELETE", `/v1/arenas/${arenaId}/experiments/${experimentId}`);
+    await requestChange(
+      this.endpoint,
+      "DELETE",
+      `/v1/arenas/${arenaId}/experiments/${experimentId}`,
+    );
   }
 
   /** Returns the experiment file of an experiment, or of the arena's whole history. */
@@ -254,7 +265,7 @@ export class Api {
   /** Disconnects everyone who joined through the link. `removeObjects` removes their bodies. */
   async revokeLink(arenaId: number, linkId: number, { removeObjects = false } = {}): Promise<void> {
     const path = `/v1/arenas/${arenaId}/links/${linkId}?remove_objects=${removeObjects}`;
-    await sendRequest(this.endpoint, "DELETE", path);
+    await requestChange(this.endpoint, "DELETE", path);
   }
 
   getRoster(arenaId: number): Promise<Roster> {
@@ -267,13 +278,13 @@ export class Api {
    */
   async clearOfflineStudents(arenaId: number, participantIds?: number[]): Promise<void> {
     const body = { participant_ids: participantIds };
-    await sendRequest(this.endpoint, "POST", `/v1/arenas/${arenaId}/roster/clear`, body);
+    await requestChange(this.endpoint, "POST", `/v1/arenas/${arenaId}/roster/clear`, body);
   }
 
   /** Disconnects a student, revokes their identity, and removes their rover and objects. */
   async removeStudent(arenaId: number, participantId: number): Promise<void> {
     const path = `/v1/arenas/${arenaId}/participants/${participantId}`;
-    await sendRequest(this.endpoint, "DELETE", path);
+    await requestChange(this.endpoint, "DELETE", path);
   }
 }
 

@@ -1,7 +1,14 @@
 import { scheduleTask } from "#platform";
 import { formatCommand } from "./command_text.js";
 import { Connection, type CoreEvent } from "./connection.js";
-import { isTokenError, type JoinResponse, requestJoin, requestJson, retryRequest } from "./http.js";
+import {
+  dependsOnKeyOrClock,
+  isTokenError,
+  type JoinResponse,
+  requestJoin,
+  requestJson,
+  retryRequest,
+} from "./http.js";
 import type * as types from "./types.js";
 import { type CommandOutcome, TickarenaError } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
@@ -11,6 +18,8 @@ import { WorldView } from "./world_view.js";
 const DEFAULT_DURATION_TICKS = 15;
 const DETAILS_TIMEOUT_MS = 15_000;
 const REJOIN_TIMEOUT_MS = 3000;
+/** One URL may lead to several gateways, of which one has a wrong key or clock. */
+const TOKEN_REJECTION_COUNT_MAX = 16;
 /** Covers a change of router and a change of leader. */
 const CLOSE_TIMEOUT_MS = 5000;
 
@@ -60,6 +69,8 @@ export class Arena extends WorldView {
   private readonly commands = new Map<number, UnresolvedCommand>();
   private gatewayUrls: string[];
   private isRejoining = false;
+  /** Consecutive joins that refused the token while no router answered. */
+  private tokenRejectionCount = 0;
   private newestTick: types.TickInfo = { tick: 0, stateHash: "", viewHash: "", isSnapshot: true };
   private tickWaiters: TickWaiter[] = [];
   private participant = 0;
@@ -297,6 +308,7 @@ export class Arena extends WorldView {
         const rewoundTickCount = tick < this.newestTick.tick ? this.newestTick.tick - tick + 1 : 0;
         this.tickWaiters.forEach((waiter) => (waiter.targetTick -= rewoundTickCount));
         this.newestTick = { tick, stateHash, viewHash, isSnapshot };
+        this.tokenRejectionCount = 0;
         this.resolveTickWaiters(tick);
         this.emitEvent("tick", this.newestTick);
         // The core reports no end of a stale period that began and ended between two of its polls.
@@ -321,7 +333,7 @@ export class Arena extends WorldView {
         return this.resolveCommand(id, { status: "refused", code, message });
       }
       case "unresolved":
-        return this.resolveCommand(event.id, { status: "unresolved" });
+        return this.resolveCommand(event.id, { status: "unresolved", code: "outcome_unknown" });
       case "failed":
         return this.shutDown(new TickarenaError(event.code, event.message));
     }
@@ -382,11 +394,15 @@ export class Arena extends WorldView {
         const link = { baseUrl, token: this.identityToken, arenaId: this.id };
         const join = await requestJoin(link, REJOIN_TIMEOUT_MS);
         this.gatewayUrls = join.gatewayUrls;
+        this.tokenRejectionCount = 0;
         this.connection.setCredentials(join);
         break;
       } catch (error) {
         // Any other error may come from a captive portal or a proxy, or precede a restore.
-        if (isTokenError(error)) {
+        const isFinal = dependsOnKeyOrClock(error)
+          ? this.status === "connecting" && ++this.tokenRejectionCount >= TOKEN_REJECTION_COUNT_MAX
+          : isTokenError(error);
+        if (isFinal) {
           this.shutDown(error as TickarenaError);
         }
         if (this.closure) {

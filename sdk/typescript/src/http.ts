@@ -98,6 +98,11 @@ export interface TransferObserver {
   onDownload?: (part: Uint8Array) => void;
 }
 
+interface RequestOptions extends TransferObserver {
+  /** Default: any 2xx status. */
+  expectedStatus?: number;
+}
+
 /**
  * Sends `body` as JSON, unless it is a Blob. Returns the body of a 2xx response, and throws a
  * TickarenaError otherwise. `timeoutMs` starts again with each part of the response.
@@ -108,7 +113,7 @@ export async function sendRequest(
   path: string,
   body?: object,
   timeoutMs = REQUEST_TIMEOUT_MS,
-  { onUpload = () => undefined, onDownload }: TransferObserver = {},
+  { onUpload = () => undefined, onDownload, expectedStatus }: RequestOptions = {},
 ): Promise<Uint8Array<ArrayBuffer>> {
   const contentType = body instanceof Blob ? "application/octet-stream" : "application/json";
   const controller = new AbortController();
@@ -146,6 +151,12 @@ export async function sendRequest(
     clearTimeout(timer);
   }
   if (response.ok) {
+    // A login proxy or a captive portal may answer instead of the gateway.
+    const isHtml = response.headers.get("Content-Type")?.startsWith("text/html");
+    if (isHtml || response.status !== (expectedStatus ?? response.status)) {
+      const message = `the response of ${baseUrl} with status=${response.status} is not from a gateway`;
+      throw new TickarenaError("malformed", message);
+    }
     return bytes;
   }
   const { error } = (parseJson(bytes) ?? {}) as { error?: { code: ErrorCode; message: string } };
@@ -181,6 +192,16 @@ export async function requestJson<Result>(
   return result as Result;
 }
 
+/** As sendRequest(), for a request that a gateway confirms with status 204. */
+export async function requestChange(
+  endpoint: Endpoint,
+  method: string,
+  path: string,
+  body?: object,
+): Promise<void> {
+  await sendRequest(endpoint, method, path, body, undefined, { expectedStatus: 204 });
+}
+
 /** The response of `POST /v1/join`. */
 export interface JoinResponse {
   token: string;
@@ -206,6 +227,13 @@ export async function requestJoin(link: Link, timeoutMs: number, name?: string) 
 export function isTokenError(error: unknown): boolean {
   const codes = ["unauthenticated", "token_expired", "token_revoked", "permission_denied"];
   return error instanceof TickarenaError && codes.includes(error.code);
+}
+
+/** Returns true if another server may accept the token, because its keys or its clock differ. */
+export function dependsOnKeyOrClock(error: unknown): boolean {
+  return (
+    error instanceof TickarenaError && ["unauthenticated", "token_expired"].includes(error.code)
+  );
 }
 
 export function isRetryable(error: unknown): boolean {

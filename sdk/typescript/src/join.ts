@@ -72,7 +72,7 @@ export async function joinArena(link: string, options: JoinOptions = {}): Promis
 async function waitUntilReady(arena: Arena, claimsRover: boolean): Promise<void> {
   await arena.waitForTick();
   await arena.waitForSession();
-  // Claiming is idempotent, so it is simply repeated after a failover.
+  // Claiming is idempotent, so it is simply repeated after a failover or a suspension.
   while (claimsRover && isInconclusive(await arena.claimRover()) && !arena.getRover()) {
     await arena.waitForTick(30);
   }
@@ -94,6 +94,6 @@ async function requestIdentity(link: Link, options: JoinOptions, deadline: numbe
 
 function isInconclusive(outcome: CommandOutcome): boolean {
   return outcome.status === "refused"
-    ? isRetryable(new TickarenaError(outcome.code, ""))
+    ? outcome.code === "suspended" || isRetryable(new TickarenaError(outcome.code, ""))
     : outcome.status === "saved" || outcome.status === "unresolved";
 }

@@ -246,8 +246,8 @@ export type CommandOutcome =
   | { status: "saved"; tick: number }
   /** Never applied. */
   | { status: "refused"; code: ErrorCode; message: string }
-  /** Unknown: the client closed first, or a restore or forced recovery replaced the history. */
-  | { status: "unresolved" };
+  /** Unknown: the client closed first or, with `code`, a new log generation replaced the history. */
+  | { status: "unresolved"; code?: "outcome_unknown" };
 
 export class TickarenaError extends Error {
   override readonly name = "TickarenaError";

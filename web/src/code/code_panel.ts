@@ -9,6 +9,7 @@ import { createElement, getElement, showToast } from "../dom";
 import { readItem, writeItem } from "../storage";
 import { getExamples } from "./examples";
 import { ProgramRun } from "./program_run";
+import { preloadSandbox } from "./program_sandbox";
 import { FORWARDED_METHODS, type OutputLine } from "./protocol";
 
 /** The oldest line makes room for a further one. */
@@ -92,7 +93,8 @@ function printLine(editor: EditorView, { level, text, lineNumber }: OutputLine):
 }
 
 /** Edits and runs a program. The browser keeps one draft for each name, across arenas. */
-export function startCodePanel(arena: Arena): void {
+export async function startCodePanel(arena: Arena): Promise<void> {
+  await preloadSandbox();
   const examples = getExamples(arena.role === "teacher");
   const stopButton = getElement<HTMLButtonElement>("stop-program");
   let run: ProgramRun | undefined;

@@ -16,6 +16,21 @@ async function fetchWorkerScript(): Promise<string | undefined> {
   return response.ok ? response.text() : undefined;
 }
 
+function loadFrame(frame: HTMLIFrameElement): Promise<unknown> {
+  frame.sandbox.add("allow-scripts");
+  return new Promise((resolve) => (document.body.appendChild(frame).onload = resolve));
+}
+
+/** Afterwards no run needs the page's gateway. A run repeats what has failed here. */
+export async function preloadSandbox(): Promise<void> {
+  const frame = createElement("iframe", { src: FRAME_URL, hidden: true });
+  [workerScript] = await Promise.all([
+    fetchWorkerScript().catch(() => undefined),
+    loadFrame(frame),
+  ]);
+  frame.remove();
+}
+
 /**
  * The worker of one program, in a sandboxed frame. The frame's opaque origin has no storage, and
  * Chromium gives it a separate process, so that the page survives a program that exhausts its memory.
@@ -61,8 +76,7 @@ export class ProgramSandbox {
     if (!script || this.isTerminated) {
       return this.reportFailure(START_FAILURE_TEXT);
     }
-    this.frame.sandbox.add("allow-scripts");
-    await new Promise((resolve) => (document.body.appendChild(this.frame).onload = resolve));
+    await loadFrame(this.frame);
     const ports = [this.workerChannel.port2, this.heartbeatChannel.port2];
     this.frame.contentWindow?.postMessage(script, "*", ports);
     this.startHeartbeats();

@@ -111,6 +111,15 @@ function listStoresAsEmpty(): void {
   IDBFactory.prototype.databases = listStores;
 }
 
+/** Replaces crypto.randomUUID(), which a worker with an opaque origin lacks. */
+function generateUuid(): string {
+  const bytes = crypto.getRandomValues(new Uint8Array(16));
+  bytes[6] = (bytes[6] & 0x0f) | 0x40;
+  bytes[8] = (bytes[8] & 0x3f) | 0x80;
+  const digits = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  return digits.replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+}
+
 async function runProgram(source: string, view: ViewCopy): Promise<void> {
   arena = new ProgramArena(view, callPage);
   const createPrinter =
@@ -130,6 +139,7 @@ async function runProgram(source: string, view: ViewCopy): Promise<void> {
   // With joinArena() and `process`, a program for Node.js runs unchanged.
   Object.assign(self, { arena, joinArena: () => Promise.resolve(arena), process: { argv: [] } });
   Object.assign(self, { BODY_COLUMN_COUNT, BodyColumn, TICKS_PER_SECOND });
+  Object.assign(crypto, { randomUUID: generateUuid });
   trackTimers();
   listStoresAsEmpty();
   await compileProgram(source)();
