@@ -14,4 +14,4 @@ that it does not list end as `unresolved`, as do acknowledged commands whose fra
 **Test.** `CommandSessionTest.PendingCommandThatAnotherGenerationLacksHasAnUnknownOutcome`,
 `BoundClientTest.CommandWhoseTickMayBeAbandonedIsUnresolved`.
 
-**Cost.** `unresolved` can now occur on an open client.
+**Cost.** `unresolved` can now occur on an open client. It then has the code `outcome_unknown`.

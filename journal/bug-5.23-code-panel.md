@@ -17,6 +17,8 @@ seemed not to work: Playwright reported the crash as the page's, and Puppeteer's
 process isolation. A loop of small objects ended with a RangeError after 42 s with the default heap size. Exhausting
 memory was not tried in Firefox.
 
+The opaque origin removed `crypto.randomUUID()`, which the worker now provides itself.
+
 **Test.** `tests/e2e/web_programs.test.js`. Its tests fail on 0.2.0.
 
 **Cost.** A crash is reported after about 9 s. Keyboard users leave the editor with Escape, then Tab. The

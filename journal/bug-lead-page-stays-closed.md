@@ -13,7 +13,7 @@ permissions and shapes, and a program's `waitForTick`, also assumed that ticks a
 that closed with that error or `not_found` checks its link, and reloads when it opens. A snapshot drops the
 caches, and `waitForTick` counts ticks.
 
-**Test.** `tests/e2e/web_recovery.test.js`. Both tests fail on 0.2.0. They do not cover the caches or
-`waitForTick`.
+**Test.** `tests/e2e/web_recovery.test.js`. Both tests fail on 0.2.0. That of a restore also covers the
+permissions, a recording and `waitForTick`, but not the cached shapes.
 
 **Cost.** An open page of a deleted arena sends a request every 16 to 32 s.

@@ -1,0 +1,16 @@
+# Open clients hung after a return from a restored cluster to its earlier disks
+
+**Found by.** An independent test of the clients.
+
+**How it showed.** A client stayed `connecting`, while its commands were saved and reported as `unresolved`.
+
+**Cause.** It held the restore's higher generation, and every router took itself for outdated.
+
+**Fix.** Once a leader has confirmed a lower generation after the viewer's subscription, the router ends the view with
+`conflict`. A page then reloads, and a program must join again. The client does not continue by itself, because its
+outcomes rely on generations that only rise.
+
+**Test.** `NewLogGeneration.RouterInAnOlderGenerationSendsItsViewerOn`, whose redirect now needs a router without a
+leader.
+
+**Cost.** None.
