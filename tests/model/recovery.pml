@@ -4,7 +4,8 @@
  * A log is one node of a global tree of entries. A request and its response are one step, but the
  * requester decides in a later step, so a response outlives its sender's disk. Pre-votes, timeouts
  * and leadership transfer only remove behaviours and are left out. Not modelled: unsynced writes,
- * snapshots (see snapshots.pml), requests that outlive their sender, and forced recovery.
+ * snapshots (see snapshots.pml), requests that outlive their sender, and forced recovery (see
+ * forced.pml).
  *
  * `run` sets these bounds, and at most one macro that removes a safeguard:
  *   MEMBER_COUNT           nodes 0 to MEMBER_COUNT - 1
