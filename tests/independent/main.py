@@ -15,8 +15,10 @@ from pathlib import Path
 
 from checks.mutations import MUTATIONS_BY_CHECK, RESTORE_MUTATIONS_BY_CHECK, copy_record
 from harness.backups import MaintenanceScenario
-from harness.cluster import Cluster, ExistingCluster
+from harness.cluster import ExistingCluster
 from harness.forced_recovery import ForcedRecoveryScenario
+from harness.live_restore import LiveRestoreScenario
+from harness.power_loss import PowerLossScenario
 from harness.scenario import FaultScenario, Scenario, run_scenario
 from record import Record
 
@@ -28,12 +30,12 @@ VARIANTS = {
     "three": {"scenario_class": FaultScenario, "member_count": 3, "spare_count": 0},
     "five": {"scenario_class": FaultScenario, "member_count": 5, "spare_count": 0},
     "forced": {"scenario_class": ForcedRecoveryScenario, "member_count": 3, "spare_count": 0},
+    "power": {"scenario_class": PowerLossScenario, "member_count": 3, "spare_count": 0},
+    "restore": {"scenario_class": LiveRestoreScenario, "member_count": 3, "spare_count": 0},
 }
-# Without --variant, partitions of 5 get only the faults that hit several members, and partitions of
-# 3 omit the slowest faults.
+# Without --variant, partitions of 5 get only the faults that hit several members.
 DEFAULT_FAULTS = {
-    "three": "^(?!lose_majority_gradually|swap_dead_member)",
-    "five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes|gradually kill",
+    "five": "node leader|lose_quorum|damage_only_copies|kill_all_nodes|gradually|swap|declare"
 }
 
 
@@ -64,7 +66,8 @@ def run_cluster(directory, record, options):
         cluster = ExistingCluster(options.binary, options.gateway_url, options.token)
         asyncio.run(run_scenario(cluster, record, options))
         return
-    with Cluster(options.binary, directory, options.member_count, options.spare_count) as cluster:
+    sizes = options.member_count, options.spare_count
+    with options.scenario_class.cluster_class(options.binary, directory, *sizes) as cluster:
         asyncio.run(run_scenario(cluster, record, options))
     record.add_expectation("crash", "(node id, exit code)", [], cluster.unexpected_exits)
 

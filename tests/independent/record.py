@@ -28,6 +28,8 @@ class Outcome(NamedTuple):
     tick: int = 0
     index: int = 0
     code: str = ""
+    # None in version 1 of the protocol.
+    generation: Optional[int] = None
 
     @property
     def is_saved(self):
@@ -46,6 +48,14 @@ class Delivery(NamedTuple):
     received_at: float
     # The result of the staleness rule; None while the age is unknown.
     local_closed_at: Optional[float]
+    # None in version 1 of the protocol.
+    generation: Optional[int]
+    # Whether the connection left standby with a request to resume at this frame.
+    ends_standby: bool
+
+    @property
+    def position(self):
+        return self.generation or 0, self.tick
 
 
 class Burst(NamedTuple):
@@ -148,6 +158,9 @@ class Record:
     commands: list = field(default_factory=list)
     outcomes: list = field(default_factory=list)
     deliveries: list = field(default_factory=list)
+    # What a forced recovery or a restore may have abandoned.
+    discarded_outcomes: list = field(default_factory=list)
+    discarded_deliveries: list = field(default_factory=list)
     bursts: list = field(default_factory=list)
     quorum_losses: list = field(default_factory=list)
     expectations: list = field(default_factory=list)

@@ -7,7 +7,7 @@ import copy
 import dataclasses
 import functools
 
-from checks import administration, backup, cluster, commands, timeline, views
+from checks import administration, backup, cluster, commands, generations, timeline, views
 from client import payloads
 from record import Experiment, LoggedCommand, QuorumLoss, Record, TokenUse
 
@@ -33,7 +33,7 @@ def get_first_saved(record):
 
 
 def get_first_frame(record):
-    return next(delivery for delivery in record.deliveries if not delivery.snapshot_reason)
+    return next(d for d in record.deliveries if not d.snapshot_reason and not d.ends_standby)
 
 
 def append_to_log(record, command):
@@ -106,6 +106,21 @@ def admit_whole_burst(record):
 
 def skip_frame(record):
     record.deliveries.remove(get_first_frame(record))
+
+
+def resume_after_another_tick(record):
+    frame = next(delivery for delivery in record.deliveries if delivery.ends_standby)
+    record.deliveries = [frame, frame._replace(tick=frame.tick + 2, ends_standby=False)]
+
+
+def reuse_generation_for_frames(record):
+    delivery = next(d for d in record.deliveries if d.generation is not None)
+    record.discarded_deliveries.append(delivery._replace(state_hash=delivery.state_hash ^ 1))
+
+
+def reuse_generation_for_outcomes(record):
+    outcome = next(o for o in record.outcomes if o.is_saved and o.generation is not None)
+    record.discarded_outcomes.append(outcome._replace(sequence=0))
 
 
 def repeat_frame(record):
@@ -306,7 +321,16 @@ MUTATIONS_BY_CHECK = {
     commands.check_refusal_codes: [limit_compliant_sender],
     commands.check_invalid_never_applied: [apply_invalid_command],
     commands.check_rate_limit_across_gateways: [admit_whole_burst],
-    views.check_tick_order: [skip_frame, repeat_frame, send_older_snapshot],
+    views.check_tick_order: [
+        skip_frame,
+        repeat_frame,
+        send_older_snapshot,
+        resume_after_another_tick,
+    ],
+    generations.check_each_generation_has_one_history: [
+        reuse_generation_for_frames,
+        reuse_generation_for_outcomes,
+    ],
     views.check_viewers_agree: [serve_different_frame],
     views.check_viewed_hash_is_logged: [serve_diverged_state],
     views.check_frames_count_logged_commands: [log_unapplied_command],

@@ -13,16 +13,18 @@ def describe_delivery(delivery):
 
 
 def check_tick_order(record):
-    previous_ticks = {}
+    previous_positions = {}
     for delivery in record.deliveries:
-        previous_tick = previous_ticks.get(delivery.viewer)
+        previous = previous_positions.get(delivery.viewer, ())
+        generation, tick = previous_positions[delivery.viewer] = delivery.position
         if delivery.snapshot_reason:
-            is_ordered = delivery.snapshot_reason <= 4 and delivery.tick >= (previous_tick or 0)
+            is_ordered = delivery.snapshot_reason <= 4 and (generation, tick) >= previous
+        elif delivery.ends_standby:
+            is_ordered = (generation, tick) > previous
         else:
-            is_ordered = delivery.tick - 1 == previous_tick
+            is_ordered = (generation, tick - 1) == previous
         if not is_ordered:
-            yield f"{describe_delivery(delivery)} follows tick={previous_tick}"
-        previous_ticks[delivery.viewer] = delivery.tick
+            yield f"{describe_delivery(delivery)} follows (generation, tick)={previous}"
 
 
 def check_viewers_agree(record):
@@ -43,12 +45,16 @@ def check_viewed_hash_is_logged(record):
             yield f"{describe_delivery(delivery)}: {delivery.state_hash} != logged {logged_hash}"
 
 
+def get_command_count(frame):
+    reader = Reader(frame.payload)
+    read_header(reader)
+    return read_results(reader)[0]
+
+
 def check_frames_count_logged_commands(record):
     for delivery in record.deliveries:
         if not delivery.snapshot_reason:
-            reader = Reader(delivery.payload)
-            read_header(reader)
-            command_count, _ = read_results(reader)
+            command_count = get_command_count(delivery)
             commands = record.histories[delivery.arena_id].commands.get(delivery.tick, [])
             if command_count != len(commands):
                 yield f"{describe_delivery(delivery)}: {command_count} != logged {len(commands)}"

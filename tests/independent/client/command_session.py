@@ -14,12 +14,15 @@ LINGER_S = 5
 
 
 class Connection:
-    def __init__(self, websocket):
+    def __init__(self, websocket, is_router):
         self.websocket = websocket
-        self.epoch = 0
+        self.epoch = self.generation = 0
         self.is_epoch_open = False
         self.retry_after_s = 0
-        self.ignored_types = ()
+        self.ignored_types = messages.VIEW_RESPONSES if is_router else ()
+        self.notice_type = messages.SESSION_GENERATION if is_router else messages.GENERATION_NOTICE
+        # Whether JoinEpoch added it to `epoch`, and the last sequence before its EpochOpened.
+        self.is_join, self.joined_sequence = False, 0
         self.has_response = asyncio.Event()
 
     async def send_message(self, message):
@@ -44,6 +47,8 @@ class CommandSession:
         self.newest_saved_sent_at = 0
         # Whether `token_revoked` is a permitted error, and whether it has arrived.
         self.may_be_revoked = self.is_revoked = False
+        # Whether `not_found` is a permitted error.
+        self.may_lack_arena = False
 
     def use_routers(self, keeps_gateways=False):
         self.urls = self.identity["router_urls"] + (self.urls if keeps_gateways else [])
@@ -64,9 +69,9 @@ class CommandSession:
 
     async def open_connection(self):
         self.url = self.urls[self.url_index % len(self.urls)]
-        connection = Connection(await messages.connect_websocket(self.url))
-        if self.url in self.identity["router_urls"]:
-            connection.ignored_types = (*messages.VIEW_RESPONSES, messages.SESSION_GENERATION)
+        is_router = self.url in self.identity["router_urls"]
+        connection = Connection(await messages.connect_websocket(self.url), is_router)
+        if is_router:
             token = self.identity["token"]
             await connection.send_message(messages.encode_subscribe(0, 0, token, self.version))
             self.record.event_counts["session on a router"] += 1
@@ -84,6 +89,7 @@ class CommandSession:
             with contextlib.suppress(*messages.TRANSPORT_ERRORS):
                 self.connection = connection = self.connection or await self.open_connection()
                 self.epoch = connection.epoch = self.epoch + 1
+                connection.is_join = False
                 connection.has_response.clear()
                 await connection.send_message(self.encode_open_epoch(self.epoch))
                 async with asyncio.timeout(RESPONSE_TIMEOUT_S):
@@ -129,7 +135,9 @@ class CommandSession:
         message_type = reader.read_u8()
         if message_type == messages.ACKNOWLEDGEMENT:
             arena_id, sequence, tick, index, _ = reader.read_varints(5)
-            self.add_outcome(sequence, "acknowledged", arena_id=arena_id, tick=tick, index=index)
+            self.add_saved_outcome(connection, sequence, "acknowledged", arena_id, tick, index)
+        elif message_type == connection.notice_type and self.version > 1:
+            connection.generation = reader.read_varint()
         elif message_type == messages.REFUSAL:
             sequence = reader.read_varint()
             self.add_outcome(sequence, "refused", code=messages.ERROR_NAMES[reader.read_u8()])
@@ -145,6 +153,8 @@ class CommandSession:
             code = messages.ERROR_NAMES[reader.read_u8()]
             if code == "token_revoked" and self.may_be_revoked:
                 self.is_revoked = True
+            elif code == "not_found" and self.may_lack_arena:
+                self.record.event_counts["session of a missing arena"] += 1
             elif code not in messages.RETRYABLE_ERRORS and connection is self.connection:
                 subject = f"session_id={self.session_id}: {reader.read_tail()!r}"
                 self.record.add_expectation("api", subject, "a retryable error", code)
@@ -152,18 +162,26 @@ class CommandSession:
             raise DecodeError(f"a session received message_type={message_type}")
 
     def handle_epoch_opened(self, connection, reader):
-        epoch, arena_id, self.participant_id, tick, saved_count = reader.read_varints(5)
-        self.newest_tick = max(self.newest_tick, tick)
+        epoch, arena_id, self.participant_id, opened_tick, saved_count = reader.read_varints(5)
+        self.newest_tick = max(self.newest_tick, opened_tick)
         for _ in range(saved_count):
             sequence, tick, index = reader.read_varints(3)
-            self.add_outcome(sequence, "saved", arena_id=arena_id, tick=tick, index=index)
-        if epoch == self.epoch and connection is self.connection:
-            self.opened_tick = tick
+            self.add_saved_outcome(connection, sequence, "saved", arena_id, tick, index)
+        if connection.is_join:
+            connection.is_epoch_open, connection.joined_sequence = True, self.sequence
+        elif epoch == self.epoch and connection is self.connection:
+            self.opened_tick = opened_tick
             for command in list(self.unresolved.values()):
                 self.unsaved.append(command)
                 self.add_outcome(command.sequence, "not_saved")
             connection.is_epoch_open = True
             connection.has_response.set()
+
+    def add_saved_outcome(self, connection, sequence, kind, arena_id, tick, index):
+        generation = connection.generation if self.version > 1 else None
+        self.add_outcome(
+            sequence, kind, arena_id=arena_id, tick=tick, index=index, generation=generation
+        )
 
     def add_outcome(self, sequence, kind, **fields):
         outcome = Outcome(self.session_id, sequence, kind, time.monotonic(), **fields)

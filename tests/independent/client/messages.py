@@ -10,8 +10,10 @@ from client.wire import encode_varint
 VERSION = 1
 PROBE, PROBE_ANSWER, CONNECTION_ERROR, GENERATION_NOTICE = range(0x01, 0x05)
 OPEN_EPOCH, SUBMIT_COMMAND, EPOCH_OPENED, ACKNOWLEDGEMENT, REFUSAL, EPOCH_ENDED = range(0x10, 0x16)
-SESSION_ERROR, SESSION_GENERATION = range(0x16, 0x18)
+SESSION_ERROR, SESSION_GENERATION, JOIN_EPOCH = range(0x16, 0x19)
 SUBSCRIBE, SNAPSHOT, FRAME, STREAM_STATUS, REDIRECT = range(0x20, 0x25)
+SUBSCRIBE_STANDBY, SET_DELIVERY = 0x27, 0x28
+EVERY_TICK, EVEN_TICKS, ODD_TICKS, STANDBY = range(1, 5)
 VIEW_RESPONSES = PROBE_ANSWER, GENERATION_NOTICE, SNAPSHOT, FRAME, STREAM_STATUS, REDIRECT
 STATE_LIVE, STATE_STALE, STATE_PAUSED = 1, 2, 3
 
@@ -46,6 +48,17 @@ def encode_submit_command(sequence, target_tick, payload):
     return bytes([SUBMIT_COMMAND]) + encode_varint(sequence) + encode_varint(target_tick) + payload
 
 
-def encode_subscribe(next_tick, view_hash, token, version=VERSION):
-    position = encode_varint(next_tick) + (struct.pack("<Q", view_hash) if next_tick else b"")
-    return bytes([SUBSCRIBE, version]) + position + token.encode()
+def encode_subscribe(
+    next_tick, view_hash, token, version=VERSION, generation=0, message_type=SUBSCRIBE
+):
+    position = encode_varint(next_tick)
+    if next_tick:
+        position += struct.pack("<Q", view_hash) + (
+            encode_varint(generation) if version > 1 else b""
+        )
+    return bytes([message_type, version]) + position + token.encode()
+
+
+def encode_set_delivery(mode, tick, view_hash, generation):
+    position = encode_varint(tick) + struct.pack("<Q", view_hash) + encode_varint(generation)
+    return bytes([SET_DELIVERY, mode]) + position

@@ -25,12 +25,15 @@ def connect_with_small_buffer(url):
 
 
 class Viewer:
-    def __init__(self, record, name, identity, router_index):
+    def __init__(self, record, name, identity, router_index, version=1):
         self.record = record
         self.name = name
         self.identity = identity
         self.router_index = router_index
-        self.url = self.newest = self.state = None
+        self.version, self.subscription_type = version, messages.SUBSCRIBE
+        self.url = self.newest = self.state = self.websocket = self.generation = None
+        # The (generation, tick) of each request of this connection to leave standby.
+        self.resume_positions = set()
         self.live_at = self.byte_count = 0
         self.is_first_delivery = self.has_wrong_hash = False
         # The highest result value so far: the id of a recent body or joint.
@@ -39,6 +42,8 @@ class Viewer:
         self.clock_sample = self.redirect_url = None
         # Whether `token_revoked` is a permitted error, and whether it has arrived.
         self.may_be_revoked = self.is_revoked = False
+        # Whether `not_found` is a permitted error.
+        self.may_lack_arena = False
 
     async def watch_arena(self):
         while True:
@@ -60,7 +65,7 @@ class Viewer:
                     websocket.transport.resume_reading()
                 await self.read_messages(websocket)
             finally:
-                self.state = None
+                self.state = self.websocket = None
                 websocket.transport.abort()
         await asyncio.sleep(0 if self.redirect_url else 0.05)
 
@@ -70,8 +75,25 @@ class Viewer:
         self.is_first_delivery, self.has_wrong_hash = True, has_wrong_hash
         self.state, self.clock_sample, self.probe_times = messages.STATE_LIVE, None, []
         token = self.identity["token"]
-        await websocket.send(messages.encode_subscribe(next_tick, view_hash, token))
+        if self.version > 1:
+            self.generation = self.newest.generation if self.newest else 0
+        self.resume_positions.clear()
+        await websocket.send(
+            messages.encode_subscribe(
+                next_tick, view_hash, token, self.version, self.generation, self.subscription_type
+            )
+        )
+        self.websocket = websocket
         await self.send_probe(websocket)
+
+    async def set_delivery(self, mode, newest):
+        """Does nothing without a connection. `newest` is the client's newest Delivery."""
+        message = messages.encode_set_delivery(
+            mode, newest.tick, newest.view_hash, newest.generation
+        )
+        if self.websocket:
+            with contextlib.suppress(*messages.TRANSPORT_ERRORS):
+                await self.websocket.send(message)
 
     async def send_probe(self, websocket):
         self.probe_times.append(time.monotonic())
@@ -99,6 +121,8 @@ class Viewer:
         if message_type == messages.PROBE_ANSWER:
             sent_at = self.probe_times[reader.read_varint() - 1]
             self.clock_sample = sent_at, reader.read_svarint()
+        elif message_type == messages.GENERATION_NOTICE and self.version > 1:
+            self.generation = reader.read_varint()
         elif message_type == messages.STREAM_STATUS:
             self.state = reader.read_u8()
             self.record.event_counts[f"stream state {self.state}"] += 1
@@ -109,6 +133,8 @@ class Viewer:
             code = messages.ERROR_NAMES[reader.read_u8()]
             if code == "token_revoked" and self.may_be_revoked:
                 self.is_revoked = True
+            elif code == "not_found" and self.may_lack_arena:
+                self.record.event_counts["view of a missing arena"] += 1
             elif code not in messages.RETRYABLE_ERRORS:
                 subject = f"viewer={self.name}: {reader.read_tail()!r}"
                 self.record.add_expectation("api", subject, "a retryable error", code)
@@ -142,7 +168,13 @@ class Viewer:
                 self.record.add_expectation("api", subject, True, bool(snapshot_reason))
         self.is_first_delivery = False
         source = self.name, self.identity["arena_id"], snapshot_reason
-        self.newest = Delivery(*source, *header, payload, now, local_closed_at)
+        ends_standby = (
+            not snapshot_reason and (self.generation, header.tick - 1) in self.resume_positions
+        )
+        self.record.event_counts["resume from standby"] += ends_standby
+        self.newest = Delivery(
+            *source, *header, payload, now, local_closed_at, self.generation, ends_standby
+        )
         self.record.deliveries.append(self.newest)
         self.byte_count += len(payload)
         is_fresh = local_closed_at is not None and now - local_closed_at < STALENESS_LIMIT_S

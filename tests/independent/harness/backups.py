@@ -40,18 +40,6 @@ class MaintenanceScenario(FaultScenario):
             (entry, must_exist) for entry, must_exist in entries.items() if must_exist is not None
         }
 
-    async def complete_command(self, *arguments):
-        """Repeats the command until it succeeds, and returns when its last run began."""
-        start_times = []
-
-        async def run_command():
-            start_times.append(time.monotonic())
-            exit_code, result = await self.cluster.run_admin_command(*arguments)
-            return exit_code and result
-
-        await self.observer.wait_until_resolved("maintenance", arguments[0], run_command)
-        return start_times[-1]
-
     async def inject_faults(self):
         self.backup_directory, self.is_last_backup_due = self.cluster.directory / "backup", False
         if not self.options.faults:
@@ -85,7 +73,7 @@ class MaintenanceScenario(FaultScenario):
     async def run_phases(self):
         await super().run_phases()
         self.observer.fault_name = "restore"
-        lost_tokens = LostTokens(self.observer, self.workload.arena_ids[1])
+        lost_tokens = LostTokens(self.stale_tokens, self.workload.arena_ids[1])
         await lost_tokens.create_tokens()
         await self.restore_backup()
         cluster, arena_ids = self.cluster, self.workload.arena_ids
@@ -104,4 +92,5 @@ class MaintenanceScenario(FaultScenario):
             {id: await cluster.run_admin_command("replay", id) for id in arena_ids},
             frozenset(token for token, is_accepted in token_states.items() if is_accepted),
         )
-        await lost_tokens.try_tokens()
+        await lost_tokens.reuse_ids()
+        await self.stale_tokens.try_tokens()

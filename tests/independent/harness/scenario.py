@@ -5,9 +5,11 @@ import re
 import time
 
 from client.history import export_history
-from harness import bad_requests, disks, experiments, irregular_senders, revocations, stale_tokens
+from harness import bad_requests, disks, experiments, irregular_senders, revocations
+from harness.cluster import Cluster
 from harness.faults import Faults
 from harness.observer import Observer
+from harness.stale_tokens import StaleTokens
 from harness.workload import SCENE_BODY_COUNT, Workload, cancel_tasks, generate_bouncing_scene
 
 ROUND_TIMEOUT_S = 1200
@@ -19,6 +21,8 @@ SLOW_EVENTS = (
     "link revocation 204",
     "subject revocation 201",
     "forked import",
+    "resume from standby",
+    "epoch continued on the second path",
 )
 
 
@@ -46,7 +50,8 @@ class Scenario:
         workload.managed_arena_id = managed_id
         await workload.start_class(busy_id, self.options.students)
         await workload.start_class(quiet_id, 2)
-        workload.start_viewer(workload.run_intermittent_viewer(busy_id))
+        for version in 1, 2:
+            workload.start_viewer(workload.run_intermittent_viewer(busy_id, version))
         workload.start_sender(workload.run_administrator())
         for uses_routers in False, True:
             workload.start_sender(
@@ -137,7 +142,23 @@ class Scenario:
 class FaultScenario(Scenario):
     """Owns the cluster, and injects each fault of `faults_class` in turn."""
 
-    faults_class = Faults
+    cluster_class, faults_class = Cluster, Faults
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.stale_tokens = StaleTokens(self.observer)
+
+    async def complete_command(self, *arguments):
+        """Repeats the command until it succeeds, and returns when its last run began."""
+        start_times = []
+
+        async def run_command():
+            start_times.append(time.monotonic())
+            exit_code, result = await self.cluster.run_admin_command(*arguments)
+            return exit_code and result
+
+        await self.observer.wait_until_resolved("maintenance", arguments[0], run_command)
+        return start_times[-1]
 
     async def recover_cluster(self):
         self.cluster.heal_faults()
@@ -156,7 +177,7 @@ class FaultScenario(Scenario):
                 await faults.find_leader()
                 await inject_fault()
                 await self.recover_cluster()
-                await stale_tokens.try_revoked_tokens(self.observer)
+                await self.stale_tokens.try_tokens()
                 await self.export_recent_history()
                 self.record.event_counts["fault"] += 1
                 self.print_progress(f"{time.monotonic() - started_at:5.1f} s  {name}")
@@ -168,6 +189,7 @@ class FaultScenario(Scenario):
         busy_id = self.workload.arena_ids[0]
         await bad_requests.send_bad_messages(self.workload, busy_id)
         await bad_requests.send_bad_requests(self.workload, busy_id)
+        await self.stale_tokens.try_tokens()
         await self.inject_faults()
         await self.stop_load()
         # The export then comes from the disks.

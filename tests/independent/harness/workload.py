@@ -10,6 +10,7 @@ import secrets
 from client import payloads
 from client.command_session import CommandSession
 from client.http_api import send_request
+from client.second_path import StandbyViewer, TwoPathSession
 from client.viewer import Viewer
 
 # Sleeping between commands keeps every sender at or below 30 per second, resends included.
@@ -54,6 +55,7 @@ class Workload:
         self.name_prefix = f"temporary-{secrets.token_hex(4)}"
         # The clients that must make progress whenever the cluster can.
         self.steady_sessions, self.steady_viewers = [], []
+        self.standby_viewers = []
 
     async def create_arena(self, name, scene):
         self.arena_ids.append(await self.api.create_arena(name, scene))
@@ -75,16 +77,16 @@ class Workload:
             self.record.expected_arenas[name] = status == 201
         return response if status == 201 else None
 
-    def create_session(self, identity):
-        self.sessions.append(CommandSession(self.record, self.task_group, identity, self.random))
+    def create_session(self, identity, session_class=CommandSession):
+        self.sessions.append(session_class(self.record, self.task_group, identity, self.random))
         return self.sessions[-1]
 
     async def join_student(self, arena_id):
         return self.create_session(await self.api.join_arena(arena_id, "student"))
 
-    async def join_viewer(self, arena_id, role, router_index=0):
+    async def join_viewer(self, arena_id, role, router_index=0, version=1):
         identity = await self.api.join_arena(arena_id, role)
-        return Viewer(self.record, f"{role}-{identity['subject']}", identity, router_index)
+        return Viewer(self.record, f"{role}-{identity['subject']}", identity, router_index, version)
 
     def start_sender(self, coroutine):
         self.sender_tasks.append(self.task_group.create_task(coroutine))
@@ -103,8 +105,23 @@ class Workload:
             session = await self.join_student(arena_id)
             if student_index % 2:
                 session.use_routers()
+            elif student_index % 4:
+                session.version = 2
             self.steady_sessions.append(session)
             self.start_sender(self.run_student(session, viewer))
+        await self.start_two_path_student(arena_id)
+
+    async def start_two_path_student(self, arena_id):
+        viewer = await self.join_viewer(arena_id, "student", self.random.randrange(2), version=2)
+        standby = StandbyViewer(viewer, self.random)
+        session = self.create_session(viewer.identity, TwoPathSession)
+        self.steady_viewers.append(viewer)
+        self.standby_viewers.append(standby)
+        self.steady_sessions.append(session)
+        self.start_viewer(viewer.watch_arena())
+        self.start_viewer(standby.watch_arena())
+        self.start_sender(self.run_student(session, viewer))
+        self.start_sender(session.maintain_second_path())
 
     def generate_force(self, body_id=payloads.OWN_ROVER):
         x, y = self.random.uniform(-80, 80), self.random.uniform(-80, 80)
@@ -142,9 +159,9 @@ class Workload:
             else:
                 await session.submit_command(self.generate_payload(viewer))
 
-    async def run_intermittent_viewer(self, arena_id):
+    async def run_intermittent_viewer(self, arena_id, version):
         """Resumes after absences within and beyond the router's ring, or with a wrong hash."""
-        viewer = await self.join_viewer(arena_id, "spectator")
+        viewer = await self.join_viewer(arena_id, "spectator", version=version)
         for absence_s in itertools.cycle((0, 0.2, 0, 2, 0.5, 7)):
             with contextlib.suppress(asyncio.TimeoutError):
                 async with asyncio.timeout(1):
