@@ -435,8 +435,11 @@ void FaultInjector::impair_client_paths() {
   const bool is_outbound = random_.draw_below(2) == 0;
   const bool is_blocked = random_.draw_below(2) == 0;
   for (Participant& participant : participants_) {
-    const std::string source = is_outbound ? router_host : participant.get_machine().get_host();
-    const std::string target = is_outbound ? participant.get_machine().get_host() : router_host;
+    const std::string host = participant.uses_gateways() && random_.draw_below(2) == 0
+                                 ? draw_node(NodeRole::kGateway).machine->get_host()
+                                 : router_host;
+    const std::string source = is_outbound ? host : participant.get_machine().get_host();
+    const std::string target = is_outbound ? participant.get_machine().get_host() : host;
     spdlog::info("FAULT {} {} -> {}", is_blocked ? "block" : "delay", source, target);
     simulation_.get_network().set_blocked(source, target, is_blocked);
     simulation_.get_network().set_delay(source, target, random_.draw_duration(30ms, 400ms));

@@ -25,7 +25,18 @@ void Participant::start() {
   if (client_options.commands) {
     client_options.commands->checkpoint = checkpoint_;
   }
-  auto& host = machine_.emplace<ClientHost>(machine_.start_process());
+  Environment& environment = machine_.start_process();
+  if (options_.uses_gateways) {
+    gateway_client_ = &machine_.emplace<GatewayClient>(
+        environment,
+        client::SessionOptions{.urls = options_.join.gateway_urls,
+                               .token = options_.join.token,
+                               .seed = simulation_.get_random().draw()},
+        std::exchange(client_options.commands, std::nullopt).value(),
+        static_cast<client::CommandObserver&>(*this));
+    result_matcher_.emplace();
+  }
+  auto& host = machine_.emplace<ClientHost>(environment);
   client_ = &machine_.emplace<NativeClient>(host, std::move(client_options),
                                             static_cast<client::ArenaObserver&>(*this));
 }
@@ -34,7 +45,7 @@ void Participant::stop() {
   if (client_ == nullptr) {
     return;
   }
-  if (const client::CommandSession* session = client_->get_command_session()) {
+  if (const client::CommandSession* session = get_command_session()) {
     checkpoint_ = session->save_checkpoint();
   }
   // A command that is not in the checkpoint is known not to be saved, and ends with its client.
@@ -51,6 +62,12 @@ void Participant::stop() {
   }
   machine_.kill_process();
   client_ = nullptr;
+  gateway_client_ = nullptr;
+}
+
+const client::CommandSession* Participant::get_command_session() const {
+  return options_.uses_gateways ? gateway_client_->get_command_session()
+                                : client_->get_command_session();
 }
 
 void Participant::open_sessions(int session_count) {
@@ -60,7 +77,7 @@ void Participant::open_sessions(int session_count) {
 }
 
 void Participant::switch_session() {
-  const bool is_resolved = client_->get_command_session()->get_unresolved_count() == 0;
+  const bool is_resolved = get_command_session()->get_unresolved_count() == 0;
   if (new_session_count_ > 0 && has_sent_command_) {
     --new_session_count_;
     stop();
@@ -97,8 +114,7 @@ void Participant::advance() {
   }
   if (new_session_count_ > 0 || !inactive_sessions_.empty()) {
     switch_session();
-  } else if (is_sending_ && client_->get_command_session() != nullptr &&
-             now >= next_command_time_) {
+  } else if (is_sending_ && get_command_session() != nullptr && now >= next_command_time_) {
     const Duration interval(static_cast<int64_t>(1e9 / options_.commands_per_s));
     next_command_time_ = std::max(next_command_time_, now - interval) + interval;
     send_command();
@@ -112,11 +128,13 @@ void Participant::send_command() {
       header && random.draw_below(10) == 0) {
     target_tick = {header->tick.value + 1 + random.draw_below(limits::kScheduleAheadTicksMax)};
   }
-  record_.commands.push_back({.session_id = client_->get_command_session()->get_session_id(),
+  record_.commands.push_back({.session_id = get_command_session()->get_session_id(),
                               .payload = draw_payload(),
                               .target_tick = target_tick,
                               .is_within_rate_limit = options_.is_within_rate_limit});
-  const auto id = client_->submit_command(record_.commands.back().payload, target_tick);
+  const Bytes& payload = record_.commands.back().payload;
+  const auto id = options_.uses_gateways ? gateway_client_->submit_command(payload, target_tick)
+                                         : client_->submit_command(payload, target_tick);
   if (id) {
     command_indexes_[{record_.commands.back().session_id, *id}] = record_.commands.size() - 1;
   } else {
@@ -160,21 +178,21 @@ std::optional<std::string> Participant::find_progress_obstacle(Instant start_tim
     return fmt::format("the view of {} is {}", options_.name,
                        get_status_name(client_->get_view_status()));
   }
-  if (client_->get_command_session() != nullptr && newest_acknowledged_send_time_ < start_time) {
+  if (get_command_session() != nullptr && newest_acknowledged_send_time_ < start_time) {
     return fmt::format("{} got no acknowledgement", options_.name);
   }
   return std::nullopt;
 }
 
 bool Participant::has_unresolved_commands() const {
-  const client::CommandSession* session = client_->get_command_session();
+  const client::CommandSession* session = get_command_session();
   return session != nullptr && (session->get_unresolved_count() > 0 || new_session_count_ > 0 ||
                                 !inactive_sessions_.empty());
 }
 
 CommandRecord& Participant::get_command_record(client::CommandId id) {
   // submit_command() reports the first copy before it returns the id.
-  const std::pair key(client_->get_command_session()->get_session_id(), id);
+  const std::pair key(get_command_session()->get_session_id(), id);
   return record_
       .commands[command_indexes_.try_emplace(key, record_.commands.size() - 1).first->second];
 }
@@ -195,6 +213,10 @@ void Participant::on_command_acknowledged(client::CommandId id,
   if (command.target_tick == Tick{}) {
     record_.commit_times.try_emplace(acknowledgement.command.tick, simulation_.get_time());
   }
+  if (result_matcher_) {
+    report_applied_commands(result_matcher_->add_acknowledgement(
+        id, acknowledgement.command, get_command_session()->get_generation()));
+  }
 }
 
 void Participant::on_command_refused(client::CommandId id, const Error& error) {
@@ -210,6 +232,12 @@ void Participant::on_command_applied(const client::AppliedCommand& command) {
   }
 }
 
+void Participant::report_applied_commands(const std::vector<client::AppliedCommand>& commands) {
+  for (const client::AppliedCommand& command : commands) {
+    on_command_applied(command);
+  }
+}
+
 void Participant::on_view_update(const client::ViewUpdate& update) {
   get_viewer_record().updates.push_back({simulation_.get_time(), update.header,
                                          update.snapshot_reason.has_value(),
@@ -219,6 +247,10 @@ void Participant::on_view_update(const client::ViewUpdate& update) {
         view::parse_frame_commands(update.payload).value().command_count;
   }
   record_.commit_times.try_emplace(update.header.tick, simulation_.get_time());
+  if (result_matcher_) {
+    report_applied_commands(
+        result_matcher_->add_update(update, get_command_session()->get_unresolved_count() > 0));
+  }
 }
 
 void Participant::on_view_error(const Error& error) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/native/native_client.hpp"
+#include "dst/gateway_client.hpp"
 #include "dst/record.hpp"
 #include "support/simulation.hpp"
 
@@ -16,6 +17,8 @@ struct ParticipantOptions {
   double commands_per_s = 10;
   /// False if the clients of this identity together exceed the rate limit.
   bool is_within_rate_limit = true;
+  /// True if the commands go to gateways instead of the view's routers.
+  bool uses_gateways = false;
 };
 
 /// A production client on its own machine, which sends random commands and records what it sees.
@@ -41,6 +44,7 @@ class Participant final : private client::ArenaObserver {
   [[nodiscard]] bool has_unresolved_commands() const;
   [[nodiscard]] SimulatedMachine& get_machine() { return machine_; }
   [[nodiscard]] ArenaId get_arena_id() const { return record_.arena_id; }
+  [[nodiscard]] bool uses_gateways() const { return options_.uses_gateways; }
 
  private:
   void on_command_sent(client::CommandId id, uint64_t sequence) override;
@@ -51,6 +55,9 @@ class Participant final : private client::ArenaObserver {
   void on_view_update(const client::ViewUpdate& update) override;
   void on_view_error(const Error& error) override;
 
+  /// Returns null for a spectator.
+  [[nodiscard]] const client::CommandSession* get_command_session() const;
+  void report_applied_commands(const std::vector<client::AppliedCommand>& commands);
   /// Takes the next step of open_sessions().
   void switch_session();
   void send_command();
@@ -64,6 +71,9 @@ class Participant final : private client::ArenaObserver {
   SimulatedMachine& machine_;
   /// Null while stopped.
   NativeClient* client_ = nullptr;
+  /// With `uses_gateways`, these two replace the command session of `client_`.
+  GatewayClient* gateway_client_ = nullptr;
+  std::optional<client::ResultMatcher> result_matcher_;
   std::optional<client::SessionCheckpoint> checkpoint_;
   /// Sessions with unresolved commands that open_sessions() has yet to resume.
   std::vector<client::SessionCheckpoint> inactive_sessions_;

@@ -14,6 +14,7 @@
 #include "dst/fault_injector.hpp"
 #include "dst/forced_recovery.hpp"
 #include "dst/identity_schedules.hpp"
+#include "dst/stale_map_schedule.hpp"
 #include "dst/teacher.hpp"
 
 namespace tickarena::dst {
@@ -44,6 +45,7 @@ constexpr auto kSchedules = std::to_array<Schedule>({
     {"foreign_disk", start_on_foreign_disk, ScheduleKind::kAvailability, 3},
     {"former_members", erase_former_members, ScheduleKind::kAvailability, 1},
     {"failed_addition", add_failing_sequencer, ScheduleKind::kAvailability, 2},
+    {"stale_map", serve_with_stale_maps, ScheduleKind::kAvailability, 3},
 });
 
 /// Returns null for a run with only random faults.
@@ -62,6 +64,7 @@ class Scenario {
  public:
   Scenario(uint64_t seed, const Schedule* schedule)
       : schedule_(schedule),
+        has_gateway_students_(mix_bits(mix_bits(~seed)) % 3 == 0),
         harness_(seed, schedule != nullptr && schedule->needs_small_segments) {}
 
   ScenarioResult run(std::function<void()> on_time_advanced) {
@@ -112,12 +115,15 @@ class Scenario {
       const std::array rates = {10.0, draw_choice(random_, {2.0, 10.0, 30.0, 30.0, 90.0})};
       // Two clients of one identity share its rate limit and its table of sessions.
       const bool shares_identity = random_.draw_below(5) == 0;
+      const size_t gateway_student_index =
+          has_gateway_students_ ? random_.draw_below(rates.size()) : rates.size();
       for (size_t index = 0; index < rates.size(); ++index) {
         const double identity_rate = shares_identity ? rates[0] + rates[1] : rates[index];
         if (!add_participant(
                 arena, Role::kStudent, fmt::format("student-{}", shares_identity ? 0 : index),
                 {.commands_per_s = rates[index],
-                 .is_within_rate_limit = identity_rate <= limits::kCommandsPerSecondMax})) {
+                 .is_within_rate_limit = identity_rate <= limits::kCommandsPerSecondMax,
+                 .uses_gateways = index == gateway_student_index})) {
           return false;
         }
       }
@@ -264,6 +270,8 @@ class Scenario {
   }
 
   const Schedule* schedule_;
+  /// True if one student of each arena sends commands through the gateways.
+  bool has_gateway_students_;
   Harness harness_;
   Random& random_ = harness_.random;
   AdminClient admin_{harness_, "admin"};
