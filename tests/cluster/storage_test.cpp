@@ -451,38 +451,66 @@ TEST(Storage, ExperimentAcrossEngineUpgradeIsExportedImportedAndForked) {
   }
 }
 
+/// Restarts all nodes, the first `disk_count` sequencers on empty disks.
+void lose_disks(LocalCluster& nodes, size_t disk_count) {
+  std::vector<NodeId> node_ids = nodes.get_node_ids(NodeRole::kSequencer);
+  node_ids.resize(disk_count);
+  for (const NodeId node_id : node_ids) {
+    nodes.kill_node(node_id);
+    fs::remove_all(nodes.get_node(node_id).config.data_directory);
+  }
+  for (const LocalNode& node : nodes.get_nodes()) {
+    get_value(nodes.restart_node(node.config.node_id));
+  }
+}
+
+TEST(Storage, DataOfEveryReleaseSurvivesADiskLossAsSoonAsItIsServed) {
+  for (const fs::path& release : fs::directory_iterator(RELEASE_DIRECTORY)) {
+    const StorageCluster cluster({}, release / "data.tar.xz");
+    lose_disks(*cluster.nodes, 1);
+    get_value(cluster.nodes->wait_until_ready(kTestTimeout));
+    EXPECT_EQ(cluster.replay_experiments(), Json::parse(read_file(release / "replays.json")));
+  }
+}
+
 /// Release 0.1.0 wrote this data with replication_factor = 5. Sequencers 5, 4 and 3 were killed in
-/// turn, which left two voters, and the experiment was saved afterwards.
-TEST(Storage, VotersThatTheFirstReleaseDemotedAreRestored) {
+/// turn, which left two voters, and the experiment was saved afterwards. Its controller has the
+/// voters 1 to 3.
+class DemotedVoters : public testing::Test {
+ protected:
+  void expect_experiments_to_replay() const {
+    get_value(cluster.nodes->wait_until_ready(kTestTimeout));
+    EXPECT_EQ(cluster.replay_experiments(),
+              Json::parse(read_file(release / "demoted-replays.json")));
+  }
+
   const fs::path release = fs::path(RELEASE_DIRECTORY) / "0.1.0";
-  const Json expected_replays = Json::parse(read_file(release / "demoted-replays.json"));
-  StorageCluster cluster(
+  const StorageCluster cluster{
       {.sequencer_count = 5,
        .customize_config = [](NodeConfig& config) { config.cluster.replication_factor = 5; }},
-      release / "demoted.tar.xz");
+      release / "demoted.tar.xz"};
   const std::vector<NodeId> node_ids = cluster.nodes->get_node_ids(NodeRole::kSequencer);
+};
+
+TEST_F(DemotedVoters, ClusterSurvivesTwoLostDisksAsSoonAsWaitSucceeds) {
   for (const Json& member : run_json_command(
            {"log", "status", "--config", cluster.nodes->get_node(node_ids[0]).config_file})) {
     EXPECT_TRUE(member.at("voter_ids").size() == 5 || member.at("partition_id") == 0) << member;
   }
-  wait_until("the growth of the controller from three voters to five", [&] {
-    const Json controller = run_json_command({"log", "status", "--config",
-                                              cluster.nodes->get_node(node_ids[4]).config_file})
-                                .at(0);
-    return controller.at("voter_ids").size() == 5 && controller.at("last_index") > 0 &&
-           controller.at("commit_index") == controller.at("last_index");
-  });
   EXPECT_EQ(cluster.get_failure({"wait"}), "");
+  lose_disks(*cluster.nodes, 2);
+  expect_experiments_to_replay();
+}
 
-  for (const NodeId node_id : {node_ids[0], node_ids[1]}) {
-    cluster.nodes->kill_node(node_id);
-    fs::remove_all(cluster.nodes->get_node(node_id).config.data_directory);
-  }
-  for (const LocalNode& node : cluster.nodes->get_nodes()) {
-    get_value(cluster.nodes->restart_node(node.config.node_id));
-  }
-  get_value(cluster.nodes->wait_until_ready(kTestTimeout));
-  EXPECT_EQ(cluster.replay_experiments(), expected_replays);
+TEST_F(DemotedVoters, ArenasSurviveTwoLostDisksAsSoonAsTheyAreServed) {
+  lose_disks(*cluster.nodes, 2);
+  // Unless the controller had grown, it has lost its majority. No other partition is forced.
+  wait_until("a leader of the controller", [&] {
+    run_command({"log", "force-recovery", "--partition", "0", "--accept-data-loss", "--config",
+                 cluster.nodes->get_node(node_ids[2]).config_file});
+    return cluster.get_failure({"arena", "list"}).empty();
+  });
+  expect_experiments_to_replay();
 }
 
 }  // namespace
