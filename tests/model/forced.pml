@@ -10,7 +10,8 @@
  *   - An entry that was committed before the request survives if no log was lost or quarantined,
  *     or if a responder still had it.
  *
- * Not modelled: spare nodes, and the wait for further responders, which only removes behaviours.
+ * Not modelled: spare nodes, the discarding of uncommitted entries that a later term superseded, and
+ * the wait for further responders, which only removes behaviours.
  *
  * `run` sets these bounds, and at most one macro that removes a safeguard:
  *   MEMBER_COUNT            at most 5; node 0 leads at the start

@@ -42,8 +42,6 @@ class Viewer:
         self.clock_sample = self.redirect_url = None
         # Whether `token_revoked` is a permitted error, and whether it has arrived.
         self.may_be_revoked = self.is_revoked = False
-        # Whether `not_found` is a permitted error.
-        self.may_lack_arena = False
 
     async def watch_arena(self):
         while True:
@@ -133,8 +131,6 @@ class Viewer:
             code = messages.ERROR_NAMES[reader.read_u8()]
             if code == "token_revoked" and self.may_be_revoked:
                 self.is_revoked = True
-            elif code == "not_found" and self.may_lack_arena:
-                self.record.event_counts["view of a missing arena"] += 1
             elif code not in messages.RETRYABLE_ERRORS:
                 subject = f"viewer={self.name}: {reader.read_tail()!r}"
                 self.record.add_expectation("api", subject, "a retryable error", code)

@@ -23,9 +23,10 @@ class LiveRestoreScenario(RollbackScenario):
         await self.recover_cluster()
         await asyncio.sleep(workload.random.uniform(0, 2))
 
-        clients = workload.steady_sessions + workload.steady_viewers + workload.standby_viewers
-        for client in clients:
-            client.may_lack_arena = True
+        # These subscribe as new viewers. Every client that resumes must be told to retry.
+        sessions = [s for s in workload.steady_sessions if s.url in s.identity["router_urls"]]
+        for session in sessions:
+            session.may_lack_arena = True
         cluster.kill_nodes(cluster.sequencers)
         for node_id in cluster.sequencers:
             disks.wipe_disk(cluster, node_id, workload.random)
@@ -39,8 +40,8 @@ class LiveRestoreScenario(RollbackScenario):
         self.discard_events(backup_started_at, restore_started_at)
         await lost_tokens.reuse_ids()
         await self.finish_round()
-        for client in clients:
-            client.may_lack_arena = False
+        for session in sessions:
+            session.may_lack_arena = False
 
     async def inject_faults(self):
         for index in range(2 * self.options.rounds):

@@ -42,6 +42,11 @@ class RollbackScenario(FaultScenario):
             await self.workload.start_class(arena_id, student_count=3)
         await self.observer.wait_for_progress()
 
+        async def find_unused_standbys():
+            return [viewer.name for viewer in self.workload.standby_viewers if not viewer.newest]
+
+        await self.observer.wait_until_resolved("progress", "standby ticks", find_unused_standbys)
+
     async def revoke_token(self, kind):
         revocation = None
         while not (revocation and revocation.is_confirmed):
