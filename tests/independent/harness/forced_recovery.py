@@ -3,7 +3,6 @@
 import asyncio
 import time
 
-from harness import disks
 from harness.rollback import RollbackScenario
 from harness.stale_tokens import LostTokens
 
@@ -37,10 +36,9 @@ class ForcedRecoveryScenario(RollbackScenario):
 
         async with observer.expect_pause():
             await observer.wait_until_resolved("progress", "forced recovery", find_refusal)
-        for node_id in lost_ids:
-            disks.wipe_disk(cluster, node_id, self.workload.random)
+        self.lose_disks(lost_ids)
         forced_at = time.monotonic()
-        await self.recover_cluster()
+        await self.enter_new_generation()
         self.discard_events(replicated_at, forced_at)
 
     async def inject_faults(self):

@@ -4,7 +4,6 @@ import asyncio
 import time
 
 from checks import commands
-from harness import disks
 from harness.rollback import RollbackScenario
 from harness.stale_tokens import LostTokens
 
@@ -28,15 +27,14 @@ class LiveRestoreScenario(RollbackScenario):
         for session in sessions:
             session.may_lack_arena = True
         cluster.kill_nodes(cluster.sequencers)
-        for node_id in cluster.sequencers:
-            disks.wipe_disk(cluster, node_id, workload.random)
+        self.lose_disks(cluster.sequencers)
         with self.observer.record_quorum_loss():
             cluster.heal_faults()
             await self.observer.wait_for_repair()
             await asyncio.sleep(workload.random.uniform(0, 1))
         restore_started_at = time.monotonic()
         await self.complete_command("restore", directory)
-        await self.recover_cluster()
+        await self.enter_new_generation()
         self.discard_events(backup_started_at, restore_started_at)
         await lost_tokens.reuse_ids()
         await self.finish_round()
