@@ -74,6 +74,22 @@ size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node
          load.replica_count() + load.viewer_count() + load.session_count();
 }
 
+Result<void> check_role_counts(const pb::ClusterMap& map) {
+  const auto count_live_nodes = [&](pb::NodeRole role) {
+    return std::ranges::count_if(map.nodes(), [&](const pb::NodeEntry& node) {
+      return node.is_alive() && node.description().role() == role;
+    });
+  };
+  const auto simulator_count = count_live_nodes(pb::NODE_ROLE_SIMULATOR);
+  const auto router_count = count_live_nodes(pb::NODE_ROLE_ROUTER);
+  if (simulator_count < 2 || router_count < 1) {
+    return make_error(ErrorCode::kUnavailable,
+                      "simulator_count={} and router_count={} are alive; the minimums are 2 and 1",
+                      simulator_count, router_count);
+  }
+  return {};
+}
+
 std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map) {
   std::vector<std::string> problems;
   if (map.partitions().empty()) {
@@ -133,6 +149,11 @@ std::vector<std::string> find_cluster_problems(const ClusterClient& cluster) {
     problems.push_back(
         fmt::format("partitions {} have no leader; their unreachable members are [{}]",
                     fmt::join(partition_ids, ","), fmt::join(missing_ids, ", ")));
+  }
+  // The map lacks the nodes that never started, and those that have been down for long.
+  if (const Result<void> counts = check_role_counts(cluster.get_map());
+      !counts && cluster.find_leader(kControllerPartitionId)) {
+    problems.push_back(counts.error().message);
   }
   return problems;
 }

@@ -17,11 +17,15 @@ namespace tickarena {
 /// move off `node`. A controller host keeps its member of the controller's partition.
 [[nodiscard]] size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node);
 
+/// Fails if too few simulators or routers are alive to serve an arena.
+Result<void> check_role_counts(const pb::ClusterMap& map);
+
 /// Returns what keeps the cluster from full redundancy. While the list is empty, any one node can
 /// stop without pausing an arena. A node that is drained and empty is ignored.
 [[nodiscard]] std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map);
-/// Also reports the partitions of which this node reaches no leader. While the controller is one of
-/// them, the node states in the map are out of date and ignored.
+/// Also reports a failure of check_role_counts(), and the partitions of which this node reaches no
+/// leader. While the controller is one of them, the node states in the map are out of date and
+/// ignored.
 [[nodiscard]] std::vector<std::string> find_cluster_problems(const ClusterClient& cluster);
 
 }  // namespace tickarena

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 
 #include "app/cli/table.hpp"
 #include "base/ids.hpp"
@@ -15,6 +17,10 @@ namespace {
 using Problems = std::vector<std::string>;
 
 using limits::kReplicaCount;
+
+/// A live arena counts as paused after this long without a committed tick.
+constexpr std::chrono::seconds kTickTimeout{2};
+constexpr std::chrono::milliseconds kTickPollInterval{100};
 
 /// Returns null if no element of `rows` has `value` under `key`.
 Json find_row(const Json& rows, const char* key, const Json& value) {
@@ -104,6 +110,35 @@ std::string describe_arena_state(const Json& arena) {
   }
   return state == "suspended" ? "ticks are stopped, because they repeatedly crashed simulators"
                               : "";
+}
+
+/// Returns the leader's description. The leader also reports "live" while its log refuses or fails
+/// to commit ticks, so that state becomes "paused" unless a tick follows.
+Result<Json> fetch_arena(ApiClient& client, uint64_t arena_id) {
+  const std::string path = fmt::format("/v1/arenas/{}", arena_id);
+  auto arena = request_json(client, "GET", path);
+  TICKARENA_RETURN_IF_ERROR(arena);
+  const Json first_tick = arena->at("tick");
+  for (int poll_count = 0; arena && arena->at("state") == "live" && arena->at("tick") == first_tick;
+       ++poll_count) {
+    if (poll_count * kTickPollInterval >= kTickTimeout) {
+      arena->at("state") = "paused";
+      break;
+    }
+    std::this_thread::sleep_for(kTickPollInterval);
+    arena = request_json(client, "GET", path);
+  }
+  return arena;
+}
+
+void add_member_problems(const Json& partition, const Json& nodes, Problems& problems) {
+  for (const Json& node_id : partition.at("member_node_ids")) {
+    if (const Json node = find_row(nodes, "id", node_id);
+        has_flag(node, "is_alive") && has_flag(node, "is_degraded")) {
+      problems.push_back(
+          fmt::format("sequencer {}: {}", node_id.dump(), format_value(node.at("problem"))));
+    }
+  }
 }
 
 /// Adds what the arena's leader knows to `status`.
@@ -208,8 +243,13 @@ Result<void> show_arena_status(ApiClient& client, uint64_t arena_id, bool prints
     problems.push_back(fmt::format("partition {} has {}", partition_id, problem));
   }
   if (!partition.at("leader_node_id").is_null()) {
-    const auto arena = request_json(client, "GET", fmt::format("/v1/arenas/{}", arena_id));
+    const auto arena = fetch_arena(client, arena_id);
     TICKARENA_RETURN_IF_ERROR(arena);
+    if (arena->at("state") == "paused") {
+      problems.push_back(fmt::format("partition {} has committed no tick for {} s", partition_id,
+                                     kTickTimeout.count()));
+      add_member_problems(partition, cluster->at("nodes"), problems);
+    }
     add_leader_view(*arena, cluster->at("nodes"), status, problems);
   }
   add_router_view(cluster->at("nodes"), arena_id, status, problems);

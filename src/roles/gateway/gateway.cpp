@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_health.hpp"
 #include "net/http_server.hpp"
 #include "openapi_text.hpp"
 #include "roles/gateway/api/http_api.hpp"
@@ -79,19 +80,7 @@ Result<void> check_readiness(const ClusterClient& cluster) {
   if (!cluster.find_leader(kControllerPartitionId)) {
     return make_error(ErrorCode::kNoQuorum, "{}", cluster.describe_controller_outage());
   }
-  const auto count_live_nodes = [&](pb::NodeRole role) {
-    return std::ranges::count_if(map.nodes(), [&](const pb::NodeEntry& node) {
-      return node.is_alive() && node.description().role() == role;
-    });
-  };
-  const auto simulator_count = count_live_nodes(pb::NODE_ROLE_SIMULATOR);
-  const auto router_count = count_live_nodes(pb::NODE_ROLE_ROUTER);
-  if (simulator_count < 2 || router_count < 1) {
-    return make_error(ErrorCode::kUnavailable,
-                      "simulator_count={} and router_count={} are alive; the minimums are 2 and 1",
-                      simulator_count, router_count);
-  }
-  return {};
+  return check_role_counts(map);
 }
 
 }  // namespace

@@ -1,0 +1,53 @@
+"""`status ID` and `wait` fail on a cluster that has leaders but cannot run arenas."""
+
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from fixture import BINARY, wait_until
+from harness.cluster import Cluster
+
+
+class HealthCommandsTest(unittest.IsolatedAsyncioTestCase):
+    def setUp(self):
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/var/tmp")))
+        self.cluster = self.enterContext(Cluster(BINARY, directory, 3))
+
+    async def wait_for_output(self, arguments, expected_exit_code, *expected_texts):
+        async def has_expected_output():
+            exit_code, output = await self.cluster.run_admin_command(*arguments)
+            has_texts = all(text in str(output) for text in expected_texts)
+            return exit_code == expected_exit_code and has_texts
+
+        await wait_until(has_expected_output)
+
+    async def test_wait_needs_two_simulators_and_a_router(self):
+        cluster, arguments = self.cluster, ("wait", "--timeout-s", 3)
+        cluster.start_nodes(cluster.sequencers + cluster.gateways)
+        await self.wait_for_output(arguments, 1, "simulator_count=0 and router_count=0")
+        cluster.start_nodes(cluster.simulators)
+        await self.wait_for_output(arguments, 1, "simulator_count=3 and router_count=0")
+        cluster.start_nodes(cluster.routers)
+        await self.wait_for_output(arguments, 0)
+
+    async def test_status_of_an_arena_fails_while_full_disks_hold_its_ticks(self):
+        cluster = self.cluster
+        directories = list(map(cluster.get_data_directory, cluster.sequencers))
+        for directory in directories:
+            directory.mkdir()
+            subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", directory])
+            self.addCleanup(subprocess.check_call, ["umount", "--lazy", directory])
+        cluster.start_nodes(cluster.node_ids)
+        await self.wait_for_output(["wait", "--timeout-s", 3], 0)
+        arena = await cluster.api.fetch_json("POST", "/v1/arenas", {"name": "a", "scene": {}})
+        await self.wait_for_output(["arena", "keep-running", arena["id"]], 0)
+        arguments = "status", arena["id"]
+        await self.wait_for_output(arguments, 0, "'state': 'live'")
+        for directory in directories:
+            command = ["dd", "if=/dev/zero", f"of={directory}/filler", "bs=1M"]
+            subprocess.run(command, capture_output=True)
+        await self.wait_for_output(arguments, 1, "'state': 'paused'", "the disk is full")
+        for directory in directories:
+            (directory / "filler").unlink()
+        await self.wait_for_output(arguments, 0, "'state': 'live'")
