@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 
 #include "base/ids.hpp"
 
@@ -17,6 +18,9 @@ using ClusterHistoryId = StrongId<struct ClusterHistoryTag, uint64_t>;
 inline constexpr ClusterHistoryId kNoHistory{0};
 /// Of a sequencer with logs of format version 1, which name no history.
 inline constexpr ClusterHistoryId kUnidentifiedHistory{1};
+/// Of a sequencer that knows that its unidentified logs are not the cluster's. Never drawn or
+/// stored, so that the directory remains usable in its own cluster.
+inline constexpr ClusterHistoryId kRejectedHistory{4};
 
 [[nodiscard]] constexpr bool is_identified(ClusterHistoryId history_id) {
   return history_id > kUnidentifiedHistory;
@@ -39,6 +43,10 @@ class HistoryStore {
   /// A peer belongs to `history_id`; a compatible directory adopts it. `is_current` means that a
   /// quorum of the controller has confirmed it.
   virtual void observe_history(ClusterHistoryId history_id, bool is_current) = 0;
+  /// The controller has `history_id`. Only `node_ids`, its sequencers when it drew that id, can
+  /// have unidentified logs of it. An empty list excludes no node. Precedes observe_history().
+  virtual void set_upgraded_nodes(ClusterHistoryId /*history_id*/,
+                                  std::span<const uint32_t> /*node_ids*/) {}
 };
 
 }  // namespace tickarena

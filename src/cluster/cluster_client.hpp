@@ -139,6 +139,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Returns false if `message` is of another history than this node, which it may change.
   bool admit_message(NodeId node_id, const pb::ClusterMessage& message);
   void leave_history();
+  /// For a peer whose announcements were admitted before its history was known to differ.
+  void discard_announcements(NodeId node_id);
   void send_message(NodeId node_id, pb::ClusterMessage message);
   void broadcast(pb::ClusterMessage message);
   void send_confirmation_query(bool collects_reports, NodeRequestCallback callback);

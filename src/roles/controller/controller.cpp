@@ -96,6 +96,7 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   deleted_key_fingerprints_.clear();
   partitions_.clear();
   history_id_ = kNoHistory;
+  upgraded_node_ids_.clear();
 }
 
 Result<void> Controller::check_entry(ByteView payload) const {
@@ -147,6 +148,10 @@ void Controller::on_leadership_lost() {
 void Controller::save_snapshot(SnapshotCallback callback) {
   pb::ControllerUpdate snapshot;
   snapshot.set_format_version(kFormatVersion);
+  if (!upgraded_node_ids_.empty()) {
+    snapshot.set_cluster_history_id(history_id_.value);
+    snapshot.mutable_upgraded_node_ids()->Add(upgraded_node_ids_.begin(), upgraded_node_ids_.end());
+  }
   for (const auto& [node_id, description] : nodes_) {
     *snapshot.add_nodes() = description;
   }
@@ -183,6 +188,8 @@ Result<void> Controller::apply_update(ByteView bytes) {
   }
   if (update.cluster_history_id() != 0) {
     history_id_ = {update.cluster_history_id()};
+    upgraded_node_ids_.assign(update.upgraded_node_ids().begin(), update.upgraded_node_ids().end());
+    log_host_.set_upgraded_nodes(history_id_, upgraded_node_ids_);
     log_host_.observe_history(history_id_, /*is_current=*/false);
   }
   for (const pb::NodeDescription& description : update.nodes()) {
@@ -373,9 +380,7 @@ Instant Controller::poll() {
     leadership_->next_update_time = now + scale_with_cluster(kUpdateInterval, nodes_.size());
     if (history_id_ == kNoHistory) {
       if (!leadership_->has_unapplied_proposal) {
-        pb::ControllerUpdate update;
-        update.set_cluster_history_id(log_host_.choose_history_id().value);
-        propose_update(update);
+        propose_history();
       }
       return leadership_->next_update_time;
     }
@@ -398,6 +403,27 @@ Instant Controller::poll() {
     }
   }
   return leadership_->next_update_time;
+}
+
+void Controller::propose_history() {
+  pb::ControllerUpdate update;
+  const ClusterHistoryId history_id = log_host_.choose_history_id();
+  update.set_cluster_history_id(history_id.value);
+  // A controller without partitions may have lost its log, and with it the list of sequencers.
+  if (are_histories_compatible(history_id, kUnidentifiedHistory) &&
+      !is_identified(log_host_.get_history_id()) && !partitions_.empty()) {
+    std::set<uint32_t> node_ids;
+    for (const ControllerAddress& controller : cluster_.get_controllers()) {
+      node_ids.insert(controller.node_id.value);
+    }
+    for (const auto& [node_id, description] : nodes_) {
+      if (description.role() == pb::NODE_ROLE_SEQUENCER) {
+        node_ids.insert(node_id.value);
+      }
+    }
+    update.mutable_upgraded_node_ids()->Add(node_ids.begin(), node_ids.end());
+  }
+  propose_update(update);
 }
 
 void Controller::propose_changes(Instant now) {
@@ -530,6 +556,7 @@ pb::ClusterMap Controller::make_map() const {
   pb::ClusterMap map;
   map.set_term(leadership_->term.value);
   map.set_cluster_history_id(history_id_.value);
+  map.mutable_upgraded_node_ids()->Add(upgraded_node_ids_.begin(), upgraded_node_ids_.end());
   map.set_sequence(leadership_->map_sequence);
   map.set_requests_reports(!leadership_->report_queries.empty() &&
                            leadership_->report_queries.back().map_sequence == map.sequence());

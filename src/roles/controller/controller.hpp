@@ -106,6 +106,7 @@ class Controller final : private StateMachineProvider,
   void send_response(const QueuedRequest& queued, const Result<void>& result);
   void schedule_update();
   void propose_changes(Instant now);
+  void propose_history();
   void add_planned_partitions(Instant now, pb::ControllerUpdate& update);
   void propose_update(pb::ControllerUpdate& update);
   [[nodiscard]] PlannerInput make_planner_input(Instant now);
@@ -124,6 +125,8 @@ class Controller final : private StateMachineProvider,
   std::set<uint64_t> deleted_key_fingerprints_;
   PartitionEntries partitions_;
   ClusterHistoryId history_id_;
+  /// See HistoryStore::set_upgraded_nodes().
+  std::vector<uint32_t> upgraded_node_ids_;
   std::optional<Leadership> leadership_;
 };
 

@@ -1,0 +1,84 @@
+"""Sequencers that join a cluster whose data an earlier release wrote."""
+
+import re
+import shutil
+import tarfile
+import tempfile
+import unittest
+from pathlib import Path
+
+from fixture import BINARY, REPOSITORY, wait_until
+from harness.cluster import Cluster
+
+ADDED_IDS = [4, 5]
+# The releases' data registers simulators, routers and gateways under other ids than this cluster's.
+ABSENT_NODE_PATTERN = re.compile(r"node_id=\d{3} is down")
+
+
+class AddedSequencersTest(unittest.IsolatedAsyncioTestCase):
+    def setUp(self):
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/var/tmp")))
+        self.cluster = self.enterContext(Cluster(BINARY, directory, 3, len(ADDED_IDS)))
+
+    def install_release_data(self, name, node_ids):
+        directory = self.cluster.directory / name
+        with tarfile.open(REPOSITORY / f"tests/releases/{name}.tar.xz") as archive:
+            archive.extractall(directory)
+        for source_id, node_id in enumerate(node_ids, 1):
+            source_directory = directory / f"cluster/sequencer-{source_id}/data"
+            shutil.move(source_directory, self.cluster.get_data_directory(node_id))
+
+    async def start_and_wait(self, node_ids):
+        self.cluster.start_nodes(node_ids)
+
+        async def are_recovered():
+            exit_code, status = await self.cluster.run_admin_command("status")
+            return (
+                exit_code == 0
+                and set(node_ids) <= {node["id"] for node in status["nodes"] if node["is_alive"]}
+                and all(map(ABSENT_NODE_PATTERN.fullmatch, status["problems"]))
+            )
+
+        await wait_until(are_recovered)
+
+    async def list_arenas(self):
+        listing = await self.cluster.api.fetch_json("GET", "/v1/arenas")
+        return [(arena["id"], arena["name"]) for arena in listing["arenas"]]
+
+    async def check_foreign_directories(self, own_name, foreign_name):
+        self.install_release_data(own_name, self.cluster.controllers)
+        await self.start_and_wait([id for id in self.cluster.node_ids if id not in ADDED_IDS])
+        expected_arenas = await self.list_arenas()
+        self.install_release_data(foreign_name, ADDED_IDS)
+
+        async def are_refused():
+            problems = str(await self.cluster.find_repair_problem())
+            text = "node_id={}: node.data_directory is of another cluster history"
+            return all(text.format(node_id) in problems for node_id in ADDED_IDS)
+
+        async def are_down():
+            problems = await self.cluster.find_repair_problem()
+            return all(f"node_id={node_id} is down" in problems for node_id in ADDED_IDS)
+
+        for _ in range(2):
+            self.cluster.start_nodes(ADDED_IDS)
+            await wait_until(are_refused)
+            self.cluster.kill_nodes(ADDED_IDS)
+            await wait_until(are_down)
+        self.cluster.power_off_nodes(ADDED_IDS)
+        for node_id in ADDED_IDS:
+            shutil.rmtree(self.cluster.get_data_directory(node_id))
+        await self.start_and_wait(ADDED_IDS)
+        self.assertEqual(await self.list_arenas(), expected_arenas)
+
+    async def test_foreign_directories_with_disk_ids_are_refused(self):
+        await self.check_foreign_directories("0.1.0/data", "0.2.0/data")
+
+    async def test_foreign_directories_without_disk_ids_are_refused(self):
+        await self.check_foreign_directories("0.1.0/data", "0.1.0/demoted")
+
+    async def test_empty_directories_join_during_the_upgrade(self):
+        self.install_release_data("0.2.0/data", self.cluster.controllers)
+        self.cluster.start_nodes(ADDED_IDS)
+        await self.start_and_wait(self.cluster.node_ids)
+        self.assertNotEqual(await self.list_arenas(), [])
