@@ -1,10 +1,13 @@
 import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import puppeteer from "puppeteer-core";
 import { startCluster, TIMEOUT_MS, waitUntil } from "./cluster.js";
 import { startHaproxy } from "./haproxy.js";
 
-test("Firefox joins over TLS behind HAProxy, runs a program and recovers from an outage", async (t) => {
+async function startClusterAndFirefox(t) {
   const options = { executablePath: process.env.FIREFOX ?? "/usr/bin/firefox-esr" };
   const [cluster, browser] = await Promise.all([
     startCluster(),
@@ -16,6 +19,11 @@ test("Firefox joins over TLS behind HAProxy, runs a program and recovers from an
     }),
   ]);
   t.after(() => Promise.all([browser.close(), cluster.stop()]));
+  return { cluster, browser };
+}
+
+test("Firefox joins over TLS behind HAProxy, runs a program and recovers from an outage", async (t) => {
+  const { cluster, browser } = await startClusterAndFirefox(t);
   const haproxy = await startHaproxy(cluster);
   t.after(() => haproxy.stop());
   const page = await browser.newPage();
@@ -64,4 +72,48 @@ test("Firefox joins over TLS behind HAProxy, runs a program and recovers from an
   assert.ok((await page.evaluate(() => window.socketCount)) <= 4);
   haproxy.start();
   await waitForText("status", /Live/);
+});
+
+/** Returns the id of the browser's process with the most resident memory. */
+async function findLargestProcess(browser) {
+  let largest = { pageCount: 0 };
+  for (const id of readdirSync("/proc").map(Number).filter(Boolean)) {
+    const text = await readFile(`/proc/${id}/stat`, "utf8").catch(() => "");
+    const fields = text.split(") ").at(-1).split(" ").map(Number);
+    const [sessionId, pageCount] = [fields[3], fields[21]];
+    if (sessionId === browser.process().pid && pageCount > largest.pageCount) {
+      largest = { id, pageCount };
+    }
+  }
+  return largest.id;
+}
+
+test("a Firefox page whose program is killed for its memory", async (t) => {
+  const { cluster, browser } = await startClusterAndFirefox(t);
+  const page = await browser.newPage();
+  page.setDefaultTimeout(TIMEOUT_MS);
+  await page.goto(`${(await cluster.createArena({ kind: "empty" })).student}&name=Ada`);
+  await page.locator("#code-toggle").click();
+  await page.locator(".cm-content").click();
+  await page.$eval(".cm-content", (editor) => {
+    editor.innerText =
+      "const a = new Uint8Array(8e8).fill(7); setInterval(() => console.log(a[0]), 500);";
+  });
+  await page.locator("#run-program").click();
+  await waitUntil(() => page.$eval("#program-output", (node) => node.textContent.startsWith("7")));
+  const processId = await findLargestProcess(browser);
+  assert.notEqual(processId, browser.process().pid);
+  // As the operating system does when memory runs out.
+  process.kill(processId, "SIGKILL");
+  const isRunning = await Promise.race([
+    page.evaluate(() => arena.waitForTick(10)).then(Boolean, () => false),
+    sleep(10_000, false, { ref: false }),
+  ]);
+  await t.test(
+    "continues",
+    { todo: "Firefox runs a sandboxed frame in its page's process" },
+    () => {
+      assert.ok(isRunning);
+    },
+  );
 });

@@ -88,18 +88,22 @@ TEST_F(FanOutLoad, JoinerThatHasAwaitedASnapshotDoesNotQueueAgain) {
   join_viewer();
   Viewers joiners(2'000);
   std::ranges::generate(joiners, [&] { return &connect_raw_viewer({}); });
-  // They connect, and the shared snapshot expires.
-  simulation_.run_for(2s);
+  // They connect, and the router discards its snapshot and view.
+  simulation_.run_for(7s);
   const std::string token =
       sign_token({Role::kSpectator, kArenaId, "", viewer_environment_->get_wall_time() + 1h});
   const auto send_subscribe = [&](RecordingViewer* viewer) {
     viewer->send(protocol::encode(protocol::Subscribe{.token = token}));
   };
-  send_subscribe(joiners.front());
-  simulation_.run_for(3ms);
-  std::ranges::for_each(std::span(joiners).subspan(1), send_subscribe);
-  // One pass over the queue takes 200 ms.
-  EXPECT_TRUE(simulation_.run_until([&] { return joiners.front()->header.has_value(); }, 100ms));
+  // They arrive ten times as fast as the loop serves them.
+  for (size_t index = 0; index < joiners.size(); index += 100) {
+    std::ranges::for_each(std::span(joiners).subspan(index, 100), send_subscribe);
+    simulation_.run_for(1ms);
+  }
+  const auto has_joined = [](const RecordingViewer* viewer) { return viewer->header.has_value(); };
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return std::ranges::all_of(std::span(joiners).first(100), has_joined); }, 1s));
+  EXPECT_LT(std::ranges::count_if(joiners, has_joined), 300);
 }
 
 TEST_F(FanOutLoad, LateRouterDeclinesStandbysUntilItIsPunctualAgain) {
