@@ -27,3 +27,16 @@ welds sags.
 more on `scrum` and 29% more on `pile`. That is one run each, with both builds sharing a core of a busy machine. Small
 worlds with joints or few contacts pay more: 200 seeds of the cluster simulation took 220 instead of 88 s of CPU time,
 with other changes in between. I did not measure `hot_arena`.
+
+## The remaining errors
+
+- **Uneven double pendulums.** The tension rises a thousandfold within two substeps when the links pass through a
+  straight line, and the bounds on turn and vibration did not resolve that. An interval is now also halved if its
+  estimated energy error exceeds 1/4096 of the kinetic energy. The worst of 300 pendulums with ratios of 15 to 100
+  changes by 0.3% in 10 s (`VeryUnevenDoublePendulumKeepsItsEnergy`). With equal shares of the budget, a tenth to a third
+  of 300 pendulums in one arena still missed 2%; now each may use eight shares, and none does.
+- **200 welds** had more than 512 rows. An island may have 1,024, and joints outside loops are 32 times stiffer. The
+  tip of 40 m sags by 9 mm. 400 welds exceed the bound and still sag (`KnownError.BeamOfFourHundredWeldsSags`).
+- **The early bounce stays.** I built the bounce at its exact time. Then 33 of 40 pendulums at a wall changed their
+  energy by over 2%, the worst by 41%, and a ball on a sprung platform gained 26-fold. An exact time needs the
+  mechanism's substep to be split at the impact.

@@ -117,7 +117,7 @@ void reserve_body_arrays(State& state, uint32_t count) {
 Fixed compute_spin_max(const State& state, BodyIndex index, Fixed outer_radius) {
   const int64_t radius = state.bounds[index].traits.gyration_radius;
   const int64_t rim_limit = radius * kSpeedMax / outer_radius;
-  return narrow(is_fast_circle(state, index)
+  return narrow(get_rules(state.version).has_fast_spin
                     ? rim_limit
                     : std::min(rim_limit, (radius * kAngularSpeedMax) >> kFixedFractionBits));
 }
@@ -176,10 +176,10 @@ void initialize_body(State& state, BodyId id, BodyIndex index, const BodyDefinit
   }
 }
 
-void upgrade_body(State& state, BodyIndex index) {
-  if (state.properties[index].type != BodyType::kStatic && is_fast_circle(state, index)) {
+void upgrade_body(State& state, BodyIndex index, const Shape& centered_shape) {
+  if (state.properties[index].type != BodyType::kStatic) {
     state.bounds[index].traits.spin_max =
-        compute_spin_max(state, index, state.bodies[index].extent.half_extents.x);
+        compute_spin_max(state, index, measure_shape(centered_shape).outer_radius);
   }
 }
 

@@ -46,13 +46,7 @@ void displace_body(const Pose& start, const Twist& displacement, Body& body);
 [[nodiscard]] Precise compute_precise_velocity_change(const BodyProperties& properties,
                                                       int64_t force);
 
-/// Returns true if kAngularSpeedMax does not apply to the body's motion.
-[[nodiscard]] inline bool is_fast_circle(const State& state, BodyIndex index) {
-  return get_rules(state.version).has_fast_circles &&
-         state.bodies[index].extent.half_extents.y == 0;
-}
-
 /// Recomputes what depends on State::version in an existing body.
-void upgrade_body(State& state, BodyIndex index);
+void upgrade_body(State& state, BodyIndex index, const Shape& centered_shape);
 
 }  // namespace tickarena::physics

@@ -39,6 +39,21 @@ struct ConstraintRow {
   Fixed impulse = 0;
 };
 
+/// Returns the mass by which the impulses of `row` are divided.
+inline int64_t compute_reduced_mass(const State& state, const ConstraintRow& row) {
+  // The greater share has the smaller relative rounding error.
+  const int side = row.share_a >= kUnitOne / 2 ? 0 : 1;
+  return static_cast<int64_t>(
+      (Int128{state.properties[row.body_indices[side]].mass} * row.get_share(side)) >>
+      kUnitFractionBits);
+}
+
+/// Returns the kinetic energy of a body at `velocity`, as a mass times two Fixed velocities.
+inline Int128 compute_kinetic_energy(const State& state, BodyIndex index, const Twist& velocity) {
+  return Int128{state.properties[index].mass} *
+         ((dot(velocity.linear, velocity.linear) + int64_t{velocity.spin} * velocity.spin) / 2);
+}
+
 enum class RowKind : uint8_t { kRigid, kSpring, kMotor, kLimit, kNormal, kFriction };
 
 /// A row of a joint or contact.
@@ -54,6 +69,9 @@ struct SourceRow {
   Softness softness;
   /// It is too stiff to be integrated explicitly.
   bool is_implicit = false;
+  /// Of a rigid row, what rounding has removed from `error`, as a fraction of its last bit. A long
+  /// lever on a small body amplifies that bit to 0.1 mm and more.
+  Fixed error_fraction = 0;
 };
 
 // The following functions round toward zero, so that mirrored contacts give mirrored rows.

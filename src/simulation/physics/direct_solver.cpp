@@ -7,7 +7,6 @@
 namespace tickarena::physics {
 namespace {
 
-constexpr int kSweepCountMax = 8;
 /// The solves of the free rows between two sweeps.
 constexpr int kFreeSolveCountMax = 4;
 /// A solve ends when a sweep changes no impulse by more than a fraction of it plus a constant.
@@ -20,9 +19,9 @@ constexpr int64_t kElementCost = 4;
 /// A denser matrix would exhaust any budget, so the solver gives up at once.
 constexpr int64_t kFactorCostPerRowMax = 256;
 /// A smaller Q33.30 pivot would be mostly rounding error.
-constexpr int64_t kPivotMin = kUnitOne >> 20;
+constexpr int64_t kPivotMin = kUnitOne >> 25;
 /// Bounds every product, so that sums of kRowCountMax of them cannot overflow.
-constexpr int64_t kProductMax = int64_t{1} << 53;
+constexpr int64_t kProductMax = int64_t{1} << 52;
 
 /// Multiplies by a factor with 30 fraction bits. The result must fit.
 int64_t multiply_wide(int64_t value, int64_t factor) {
@@ -70,6 +69,14 @@ void DirectRow::set_geometry(const ConstraintRow& row) {
       responses[side][axis] = jacobians[side][axis] * row.get_share(side) / kFixedOne;
     }
   }
+}
+
+void update_friction_bounds(std::span<DirectRow> rows, size_t index) {
+  DirectRow& row = rows[index];
+  const Precise load =
+      rows[index - 1].impulse + (row.normal_count == 2 ? rows[index - 2].impulse : 0);
+  row.impulse_max = multiply_wide(load, int64_t{row.friction} * (kUnitOne / kFixedOne));
+  row.impulse_min = -row.impulse_max;
 }
 
 DirectSolver::DirectSolver() {
@@ -123,10 +130,7 @@ Precise DirectSolver::sweep_rows(std::span<DirectRow> rows) {
   for (size_t index = 0; index < rows.size(); ++index) {
     DirectRow& row = rows[index];
     if (row.normal_count != 0) {
-      const Precise load =
-          rows[index - 1].impulse + (row.normal_count == 2 ? rows[index - 2].impulse : 0);
-      row.impulse_max = multiply_wide(load, int64_t{row.friction} * (kUnitOne / kFixedOne));
-      row.impulse_min = -row.impulse_max;
+      update_friction_bounds(rows, index);
     }
     const Precise before = row.impulse;
     // Most rows stay at their bounds or are already solved, which needs no division.
@@ -258,19 +262,19 @@ bool DirectSolver::solve_free_rows(std::span<DirectRow> rows) {
   return fraction == kUnitOne;
 }
 
-bool DirectSolver::solve_rows(std::span<DirectRow> rows, int64_t& budget) {
+bool DirectSolver::solve_rows(std::span<DirectRow> rows, int64_t& budget, int sweep_count_max) {
   factored_rows_ = nullptr;
-  return resolve_rows(rows, budget);
+  return resolve_rows(rows, budget, sweep_count_max);
 }
 
-bool DirectSolver::resolve_rows(std::span<DirectRow> rows, int64_t& budget) {
+bool DirectSolver::resolve_rows(std::span<DirectRow> rows, int64_t& budget, int sweep_count_max) {
   budget_ = budget;
   const bool has_bound_row = std::ranges::any_of(
       rows, [](const DirectRow& row) { return !row.is_free() || row.normal_count != 0; });
   if (has_bound_row) {
     sweep_rows(rows);
   }
-  for (int count = 0; count < kSweepCountMax && budget_ > 0; ++count) {
+  for (int count = 0; count < sweep_count_max && budget_ > 0; ++count) {
     int solve_count = 1;
     while (!solve_free_rows(rows) && solve_count < kFreeSolveCountMax) {
       ++solve_count;

@@ -41,11 +41,15 @@ struct DirectRow {
   uint32_t normal_count = 0;
 };
 
+/// Sets the bounds of row `index`, whose `normal_count` is not zero, from the present impulses.
+void update_friction_bounds(std::span<DirectRow> rows, size_t index);
+
 /// Solves a small set of coupled rows by factorization, so that its accuracy does not depend on the
 /// ratios of masses. Gauss-Seidel sweeps only find out which impulses are at their bounds.
 class DirectSolver {
  public:
-  static constexpr uint32_t kRowCountMax = 512;
+  static constexpr uint32_t kRowCountMax = 1024;
+  static constexpr int kSweepCountMax = 8;
   /// Bound on an impulse, as a Fixed. A light body that is held passes on that of a heavy one.
   static constexpr int64_t kImpulseMax = int64_t{kFixedOne} << 16;
 
@@ -67,9 +71,10 @@ class DirectSolver {
   /// Changes the impulses of at most kRowCountMax `rows`, and the velocities with them. The
   /// velocities must include the initial impulses. Subtracts its multiplications from `budget`, and
   /// returns false with an unusable result if that runs out.
-  [[nodiscard]] bool solve_rows(std::span<DirectRow> rows, int64_t& budget);
+  [[nodiscard]] bool solve_rows(std::span<DirectRow> rows, int64_t& budget,
+                                int sweep_count_max = kSweepCountMax);
   /// The same, but faster, if only targets have changed since solve_rows() of `rows`.
-  [[nodiscard]] bool resolve_rows(std::span<DirectRow> rows, int64_t& budget);
+  [[nodiscard]] bool resolve_rows(std::span<DirectRow> rows, int64_t& budget, int sweep_count_max);
 
  private:
   /// An element of the LU factors that may not be zero, in Q33.30.

@@ -28,7 +28,7 @@ void Engine::upgrade_to(EngineVersion version) {
   TICKARENA_ASSERT(version >= state_->version && validate_engine_version(version).has_value());
   state_->version = version;
   for (const auto& entry : state_->body_ids.get_entries()) {
-    upgrade_body(*state_, entry.index);
+    upgrade_body(*state_, entry.index, get_body_definition(entry.index).shape);
   }
 }
 
@@ -87,8 +87,9 @@ BodyState Engine::get_body_state(BodyIndex index) const {
   const Fixed angular_velocity =
       multiply(body.motion.spin, body.extent.inverse_gyration_radius, kInverseRadiusFractionBits);
   return {get_pose(index), body.motion.velocity,
-          is_fast_circle(*state_, index) ? angular_velocity
-                                         : clamp_magnitude(angular_velocity, kAngularSpeedMax),
+          get_rules(state_->version).has_fast_spin
+              ? angular_velocity
+              : clamp_magnitude(angular_velocity, kAngularSpeedMax),
           state_->awake_bodies.contains(index)};
 }
 

@@ -299,11 +299,7 @@ void cancel_predicted_fall(const Settings& settings, const Workspace& workspace,
 
 /// Returns the work of the row's impulse at `velocity`, as a mass times two Fixed velocities.
 Int128 compute_row_work(const State& state, const ConstraintRow& row, int64_t velocity) {
-  // The greater share has the smaller relative rounding error.
-  const int side = row.share_a >= kUnitOne / 2 ? 0 : 1;
-  const Int128 mass =
-      Int128{state.properties[row.body_indices[side]].mass} * row.get_share(side) / kUnitOne;
-  return mass * row.impulse * velocity;
+  return Int128{compute_reduced_mass(state, row)} * row.impulse * velocity;
 }
 
 }  // namespace

@@ -167,12 +167,11 @@ HWY_INLINE IntVector compute_travel(IntVector velocity_sum, int32_t dither) {
 }
 
 /// Returns the Angle by which a sum of spins turns the bodies.
-HWY_INLINE IntVector compute_turn(const BodyBatch& batch, IntVector spin_sum,
-                                  bool has_fast_circles) {
+HWY_INLINE IntVector compute_turn(const BodyBatch& batch, IntVector spin_sum, bool has_fast_spin) {
   // Converts a sum of Q11.20 angular velocities to an Angle.
   constexpr int32_t kAngleFactor = to_q<28>(4096 / (kRadiansPerTurn * kSubstepsPerSecond));
   const WideVector angular_sum = spin_sum * batch.inverse_gyration_radius;
-  if (!has_fast_circles) {
+  if (!has_fast_spin) {
     return round_shift<28>(round_shift<kInverseRadiusFractionBits>(angular_sum) * kAngleFactor);
   }
   // The sum reaches 4,800 rad/s, and the result 3.2 turns.
@@ -496,7 +495,7 @@ void move_body_batches(State& state, Workspace& workspace, bool is_final) {
              clamp_magnitude(sum.spin, batch->turn_max) & mask};
     }
     const IntVector angle =
-        add_wrapping(batch->start_angle, compute_turn(*batch, sum.spin, rules.has_fast_circles));
+        add_wrapping(batch->start_angle, compute_turn(*batch, sum.spin, rules.has_fast_spin));
     const PointVector rotation = compute_rotation(angle);
     batch->angle = angle;
     const PointVector travel{compute_travel(sum.x, dither), compute_travel(sum.y, dither)};

@@ -26,6 +26,8 @@ struct JointRow {
   IntVector error;
   /// The arms times each body's share.
   IntVector weighted_arm_a, weighted_arm_b;
+  /// As SourceRow::error_fraction.
+  IntVector error_fraction = 0;
 };
 
 /// A change in the relative linear velocity and in the spin of each body.
@@ -49,6 +51,7 @@ struct JointBatch {
   IntVector share_a, share_root_a, share_root_b;
   IntVector is_axis_on_b, is_spring, length;
   IntVector retention, stiffness, stability_margin;
+  bool has_precise_errors;
   /// What the next warm start has to add.
   Wrench pending_wrench;
   IntVector impulses[kJointRowCountMax];
@@ -61,6 +64,20 @@ struct JointBatch {
 
 HWY_INLINE IntVector multiply_clamped(IntVector left, IntVector right, int32_t limit) {
   return round_shift_clamped<kFixedFractionBits>(left * right, limit);
+}
+
+/// Returns the error of `row`, with its fraction, times `factor` in Q23.40.
+HWY_INLINE WideVector multiply_error(const JointRow& row, IntVector factor) {
+  return row.error * factor + round_shift<kFixedFractionBits>(row.error_fraction * factor) * 1;
+}
+
+/// Stores the Q23.40 `error`, limited to the Q11.20 `limit`.
+HWY_INLINE void set_error(const JointBatch& batch, WideVector error, int32_t limit, JointRow& row) {
+  row.error = round_shift_clamped<kFixedFractionBits>(error, limit);
+  if (batch.has_precise_errors) {
+    row.error_fraction =
+        shift_left<1>(round_shift_clamped<1>(error - row.error * kFixedOne, kFixedOne / 4));
+  }
 }
 
 /// Makes `row` orthogonal to the first `rigid_row_count` rows (Gram-Schmidt), so that one pass
@@ -81,7 +98,12 @@ HWY_INLINE void orthogonalize_row(const JointBatch& batch, uint32_t rigid_row_co
     subtract(row.direction.y, rigid.direction.y);
     subtract(row.arm_a, rigid.arm_a);
     subtract(row.arm_b, rigid.arm_b);
-    subtract(row.error, rigid.error);
+    if (batch.has_precise_errors) {
+      set_error(batch, multiply_error(row, kFixedOne) - multiply_error(rigid, factor), kJacobianMax,
+                row);
+    } else {
+      subtract(row.error, rigid.error);
+    }
   }
 }
 
@@ -113,7 +135,7 @@ HWY_INLINE IntVector normalize_row(const JointBatch& batch, JointRow& row) {
                    round_shift<kFixedFractionBits>(row.direction.y * factor)};
   row.arm_a = multiply_clamped(row.arm_a, factor, kJacobianMax);
   row.arm_b = multiply_clamped(row.arm_b, factor, kJacobianMax);
-  row.error = multiply_clamped(row.error, factor, kJointErrorMax);
+  set_error(batch, multiply_error(row, factor), kJointErrorMax, row);
   row.weighted_arm_a = scale(row.arm_a, batch.share_a);
   row.weighted_arm_b = scale(row.arm_b, kUnitOne - batch.share_a);
   return factor;
@@ -188,14 +210,16 @@ HWY_INLINE JointRow make_angular_row(const JointBatch& batch, const Body* bodies
   const IntVector angle =
       subtract_wrapping(subtract_wrapping(angle_b, angle_a), batch.reference_angle);
   const IntVector radians = round_shift<32>(angle * to_fixed(kRadiansPerTurn));
-  return {{0, 0},
-          round_shift<kInverseRadiusFractionBits>(batch.angular_length *
-                                                  batch.inverse_gyration_radius_a),
-          round_shift<kInverseRadiusFractionBits>(batch.angular_length *
-                                                  batch.inverse_gyration_radius_b),
-          round_shift<kFixedFractionBits>(radians * batch.angular_length),
-          0,
-          0};
+  JointRow row{{0, 0},
+               round_shift<kInverseRadiusFractionBits>(batch.angular_length *
+                                                       batch.inverse_gyration_radius_a),
+               round_shift<kInverseRadiusFractionBits>(batch.angular_length *
+                                                       batch.inverse_gyration_radius_b),
+               0,
+               0,
+               0};
+  set_error(batch, radians * batch.angular_length, INT32_MAX, row);
+  return row;
 }
 
 /// Computes the rows from the bodies' present transforms.

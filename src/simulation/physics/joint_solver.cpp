@@ -77,6 +77,7 @@ void load_constants(JointBatch& batch, const State& state) {
   batch.is_axis_on_b = TICKARENA_GATHER(joint.constants.is_axis_on_b);
   batch.retention = TICKARENA_GATHER(select_softness(state, joint).retention);
   batch.stiffness = TICKARENA_GATHER(select_softness(state, joint).stiffness);
+  batch.has_precise_errors = get_rules(state.version).has_precise_joint_errors;
   batch.is_spring = batch.length = 0;
   if (batch.layout.type == JointType::kDistance) {
     batch.is_spring = TICKARENA_GATHER(joint.definition.type == JointType::kSpring);
@@ -264,7 +265,8 @@ JointRows export_joint_lane(Workspace& workspace, uint32_t joint_index) {
                        .arms = {read(row.arm_a), read(row.arm_b)},
                        .impulse = read(batch.impulses[index])},
         .error = read(row.error),
-        .impulse_max = kJointImpulseMax};
+        .impulse_max = kJointImpulseMax,
+        .error_fraction = read(row.error_fraction)};
     if (index == batch.rigid_row_count) {
       source.kind = RowKind::kMotor;
       source.constraint.target_velocity = -source.error;

@@ -16,19 +16,29 @@ constexpr int32_t kSubstepTime = 2 << kHalvingCountMax;
 constexpr Fixed kRowChangeMax = to_fixed(0.06);
 /// The greatest square of the radians by which a vibration across a joint advances in one interval.
 constexpr Fixed kPhaseSquareMax = to_fixed(0.5);
+/// The inverse of the greatest estimated error of an interval, relative to the kinetic energy.
+constexpr int64_t kEnergyToleranceInverse = 4096;
 constexpr uint32_t kCorrectionCountMax = 8;
 /// From this halving count on, an interval need not converge if no joint's error changes by more
-/// than the second value.
+/// than the second value. The third value applies if no shorter interval is affordable.
 constexpr int kInexactHalvingCountMin = 3;
 constexpr Fixed kInexactErrorChangeMax = to_fixed(0.0001);
+constexpr Fixed kCoarseErrorChangeMax = to_fixed(0.001);
+/// Contacts yield this much more in a jam, whose overlaps no impulse can remove.
+constexpr int32_t kJamComplianceFactor = 8;
 constexpr Fixed kCorrectionSpeedMax = to_fixed(3);
 /// Closing larger errors as quickly as small ones would jerk a taut chain.
 constexpr Fixed kFineCorrectionSpeedMax = to_fixed(0.02);
 constexpr Fixed kCurvatureVelocityMax = to_fixed(60);
+/// The curvature velocity of a whole substep that the rounding of positions can cause.
+constexpr Fixed kCurvatureNoiseMax = 4 * kSubstepsPerSecond;
 /// The work of rebuilding a row, in multiplications of DirectSolver.
 constexpr int64_t kGeometryCost = 32;
-/// The typical work of an interval.
-constexpr int64_t kIntervalCostPerRow = 256;
+/// The intervals for which each remaining substep keeps a budget. The second value is for a
+/// mechanism with contacts, which can jam.
+constexpr int64_t kReservedIntervalCount = 2;
+constexpr int64_t kReservedContactIntervalCount = 6;
+constexpr int kSweepCountMin = 3;
 
 bool is_unilateral(RowKind kind) {
   return kind == RowKind::kNormal || kind == RowKind::kLimit;
@@ -41,6 +51,14 @@ Precise scale_precise(Precise value, int32_t factor) {
 /// Returns the impulse by which a spring of `softness` opposes `extension`.
 Precise compute_spring_impulse(const Softness& softness, int64_t extension) {
   return -(extension * softness.stiffness >> (kStiffnessFractionBits - kPreciseShift));
+}
+
+/// Returns `error` plus the fraction that `source` has, per substep duration.
+int64_t compute_error_speed(Fixed error, const SourceRow& source) {
+  return int64_t{error} * kSubstepsPerSecond +
+         (source.kind == RowKind::kRigid
+              ? multiply(source.error_fraction, kSubstepsPerSecond, kFixedFractionBits)
+              : 0);
 }
 
 /// Returns the row's displacement in this step so far, per substep duration.
@@ -109,7 +127,7 @@ class MechanismIntegrator {
         halving_count_(halving_count),
         budget_(budget) {}
 
-  bool integrate_substep(int substep) {
+  IntegrationResult integrate_substep(int substep) {
     if (std::ranges::any_of(view_.bodies, &MechanismBody::is_displaced)) {
       adopt_start_poses();
     }
@@ -131,13 +149,13 @@ class MechanismIntegrator {
           move_body(body.index, body.fallback_displacement);
         }
         reload_joint_rows(0);
-        return false;
+        return IntegrationResult::kFailed;
       }
     }
     for (MechanismBody& body : view_.bodies) {
       body.final_velocity = solver_.get_velocity(body.index, compute_dither(state_, substep));
     }
-    return true;
+    return is_jammed_ ? IntegrationResult::kInexact : IntegrationResult::kExact;
   }
 
  private:
@@ -152,12 +170,19 @@ class MechanismIntegrator {
   [[nodiscard]] bool is_affordable(int halving_count) const {
     const int64_t interval_count =
         (int64_t{kSubstepTime - time_ % kSubstepTime} << halving_count) / kSubstepTime;
-    // Each later substep keeps enough for two intervals.
-    const int64_t reserved_count = int64_t{2} * (kSubstepCount - time_ / kSubstepTime);
+    const int64_t reserved_count =
+        reserved_interval_count_ * (kSubstepCount - time_ / kSubstepTime);
     return budget_ > (interval_count + reserved_count) * interval_cost_;
   }
 
   [[nodiscard]] bool can_refine() const { return can_halve() && is_affordable(halving_count_ + 1); }
+
+  /// Short intervals need few sweeps, because each one starts from the impulses of the last.
+  [[nodiscard]] bool solve_equations() {
+    return solver_.solve_rows(
+        view_.equations, budget_,
+        std::max(DirectSolver::kSweepCountMax >> halving_count_, kSweepCountMin));
+  }
 
   void set_halving_count(int count) {
     halving_count_ = count;
@@ -275,7 +300,7 @@ class MechanismIntegrator {
   /// Returns the velocity at which the row's error is removed. A gap may close at once. A contact's
   /// overlap goes slowly, because the rounding of positions would keep a heavy load vibrating.
   [[nodiscard]] int64_t compute_correction_speed(const MechanismRow& row) const {
-    const int64_t speed = int64_t{row.start_error} * kSubstepsPerSecond;
+    const int64_t speed = compute_error_speed(row.start_error, row.source);
     if (is_unilateral(row.source.kind) && speed > 0) {
       return speed << halving_count_;
     }
@@ -295,7 +320,8 @@ class MechanismIntegrator {
                                ? to_precise(source.impulse_max) / interval_count
                                : to_precise(DirectSolver::kImpulseMax);
     equation.impulse_min = is_unilateral(source.kind) ? 0 : -equation.impulse_max;
-    equation.compliance = row.compliance * interval_count;
+    equation.compliance = row.compliance * interval_count *
+                          (row.is_contact() && is_jammed_ ? kJamComplianceFactor : 1);
     if (source.kind == RowKind::kSpring) {
       equation.velocity_weight = source.softness.retention / (2 * interval_count);
       equation.compliance = kUnitOne - source.softness.retention;
@@ -309,6 +335,13 @@ class MechanismIntegrator {
       equation.target =
           -2 * to_precise(compute_correction_speed(row) + row.curvature_velocity) - start_velocity;
     }
+  }
+
+  /// Bounds a friction row by the load of the last interval. In a wedge, friction raises the load
+  /// that bounds it, so solving both together diverges.
+  void fix_friction_bounds(size_t index) const {
+    update_friction_bounds(view_.equations, index);
+    view_.equations[index].normal_count = 0;
   }
 
   /// Sets the equation for the impulse that gives the row its velocity at the end of the interval,
@@ -351,10 +384,29 @@ class MechanismIntegrator {
     });
   }
 
-  [[nodiscard]] bool has_excess_error_change() const {
-    return std::ranges::any_of(view_.rows, [](const MechanismRow& row) {
+  /// The two halves of a joint's impulse do opposite work at its curvature velocity, so the energy
+  /// error of an interval grows with the change of that impulse.
+  [[nodiscard]] bool has_excess_energy_error() const {
+    Int128 error = 0;
+    for (size_t index = 0; index < view_.rows.size(); ++index) {
+      const MechanismRow& row = view_.rows[index];
+      const Precise change = view_.equations[index].impulse - row.impulse / (1 << halving_count_);
+      if (std::abs(row.curvature_velocity) > (kCurvatureNoiseMax << halving_count_)) {
+        error += Int128{compute_reduced_mass(state_, row.source.constraint)} *
+                 row.curvature_velocity * (change / to_precise(1));
+      }
+    }
+    Int128 energy = 0;
+    for (const MechanismBody& body : view_.bodies.first(error != 0 ? view_.bodies.size() : 0)) {
+      energy += compute_kinetic_energy(state_, body.index, solver_.get_velocity(body.index, 0));
+    }
+    return std::max(error, -error) > energy / kEnergyToleranceInverse;
+  }
+
+  [[nodiscard]] bool has_excess_error_change(Fixed change_max) const {
+    return std::ranges::any_of(view_.rows, [&](const MechanismRow& row) {
       return row.source.kind == RowKind::kRigid &&
-             std::abs(row.next.error - row.start_error) > kInexactErrorChangeMax;
+             std::abs(row.next.error - row.start_error) > change_max;
     });
   }
 
@@ -372,7 +424,10 @@ class MechanismIntegrator {
         continue;
       }
       const int64_t excess_speed =
-          (row.next.error - row.start_error) * rate + compute_correction_speed(row) +
+          (compute_error_speed(row.next.error, row.next) -
+           compute_error_speed(row.start_error, row.source)) *
+              (1 << halving_count_) +
+          compute_correction_speed(row) +
           scale_precise(equation.impulse, equation.compliance) / to_precise(2);
       has_excess |=
           std::abs(excess_speed) > tolerance + std::abs(compute_correction_speed(row)) / 16;
@@ -407,6 +462,12 @@ class MechanismIntegrator {
                             ? compute_gap(workspace_, row, kSubstepTime - time_ % kSubstepTime)
                             : row.source.error;
       set_motion_equation(row, view_.equations[index]);
+      if (row.source.kind == RowKind::kFriction) {
+        view_.equations[index].normal_count = row.row_index;
+        if (is_jammed_) {
+          fix_friction_bounds(index);
+        }
+      }
     }
     for (const MechanismBody& body : view_.bodies) {
       PreciseTwist velocity = to_precise(workspace_.impact_bodies[body.index].free_change);
@@ -418,7 +479,7 @@ class MechanismIntegrator {
     for (const DirectRow& equation : view_.equations) {
       solver_.apply_impulse(equation, equation.impulse);
     }
-    if (!solver_.solve_rows(view_.equations, budget_) || (can_refine() && has_excess_tension())) {
+    if (!solve_equations() || (can_refine() && has_excess_tension())) {
       return false;
     }
     for (uint32_t count = 0;; ++count) {
@@ -430,13 +491,18 @@ class MechanismIntegrator {
         return false;
       }
       if (!correct_targets(count)) {
-        return true;
+        return !can_refine() || !has_excess_energy_error();
       }
       if (count == kCorrectionCountMax) {
+        is_jammed_ = true;
+        if (can_halve() && !can_refine()) {
+          return !has_excess_error_change(kCoarseErrorChangeMax);
+        }
         // A long lever on a light body amplifies rounding, which a shorter interval cannot reduce.
-        return halving_count_ >= kInexactHalvingCountMin && !has_excess_error_change();
+        return halving_count_ >= kInexactHalvingCountMin &&
+               !has_excess_error_change(kInexactErrorChangeMax);
       }
-      if (!solver_.resolve_rows(view_.equations, budget_)) {
+      if (!solver_.resolve_rows(view_.equations, budget_, /*sweep_count_max=*/1)) {
         return false;
       }
     }
@@ -465,7 +531,7 @@ class MechanismIntegrator {
                                 : row.source.error,
                             equation);
     }
-    if (!solver_.solve_rows(view_.equations, budget_)) {
+    if (!solve_equations()) {
       return false;
     }
     for (MechanismBody& body : view_.bodies) {
@@ -487,6 +553,11 @@ class MechanismIntegrator {
   int64_t& budget_;
   /// From the start of the step to that of the interval, in the unit of kSubstepTime.
   int32_t time_ = 0;
+  /// Newton's method has failed to converge in this substep.
+  bool is_jammed_ = false;
+  int64_t reserved_interval_count_ = std::ranges::any_of(view_.rows, &MechanismRow::is_contact)
+                                         ? kReservedContactIntervalCount
+                                         : kReservedIntervalCount;
   /// An estimate, in the unit of the budget.
   int64_t interval_cost_ = kIntervalCostPerRow * std::ssize(view_.rows);
 };
@@ -502,8 +573,8 @@ bool is_tension_excessive(const State& state, uint32_t joint_index, const Constr
          Int128{kPhaseSquareMax} * kSubstepsPerSecond;
 }
 
-bool integrate_mechanism(State& state, Workspace& workspace, const MechanismView& view, int substep,
-                         int& halving_count, int64_t& budget) {
+IntegrationResult integrate_mechanism(State& state, Workspace& workspace, const MechanismView& view,
+                                      int substep, int& halving_count, int64_t& budget) {
   return MechanismIntegrator(state, workspace, view, halving_count, budget)
       .integrate_substep(substep);
 }

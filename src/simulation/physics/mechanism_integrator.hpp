@@ -10,6 +10,9 @@ namespace tickarena::physics {
 
 struct Workspace;
 
+/// The typical work of an interval, in multiplications of DirectSolver.
+inline constexpr int64_t kIntervalCostPerRow = 256;
+
 struct MechanismRow {
   [[nodiscard]] bool is_contact() const {
     return source.kind == RowKind::kNormal || source.kind == RowKind::kFriction;
@@ -58,11 +61,19 @@ struct MechanismView {
 [[nodiscard]] bool is_tension_excessive(const State& state, uint32_t joint_index,
                                         const ConstraintRow& row, Precise impulse);
 
+enum class IntegrationResult : uint8_t {
+  kExact,
+  /// Newton's method did not always converge.
+  kInexact,
+  /// No interval was short enough, or the budget ran out. The bodies are where the kernels put
+  /// them.
+  kFailed
+};
+
 /// Moves a mechanism through `substep`, which it halves at least `halving_count` times; see
-/// MechanismSolver. Updates that count and `budget`. Returns false, with the bodies where the
-/// kernels put them, if the mechanism jams or the budget runs out.
-[[nodiscard]] bool integrate_mechanism(State& state, Workspace& workspace,
-                                       const MechanismView& view, int substep, int& halving_count,
-                                       int64_t& budget);
+/// MechanismSolver. Updates that count and `budget`.
+[[nodiscard]] IntegrationResult integrate_mechanism(State& state, Workspace& workspace,
+                                                    const MechanismView& view, int substep,
+                                                    int& halving_count, int64_t& budget);
 
 }  // namespace tickarena::physics

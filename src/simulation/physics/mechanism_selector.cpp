@@ -1,6 +1,7 @@
 #include "simulation/physics/mechanism_selector.hpp"
 
 #include "simulation/physics/accuracy.hpp"
+#include "simulation/physics/joints.hpp"
 #include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
@@ -10,6 +11,9 @@ namespace {
 /// joint raises the first limit by one; the second is for an island of even masses without joints.
 constexpr uint32_t kContactCountMax = 8;
 constexpr uint32_t kEvenContactCountMax = 5;
+/// The same for uneven masses under gravity, where the kernels would let heavy bodies sink into
+/// light ones.
+constexpr uint32_t kStackContactCountMax = 32;
 /// The part of kMechanismRowBudget that islands without joints may use.
 constexpr uint32_t kUnjointedRowBudget = 192;
 
@@ -29,6 +33,33 @@ uint16_t select_body(uint16_t index_a, uint16_t index_b, int32_t share_a) {
 
 uint16_t select_body(const Joint& joint) {
   return select_body(joint.body_indices[0], joint.body_indices[1], joint.constants.share_a);
+}
+
+bool is_ground_joint(const Joint& joint) {
+  return joint.definition.type != JointType::kSpring &&
+         (joint.constants.share_a == 0 || joint.constants.share_a == kUnitOne);
+}
+
+/// While the body has exactly one rigid joint outside `branch_joints`, adds that joint and
+/// continues with its other body.
+void collect_branch(const State& state, BodyIndex index, BitSet<kJointCountMax>& branch_joints) {
+  while (state.properties[index].type == BodyType::kDynamic) {
+    uint32_t joint_count = 0;
+    uint32_t last_joint_index = 0;
+    for_each_joint(state, index, [&](uint32_t joint_index) {
+      if (state.joints[joint_index].definition.type != JointType::kSpring &&
+          !branch_joints.contains(joint_index)) {
+        ++joint_count;
+        last_joint_index = joint_index;
+      }
+    });
+    if (joint_count != 1) {
+      return;
+    }
+    branch_joints.insert(last_joint_index);
+    const auto [index_a, index_b] = state.joints[last_joint_index].body_indices;
+    index = index == index_a ? index_b : index_a;
+  }
 }
 
 uint32_t count_rows(const JointDefinition& joint) {
@@ -68,6 +99,15 @@ BodySet find_loop_bodies(const State& state, BodyPartition& partition) {
 
 }  // namespace
 
+int64_t scale_mechanism_budget(const State& state, int64_t budget) {
+  // In contacts; a joint takes the kernels about twice as long.
+  constexpr int64_t kLightLoadMax = 2048;
+  constexpr int64_t kLoadRange = 12'288;
+  const int64_t load = state.contact_count + int64_t{2} * state.awake_joints.count();
+  return budget * std::clamp(kLoadRange + kLightLoadMax - load, kLoadRange / 4, kLoadRange) /
+         kLoadRange;
+}
+
 MechanismSelector::MechanismSelector() {
   roots_.reserve(kBodyCountMax);
   constraints_.reserve(kMechanismRowBudget);
@@ -90,6 +130,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     Island& part = islands_[select_body(joint)];
     part.row_count += count_rows(joint.definition);
     ++part.joint_count;
+    part.ground_joint_count += is_ground_joint(joint) ? 1 : 0;
     part.has_loop = loop_bodies.contains(select_body(joint));
   });
   for (const ContactGraph::Contact contact : workspace.graph.get_contacts()) {
@@ -109,6 +150,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
       island.row_count += part.row_count;
       island.contact_count += part.contact_count;
       island.joint_count += part.joint_count;
+      island.ground_joint_count += part.ground_joint_count;
       island.has_uneven_masses |= part.has_uneven_masses;
       island.has_loop |= part.has_loop;
     }
@@ -136,14 +178,19 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
       }
     }
   };
-  assign_matching(kMechanismRowBudget, [](const Island& island) {
+  const auto total_row_budget =
+      static_cast<uint32_t>(scale_mechanism_budget(state, kMechanismRowBudget));
+  assign_matching(total_row_budget, [](const Island& island) {
     return island.joint_count != 0 && island.contact_count <= kContactCountMax + island.joint_count;
   });
-  const uint32_t row_budget = std::min(row_count + kUnjointedRowBudget, kMechanismRowBudget);
+  const uint32_t row_budget = std::min(row_count + kUnjointedRowBudget, total_row_budget);
+  const uint32_t uneven_count_max =
+      state.settings.gravity == Vector2{} || is_crowded_or_damped(state) ? kContactCountMax
+                                                                         : kStackContactCountMax;
   // The kernels solve a single contact exactly, whatever its masses are.
-  assign_matching(row_budget, [](const Island& island) {
+  assign_matching(row_budget, [&](const Island& island) {
     return island.has_uneven_masses && island.contact_count > 1 &&
-           island.contact_count <= kContactCountMax;
+           island.contact_count <= (island.joint_count == 0 ? uneven_count_max : kContactCountMax);
   });
   if (!is_damped_floor(state)) {
     assign_matching(row_budget, [](const Island& island) {
@@ -154,6 +201,26 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
     assign_matching(row_budget, [](const Island& island) { return island.contact_count == 1; });
   }
   return mechanism_count != 0;
+}
+
+void MechanismSelector::exclude_branches(const State& state, BodyPartition& partition) {
+  BitSet<kJointCountMax> branch_joints;
+  for (const Constraint& constraint : constraints_) {
+    if (!constraint.is_in_loop) {
+      continue;
+    }
+    const Joint& joint = state.joints[constraint.index];
+    if (is_ground_joint(joint) &&
+        islands_[partition.find_root(constraint.body_index)].ground_joint_count == 1) {
+      branch_joints.insert(constraint.index);
+    }
+    for (const BodyIndex index : joint.body_indices) {
+      collect_branch(state, index, branch_joints);
+    }
+  }
+  for (Constraint& constraint : constraints_) {
+    constraint.is_in_loop = constraint.is_in_loop && !branch_joints.contains(constraint.index);
+  }
 }
 
 std::span<const MechanismSelector::Constraint> MechanismSelector::select_constraints(
@@ -175,7 +242,7 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
     const Island& island = islands_[workspace.partition.find_root(body_index)];
     if (island.mechanism_index != kNoIndex) {
       constraints_.push_back({island.mechanism_index, body_index, is_contact,
-                              static_cast<uint16_t>(index), island.has_loop});
+                              static_cast<uint16_t>(index), island.has_loop && !is_contact});
     }
   };
   state.awake_joints.for_each(
@@ -186,6 +253,7 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
         select_body(contact.index_a, contact.index_b, get_material(state, contact).share_a), true,
         index);
   }
+  exclude_branches(state, workspace.partition);
   std::ranges::sort(constraints_);
   return constraints_;
 }

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "simulation/physics/body_partition.hpp"
 #include "simulation/physics/state.hpp"
 
 namespace tickarena::physics {
@@ -13,6 +14,9 @@ struct Workspace;
 
 /// The constraint rows of all mechanisms of a step.
 inline constexpr uint32_t kMechanismRowBudget = 1024;
+
+/// Returns the part of `budget`, at least a quarter, for which the kernels leave time in a step.
+[[nodiscard]] int64_t scale_mechanism_budget(const State& state, int64_t budget);
 
 /// Selects the islands that MechanismSolver integrates, as far as a budget allows: first those with
 /// joints, then those in which a body touches a much lighter one, then other small ones.
@@ -25,8 +29,8 @@ class MechanismSelector {
     uint16_t body_index = 0;
     bool is_contact = false;
     uint16_t index = 0;
-    /// The rigid joints of the mechanism form a loop.
-    bool has_loop = false;
+    /// It is a rigid joint in a loop or between two loops.
+    bool is_in_loop = false;
 
     auto operator<=>(const Constraint&) const = default;
   };
@@ -45,6 +49,8 @@ class MechanismSelector {
     uint16_t contact_count = 0;
     uint16_t mechanism_index = kNoIndex;
     uint16_t joint_count = 0;
+    /// The rigid joints to bodies that are not dynamic.
+    uint16_t ground_joint_count = 0;
     bool has_uneven_masses = false;
     bool has_loop = false;
   };
@@ -53,6 +59,8 @@ class MechanismSelector {
   void measure_islands(const State& state, Workspace& workspace);
   /// Sets Island::mechanism_index. Returns false if no island gets one.
   bool assign_mechanisms(const State& state);
+  /// Clears Constraint::is_in_loop for the joints of open branches.
+  void exclude_branches(const State& state, BodyPartition& partition);
 
   std::vector<Island> islands_ = std::vector<Island>(kBodyCountMax);
   /// Of the islands that have a constraint and fit a DirectSolver.

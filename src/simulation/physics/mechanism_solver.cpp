@@ -13,19 +13,76 @@ namespace {
 constexpr int64_t kRowBudget = 2048;
 constexpr int64_t kSharedBudget = 1'048'576;
 constexpr int64_t kSharedRowBudgetMax = 65'536;
+/// Few mechanisms whip in the same step, so each may use this many times its share.
+constexpr int64_t kOversubscriptionFactor = 8;
 /// The bound on the sum, however often the mechanisms of a step are prepared.
-constexpr int64_t kStepBudget = 2 * kSharedBudget;
+constexpr int64_t kStepBudget = 3 * kSharedBudget / 2;
 /// The kernels first close a joint that is wider open.
 constexpr Fixed kJointErrorMax = to_fixed(0.1);
 
 /// A contact yields by 1 um under the weight of its lighter body.
 constexpr int32_t kContactCompliance = kUnitOne >> 10;
-/// Little enough for the lever of a long arm.
+/// Little enough for the lever of a long arm. No rigid row outside a loop is redundant.
+constexpr int32_t kBranchCompliance = kUnitOne >> 24;
 constexpr int32_t kJointCompliance = kUnitOne >> 19;
-/// Joints that form a loop yield more, because the tension of a straight bridge has no other bound.
-constexpr int32_t kLoopCompliance = kUnitOne >> 9;
+constexpr int32_t kLoopComplianceMax = kUnitOne >> 9;
 
 constexpr int kContactImpulseShift = kFixedFractionBits - kImpulseFractionBits;
+
+/// Rounding makes the joints of a loop pull against each other, in inverse proportion to their
+/// compliance. That tension makes a small body on a long lever vibrate, so its joint yields more.
+int32_t compute_loop_compliance(const State& state, const Joint& joint) {
+  // In 1/m.
+  int64_t curvature = kFixedOne;
+  for (const int side : {0, 1}) {
+    const Vector2 anchor = side == 0 ? joint.definition.anchor_a : joint.definition.anchor_b;
+    const int64_t inverse_radius =
+        state.bodies[joint.body_indices[side]].extent.inverse_gyration_radius;
+    const int64_t share = side == 0 ? joint.constants.share_a : kUnitOne - joint.constants.share_a;
+    const int64_t lever = (std::abs(anchor.x) + int64_t{std::abs(anchor.y)}) * share / kUnitOne;
+    curvature += (lever * inverse_radius >> kInverseRadiusFractionBits) * inverse_radius >>
+                 kInverseRadiusFractionBits;
+  }
+  return clamp_magnitude(kJointCompliance * curvature / kFixedOne, kLoopComplianceMax);
+}
+
+/// Returns true if no spring, motor or kinematic body can do work through `row`.
+bool is_passive(const Workspace& workspace, const MechanismRow& row) {
+  const ConstraintRow& constraint = row.source.constraint;
+  const auto is_driven = [&](int side) {
+    const Twist& velocity = workspace.impact_bodies[constraint.body_indices[side]].velocity;
+    return constraint.get_share(side) == 0 && (velocity.linear != Vector2{} || velocity.spin != 0);
+  };
+  return row.source.kind != RowKind::kSpring && constraint.target_velocity == 0 && !is_driven(0) &&
+         !is_driven(1);
+}
+
+/// Passive constraints leave no more kinetic energy than free motion does. Removes the excess of a
+/// substep that has not converged, or in which the kernels were unstable under high tension.
+void limit_kinetic_energy(const State& state, Workspace& workspace, const MechanismView& view) {
+  if (!std::ranges::all_of(view.rows,
+                           [&](const MechanismRow& row) { return is_passive(workspace, row); })) {
+    return;
+  }
+  Int128 free_energy = 0;
+  Int128 energy = 0;
+  for (const MechanismBody& body : view.bodies) {
+    const auto& [start, change] = workspace.impact_bodies[body.index];
+    free_energy += compute_kinetic_energy(state, body.index,
+                                          {start.linear + change.linear, start.spin + change.spin});
+    energy +=
+        compute_kinetic_energy(state, body.index, workspace.solver_bodies[body.index].velocity);
+  }
+  if (energy <= free_energy) {
+    return;
+  }
+  const int32_t factor = narrow(
+      compute_square_root(static_cast<int64_t>(free_energy / (energy / kUnitOne + 1)) * kUnitOne));
+  for (const MechanismBody& body : view.bodies) {
+    Twist& velocity = workspace.solver_bodies[body.index].velocity;
+    velocity = {scale(velocity.linear, factor), multiply(velocity.spin, factor, kUnitFractionBits)};
+  }
+}
 
 }  // namespace
 
@@ -54,13 +111,17 @@ DirectRow& MechanismSolver::add_row(const MechanismRow& row) {
   return equation;
 }
 
-void MechanismSolver::add_joint_rows(Workspace& workspace, uint16_t joint_index, bool has_loop) {
+void MechanismSolver::add_joint_rows(const State& state, Workspace& workspace, uint16_t joint_index,
+                                     bool is_in_loop) {
+  const int32_t rigid_compliance =
+      is_in_loop ? compute_loop_compliance(state, state.joints[joint_index]) : kBranchCompliance;
   mechanisms_.back().has_joint = true;
   uint16_t row_index = 0;
   for (const JointRows joint = export_joint_rows(workspace, joint_index);
        const SourceRow& source : joint.get_rows()) {
-    add_row({source, joint_index, row_index++,
-             has_loop && source.kind == RowKind::kRigid ? kLoopCompliance : kJointCompliance});
+    const bool is_rigid =
+        source.kind == RowKind::kRigid || (source.kind == RowKind::kLimit && !is_in_loop);
+    add_row({source, joint_index, row_index++, is_rigid ? rigid_compliance : kJointCompliance});
   }
 }
 
@@ -92,8 +153,8 @@ void MechanismSolver::add_contact_rows(const State& state, ContactGraph& graph,
   friction.normal_count = point_count;
 }
 
-void MechanismSolver::begin_step() {
-  step_budget_ = kStepBudget;
+void MechanismSolver::begin_step(const State& state) {
+  step_budget_ = scale_mechanism_budget(state, kStepBudget);
   abandoned_bodies_.for_each([&](BodyIndex index) { abandoned_bodies_.erase(index); });
 }
 
@@ -114,20 +175,24 @@ void MechanismSolver::prepare_mechanisms(const State& state, Workspace& workspac
     if (constraint.is_contact) {
       add_contact_rows(state, workspace.graph, constraint.index);
     } else {
-      add_joint_rows(workspace, constraint.index, constraint.has_loop);
+      add_joint_rows(state, workspace, constraint.index, constraint.is_in_loop);
     }
   }
-  assign_budgets();
+  assign_budgets(state);
 }
 
-void MechanismSolver::assign_budgets() {
+void MechanismSolver::assign_budgets(const State& state) {
   int64_t jointed_row_count = 1;
   for (const Mechanism& mechanism : mechanisms_) {
     jointed_row_count += mechanism.has_joint ? mechanism.row_count : 0;
   }
-  const int64_t share = std::min(kSharedBudget / jointed_row_count, kSharedRowBudgetMax);
+  const int64_t shared_budget = scale_mechanism_budget(state, kSharedBudget);
+  const int64_t share =
+      std::min(kOversubscriptionFactor * shared_budget / jointed_row_count, kSharedRowBudgetMax);
   for (Mechanism& mechanism : mechanisms_) {
-    mechanism.budget = mechanism.row_count * (kRowBudget + (mechanism.has_joint ? share : 0));
+    mechanism.budget =
+        mechanism.row_count * kRowBudget +
+        (mechanism.has_joint ? std::min(mechanism.row_count * share, shared_budget) : 0);
     const MechanismView view = get_view(mechanism);
     mechanism.is_abandoned =
         std::ranges::any_of(
@@ -174,9 +239,15 @@ void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int su
     }
     const MechanismView view = get_view(mechanism);
     mechanism.halving_count = std::max(mechanism.halving_count - 1, 0);
-    const int64_t previous_budget = mechanism.budget = std::min(mechanism.budget, step_budget_);
-    mechanism.is_abandoned = !integrate_mechanism(state, workspace, view, substep,
-                                                  mechanism.halving_count, mechanism.budget);
+    // The other mechanisms keep enough for the rest of the step without halving.
+    const int64_t cost_per_row = kIntervalCostPerRow * (kSubstepCount - substep);
+    const int64_t surplus = std::max<int64_t>(step_budget_ - cost_per_row * get_row_count(), 0);
+    const int64_t previous_budget = mechanism.budget =
+        std::min({mechanism.budget, step_budget_, surplus + kRowBudget * mechanism.row_count});
+    const IntegrationResult result = integrate_mechanism(state, workspace, view, substep,
+                                                         mechanism.halving_count, mechanism.budget);
+    mechanism.is_abandoned = result == IntegrationResult::kFailed;
+    mechanism.is_exact = result == IntegrationResult::kExact;
     step_budget_ -= previous_budget - mechanism.budget;
     for (const MechanismBody& body :
          view.bodies.first(mechanism.is_abandoned ? view.bodies.size() : 0)) {
@@ -185,13 +256,16 @@ void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int su
   }
 }
 
-void MechanismSolver::store_velocities(Workspace& workspace) {
+void MechanismSolver::store_velocities(const State& state, Workspace& workspace) {
   for (const Mechanism& mechanism : mechanisms_) {
-    if (mechanism.is_abandoned) {
-      continue;
+    const MechanismView view = get_view(mechanism);
+    if (!mechanism.is_abandoned) {
+      for (const MechanismBody& body : view.bodies) {
+        workspace.solver_bodies[body.index].velocity = body.final_velocity;
+      }
     }
-    for (const MechanismBody& body : get_view(mechanism).bodies) {
-      workspace.solver_bodies[body.index].velocity = body.final_velocity;
+    if (!mechanism.is_exact) {
+      limit_kinetic_energy(state, workspace, view);
     }
   }
 }

@@ -21,7 +21,7 @@ class MechanismSolver {
   MechanismSolver();
 
   /// Renews the budget that bounds the work of one step.
-  void begin_step();
+  void begin_step(const State& state);
   /// Selects the mechanisms and builds their rows. Follows prepare_joints(), and precedes
   /// prepare_contacts().
   void prepare_mechanisms(const State& state, Workspace& workspace);
@@ -34,7 +34,7 @@ class MechanismSolver {
   /// Replaces the displacements, transforms and joint rows that the kernels have computed.
   void move_mechanisms(State& state, Workspace& workspace, int substep);
   /// Replaces the velocities at the end of the substep.
-  void store_velocities(Workspace& workspace);
+  void store_velocities(const State& state, Workspace& workspace);
   /// Replaces what finish_contacts() has stored in the pairs, and what finish_joints() will store.
   void store_impulses(State& state, Workspace& workspace);
 
@@ -48,6 +48,8 @@ class MechanismSolver {
     /// It has jammed or exceeded its budget, so the kernels' results stand for the rest of the
     /// step.
     bool is_abandoned = false;
+    /// The last substep has IntegrationResult::kExact.
+    bool is_exact = false;
     /// How often the last substep was halved.
     int halving_count = 0;
     /// What remains of this step, in multiplications of DirectSolver.
@@ -56,10 +58,11 @@ class MechanismSolver {
 
   /// Appends a row and its bodies to the last mechanism.
   DirectRow& add_row(const MechanismRow& row);
-  void add_joint_rows(Workspace& workspace, uint16_t joint_index, bool has_loop);
+  void add_joint_rows(const State& state, Workspace& workspace, uint16_t joint_index,
+                      bool is_in_loop);
   void add_contact_rows(const State& state, ContactGraph& graph, uint16_t contact_index);
   /// Also abandons the mechanisms that have no prospect of being solved.
-  void assign_budgets();
+  void assign_budgets(const State& state);
   [[nodiscard]] MechanismView get_view(const Mechanism& mechanism);
 
   std::vector<Mechanism> mechanisms_;

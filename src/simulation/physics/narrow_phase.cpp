@@ -235,8 +235,11 @@ struct SweptPath {
   HWY_INLINE void move_side(IntVector fraction, SideBatch& side) const {
     side.shape.position = start + PointVector{scale(travel.x, fraction), scale(travel.y, fraction)};
     if constexpr (!kIsCircle) {
-      const IntVector angle =
-          round_shift<20>(scale(turn, fraction) * to_q<20>(4096 / kRadiansPerTurn));
+      // The angle can exceed half a turn, so its high part wraps.
+      const WideVector product = scale(turn, fraction) * to_q<20>(4096 / kRadiansPerTurn);
+      const IntVector high_part = round_shift<24>(product);
+      const IntVector angle = add_wrapping(shift_left_wrapping<4>(high_part),
+                                           round_shift<20>(product - high_part * (1 << 24)));
       side.shape.rotation = compute_rotation(add_wrapping(side.motion.w, angle));
     }
   }
@@ -496,6 +499,8 @@ namespace {
 void mark_landings(const State& state, Workspace& workspace) {
   constexpr Fixed kLandingSpeedMin = to_fixed(0.5);
   constexpr Fixed kRestingSpeedMax = to_fixed(0.1);
+  // A stack sinks into its soft contacts when it grows too large for MechanismSolver.
+  constexpr int32_t kLandingSpeedRatioMin = 8;
   std::array<uint32_t, 8> landings{};
   size_t count = 0;
   for (const std::vector<uint32_t>& contact_indices : workspace.closing_contacts) {
@@ -507,7 +512,8 @@ void mark_landings(const State& state, Workspace& workspace) {
       };
       const auto [low, high] =
           std::minmax({sum_speeds(contact.index_a), sum_speeds(contact.index_b)});
-      if (low > kRestingSpeedMax || high < kLandingSpeedMin ||
+      if (low > std::max(kRestingSpeedMax, high / kLandingSpeedRatioMin) ||
+          high < kLandingSpeedMin ||
           state.pair_lists[contact.pair_kind].materials[contact.pair_index].immovable_mask != 0) {
         continue;
       }

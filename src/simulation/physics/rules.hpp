@@ -39,10 +39,12 @@ struct Rules {
   /// Impacts are solved in the order of their times, with the limits and motors that hold their
   /// bodies, and ContactRefresher follows each round.
   bool has_ordered_impacts;
-  /// Only the speed of its rim limits a circle's spin. Otherwise kAngularSpeedMax does too.
-  bool has_fast_circles;
+  /// Only the speed of its rim limits a body's spin. Otherwise kAngularSpeedMax does too.
+  bool has_fast_spin;
   /// A body without a contact or joint has a stricter bound for rest.
   bool has_strict_free_rest;
+  /// A joint's rows are orthogonalized before their errors are rounded.
+  bool has_precise_joint_errors;
 };
 
 constexpr Rules get_rules(EngineVersion version) {
@@ -59,8 +61,9 @@ constexpr Rules get_rules(EngineVersion version) {
           .has_complete_hash = version >= 3,
           .has_mechanism_solver = version >= 3,
           .has_ordered_impacts = version >= 3,
-          .has_fast_circles = version >= 3,
-          .has_strict_free_rest = version >= 3};
+          .has_fast_spin = version >= 3,
+          .has_strict_free_rest = version >= 3,
+          .has_precise_joint_errors = version >= 3};
 }
 
 }  // namespace tickarena::physics

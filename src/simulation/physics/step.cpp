@@ -90,7 +90,7 @@ void move_bodies(State& state, Workspace& workspace, int substep) {
 void solve_constraints(State& state, Workspace& workspace) {
   prepare_joints(state, workspace);
   MechanismSolver& mechanisms = workspace.mechanism_solver;
-  mechanisms.begin_step();
+  mechanisms.begin_step(state);
   mechanisms.prepare_mechanisms(state, workspace);
   workspace.joint_block_solver.select_joints(state, workspace);
   prepare_contacts(state, workspace);
@@ -118,7 +118,7 @@ void solve_constraints(State& state, Workspace& workspace) {
     if (mechanisms.has_mechanisms()) {
       // The kernels may take over, so their warm start must stay that of their own impulses.
       toggle_warm_start_tracking(state, workspace);
-      mechanisms.store_velocities(workspace);
+      mechanisms.store_velocities(state, workspace);
       toggle_warm_start_tracking(state, workspace);
     }
   }

@@ -162,6 +162,26 @@ TEST(ImpactProperty, TumblingBoxNeverGainsEnergy) {
   });
 }
 
+TEST(ImpactProperty, SmallElasticBoxThatLandsOnACornerKeepsItsEnergy) {
+  run_trials(60, [](Trial& trial) {
+    const double half_width = trial.draw_magnitude("half_width", 0.06, 0.2);
+    const double height = trial.draw_magnitude("height", 1, 10);
+    TestWorld world(kSideView);
+    world.add_floor();
+    const BodyIndex box = world.add_body(
+        {.shape = make_test_shape(trial.draw_index("kind", 2), 0.06, half_width / 0.06),
+         .position = to_fixed(0, height),
+         .angle = to_angle(trial.draw_uniform("angle", 0, 3)),
+         .friction = 0,
+         .restitution = kFixedOne});
+    world.run_for(10);
+    const Sample sample = world.get_sample(box);
+    const double gyration_square = (half_width * half_width + 0.06 * 0.06) / 3;
+    trial.expect_close(
+        "height", sample.y + compute_kinetic_energy(sample, gyration_square) / kGravity, height);
+  });
+}
+
 TEST(ImpactProperty, BallThatStrikesTwoOthersAtOnceMovesThemSymmetrically) {
   run_trials(50, [](Trial& trial) {
     const double radius = trial.draw_magnitude("radius", 0.05, 2);
@@ -268,7 +288,8 @@ TEST(ImpactProperty, MovingBatAddsItsSpeedToTheBall) {
 }
 
 TEST(ImpactProperty, ElasticBodiesInABoxKeepTheirEnergy) {
-  run_trials(24, [](Trial& trial) {
+  // A box of the listed seed spins at over 100 rad/s.
+  run_trials(24, {266}, [](Trial& trial) {
     constexpr int kBodyCount = 9;
     const int kind = trial.draw_index("is_ball", 2) * kBallKind;
     const double gravity = kGravity * trial.draw_index("has_gravity", 2);

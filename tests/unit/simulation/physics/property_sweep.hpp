@@ -71,6 +71,17 @@ void run_trials(uint64_t trial_count, const Function& run_trial) {
   }
 }
 
+/// The same, and then once for each of `extra_seeds`.
+template <typename Function>
+void run_trials(uint64_t trial_count, std::initializer_list<uint64_t> extra_seeds,
+                const Function& run_trial) {
+  run_trials(trial_count, run_trial);
+  for (const uint64_t seed : extra_seeds) {
+    Trial trial(seed);
+    run_trial(trial);
+  }
+}
+
 inline double get_mass(const TestWorld& world, BodyIndex index) {
   return std::ldexp(static_cast<double>(world.engine.get_mass(index)), -kMassFractionBits);
 }
