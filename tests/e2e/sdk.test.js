@@ -42,6 +42,29 @@ test("each join of a link is a new participant, and an identity token returns to
   assert.equal(again.getRover().ownerId, first.participantId);
 });
 
+test("a value that is no id names no object", async (t) => {
+  const links = await cluster.createArena({ kind: "empty" });
+  const arena = await join(t, links.student);
+  const ball = await arena.spawnBody({ ...BALL, x: 0, y: -4 });
+  const replay = await loadReplay(links.teacher);
+  assert.notDeepEqual(await replay.measure([ball.id]), []);
+  for (const id of [undefined, null, NaN, true, false, "", ball.id + 0.5, ball.id + 2 ** 32]) {
+    for (const command of [
+      arena.removeBody(id),
+      arena.removeJoint(id),
+      arena.removeParticipant(id),
+      arena.setMotor(id, { speed: 1 }),
+      arena.createJoint({ bodyA: id, bodyB: ball.id }),
+      arena.createJoint({ bodyA: ball.id, bodyB: id }),
+      arena.applyForce({ bodyId: id ?? null }),
+    ]) {
+      assertRefused(await command, "invalid_argument", /_id|body_[ab]/);
+    }
+    assert.equal(arena.getBody(id), undefined);
+    assert.deepEqual(await replay.measure([id]), []);
+  }
+});
+
 test("a command resolves to its tick and result, in SI units", async (t) => {
   const links = await cluster.createArena({ kind: "empty" });
   const arena = await join(t, links.student, { claimsRover: false });

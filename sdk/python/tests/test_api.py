@@ -29,6 +29,10 @@ class ApiTest(unittest.TestCase):
             self.api.set_keep_running(self.arena_id, keeps_running)
             self.assertIs(self.api.get_arena(self.arena_id).keeps_running, keeps_running)
 
+    def test_missing_experiment_id_does_not_delete_the_arena(self):
+        self.assertRaises(TickarenaError, self.api.delete_experiment, self.arena_id, None)
+        self.assertEqual(self.api.get_arena(self.arena_id).id, self.arena_id)
+
     def test_teacher_removes_a_student_and_revokes_the_link(self):
         (entry,) = self.api.get_roster(self.arena_id)
         self.assertEqual((entry.id, entry.name), (self.student.participant_id, "أمل"))

@@ -47,6 +47,13 @@ class BlockingTest(unittest.TestCase):
         self.assertAlmostEqual(arena.get_joint_angle(details.joints[-1]), -0.5, delta=0.02)
         self.assertEqual(arena.return_rover(arm.id).result().code, "invalid")
 
+    def test_value_that_is_no_id_names_no_object(self):
+        arena = self.join("student")
+        for body_id in None, math.nan, True, False, arena.get_rover().id + 0.5:
+            self.assertIsNone(arena.get_body(body_id))
+            for future in arena.remove_body(body_id), arena.create_joint("weld", 0, body_id):
+                self.assertEqual(future.result().code, "invalid_argument")
+
     def test_refusals_name_their_cause(self):
         arena = self.join("student")
         self.assertIn("x=nan", arena.apply_force(math.nan, 0).result().message)

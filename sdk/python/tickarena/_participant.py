@@ -37,7 +37,8 @@ def _format_field(name: str, value: object) -> str:
     if isinstance(value, (tuple, list)):
         x, y = value
         return f"{_format_field(f'{name}_x', x)} {_format_field(f'{name}_y', y)}"
-    text = str(int(value) if isinstance(value, bool) else value)
+    is_id = name.endswith("_id") or name in ("body_a", "body_b")
+    text = str(int(value) if isinstance(value, bool) and not is_id else value)
     return f"{name}={text}".replace(" ", "_").replace("\0", "_")
 
 

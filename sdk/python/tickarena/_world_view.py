@@ -27,6 +27,11 @@ _BODY_COLUMN_COUNT = 9
 _JOINT_COLUMN_COUNT = 9
 
 
+def convert_body_id(body_id: int | None) -> float:
+    """Returns NaN, which is the id of no body, for None and booleans."""
+    return math.nan if body_id is None or isinstance(body_id, bool) else body_id
+
+
 def split_rows(numbers: Sequence[float], column_count: int) -> Iterator[Sequence[float]]:
     return zip(*[iter(numbers)] * column_count)
 
@@ -54,7 +59,7 @@ class WorldView(ABC):
         return ArenaProperties(bool(row[0]), bool(row[1]), *_read_vectors(row[2:])) if row else None
 
     def get_body(self, body_id: int) -> Body | None:
-        row = self._run_query("get_body", body_id)
+        row = self._run_query("get_body", convert_body_id(body_id))
         return _read_body(row) if row else None
 
     def get_bodies(self) -> list[Body]:
@@ -78,7 +83,7 @@ class WorldView(ABC):
     def cast_ray(
         self, origin: _Point, angle: float, length: float, ignored_body_id: int = 0
     ) -> RayHit | None:
-        hit = self._run_query("cast_ray", *origin, angle, length, ignored_body_id)
+        hit = self._run_query("cast_ray", *origin, angle, length, convert_body_id(ignored_body_id))
         return RayHit(int(hit[0]), hit[1]) if hit else None
 
     @abstractmethod

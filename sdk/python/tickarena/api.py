@@ -183,7 +183,7 @@ class Api:
         return [_read_record(Experiment, experiment) for experiment in response["experiments"]]
 
     def delete_experiment(self, arena_id: int, experiment_id: int) -> None:
-        request_change(self._link, "DELETE", get_source_path(arena_id, experiment_id))
+        request_change(self._link, "DELETE", f"/v1/arenas/{arena_id}/experiments/{experiment_id}")
 
     def export_experiment(
         self,

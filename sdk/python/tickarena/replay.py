@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from ._core import Core
 from ._http import parse_link, retry_request, send_request
-from ._world_view import WorldView
+from ._world_view import WorldView, convert_body_id
 from .api import Api, Experiment, get_source_path
 from .types import Measurement, TickarenaError
 
@@ -96,7 +96,8 @@ class Replay(WorldView):
         for tick in range(first_tick, last_tick + 1, interval_ticks):
             self._move_cursor(_MEASUREMENT_CURSOR, tick)
             for body_id in body_ids:
-                if values := self._run_query("measure_body", _MEASUREMENT_CURSOR, body_id):
+                number = convert_body_id(body_id)
+                if values := self._run_query("measure_body", _MEASUREMENT_CURSOR, number):
                     rows.append(self._read_measurement(body_id, values))
         return rows
 
@@ -109,7 +110,8 @@ class Replay(WorldView):
         )
 
     def _read_body_name(self, cursor: int, body_id: int) -> str:
-        return self._core.call_for_bytes("get_body_name", cursor, body_id).decode(errors="replace")
+        name = self._core.call_for_bytes("get_body_name", cursor, convert_body_id(body_id))
+        return name.decode(errors="replace")
 
     def _run_query(self, name: str, *values: float) -> Sequence[float]:
         return self._core.call_for_numbers(name, *values)

@@ -18,7 +18,8 @@ function formatFields(prefix: string, fields: object): string[] {
     if (typeof value === "object" && value !== null) {
       return formatFields(`${name}_`, value);
     }
-    const scalar = typeof value === "boolean" ? Number(value) : (value as number | string);
+    const isFlag = typeof value === "boolean" && !/_id$|^body_[ab]$/.test(name);
+    const scalar = isFlag ? Number(value) : (value as number | string);
     return `${name}=${scalar}`.replace(/[ \0]/g, "_");
   });
 }

@@ -3,7 +3,7 @@ import type { Experiment } from "./api.js";
 import { MEASUREMENT_FIELDS } from "./csv.js";
 import { TickarenaError } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
-import { WorldView } from "./world_view.js";
+import { convertBodyId, WorldView } from "./world_view.js";
 
 /** The independent positions of src/client/binding. */
 const Cursor = { view: 0, verification: 1, measurement: 2 } as const;
@@ -89,7 +89,7 @@ export class Replay extends WorldView {
 
   /** Returns the body's name in the scene, or an empty string. */
   getBodyName(bodyId: number): string {
-    return this.wasm.callForText("get_body_name", this.handle, Cursor.view, bodyId);
+    return this.wasm.callForText("get_body_name", this.handle, Cursor.view, convertBodyId(bodyId));
   }
 
   /** Moves the view toward `tick` for at most about `timeoutMs`, and returns whether it arrived. */
@@ -135,7 +135,7 @@ export class Replay extends WorldView {
       options.signal?.throwIfAborted();
       await this.moveCursor(Cursor.measurement, tick, reportProgress);
       for (const bodyId of bodyIds) {
-        const numbers = this.runQuery("measure_body", Cursor.measurement, bodyId);
+        const numbers = this.runQuery("measure_body", Cursor.measurement, convertBodyId(bodyId));
         if (numbers.length > 0) {
           rows.push(this.readMeasurement(bodyId, numbers));
         }

@@ -25,6 +25,11 @@ export const BodyColumn = {
 export const BODY_COLUMN_COUNT = 9;
 const JOINT_COLUMN_COUNT = 9;
 
+/** WebAssembly would read `null`, `""` and booleans as 0 or 1. NaN is the id of no body. */
+export function convertBodyId(bodyId: number): number {
+  return Number(String(bodyId).trim() || NaN);
+}
+
 function readVector(numbers: Float64Array, index: number): Vector {
   return { x: numbers[index], y: numbers[index + 1] };
 }
@@ -71,7 +76,7 @@ export abstract class WorldView {
   }
 
   getBody(bodyId: number): Body | undefined {
-    const numbers = this.runQuery("get_body", bodyId);
+    const numbers = this.runQuery("get_body", convertBodyId(bodyId));
     return numbers.length > 0 ? readBody(numbers) : undefined;
   }
 
@@ -123,7 +128,8 @@ export abstract class WorldView {
 
   /** Returns the nearest body within `length`. A ray from inside a body hits it at distance 0. */
   castRay(origin: Vector, angle: number, length: number, ignoredBodyId = 0): RayHit | undefined {
-    const hit = this.runQuery("cast_ray", origin.x, origin.y, angle, length, ignoredBodyId);
+    const ignoredId = convertBodyId(ignoredBodyId);
+    const hit = this.runQuery("cast_ray", origin.x, origin.y, angle, length, ignoredId);
     return hit.length > 0 ? { bodyId: hit[0], distance: hit[1] } : undefined;
   }
 }

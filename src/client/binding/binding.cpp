@@ -21,14 +21,6 @@ Instant to_instant(double milliseconds) {
   return make_instant(static_cast<int64_t>(milliseconds * kNanosecondsPerMillisecond));
 }
 
-/// Returns nothing for a number that cannot be an id.
-std::optional<BodyId> to_body_id(double number) {
-  if (number >= 0 && number <= UINT32_MAX) {
-    return BodyId{static_cast<uint32_t>(number)};
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 TickarenaHandle* tickarena_create_client(const char* token, int sends_commands,

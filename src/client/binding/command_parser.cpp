@@ -39,6 +39,16 @@ class FieldReader {
     }
   }
 
+  /// Reads an id that has no default.
+  uint32_t read_required_id(std::string_view name) {
+    std::optional<uint32_t> id;
+    read_integer(name, id);
+    if (!id) {
+      record_error(fmt::format("{} is missing", name));
+    }
+    return id.value_or(0);
+  }
+
   void read_fixed(std::string_view name, physics::Fixed& value) {
     constexpr double kMagnitudeMax = INT32_MAX >> physics::kFixedFractionBits;
     if (const auto number = take_number(name, -kMagnitudeMax, kMagnitudeMax)) {
@@ -188,8 +198,8 @@ world::Command read_spawn(FieldReader& reader) {
 world::Command read_joint(FieldReader& reader) {
   physics::JointDefinition joint;
   reader.read_choice("kind", {"distance", "spring", "revolute", "prismatic", "weld"}, joint.type);
-  reader.read_integer("body_a", joint.body_a.value);
-  reader.read_integer("body_b", joint.body_b.value);
+  joint.body_a.value = reader.read_required_id("body_a");
+  joint.body_b.value = reader.read_required_id("body_b");
   const world::SpecifiedAnchors anchors{
       reader.has_field("anchor_a_x") || reader.has_field("anchor_a_y"),
       reader.has_field("anchor_b_x") || reader.has_field("anchor_b_y")};
@@ -227,7 +237,7 @@ world::Command read_motor(FieldReader& reader) {
     reader.record_error("set_motor needs speed or target");
   }
   world::SetMotorCommand command;
-  reader.read_integer("joint_id", command.joint_id.value);
+  command.joint_id.value = reader.read_required_id("joint_id");
   if (reader.has_field("target")) {
     reader.read_fixed("target", command.target.emplace());
     command.speed = kDefaultApproachSpeed;
@@ -257,10 +267,10 @@ world::Command read_command(std::string_view name, FieldReader& reader) {
     return read_joint(reader);
   }
   if (name == "remove_body") {
-    return world::RemoveBodyCommand{{read_field("body_id", 0U)}};
+    return world::RemoveBodyCommand{{reader.read_required_id("body_id")}};
   }
   if (name == "remove_joint") {
-    return world::RemoveJointCommand{{read_field("joint_id", 0U)}};
+    return world::RemoveJointCommand{{reader.read_required_id("joint_id")}};
   }
   if (name == "return_rover") {
     return world::ReturnRoverCommand{{read_field("body_id", 0U)}};
@@ -281,7 +291,7 @@ world::Command read_command(std::string_view name, FieldReader& reader) {
     return world::SetSpawnLockedCommand{read_field("is_locked", true)};
   }
   if (name == "remove_participant") {
-    return world::RemoveParticipantCommand{{read_field("participant_id", 0U)},
+    return world::RemoveParticipantCommand{{reader.read_required_id("participant_id")},
                                            read_field("is_blocked", true)};
   }
   if (name == "set_permissions") {

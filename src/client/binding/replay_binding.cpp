@@ -54,18 +54,20 @@ double tickarena_get_simulated_time(TickarenaHandle* replay, uint32_t cursor) {
   return world::get_simulated_time(get_replay(replay).get_world(cursor));
 }
 
-size_t tickarena_measure_body(TickarenaHandle* replay, uint32_t cursor, uint32_t body_id) {
+size_t tickarena_measure_body(TickarenaHandle* replay, uint32_t cursor, double body_id) {
   const world::World& world = get_replay(replay).get_world(cursor);
   return replay->output_numbers([&](Numbers& output) {
-    if (const auto index = world.get_engine().find_body(BodyId{body_id})) {
+    if (const auto index = world.get_engine().find_body(to_body_id(body_id).value_or(BodyId{}))) {
       const world::Measurement measurement = world::measure_body(world, *index);
       output.assign(measurement.begin(), measurement.end());
     }
   });
 }
 
-size_t tickarena_get_body_name(TickarenaHandle* replay, uint32_t cursor, uint32_t body_id) {
-  return replay->output_text(Bytes(get_replay(replay).get_world(cursor).get_body_name({body_id})));
+size_t tickarena_get_body_name(TickarenaHandle* replay, uint32_t cursor, double body_id) {
+  const std::optional<BodyId> id = to_body_id(body_id);
+  return id ? replay->output_text(Bytes(get_replay(replay).get_world(cursor).get_body_name(*id)))
+            : 0;
 }
 
 size_t tickarena_format_csv_header(TickarenaHandle* handle) {

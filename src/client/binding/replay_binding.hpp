@@ -26,10 +26,10 @@ TICKARENA_EXPORT size_t tickarena_get_state_hash(TickarenaHandle* replay, uint32
 TICKARENA_EXPORT double tickarena_get_simulated_time(TickarenaHandle* replay, uint32_t cursor);
 /// Outputs the world::Measurement of a body at `cursor`; nothing if there is no such body.
 TICKARENA_EXPORT size_t tickarena_measure_body(TickarenaHandle* replay, uint32_t cursor,
-                                               uint32_t body_id);
+                                               double body_id);
 /// Outputs the name that the scene gives a body at `cursor`.
 TICKARENA_EXPORT size_t tickarena_get_body_name(TickarenaHandle* replay, uint32_t cursor,
-                                                uint32_t body_id);
+                                                double body_id);
 
 /// Each outputs one line, and needs no page. `values` holds the `size` bytes of a measurement.
 TICKARENA_EXPORT size_t tickarena_format_csv_header(TickarenaHandle* handle);

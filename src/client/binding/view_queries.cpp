@@ -72,6 +72,13 @@ std::optional<double> intersect_polygon(Point center, Point rotation, const view
 
 }  // namespace
 
+std::optional<BodyId> to_body_id(double number) {
+  if (number >= 0 && number <= UINT32_MAX && number == std::trunc(number)) {
+    return BodyId{static_cast<uint32_t>(number)};
+  }
+  return std::nullopt;
+}
+
 void append_properties(const view::ArenaProperties& properties, Numbers& output) {
   append_numbers(output, properties.is_paused, properties.is_spawn_locked);
   append_vector(properties.gravity, output);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "simulation/view/view.hpp"
@@ -34,5 +35,8 @@ struct Ray {
 /// Appends the id of the nearest body that `ray` hits and its distance, or nothing. A ray that
 /// starts inside a body hits it at distance 0.
 void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output);
+
+/// Returns nothing for a number that cannot be an id.
+[[nodiscard]] std::optional<BodyId> to_body_id(double number);
 
 }  // namespace tickarena::binding
