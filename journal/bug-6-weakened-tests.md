@@ -28,6 +28,9 @@ which lags. The entries remain only in quarantine, so the procedure's rule to fo
 
 The independent client sent the tick of its last saved command as `opened_tick`, through a reused variable.
 
+`check_restored_history` failed once on a correct restore: the backup had a teacher's action, but not yet the rest of its
+tick. The check now expects the original's actions in the first tick that the backup lacks.
+
 A loop device with `EXT4_IOC_SHUTDOWN` was considered for power losses. It needs root, and keeps direct writes that
 were never synced.
 

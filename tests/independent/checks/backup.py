@@ -33,7 +33,13 @@ def check_restored_history(record):
                 if delivery.tick > common_count:
                     yield f"{describe_delivery(delivery)} is beyond {common_count=}"
         for tick in range(common_count + 1, len(restored.commands) + 1):
-            expected = [c for c in original.commands.get(tick, []) if get_key(c) in scheduled]
+            # An action of the HTTP API is saved for the next tick before that tick closes.
+            expected = [
+                command
+                for command in original.commands.get(tick, [])
+                if get_key(command) in scheduled
+                or (command.is_teacher and tick == common_count + 1)
+            ]
             if restored.commands[tick] != expected[: len(restored.commands[tick])]:
                 yield f"tick={tick} of restored arena_id={arena_id} has other commands"
         exit_code, result = restore.replays[arena_id]
