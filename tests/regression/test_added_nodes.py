@@ -25,6 +25,34 @@ class AddedNodeTest(DeploymentTest):
         self.add_nodes(self.new_host)
         self.assertIn(f"https://{self.new_host}:8443", self.config_files[304].read_text())
 
+    def install_sign_in_key(self):
+        """Returns the PEM text."""
+        command = ["openssl", "pkey", "-pubout", "-in", self.output_directory / "ca.key"]
+        public_key = subprocess.check_output(command, text=True)
+        for node_id in GATEWAYS:
+            self.edit_config(
+                node_id, 'token_public_key_file = ""', 'token_public_key_file = "sign_in.pem"'
+            )
+            self.config_files[node_id].with_name("sign_in.pem").write_text(public_key)
+        return public_key
+
+    def check_added_sign_in_key(self, expected_key):
+        self.add_nodes("--gateways", self.new_host)
+        config_file = self.config_files[304]
+        self.assertIn('token_public_key_file = "sign_in.pem"', config_file.read_text())
+        self.assertEqual(config_file.with_name("sign_in.pem").read_text(), expected_key)
+        subprocess.check_output([EXECUTABLE, "node", "--check", "--config", config_file])
+
+    def test_sign_in_keys_come_from_the_output_directory(self):
+        self.check_added_sign_in_key(self.install_sign_in_key())
+
+    def test_sign_in_keys_come_from_a_running_gateway(self):
+        self.output_directory = shutil.copytree(self.output_directory, self.directory / "kept")
+        public_key = self.install_sign_in_key()
+        self.start_node(GATEWAYS[0])
+        wait_until("the gateway", lambda: self.fetch_from_node(GATEWAYS[0], "/healthz"))
+        self.check_added_sign_in_key(public_key)
+
     def test_partly_replaced_token_key_is_refused(self):
         self.config_files[GATEWAYS[0]].with_name("token.key").write_text(secrets.token_hex(32))
         self.assertIn("token.key differs", self.get_addition_error())

@@ -62,3 +62,45 @@ class SignInKeyTest(AccessTest):
         link = await self.create_link(new_token, arena, "student")
         self.assertIsNone(await self.get_view_error(await self.join(link)))
         await self.connect_student(link)
+
+    async def test_gateway_that_missed_a_deletion_does_not_restore_the_key(self):
+        (old_key, old_token), (new_key, _) = generate_service(), generate_service()
+        await self.reload_keys(old_key + new_key, old_token, None)
+        arena = await self.create_arena(old_token)
+        teacher = (await self.call(old_token, "POST", f"{arena}/join"))["token"]
+        self.assertIsNone(await self.get_view_error(teacher))
+
+        async def wait_for_view_error(expected_error):
+            async def has_error():
+                return await self.get_view_error(teacher) == expected_error
+
+            await wait_until(has_error)
+
+        async def get_late_status():
+            try:
+                return (await self.send_to_gateway(-1, old_token, "GET", "/v1/arenas"))[0]
+            except OSError:
+                return None
+
+        async def has_returned():
+            return await get_late_status() in (200, 401)
+
+        async def is_accepted():
+            return await get_late_status() == 200
+
+        late_ids = self.cluster.gateways[-1:]
+        self.cluster.kill_nodes(late_ids)
+        await self.reload_keys(new_key, old_token, "unauthenticated")
+        await wait_for_view_error("unauthenticated")
+        # A change that the controller commits after the deletion.
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "other"})
+        (self.cluster.directory / "sign_in.pem").write_bytes(old_key + new_key)
+        self.cluster.start_nodes(late_ids)
+        await wait_until(has_returned)
+        await self.wait_for_redundancy()
+        self.assertEqual(await self.get_view_error(teacher), "unauthenticated")
+        self.assertEqual(await get_late_status(), 401)
+
+        await self.reload_keys(old_key + new_key, old_token, None)
+        await wait_for_view_error(None)
+        await wait_until(is_accepted)

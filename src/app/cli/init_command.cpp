@@ -381,6 +381,37 @@ Result<FileSet> generate_files(const fs::path& root, const std::vector<PlannedNo
   return files;
 }
 
+/// Gives each new gateway the sign-in keys of the running ones, or else of the newest one in
+/// `root`, if they are in its host's directory.
+Result<FileSet> plan_sign_in_keys(const fs::path& root, std::vector<PlannedNode>& nodes,
+                                  const pb::ClusterSecrets& secrets) {
+  FileSet files;
+  fs::path model_directory;
+  for (auto& [host, config, is_new] : nodes) {
+    if (config.role != NodeRole::kGateway) {
+      continue;
+    }
+    if (!is_new) {
+      model_directory = root / "hosts" / host;
+      continue;
+    }
+    std::string& file_name = config.client.token_public_key_file;
+    const bool is_in_host_directory = !file_name.empty() && !fs::path(file_name).has_parent_path();
+    if (!is_in_host_directory && secrets.token_public_keys().empty()) {
+      continue;
+    }
+    if (!is_in_host_directory) {
+      file_name = "sign_in.pem";
+    }
+    const Result<std::string> text =
+        secrets.has_token_public_keys() ? Result<std::string>(secrets.token_public_keys())
+                                        : read_text_file(model_directory / file_name, kPemBytesMax);
+    TICKARENA_RETURN_IF_ERROR(text);
+    files[root / "hosts" / host / file_name] = *text;
+  }
+  return files;
+}
+
 Result<void> create_private_directory(const fs::path& path) {
   if (mkdir(path.c_str(), S_IRWXU) != 0) {
     return make_system_error("create directory", path);
@@ -449,6 +480,8 @@ Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
   for (PlannedNode& node : *nodes) {
     node.config.cluster.id = secrets->cluster_id();
   }
+  const Result<FileSet> sign_in_files = plan_sign_in_keys(root, *nodes, *secrets);
+  TICKARENA_RETURN_IF_ERROR(sign_in_files);
   const std::string& token_key = secrets->token_keys();
   const auto files = generate_files(root, *nodes, token_key);
   TICKARENA_RETURN_IF_ERROR(files);
@@ -466,6 +499,9 @@ Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
     }
   }
   TICKARENA_RETURN_IF_ERROR(write_new_files(*files));
+  for (const auto& [path, content] : *sign_in_files) {
+    TICKARENA_RETURN_IF_ERROR(write_private_file(path, content));
+  }
   // A host that gets a further role installs its whole directory again.
   for (const PlannedNode& node : *nodes | std::views::filter(&PlannedNode::is_new)) {
     const fs::path path = root / "hosts" / node.host / "token.key";

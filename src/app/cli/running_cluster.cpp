@@ -28,8 +28,12 @@ pb::ClusterSecrets query_node(const std::filesystem::path& config_file) {
 
 /// Nodes that differ only in the order of their keys accept each other's tokens.
 bool have_equal_secrets(const pb::ClusterSecrets& left, const pb::ClusterSecrets& right) {
-  const auto left_keys = parse_token_keys(left.token_keys(), {});
-  const auto right_keys = parse_token_keys(right.token_keys(), {});
+  const bool are_gateways = left.has_token_public_keys() && right.has_token_public_keys();
+  const auto parse_keys = [&](const pb::ClusterSecrets& secrets) {
+    return parse_token_keys(secrets.token_keys(), are_gateways ? secrets.token_public_keys() : "");
+  };
+  const auto left_keys = parse_keys(left);
+  const auto right_keys = parse_keys(right);
   return left.cluster_id() == right.cluster_id() && left_keys && right_keys &&
          std::ranges::is_permutation(*left_keys, *right_keys, {}, &TokenKey::text, &TokenKey::text);
 }
@@ -56,7 +60,8 @@ Result<std::optional<pb::ClusterSecrets>> fetch_cluster_secrets(
         return make_error(
             ErrorCode::kConflict,
             "the running nodes of {} and {} have different token keys or cluster ids; "
-            "install one token.key on every gateway and router, and reload them",
+            "install one token.key on every gateway and router, and one "
+            "client.token_public_key_file on every gateway, and reload them",
             source_file.string(), config_file.string());
       }
       (secrets ? *secrets : secrets.emplace()).MergeFrom(answer);

@@ -37,18 +37,55 @@ class RevocationObserver final : private ClusterObserver {
     for (const auto& [subject, unix_s] : revocation_times_) {
       revocations.revoke_subject(subject, std::chrono::sys_seconds(std::chrono::seconds(unix_s)));
     }
+    update_deleted_issuer_keys();
+    std::set<uint64_t> refused_keys = deleted_issuer_keys_;
     if (is_gateway()) {
       revocations.require_issuer_keys();
     } else {
       update_removed_issuer_keys();
-      revocations.remove_issuer_keys(removed_issuer_keys_);
+      refused_keys.insert(removed_issuer_keys_.begin(), removed_issuer_keys_.end());
       revocations.confirm_issuer_keys(reported_issuer_keys_);
     }
+    revocations.remove_issuer_keys(std::move(refused_keys));
     authority_.set_revocations(std::move(revocations));
   }
 
   [[nodiscard]] bool is_gateway() const {
     return cluster_.get_description().role() == pb::NODE_ROLE_GATEWAY;
+  }
+
+  /// A deletion takes effect once the gateways without the key are as many as the live ones with
+  /// it, so that one mistaken reload closes no connection. It applies at once to a node that
+  /// starts, and lasts until every gateway has the key again.
+  void update_deleted_issuer_keys() {
+    const pb::ClusterMap& map = cluster_.get_map();
+    for (const uint64_t key_hash : map.deleted_token_key_fingerprints()) {
+      size_t holding_count = 0;
+      size_t lacking_count = 0;
+      for (const pb::NodeEntry& node : map.nodes()) {
+        // A load without a token key is not from a report.
+        if (node.description().role() != pb::NODE_ROLE_GATEWAY ||
+            node.load().token_key_fingerprints().empty()) {
+          continue;
+        }
+        if (std::ranges::count(node.load().issuer_key_hashes(), key_hash) == 0) {
+          ++lacking_count;
+        } else if (node.is_alive()) {
+          ++holding_count;
+        }
+      }
+      if (lacking_count == 0 && holding_count != 0) {
+        deleted_issuer_keys_.erase(key_hash);
+      } else if (lacking_count != 0 && (lacking_count >= holding_count || !has_map_)) {
+        deleted_issuer_keys_.insert(key_hash);
+      }
+    }
+    has_map_ = true;
+    // The first map may still list the keys of this gateway's previous process.
+    if (const pb::NodeEntry* node = cluster_.find_node({cluster_.get_description().node_id()})) {
+      const auto& key_hashes = node->load().issuer_key_hashes();
+      loaded_issuer_keys_.insert(key_hashes.begin(), key_hashes.end());
+    }
   }
 
   /// Only gateways have the keys of sign-in services, so a router follows their reports.
@@ -78,8 +115,14 @@ class RevocationObserver final : private ClusterObserver {
   }
 
   void add_load(pb::NodeReport& report) override {
+    std::set<uint64_t> unloaded_keys = loaded_issuer_keys_;
     for (const uint64_t key_hash : authority_.list_issuer_keys()) {
       report.mutable_load()->add_issuer_key_hashes(key_hash);
+      loaded_issuer_keys_.insert(key_hash);
+      unloaded_keys.erase(key_hash);
+    }
+    for (const uint64_t key_hash : unloaded_keys) {
+      report.mutable_load()->add_deleted_token_key_fingerprints(key_hash);
     }
     for (const auto& [subject, unix_s] : unsaved_times_) {
       pb::SubjectRevocation& revocation = *report.add_revocations();
@@ -97,6 +140,11 @@ class RevocationObserver final : private ClusterObserver {
   /// All that a gateway has ever reported, and the known ones that no live gateway has now.
   std::set<uint64_t> reported_issuer_keys_;
   std::set<uint64_t> removed_issuer_keys_;
+  /// All that this gateway has ever had.
+  std::set<uint64_t> loaded_issuer_keys_;
+  /// Refused although a gateway may still have them.
+  std::set<uint64_t> deleted_issuer_keys_;
+  bool has_map_ = false;
 };
 
 }  // namespace tickarena

@@ -33,6 +33,10 @@ class SecretService final : private PeerHandler {
             read_text_file(config_.client.tls_certificate_file, kCertificateBytesMax)) {
       secrets.add_client_certificates(*text);
     }
+    if (config_.role == NodeRole::kGateway) {
+      secrets.set_token_public_keys(
+          read_text_file(config_.client.token_public_key_file, kCertificateBytesMax).value_or(""));
+    }
     if (authority_.check_keys()) {
       secrets.set_token_keys(authority_.get_secret_keys());
     }
