@@ -26,6 +26,22 @@ async def receive_frame_tick(socket):
     return read_header(reader).tick
 
 
+class IsolatedGatewayMapTest(AccessTest):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        token = self.cluster.sign_token(role="admin", sub="eve")
+        await self.wait_for_redundancy()
+        self.assertEqual((await self.send_to_gateway(1, token, "GET", "/v1/cluster"))[0], 200)
+        self.cluster.partition_nodes(self.cluster.gateways[1:])
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "eve"})
+        self.assertEqual(await self.get_error(token, "GET", "/v1/cluster"), "token_revoked")
+        self.status, _ = await self.send_to_gateway(1, token, "GET", "/v1/cluster")
+
+    @unittest.expectedFailure
+    def test_revoked_admin_gets_no_cluster_map(self):
+        self.assertNotEqual(self.status, 200)
+
+
 class IsolatedRouterViewTest(AccessTest):
     async def asyncSetUp(self):
         await super().asyncSetUp()

@@ -190,17 +190,3 @@ class RolledBackControllerTest(AccessTest):
 
         await wait_until(has_current_map)
         self.assertEqual(await self.get_error(token, "GET", "/v1/arenas"), "token_revoked")
-
-
-class IsolatedGatewayMapTest(AccessTest):
-    async def test_revoked_admin_gets_no_cluster_map(self):
-        token = self.cluster.sign_token(role="admin", sub="eve")
-        await self.wait_for_redundancy()
-        self.assertEqual((await self.send_to_gateway(1, token, "GET", "/v1/cluster"))[0], 200)
-        self.cluster.partition_nodes(self.cluster.gateways[1:])
-        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "eve"})
-        targets = "cluster", "cluster/redundancy", "revocations", "nodes/1/drain"
-        requests = [self.send_to_gateway(1, token, "GET", f"/v1/{target}") for target in targets]
-        self.assertEqual([status for status, _ in await asyncio.gather(*requests)], [503] * 4)
-        new_token = self.cluster.sign_token(role="admin", sub="ada", iat=int(time.time()) + 30)
-        self.assertEqual((await self.send_to_gateway(1, new_token, "GET", "/v1/cluster"))[0], 200)

@@ -8,7 +8,6 @@
 #include "roles/gateway/api/experiment_endpoints.hpp"
 #include "roles/gateway/api/import_endpoint.hpp"
 #include "roles/gateway/api/join_endpoint.hpp"
-#include "roles/gateway/api/map_lease.hpp"
 #include "roles/gateway/api/node_endpoints.hpp"
 #include "roles/gateway/api/token_endpoints.hpp"
 
@@ -20,7 +19,6 @@ struct Endpoints {
             const TokenAuthority& authority)
       : requester(environment, network, cluster),
         controller(environment, cluster),
-        map_lease(environment, network, cluster, authority, controller),
         creator(environment, cluster, requester),
         replays(environment, requester),
         verification_waiter(environment, requester),
@@ -41,7 +39,6 @@ struct Endpoints {
 
   ArenaRequester requester;
   ControllerRequester controller;
-  MapLease map_lease;
   ArenaCreator creator;
   ReplayJobs replays;
   VerificationWaiter verification_waiter;

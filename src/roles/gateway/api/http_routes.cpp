@@ -26,28 +26,16 @@ Result<void> call_member(Endpoints& endpoints, const CallPointer& call) {
   return (get_owner(endpoints, kMember).*kMember)(call);
 }
 
+/// For an endpoint whose answer an outdated cluster map would make incomplete.
 template <auto kMember>
-ControllerRequester::Callback make_continuation(Endpoints& endpoints, const CallPointer& call) {
-  return [&endpoints, call](const Result<void>& confirmed) {
+Result<void> call_with_confirmed_map(Endpoints& endpoints, const CallPointer& call) {
+  endpoints.controller.confirm_map([&endpoints, call](const Result<void>& confirmed) {
     if (const Result<void> result =
             confirmed.and_then([&] { return call_member<kMember>(endpoints, call); });
         !result) {
       call->respond(tl::unexpected(result.error()));
     }
-  };
-}
-
-/// For an endpoint whose answer an outdated cluster map would make incomplete.
-template <auto kMember>
-Result<void> call_with_confirmed_map(Endpoints& endpoints, const CallPointer& call) {
-  endpoints.controller.confirm_map(make_continuation<kMember>(endpoints, call));
-  return {};
-}
-
-/// For an endpoint that answers without asking a sequencer.
-template <auto kMember>
-Result<void> call_with_leased_map(Endpoints& endpoints, const CallPointer& call) {
-  endpoints.map_lease.authorize_read(call->claims, make_continuation<kMember>(endpoints, call));
+  });
   return {};
 }
 
@@ -122,14 +110,12 @@ std::span<const ApiRoute> get_api_routes() {
        kAddsParticipant},
       {"POST", "/v1/tokens", kAdmin, kAccount, call_member<&TokenEndpoints::create_token>},
       {"POST", "/v1/revocations", kAdmin, kAccount, call_member<&TokenEndpoints::revoke_subject>},
-      {"GET", "/v1/revocations", kAdmin, kAccount,
-       call_with_leased_map<&TokenEndpoints::list_revocations>},
-      {"GET", "/v1/cluster", kAdmin, kAccount,
-       call_with_leased_map<&NodeEndpoints::inspect_cluster>},
+      {"GET", "/v1/revocations", kAdmin, kAccount, call_member<&TokenEndpoints::list_revocations>},
+      {"GET", "/v1/cluster", kAdmin, kAccount, call_member<&NodeEndpoints::inspect_cluster>},
       {"GET", "/v1/cluster/redundancy", kAdmin, kAccount,
-       call_with_leased_map<&NodeEndpoints::inspect_redundancy>},
+       call_member<&NodeEndpoints::inspect_redundancy>},
       {"GET", "/v1/nodes/{node_id}/drain", kAdmin, kAccount,
-       call_with_leased_map<&NodeEndpoints::inspect_drain>},
+       call_member<&NodeEndpoints::inspect_drain>},
       {"POST", "/v1/nodes/{node_id}/drain", kAdmin, kAccount,
        call_member<&NodeEndpoints::start_drain>},
       {"DELETE", "/v1/nodes/{node_id}/drain", kAdmin, kAccount,

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "roles/gateway/api/map_lease.hpp"
-
 namespace tickarena {
 namespace {
 
@@ -64,12 +62,7 @@ void SubjectRevoker::on_map_changed() {
 
 bool SubjectRevoker::is_complete(const Pending& pending) const {
   const auto lacks_revocation = [&](const pb::NodeEntry& node) {
-    // The margin covers the detection of a cut link.
-    const std::chrono::sys_seconds lease_end(std::chrono::seconds(node.load().wall_time_unix_s()) +
-                                             MapLease::kDuration + 2s);
-    const bool has_lease = node.description().role() == pb::NODE_ROLE_GATEWAY &&
-                           environment_.get_wall_time() <= lease_end;
-    return (node.is_alive() || has_lease) &&
+    return node.is_alive() &&
            std::pair(node.load().map_term(), node.load().map_sequence()) < pending.map_position;
   };
   return pending.map_position &&
