@@ -220,13 +220,15 @@ class KeyTest(ClusterTest):
         new_session, _ = await self.open_session(new_token)
         old_link = {"token": sign_token(old_key, aud=CLUSTER_ID, role="teacher", arena=arena_id)}
         guest = await self.join({"token": await self.join(old_link)})
-        guest_link = await self.create_link(guest, arena, "student")
+        guest_link = await self.create_link(guest, arena, "teacher")
+        longer_link = await self.create_link(guest, arena, "student", ttl_s=300 * 86400)
         account_link = await self.create_link(self.admin, arena, "student")
         _, *guest_sockets = await self.connect_student(guest_link)
         await self.reload_keys("token.key", new_key, self.admin, "unauthenticated")
         for token in guest, guest_link["token"]:
             self.assertEqual(await self.get_error(token, "POST", "/v1/join"), "unauthenticated")
         await self.join(account_link)
+        await self.join(longer_link)
         for socket in (old_view, old_session, *guest_sockets):
             self.assertEqual(await receive_error(socket), "unauthenticated")
         self.assertIsNone(await self.submit_command(new_session, 1, payloads.encode_claim_rover()))

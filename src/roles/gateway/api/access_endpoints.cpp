@@ -62,8 +62,9 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   const TokenClaims& creator = call->claims;
   claims.issued_at = creator.issued_at;
   claims.issuer_key_hash = creator.issuer_key_hash;
-  // An account's new links replace those of an old key, so they must outlast it.
-  claims.origin_key_hash = creator.arena_id ? creator.origin_key_hash : 0;
+  // An old key is deleted once its tokens have expired, which must not end a longer link.
+  claims.origin_key_hash =
+      creator.arena_id && claims.expires_at <= creator.expires_at ? creator.origin_key_hash : 0;
   claims.delegator_hashes = creator.delegator_hashes;
   if (!creator.subject.empty() && creator.subject != claims.grantor) {
     claims.delegator_hashes.push_back(hash_bytes(creator.subject));
