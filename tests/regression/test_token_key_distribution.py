@@ -24,8 +24,10 @@ class RotationTest(DeploymentTest):
 
     def reload_nodes(self, node_ids):
         for node_id in node_ids:
+            line = "reloaded the token keys"
+            line_count = self.read_log(node_id).count(line)
             self.signal_nodes([node_id], signal.SIGHUP)
-            wait_until("the reload", lambda: "reloaded the token keys" in self.read_log(node_id))
+            wait_until("the reload", lambda: self.read_log(node_id).count(line) > line_count)
 
     def kill_nodes(self, node_ids):
         self.signal_nodes(node_ids, signal.SIGKILL)
@@ -86,18 +88,20 @@ class TokenKeyDistributionTest(RotationTest):
 
 
 class MissedRotationTest(RotationTest):
-    def check_missed_deletion(self, host_count):
+    def check_missed_deletion(self, host_count, later_keys=()):
         """The first host is down while the others delete the old key, and then all restart."""
         for node_id in ROUTERS[host_count:] + GATEWAYS[host_count:]:
             del self.config_files[node_id]
         self.start_cluster()
         absent_ids = [ROUTERS[0], GATEWAYS[0]]
         self.kill_nodes(absent_ids)
-        self.install_keys(GATEWAYS[1:host_count], self.new_key)
-        self.reload_nodes(ROUTERS[1:host_count] + GATEWAYS[1:host_count])
-        self.wait_for_acceptance(GATEWAYS[1])
-        # The controller commits this after the deletion, since one report has both.
-        wait_until("a commit", lambda: self.run_command("revoke", "someone").returncode == 0)
+        for key in self.new_key, *later_keys:
+            self.install_keys(GATEWAYS[1:host_count], key)
+            self.reload_nodes(ROUTERS[1:host_count] + GATEWAYS[1:host_count])
+            self.wait_for_acceptance(GATEWAYS[1])
+            # The first waits for every node's report, and the second for the commit after those.
+            for _ in range(2):
+                wait_until("a commit", lambda: self.run_command("revoke", "eve").returncode == 0)
         self.restart_nodes(list(self.processes))
         for node_id in absent_ids:
             self.start_node(node_id)
@@ -109,6 +113,9 @@ class MissedRotationTest(RotationTest):
 
     def test_first_of_two_hosts_refuses_the_deleted_key(self):
         self.check_missed_deletion(host_count=2)
+
+    def test_corrected_reload_leaves_the_current_key_valid(self):
+        self.check_missed_deletion(host_count=2, later_keys=(self.old_key, self.new_key))
 
     def test_host_that_missed_only_the_last_step_refuses_the_deleted_key(self):
         self.install_keys(GATEWAYS, self.new_key + self.old_key)

@@ -76,7 +76,8 @@ class TokenKeyObserver final : private ClusterObserver {
       reported_fingerprints_.insert(fingerprint);
       deleted_fingerprints.erase(fingerprint);
     }
-    for (const uint64_t fingerprint : deleted_fingerprints) {
+    removed_fingerprints_.merge(deleted_fingerprints);
+    for (const uint64_t fingerprint : removed_fingerprints_) {
       report.mutable_load()->add_deleted_token_key_fingerprints(fingerprint);
     }
     if (const Result<void> result = authority_.check_keys(); !result) {
@@ -87,6 +88,8 @@ class TokenKeyObserver final : private ClusterObserver {
   const ClusterClient& cluster_;
   TokenAuthority authority_;
   std::set<uint64_t> reported_fingerprints_;
+  /// Includes the keys that were loaded again, which the controller then reinstates.
+  std::set<uint64_t> removed_fingerprints_;
   /// As of the first map. A later deletion is a rotation in progress, whose reload is still due.
   std::optional<std::vector<uint64_t>> keys_deleted_at_start_;
 };
