@@ -40,3 +40,6 @@ I could not reproduce a reported gain of 4 to 9% for elastic boxes with masses o
 The same sweeps showed that stacks of 9 or more boxes with masses of 10:1 or 100:1 lost over 2% of their height in 89 of
 125 trials. The mechanism solver now takes up to 32 of their contacts, and none does
 (`TallStackOfUnevenMassesKeepsItsHeight`). Applying that limit to islands with joints made a loaded beam sag by 18 cm.
+That test first drew all masses at random, and failed in 3 of 180 trials, whose neighboring masses all differ by less
+than 8:1. Such stacks stay with the kernels, because every small pile would otherwise pay for the solver
+(`KnownError.TallStackOfSimilarMassesSinks`).

@@ -69,7 +69,7 @@ void JointBlockSolver::select_joints(const State& state, Workspace& workspace) {
              !workspace.mechanism_selector.has_loop(workspace.partition.find_root(index));
     };
     if (joint_indices_.size() < kBlockJointCountMax &&
-        joint.definition.type != JointType::kSpring &&
+        joint.definition.type != JointType::kSpring && !is_kernel_sufficient(state, joint) &&
         std::ranges::any_of(joint.body_indices, needs_block)) {
       joint_indices_.push_back(joint_index);
     }

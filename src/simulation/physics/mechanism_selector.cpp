@@ -16,14 +16,17 @@ constexpr uint32_t kEvenContactCountMax = 5;
 constexpr uint32_t kStackContactCountMax = 32;
 /// The part of kMechanismRowBudget that islands without joints may use.
 constexpr uint32_t kUnjointedRowBudget = 192;
+/// On a damped floor, two masses are uneven if one has a smaller share.
+constexpr int32_t kDampedShareMin = kUnitOne / 32;
 
 const PairMaterial& get_material(const State& state, ContactGraph::Contact contact) {
   return state.pair_lists[contact.pair_kind].materials[contact.pair_index];
 }
 
 bool is_uneven(const State& state, const PairMaterial& material) {
-  return material.immovable_mask == 0 && std::min(material.share_a, kUnitOne - material.share_a) <
-                                             kUnitOne / (is_damped_floor(state) ? 32 : 9);
+  return material.immovable_mask == 0 &&
+         std::min(material.share_a, kUnitOne - material.share_a) <
+             (is_damped_floor(state) ? kDampedShareMin : kUnitOne / 9);
 }
 
 /// Returns the greater index of the dynamic bodies of a constraint.
@@ -108,6 +111,27 @@ int64_t scale_mechanism_budget(const State& state, int64_t budget) {
          kLoadRange;
 }
 
+bool is_kernel_sufficient(const State& state, const Joint& joint) {
+  constexpr size_t kBodyCountMin = 64;
+  // In rad/s. The kernels lose rate^2 / 480 of the speed per second.
+  constexpr int64_t kTurnRateMax = 2;
+  // Stretches the joint by 2 mm.
+  constexpr Fixed kImpulseMax = to_fixed(1);
+  const JointDefinition& definition = joint.definition;
+  const int32_t share_a = joint.constants.share_a;
+  if (!is_damped_floor(state) || state.body_ids.get_entries().size() < kBodyCountMin ||
+      definition.type != JointType::kDistance || definition.anchor_a != Vector2{} ||
+      definition.anchor_b != Vector2{} || std::min(share_a, kUnitOne - share_a) < kDampedShareMin ||
+      std::abs(joint.impulses[0]) > kImpulseMax) {
+    return false;
+  }
+  const Vector2 velocity = state.bodies[joint.body_indices[1]].motion.velocity -
+                           state.bodies[joint.body_indices[0]].motion.velocity;
+  const int64_t speed_max = kTurnRateMax * definition.length;
+  return dot(velocity, velocity) <=
+         speed_max * speed_max / kFixedOne * state.settings.linear_damping;
+}
+
 MechanismSelector::MechanismSelector() {
   roots_.reserve(kBodyCountMax);
   constraints_.reserve(kMechanismRowBudget);
@@ -130,6 +154,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     Island& part = islands_[select_body(joint)];
     part.row_count += count_rows(joint.definition);
     ++part.joint_count;
+    part.has_difficult_joint |= !is_kernel_sufficient(state, joint);
     part.ground_joint_count += is_ground_joint(joint) ? 1 : 0;
     part.has_loop = loop_bodies.contains(select_body(joint));
   });
@@ -152,6 +177,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
       island.joint_count += part.joint_count;
       island.ground_joint_count += part.ground_joint_count;
       island.has_uneven_masses |= part.has_uneven_masses;
+      island.has_difficult_joint |= part.has_difficult_joint;
       island.has_loop |= part.has_loop;
     }
   }
@@ -181,7 +207,8 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
   const auto total_row_budget =
       static_cast<uint32_t>(scale_mechanism_budget(state, kMechanismRowBudget));
   assign_matching(total_row_budget, [](const Island& island) {
-    return island.joint_count != 0 && island.contact_count <= kContactCountMax + island.joint_count;
+    return island.joint_count != 0 && (island.has_difficult_joint || island.has_uneven_masses) &&
+           island.contact_count <= kContactCountMax + island.joint_count;
   });
   const uint32_t row_budget = std::min(row_count + kUnjointedRowBudget, total_row_budget);
   const uint32_t uneven_count_max =

@@ -18,6 +18,10 @@ inline constexpr uint32_t kMechanismRowBudget = 1024;
 /// Returns the part of `budget`, at least a quarter, for which the kernels leave time in a step.
 [[nodiscard]] int64_t scale_mechanism_budget(const State& state, int64_t budget);
 
+/// Returns true for a slowly turning, lightly loaded distance joint between the centers of similar
+/// bodies on a populated damped floor. There the kernels err by under 1% of what damping removes.
+[[nodiscard]] bool is_kernel_sufficient(const State& state, const Joint& joint);
+
 /// Selects the islands that MechanismSolver integrates, as far as a budget allows: first those with
 /// joints, then those in which a body touches a much lighter one, then other small ones.
 class MechanismSelector {
@@ -51,6 +55,8 @@ class MechanismSelector {
     uint16_t joint_count = 0;
     /// The rigid joints to bodies that are not dynamic.
     uint16_t ground_joint_count = 0;
+    /// is_kernel_sufficient() is false for one of its joints.
+    bool has_difficult_joint = false;
     bool has_uneven_masses = false;
     bool has_loop = false;
   };

@@ -151,6 +151,28 @@ TEST(LinkageProperty, LinkedPairKeepsSpinning) {
   });
 }
 
+TEST(LinkageProperty, LinkedPairOnAPopulatedDampedFloorSlowsDownByTheDamping) {
+  run_trials(60, [](Trial& trial) {
+    const double damping = trial.draw_magnitude("damping", 1, 4);
+    const double length = trial.draw_magnitude("length", 0.3, 1.9);
+    const double rate = trial.draw_magnitude("rate", 0.5, 30);
+    TestWorld world({.linear_damping = to_fixed(damping)});
+    for (const double x : {length / 2, -length / 2}) {
+      world.add_body(
+          {.shape = make_ball(0.1), .position = to_fixed(x, 0), .velocity = to_fixed(0, rate * x)});
+    }
+    world.add_joint(0, 1, {});
+    for (int index = 0; index < 100; ++index) {
+      add_bob(world, to_fixed(index, 10), 5);
+    }
+    world.run_for(0.5);
+    const Sample sample = world.get_sample(0);
+    trial.expect_close("speed", std::hypot(sample.velocity_x, sample.velocity_y),
+                       rate * length / 2 * std::exp(-damping / 2));
+    trial.expect_below("stretch", std::abs(2 * std::hypot(sample.x, sample.y) - length), 0.003);
+  });
+}
+
 TEST(LinkageProperty, BeadOnATurningRodMovesOutwardExponentially) {
   run_trials(40, [](Trial& trial) {
     const double rate = trial.draw_magnitude("rate", 0.1, 8);
