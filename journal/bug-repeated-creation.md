@@ -11,9 +11,13 @@ before the key.
 **Fix.** The gateway first searches each partition that the key selected as the cluster grew. A restored arena's key ends with
 its original one. At the quota, a creation, fork or import is refused only once that search has found nothing.
 
-**Limits.** An arena whose id a restore changed, or that an earlier release restored, is not found.
+**Failed attempts and limits.** The first version needed every searched partition, and a review showed that an outage of
+partition 1 then refused all 54 creations with a key. Partitions without a leader are now skipped, so a repetition during
+such an outage can still make a second arena if partitions were added in between.
+An arena whose id a restore changed, or that an earlier release restored, is not found.
 
-**Test.** `tests/regression/test_repeated_creation.py`, `Admission.RepeatedCreationFindsItsArenaAfterAPartitionWasAdded`.
+**Test.** `tests/regression/test_repeated_creation.py`, `Admission.RepeatedCreationFindsItsArenaAfterAPartitionWasAdded`,
+`Admission.CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartition`.
 
-**Cost.** A creation with a key lists its owner's arenas in about ln(n) of n partitions, and needs their leaders. At the quota,
+**Cost.** A creation with a key lists its owner's arenas in about ln(n) of n partitions. At the quota,
 an invalid request gets 400 instead of 429.

@@ -49,6 +49,9 @@ Result<void> ArenaCreator::submit_creation(const CallPointer& call,
     return make_no_partition_error();
   }
   const PartitionId partition_id = query.partition_ids.back();
+  // The first partition is in every key's list, so its outage must not block the creation.
+  std::erase_if(query.partition_ids,
+                [&](PartitionId id) { return id != partition_id && !cluster_.find_leader(id); });
   find_created_arena(
       requester_, std::move(query),
       [=, this, creation = std::move(creation)](const auto& found) mutable {

@@ -48,5 +48,18 @@ TEST_F(Admission, RepeatedCreationFindsItsArenaAfterAPartitionWasAdded) {
   EXPECT_EQ(lists[kSecondPartition.value].arenas_size(), 0);
 }
 
+TEST_F(Admission, CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartition) {
+  sequencer.resign_partition(kFirstPartition);
+  simulation.run_for(100ms);
+  const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
+  std::vector<unsigned> statuses;
+  for (int index = 0; index < 10; ++index) {
+    const Bytes body =
+        fmt::format(R"({{"name": "a", "scene": {{}}, "idempotency_key": "{}"}})", index);
+    statuses.push_back(call_api(token, "POST", "/v1/arenas", body).status);
+  }
+  EXPECT_THAT(statuses, testing::IsSupersetOf({201U, 503U}));
+}
+
 }  // namespace
 }  // namespace tickarena

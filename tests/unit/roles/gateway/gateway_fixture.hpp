@@ -26,6 +26,7 @@ class ScriptedSequencer final : private PeerHandler {
 
   void publish_map();
   void set_leadership(bool is_leader);
+  void resign_partition(PartitionId id) { cluster_.announce_leadership(id, term_, false); }
   void resign_controller() { cluster_.announce_leadership(kControllerPartitionId, term_, false); }
   void close_session(uint64_t handle, ErrorCode code);
 
