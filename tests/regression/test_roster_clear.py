@@ -30,6 +30,28 @@ class ReconnectionTest(RosterTest):
         self.assertEqual((await self.call(self.admin, "GET", arena))["command_count"], 0)
 
 
+class RouterOutageTest(RosterTest):
+    async def test_students_are_not_cleared_while_no_router_is_reachable(self):
+        arena = await self.create_arena(self.admin)
+        link = await self.create_link(self.admin, arena, "student")
+        _, session, view = await self.connect_student(link)
+        await self.wait_for_redundancy()
+        await session.close()
+        self.cluster.partition_nodes(self.cluster.routers)
+        for _ in range(2):
+            error = await self.get_error(self.admin, "POST", f"{arena}/roster/clear")
+            self.assertEqual(error, "unavailable")
+        self.assertEqual(len(await self.list_participants(arena)), 1)
+
+        async def is_cleared():
+            await self.request(self.admin, "POST", f"{arena}/roster/clear")
+            return not await self.list_participants(arena)
+
+        self.cluster.heal_faults()
+        view.transport.abort()
+        await wait_until(is_cleared)
+
+
 class LargeRosterTest(RosterTest):
     async def test_students_beyond_the_listed_ones_are_cleared(self):
         arena = await self.create_arena(self.admin)

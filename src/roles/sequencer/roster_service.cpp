@@ -27,6 +27,19 @@ void RosterService::expect_reconnections() {
   }
 }
 
+bool RosterService::are_routers_unreachable() const {
+  bool has_router = false;
+  for (const pb::NodeEntry& node : context_.node.cluster.get_map().nodes()) {
+    if (node.description().role() == pb::NODE_ROLE_ROUTER) {
+      if (context_.node.network.is_connected({node.description().node_id()})) {
+        return false;
+      }
+      has_router = true;
+    }
+  }
+  return has_router;
+}
+
 void RosterService::request_roster(ArenaId arena_id, const ArenaResponder& responder) {
   start_query(arena_id, {.responder = responder});
 }
@@ -96,6 +109,12 @@ void RosterService::add_presence(NodeId router_id, const pb::Presence& presence)
 }
 
 void RosterService::expire_queries(Instant now) {
+  if (now >= next_router_check_time_) {
+    next_router_check_time_ = now + kRouterCheckInterval;
+    if (are_routers_unreachable()) {
+      router_return_deadline_ = now + kRouterReturnTimeout;
+    }
+  }
   while (!queries_.empty() && queries_.begin()->second.deadline <= now &&
          answer_query(queries_.begin()->second, now)) {
     queries_.erase(queries_.begin());
@@ -130,8 +149,9 @@ Result<pb::ArenaResponse> RosterService::list_offline_students(const Query& quer
     }
   }
   const auto deadline = reconnect_deadlines_.find(arena_id);
-  const bool may_reconnect = deadline != reconnect_deadlines_.end() &&
-                             context_.node.environment.get_time() < deadline->second;
+  const Instant now = context_.node.environment.get_time();
+  const bool may_reconnect = now < router_return_deadline_ ||
+                             (deadline != reconnect_deadlines_.end() && now < deadline->second);
   if (!students.ids().empty() && (may_reconnect || !query.awaited_router_ids.empty())) {
     return make_error(ErrorCode::kUnavailable,
                       "{} students of arena_id={} may be reconnecting after the failure of a node",

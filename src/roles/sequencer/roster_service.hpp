@@ -20,6 +20,9 @@ class RosterService {
   /// long. With kTimeout and an election, it fits into the time for which a gateway repeats a
   /// request.
   static constexpr Duration kReconnectTimeout = 3500ms;
+  /// After a time without any router, the backoff of clients can delay them for this long.
+  static constexpr Duration kRouterReturnTimeout = 8s;
+  static constexpr Duration kRouterCheckInterval = 250ms;
   /// A further request is refused with kOverloaded.
   static constexpr size_t kQueryCountMax = 1'024;
   /// Beyond this many entries, a roster omits the oldest participants that are not connected.
@@ -50,6 +53,8 @@ class RosterService {
 
   /// Sets the deadline of each arena that may have had connections.
   void expect_reconnections();
+  /// True if the cluster has routers, and this node has a link to none of them.
+  [[nodiscard]] bool are_routers_unreachable() const;
   void start_query(ArenaId arena_id, Query query);
   /// Returns false if it has sent no answer, because `query` must wait.
   [[nodiscard]] bool answer_query(const Query& query, Instant now) const;
@@ -64,6 +69,9 @@ class RosterService {
   std::set<NodeId> client_node_ids_;
   /// Until this time, a student of the arena who has no connection may be reconnecting.
   std::map<ArenaId, Instant> reconnect_deadlines_;
+  /// As above, for all arenas, since they may hibernate while their students wait for a router.
+  Instant router_return_deadline_{};
+  Instant next_router_check_time_{};
 };
 
 }  // namespace tickarena
