@@ -17,6 +17,10 @@ constexpr uint32_t kErrorRetryDelayMs = 100;
 constexpr Duration kJoinInterval = 1s;
 /// An outcome is late this long after its round trip.
 constexpr Duration kOutcomeDelayMax = 4 * kTickPeriod;
+/// A stalled epoch takes this many commands after the latest outcome, so that they fit into
+/// limits::kCommandBurstMax if they arrive together. Late outcomes alone do not end it: on a slow
+/// downlink its commands are being saved, whereas those that wait for the next epoch expire.
+constexpr size_t kStalledCommandCountMax = size_t{2} * limits::kCommandsPerSecondMax;
 
 }  // namespace
 
@@ -69,6 +73,12 @@ Result<CommandId> CommandSession::submit_command(Instant now, ByteView payload, 
                   .payload = Bytes(payload),
                   .target_tick = target_tick,
                   .send_deadline = now + send_timeout_};
+  if (is_open() && !sent_.empty() &&
+      last_sequence_ - sequence_at_outcome_ >= kStalledCommandCountMax &&
+      now >= sent_.begin()->second.sent_at + progress_timeout_) {
+    open_epoch();
+    report_pending_commands();
+  }
   if (is_open() && unsent_.empty()) {
     send_command(now, std::move(command));
   } else {
@@ -132,10 +142,6 @@ Instant CommandSession::poll(Instant now) {
   if (now >= get_progress_deadline()) {
     waiting_since_ = now;
     transport_.report_stalled_path(now, path_);
-    if (is_open()) {
-      open_epoch();
-      report_pending_commands();
-    }
   }
   if (now >= get_outcome_deadline()) {
     late_sequence_ = last_sequence_;
@@ -187,6 +193,7 @@ void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochOp
   refuse_expired_commands(now);
   end_code_ = ErrorCode::kUnavailable;
   phase_ = Phase::kOpen;
+  sequence_at_outcome_ = last_sequence_;
   for (Path& entry : paths_) {
     entry = {.is_active = entry.is_active};
   }
@@ -202,6 +209,7 @@ void CommandSession::handle(Instant now, PathIndex path, const protocol::EpochOp
 void CommandSession::handle(Instant /*now*/, PathIndex /*path*/,
                             const protocol::Acknowledgement& acknowledgement) {
   if (const auto node = sent_.extract(acknowledgement.command.sequence)) {
+    sequence_at_outcome_ = last_sequence_;
     observer_.on_command_acknowledged(node.mapped().id, acknowledgement);
   } else {
     observer_.on_outcome_repeated(acknowledgement.command.sequence, acknowledgement.command.tick);
@@ -214,6 +222,7 @@ void CommandSession::handle(Instant /*now*/, PathIndex /*path*/, const protocol:
     return;
   }
   if (const auto node = sent_.extract(refusal.sequence)) {
+    sequence_at_outcome_ = last_sequence_;
     observer_.on_command_refused(node.mapped().id, {refusal.code, std::string(refusal.message)});
   } else {
     observer_.on_outcome_repeated(refusal.sequence, std::nullopt);

@@ -57,8 +57,7 @@ struct CommandSessionOptions {
   /// Must be random: it yields the jitter and the session id.
   uint64_t seed = 0;
   /// Time without an open epoch, or without the oldest command's outcome, after which the path is
-  /// reported as stalled and the epoch ends. At the rate limit, the commands that a stalled path
-  /// holds therefore fit into limits::kCommandBurstMax.
+  /// reported as stalled.
   Duration progress_timeout = 2s;
   /// A command that is known not to be saved this long after its submission is refused instead of
   /// sent. At the rate limit, the commands of this period fit into limits::kCommandBurstMax.
@@ -176,6 +175,8 @@ class CommandSession final : public PathObserver {
   LogGeneration generation_;
   Tick opened_tick_;
   uint64_t last_sequence_ = 0;
+  /// `last_sequence_` when the latest outcome arrived or epoch opened.
+  uint64_t sequence_at_outcome_ = 0;
   CommandId last_command_id_;
   /// In kWaitingToOpen, the time of the next OpenEpoch.
   Instant open_at_;

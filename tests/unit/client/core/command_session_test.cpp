@@ -304,18 +304,23 @@ TEST_F(CommandSessionTest, BacksOffWithJitterWhileEveryRouterIsDown) {
   EXPECT_LE(*delays.rbegin(), 2001ms);
 }
 
-TEST_F(CommandSessionTest, StalledEpochTakesNoFurtherCommandsAlthoughItsConnectionStays) {
+TEST_F(CommandSessionTest, StalledEpochTakesOnlyTheCommandsThatFitIntoABurst) {
   deliver_message(StreamStatus{StreamState::kStale});
   submit_commands({"x"});
   run_with_responsive_router(2100ms);
-  submit_commands({"y"});
+  for (int count = 1; count < 60; ++count) {
+    submit_commands({"y"});
+  }
+  EXPECT_EQ(get_last_open().epoch, 1);
+  submit_commands({"z"});
   EXPECT_THAT(connected_urls, ElementsAre("a"));
   EXPECT_EQ(get_last_open().epoch, 2);
-  EXPECT_THAT(get_sent_commands(), ElementsAre("1:x"));
+  EXPECT_EQ(get_sent_commands().size(), 60);
   deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
   confirm_epoch({{1, {10}, 0}});
-  EXPECT_THAT(get_sent_commands(), ElementsAre("1:x", "2:y"));
-  EXPECT_THAT(events, ElementsAre("1 pending", "1 at 10"));
+  EXPECT_EQ(get_sent_commands().back(), "120:z");
+  EXPECT_EQ(events.front(), "1 pending");
+  EXPECT_EQ(events.back(), "1 at 10");
 }
 
 TEST_F(CommandSessionTest, PendingCommandThatAnotherGenerationLacksHasAnUnknownOutcome) {
