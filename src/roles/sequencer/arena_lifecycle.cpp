@@ -44,10 +44,50 @@ Result<void> add_uploaded_participants(pb::ArenaRecord& arena, ByteView frame) {
   return {};
 }
 
+pb::ArenaRecord make_new_record(ArenaId arena_id, const pb::ArenaCreation& creation) {
+  pb::ArenaRecord arena;
+  arena.set_arena_id(arena_id.value);
+  *arena.mutable_properties() = creation.properties();
+  arena.set_first_tick(1);
+  arena.mutable_tail()->set_first_tick(1);
+  arena.set_used_at_unix_s(creation.properties().created_at_unix_s());
+  return arena;
+}
+
+void prepare_restored_record(pb::ArenaRecord& arena) {
+  arena.set_is_awake(false);
+  arena.clear_replicas();
+  arena.clear_fences();
+  arena.set_missing_blob_count(0);
+  arena.set_missing_blob_count(list_arena_blobs(arena).size());
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id) {
   return make_error(ErrorCode::kNotFound, "arena_id={} does not exist", arena_id);
+}
+
+pb::ArenaDescription ArenaLifecycle::apply_creation(pb::ControlRecord& record) {
+  RecentCreations& creations = table_.get_recent_creations();
+  const std::optional<uint64_t> created_id = creations.find_id(record.creation_nonce());
+  if (!created_id) {
+    pb::ArenaDescription created = record.has_creation()
+                                       ? create_arena(*record.mutable_creation())
+                                       : restore_arena(*record.mutable_restored_record());
+    creations.add_creation(record.creation_nonce(), created.arena_id());
+    return created;
+  }
+  pb::ArenaRecord arena;
+  if (record.has_creation()) {
+    arena = make_new_record({*created_id}, record.creation());
+  } else {
+    arena = std::move(*record.mutable_restored_record());
+    arena.set_arena_id(*created_id);
+    prepare_restored_record(arena);
+  }
+  const std::optional<pb::ArenaDescription> existing = table_.find_creation(arena.properties());
+  return existing && existing->arena_id() == *created_id ? *existing : summarize_arena(arena);
 }
 
 pb::ArenaDescription ArenaLifecycle::create_arena(pb::ArenaCreation& creation) {
@@ -55,12 +95,7 @@ pb::ArenaDescription ArenaLifecycle::create_arena(pb::ArenaCreation& creation) {
     return std::move(*existing);
   }
   const ArenaId arena_id = table_.allocate_arena_id({});
-  pb::ArenaRecord arena;
-  arena.set_arena_id(arena_id.value);
-  *arena.mutable_properties() = creation.properties();
-  arena.set_first_tick(1);
-  arena.mutable_tail()->set_first_tick(1);
-  arena.set_used_at_unix_s(creation.properties().created_at_unix_s());
+  pb::ArenaRecord arena = make_new_record(arena_id, creation);
   blobs_.write(get_start_name(arena_id, {1}), std::move(*creation.mutable_scene()));
   return summarize_arena(table_.insert_arena(std::move(arena)));
 }
@@ -78,11 +113,7 @@ pb::ArenaDescription ArenaLifecycle::restore_arena(pb::ArenaRecord& arena) {
   } else {
     arena.set_arena_id(table_.allocate_arena_id({arena.arena_id()}).value);
   }
-  arena.set_is_awake(false);
-  arena.clear_replicas();
-  arena.clear_fences();
-  arena.set_missing_blob_count(0);
-  arena.set_missing_blob_count(list_arena_blobs(arena).size());
+  prepare_restored_record(arena);
   return summarize_arena(table_.insert_arena(std::move(arena)));
 }
 
@@ -227,8 +258,18 @@ Result<pb::Experiment> ArenaLifecycle::apply_experiment_change(pb::ArenaRecord& 
     remove_unused_blobs(arena, previous_names);
     return experiment;
   }
+  RecentCreations& creations = table_.get_recent_creations();
+  if (const std::optional<uint64_t> saved_id = creations.find_id(record.creation_nonce())) {
+    const pb::Experiment* existing = find_experiment(arena, *saved_id);
+    pb::Experiment saved = existing != nullptr ? *existing : record.saved_experiment().experiment();
+    saved.set_experiment_id(*saved_id);
+    return saved;
+  }
   const std::vector<Tick> start_ticks = get_start_ticks(arena);
   Result<pb::Experiment> experiment = change_experiments(arena, record);
+  if (experiment) {
+    creations.add_creation(record.creation_nonce(), experiment->experiment_id());
+  }
   if (experiment && !std::ranges::binary_search(start_ticks, Tick{experiment->first_tick()})) {
     blobs_.write_frame(get_start_name({arena.arena_id()}, {experiment->first_tick()}),
                        std::move(*record.mutable_saved_experiment()->mutable_start_frame()));

@@ -14,8 +14,9 @@ class ArenaLifecycle {
  public:
   ArenaLifecycle(ArenaTable& table, PartitionBlobs& blobs) : table_(table), blobs_(blobs) {}
 
-  pb::ArenaDescription create_arena(pb::ArenaCreation& creation);
-  pb::ArenaDescription restore_arena(pb::ArenaRecord& arena);
+  /// `record` has a creation or a restored_record. A further copy of a request changes nothing, and
+  /// gets the arena of the first one even if that is deleted.
+  pb::ArenaDescription apply_creation(pb::ControlRecord& record);
   Result<pb::ArenaDescription> add_uploaded_blob(pb::UploadBlobRequest& upload);
   void delete_arena(pb::ArenaRecord& arena);
   /// Does without the arena's record, which may be lost or too large for a full disk's WAL.
@@ -26,6 +27,8 @@ class ArenaLifecycle {
   Result<pb::Experiment> apply_experiment_change(pb::ArenaRecord& arena, pb::ControlRecord& record);
 
  private:
+  pb::ArenaDescription create_arena(pb::ArenaCreation& creation);
+  pb::ArenaDescription restore_arena(pb::ArenaRecord& arena);
   /// Removes those of `previous_names` that `arena` no longer refers to.
   void remove_unused_blobs(const pb::ArenaRecord& arena,
                            const std::vector<std::string>& previous_names);

@@ -81,6 +81,7 @@ ArenaId get_arena_id(const pb::ArenaRequest& request) {
 /// Translates a request that changes the replicated state.
 Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::ControlRecord& record) {
   record.set_arena_id(get_arena_id(request).value);
+  record.set_creation_nonce(request.creation_nonce());
   if (request.has_create()) {
     pb::ArenaCreation& creation = *record.mutable_creation();
     creation.mutable_properties()->set_history_id(node.environment.generate_random());

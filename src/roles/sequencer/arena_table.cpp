@@ -109,6 +109,7 @@ void ArenaTable::begin_snapshot() {
   header.set_format_version(kPartitionFormatVersion);
   id_allocator_.save_state(header);
   lineage_.save_state(header);
+  recent_creations_.save_state(header);
   header.set_restore_generation(restore_generation_.value);
   header.set_log_generation(log_generation_.value);
   snapshot_writer_.emplace(arenas_, header, catalog_.share_pages());
@@ -142,6 +143,7 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
   catalog_ = std::move(*catalog);
   id_allocator_.load_state(parsed);
   lineage_.load_state(parsed);
+  recent_creations_.load_state(parsed);
   restore_generation_ = {parsed.restore_generation()};
   log_generation_ = {parsed.log_generation()};
   snapshot_writer_.reset();

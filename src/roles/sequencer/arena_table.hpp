@@ -13,6 +13,7 @@
 #include "roles/sequencer/arena_catalog.hpp"
 #include "roles/sequencer/arena_id_allocator.hpp"
 #include "roles/sequencer/log_lineage.hpp"
+#include "roles/sequencer/recent_creations.hpp"
 #include "roles/sequencer/snapshot_writer.hpp"
 
 namespace tickarena {
@@ -40,6 +41,7 @@ class ArenaTable {
   [[nodiscard]] const ArenaCatalog& get_catalog() const { return catalog_; }
 
   [[nodiscard]] ArenaCatalog& get_catalog() { return catalog_; }
+  [[nodiscard]] RecentCreations& get_recent_creations() { return recent_creations_; }
   [[nodiscard]] ParticipantIndex& get_participant_index(ArenaId arena_id) {
     return participant_indexes_[arena_id];
   }
@@ -92,6 +94,7 @@ class ArenaTable {
   uint32_t entry_version_ = kPartitionFormatVersion;
   ArenaIdAllocator id_allocator_{partition_id_};
   LogLineage lineage_;
+  RecentCreations recent_creations_;
   LogGeneration log_generation_;
   /// 0 until a restore.
   LogGeneration restore_generation_;

@@ -183,10 +183,8 @@ void PartitionState::apply_record(pb::ControlRecord& record, StateObserver* obse
 bool PartitionState::apply_lifecycle_record(pb::ControlRecord& record, StateObserver* observer) {
   const ArenaId arena_id{record.arena_id()};
   Result<pb::ArenaDescription> description;
-  if (record.has_creation()) {
-    description = lifecycle_.create_arena(*record.mutable_creation());
-  } else if (record.has_restored_record()) {
-    description = lifecycle_.restore_arena(*record.mutable_restored_record());
+  if (record.has_creation() || record.has_restored_record()) {
+    description = lifecycle_.apply_creation(record);
   } else if (record.has_uploaded_blob()) {
     description = lifecycle_.add_uploaded_blob(*record.mutable_uploaded_blob());
   } else if (record.has_reserved_serial_number()) {

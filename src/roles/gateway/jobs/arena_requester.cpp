@@ -34,6 +34,9 @@ void ArenaRequester::send_request(PartitionId partition_id, pb::ArenaRequest req
   }
   request.set_request_id(++last_request_id_);
   request.set_partition_id(partition_id.value);
+  if (request.has_create() || request.has_restore() || request.has_save_experiment()) {
+    request.set_creation_nonce(environment_.generate_random());
+  }
   send_to_leader(pending_[last_request_id_] = {.request = std::move(request),
                                                .callback = std::move(callback),
                                                .deadline = environment_.get_time() + kTimeout});

@@ -114,6 +114,35 @@ TEST_F(PartitionStateTest, SnapshotHoldsTheStateAtItsStartWhileEntriesAreApplied
   }
 }
 
+TEST_F(PartitionStateTest, CopyOfARequestDoesNotRecreateADeletedArenaAfterASnapshot) {
+  pb::SequencerEntry creations;
+  creations.add_records()->mutable_creation()->mutable_properties()->set_idempotency_key("a");
+  pb::ArenaRecord& restored = *creations.add_records()->mutable_restored_record();
+  restored.set_first_tick(1);
+  restored.mutable_tail()->set_first_tick(1);
+  const auto apply_creations = [&](uint64_t nonce) {
+    pb::SequencerEntry entry = creations;
+    for (pb::ControlRecord& record : *entry.mutable_records()) {
+      record.set_creation_nonce(nonce++);
+    }
+    apply_entry(entry);
+    return state.get_arenas().size();
+  };
+  EXPECT_EQ(apply_creations(1), 2);
+  pb::SequencerEntry deletions;
+  for (const auto& [arena_id, arena] : state.get_arenas()) {
+    pb::ControlRecord& record = *deletions.add_records();
+    record.set_arena_id(arena_id.value);
+    record.mutable_deletion();
+  }
+  apply_entry(deletions);
+  state.begin_snapshot();
+  const std::vector<Bytes> pieces = state.continue_snapshot().value();
+  ASSERT_TRUE(state.load_snapshot(std::accumulate(pieces.begin(), pieces.end(), Bytes())));
+  EXPECT_EQ(apply_creations(1), 0);
+  EXPECT_EQ(apply_creations(3), 2);
+}
+
 TEST_F(PartitionStateTest, SnapshotOfAnUnknownVersionIsRefusedAndChangesNothing) {
   create_arena();
   pb::SequencerSnapshot snapshot;
