@@ -120,10 +120,13 @@ class RenewedCertificateTest(DeploymentTest):
             shutil.copy(
                 installed_path.with_suffix(suffix), self.node_certificate.with_suffix(suffix)
             )
+        with self.node_certificate.open("a") as file:
+            file.write(installed_path.with_suffix(".key").read_text())
         with bundle_file.open("a") as file:
             file.write(appended_path.with_suffix(".crt").read_text())
         self.start_node(GATEWAYS[0])
         wait_until("the gateway", lambda: self.fetch_from_node(GATEWAYS[0], "/healthz"))
         self.add_nodes("--simulators", f"{self.subnet}.4")
+        self.assertNotIn("PRIVATE KEY", bundle_file.read_text())
         for path in installed_path, appended_path:
             self.assertIn(path.with_suffix(".crt").read_text(), bundle_file.read_text())

@@ -19,6 +19,20 @@ class SecretService final : private PeerHandler {
   }
 
  private:
+  /// The same PEM file may hold the private key.
+  static std::string extract_certificates(std::string_view text) {
+    constexpr std::string_view kEndLine = "-----END CERTIFICATE-----";
+    std::string certificates;
+    for (size_t end = 0;;) {
+      const size_t begin = text.find("-----BEGIN CERTIFICATE-----", end);
+      end = text.find(kEndLine, begin);
+      if (end == std::string_view::npos) {
+        return certificates;
+      }
+      certificates += fmt::format("{}{}\n", text.substr(begin, end - begin), kEndLine);
+    }
+  }
+
   void on_peer_message(NodeId node_id, Channel /*channel*/, ByteView /*message*/) override {
     // On a relayed link, only a sequencer vouches for the id.
     if (config_.cluster.ca_file.empty() || !is_operator_id(node_id) ||
@@ -31,7 +45,7 @@ class SecretService final : private PeerHandler {
     constexpr size_t kCertificateBytesMax = size_t{64} << 10;
     if (const auto text =
             read_text_file(config_.client.tls_certificate_file, kCertificateBytesMax)) {
-      secrets.add_client_certificates(*text);
+      secrets.add_client_certificates(extract_certificates(*text));
     }
     if (config_.role == NodeRole::kGateway) {
       secrets.set_token_public_keys(
