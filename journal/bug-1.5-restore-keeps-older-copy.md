@@ -30,3 +30,8 @@ experiments and state hashes, or a later state of each. Backups use the same che
 
 **Cost.** Such a restore downloads the history of each arena that it skips. Records do not order changes of a display name,
 nor, before 0.3.0, of `keeps_running`, so a difference in those alone can still pass.
+
+**Regression.** An independent test of this fix found that a newer copy was called older if a forced recovery had lost some
+of the backup's ticks, with the advice to delete it. A copy from a later generation is now skipped
+(`test_copy_from_after_a_forced_recovery_is_not_called_older`). Other diverged copies have no order, so the error says
+that the copy may have changes of its own, and advises no deletion.

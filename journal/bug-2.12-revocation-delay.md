@@ -23,17 +23,12 @@ Viewers of a router that reaches no sequencer must move.
 
 ## Second attempt
 
-**Gateway: fixed.** Its map has a lease of 2 s, which any responsive sequencer renews, and a revocation waits for the
-leases of gateways that have just stopped reporting. Without a lease, the four endpoints that answer from the map wait
-5 s for the controller and then answer 503. A token from the last 2 s is exempt, so that `status --config` works with all
-sequencers down; one that is revoked within those seconds is accepted until they end. `IsolatedGatewayMapTest` now passes,
-in tests/regression/test_revocation_coverage.py.
-
-**Cost.** With all sequencers unreachable, `status --token` prints the cause instead of the old map. A revocation takes up
-to 5 s just after a gateway fails.
+**Gateway: built and reverted.** Its map got a lease of 2 s, which any responsive sequencer renewed, and a revocation
+waited for the leases of silent gateways. That refused the revoked admin. But an independent test of the change found that
+`status --token` then showed nothing with all sequencers down, where it is promised to work. The gateway cannot tell
+that outage from its own isolation, and the stated revocation delay allows the old map, so the lease was removed.
 
 **Router: closing the view is impossible within the promises.** A router receives the same input, none, whether it is cut off
 while a subject is revoked, or all sequencers are frozen and nobody is. In the second case it must keep telling every
 viewer that the arena is paused, so it must in the first. The viewer gets no tick later than 1 s after the router lost
-the leader, but can get the snapshot of that tick again. The same argument covers a gateway that reaches only sequencers
-without a controller, where `status` must work.
+the leader, but can get the snapshot of that tick again.

@@ -12,3 +12,6 @@ everyone.
 **Test.** `RenewedCertificateTest`.
 
 **Cost.** A certificate leaves the file only if the operator removes it there and in `hosts/`.
+
+**Regression.** An independent test of this fix found that a PEM file with both certificate and key put the key into the
+proxy's file. A node now sends only certificate blocks, which the same test checks.

@@ -33,3 +33,7 @@ the running current ones trust their file.
 **Test.** `MissedRotationTest`.
 
 **Cost.** One stored field of the controller.
+
+**Regression.** An independent test of this fix found that one mistaken reload marked the current key as deleted for good,
+which reversed the tie. A key now counts as deleted only if no live node has it, and a node that loads it again
+reinstates it (`test_corrected_reload_leaves_the_current_key_valid`).

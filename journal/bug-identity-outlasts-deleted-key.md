@@ -12,3 +12,6 @@ an account creates do not have it, since they replace the old ones. So the proce
 **Test.** `test_secret_key_rotates_without_a_restart`.
 
 **Cost.** One more HMAC for each verified or signed token.
+
+**Regression.** An independent test of this fix found that a planned rotation ended a guest's new link that outlasted all
+old tokens. Only a link that expires no later than its creator's token now has the claim.

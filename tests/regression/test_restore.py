@@ -37,6 +37,20 @@ class RestoreTest(BackupClusterTest):
         self.assertIn("1 arenas were restored and 1 were not", failure)
         self.assertIn(f"arena_id={arena_id} from an older backup", failure)
 
+    async def test_copy_from_after_a_forced_recovery_is_not_called_older(self):
+        (arena_id,) = await self.create_arenas(1)
+        await self.copy_disks()
+        await self.create_link(self.admin, f"/v1/arenas/{arena_id}", "student")
+        await self.check_command("backup", self.backup_directory)
+        await self.roll_back_disks()
+        await self.force_recovery(self.cluster.sequencers[0])
+        newer_directory = self.cluster.directory / "newer"
+        await self.check_command("backup", newer_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", newer_directory)
+        summary = await self.check_command("restore", self.backup_directory, "--merge")
+        self.assertEqual(summary["skipped_arena_count"], 1)
+
     async def test_partial_copy_is_reported(self):
         missing_id, outdated_id, intact_id = await self.create_arenas(3)
         await self.check_command("backup", self.backup_directory)

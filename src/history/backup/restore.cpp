@@ -261,10 +261,11 @@ struct Restore {
         present == nullptr ? true : has_content(client, *present, entry, record);
     TICKARENA_RETURN_IF_ERROR(is_current);
     if (!*is_current) {
-      return make_error(ErrorCode::kConflict,
-                        "the cluster has arena_id={} from an older backup, and keeps that copy; "
-                        "restore into an empty cluster, or delete the arena first",
-                        present->arena_id());
+      return make_error(
+          ErrorCode::kConflict,
+          "the cluster has arena_id={} from an older backup or another history, and keeps "
+          "that copy, which may have changes of its own; restore into an empty cluster",
+          present->arena_id());
     }
     if (present != nullptr && present->idempotency_key() != make_restore_key(entry, record)) {
       const std::lock_guard lock(mutex);

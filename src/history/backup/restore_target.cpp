@@ -104,6 +104,14 @@ std::optional<bool> is_older_copy(const pb::ArenaDescription& arena, const std::
   if (arena.history_id() == record.properties().history_id()) {
     return false;
   }
+  // A forced recovery after `record` supersedes it, even where it lost some of its ticks.
+  if (const std::string source = get_source_entry(arena); !source.empty()) {
+    const uint64_t generation = BackupDirectory::get_log_generation(source, record);
+    if (generation <= UINT32_MAX &&
+        generation > BackupDirectory::get_log_generation(entry, record)) {
+      return false;
+    }
+  }
   const std::string& key = arena.idempotency_key();
   const size_t colon_index = key.find(':');
   if (get_source_entry(arena) != entry || colon_index == std::string::npos) {
