@@ -8,4 +8,4 @@
 - **Rejected.** The earlier prototype's rule on late ticks, with which admission depends on other programs and on disks.
 - **Tests.** `Load.NodesThatTogetherSaturateSharedCoresRefuseArenas`, `Placement.SaturatedLeaderWakesNoArenaForAnEarlierToken`.
 - **Cost.** More refusals. The threshold is not calibrated, and an idle cluster admits for about 20 s after it is saturated.
-- **Not changed.** The load that standby connections add to a late router, and the time to a view in a TLS surge.
+- **Related.** [Standby connections](bug-5.22-standbys-on-late-router.md) and [TLS surges](bug-5.22-tls-surge.md).

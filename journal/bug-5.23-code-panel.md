@@ -14,8 +14,9 @@ again.
 process; missed heartbeats report a crash. Forwarded calls reject, and sensor options are checked
 synchronously. Run checks the status, Tab indents, and the style sheet loads with the page. The fix first
 seemed not to work: Playwright reported the crash as the page's, and Puppeteer's default arguments disable the
-process isolation. A loop of small objects ended with a RangeError after 42 s with the default heap size. Exhausting
-memory was not tried in Firefox.
+process isolation. A loop of small objects ended with a RangeError after 42 s with the default heap size. In Firefox,
+killing the process that holds a program's 800 MB also ends the page. `tests/e2e/firefox.test.js` shows that, and is expected to
+fail. No fix was built: a page cannot limit a worker's memory, and a deployment has no second site for the frame.
 
 The opaque origin removed `crypto.randomUUID()`, which the worker now provides itself.
 
