@@ -59,9 +59,9 @@ groups:
       - alert: TickarenaStorageFailing
         # increase() misses what a starting node counts before its first scrape.
         expr: >-
-          increase(tickarena_events_total{event=~"wal.(write|preparation)_failed|wal.damaged_block|blob.(write_failed|damage_detected|lost)|log.(snapshot_failed|damaged_partition_file|unreadable_file)"}[10m])
+          increase(tickarena_events_total{event=~"wal.write_failed|wal.preparation_failed|wal.damaged_block|blob.write_failed|blob.damage_detected|blob.lost|log.snapshot_failed|log.damaged_partition_file|log.unreadable_file"}[10m])
           > 0 or
-          tickarena_events_total{event=~"wal.(write|preparation)_failed|wal.damaged_block|blob.(write_failed|damage_detected|lost)|log.(snapshot_failed|damaged_partition_file|unreadable_file)"}
+          tickarena_events_total{event=~"wal.write_failed|wal.preparation_failed|wal.damaged_block|blob.write_failed|blob.damage_detected|blob.lost|log.snapshot_failed|log.damaged_partition_file|log.unreadable_file"}
           > 0 and on (instance) time() - tickarena_start_time_seconds < 600
         labels: {severity: critical}
         annotations:
