@@ -23,6 +23,10 @@ A comparison with its documented meaning found two wrong successes.
 | Node | Cause | Fix | Test |
 |---|---|---|---|
 | A restarted sequencer, far behind its leader | It compared its applied entries with its own commit index | It is unready while over 60 entries behind | `Members.RestartedMemberIsReadyOnlyOnceItHasCaughtUp` |
-| A gateway without the controller | It counted live simulators and routers in a map that nobody updated | It answers 503, and `status` fails | `GatewayReadiness.*` |
+| A gateway without the controller | It counted live simulators and routers in a map that nobody updated | Open | `GatewayReadiness.*`, expected to fail |
+
+Answering 503 whenever the controller has no leader was built and undone. Arenas run without the controller, and
+`ProcessFailure.ArenaRunsAndClientsReconnectWithoutTheController` requires a restarted gateway to become ready then. A fix needs
+the sequencers to report which simulators and routers they reach.
 
 A simulator with a lagging replica stays ready: it does its job, and the redundancy report lists the arena.

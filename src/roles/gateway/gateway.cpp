@@ -76,10 +76,6 @@ Result<void> check_readiness(const ClusterClient& cluster) {
                         partition.partition_id());
     }
   }
-  // Only the controller updates which nodes are alive.
-  if (!cluster.find_leader(kControllerPartitionId)) {
-    return make_error(ErrorCode::kNoQuorum, "{}", cluster.describe_controller_outage());
-  }
   return check_role_counts(map);
 }
 
