@@ -15,4 +15,4 @@ refused 0, 37 and 91.
 `StalledEpochTakesNoFurtherCommandsAlthoughItsConnectionStays`.
 
 **Cost.** Once the link was fast again, the status took 31 to 33 s to become `live`, as in 0.2.0. With the regression it
-took under 1 s. The cause of that delay was not investigated.
+took under 1 s. The delay matches the router's documented 30 s of periodic snapshots.
