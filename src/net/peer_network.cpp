@@ -31,6 +31,8 @@ constexpr int kSilentChecksBeforeProbe = 3;
 constexpr int kUnresponsiveCheckCount = 10;
 /// A relayed link stays at least this long, so that an unstable path does not make links flap.
 constexpr Duration kRelayHoldTime = 5s;
+/// A direct path whose round trip exceeds the tunnel's by more would look silent again.
+constexpr Duration kDirectDelayExcessMax = 2 * kLinkCheckInterval;
 
 constexpr Duration kRetryDelayMin = 10ms;
 constexpr Duration kRetryDelayMax = 200ms;
@@ -58,6 +60,8 @@ struct Link {
   bool is_dialed = false;
   Incarnation incarnation;
   ClockOffset clock_offset;
+  /// Of the last probe.
+  Duration round_trip_time{};
   int silent_check_count = 0;
   /// A probe was sent after the last input.
   bool awaits_input = false;
@@ -503,9 +507,21 @@ class PeerNetwork::Implementation final : private StreamHandler, private Poller 
     }
     link.unanswered_check_count = 0;
     link.clock_offset.add_probe(sent_at, peer_time, environment_.get_time());
-    if (link.state != Link::State::kOpen) {
-      open_link(link);
+    link.round_trip_time = environment_.get_time() - sent_at;
+    if (link.state == Link::State::kOpen) {
+      return {};
     }
+    if (Link* tunnel = find_open_link(link.node_id);
+        tunnel != nullptr && tunnel->is_relayed && !link.is_relayed &&
+        tunnel->incarnation == link.incarnation &&
+        link.round_trip_time > tunnel->round_trip_time + kDirectDelayExcessMax) {
+      // Delays the next dial by kRelayHoldTime.
+      tunnel->opened_at = environment_.get_time();
+      return make_error(ErrorCode::kUnavailable,
+                        "the direct path has round_trip_ms={}, so the relayed link stays",
+                        to_milliseconds(link.round_trip_time));
+    }
+    open_link(link);
     return {};
   }
 

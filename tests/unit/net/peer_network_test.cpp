@@ -272,6 +272,21 @@ TEST_F(PeerRelayTest, RelayQueuesOneWindowAndTheDirectLinkReturns) {
   EXPECT_TRUE(node_a->network.is_connected(kNodeB));
 }
 
+TEST_F(PeerRelayTest, TunnelStaysWhileTheDirectPathIsSlow) {
+  simulation.run_for(1s);
+  ASSERT_TRUE(node_a->network.is_relayed(kNodeB));
+  simulation.get_network().heal();
+  simulation.get_network().set_delay("a", "b", 300ms);
+  const size_t event_count = node_a->events.size() + node_b->events.size();
+  simulation.run_for(60s);
+  EXPECT_EQ(node_a->events.size() + node_b->events.size(), event_count);
+
+  simulation.get_network().heal();
+  simulation.run_for(7s);
+  EXPECT_TRUE(node_a->network.is_connected(kNodeB));
+  EXPECT_FALSE(node_a->network.is_relayed(kNodeB));
+}
+
 TEST_F(PeerRelayTest, NoTunnelPassesAnUntrustedNodeOrJoinsTwoRelays) {
   for (const std::vector<NodeId>& relay_ids : {std::vector<NodeId>{}, {kNodeA, kNodeB, kNodeC}}) {
     node_a->network.set_relays(relay_ids);
