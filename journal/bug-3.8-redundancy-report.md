@@ -30,3 +30,5 @@ Answering 503 whenever the controller has no leader was built and undone. Arenas
 the sequencers to report which simulators and routers they reach.
 
 A simulator with a lagging replica stays ready: it does its job, and the redundancy report lists the arena.
+Such a replica catches up at niceness 10. After a cut of 60 s, with 4,900 bodies, `wait` took 58 s at a load average of about 100 on
+32 cores, and failed at its limit of 120 s at a load of about 200. That was left: a higher priority would take the time from live ticks.
