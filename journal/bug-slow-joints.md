@@ -17,3 +17,6 @@ pile, on a loaded machine.
 No test asserts a time, and I did not rerun the two workloads.
 
 **Cost.** Changes engine version 3. Such a joint stretches by about 2 mm before it changes solvers.
+
+The first form of this fix let a slow inelastic pair rebound from a wall, because the mechanism solver had also selected
+the exact impacts. Those islands keep them (`SlowLinkedPairOnAPopulatedDampedFloorStopsAtAWall`).

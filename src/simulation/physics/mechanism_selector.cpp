@@ -2,6 +2,7 @@
 
 #include "simulation/physics/accuracy.hpp"
 #include "simulation/physics/joints.hpp"
+#include "simulation/physics/narrow_phase.hpp"
 #include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
@@ -262,6 +263,16 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
     return {};
   }
   measure_islands(state, workspace);
+  // The kernels would let linked bodies rebound from an inelastic impact.
+  for (uint32_t index = 0; is_damped_floor(state) && index < contacts.size(); ++index) {
+    const ContactGraph::Contact contact = contacts[index];
+    const Island& island = islands_[workspace.partition.find_root(
+        select_body(contact.index_a, contact.index_b, get_material(state, contact).share_a))];
+    if (island.joint_count != 0 && !island.has_difficult_joint &&
+        island.contact_count <= kContactCountMax + island.joint_count) {
+      mark_open_contact(workspace.graph, index);
+    }
+  }
   if (!assign_mechanisms(state)) {
     return {};
   }

@@ -426,6 +426,26 @@ TEST(MechanismProperty, TallStackOfUnevenMassesKeepsItsHeight) {
   });
 }
 
+TEST(MechanismProperty, SlowLinkedPairOnAPopulatedDampedFloorStopsAtAWall) {
+  constexpr double kSpeed = 0.0265;
+  double rebound_speed = 0;
+  for (int phase = 0; phase < 20; ++phase) {
+    TestWorld world({.linear_damping = to_fixed(2.2)});
+    world.add_wall(make_crate(0.5, 10), 0.7, 0);
+    for (const int index : {0, 1}) {
+      world.add_body({.shape = make_crate(0.2, 0.2),
+                      .position = to_fixed(-kSpeed * (0.08 + 0.001 * phase) - index, 0),
+                      .velocity = to_fixed(kSpeed, 0),
+                      .density = to_fixed(index == 0 ? 2.4 : 17)});
+    }
+    world.add_joint(1, 2, {});
+    add_distant_gliders(world, 100);
+    world.run_for(0.5);
+    rebound_speed = std::max(rebound_speed, -world.get_sample(2).velocity_x);
+  }
+  EXPECT_LT(rebound_speed, 0.005 * kSpeed);
+}
+
 // Each of these shows an error that docs/physics.md lists, and is expected to fail.
 
 void expect_known_error(double error, double tolerance) {
@@ -464,26 +484,6 @@ TEST(KnownError, SmallBodyOnLongLeversGainsEnergy) {
 
 TEST(KnownError, TallStackOfSimilarMassesSinks) {
   expect_known_error(measure_stack_compression(0.3, {2, 10, 4, 2, 2, 2, 4, 6, 38, 59}), 0.02);
-}
-
-TEST(KnownError, SlowLinkedPairOnAPopulatedDampedFloorRebounds) {
-  constexpr double kSpeed = 0.0265;
-  double rebound_speed = 0;
-  for (int phase = 0; phase < 20; ++phase) {
-    TestWorld world({.linear_damping = to_fixed(2.2)});
-    world.add_wall(make_crate(0.5, 10), 0.7, 0);
-    for (const int index : {0, 1}) {
-      world.add_body({.shape = make_crate(0.2, 0.2),
-                      .position = to_fixed(-kSpeed * (0.08 + 0.001 * phase) - index, 0),
-                      .velocity = to_fixed(kSpeed, 0),
-                      .density = to_fixed(index == 0 ? 2.4 : 17)});
-    }
-    world.add_joint(1, 2, {});
-    add_distant_gliders(world, 100);
-    world.run_for(0.5);
-    rebound_speed = std::max(rebound_speed, -world.get_sample(2).velocity_x);
-  }
-  expect_known_error(rebound_speed, 0.005 * kSpeed);
 }
 
 TEST(KnownError, JointedBodyBouncesEarly) {
