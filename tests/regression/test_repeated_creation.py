@@ -1,5 +1,7 @@
 """A repetition of a creation, fork or import returns the arena of the first request."""
 
+import unittest
+
 from backup_fixture import BackupClusterTest
 
 
@@ -43,3 +45,28 @@ class RepeatedCreationTest(BackupClusterTest):
             ("/v1/experiments", files[1]),
         ]:
             self.assertEqual(await self.get_error(owner, "POST", target, body), "limit_exceeded")
+
+
+class ChangedArenaIdTest(BackupClusterTest):
+    async def create_and_fork(self):
+        """Returns the ids of the arena and of its fork."""
+        body = {"name": "a", "scene": {}, "idempotency_key": "first"}
+        arena = await self.call(self.admin, "POST", "/v1/arenas", body)
+        target = f"/v1/arenas/{arena['id']}/fork"
+        fork = await self.call(self.admin, "POST", target, {"idempotency_key": "fork"})
+        return arena["id"], fork["id"]
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        arena_id, self.fork_id = await self.create_and_fork()
+        self.assertEqual(await self.create_and_fork(), (arena_id, self.fork_id))
+        await self.check_command("backup", self.backup_directory)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{arena_id}")
+        await self.check_command("restore", self.backup_directory, "--arena", arena_id)
+        (restored_id,) = set(await self.list_arena_ids()) - {arena_id, self.fork_id}
+        repeated_id, self.repeated_fork_id = await self.create_and_fork()
+        self.assertEqual(repeated_id, restored_id)
+
+    @unittest.expectedFailure
+    def test_fork_is_found_after_a_restore_changed_the_id_of_its_source(self):
+        self.assertEqual(self.repeated_fork_id, self.fork_id)

@@ -1,7 +1,9 @@
 """`tickarena restore` succeeds only if the cluster then has the backup's content."""
 
 import asyncio
+import json
 import shutil
+import time
 import unittest
 
 from backup_fixture import BackupClusterTest
@@ -274,6 +276,39 @@ class ForeignBackupMergeTest(BackupClusterTest):
     @unittest.expectedFailure
     def test_first_merged_backup_of_format_1_does_not_take_the_clusters_own_ids(self):
         self.assertEqual(self.join_error, "not_found")
+
+
+class PartialFormatOneBackupTest(BackupClusterTest):
+    """Format 1 has no list of its arenas."""
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        directory = self.extract_first_release("release")
+        shutil.rmtree(next(directory.glob("arenas/10006-*")))
+        self.exit_code, _ = await self.cluster.run_admin_command("restore", directory)
+        self.assertCountEqual(await self.list_arena_ids(), [10001, 10002, 10003])
+
+    @unittest.expectedFailure
+    def test_missing_arena_is_reported(self):
+        self.assertEqual(self.exit_code, 1)
+
+
+class DamagedFormatOneRevocationTest(BackupClusterTest):
+    """Format 1 has no checksum of its revocations."""
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        directory = self.extract_first_release("release")
+        content = json.dumps(
+            {"revocations": [{"subject": "mallory", "revoked_at": int(time.time())}]}
+        )
+        (directory / "revocations.json").write_text(content.replace("mallory", "lallory"))
+        self.exit_code, _ = await self.cluster.run_admin_command("restore", directory)
+        self.assertCountEqual(await self.list_arena_ids(), [10001, 10002, 10003, 10006])
+
+    @unittest.expectedFailure
+    def test_changed_subject_is_reported(self):
+        self.assertEqual(self.exit_code, 1)
 
 
 class BackupCopyTest(BackupClusterTest):

@@ -1,9 +1,11 @@
 """Nodes that are added after a rotation, or that missed one."""
 
+import contextlib
 import secrets
 import shutil
 import signal
 import subprocess
+import unittest
 
 from deployment import EXECUTABLE, GATEWAYS, ROUTERS, DeploymentTest, wait_until
 
@@ -45,6 +47,11 @@ class RotationTest(DeploymentTest):
 
     def wait_for_acceptance(self, gateway_id, *options):
         wait_until("a listing", lambda: self.list_arenas(gateway_id, *options).returncode == 0)
+
+    def wait_for_reports(self):
+        # The first waits for every node's report, and the second for the commit after those.
+        for _ in range(2):
+            wait_until("a commit", lambda: self.run_command("revoke", "eve").returncode == 0)
 
     def wait_for_refusal(self, gateway_id):
         wait_until("the refusal", lambda: "shares no key" in self.list_arenas(gateway_id).stderr)
@@ -99,9 +106,7 @@ class MissedRotationTest(RotationTest):
             self.install_keys(GATEWAYS[1:host_count], key)
             self.reload_nodes(ROUTERS[1:host_count] + GATEWAYS[1:host_count])
             self.wait_for_acceptance(GATEWAYS[1])
-            # The first waits for every node's report, and the second for the commit after those.
-            for _ in range(2):
-                wait_until("a commit", lambda: self.run_command("revoke", "eve").returncode == 0)
+            self.wait_for_reports()
         self.restart_nodes(list(self.processes))
         for node_id in absent_ids:
             self.start_node(node_id)
@@ -127,3 +132,38 @@ class MissedRotationTest(RotationTest):
         self.restart_nodes(ROUTERS + GATEWAYS)
         self.wait_for_refusal(GATEWAYS[0])
         self.wait_for_acceptance(GATEWAYS[1])
+
+
+class OutdatedMajorityTest(RotationTest):
+    """Two of three hosts are down while the third deletes the old key."""
+
+    def setUp(self):
+        super().setUp()
+        self.start_cluster()
+        old_token = self.get_client_options()[-1]
+        absent_ids = ROUTERS[1:] + GATEWAYS[1:]
+        self.kill_nodes(absent_ids)
+        wait_until("the outage", lambda: self.has_liveness(absent_ids, is_alive=False))
+        self.install_keys(GATEWAYS[:1], self.new_key)
+        self.reload_nodes([ROUTERS[0], GATEWAYS[0]])
+        self.wait_for_acceptance(GATEWAYS[0])
+        self.wait_for_reports()
+        for node_id in absent_ids:
+            self.start_node(node_id)
+        wait_until("the return", lambda: self.has_liveness(absent_ids, is_alive=True))
+        self.wait_for_reports()
+        self.assertIn("not signed", self.list_arenas(GATEWAYS[0], "--token", old_token).stderr)
+        # The gateway refuses the key until its map lists the other returned nodes.
+        with contextlib.suppress(TimeoutError):
+            self.wait_for_acceptance(GATEWAYS[1], "--token", old_token)
+        self.listing = self.list_arenas(GATEWAYS[1], "--token", old_token)
+        if self.listing.returncode != 0:
+            self.assertIn("shares no key", self.listing.stderr)
+
+    def has_liveness(self, node_ids, is_alive):
+        nodes = self.run_json_command("status").get("nodes", [])
+        return set(node_ids) <= {node["id"] for node in nodes if node["is_alive"] == is_alive}
+
+    @unittest.expectedFailure
+    def test_outdated_gateway_refuses_the_deleted_key(self):
+        self.assertNotEqual(self.listing.returncode, 0)

@@ -21,7 +21,7 @@ uint64_t SimulatedEnvironment::generate_random() {
 }
 
 ProcessUsage SimulatedEnvironment::get_process_usage() const {
-  return {.core_count = 2, .cpu_time = 0s, .open_file_limit = 20'000};
+  return process_usage_;
 }
 
 void SimulatedEnvironment::add_poller(Poller& poller) {

@@ -37,6 +37,7 @@ class SimulatedEnvironment final : public Environment {
   std::span<char> get_runtime_memory() override;
   Metrics& get_metrics() override { return metrics_; }
 
+  void set_process_usage(const ProcessUsage& usage) { process_usage_ = usage; }
   void post_after(Duration delay, Task task);
   void request_poll();
   [[nodiscard]] const std::string& get_host() const;
@@ -48,6 +49,7 @@ class SimulatedEnvironment final : public Environment {
   SimulatedMachine& machine_;
   std::vector<Poller*> pollers_;
   Metrics metrics_;
+  ProcessUsage process_usage_{.core_count = 2, .cpu_time = 0s, .open_file_limit = 20'000};
   bool is_poll_requested_ = false;
   /// The earliest scheduled timer event.
   Instant timer_deadline_ = kNever;

@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kSnapshotPaddingBytes = 3000;
 
+}  // namespace
+
 Bytes encode_state(LogIndex applied_index) {
   Bytes state;
   for (ByteWriter writer(state); state.size() < kSnapshotPaddingBytes;) {
@@ -20,8 +22,6 @@ Bytes encode_state(LogIndex applied_index) {
   }
   return state;
 }
-
-}  // namespace
 
 /// Its state is the index of the last applied entry; the checker knows what precedes that.
 class LogCluster::CheckedStateMachine final : public StateMachine {

@@ -31,6 +31,9 @@ inline LogOptions make_small_log_options() {
           .transfer_delay = 500ms};
 }
 
+/// Returns the snapshot of a LogCluster's state machine that has applied `applied_index`.
+Bytes encode_state(LogIndex applied_index);
+
 struct LogClusterOptions {
   uint32_t node_count = 3;
   SimulationOptions simulation;

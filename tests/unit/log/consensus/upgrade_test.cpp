@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "base/hash.hpp"
 #include "checked_cluster.hpp"
 #include "log/consensus/configuration.hpp"
 #include "log/consensus/crash_vector.hpp"
@@ -31,6 +33,28 @@ DiskImage make_unidentified_image(int entry_count, const raft::CrashVector& cras
     entry.set_payload(payload);
   }
   return {{"log/wal-00000001", encode_wal_blocks(1, batch.SerializeAsString())}};
+}
+
+/// Returns a directory that names no history, in which a snapshot has replaced all entries.
+DiskImage make_unidentified_snapshot_image(LogIndex snapshot_index) {
+  constexpr uint32_t kFileVersion = 1;
+  pb::PartitionFileHeader header;
+  header.set_partition_id(kPartition.value);
+  header.set_term(1);
+  pb::SnapshotMetadata& snapshot = *header.mutable_snapshot();
+  snapshot.mutable_position()->set_term(1);
+  snapshot.mutable_position()->set_index(snapshot_index.value);
+  raft::encode({.voter_ids = {kNodeA, kNodeB, kNodeC}}, *snapshot.mutable_configuration());
+  Bytes content;
+  ByteWriter writer(content);
+  writer.write(kFileVersion);
+  writer.write_sized_bytes(header.SerializeAsString());
+  writer.write_bytes(encode_state(snapshot_index));
+  Bytes checksum;
+  ByteWriter(checksum).write(hash_bytes(content));
+  DiskImage image = make_unidentified_image(1);
+  image.insert({"log/partition-0001", checksum + content});
+  return image;
 }
 
 /// Publishes kPartition as established, so that no node creates it.
@@ -120,6 +144,64 @@ TEST(Upgrade, OneLaggingAndOneEmptyDirectoryRecoverFromTheThird) {
   cluster.restart_node(kNodeB, make_unidentified_image(1, {}, {"own"}));
   cluster.restart_node(kNodeC, DiskImage{});
   EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+}
+
+/// A known issue: no log of the cluster's history can be compared with those of the members.
+TEST(Upgrade, PartitionWhoseMembersAllHaveForeignDirectoriesIsNotServed) {
+  // The lowest bit marks the history of an upgraded cluster.
+  constexpr ClusterHistoryId kHistoryId{7};
+  const std::vector<uint32_t> upgraded_ids{1, 2, 3, 4};
+  const NodeList member_ids{kNodeA, kNodeB, kNodeC};
+  LogCluster cluster({.node_count = 4});
+  cluster.create_partition({});
+  cluster.set_desired_voters(member_ids);
+  const auto start_members = [&](const Bytes& payload) {
+    for (const NodeId node_id : member_ids) {
+      cluster.restart_node(node_id, make_unidentified_image(1, {}, {payload, payload}));
+    }
+    for (int map_count = 0; map_count < 10; ++map_count) {
+      for (const NodeId node_id : cluster.get_node_ids()) {
+        cluster.get_log(node_id).set_upgraded_nodes(kHistoryId, upgraded_ids);
+        cluster.get_log(node_id).observe_history(kHistoryId, /*is_current=*/true);
+      }
+      cluster.run_for(1s);
+    }
+  };
+  start_members("own");
+  ASSERT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
+  start_members("other");
+  ASSERT_EQ(cluster.get_log(kNodeD).get_history_id(), kHistoryId);
+  const NodeList leader_ids = cluster.find_leaders();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leader_ids.empty()), "leader_ids.empty()");
+}
+
+/// A known issue: the directory is like that of a lagging member.
+TEST(Upgrade, ForeignDirectoryThatEndsBeforeTheSnapshotsIsRefused) {
+  LogCluster cluster;
+  publish_partition(cluster);
+  cluster.restart_node(kNodeA, make_unidentified_snapshot_image({50}));
+  cluster.restart_node(kNodeB, make_unidentified_snapshot_image({50}));
+  cluster.restart_node(kNodeC, make_unidentified_image(1, {}, std::vector<Bytes>(5, "other")));
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
+  ASSERT_GT(cluster.get_status(kNodeA)->last_index, LogIndex{50});
+  const bool is_accepted = cluster.get_status(kNodeC)->is_healthy;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+}
+
+/// A known issue: the directory is like that of a forced recovery's survivor.
+TEST(Upgrade, ForeignDirectoryOfALaterGenerationQuarantinesNoLog) {
+  LogCluster cluster;
+  publish_partition(cluster);
+  cluster.restart_node(kNodeA, make_unidentified_snapshot_image({50}));
+  cluster.restart_node(kNodeB, make_unidentified_snapshot_image({50}));
+  const uint64_t forced_term = (uint64_t{1} << raft::kGenerationShift) + 1;
+  cluster.restart_node(kNodeC, make_unidentified_image(1, {}, {"other", "other"}, forced_term));
+  cluster.run_for(10s);
+  const bool has_quarantine = std::ranges::any_of(cluster.copy_disk(kNodeA), [](const auto& file) {
+    return file.first.find("quarantine") != std::string::npos;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_quarantine), "has_quarantine");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway_fixture.hpp"
 
@@ -20,8 +21,8 @@ TEST_F(Admission, ForksAndImportsAreRefusedWhileMemoryIsShort) {
   }
 }
 
-TEST_F(Admission, RepeatedCreationFindsItsArenaAfterAPartitionWasAdded) {
-  std::map<uint32_t, pb::ArenaList> lists;
+/// Makes `sequencer` answer creations and listings from `lists`, which is keyed by partition id.
+void store_created_arenas(ScriptedSequencer& sequencer, std::map<uint32_t, pb::ArenaList>& lists) {
   sequencer.answer_request = [&](const pb::ArenaRequest& request) {
     pb::ArenaList& list = lists[request.partition_id()];
     pb::ArenaResponse response;
@@ -34,6 +35,11 @@ TEST_F(Admission, RepeatedCreationFindsItsArenaAfterAPartitionWasAdded) {
     }
     return response;
   };
+}
+
+TEST_F(Admission, RepeatedCreationFindsItsArenaAfterAPartitionWasAdded) {
+  std::map<uint32_t, pb::ArenaList> lists;
+  store_created_arenas(sequencer, lists);
   const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
   for (const bool has_second_partition : {false, true}) {
     sequencer.has_second_partition = has_second_partition;
@@ -46,6 +52,31 @@ TEST_F(Admission, RepeatedCreationFindsItsArenaAfterAPartitionWasAdded) {
     }
   }
   EXPECT_EQ(lists[kSecondPartition.value].arenas_size(), 0);
+}
+
+/// A known issue: the search for the key skips a partition that has no leader.
+TEST_F(Admission, RepeatedCreationMakesNoSecondArenaWhileItsOriginalPartitionHasNoLeader) {
+  std::map<uint32_t, pb::ArenaList> lists;
+  store_created_arenas(sequencer, lists);
+  const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
+  const auto create_arenas = [&] {
+    sequencer.publish_map();
+    simulation.run_for(100ms);
+    for (int index = 0; index < 10; ++index) {
+      const Bytes body =
+          fmt::format(R"({{"name": "a", "scene": {{}}, "idempotency_key": "{}"}})", index);
+      EXPECT_THAT(call_api(token, "POST", "/v1/arenas", body).status, testing::AnyOf(201U, 503U));
+    }
+  };
+  sequencer.has_second_partition = false;
+  create_arenas();
+  ASSERT_EQ(lists[kFirstPartition.value].arenas_size(), 10);
+
+  sequencer.has_second_partition = true;
+  sequencer.resign_partition(kFirstPartition);
+  create_arenas();
+  const int duplicate_count = lists[kSecondPartition.value].arenas_size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(duplicate_count, 0), "duplicate_count");
 }
 
 TEST_F(Admission, CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartition) {

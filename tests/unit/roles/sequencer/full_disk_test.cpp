@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "member_fixture.hpp"
 #include "proto/partition.pb.h"
@@ -75,6 +76,25 @@ TEST_F(FullDisk, DeletionFreesSpaceOnAMemberWhoseDiskFilledFirst) {
   simulation.run_for(10s);
   EXPECT_TRUE(are_members_healthy());
   EXPECT_EQ(count_arena_files(node_c), 0);
+}
+
+/// A known issue: the leader sends the notice of a deletion only once.
+TEST_F(FullDisk, DeletionFreesSpaceOnAStoppedMemberWhoseDiskFilledFirst) {
+  log_options.segment_bytes = 1 << 20;
+  start_members();
+  simulation.run_for(10s);
+  get_machine(node_c).get_disk().set_full(true);
+  simulation.run_for(120s);
+  get_machine(node_c).kill_process();
+  ASSERT_EQ(delete_arena().error_message(), "");
+  simulation.run_for(10s);
+  ASSERT_EQ(count_arena_files(node_a), 0);
+  ASSERT_EQ(count_arena_files(node_b), 0);
+
+  start_node(node_c);
+  simulation.run_for(60s);
+  const auto file_count = count_arena_files(node_c);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(file_count, 0), "file_count");
 }
 
 TEST_F(FullDisk, ArchivedArenaExpiresWhileAllDisksAreFull) {
