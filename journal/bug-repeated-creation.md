@@ -14,7 +14,11 @@ its original one. At the quota, a creation, fork or import is refused only once 
 **Failed attempts and limits.** The first version needed every searched partition, and a review showed that an outage of
 partition 1 then refused all 54 creations with a key. Partitions without a leader are now skipped, so a repetition during
 such an outage can still make a second arena if partitions were added in between.
-An arena whose id a restore changed, or that an earlier release restored, is not found.
+An arena that an earlier release restored is not found. A fork is not found if a restore changed the id of its source,
+which is part of its key. A created arena was thought to be missed after a change of its own id too, but a test found it,
+because it stays in its partition. By reading, it is missed only if that partition is above 128 and the cluster lacks it.
+
+**Expected failures.** `Admission.RepeatedCreationMakesNoSecondArenaWhileItsOriginalPartitionHasNoLeader`, `ChangedArenaIdTest`.
 
 **Test.** `tests/regression/test_repeated_creation.py`, `Admission.RepeatedCreationFindsItsArenaAfterAPartitionWasAdded`,
 `Admission.CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartition`.
