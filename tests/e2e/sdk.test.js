@@ -46,7 +46,7 @@ test("a value that is no id names no object", async (t) => {
   const links = await cluster.createArena({ kind: "empty" });
   const arena = await join(t, links.student);
   const ball = await arena.spawnBody({ ...BALL, x: 0, y: -4 });
-  const replay = await loadReplay(links.teacher);
+  const replay = await loadCurrentReplay(links.teacher, arena);
   assert.notDeepEqual(await replay.measure([ball.id]), []);
   for (const id of [undefined, null, NaN, true, false, "", ball.id + 0.5, ball.id + 2 ** 32]) {
     for (const command of [
