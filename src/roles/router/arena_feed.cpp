@@ -46,8 +46,8 @@ void ArenaFeed::repeat_stream(size_t loop_index) {
   if (revocations_) {
     updates.push_back({arena_id_, revocations_});
   }
-  if (commit_position_) {
-    updates.push_back({arena_id_, *commit_position_});
+  if (generation_confirmation_) {
+    updates.push_back({arena_id_, *generation_confirmation_});
   }
   for (Tick tick = ring_.get_first_tick(); tick < ring_.get_end_tick(); tick = tick.next()) {
     updates.push_back({arena_id_, ring_.get_frame(tick)});
@@ -135,7 +135,7 @@ void ArenaFeed::start_generation(LogGeneration generation) {
   }
   generation_ = generation;
   replica_set_version_ = 0;
-  commit_position_.reset();
+  generation_confirmation_.reset();
   subscriptions_.start_generation(generation);
   relay_.start_generation(generation);
   sensors_.start_generation();
@@ -186,8 +186,8 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
   if (generation > generation_) {
     start_generation(generation);
   }
-  commit_position_ = CommitPosition{{status.committed_tick()}, confirmed_at_};
-  publish(*commit_position_);
+  generation_confirmation_ = GenerationConfirmation{confirmed_at_};
+  publish(*generation_confirmation_);
   if (status.replica_set_version() < replica_set_version_) {
     return;
   }

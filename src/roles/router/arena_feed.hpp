@@ -146,7 +146,7 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   Instant revocations_outdated_at_;
   /// When the newest answered watch was sent.
   Instant confirmed_at_ = Instant::min();
-  std::optional<CommitPosition> commit_position_;
+  std::optional<GenerationConfirmation> generation_confirmation_;
   protocol::StreamState published_state_ = protocol::StreamState::kLive;
 };
 

@@ -91,8 +91,8 @@ struct Audience {
   std::set<StreamId> unchecked_stream_ids;
   bool are_revocations_requested = false;
   /// Of `generation`.
-  std::optional<CommitPosition> commit_position;
-  /// The viewers of version 1, and those that resumed in a higher generation than `generation`.
+  std::optional<GenerationConfirmation> generation_confirmation;
+  /// The viewers that resumed in a higher generation than `generation`.
   std::set<StreamId> tick_check_stream_ids;
   ViewerPresence presence;
   bool has_had_student = false;

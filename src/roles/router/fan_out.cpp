@@ -180,7 +180,7 @@ void FanOut::start_stream(Audience& audience, LogGeneration generation) {
     audience.generation_message = make_websocket_message(protocol::GenerationNotice{generation});
     audience.ring.clear();
     audience.snapshot = nullptr;
-    audience.commit_position.reset();
+    audience.generation_confirmation.reset();
     move_viewers(audience.current_viewers, catch_up_queues_);
   }
   audience.is_snapshot_requested = false;

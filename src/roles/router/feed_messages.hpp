@@ -34,9 +34,8 @@ struct StreamStart {
   LogGeneration generation;
 };
 
-/// The arena's newest committed tick at a time after `confirmed_at`.
-struct CommitPosition {
-  Tick tick;
+/// The leader was in the stream's generation at a time after `confirmed_at`.
+struct GenerationConfirmation {
   Instant confirmed_at;
 };
 
@@ -68,7 +67,7 @@ struct SensorRequest {
 struct FeedUpdate {
   using Event = std::variant<SharedFrame, SharedSnapshot, protocol::StreamState, SharedReading,
                              SharedRevocations, SharedError, StreamStart, SensorRefusal,
-                             UnknownArena, CommitPosition>;
+                             UnknownArena, GenerationConfirmation>;
 
   ArenaId arena_id;
   Event event;

@@ -24,10 +24,6 @@ constexpr Duration kStandbyRetryTime = 10s;
 constexpr int kStandbyClosesPerSweepMax = 64;
 /// A loop that is behind for this long makes the router late.
 constexpr Duration kLateDuration = 500ms;
-/// By priority: the longest wait of a viewer of version 1 for a new generation to reach its tick.
-/// A student's commands are applied meanwhile.
-constexpr std::array<uint64_t, kPriorityCount> kAbandonedTickCountsMax{5s / kTickPeriod,
-                                                                       60s / kTickPeriod};
 constexpr Duration kLinkCheckTimeout = 3s;
 /// Per loop, so that clients that connect together do not replace each other before their requests.
 constexpr uint32_t kHttpConnectionCountMin = 16;
@@ -61,17 +57,6 @@ void record_presence(const Viewer& viewer, Instant now) {
                        now - viewer.heard_at <= kLiveSilenceMax;
   (is_live ? presence.live_subject_hashes : presence.stale_subject_hashes)
       .push_back(viewer.credential.subject_hash);
-}
-
-/// Returns true if the viewer could not continue soon from its audience's `commit_position`.
-bool is_beyond_commit_position(const Viewer& viewer) {
-  const Audience& audience = *viewer.audience;
-  if (viewer.can_rewind || viewer.generation >= audience.generation) {
-    return viewer.generation > audience.generation;
-  }
-  const Tick end_tick =
-      std::max(audience.commit_position->tick.next(), audience.ring.get_end_tick());
-  return viewer.next_tick.value > end_tick.value + kAbandonedTickCountsMax[viewer.priority];
 }
 
 /// Returns true if the viewer is queued for a write of frames.
@@ -148,8 +133,8 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
       send_reading(**reading);
     } else if (const auto* refusal = std::get_if<SensorRefusal>(&event)) {
       refuse_sensor(*refusal);
-    } else if (const auto* position = std::get_if<CommitPosition>(&event)) {
-      set_commit_position(audience, *position);
+    } else if (const auto* confirmation = std::get_if<GenerationConfirmation>(&event)) {
+      confirm_generation(audience, *confirmation);
     } else if (const auto* error = std::get_if<SharedError>(&event)) {
       fail_audience(audience, **error);
     } else if (std::holds_alternative<UnknownArena>(event)) {
@@ -213,8 +198,9 @@ void ViewerLoop::request_revocations(Audience& audience) {
   }
 }
 
-void ViewerLoop::set_commit_position(Audience& audience, const CommitPosition& position) {
-  audience.commit_position = position;
+void ViewerLoop::confirm_generation(Audience& audience,
+                                    const GenerationConfirmation& confirmation) {
+  audience.generation_confirmation = confirmation;
   for (auto entry = audience.tick_check_stream_ids.begin();
        entry != audience.tick_check_stream_ids.end();) {
     const StreamId stream_id = *entry++;
@@ -226,19 +212,18 @@ void ViewerLoop::set_commit_position(Audience& audience, const CommitPosition& p
 
 Result<void> ViewerLoop::check_abandoned_tick(const Viewer& viewer) {
   Audience& audience = *viewer.audience;
-  if (!audience.commit_position || !is_beyond_commit_position(viewer)) {
+  if (!audience.generation_confirmation || viewer.generation <= audience.generation) {
     return {};
   }
-  if (audience.commit_position->confirmed_at < viewer.subscribed_at) {
-    // The viewer may have got a newer tick from another router.
+  if (audience.generation_confirmation->confirmed_at < viewer.subscribed_at) {
+    // The viewer may have got a newer generation from another router.
     request_revocations(audience);
     return {};
   }
   return make_error(ErrorCode::kConflict,
-                    "a restore, forced recovery or rollback abandoned tick={}, and {}; join again",
-                    viewer.next_tick.value - 1,
-                    viewer.can_rewind ? "a view cannot return to an earlier log generation"
-                                      : "a view of protocol version 1 cannot rewind");
+                    "a rollback abandoned tick={}, and a view cannot return to an earlier log "
+                    "generation; join again",
+                    viewer.next_tick.value - 1);
 }
 
 void ViewerLoop::schedule_catch_up(Viewer& viewer) {
@@ -489,7 +474,7 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   } else {
     viewer.snapshot_reason = protocol::SnapshotReason::kJoin;
   }
-  if (!viewer.can_rewind || viewer.generation > audience.generation) {
+  if (viewer.generation > audience.generation) {
     audience.tick_check_stream_ids.insert(viewer.stream_id);
     TICKARENA_RETURN_IF_ERROR(check_abandoned_tick(viewer));
   }

@@ -106,10 +106,10 @@ class ViewerLoop final : private HttpHandler,
   void apply_revocations(const std::vector<FeedUpdate>& updates);
   /// Fails if the viewer's arena has revoked it. Otherwise updates Viewer::awaits_link_check.
   Result<void> check_arena_revocations(Viewer& viewer);
-  /// Has the leader repeat the arena's revocations and commit position.
+  /// Has the leader repeat the arena's revocations and generation.
   void request_revocations(Audience& audience);
-  void set_commit_position(Audience& audience, const CommitPosition& position);
-  /// Fails if `viewer` holds an abandoned tick that it can neither rewind from nor wait for.
+  void confirm_generation(Audience& audience, const GenerationConfirmation& confirmation);
+  /// Fails if `viewer` holds a tick of a generation that a rollback abandoned.
   Result<void> check_abandoned_tick(const Viewer& viewer);
   void measure_lateness(Instant now);
   void schedule_catch_up(Viewer& viewer);

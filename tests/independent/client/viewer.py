@@ -42,8 +42,6 @@ class Viewer:
         self.clock_sample = self.redirect_url = None
         # Whether `token_revoked` is a permitted error, and whether it has arrived.
         self.may_be_revoked = self.is_revoked = False
-        # Whether `conflict` is a permitted error in version 1.
-        self.may_hold_abandoned_tick = False
 
     async def watch_arena(self):
         while True:
@@ -133,11 +131,6 @@ class Viewer:
             code = messages.ERROR_NAMES[reader.read_u8()]
             if code == "token_revoked" and self.may_be_revoked:
                 self.is_revoked = True
-            elif code == "conflict" and self.version == 1 and self.may_hold_abandoned_tick:
-                # Continues as a new viewer, on the router that is known to have the new generation.
-                self.name, self.redirect_url = f"{self.name}-rejoined", self.url
-                self.newest, self.live_at = None, 0
-                self.record.event_counts["view ended by a rollback"] += 1
             elif code not in messages.RETRYABLE_ERRORS:
                 subject = f"viewer={self.name}: {reader.read_tail()!r}"
                 self.record.add_expectation("api", subject, "a retryable error", code)

@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from harness import disks
 from harness.rollback import RollbackScenario
 from harness.stale_tokens import LostTokens
 
@@ -36,9 +37,10 @@ class ForcedRecoveryScenario(RollbackScenario):
 
         async with observer.expect_pause():
             await observer.wait_until_resolved("progress", "forced recovery", find_refusal)
-        self.lose_disks(lost_ids)
+        for node_id in lost_ids:
+            disks.wipe_disk(cluster, node_id, self.workload.random)
         forced_at = time.monotonic()
-        await self.enter_new_generation()
+        await self.recover_cluster()
         self.discard_events(replicated_at, forced_at)
 
     async def inject_faults(self):

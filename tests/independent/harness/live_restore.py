@@ -4,6 +4,7 @@ import asyncio
 import time
 
 from checks import commands
+from harness import disks
 from harness.rollback import RollbackScenario
 from harness.stale_tokens import LostTokens
 
@@ -27,14 +28,15 @@ class LiveRestoreScenario(RollbackScenario):
         for session in sessions:
             session.may_lack_arena = True
         cluster.kill_nodes(cluster.sequencers)
-        self.lose_disks(cluster.sequencers)
+        for node_id in cluster.sequencers:
+            disks.wipe_disk(cluster, node_id, workload.random)
         with self.observer.record_quorum_loss():
             cluster.heal_faults()
             await self.observer.wait_for_repair()
             await asyncio.sleep(workload.random.uniform(0, 1))
         restore_started_at = time.monotonic()
         await self.complete_command("restore", directory)
-        await self.enter_new_generation()
+        await self.recover_cluster()
         self.discard_events(backup_started_at, restore_started_at)
         await lost_tokens.reuse_ids()
         await self.finish_round()

@@ -3,7 +3,7 @@
 import asyncio
 
 from checks import cluster as cluster_checks, commands, generations, timeline, views
-from harness import disks, revocations
+from harness import revocations
 from harness.scenario import FaultScenario
 from harness.workload import SCENE_BODY_COUNT
 
@@ -53,18 +53,6 @@ class RollbackScenario(FaultScenario):
             arena_id = self.workload.arena_ids[0]
             link_id, session = await revocations.join_with_link(self.workload, arena_id)
             revocation = await revocations.revoke_student(self.workload, kind, link_id, session)
-
-    async def enter_new_generation(self):
-        """Heals the cluster, and waits until every client is served again."""
-        await self.recover_cluster()
-        for viewer in self.workload.steady_viewers:
-            viewer.may_hold_abandoned_tick = False
-
-    def lose_disks(self, node_ids):
-        for viewer in self.workload.steady_viewers:
-            viewer.may_hold_abandoned_tick = True
-        for node_id in node_ids:
-            disks.wipe_disk(self.cluster, node_id, self.workload.random)
 
     def discard_events(self, started_at, ended_at):
         """Sets aside the acknowledgements and deliveries that the rollback may have abandoned.

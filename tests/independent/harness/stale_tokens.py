@@ -75,8 +75,7 @@ class StaleTokens:
         self.record.event_counts[f"refused {subject}"] += 1
 
     async def try_on_all_nodes(self, subject, token, refusals=REVOKED_REFUSALS):
-        random = self.observer.workload.random
-        attempts, version = {}, random.choice((1, 2))
+        attempts, version = {}, self.observer.workload.random.choice((1, 2))
         for node in (await self.api.fetch_json("GET", "/v1/cluster"))["nodes"]:
             if node["role"] not in ("gateway", "router") or not node["is_alive"]:
                 continue
@@ -84,9 +83,7 @@ class StaleTokens:
             if node["role"] == "gateway":
                 attempts[url] = functools.partial(try_request, url, "POST", "/v1/join", token)
                 url = f"ws{url.removeprefix('http')}/v1/commands"
-                message = messages.encode_open_epoch(
-                    random.getrandbits(64), 1, 0, token, 0, version
-                )
+                message = messages.encode_open_epoch(1, 1, 0, token, version=version)
             else:
                 url, message = f"{url}/v1/view", messages.encode_subscribe(0, 0, token, version)
             attempts[url] = functools.partial(try_websocket, url, message)

@@ -69,24 +69,14 @@ class VersionOneViewer : public RouterFixture {
   }
 };
 
-TEST_F(VersionOneViewer, StudentWithManyAbandonedTicksGetsAFinalErrorAndASpectatorWaits) {
-  const RecordingViewer& student = subscribe_viewer(Role::kStudent);
-  const RecordingViewer& spectator = subscribe_viewer(Role::kSpectator);
-  simulation_.run_for(6s);
-  publish_generation(1);
-  EXPECT_EQ(student.error_code, ErrorCode::kConflict);
-  EXPECT_EQ(student.snapshot_reasons.size(), 1);
-  EXPECT_TRUE(wait_until_live(spectator));
-}
-
-TEST_F(VersionOneViewer, ResumeFromAnAbandonedTickFailsInsteadOfStalling) {
+TEST_F(VersionOneViewer, ViewWaitsUntilTheNewGenerationReachesItsTick) {
   const uint64_t tick = stream_.get_newest_tick().value;
   publish_generation(tick);
-  EXPECT_EQ(subscribe_viewer(Role::kStudent, Tick{tick + 400}).error_code, ErrorCode::kConflict);
-  // The router already watches the arena now.
-  EXPECT_EQ(subscribe_viewer(Role::kStudent, Tick{tick + 600}).error_code, ErrorCode::kConflict);
-  EXPECT_EQ(subscribe_viewer(Role::kSpectator, Tick{tick + 600}).error_code, std::nullopt);
-  EXPECT_EQ(subscribe_viewer(Role::kSpectator, Tick{tick + 6000}).error_code, ErrorCode::kConflict);
+  const RecordingViewer& student = subscribe_viewer(Role::kStudent, Tick{tick + 400});
+  EXPECT_EQ(student.error_code, std::nullopt);
+  simulation_.run_for(10s);
+  EXPECT_EQ(student.error_code, std::nullopt);
+  EXPECT_TRUE(wait_until_live(subscribe_viewer(Role::kStudent, Tick{tick + 400})));
 }
 
 TEST_F(VersionOneViewer, StudentWhoIsOnlyAheadOfTheRouterResumes) {
