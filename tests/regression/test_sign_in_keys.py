@@ -104,3 +104,39 @@ class SignInKeyTest(AccessTest):
         await self.reload_keys(old_key + new_key, old_token, None)
         await wait_for_view_error(None)
         await wait_until(is_accepted)
+
+    async def wait_for_reports(self):
+        # The first waits for every node's report, and the others for the commit and map after it.
+        for _ in range(3):
+            await self.call(self.admin, "POST", "/v1/revocations", {"subject": "other"})
+
+    async def reload_gateway(self, gateway_index, content, token, expected_status):
+        (self.cluster.directory / "sign_in.pem").write_bytes(content)
+        self.cluster.signal_nodes([self.cluster.gateways[gateway_index]], signal.SIGHUP)
+
+        async def is_reloaded():
+            status, _ = await self.send_to_gateway(gateway_index, token, "GET", "/v1/arenas")
+            return status == expected_status
+
+        await wait_until(is_reloaded)
+        await self.wait_for_reports()
+
+    async def test_wrong_file_on_one_of_two_gateways_does_not_end_sign_in(self):
+        (key, token), (wrong_key, _) = generate_service(), generate_service()
+        for gateway_index in 0, 1:
+            await self.reload_gateway(gateway_index, key, token, 200)
+        arena = await self.create_arena(token)
+        teacher = (await self.call(token, "POST", f"{arena}/join"))["token"]
+        await self.reload_gateway(1, wrong_key, token, 401)
+        self.assertEqual((await self.send_to_gateway(0, token, "GET", "/v1/arenas"))[0], 200)
+        self.assertIsNone(await self.get_view_error(teacher))
+
+    async def test_corrected_file_is_accepted_while_a_gateway_is_down(self):
+        (key, token), (wrong_key, _) = generate_service(), generate_service()
+        for content, expected_status in (key, 200), (wrong_key, 401):
+            for gateway_index in 0, 1:
+                await self.reload_gateway(gateway_index, content, token, expected_status)
+        self.cluster.kill_nodes(self.cluster.gateways[1:])
+        await self.reload_gateway(0, key, token, 200)
+        self.cluster.start_nodes(self.cluster.gateways[1:])
+        await self.wait_for_redundancy()

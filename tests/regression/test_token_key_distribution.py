@@ -126,6 +126,17 @@ class MissedRotationTest(RotationTest):
         self.install_keys(GATEWAYS, self.new_key + self.old_key)
         self.check_missed_deletion(host_count=3)
 
+    def test_running_host_that_missed_the_last_step_refuses_the_key_after_a_restart(self):
+        self.install_keys(GATEWAYS, self.new_key + self.old_key)
+        self.start_cluster()
+        self.install_keys(GATEWAYS[1:], self.new_key)
+        self.reload_nodes(ROUTERS[1:] + GATEWAYS[1:])
+        self.wait_for_reports()
+        self.restart_nodes(ROUTERS[1:] + GATEWAYS[1:])
+        self.wait_for_acceptance(GATEWAYS[1])
+        self.restart_nodes(GATEWAYS[:1])
+        self.wait_for_refusal(GATEWAYS[0])
+
     def test_first_gateway_refuses_a_key_that_was_deleted_without_a_reload(self):
         self.start_cluster()
         self.install_keys(GATEWAYS[1:], self.new_key)

@@ -37,8 +37,13 @@ class RevocationObserver final : private ClusterObserver {
     for (const auto& [subject, unix_s] : revocation_times_) {
       revocations.revoke_subject(subject, std::chrono::sys_seconds(std::chrono::seconds(unix_s)));
     }
-    update_deleted_issuer_keys();
-    std::set<uint64_t> refused_keys = deleted_issuer_keys_;
+    const auto& deleted_keys = cluster_.get_map().deleted_token_key_fingerprints();
+    std::set<uint64_t> refused_keys(deleted_keys.begin(), deleted_keys.end());
+    // The first map may still list the keys of this gateway's previous process.
+    if (const pb::NodeEntry* node = cluster_.find_node({cluster_.get_description().node_id()})) {
+      const auto& key_hashes = node->load().issuer_key_hashes();
+      loaded_issuer_keys_.insert(key_hashes.begin(), key_hashes.end());
+    }
     if (is_gateway()) {
       revocations.require_issuer_keys();
     } else {
@@ -52,40 +57,6 @@ class RevocationObserver final : private ClusterObserver {
 
   [[nodiscard]] bool is_gateway() const {
     return cluster_.get_description().role() == pb::NODE_ROLE_GATEWAY;
-  }
-
-  /// A deletion takes effect once the gateways without the key are as many as the live ones with
-  /// it, so that one mistaken reload closes no connection. It applies at once to a node that
-  /// starts, and lasts until every gateway has the key again.
-  void update_deleted_issuer_keys() {
-    const pb::ClusterMap& map = cluster_.get_map();
-    for (const uint64_t key_hash : map.deleted_token_key_fingerprints()) {
-      size_t holding_count = 0;
-      size_t lacking_count = 0;
-      for (const pb::NodeEntry& node : map.nodes()) {
-        // A load without a token key is not from a report.
-        if (node.description().role() != pb::NODE_ROLE_GATEWAY ||
-            node.load().token_key_fingerprints().empty()) {
-          continue;
-        }
-        if (std::ranges::count(node.load().issuer_key_hashes(), key_hash) == 0) {
-          ++lacking_count;
-        } else if (node.is_alive()) {
-          ++holding_count;
-        }
-      }
-      if (lacking_count == 0 && holding_count != 0) {
-        deleted_issuer_keys_.erase(key_hash);
-      } else if (lacking_count != 0 && (lacking_count >= holding_count || !has_map_)) {
-        deleted_issuer_keys_.insert(key_hash);
-      }
-    }
-    has_map_ = true;
-    // The first map may still list the keys of this gateway's previous process.
-    if (const pb::NodeEntry* node = cluster_.find_node({cluster_.get_description().node_id()})) {
-      const auto& key_hashes = node->load().issuer_key_hashes();
-      loaded_issuer_keys_.insert(key_hashes.begin(), key_hashes.end());
-    }
   }
 
   /// Only gateways have the keys of sign-in services, so a router follows their reports.
@@ -121,7 +92,8 @@ class RevocationObserver final : private ClusterObserver {
       loaded_issuer_keys_.insert(key_hash);
       unloaded_keys.erase(key_hash);
     }
-    for (const uint64_t key_hash : unloaded_keys) {
+    unloaded_issuer_keys_.merge(unloaded_keys);
+    for (const uint64_t key_hash : unloaded_issuer_keys_) {
       report.mutable_load()->add_deleted_token_key_fingerprints(key_hash);
     }
     for (const auto& [subject, unix_s] : unsaved_times_) {
@@ -142,9 +114,8 @@ class RevocationObserver final : private ClusterObserver {
   std::set<uint64_t> removed_issuer_keys_;
   /// All that this gateway has ever had.
   std::set<uint64_t> loaded_issuer_keys_;
-  /// Refused although a gateway may still have them.
-  std::set<uint64_t> deleted_issuer_keys_;
-  bool has_map_ = false;
+  /// Includes the keys that were loaded again, which the controller then reinstates.
+  std::set<uint64_t> unloaded_issuer_keys_;
 };
 
 }  // namespace tickarena

@@ -7,6 +7,7 @@
 
 #include "base/assert.hpp"
 #include "base/coverage.hpp"
+#include "roles/controller/key_deletions.hpp"
 #include "roles/controller/node_requests.hpp"
 
 namespace tickarena {
@@ -46,25 +47,6 @@ void write_revocations(const std::map<std::string, int64_t>& times, Revocations&
     pb::SubjectRevocation& revocation = *revocations.Add();
     revocation.set_subject(subject);
     revocation.set_revoked_at_unix_s(time);
-  }
-}
-
-/// A key is deleted once no live node has it, and until a node that deleted it loads it again.
-void add_token_key_changes(const std::vector<const pb::NodeLoad*>& live_loads,
-                           const std::set<uint64_t>& deleted_fingerprints,
-                           pb::ControllerUpdate& update) {
-  for (const pb::NodeLoad* load : live_loads) {
-    for (const uint64_t fingerprint : load->deleted_token_key_fingerprints()) {
-      const auto has_key = [&](const pb::NodeLoad* other) {
-        return std::ranges::count(other->token_key_fingerprints(), fingerprint) != 0;
-      };
-      const bool is_deleted = deleted_fingerprints.contains(fingerprint);
-      if (is_deleted && has_key(load)) {
-        update.add_reinstated_token_key_fingerprints(fingerprint);
-      } else if (!is_deleted && std::ranges::none_of(live_loads, has_key)) {
-        update.add_deleted_token_key_fingerprints(fingerprint);
-      }
-    }
   }
 }
 
@@ -453,17 +435,13 @@ void Controller::propose_changes(Instant now) {
   for (const auto& [node_id, description] : std::exchange(leadership_->unsaved_nodes, {})) {
     *update.add_nodes() = description;
   }
-  std::vector<const pb::NodeLoad*> live_loads;
   for (const auto& [node_id, description] : nodes_) {
     if (now - leadership_->statuses.at(node_id).last_seen_time > kRemovalDelay &&
         !is_partition_member(node_id) && !drained_ids_.contains(node_id)) {
       update.add_removed_node_ids(node_id.value);
     }
-    if (const NodeStatus& status = leadership_->statuses.at(node_id); status.is_alive) {
-      live_loads.push_back(&status.load);
-    }
   }
-  add_token_key_changes(live_loads, deleted_key_fingerprints_, update);
+  add_key_changes(make_map(), now < leadership_->reports_complete_time, update);
   write_revocations(std::exchange(leadership_->unsaved_revocations, {}),
                     *update.mutable_revocations());
   add_next_request(update);

@@ -1,0 +1,181 @@
+#include "roles/controller/key_deletions.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/cluster_health.hpp"
+
+namespace tickarena {
+namespace {
+
+using Keys = std::set<uint64_t>;
+using Indices = std::initializer_list<int>;
+
+constexpr uint64_t kOldKey = 1;
+constexpr uint64_t kNewKey = 2;
+constexpr uint64_t kOtherKey = 3;
+
+/// Hosts with a gateway and a router each. All start with kOldKey.
+class KeyCluster {
+ public:
+  KeyCluster(int host_count, bool uses_sign_in_keys) : uses_sign_in_keys_(uses_sign_in_keys) {
+    for (int index = 0; index < 2 * host_count; ++index) {
+      pb::NodeEntry& node = *map_.add_nodes();
+      node.mutable_description()->set_role(index % 2 == 0 ? pb::NODE_ROLE_GATEWAY
+                                                          : pb::NODE_ROLE_ROUTER);
+      node.set_is_alive(true);
+      node.mutable_load()->add_token_key_fingerprints(uses_sign_in_keys ? kOtherKey : kOldKey);
+      if (uses_sign_in_keys && index % 2 == 0) {
+        node.mutable_load()->add_issuer_key_hashes(kOldKey);
+      }
+    }
+  }
+
+  void reload_nodes(Indices indices, const Keys& keys) {
+    for (const int index : indices) {
+      load_keys(index, keys);
+      apply_changes();
+    }
+  }
+
+  void stop_nodes(Indices indices) {
+    for (const int index : indices) {
+      map_.mutable_nodes(index)->set_is_alive(false);
+      apply_changes();
+    }
+  }
+
+  void restart_nodes(Indices indices, const Keys& keys) {
+    for (const int index : indices) {
+      stop_nodes({index});
+      load_keys(index, keys);
+      map_.mutable_nodes(index)->mutable_load()->clear_deleted_token_key_fingerprints();
+      map_.mutable_nodes(index)->set_is_alive(true);
+      apply_changes();
+    }
+  }
+
+  void await_report(int index) {
+    map_.mutable_nodes(index)->clear_load();
+    awaits_reports_ = true;
+    stop_nodes({index});
+  }
+
+  [[nodiscard]] const Keys& get_deleted_keys() const { return deleted_keys_; }
+
+  [[nodiscard]] bool has_key_problem() const {
+    return std::ranges::any_of(find_cluster_problems(map_), [](const std::string& problem) {
+      return problem.starts_with("client.token_public_key_file");
+    });
+  }
+
+ private:
+  void load_keys(int index, const Keys& keys) {
+    pb::NodeLoad& load = *map_.mutable_nodes(index)->mutable_load();
+    auto& loaded_keys = uses_sign_in_keys_ ? *load.mutable_issuer_key_hashes()
+                                           : *load.mutable_token_key_fingerprints();
+    for (const uint64_t key : loaded_keys) {
+      if (!keys.contains(key)) {
+        load.add_deleted_token_key_fingerprints(key);
+      }
+    }
+    loaded_keys.Assign(keys.begin(), keys.end());
+  }
+
+  void apply_changes() {
+    pb::ControllerUpdate update;
+    add_key_changes(map_, awaits_reports_, update);
+    deleted_keys_.insert(update.deleted_token_key_fingerprints().begin(),
+                         update.deleted_token_key_fingerprints().end());
+    for (const uint64_t key : update.reinstated_token_key_fingerprints()) {
+      deleted_keys_.erase(key);
+    }
+    map_.mutable_deleted_token_key_fingerprints()->Assign(deleted_keys_.begin(),
+                                                          deleted_keys_.end());
+    update.Clear();
+    add_key_changes(map_, awaits_reports_, update);
+    EXPECT_EQ(update.ByteSizeLong(), 0) << "equal reports caused a second change";
+  }
+
+  bool uses_sign_in_keys_;
+  bool awaits_reports_ = false;
+  pb::ClusterMap map_;
+  Keys deleted_keys_;
+};
+
+TEST(TokenKeyDeletion, IsStoredAlthoughOneOfTwoRunningHostsMissesIt) {
+  KeyCluster cluster(2, /*uses_sign_in_keys=*/false);
+  cluster.reload_nodes({0, 1, 2, 3}, {kOldKey, kNewKey});
+  cluster.reload_nodes({0}, {kNewKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+  cluster.reload_nodes({1}, {kNewKey});
+  cluster.restart_nodes({0, 1}, {kNewKey});
+  cluster.stop_nodes({0, 1});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+}
+
+TEST(TokenKeyDeletion, DoesNotFollowFromAWrongFileOnOneOfTwoHosts) {
+  KeyCluster cluster(2, /*uses_sign_in_keys=*/false);
+  cluster.reload_nodes({0, 1}, {kOtherKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+}
+
+TEST(TokenKeyDeletion, IsNotUndoneByAnEarlierCorrectionOnAMinority) {
+  KeyCluster cluster(3, /*uses_sign_in_keys=*/false);
+  cluster.reload_nodes({5}, {kNewKey});
+  cluster.reload_nodes({0, 1, 2, 3, 4, 5}, {kOldKey, kNewKey});
+  cluster.reload_nodes({0, 1, 2, 3}, {kNewKey});
+  cluster.restart_nodes({0, 1, 2, 3}, {kNewKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+}
+
+TEST(TokenKeyDeletion, EndsWithACorrectedReloadWhileAHostIsDown) {
+  KeyCluster cluster(2, /*uses_sign_in_keys=*/false);
+  cluster.stop_nodes({0, 1});
+  for (const uint64_t key : {kNewKey, kOldKey, kNewKey}) {
+    cluster.reload_nodes({2, 3}, {key});
+  }
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+}
+
+TEST(TokenKeyDeletion, EndsOnceEveryNodeHasRestartedWithTheKey) {
+  KeyCluster cluster(2, /*uses_sign_in_keys=*/false);
+  cluster.reload_nodes({0, 1, 2, 3}, {kOtherKey});
+  cluster.restart_nodes({0, 1, 2}, {kOldKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+  cluster.restart_nodes({3}, {kOldKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+}
+
+TEST(SignInKeyDeletion, DoesNotFollowFromOneOfTwoGateways) {
+  KeyCluster cluster(2, /*uses_sign_in_keys=*/true);
+  cluster.reload_nodes({2}, {kNewKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+  cluster.await_report(0);
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+}
+
+TEST(SignInKeyDeletion, OutlastsTheGatewaysThatMadeIt) {
+  KeyCluster cluster(3, /*uses_sign_in_keys=*/true);
+  cluster.reload_nodes({0, 2}, {kNewKey});
+  EXPECT_FALSE(cluster.has_key_problem());
+  cluster.stop_nodes({0, 2});
+  cluster.restart_nodes({4}, {kOldKey});
+  EXPECT_TRUE(cluster.has_key_problem());
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+}
+
+TEST(SignInKeyDeletion, EndsOnceEveryLiveGatewayHasReloadedTheKey) {
+  KeyCluster cluster(3, /*uses_sign_in_keys=*/true);
+  cluster.reload_nodes({0, 2, 4}, {});
+  cluster.stop_nodes({4});
+  cluster.reload_nodes({0}, {kOldKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+  cluster.reload_nodes({2}, {kOldKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+}
+
+}  // namespace
+}  // namespace tickarena
