@@ -263,6 +263,7 @@ std::string generate_token_key() {
 struct TokenAuthority::State {
   std::mutex mutex;
   std::string secret_keys;
+  std::string public_keys;
   std::shared_ptr<const std::vector<TokenKey>> keys;
   std::shared_ptr<const RevocationSet> revocations = std::make_shared<RevocationSet>();
   std::atomic<bool> awaits_revocations = false;
@@ -305,6 +306,7 @@ Result<void> TokenAuthority::set_keys(std::string_view secret_keys, std::string_
   const std::scoped_lock lock(state_->mutex);
   state_->keys = std::make_shared<std::vector<TokenKey>>(std::move(*keys));
   state_->secret_keys = secret_keys;
+  state_->public_keys = public_keys;
   ++state_->key_load_count;
   state_->publish_revocations(*state_->revocations);
   return {};
@@ -313,6 +315,11 @@ Result<void> TokenAuthority::set_keys(std::string_view secret_keys, std::string_
 std::string TokenAuthority::get_secret_keys() const {
   const std::scoped_lock lock(state_->mutex);
   return state_->secret_keys;
+}
+
+std::string TokenAuthority::get_public_keys() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->public_keys;
 }
 
 std::vector<uint64_t> TokenAuthority::get_key_fingerprints() const {

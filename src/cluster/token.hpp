@@ -77,6 +77,8 @@ class TokenAuthority {
   Result<void> set_keys(std::string_view secret_keys, std::string_view public_keys);
   /// Returns the `secret_keys` in use.
   [[nodiscard]] std::string get_secret_keys() const;
+  /// Returns the `public_keys` in use.
+  [[nodiscard]] std::string get_public_keys() const;
   /// Identifies each secret key without revealing it.
   [[nodiscard]] std::vector<uint64_t> get_key_fingerprints() const;
   /// While set, verify_token() fails with kUnavailable. It has no effect after a call of set_keys()

@@ -53,6 +53,15 @@ class AddedNodeTest(DeploymentTest):
         wait_until("the gateway", lambda: self.fetch_from_node(GATEWAYS[0], "/healthz"))
         self.check_added_sign_in_key(public_key)
 
+    def test_sign_in_file_that_the_gateway_has_not_loaded_is_not_copied(self):
+        self.output_directory = shutil.copytree(self.output_directory, self.directory / "kept")
+        public_key = self.install_sign_in_key()
+        self.start_node(GATEWAYS[0])
+        wait_until("the gateway", lambda: self.fetch_from_node(GATEWAYS[0], "/healthz"))
+        sign_in_file = self.config_files[GATEWAYS[0]].with_name("sign_in.pem")
+        shutil.copyfile(self.output_directory / "ca.key", sign_in_file)
+        self.check_added_sign_in_key(public_key)
+
     def test_partly_replaced_token_key_is_refused(self):
         self.config_files[GATEWAYS[0]].with_name("token.key").write_text(secrets.token_hex(32))
         self.assertIn("token.key differs", self.get_addition_error())

@@ -137,6 +137,22 @@ class MissedRotationTest(RotationTest):
         self.restart_nodes(GATEWAYS[:1])
         self.wait_for_refusal(GATEWAYS[0])
 
+    def test_first_gateway_refuses_a_key_that_its_peers_never_held(self):
+        self.install_keys(GATEWAYS[1:], self.new_key)
+        del self.config_files[ROUTERS[0]]
+        outdated_config = self.config_files.pop(GATEWAYS[0])
+        self.connection_options = ["--config", self.config_files[GATEWAYS[1]]]
+        self.start_cluster()
+        self.config_files[GATEWAYS[0]] = outdated_config
+        self.start_node(GATEWAYS[0])
+
+        def is_refused():
+            result = self.list_arenas(GATEWAYS[0])
+            self.assertNotEqual(result.returncode, 0)
+            return "shares no key" in result.stderr
+
+        wait_until("the refusal", is_refused)
+
     def test_first_gateway_refuses_a_key_that_was_deleted_without_a_reload(self):
         self.start_cluster()
         self.install_keys(GATEWAYS[1:], self.new_key)
@@ -178,3 +194,28 @@ class OutdatedMajorityTest(RotationTest):
     @unittest.expectedFailure
     def test_outdated_gateway_refuses_the_deleted_key(self):
         self.assertNotEqual(self.listing.returncode, 0)
+
+
+class DeletionByRestartTest(RotationTest):
+    """Two hosts delete the old key by restarting, and the first restarts with both keys."""
+
+    def setUp(self):
+        super().setUp()
+        self.install_keys(GATEWAYS, self.old_key + self.new_key)
+        self.start_cluster()
+        self.install_keys(GATEWAYS[1:], self.new_key)
+        self.restart_nodes(ROUTERS[1:] + GATEWAYS[1:])
+        for gateway_id in GATEWAYS[1:]:
+            self.wait_for_acceptance(gateway_id)
+        self.wait_for_reports()
+        self.restart_nodes(GATEWAYS[:1])
+        wait_until("an accepted or refused token", self.submit_deleted_key)
+
+    def submit_deleted_key(self):
+        """Returns whether the gateway has decided on the token."""
+        self.listing = self.list_arenas(GATEWAYS[0])
+        return self.listing.returncode == 0 or "shares no key" in self.listing.stderr
+
+    @unittest.expectedFailure
+    def test_gateway_with_both_keys_refuses_the_deleted_key(self):
+        self.assertIn("shares no key", self.listing.stderr)

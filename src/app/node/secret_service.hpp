@@ -48,8 +48,7 @@ class SecretService final : private PeerHandler {
       secrets.add_client_certificates(extract_certificates(*text));
     }
     if (config_.role == NodeRole::kGateway) {
-      secrets.set_token_public_keys(
-          read_text_file(config_.client.token_public_key_file, kCertificateBytesMax).value_or(""));
+      secrets.set_token_public_keys(authority_.get_public_keys());
     }
     if (authority_.check_keys()) {
       secrets.set_token_keys(authority_.get_secret_keys());
