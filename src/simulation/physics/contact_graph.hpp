@@ -37,7 +37,8 @@ struct Manifold {
     int32_t arm_b = 0;
     /// The substep from which a contact of one point no longer exists, or zero.
     int16_t release_substep = 0;
-    /// 1 in the first point if ImpactSolver handles the contact even without restitution.
+    /// 1 in the first point if ImpactSolver handles the contact even without restitution, and -1 if
+    /// it does not even with restitution.
     int16_t is_exact_impact = 0;
   };
 

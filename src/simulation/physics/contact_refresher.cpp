@@ -161,6 +161,20 @@ void prepare_constraints(State& state, Workspace& workspace, int substep,
 
 }  // namespace
 
+Manifold predict_manifold(const State& state, const Workspace& workspace,
+                          ContactGraph::Contact contact, Fixed delay) {
+  std::array bodies{predict_body(state, workspace, contact.index_a, delay).body,
+                    predict_body(state, workspace, contact.index_b, delay).body};
+  // Without velocities, the sweep stays at these poses.
+  for (Body& body : bodies) {
+    body.motion.velocity = {};
+    body.motion.spin = 0;
+  }
+  return sweep_pair(state, static_cast<PairKind>(contact.pair_kind),
+                    state.pair_lists[contact.pair_kind].pairs[contact.pair_index], bodies)
+      .manifold;
+}
+
 ContactRefresher::ContactRefresher() {
   candidates_.reserve(kContactListCapacity);
 }

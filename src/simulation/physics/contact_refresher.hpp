@@ -9,6 +9,11 @@ namespace tickarena::physics {
 
 struct Workspace;
 
+/// Returns the manifold of `contact` as of `delay` substeps after the start of this one. The bodies
+/// must not have moved in this substep yet.
+[[nodiscard]] Manifold predict_manifold(const State& state, const Workspace& workspace,
+                                        ContactGraph::Contact contact, Fixed delay);
+
 /// Repeats the collision detection for the bodies that a round of impacts has deflected, so that a
 /// further impact within the step is found and has the geometry of its own time.
 class ContactRefresher {

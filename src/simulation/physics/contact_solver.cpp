@@ -237,7 +237,7 @@ struct BatchPreparer {
       });
       PointConstraint& point = batch.points[index];
       point.arms = {row.y, row.z};
-      batch.restitution = max(batch.restitution, shift_right<16>(row.w));
+      batch.restitution = select(row.w < 0, 0, max(batch.restitution, shift_right<16>(row.w)));
       const Arms weighted_arms = weight_arms(point.arms, batch.share_a);
       point.mass =
           select(is_present,

@@ -19,6 +19,8 @@ constexpr Fixed kPhaseSquareMax = to_fixed(0.5);
 /// The inverse of the greatest estimated error of an interval, relative to the kinetic energy.
 constexpr int64_t kEnergyToleranceInverse = 4096;
 constexpr uint32_t kCorrectionCountMax = 8;
+/// A first correction of more than this many times the tolerance requires a second one.
+constexpr int64_t kFirstCorrectionFactorMax = 16;
 /// From this halving count on, an interval need not converge if no joint's error changes by more
 /// than the second value. The third value applies if no shorter interval is affordable.
 constexpr int kInexactHalvingCountMin = 3;
@@ -131,6 +133,7 @@ class MechanismIntegrator {
     if (std::ranges::any_of(view_.bodies, &MechanismBody::is_displaced)) {
       adopt_start_poses();
     }
+    set_halving_count(halving_count_);
     bool has_failed = false;
     for (time_ = substep * kSubstepTime; time_ < (substep + 1) * kSubstepTime;) {
       while (halving_count_ > 0 && time_ % (kSubstepTime >> (halving_count_ - 1)) == 0 &&
@@ -184,10 +187,13 @@ class MechanismIntegrator {
         std::max(DirectSolver::kSweepCountMax >> halving_count_, kSweepCountMin));
   }
 
+  /// Newton's method continues from the last completed interval. From zero, it would leave the same
+  /// residual in every interval of a rotor, and the tension would turn that into a torque.
   void set_halving_count(int count) {
     halving_count_ = count;
     for (MechanismRow& row : view_.rows) {
-      row.curvature_velocity = 0;
+      row.curvature_velocity =
+          clamp_magnitude(row.substep_curvature_velocity / (1 << count), kCurvatureVelocityMax);
     }
   }
 
@@ -275,14 +281,22 @@ class MechanismIntegrator {
       return;
     }
     ConstraintRow& constraint = row.source.constraint;
-    const auto make_row = [&](const Manifold& manifold) {
-      return make_contact_row(workspace_.graph.get_contacts()[row.constraint_index],
-                              constraint.share_a, manifold, row.source.kind, row.row_index);
+    const auto make_geometry = [&](const Manifold& manifold) {
+      const ConstraintRow result =
+          make_contact_row(workspace_.graph.get_contacts()[row.constraint_index],
+                           constraint.share_a, manifold, row.source.kind, row.row_index);
+      return RowGeometry{result.direction, result.arms};
     };
-    const ConstraintRow start = make_row(workspace_.start_manifolds[row.constraint_index]);
-    const ConstraintRow middle = make_row(workspace_.graph.get_manifolds()[row.constraint_index]);
-    if (start.direction == middle.direction && start.arms == middle.arms) {
+    const auto [start, middle] =
+        row.substep_geometries
+            ? *row.substep_geometries
+            : std::array{make_geometry(workspace_.start_manifolds[row.constraint_index]),
+                         make_geometry(workspace_.graph.get_manifolds()[row.constraint_index])};
+    if (start == middle) {
       return;
+    }
+    if (row.substep_geometries) {
+      time = (time - time_ / kSubstepTime * kSubstepTime) * kSubstepCount;
     }
     const auto extrapolate = [&](int64_t start_value, int64_t middle_value) {
       constexpr int32_t kMiddleTime = kSubstepCount * kSubstepTime / 2;
@@ -391,7 +405,8 @@ class MechanismIntegrator {
     for (size_t index = 0; index < view_.rows.size(); ++index) {
       const MechanismRow& row = view_.rows[index];
       const Precise change = view_.equations[index].impulse - row.impulse / (1 << halving_count_);
-      if (std::abs(row.curvature_velocity) > (kCurvatureNoiseMax << halving_count_)) {
+      if (row.source.kind == RowKind::kRigid &&
+          std::abs(row.curvature_velocity) > (kCurvatureNoiseMax << halving_count_)) {
         error += Int128{compute_reduced_mass(state_, row.source.constraint)} *
                  row.curvature_velocity * (change / to_precise(1));
       }
@@ -410,8 +425,8 @@ class MechanismIntegrator {
     });
   }
 
-  /// Moves the targets of the rigid rows by what their errors exceed the expected ones. Returns
-  /// false if all are within the tolerance.
+  /// Moves the targets of the rigid rows and loaded limits by what their errors exceed the expected
+  /// ones. Returns false if all rigid rows are within the tolerance.
   bool correct_targets(uint32_t correction_count) {
     // Starts at the rounding of an error, and grows so that rounding cannot prevent convergence.
     const int64_t rate = kSubstepsPerSecond << halving_count_;
@@ -420,7 +435,9 @@ class MechanismIntegrator {
     for (size_t index = 0; index < view_.rows.size(); ++index) {
       MechanismRow& row = view_.rows[index];
       DirectRow& equation = view_.equations[index];
-      if (row.source.kind != RowKind::kRigid) {
+      const bool is_rigid = row.source.kind == RowKind::kRigid;
+      if (!is_rigid &&
+          (row.source.kind != RowKind::kLimit || row.impulse == 0 || equation.impulse == 0)) {
         continue;
       }
       const int64_t excess_speed =
@@ -429,8 +446,11 @@ class MechanismIntegrator {
               (1 << halving_count_) +
           compute_correction_speed(row) +
           scale_precise(equation.impulse, equation.compliance) / to_precise(2);
-      has_excess |=
-          std::abs(excess_speed) > tolerance + std::abs(compute_correction_speed(row)) / 16;
+      has_excess |= is_rigid && std::abs(excess_speed) >
+                                    tolerance + std::abs(compute_correction_speed(row)) / 16;
+      // The first correction from zero leaves a systematic residual, even within the tolerance.
+      has_excess |= is_rigid && correction_count == 1 && row.substep_curvature_velocity == 0 &&
+                    std::abs(row.curvature_velocity) > kFirstCorrectionFactorMax * tolerance;
       const Fixed before = std::exchange(
           row.curvature_velocity,
           clamp_magnitude(row.curvature_velocity + excess_speed, kCurvatureVelocityMax));
@@ -461,6 +481,9 @@ class MechanismIntegrator {
       row.start_error = row.source.kind == RowKind::kNormal
                             ? compute_gap(workspace_, row, kSubstepTime - time_ % kSubstepTime)
                             : row.source.error;
+      if (row.source.kind == RowKind::kLimit && row.impulse == 0) {
+        row.curvature_velocity = 0;
+      }
       set_motion_equation(row, view_.equations[index]);
       if (row.source.kind == RowKind::kFriction) {
         view_.equations[index].normal_count = row.row_index;
@@ -541,6 +564,8 @@ class MechanismIntegrator {
       constexpr Precise kLimit = to_precise(DirectSolver::kImpulseMax);
       view_.rows[index].impulse =
           std::clamp(view_.equations[index].impulse * (1 << halving_count_), -kLimit, kLimit);
+      view_.rows[index].substep_curvature_velocity =
+          is_jammed_ ? 0 : int64_t{view_.rows[index].curvature_velocity} * (1 << halving_count_);
     }
     return true;
   }

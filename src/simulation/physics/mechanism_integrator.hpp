@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "simulation/physics/direct_solver.hpp"
@@ -12,6 +13,14 @@ struct Workspace;
 
 /// The typical work of an interval, in multiplications of DirectSolver.
 inline constexpr int64_t kIntervalCostPerRow = 256;
+
+/// The fields of a contact's ConstraintRow that change as its bodies move.
+struct RowGeometry {
+  bool operator==(const RowGeometry&) const = default;
+
+  Vector2 direction;
+  std::array<Fixed, 2> arms{};
+};
 
 struct MechanismRow {
   [[nodiscard]] bool is_contact() const {
@@ -28,6 +37,10 @@ struct MechanismRow {
   Fixed start_error = 0;
   /// The velocity that cancels the curvature of a joint's path.
   Fixed curvature_velocity = 0;
+  /// That of the last completed interval, times the number of such intervals in a substep.
+  int64_t substep_curvature_velocity = 0;
+  /// Of a contact with a turning surface, at the start and in the middle of the substep.
+  std::optional<std::array<RowGeometry, 2>> substep_geometries;
   /// Keeps a contact's gap continuous when its row turns; a distance per substep duration.
   int64_t travel_offset = 0;
   /// The impulse of the last interval, per substep duration.

@@ -17,6 +17,8 @@ constexpr uint32_t kEvenContactCountMax = 5;
 constexpr uint32_t kStackContactCountMax = 32;
 /// The part of kMechanismRowBudget that islands without joints may use.
 constexpr uint32_t kUnjointedRowBudget = 192;
+/// Two masses with a greater ratio are uneven.
+constexpr int32_t kEvenMassRatioMax = 8;
 /// On a damped floor, two masses are uneven if one has a smaller share.
 constexpr int32_t kDampedShareMin = kUnitOne / 32;
 
@@ -27,7 +29,12 @@ const PairMaterial& get_material(const State& state, ContactGraph::Contact conta
 bool is_uneven(const State& state, const PairMaterial& material) {
   return material.immovable_mask == 0 &&
          std::min(material.share_a, kUnitOne - material.share_a) <
-             (is_damped_floor(state) ? kDampedShareMin : kUnitOne / 9);
+             (is_damped_floor(state) ? kDampedShareMin : kUnitOne / (kEvenMassRatioMax + 1));
+}
+
+/// Returns true if kStackContactCountMax applies.
+bool has_accurate_stacks(const State& state) {
+  return state.settings.gravity != Vector2{} && !is_crowded_or_damped(state);
 }
 
 /// Returns the greater index of the dynamic bodies of a constraint.
@@ -192,6 +199,24 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
   }
 }
 
+void MechanismSelector::mark_uneven_stacks(const State& state, BodyPartition& partition) {
+  const auto get_mass = [&](BodyIndex index) { return state.properties[index].mass; };
+  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+    Island& island = islands_[partition.find_root(index)];
+    if (island.joint_count != 0 || island.contact_count <= kEvenContactCountMax) {
+      continue;
+    }
+    if (island.lightest_index == kNoIndex || get_mass(index) < get_mass(island.lightest_index)) {
+      island.lightest_index = index;
+    }
+    if (island.heaviest_index == kNoIndex || get_mass(index) > get_mass(island.heaviest_index)) {
+      island.heaviest_index = index;
+    }
+    island.has_uneven_masses |=
+        get_mass(island.heaviest_index) / kEvenMassRatioMax > get_mass(island.lightest_index);
+  }
+}
+
 bool MechanismSelector::assign_mechanisms(const State& state) {
   uint16_t mechanism_count = 0;
   uint32_t row_count = 0;
@@ -213,8 +238,7 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
   });
   const uint32_t row_budget = std::min(row_count + kUnjointedRowBudget, total_row_budget);
   const uint32_t uneven_count_max =
-      state.settings.gravity == Vector2{} || is_crowded_or_damped(state) ? kContactCountMax
-                                                                         : kStackContactCountMax;
+      has_accurate_stacks(state) ? kStackContactCountMax : kContactCountMax;
   // The kernels solve a single contact exactly, whatever its masses are.
   assign_matching(row_budget, [&](const Island& island) {
     return island.has_uneven_masses && island.contact_count > 1 &&
@@ -263,6 +287,9 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
     return {};
   }
   measure_islands(state, workspace);
+  if (has_accurate_stacks(state)) {
+    mark_uneven_stacks(state, workspace.partition);
+  }
   // The kernels would let linked bodies rebound from an inelastic impact.
   for (uint32_t index = 0; is_damped_floor(state) && index < contacts.size(); ++index) {
     const ContactGraph::Contact contact = contacts[index];

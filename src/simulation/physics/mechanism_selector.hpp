@@ -50,6 +50,9 @@ class MechanismSelector {
   /// Stored at the index of the island's root.
   struct Island {
     uint32_t row_count = 0;
+    /// Set only for a stack; see mark_uneven_stacks().
+    uint16_t lightest_index = kNoIndex;
+    uint16_t heaviest_index = kNoIndex;
     uint16_t contact_count = 0;
     uint16_t mechanism_index = kNoIndex;
     uint16_t joint_count = 0;
@@ -63,6 +66,9 @@ class MechanismSelector {
 
   /// Fills Workspace::partition, `islands_` and `roots_`.
   void measure_islands(const State& state, Workspace& workspace);
+  /// Sets Island::has_uneven_masses for the islands without joints in which any two bodies are
+  /// uneven, whether or not they touch.
+  void mark_uneven_stacks(const State& state, BodyPartition& partition);
   /// Sets Island::mechanism_index. Returns false if no island gets one.
   bool assign_mechanisms(const State& state);
   /// Clears Constraint::is_in_loop for the joints of open branches.

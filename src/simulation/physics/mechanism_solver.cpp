@@ -27,6 +27,9 @@ constexpr int32_t kBranchCompliance = kUnitOne >> 24;
 constexpr int32_t kJointCompliance = kUnitOne >> 19;
 constexpr int32_t kLoopComplianceMax = kUnitOne >> 9;
 
+/// A contact with a smaller gap may carry a load within the step.
+constexpr Fixed kRestingGapMax = to_fixed(0.001);
+
 constexpr int kContactImpulseShift = kFixedFractionBits - kImpulseFractionBits;
 
 /// Rounding makes the joints of a loop pull against each other, in inverse proportion to their
@@ -84,6 +87,119 @@ void limit_kinetic_energy(const State& state, Workspace& workspace, const Mechan
   }
 }
 
+/// Returns true for two turning polygons, or for a turning polygon and a ball.
+bool has_turning_surface(ContactGraph::Contact contact, Fixed spin_a, Fixed spin_b) {
+  constexpr Fixed kSpinMin = to_fixed(0.0002);
+  const auto kind = static_cast<PairKind>(contact.pair_kind);
+  return kind != PairKind::kCircles && std::abs(spin_a) > kSpinMin &&
+         (get_point_count(kind) == 1 || std::abs(spin_b) > kSpinMin);
+}
+
+/// Returns true if a body rests on a turning surface. ImpactSolver has one normal for the whole
+/// step, so it would mistake their common rotation for an approach.
+bool is_resting_on_turning_surface(const State& state, Workspace& workspace,
+                                   uint32_t contact_index) {
+  constexpr Fixed kApproachSpeedMax = to_fixed(0.01);
+  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
+  const auto& a = state.bodies[contact.index_a].motion;
+  const auto& b = state.bodies[contact.index_b].motion;
+  if (contact_index >= workspace.start_manifolds.size() ||
+      !has_turning_surface(contact, a.spin, b.spin)) {
+    return false;
+  }
+  const Manifold& manifold = workspace.start_manifolds[contact_index];
+  const auto is_resting = [&](const Manifold::Point& point) {
+    return point.separation < kRestingGapMax &&
+           make_normal_row(make_tangent_row(contact, 0, manifold.frame), point)
+                   .project_twists({a.velocity, a.spin}, {b.velocity, b.spin}) > -kApproachSpeedMax;
+  };
+  return is_resting(manifold.first_point) &&
+         (get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1 ||
+          is_resting(manifold.second_point));
+}
+
+/// Sets Manifold::Point::is_exact_impact for a contact of a mechanism.
+void select_impact_method(const State& state, Workspace& workspace, uint32_t contact_index) {
+  // In rad/s. Slower bodies keep their restitution, with which a row of them passes on an impact.
+  constexpr int64_t kElasticTurnRateMax = kFixedOne;
+  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
+  Manifold::Point& point = workspace.graph.get_manifolds()[contact_index].first_point;
+  if (!is_resting_on_turning_surface(state, workspace, contact_index)) {
+    point.is_exact_impact = std::max<int16_t>(point.is_exact_impact, 0);
+    mark_open_contact(workspace.graph, contact_index);
+    return;
+  }
+  const auto compute_turn_rate = [&](BodyIndex index) {
+    const Body& body = state.bodies[index];
+    return shift_rounded(int64_t{body.motion.spin} * body.extent.inverse_gyration_radius,
+                         kInverseRadiusFractionBits);
+  };
+  const int64_t rate = compute_turn_rate(contact.index_a);
+  const bool has_common_rotation =
+      get_point_count(static_cast<PairKind>(contact.pair_kind)) == 2 &&
+      std::abs(rate) > kElasticTurnRateMax &&
+      std::abs(rate - compute_turn_rate(contact.index_b)) < kElasticTurnRateMax / 8;
+  point.is_exact_impact = has_common_rotation ? -1 : 0;
+}
+
+bool is_touching_turning_surface(const State& state, Workspace& workspace, uint32_t contact_index) {
+  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
+  const Manifold& manifold = workspace.graph.get_manifolds()[contact_index];
+  const Manifold::Point& point = manifold.first_point;
+  const bool is_closed = point.separation < kRestingGapMax &&
+                         (get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1 ||
+                          manifold.second_point.separation < kRestingGapMax);
+  const auto [first, second] =
+      state.pair_lists[contact.pair_kind].pairs[contact.pair_index].normal_impulses;
+  return contact_index < workspace.start_manifolds.size() &&
+         (first > 0 || second > 0 || is_closed) && point.separation < kSeparationMax &&
+         point.release_substep == 0 &&
+         has_turning_surface(contact, workspace.impact_bodies[contact.index_a].velocity.spin,
+                             workspace.impact_bodies[contact.index_b].velocity.spin);
+}
+
+/// Returns false if another corner or edge touches in `after` than in `before`.
+bool is_same_feature(const ConstraintRow& before, const ConstraintRow& after) {
+  constexpr Fixed kDirectionChangeMax = to_fixed(0.14);
+  constexpr Fixed kArmChangeMax = to_fixed(0.25);
+  const Vector2 change = after.direction - before.direction;
+  return dot(change, change) < int64_t{kDirectionChangeMax} * kDirectionChangeMax &&
+         std::abs(after.arms[0] - before.arms[0]) < kArmChangeMax &&
+         std::abs(after.arms[1] - before.arms[1]) < kArmChangeMax;
+}
+
+/// Sets MechanismRow::substep_geometries for the `rows` of one contact. A prediction for the whole
+/// step lags behind a body that accelerates, which feeds or damps its oscillation.
+void update_substep_geometries(const State& state, Workspace& workspace,
+                               std::span<MechanismRow> rows) {
+  for (MechanismRow& row : rows) {
+    row.substep_geometries.reset();
+  }
+  if (!is_touching_turning_surface(state, workspace, rows[0].constraint_index)) {
+    return;
+  }
+  const ContactGraph::Contact contact = workspace.graph.get_contacts()[rows[0].constraint_index];
+  const Manifold start_manifold = predict_manifold(state, workspace, contact, 0);
+  Manifold middle_manifold = predict_manifold(state, workspace, contact, kFixedOne / 2);
+  if (rows.size() == 3 && rows[0].impulse > 0 && rows[1].impulse > 0) {
+    // Two edges stay together, whereas the straight paths of the prediction separate them.
+    middle_manifold.frame.tangent_arm_a = start_manifold.frame.tangent_arm_a;
+    middle_manifold.frame.tangent_arm_b = start_manifold.frame.tangent_arm_b;
+  }
+  for (MechanismRow& row : rows) {
+    const ConstraintRow& present = row.source.constraint;
+    const auto make_row = [&](const Manifold& manifold) {
+      return make_contact_row(contact, present.share_a, manifold, row.source.kind, row.row_index);
+    };
+    const ConstraintRow start = make_row(start_manifold);
+    const ConstraintRow middle = make_row(middle_manifold);
+    if (is_same_feature(present, start) && is_same_feature(start, middle)) {
+      row.substep_geometries = std::array{RowGeometry{start.direction, start.arms},
+                                          RowGeometry{middle.direction, middle.arms}};
+    }
+  }
+}
+
 }  // namespace
 
 MechanismSolver::MechanismSolver() {
@@ -125,9 +241,10 @@ void MechanismSolver::add_joint_rows(const State& state, Workspace& workspace, u
   }
 }
 
-void MechanismSolver::add_contact_rows(const State& state, ContactGraph& graph,
+void MechanismSolver::add_contact_rows(const State& state, Workspace& workspace,
                                        uint16_t contact_index) {
-  mark_open_contact(graph, contact_index);
+  ContactGraph& graph = workspace.graph;
+  select_impact_method(state, workspace, contact_index);
   const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
   const Manifold& manifold = graph.get_manifolds()[contact_index];
   const PairList& list = state.pair_lists[contact.pair_kind];
@@ -173,7 +290,7 @@ void MechanismSolver::prepare_mechanisms(const State& state, Workspace& workspac
                              .first_member = static_cast<uint32_t>(members_.size())});
     }
     if (constraint.is_contact) {
-      add_contact_rows(state, workspace.graph, constraint.index);
+      add_contact_rows(state, workspace, constraint.index);
     } else {
       add_joint_rows(state, workspace, constraint.index, constraint.is_in_loop);
     }
@@ -210,7 +327,14 @@ MechanismView MechanismSolver::get_view(const Mechanism& mechanism) {
           std::span(equations_).subspan(mechanism.first_row, mechanism.row_count)};
 }
 
-void MechanismSolver::begin_substep(const Workspace& workspace) {
+void MechanismSolver::begin_substep(const State& state, Workspace& workspace) {
+  for (size_t index = 0; index < rows_.size(); ++index) {
+    // The friction row is the last one of its contact.
+    if (const MechanismRow& row = rows_[index]; row.source.kind == RowKind::kFriction) {
+      update_substep_geometries(state, workspace,
+                                std::span(rows_).subspan(index - row.row_index, row.row_index + 1));
+    }
+  }
   for (MechanismBody& body : members_) {
     const PreciseTwist displacement = to_precise(workspace.solver_bodies[body.index].displacement);
     body.is_displaced = false;

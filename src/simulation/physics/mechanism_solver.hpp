@@ -30,7 +30,7 @@ class MechanismSolver {
   [[nodiscard]] int64_t get_row_count() const { return std::ssize(rows_); }
 
   /// Follows the impacts, and precedes integrate_displacements().
-  void begin_substep(const Workspace& workspace);
+  void begin_substep(const State& state, Workspace& workspace);
   /// Replaces the displacements, transforms and joint rows that the kernels have computed.
   void move_mechanisms(State& state, Workspace& workspace, int substep);
   /// Replaces the velocities at the end of the substep.
@@ -60,7 +60,7 @@ class MechanismSolver {
   DirectRow& add_row(const MechanismRow& row);
   void add_joint_rows(const State& state, Workspace& workspace, uint16_t joint_index,
                       bool is_in_loop);
-  void add_contact_rows(const State& state, ContactGraph& graph, uint16_t contact_index);
+  void add_contact_rows(const State& state, Workspace& workspace, uint16_t contact_index);
   /// Also abandons the mechanisms that have no prospect of being solved.
   void assign_budgets(const State& state);
   [[nodiscard]] MechanismView get_view(const Mechanism& mechanism);

@@ -74,7 +74,7 @@ void apply_impacts(State& state, Workspace& workspace, int substep) {
 void move_bodies(State& state, Workspace& workspace, int substep) {
   MechanismSolver& mechanisms = workspace.mechanism_solver;
   const bool is_final = substep == kSubstepCount - 1;
-  mechanisms.begin_substep(workspace);
+  mechanisms.begin_substep(state, workspace);
   integrate_displacements(state, workspace);
   if (is_final || workspace.joint_batch_count != 0) {
     update_transforms(state, workspace, is_final);

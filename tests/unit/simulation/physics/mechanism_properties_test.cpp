@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "property_sweep.hpp"
 
 namespace tickarena::physics {
@@ -426,6 +424,20 @@ TEST(MechanismProperty, TallStackOfUnevenMassesKeepsItsHeight) {
   });
 }
 
+TEST(MechanismProperty, StackOfGraduallyRisingMassesKeepsItsHeight) {
+  run_trials(20, [](Trial& trial) {
+    const int box_count = 6 + trial.draw_index("extra_box_count", 7);
+    const double mass_ratio = trial.draw_magnitude("mass_ratio", 9, 1500);
+    std::vector densities{0.5};
+    while (std::ssize(densities) < box_count) {
+      densities.push_back(densities.back() * std::pow(mass_ratio, 1.0 / (box_count - 1)));
+    }
+    const double height = trial.draw_magnitude("height", 0.2, 1);
+    trial.expect_below("compression", measure_stack_compression(height, densities), 0.02);
+  });
+  EXPECT_LT(measure_stack_compression(0.3, {2, 10, 4, 2, 2, 2, 4, 6, 38, 59}), 0.02);
+}
+
 TEST(MechanismProperty, SlowLinkedPairOnAPopulatedDampedFloorStopsAtAWall) {
   constexpr double kSpeed = 0.0265;
   double rebound_speed = 0;
@@ -448,9 +460,11 @@ TEST(MechanismProperty, SlowLinkedPairOnAPopulatedDampedFloorStopsAtAWall) {
 
 // Each of these shows an error that docs/physics.md lists, and is expected to fail.
 
-void expect_known_error(double error, double tolerance) {
-  testing::Test::RecordProperty("error", fmt::format("{:.3g}", error));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, tolerance), "tolerance");
+TEST(KnownError, BeamOfTwoHundredWeldsSags) {
+  TestWorld world(kSideView);
+  const BodyIndex tip = add_chain(world, JointType::kWeld, 200, 0.2, 0.25);
+  world.run_for(1);
+  expect_known_error(std::abs(world.get_sample(tip).y), 0.005);
 }
 
 TEST(KnownError, BeamOfFourHundredWeldsSags) {
@@ -483,7 +497,7 @@ TEST(KnownError, SmallBodyOnLongLeversGainsEnergy) {
 }
 
 TEST(KnownError, TallStackOfSimilarMassesSinks) {
-  expect_known_error(measure_stack_compression(0.3, {2, 10, 4, 2, 2, 2, 4, 6, 38, 59}), 0.02);
+  expect_known_error(measure_stack_compression(0.2, {1, 1, 1, 1, 1, 1, 7, 7, 7, 7}), 0.02);
 }
 
 TEST(KnownError, JointedBodyBouncesEarly) {

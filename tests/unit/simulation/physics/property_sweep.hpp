@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 #include <numbers>
@@ -80,6 +81,12 @@ void run_trials(uint64_t trial_count, std::initializer_list<uint64_t> extra_seed
     Trial trial(seed);
     run_trial(trial);
   }
+}
+
+/// Expects a failure, for an error that docs/physics.md lists.
+inline void expect_known_error(double error, double tolerance) {
+  testing::Test::RecordProperty("error", fmt::format("{:.3g}", error));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, tolerance), "tolerance");
 }
 
 inline double get_mass(const TestWorld& world, BodyIndex index) {
