@@ -51,6 +51,7 @@ test("a lesson continues through a killed router and leader, and is saved, repla
   await teacher.getByLabel("Name", { exact: true }).fill("Lesson");
   await clickButton(teacher, "Create arena");
   await clickButton(teacher.getByRole("listitem").filter({ hasText: "Lesson" }), "Open");
+  await waitForStatus(teacher, "Live");
   const studentLink = await copyWithButton(teacher, "Student");
   const spectator = await openPage(await copyWithButton(teacher, "Spectator"));
   await waitForStatus(spectator, "Live");
