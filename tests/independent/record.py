@@ -106,6 +106,7 @@ class TeacherAction(NamedTuple):
     status: Optional[int]
     # (tick, index) from a response with status 200.
     position: Optional[tuple]
+    answered_at: Optional[float] = None
 
 
 class Revocation(NamedTuple):

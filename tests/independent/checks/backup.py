@@ -25,6 +25,12 @@ def check_restored_history(record):
             commands = restore.histories[outcome.arena_id].commands.get(outcome.tick, [])
             if get_key(outcome) not in map(get_key, commands[outcome.index : outcome.index + 1]):
                 yield f"{outcome} was not restored"
+    for action in record.teacher_actions:
+        if action.position and action.answered_at < restore.backup_started_at:
+            tick, index = action.position
+            commands = restore.histories[action.arena_id].commands.get(tick, [])
+            if [command.payload for command in commands[index : index + 1]] != [action.payload]:
+                yield f"{action} was not restored"
     for arena_id, original in record.histories.items():
         restored = restore.histories[arena_id]
         common_count = count_common_ticks(original, restored)

@@ -294,6 +294,18 @@ def restore_other_commands(record):
     replace_restored_history(record, lambda log: log | {len(log): [LoggedCommand(0, 0, 0, b"")]})
 
 
+def restore_other_action(record):
+    action = LoggedCommand(0, 0, 0, b"", is_teacher=True)
+    arena_id = get_first_saved(record)[0].arena_id
+    histories = record.histories[arena_id], record.restore.histories[arena_id]
+    tick = backup.count_common_ticks(*histories) + 1
+    replace_restored_history(record, lambda log: log | {tick: [action]})
+
+
+def restore_without_saved_action(record):
+    replace_saved_action(record, payload=b"", answered_at=0)
+
+
 def restore_without_entries(record):
     record.restore = record.restore._replace(listed_entries=frozenset())
 
@@ -370,7 +382,12 @@ MUTATIONS_BY_CHECK = {
 
 # The same for a record that has a restore.
 RESTORE_MUTATIONS_BY_CHECK = {
-    backup.check_restored_history: [restore_older_history, restore_other_commands],
+    backup.check_restored_history: [
+        restore_older_history,
+        restore_other_commands,
+        restore_other_action,
+        restore_without_saved_action,
+    ],
     backup.check_restored_records: [
         restore_without_entries,
         restore_deleted_entries,

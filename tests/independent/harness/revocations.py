@@ -35,7 +35,7 @@ async def send_teacher_actions(workload, arena_id):
         body = {"action": "set_permissions", **permissions}
         status, response = await workload.send_once("POST", f"/v1/arenas/{arena_id}/actions", body)
         position = (response["tick"], response["index"]) if status == 200 else None
-        actions[-1] = TeacherAction(arena_id, payload, status, position)
+        actions[-1] = TeacherAction(arena_id, payload, status, position, time.monotonic())
         workload.record.event_counts[f"teacher action {status}"] += 1
 
 

@@ -308,19 +308,27 @@ TEST_F(CommandSessionTest, StalledEpochTakesOnlyTheCommandsThatFitIntoABurst) {
   deliver_message(StreamStatus{StreamState::kStale});
   submit_commands({"x"});
   run_with_responsive_router(2100ms);
-  for (int count = 1; count < 60; ++count) {
+  std::vector<std::string> expected_commands{"1:x"};
+  std::vector<std::string> expected_events{"1 pending"};
+  for (int sequence = 2; sequence <= 60; ++sequence) {
     submit_commands({"y"});
+    expected_commands.push_back(fmt::format("{}:y", sequence));
+    expected_events.push_back(fmt::format("{} pending", sequence));
   }
   EXPECT_EQ(get_last_open().epoch, 1);
   submit_commands({"z"});
   EXPECT_THAT(connected_urls, ElementsAre("a"));
   EXPECT_EQ(get_last_open().epoch, 2);
-  EXPECT_EQ(get_sent_commands().size(), 60);
+  EXPECT_EQ(get_sent_commands(), expected_commands);
   deliver_message(Acknowledgement{kArenaId, {1, {10}, 0}});
   confirm_epoch({{1, {10}, 0}});
-  EXPECT_EQ(get_sent_commands().back(), "120:z");
-  EXPECT_EQ(events.front(), "1 pending");
-  EXPECT_EQ(events.back(), "1 at 10");
+  for (int sequence = 61; sequence < 120; ++sequence) {
+    expected_commands.push_back(fmt::format("{}:y", sequence));
+  }
+  expected_commands.emplace_back("120:z");
+  expected_events.emplace_back("1 at 10");
+  EXPECT_EQ(get_sent_commands(), expected_commands);
+  EXPECT_EQ(events, expected_events);
 }
 
 TEST_F(CommandSessionTest, PendingCommandThatAnotherGenerationLacksHasAnUnknownOutcome) {

@@ -69,13 +69,36 @@ class VersionOneViewer : public RouterFixture {
   }
 };
 
+TEST_F(VersionOneViewer, OpenViewsWithManyAbandonedTicksBecomeLiveAgain) {
+  const RecordingViewer& student = subscribe_viewer(Role::kStudent);
+  const RecordingViewer& spectator = subscribe_viewer(Role::kSpectator);
+  simulation_.run_for(6s);
+  publish_generation(1);
+  for (const RecordingViewer* viewer : {&student, &spectator}) {
+    EXPECT_TRUE(wait_until_live(*viewer, 5s));
+    EXPECT_EQ(viewer->error_code, std::nullopt);
+    EXPECT_EQ(viewer->snapshot_reasons.size(), 2);
+  }
+}
+
 TEST_F(VersionOneViewer, ViewWaitsUntilTheNewGenerationReachesItsTick) {
   const uint64_t tick = stream_.get_newest_tick().value;
   publish_generation(tick);
   const RecordingViewer& student = subscribe_viewer(Role::kStudent, Tick{tick + 400});
-  EXPECT_EQ(student.error_code, std::nullopt);
-  simulation_.run_for(10s);
-  EXPECT_EQ(student.error_code, std::nullopt);
+  // The router already watches the arena now.
+  const RecordingViewer& spectator = subscribe_viewer(Role::kSpectator, Tick{tick + 400});
+  const RecordingViewer& distant_viewer = subscribe_viewer(Role::kSpectator, Tick{tick + 6000});
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return stream_.get_newest_tick().value >= tick + 399; }, 10s));
+  EXPECT_FALSE(student.header || spectator.header);
+  simulation_.run_for(4s);
+  EXPECT_FALSE(distant_viewer.header);
+  for (const RecordingViewer* viewer : {&student, &spectator, &distant_viewer}) {
+    EXPECT_EQ(viewer->error_code, std::nullopt);
+    EXPECT_FALSE(viewer->is_closed);
+  }
+  EXPECT_TRUE(wait_until_live(student));
+  EXPECT_TRUE(wait_until_live(spectator));
   EXPECT_TRUE(wait_until_live(subscribe_viewer(Role::kStudent, Tick{tick + 400})));
 }
 
