@@ -7,8 +7,8 @@
  *
  *   - A generation starts once, and keeps its survivor's log and whatever it commits.
  *   - While all members keep running, no generation starts, however they are cut off.
- *   - An entry that was committed before the request survives if no log was lost or quarantined,
- *     or if a responder still had it.
+ *   - An entry that was committed before the request survives if no disk was lost, or if a
+ *     responder still had it.
  *
  * Not modelled: spare nodes, the discarding of uncommitted entries that a later term superseded, and
  * the wait for further responders, which only removes behaviours.
@@ -90,7 +90,6 @@ inline observe_term(node, new_term) {
   if
   :: new_term / TERMS_PER_GENERATION > GENERATION(node) ->
     log[node] = 0;
-    is_log_lost = true;
     recovered_nodes = recovered_nodes & ~BIT(node);
     end_request(node)
   :: else
@@ -116,6 +115,12 @@ inline observe_term(node, new_term) {
 #define HAS_BETTER_LOG(peer, node) false
 #else
 #define HAS_BETTER_LOG(peer, node) IS_BETTER(log[peer], log[node])
+#endif
+
+#ifdef WITHOUT_ANSWER_TERM
+#define HAS_LATER_GENERATION(peer, node) false
+#else
+#define HAS_LATER_GENERATION(peer, node) (GENERATION(peer) > GENERATION(node))
 #endif
 
 #ifdef WITHOUT_VOTER_RANK
@@ -215,9 +220,9 @@ end:
     end_request(receiver)
   }
 
-  /* An answer to the request of `receiver`. */
+  /* An answer to the request of `receiver`. One of a later generation is the first step above. */
   :: d_step {
-    responders[receiver];
+    responders[receiver] && !HAS_LATER_GENERATION(sender, receiver);
     responders[receiver] = responders[receiver] | BIT(sender);
     intact_responders[receiver] = (intact_responders[receiver] & ~BIT(sender)) | (recovered_nodes & BIT(sender));
     generation_min[receiver] = MAX(generation_min[receiver], GENERATION(sender) + 1);
