@@ -504,12 +504,6 @@ TEST_F(DemotedVoters, ClusterSurvivesTwoLostDisksAsSoonAsWaitSucceeds) {
 
 TEST_F(DemotedVoters, ArenasSurviveTwoLostDisksAsSoonAsTheyAreServed) {
   lose_disks(*cluster.nodes, 2);
-  // Unless the controller had grown, it has lost its majority. No other partition is forced.
-  wait_until("a leader of the controller", [&] {
-    run_command({"log", "force-recovery", "--partition", "0", "--accept-data-loss", "--config",
-                 cluster.nodes->get_node(node_ids[2]).config_file});
-    return cluster.get_failure({"arena", "list"}).empty();
-  });
   expect_experiments_to_replay();
 }
 

@@ -66,7 +66,7 @@ Position decode(const pb::LogPosition& message) {
 }
 
 SnapshotMetadata decode(const pb::SnapshotMetadata& message) {
-  return {decode(message.position()), decode(message.configuration())};
+  return {decode(message.position()), decode(message.configuration()), message.payload_hash()};
 }
 
 void encode(const Configuration& configuration, pb::LogConfiguration& message) {
@@ -84,6 +84,7 @@ void encode(Position position, pb::LogPosition& message) {
 void encode(const SnapshotMetadata& metadata, pb::SnapshotMetadata& message) {
   encode(metadata.position, *message.mutable_position());
   encode(metadata.configuration, *message.mutable_configuration());
+  message.set_payload_hash(metadata.payload_hash);
 }
 
 }  // namespace tickarena::raft

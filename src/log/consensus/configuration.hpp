@@ -55,6 +55,8 @@ struct Position {
 struct SnapshotMetadata {
   Position position;
   Configuration configuration;
+  /// That of the EntryDigest at `position`, or 0 if unknown.
+  uint64_t payload_hash = 0;
 };
 
 constexpr size_t get_majority_size(size_t voter_count) {

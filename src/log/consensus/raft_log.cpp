@@ -54,7 +54,7 @@ void RaftLog::copy_entries(LogIndex previous_index, size_t bytes_max, EntryList&
 }
 
 std::optional<EntryDigest> RaftLog::find_digest(LogIndex index) const {
-  if (index <= base_.index || index > get_last_index()) {
+  if (index < base_.index || index > get_last_index()) {
     return std::nullopt;
   }
   const Term term = get_position(index).term;
@@ -63,6 +63,10 @@ std::optional<EntryDigest> RaftLog::find_digest(LogIndex index) const {
       return EntryDigest{term, index,
                          hash_bytes(ByteView(entry.payload()).substr(0, kDigestBytesMax))};
     }
+  }
+  if (snapshot_ && snapshot_->metadata.payload_hash != 0 &&
+      snapshot_->metadata.position.term == term && index >= get_snapshot_index()) {
+    return EntryDigest{term, index, snapshot_->metadata.payload_hash};
   }
   return std::nullopt;
 }
@@ -108,12 +112,8 @@ std::vector<EntryDigest> RaftLog::find_term_ends() const {
 }
 
 bool RaftLog::exceeds_term_end(const EntryDigest& term_end) const {
-  if (term_end.index < commit_index_ || !contains({term_end.term, term_end.index.next()})) {
-    return false;
-  }
-  // The snapshot may have replaced the hashed payload.
-  const std::optional<EntryDigest> digest = find_digest(term_end.index);
-  return digest ? *digest == term_end : base_.term == term_end.term;
+  return term_end.index >= commit_index_ && contains({term_end.term, term_end.index.next()}) &&
+         find_digest(term_end.index) == term_end;
 }
 
 LogIndex RaftLog::get_snapshot_index() const {
@@ -130,7 +130,8 @@ LogIndex RaftLog::get_configuration_index() const {
 
 SnapshotMetadata RaftLog::get_metadata(LogIndex index) const {
   TICKARENA_ASSERT(index >= get_snapshot_index() && index <= commit_index_);
-  return {get_position(index), std::prev(configurations_.upper_bound(index))->second};
+  return {get_position(index), std::prev(configurations_.upper_bound(index))->second,
+          find_digest(index).value_or(EntryDigest{}).payload_hash};
 }
 
 bool RaftLog::is_member_since(LogIndex index, NodeId node_id) const {

@@ -46,7 +46,8 @@ class RaftLog {
   /// Copies the entries after `previous_index` until they reach `bytes_max`.
   void copy_entries(LogIndex previous_index, size_t bytes_max, EntryList& entries) const;
 
-  /// Returns nothing unless the log holds `index` and a payload of its term at or before it.
+  /// Returns nothing unless the log contains `index`, and an entry or the snapshot yields the hash
+  /// of a payload of its term at or before it.
   [[nodiscard]] std::optional<EntryDigest> find_digest(LogIndex index) const;
   /// Adds the digests of a few entries that a peer is likely to hold too.
   void add_digests(pb::RaftMessage& message) const;

@@ -192,7 +192,13 @@ Result<ForcedRecoveryReport> RaftMember::force_recovery(bool is_dry_run, uint64_
 }
 
 void RaftMember::record_term_end(const EntryDigest& term_end) {
-  if (state_.log.exceeds_term_end(term_end)) {
+  const RaftLog& log = state_.log;
+  if (term_end.term != log.get_last().term ||
+      (term_end.index <= log.get_last_index() && log.find_digest(term_end.index) != term_end)) {
+    return;
+  }
+  // After a rollback of all disks a term can have two ends. The later one discards less.
+  if (!term_end_ || term_end_->term != term_end.term || term_end_->index < term_end.index) {
     term_end_ = term_end;
   }
 }
@@ -262,7 +268,7 @@ Instant RaftMember::poll_election() {
     return election_.get_phase() == phase && election_.has_won();
   };
   if (has_won(Election::Phase::kVote) && durability_.get_durable_term() == state_.term) {
-    become_leader(state_.log.get_configuration());
+    become_leader(make_first_configuration());
     return kNever;
   }
   if (has_won(Election::Phase::kPreVote)) {
@@ -271,6 +277,21 @@ Instant RaftMember::poll_election() {
   const Instant deadline = election_.poll();
   // The only voter wins its pre-vote without any input.
   return has_won(Election::Phase::kPreVote) ? state_.context.get_time() : deadline;
+}
+
+Configuration RaftMember::make_first_configuration() const {
+  Configuration configuration = state_.log.get_configuration();
+  // An upgrade may add controller hosts. Until they vote, two lost disks of five are a majority.
+  if (state_.context.get_history_id() == kUnidentifiedHistory &&
+      configuration.voter_ids.size() < state_.desired_ids.size()) {
+    configuration.is_reduced = true;
+    for (const NodeId node_id : state_.desired_ids) {
+      if (!configuration.is_voter(node_id)) {
+        configuration.learner_ids.insert(node_id);
+      }
+    }
+  }
+  return configuration;
 }
 
 void RaftMember::become_leader(const Configuration& configuration) {
@@ -540,7 +561,7 @@ std::string RaftMember::find_problem() const {
           state_.node_id, fmt::join(node_ids, ", "));
     }
     if (const NodeSet node_ids = recovery_.find_wiped_majority(); !node_ids.empty()) {
-      if (state_.has_unreadable_segment) {
+      if (recovery_.has_unreadable_segment()) {
         return fmt::format(
             "a WAL segment is unreadable, and nodes [{}] may lack entries; restart them once "
             "it is readable, or see `tickarena log force-recovery`",

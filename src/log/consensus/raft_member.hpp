@@ -116,6 +116,8 @@ class RaftMember {
   [[nodiscard]] bool can_campaign() const;
   Instant poll_role();
   Instant poll_election();
+  /// Returns the first entry of an elected leader's term.
+  [[nodiscard]] Configuration make_first_configuration() const;
   void become_leader(const Configuration& configuration);
 
   MemberState state_;

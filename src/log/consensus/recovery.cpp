@@ -6,6 +6,12 @@
 #include "base/random.hpp"
 
 namespace tickarena::raft {
+namespace {
+
+/// An unreadable WAL segment may hold any entry.
+constexpr Position kUnknownLostPosition{Term{UINT64_MAX}};
+
+}  // namespace
 
 Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
     : state_(state), tombstone_(std::move(tombstone)) {
@@ -103,7 +109,7 @@ Recovery::Answer Recovery::make_own_answer() const {
           .is_intact = is_complete_ || state_.marker.has_value(),
           .has_recovered_on_disk = is_complete_ || state_.was_recovered,
           .has_log = !is_behind_tombstone,
-          .lost_position = has_unknown_gap ? Position{Term{UINT64_MAX}} : state_.lost_position};
+          .lost_position = has_unknown_gap ? kUnknownLostPosition : state_.lost_position};
 }
 
 void Recovery::fill_response(pb::RecoveryResponse& response) const {
@@ -206,6 +212,12 @@ NodeSet Recovery::find_wiped_majority() const {
       best.last != Position{} &&
       node_ids.size() >= get_majority_size(best.configuration.voter_ids.size());
   return is_majority ? node_ids : NodeSet{};
+}
+
+bool Recovery::has_unreadable_segment() const {
+  return state_.has_unreadable_segment || std::ranges::any_of(answers_, [](const auto& entry) {
+           return entry.second.lost_position == kUnknownLostPosition;
+         });
 }
 
 std::optional<NodeId> Recovery::find_unconfirmed_upgrade() const {

@@ -50,6 +50,8 @@ class Recovery {
   /// majority. The best remaining log may then lack committed entries, so only a forced recovery
   /// continues it.
   [[nodiscard]] NodeSet find_wiped_majority() const;
+  /// Returns true if this member or a responder has skipped a WAL segment.
+  [[nodiscard]] bool has_unreadable_segment() const;
   /// Returns the holder of the best log if release 0.1.0 wrote that, and a majority has logs that
   /// end before its committed entries. Either it is of another cluster, or those are outdated.
   [[nodiscard]] std::optional<NodeId> find_unconfirmed_upgrade() const;

@@ -116,6 +116,104 @@ TEST(LostMajority, BetterOfTwoForcedSurvivorsWinsAlthoughItIsLinkedLater) {
   EXPECT_TRUE(cluster.converge());
 }
 
+TEST(LostMajority, QuarantinedMemberLetsNoLaggingSurvivorStartAGeneration) {
+  CheckedCluster cluster;
+  cluster.isolate_node(kNodeC);
+  ASSERT_TRUE(cluster.commit_entries(5));
+  cluster.get_machine(kNodeB).cut_power();
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  // The later request would start the higher generation.
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+  ASSERT_TRUE(cluster.start_node(kNodeB));
+  ASSERT_TRUE(cluster.get_simulation().run_until([&] { return !cluster.get_status(kNodeB); }, 10s));
+  cluster.isolate_node(kNodeA);
+  cluster.reconnect_node(kNodeC);
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.find_leaders(), IsEmpty());
+  cluster.reconnect_node(kNodeA);
+  EXPECT_TRUE(cluster.converge());
+}
+
+TEST(LostMajority, TermEndAtASnapshotDiscardsEntriesOnlyIfItsHashMatches) {
+  for (const bool is_stale : {false, true}) {
+    SCOPED_TRACE(is_stale);
+    CheckedCluster cluster;
+    const PartitionStatus status = *cluster.get_status(kNodeA);
+    // With `is_stale`, the followers receive and commit the next entry.
+    for (const NodeId node_id : {kNodeB, kNodeC}) {
+      cluster.set_blocked(is_stale ? node_id : kNodeA, is_stale ? kNodeA : node_id, true);
+    }
+    ASSERT_TRUE(cluster.propose(kNodeA));
+    cluster.run_for(50ms);
+    cluster.isolate_node(kNodeA);
+    cluster.get_log(kNodeA).request_snapshot(kPartition);
+    cluster.run_for(5s);
+    EntryDigest term_end = cluster.get_log(kNodeB).find_term_ends(kPartition).at(0);
+    ASSERT_EQ(term_end.index, is_stale ? status.last_index.next() : status.last_index);
+    // Before a rollback of all disks, the same term may have ended earlier, with another payload.
+    term_end.index = status.last_index;
+    cluster.kill_node(kNodeB);
+    cluster.kill_node(kNodeC);
+    cluster.restart_node(kNodeA);
+    cluster.run_for(3s);
+    ASSERT_EQ(cluster.get_status(kNodeA)->snapshot_index, status.last_index);
+    cluster.get_log(kNodeA).record_term_end(kPartition, term_end);
+
+    const LogIndex kept_index = is_stale ? status.last_index.next() : status.last_index;
+    cluster.get_checker().forget_after(kept_index);
+    ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+    cluster.get_network().heal();
+    cluster.restart_node(kNodeB, DiskImage{});
+    cluster.restart_node(kNodeC, DiskImage{});
+    ASSERT_TRUE(cluster.get_simulation().run_until(
+        [&] { return cluster.get_status(kNodeA)->role == MemberRole::kLeader; }, 10s));
+    EXPECT_EQ(cluster.get_status(kNodeA)->last_index, kept_index.next());
+    EXPECT_TRUE(cluster.converge());
+  }
+}
+
+TEST(LostMajority, LaterEndOfATermOverridesOneFromBeforeARollback) {
+  // The checker would report the two leaders of the repeated term.
+  LogCluster cluster;
+  cluster.create_partition(cluster.get_node_ids());
+  ASSERT_TRUE(cluster.commit_entries(3) && cluster.wait_until_settled());
+  cluster.isolate_node(kNodeA);
+  const LogIndex index = cluster.propose(kNodeA).value();
+  cluster.run_for(50ms);
+  const DiskImage second_image = cluster.copy_disk(kNodeB);
+  const DiskImage third_image = cluster.copy_disk(kNodeC);
+  cluster.run_for(5s);
+  const EntryDigest stale_end = cluster.get_log(kNodeB).find_term_ends(kPartition).at(0);
+  const DiskImage first_image = cluster.copy_disk(kNodeA);
+
+  // After the rollback, the entry at `index` is committed.
+  cluster.restart_node(kNodeA, first_image);
+  cluster.restart_node(kNodeB, second_image);
+  cluster.restart_node(kNodeC, third_image);
+  cluster.reconnect_node(kNodeA);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const EntryDigest current_end = cluster.get_log(kNodeB).find_term_ends(kPartition).back();
+  ASSERT_EQ(current_end.index, index);
+
+  cluster.kill_node(kNodeB);
+  cluster.kill_node(kNodeC);
+  cluster.restart_node(kNodeA, first_image);
+  cluster.run_for(3s);
+  for (const EntryDigest& term_end : {stale_end, current_end, stale_end}) {
+    cluster.get_log(kNodeA).record_term_end(kPartition, term_end);
+  }
+  cluster.get_checker().forget_after(index);
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  cluster.restart_node(kNodeB, DiskImage{});
+  cluster.restart_node(kNodeC, DiskImage{});
+  ASSERT_TRUE(cluster.get_simulation().run_until(
+      [&] { return cluster.get_status(kNodeA)->role == MemberRole::kLeader; }, 10s));
+  EXPECT_EQ(cluster.get_status(kNodeA)->last_index, index.next());
+  EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+}
+
 TEST(LostMajority, ForcedRecoveryDoesNotRaceWithAnOrdinaryElection) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
     LogCluster cluster(

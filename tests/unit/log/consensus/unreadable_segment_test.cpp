@@ -27,7 +27,9 @@ TEST(UnreadableSegment, MajorityWithoutMarkersPausesAndLosesNothing) {
     }
     cluster.run_for(5s);
     EXPECT_TRUE(cluster.find_leaders().empty());
-    EXPECT_THAT(cluster.get_status(kNodeA)->problem, testing::HasSubstr("unreadable"));
+    for (const NodeId node_id : cluster.get_node_ids()) {
+      EXPECT_THAT(cluster.get_status(node_id)->problem, testing::HasSubstr("unreadable"));
+    }
 
     for (const NodeId node_id : node_ids) {
       cluster.restart_node(node_id, cluster.copy_disk(node_id));

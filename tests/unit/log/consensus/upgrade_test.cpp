@@ -146,6 +146,22 @@ TEST(Upgrade, OneLaggingAndOneEmptyDirectoryRecoverFromTheThird) {
   EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
 }
 
+TEST(Upgrade, ThreeVotersGrowToFiveBeforeTheyServe) {
+  LogCluster cluster({.node_count = 5});
+  publish_partition(cluster);
+  // An ordinary membership change would wait for the backfill.
+  cluster.get_behavior(kNodeE).is_backfilled = false;
+  for (const NodeId node_id : {kNodeA, kNodeB, kNodeC}) {
+    cluster.restart_node(node_id, make_unidentified_image(1));
+  }
+  ASSERT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
+  cluster.restart_node(kNodeA, DiskImage{});
+  cluster.restart_node(kNodeB, DiskImage{});
+  cluster.get_behavior(kNodeE).is_backfilled = true;
+  EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+  EXPECT_EQ(cluster.get_violations(), "");
+}
+
 /// A known issue: no log of the cluster's history can be compared with those of the members.
 TEST(Upgrade, PartitionWhoseMembersAllHaveForeignDirectoriesIsNotServed) {
   // The lowest bit marks the history of an upgraded cluster.

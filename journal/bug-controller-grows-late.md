@@ -1,0 +1,21 @@
+# An upgraded cluster of five served while its controller had three voters
+
+**Found by** a review of the tests' history.
+
+**Symptom.** Data with three controller voters was upgraded under a configuration with five. If two disks were lost as soon as the
+cluster was ready, the controller needed a forced recovery.
+
+**Cause.** The growth was an ordinary membership change, during which the leader serves.
+
+**Fix.** A leader whose directory has no history yet marks a configuration with fewer voters than desired as reduced. It then
+serves, and publishes the first map, only once a majority of the five has its log. Later changes of `cluster.controllers` stay
+ordinary ones, because hosts that have not restarted yet cannot join.
+
+**Failed attempt.** The mark alone had no effect: it is stored only in a configuration with learners. They are now in the same entry.
+
+**Limit.** Before the first map, the controller's log is where the earlier release put it: on three disks.
+
+**Tests.** `Upgrade.ThreeVotersGrowToFiveBeforeTheyServe`. `DemotedVoters.ArenasSurviveTwoLostDisksAsSoonAsTheyAreServed` forces
+nothing any more; it depends on a race, and can pass without the fix.
+
+**Cost.** One more commit before the first map. It needs three of the five hosts, as the arenas do.
