@@ -19,12 +19,19 @@
 Each of the temporary faults ended its run with a missed wait, before the record was checked. The doctored records of
 `checks/mutations.py` show that the new checks of the record can fail.
 
-**Limit.** Data of 0.1.0 has three controller voters, also with five members. Until `wait` succeeds, the loss of two of
-those disks can need a forced recovery of the controller. The arenas' partitions need none.
+**Second review.** Four later changes had lost checks, which are back:
+
+- `DemotedVoters` forced a recovery, which hid [a bug](bug-controller-grows-late.md).
+- `VersionOneViewer` no longer checked that a waiting view becomes live, or any spectator.
+- The test of a stalled epoch compared only the ends of its lists of commands and events.
+- `check_restored_history` allowed a restore to lack a teacher's action that was acknowledged before the backup.
 
 **Wrong guesses.** The model first claimed that a forced recovery loses nothing while no disk is lost. Spin refuted it with
 two forced survivors: the first makes the third member quarantine its log, and that empty member then answers the second,
-which lags. The entries remain only in quarantine, so the procedure's rule to force one survivor matters.
+which lags. That trace was an error of the model: the real answer carries the new generation, and ends the second request
+(`LostMajority.QuarantinedMemberLetsNoLaggingSurvivorStartAGeneration`). With that rule the claim holds for entries committed
+before the request, and `WITHOUT_ANSWER_TERM` breaks it. Two survivors that both get their answers before either generation is
+known still start one each, and what the lower one commits is lost. So the rule to force one survivor matters.
 
 The independent client sent the tick of its last saved command as `opened_tick`, through a reused variable.
 
