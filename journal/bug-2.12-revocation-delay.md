@@ -32,3 +32,12 @@ that outage from its own isolation, and the stated revocation delay allows the o
 while a subject is revoked, or all sequencers are frozen and nobody is. In the second case it must keep telling every
 viewer that the arena is paused, so it must in the first. The viewer gets no tick later than 1 s after the router lost
 the leader, but can get the snapshot of that tick again.
+
+## Further designs, none built
+
+- **Asking other gateways and routers.** A node that is cut off from all nodes receives what it would if all others were
+  frozen, and must then still answer `status` and report the pause. So this covers only partial cuts, and needs new links.
+- **Answering a revocation only once every node has confirmed it.** The isolated node would serve the subject for as long
+  as now, and any dead gateway or router would fail every revocation.
+
+The argument holds for any design: a node's answer depends only on what it has received, which is the same in both cases.

@@ -53,10 +53,10 @@ bool has_deleted_sign_in_key_on_all_live_gateways(const pb::ClusterMap& map) {
     return node.is_alive() && node.description().role() == pb::NODE_ROLE_GATEWAY;
   };
   return std::ranges::any_of(map.nodes(), is_live_gateway) &&
-         std::ranges::any_of(map.deleted_token_key_fingerprints(), [&](uint64_t key_hash) {
+         std::ranges::any_of(map.key_deletions(), [&](const pb::KeyDeletion& deletion) {
            return std::ranges::none_of(map.nodes(), [&](const pb::NodeEntry& node) {
-             return is_live_gateway(node) &&
-                    std::ranges::count(node.load().issuer_key_hashes(), key_hash) == 0;
+             return is_live_gateway(node) && std::ranges::count(node.load().issuer_key_hashes(),
+                                                                deletion.fingerprint()) == 0;
            });
          });
 }
@@ -146,7 +146,7 @@ std::vector<std::string> find_cluster_problems(const pb::ClusterMap& map) {
   if (has_deleted_sign_in_key_on_all_live_gateways(map)) {
     problems.emplace_back(
         "client.token_public_key_file has a key that a stopped gateway deleted; delete the key, "
-        "start that gateway with the key, or remove that gateway");
+        "start that gateway with the key, or remove that gateway and reload the others");
   }
   return problems;
 }

@@ -16,7 +16,8 @@ Credential make_credential(const TokenClaims& claims) {
           claims.link_nonce,
           claims.delegator_hashes,
           claims.issuer_key_hash,
-          claims.origin_key_hash};
+          claims.origin_key_hash,
+          claims.creator_token};
 }
 
 void RevocationSet::revoke_subject(std::string_view subject, std::chrono::sys_seconds revoked_at) {
@@ -32,7 +33,12 @@ Result<void> RevocationSet::check_credential(const Credential& credential) const
     return valid_key_hashes_ && !valid_key_hashes_->contains(key_hash);
   };
   const uint64_t issuer_hash = credential.issuer_key_hash;
-  if (is_unknown_key(credential.key_hash) ||
+  const auto creator_deletion = key_deletion_times_.find(credential.creator_token.key_hash);
+  const bool is_creator_invalidated =
+      creator_deletion != key_deletion_times_.end() &&
+      creator_deletion->second < credential.creator_token.expires_at;
+  if (is_unknown_key(credential.key_hash) || is_creator_invalidated ||
+      is_key_deleted(issuer_hash) ||
       (credential.origin_key_hash != 0 && is_unknown_key(credential.origin_key_hash)) ||
       removed_issuer_key_hashes_.contains(issuer_hash) ||
       (requires_issuer_keys_ && issuer_hash != 0 && is_unknown_key(issuer_hash))) {

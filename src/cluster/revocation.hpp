@@ -14,6 +14,12 @@ namespace tickarena {
 
 struct TokenClaims;
 
+/// The token of a link's creator, if the link expires later and has another key.
+struct CreatorToken {
+  uint64_t key_hash = 0;
+  std::chrono::sys_seconds expires_at{};
+};
+
 /// What an open connection keeps of its token, to notice a later revocation. Subjects are hashed,
 /// so it rarely needs an allocation; a collision could only revoke too much.
 struct Credential {
@@ -26,6 +32,7 @@ struct Credential {
   std::vector<uint64_t> delegator_hashes;
   uint64_t issuer_key_hash = 0;
   uint64_t origin_key_hash = 0;
+  CreatorToken creator_token;
 };
 
 [[nodiscard]] Credential make_credential(const TokenClaims& claims);
@@ -36,6 +43,14 @@ class RevocationSet {
   /// Revokes the tokens with `subject` as subject or grantor that were issued until `revoked_at`.
   void revoke_subject(std::string_view subject,
                       std::chrono::sys_seconds revoked_at = std::chrono::sys_seconds::max());
+  /// Rejects the tokens with `key_hash` as their issuer key, and those whose CreatorToken has that
+  /// key and was valid at `deleted_at`.
+  void add_key_deletion(uint64_t key_hash, std::chrono::sys_seconds deleted_at) {
+    key_deletion_times_[key_hash] = deleted_at;
+  }
+  [[nodiscard]] bool is_key_deleted(uint64_t key_hash) const {
+    return key_deletion_times_.contains(key_hash);
+  }
   /// Rejects the tokens of every key other than `valid_key_hashes`.
   void restrict_keys(std::set<uint64_t> valid_key_hashes);
   /// Applies restrict_keys() to Credential::issuer_key_hash too.
@@ -59,6 +74,8 @@ class RevocationSet {
  private:
   /// By subject hash.
   std::map<uint64_t, std::chrono::sys_seconds> revocation_times_;
+  /// By key hash.
+  std::map<uint64_t, std::chrono::sys_seconds> key_deletion_times_;
   std::optional<std::set<uint64_t>> valid_key_hashes_;
   bool requires_issuer_keys_ = false;
   std::set<uint64_t> removed_issuer_key_hashes_;

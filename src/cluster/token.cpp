@@ -130,6 +130,14 @@ uint64_t hash_key(const TokenKey& key) {
   return hash_bytes(key.public_key == nullptr ? compute_signature(key, "fingerprint") : key.text);
 }
 
+std::set<uint64_t> hash_keys(const std::vector<TokenKey>& keys) {
+  std::set<uint64_t> key_hashes;
+  for (const TokenKey& key : keys) {
+    key_hashes.insert(hash_key(key));
+  }
+  return key_hashes;
+}
+
 struct SignedPayload {
   Json payload;
   const TokenKey* key;
@@ -207,6 +215,8 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
     claims.delegator_hashes = reader.read_integers("delegators");
     claims.issuer_key_hash = reader.read_integer("issuer_key").value_or(0);
     claims.origin_key_hash = reader.read_integer("origin_key").value_or(claims.key_hash);
+    claims.creator_token = {reader.read_integer("creator_key").value_or(0),
+                            reader.read_time("creator_exp")};
   } else if (claims.role == Role::kAdmin || claims.subject.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a sign-in service's token needs a subject and cannot have role=admin");
@@ -265,20 +275,54 @@ struct TokenAuthority::State {
   std::string secret_keys;
   std::string public_keys;
   std::shared_ptr<const std::vector<TokenKey>> keys;
+  std::shared_ptr<const TokenKey> signing_key;
+  KeyReloads reloads;
   std::shared_ptr<const RevocationSet> revocations = std::make_shared<RevocationSet>();
   std::atomic<bool> awaits_revocations = false;
   std::atomic<bool> has_suspect_keys = false;
+  /// False if every secret key is deleted and unconfirmed.
+  std::atomic<bool> has_valid_key = true;
   std::atomic<uint64_t> key_load_count = 0;
   std::map<uint64_t, std::chrono::sys_seconds> used_issuer_keys;
 
   /// `mutex` must be locked.
   void publish_revocations(RevocationSet new_revocations) {
-    std::set<uint64_t> key_hashes;
-    for (const TokenKey& key : *keys) {
-      key_hashes.insert(hash_key(key));
-    }
+    std::erase_if(reloads.confirmed_keys, [&](uint64_t key_hash) {
+      return revocations->is_key_deleted(key_hash) && !new_revocations.is_key_deleted(key_hash);
+    });
+    std::set<uint64_t> key_hashes = hash_keys(*keys);
+    std::erase_if(key_hashes, [&](uint64_t key_hash) {
+      return new_revocations.is_key_deleted(key_hash) && !reloads.confirmed_keys.contains(key_hash);
+    });
+    const auto valid_key = std::ranges::find_if(*keys, [&](const TokenKey& key) {
+      return key.public_key == nullptr && key_hashes.contains(hash_key(key));
+    });
+    has_valid_key = valid_key != keys->end();
+    signing_key = {keys, has_valid_key ? &*valid_key : &keys->front()};
     new_revocations.restrict_keys(std::move(key_hashes));
     revocations = std::make_shared<RevocationSet>(std::move(new_revocations));
+  }
+
+  /// Call before `new_keys` replaces `keys`. `mutex` must be locked.
+  void record_reload(const std::vector<TokenKey>& new_keys) {
+    std::set<uint64_t> previous_hashes = hash_keys(*keys);
+    reloads.confirmed_keys.clear();
+    for (const uint64_t key_hash : hash_keys(new_keys)) {
+      const bool is_added = previous_hashes.erase(key_hash) == 0;
+      const bool is_deleted = revocations->is_key_deleted(key_hash);
+      if (is_added && is_deleted) {
+        reloads.removed_keys.insert(key_hash);
+      }
+      if (is_added ? reloads.removed_keys.contains(key_hash) : is_deleted) {
+        reloads.confirmed_keys.insert(key_hash);
+      }
+    }
+    reloads.removed_keys.merge(previous_hashes);
+  }
+
+  std::shared_ptr<const TokenKey> get_signing_key() {
+    const std::scoped_lock lock(mutex);
+    return signing_key;
   }
 
   std::shared_ptr<const std::vector<TokenKey>> get_keys() {
@@ -304,6 +348,9 @@ Result<void> TokenAuthority::set_keys(std::string_view secret_keys, std::string_
   Result<std::vector<TokenKey>> keys = parse_token_keys(secret_keys, public_keys);
   TICKARENA_RETURN_IF_ERROR(keys);
   const std::scoped_lock lock(state_->mutex);
+  if (state_->keys != nullptr) {
+    state_->record_reload(*keys);
+  }
   state_->keys = std::make_shared<std::vector<TokenKey>>(std::move(*keys));
   state_->secret_keys = secret_keys;
   state_->public_keys = public_keys;
@@ -336,8 +383,13 @@ void TokenAuthority::set_keys_suspect(bool are_suspect) {
   state_->has_suspect_keys = are_suspect;
 }
 
+KeyReloads TokenAuthority::get_key_reloads() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->reloads;
+}
+
 Result<void> TokenAuthority::check_keys() const {
-  if (state_->has_suspect_keys && state_->key_load_count == 1) {
+  if (!state_->has_valid_key || (state_->has_suspect_keys && state_->key_load_count == 1)) {
     return make_error(
         ErrorCode::kUnavailable,
         "client.token_key_file shares no key with most gateways and routers, or has one that they "
@@ -390,13 +442,18 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
   add_claim(payload, "delegators", claims.delegator_hashes);
   add_claim(payload, "issuer_key", claims.issuer_key_hash);
   add_claim(payload, "arena", claims.arena_id.value_or(ArenaId{}).value);
-  const auto keys = state_->get_keys();
-  if (claims.origin_key_hash != hash_key(keys->front())) {
+  const auto key = state_->get_signing_key();
+  const uint64_t key_hash = hash_key(*key);
+  if (claims.creator_token.key_hash != 0 && claims.creator_token.key_hash != key_hash) {
+    add_claim(payload, "creator_key", claims.creator_token.key_hash);
+    add_claim(payload, "creator_exp", claims.creator_token.expires_at.time_since_epoch().count());
+  }
+  if (claims.origin_key_hash != key_hash) {
     add_claim(payload, "origin_key", claims.origin_key_hash);
   }
   const std::string input =
       encode_part({{"alg", kSecretKeyAlgorithm}, {"typ", "JWT"}}) + '.' + encode_part(payload);
-  return input + '.' + encode_base64_url(compute_signature(keys->front(), input));
+  return input + '.' + encode_base64_url(compute_signature(*key, input));
 }
 
 Result<TokenClaims> TokenAuthority::verify_token(std::string_view token,

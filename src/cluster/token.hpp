@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -56,6 +57,16 @@ struct TokenClaims {
   /// Identifies the secret key of the link or identity from which this token came. Deleting that
   /// key ends this token, whichever key has signed it.
   uint64_t origin_key_hash = 0;
+  /// Deleting its key before it expires ends this token. A later deletion does not.
+  CreatorToken creator_token;
+};
+
+/// What the reloads of a process have done to token keys and sign-in keys, by fingerprint.
+struct KeyReloads {
+  /// Removed by any reload, or added by one while deleted. One that is loaded was thus restored.
+  std::set<uint64_t> removed_keys;
+  /// Restored by the last reload, or kept by it although deleted.
+  std::set<uint64_t> confirmed_keys;
 };
 
 /// Returns kPermissionDenied unless `claims` names `arena_id` or is an admin's.
@@ -84,11 +95,13 @@ class TokenAuthority {
   /// While set, verify_token() fails with kUnavailable. It has no effect after a call of set_keys()
   /// other than that of create(), by which the operator has confirmed the keys.
   void set_keys_suspect(bool are_suspect);
-  /// Returns the error that set_keys_suspect() causes.
+  [[nodiscard]] KeyReloads get_key_reloads() const;
+  /// Returns the error that set_keys_suspect() causes, or that every secret key is refused.
   [[nodiscard]] Result<void> check_keys() const;
   /// Makes verify_token() fail with kUnavailable until set_revocations() is called.
   void require_revocations();
-  /// Replaces the cluster-wide revocations.
+  /// Replaces the cluster-wide revocations. A secret key that they list as deleted neither signs
+  /// nor verifies, unless it is among KeyReloads::confirmed_keys.
   void set_revocations(RevocationSet revocations);
   /// Never null. Also covers the tokens of keys that set_keys() has removed.
   [[nodiscard]] std::shared_ptr<const RevocationSet> get_revocations() const;

@@ -222,15 +222,22 @@ class KeyTest(ClusterTest):
         guest = await self.join({"token": await self.join(old_link)})
         guest_link = await self.create_link(guest, arena, "teacher")
         longer_link = await self.create_link(guest, arena, "student", ttl_s=300 * 86400)
+        expiry = int(time.time()) + 5
+        expiring_guest = sign_token(old_key, **{**claims, "role": "teacher", "exp": expiry})
+        expired_guest_link = await self.create_link(expiring_guest, arena, "student")
         account_link = await self.create_link(self.admin, arena, "student")
         _, *guest_sockets = await self.connect_student(guest_link)
+        _, *student_sockets = await self.connect_student(longer_link)
+        await asyncio.sleep(expiry - time.time())
         await self.reload_keys("token.key", new_key, self.admin, "unauthenticated")
         for token in guest, guest_link["token"]:
             self.assertEqual(await self.get_error(token, "POST", "/v1/join"), "unauthenticated")
         await self.join(account_link)
-        await self.join(longer_link)
-        for socket in (old_view, old_session, *guest_sockets):
+        for socket in (old_view, old_session, *guest_sockets, *student_sockets):
             self.assertEqual(await receive_error(socket), "unauthenticated")
+        error = await self.get_error(longer_link["token"], "POST", "/v1/join")
+        self.assertEqual(error, "unauthenticated")
+        await self.join(expired_guest_link)
         self.assertIsNone(await self.submit_command(new_session, 1, payloads.encode_claim_rover()))
         await self.call(account, "GET", "/v1/arenas")
         await self.reload_keys("token.key", old_key, self.admin, None)

@@ -1,7 +1,5 @@
 """A repetition of a creation, fork or import returns the arena of the first request."""
 
-import unittest
-
 from backup_fixture import BackupClusterTest
 
 
@@ -48,25 +46,31 @@ class RepeatedCreationTest(BackupClusterTest):
 
 
 class ChangedArenaIdTest(BackupClusterTest):
-    async def create_and_fork(self):
-        """Returns the ids of the arena and of its fork."""
-        body = {"name": "a", "scene": {}, "idempotency_key": "first"}
-        arena = await self.call(self.admin, "POST", "/v1/arenas", body)
-        target = f"/v1/arenas/{arena['id']}/fork"
-        fork = await self.call(self.admin, "POST", target, {"idempotency_key": "fork"})
-        return arena["id"], fork["id"]
+    async def fork_arena(self, arena_id):
+        target = f"/v1/arenas/{arena_id}/fork"
+        return (await self.call(self.admin, "POST", target, {"idempotency_key": "fork"}))["id"]
 
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
-        arena_id, self.fork_id = await self.create_and_fork()
-        self.assertEqual(await self.create_and_fork(), (arena_id, self.fork_id))
+    async def delete_and_restore(self, arena_id):
+        """Returns the arena's new id."""
+        previous_ids = set(await self.list_arena_ids())
         await self.check_command("backup", self.backup_directory)
         await self.call(self.admin, "DELETE", f"/v1/arenas/{arena_id}")
         await self.check_command("restore", self.backup_directory, "--arena", arena_id)
-        (restored_id,) = set(await self.list_arena_ids()) - {arena_id, self.fork_id}
-        repeated_id, self.repeated_fork_id = await self.create_and_fork()
-        self.assertEqual(repeated_id, restored_id)
+        (restored_id,) = set(await self.list_arena_ids()) - previous_ids
+        return restored_id
 
-    @unittest.expectedFailure
-    def test_fork_is_found_after_a_restore_changed_the_id_of_its_source(self):
-        self.assertEqual(self.repeated_fork_id, self.fork_id)
+    async def test_fork_is_found_after_a_restore_changed_the_id_of_its_source(self):
+        body = {"name": "a", "scene": {}, "idempotency_key": "first"}
+        arena_id = (await self.call(self.admin, "POST", "/v1/arenas", body))["id"]
+        fork_id = await self.fork_arena(arena_id)
+        arena_id = await self.delete_and_restore(arena_id)
+        self.assertEqual((await self.call(self.admin, "POST", "/v1/arenas", body))["id"], arena_id)
+        self.assertEqual(await self.fork_arena(arena_id), fork_id)
+
+    async def test_equal_sources_without_a_key_keep_separate_forks_through_two_restores(self):
+        arena_id, other_id = await self.create_arenas(2)
+        fork_id = await self.fork_arena(arena_id)
+        self.assertNotEqual(await self.fork_arena(other_id), fork_id)
+        for _ in range(2):
+            arena_id = await self.delete_and_restore(arena_id)
+            self.assertEqual(await self.fork_arena(arena_id), fork_id)

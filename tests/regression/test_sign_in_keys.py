@@ -6,11 +6,15 @@ import time
 
 import jwt
 from access_fixture import AccessTest
+from client.http_api import send_request
 from client.messages import ERROR_NAMES
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from fixture import CONNECTION_ERROR, TIMEOUT_S, receive_error, wait_until
 from harness.cluster import CLUSTER_ID
+
+# A new leader of the controller awaits the nodes' reports for this long.
+REPORT_TIMEOUT_S = 1.5
 
 
 def generate_service():
@@ -140,3 +144,25 @@ class SignInKeyTest(AccessTest):
         await self.reload_gateway(0, key, token, 200)
         self.cluster.start_nodes(self.cluster.gateways[1:])
         await self.wait_for_redundancy()
+
+    async def test_deletion_by_a_restart_of_all_nodes_is_stored(self):
+        key, token = generate_service()
+        for gateway_index in 0, 1:
+            await self.reload_gateway(gateway_index, key, token, 200)
+        late_id = self.cluster.gateways[1]
+        self.cluster.kill_nodes(self.cluster.node_ids)
+        (self.cluster.directory / "sign_in.pem").write_bytes(b"")
+        self.cluster.start_nodes([id for id in self.cluster.node_ids if id != late_id])
+
+        async def is_ready():
+            return (await send_request(self.url, "GET", "/readyz", ""))[0] == 200
+
+        await wait_until(is_ready)
+        await self.wait_for_reports()
+        await asyncio.sleep(REPORT_TIMEOUT_S)
+        await self.wait_for_reports()
+        (self.cluster.directory / "sign_in.pem").write_bytes(key)
+        self.cluster.start_nodes([late_id])
+        await self.wait_for_redundancy()
+        await self.wait_for_reports()
+        self.assertEqual((await self.send_to_gateway(1, token, "GET", "/v1/arenas"))[0], 401)

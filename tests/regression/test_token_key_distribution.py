@@ -1,6 +1,5 @@
 """Nodes that are added after a rotation, or that missed one."""
 
-import contextlib
 import secrets
 import shutil
 import signal
@@ -162,60 +161,71 @@ class MissedRotationTest(RotationTest):
 
 
 class OutdatedMajorityTest(RotationTest):
-    """Two of three hosts are down while the third deletes the old key."""
+    """Two of three hosts are absent while the third deletes the old key."""
+
+    ABSENT_IDS = ROUTERS[1:] + GATEWAYS[1:]
+
+    def has_liveness(self, is_alive):
+        nodes = self.run_json_command("status").get("nodes", [])
+        return set(self.ABSENT_IDS) <= {
+            node["id"] for node in nodes if node["is_alive"] == is_alive
+        }
+
+    def check_missed_deletion(self, resume_nodes):
+        self.start_cluster()
+        old_token = self.get_client_options()[-1]
+        self.reload_nodes(self.ABSENT_IDS)
+        self.signal_nodes(self.ABSENT_IDS, signal.SIGSTOP)
+        wait_until("the outage", lambda: self.has_liveness(is_alive=False))
+        self.install_keys(GATEWAYS[:1], self.new_key)
+        self.reload_nodes([ROUTERS[0], GATEWAYS[0]])
+        self.wait_for_acceptance(GATEWAYS[0])
+        self.wait_for_reports()
+        resume_nodes(self.ABSENT_IDS)
+        wait_until("the return", lambda: self.has_liveness(is_alive=True))
+        self.wait_for_reports()
+        self.assertIn("not signed", self.list_arenas(GATEWAYS[0], "--token", old_token).stderr)
+        self.assertIn("shares no key", self.list_arenas(GATEWAYS[1], "--token", old_token).stderr)
+        self.reload_nodes(GATEWAYS[1:2])
+        self.wait_for_acceptance(GATEWAYS[1], "--token", old_token)
+
+    def test_restarted_gateway_refuses_the_deleted_key_until_a_reload(self):
+        self.check_missed_deletion(self.restart_nodes)
+
+    def test_resumed_gateway_refuses_the_deleted_key_until_a_reload(self):
+        self.check_missed_deletion(lambda node_ids: self.signal_nodes(node_ids, signal.SIGCONT))
+
+
+class DeletionByRestartTest(RotationTest):
+    def test_host_with_both_keys_refuses_the_key_that_the_others_deleted(self):
+        self.install_keys(GATEWAYS, self.old_key + self.new_key)
+        self.start_cluster()
+        old_token = self.get_client_options()[-1]
+        self.install_keys(GATEWAYS[1:], self.new_key)
+        self.restart_nodes(ROUTERS[1:] + GATEWAYS[1:])
+        wait_until(
+            "the refusal",
+            lambda: "was removed" in self.list_arenas(GATEWAYS[0], "--token", old_token).stderr,
+        )
+        self.wait_for_acceptance(GATEWAYS[1])
+        # A rolling restart must be able to continue with the remaining host.
+        self.assertEqual(self.run_command("wait").returncode, 0)
+        self.restart_nodes(GATEWAYS[:1])
+        self.wait_for_refusal(GATEWAYS[0])
+
+
+class DeletionByMinorityTest(RotationTest):
+    """One of three running hosts deletes the old key."""
 
     def setUp(self):
         super().setUp()
         self.start_cluster()
         old_token = self.get_client_options()[-1]
-        absent_ids = ROUTERS[1:] + GATEWAYS[1:]
-        self.kill_nodes(absent_ids)
-        wait_until("the outage", lambda: self.has_liveness(absent_ids, is_alive=False))
         self.install_keys(GATEWAYS[:1], self.new_key)
         self.reload_nodes([ROUTERS[0], GATEWAYS[0]])
-        self.wait_for_acceptance(GATEWAYS[0])
         self.wait_for_reports()
-        for node_id in absent_ids:
-            self.start_node(node_id)
-        wait_until("the return", lambda: self.has_liveness(absent_ids, is_alive=True))
-        self.wait_for_reports()
-        self.assertIn("not signed", self.list_arenas(GATEWAYS[0], "--token", old_token).stderr)
-        # The gateway refuses the key until its map lists the other returned nodes.
-        with contextlib.suppress(TimeoutError):
-            self.wait_for_acceptance(GATEWAYS[1], "--token", old_token)
         self.listing = self.list_arenas(GATEWAYS[1], "--token", old_token)
-        if self.listing.returncode != 0:
-            self.assertIn("shares no key", self.listing.stderr)
-
-    def has_liveness(self, node_ids, is_alive):
-        nodes = self.run_json_command("status").get("nodes", [])
-        return set(node_ids) <= {node["id"] for node in nodes if node["is_alive"] == is_alive}
 
     @unittest.expectedFailure
-    def test_outdated_gateway_refuses_the_deleted_key(self):
+    def test_other_hosts_refuse_the_deleted_key(self):
         self.assertNotEqual(self.listing.returncode, 0)
-
-
-class DeletionByRestartTest(RotationTest):
-    """Two hosts delete the old key by restarting, and the first restarts with both keys."""
-
-    def setUp(self):
-        super().setUp()
-        self.install_keys(GATEWAYS, self.old_key + self.new_key)
-        self.start_cluster()
-        self.install_keys(GATEWAYS[1:], self.new_key)
-        self.restart_nodes(ROUTERS[1:] + GATEWAYS[1:])
-        for gateway_id in GATEWAYS[1:]:
-            self.wait_for_acceptance(gateway_id)
-        self.wait_for_reports()
-        self.restart_nodes(GATEWAYS[:1])
-        wait_until("an accepted or refused token", self.submit_deleted_key)
-
-    def submit_deleted_key(self):
-        """Returns whether the gateway has decided on the token."""
-        self.listing = self.list_arenas(GATEWAYS[0])
-        return self.listing.returncode == 0 or "shares no key" in self.listing.stderr
-
-    @unittest.expectedFailure
-    def test_gateway_with_both_keys_refuses_the_deleted_key(self):
-        self.assertIn("shares no key", self.listing.stderr)

@@ -37,21 +37,18 @@ class RevocationObserver final : private ClusterObserver {
     for (const auto& [subject, unix_s] : revocation_times_) {
       revocations.revoke_subject(subject, std::chrono::sys_seconds(std::chrono::seconds(unix_s)));
     }
-    const auto& deleted_keys = cluster_.get_map().deleted_token_key_fingerprints();
-    std::set<uint64_t> refused_keys(deleted_keys.begin(), deleted_keys.end());
-    // The first map may still list the keys of this gateway's previous process.
-    if (const pb::NodeEntry* node = cluster_.find_node({cluster_.get_description().node_id()})) {
-      const auto& key_hashes = node->load().issuer_key_hashes();
-      loaded_issuer_keys_.insert(key_hashes.begin(), key_hashes.end());
+    for (const pb::KeyDeletion& deletion : cluster_.get_map().key_deletions()) {
+      revocations.add_key_deletion(
+          deletion.fingerprint(),
+          std::chrono::sys_seconds(std::chrono::seconds(deletion.deleted_at_unix_s())));
     }
     if (is_gateway()) {
       revocations.require_issuer_keys();
     } else {
       update_removed_issuer_keys();
-      refused_keys.insert(removed_issuer_keys_.begin(), removed_issuer_keys_.end());
+      revocations.remove_issuer_keys(removed_issuer_keys_);
       revocations.confirm_issuer_keys(reported_issuer_keys_);
     }
-    revocations.remove_issuer_keys(std::move(refused_keys));
     authority_.set_revocations(std::move(revocations));
   }
 
@@ -86,15 +83,8 @@ class RevocationObserver final : private ClusterObserver {
   }
 
   void add_load(pb::NodeReport& report) override {
-    std::set<uint64_t> unloaded_keys = loaded_issuer_keys_;
     for (const uint64_t key_hash : authority_.list_issuer_keys()) {
       report.mutable_load()->add_issuer_key_hashes(key_hash);
-      loaded_issuer_keys_.insert(key_hash);
-      unloaded_keys.erase(key_hash);
-    }
-    unloaded_issuer_keys_.merge(unloaded_keys);
-    for (const uint64_t key_hash : unloaded_issuer_keys_) {
-      report.mutable_load()->add_deleted_token_key_fingerprints(key_hash);
     }
     for (const auto& [subject, unix_s] : unsaved_times_) {
       pb::SubjectRevocation& revocation = *report.add_revocations();
@@ -112,10 +102,6 @@ class RevocationObserver final : private ClusterObserver {
   /// All that a gateway has ever reported, and the known ones that no live gateway has now.
   std::set<uint64_t> reported_issuer_keys_;
   std::set<uint64_t> removed_issuer_keys_;
-  /// All that this gateway has ever had.
-  std::set<uint64_t> loaded_issuer_keys_;
-  /// Includes the keys that were loaded again, which the controller then reinstates.
-  std::set<uint64_t> unloaded_issuer_keys_;
 };
 
 }  // namespace tickarena

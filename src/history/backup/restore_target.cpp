@@ -7,6 +7,7 @@
 #include "base/hash.hpp"
 #include "history/backup/backup_directory.hpp"
 #include "history/records/blob_names.hpp"
+#include "history/records/creation_keys.hpp"
 #include "history/records/history_chunk.hpp"
 #include "history/records/serial_numbers.hpp"
 
@@ -30,12 +31,9 @@ std::string make_restore_key(const std::string& entry, pb::ArenaRecord record) {
   record.clear_used_revision();
   record.clear_lineage_position();
   // A repeated import, creation or fork finds its arena by the end of the key.
-  const std::string& key = record.properties().idempotency_key();
-  const size_t request_key_index =
-      key.find(record.properties().is_imported() ? "import-" : "request-");
   return fmt::format("{}{}:{}-{:016x}{}", kKeyPrefix, entry, get_revision(record),
                      hash_bytes(record.SerializeAsString()),
-                     key.substr(std::min(request_key_index, key.size())));
+                     get_original_creation_key(record.properties().idempotency_key()));
 }
 
 RestoreTarget::RestoreTarget(const std::vector<pb::ArenaDescription>& arenas) {

@@ -94,7 +94,9 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   nodes_.clear();
   drained_ids_.clear();
   revocations_.clear();
-  deleted_key_fingerprints_.clear();
+  key_deletions_.clear();
+  key_histories_.clear();
+  initial_partition_count_ = 0;
   partitions_.clear();
   history_id_ = kNoHistory;
   upgraded_node_ids_.clear();
@@ -163,8 +165,13 @@ void Controller::save_snapshot(SnapshotCallback callback) {
     snapshot.add_drained_node_ids(node_id.value);
   }
   write_revocations(revocations_, *snapshot.mutable_revocations());
-  snapshot.mutable_deleted_token_key_fingerprints()->Add(deleted_key_fingerprints_.begin(),
-                                                         deleted_key_fingerprints_.end());
+  for (const auto& [fingerprint, deletion] : key_deletions_) {
+    *snapshot.add_key_deletions() = deletion;
+  }
+  for (const auto& [node_id, history] : key_histories_) {
+    *snapshot.add_key_histories() = history;
+  }
+  snapshot.set_initial_partition_count(initial_partition_count_);
   callback(snapshot.SerializeAsString());
 }
 
@@ -172,7 +179,9 @@ Result<void> Controller::load_snapshot(ByteView snapshot) {
   nodes_.clear();
   drained_ids_.clear();
   revocations_.clear();
-  deleted_key_fingerprints_.clear();
+  key_deletions_.clear();
+  key_histories_.clear();
+  initial_partition_count_ = 0;
   partitions_.clear();
   return apply_update(snapshot);
 }
@@ -206,13 +215,21 @@ Result<void> Controller::apply_update(ByteView bytes) {
     drained_ids_.erase(NodeId{node_id});
   }
   merge_revocations(update.revocations(), revocations_);
-  deleted_key_fingerprints_.insert(update.deleted_token_key_fingerprints().begin(),
-                                   update.deleted_token_key_fingerprints().end());
+  if (update.has_initial_partition_count()) {
+    initial_partition_count_ = update.initial_partition_count();
+  }
+  for (const pb::NodeKeyHistory& history : update.key_histories()) {
+    key_histories_[NodeId{history.node_id()}] = history;
+  }
+  for (const pb::KeyDeletion& deletion : update.key_deletions()) {
+    key_deletions_[deletion.fingerprint()] = deletion;
+  }
   for (const uint64_t fingerprint : update.reinstated_token_key_fingerprints()) {
-    deleted_key_fingerprints_.erase(fingerprint);
+    key_deletions_.erase(fingerprint);
   }
   for (const uint32_t node_id : update.removed_node_ids()) {
     nodes_.erase(NodeId{node_id});
+    key_histories_.erase(NodeId{node_id});
     drained_ids_.erase(NodeId{node_id});
   }
   return {};
@@ -350,6 +367,10 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
     leadership_->requested_partition_count = report.requested_partition_count();
     schedule_update();
   }
+  if (report.clears_initial_partition_count()) {
+    leadership_->clears_initial_partition_count = true;
+    schedule_update();
+  }
   if (!report.members().empty() && !partitions_.empty() &&
       partitions_.rbegin()->second.phase() == pb::PARTITION_PHASE_PENDING) {
     schedule_update();
@@ -426,6 +447,8 @@ void Controller::propose_history() {
       }
     }
     update.mutable_upgraded_node_ids()->Add(node_ids.begin(), node_ids.end());
+    // Releases before 0.3.0 accepted no idempotency key from a client.
+    update.set_initial_partition_count(partitions_.size());
   }
   propose_update(update);
 }
@@ -441,16 +464,32 @@ void Controller::propose_changes(Instant now) {
       update.add_removed_node_ids(node_id.value);
     }
   }
-  add_key_changes(make_map(), now < leadership_->reports_complete_time, update);
+  add_key_changes(make_map(), now < leadership_->reports_complete_time,
+                  environment_.get_wall_time(), update);
   write_revocations(std::exchange(leadership_->unsaved_revocations, {}),
                     *update.mutable_revocations());
   add_next_request(update);
   leadership_->tracker.add_phase_changes(partitions_, update);
+  add_initial_partition_count(update);
   if (update.partitions().empty()) {
     add_planned_partitions(now, update);
   }
   if (update.ByteSizeLong() > 0) {
     propose_update(update);
+  }
+}
+
+void Controller::add_initial_partition_count(pb::ControllerUpdate& update) const {
+  if (leadership_->clears_initial_partition_count && initial_partition_count_ != 0) {
+    update.set_initial_partition_count(0);
+  }
+  const size_t created_count =
+      std::ranges::count_if(update.partitions(), [this](const pb::PartitionEntry& partition) {
+        return partition.phase() == pb::PARTITION_PHASE_ESTABLISHED &&
+               partitions_.at({partition.partition_id()}).phase() == pb::PARTITION_PHASE_PENDING;
+      });
+  if (created_count > 0 && created_count == partitions_.size()) {
+    update.set_initial_partition_count(created_count);
   }
 }
 
@@ -568,6 +607,9 @@ pb::ClusterMap Controller::make_map() const {
     *entry.mutable_description() = description;
     entry.set_is_alive(status.is_alive);
     *entry.mutable_load() = status.load;
+    if (const auto stored = key_histories_.find(node_id); stored != key_histories_.end()) {
+      *entry.mutable_key_history() = stored->second.history();
+    }
     entry.set_is_drain_requested(drained_ids_.contains(node_id));
     entry.set_is_draining(entry.is_drain_requested() ||
                           (status.is_alive && status.load.is_stopping()));
@@ -587,8 +629,10 @@ pb::ClusterMap Controller::make_map() const {
     }
   }
   write_revocations(revocations_, *map.mutable_revocations());
-  map.mutable_deleted_token_key_fingerprints()->Add(deleted_key_fingerprints_.begin(),
-                                                    deleted_key_fingerprints_.end());
+  for (const auto& [fingerprint, deletion] : key_deletions_) {
+    *map.add_key_deletions() = deletion;
+  }
+  map.set_initial_partition_count(initial_partition_count_);
   return map;
 }
 

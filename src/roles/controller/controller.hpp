@@ -67,6 +67,7 @@ class Controller final : private StateMachineProvider,
     std::map<PartitionId, pb::PartitionLoad> partition_loads;
     PartitionTracker tracker;
     uint32_t requested_partition_count = 0;
+    bool clears_initial_partition_count = false;
     /// By then every live node has reported.
     Instant reports_complete_time{};
     /// Reported descriptions that differ from the replicated ones.
@@ -107,6 +108,8 @@ class Controller final : private StateMachineProvider,
   void schedule_update();
   void propose_changes(Instant now);
   void propose_history();
+  /// Call once `update` has the phase changes.
+  void add_initial_partition_count(pb::ControllerUpdate& update) const;
   void add_planned_partitions(Instant now, pb::ControllerUpdate& update);
   void propose_update(pb::ControllerUpdate& update);
   [[nodiscard]] PlannerInput make_planner_input(Instant now);
@@ -122,7 +125,11 @@ class Controller final : private StateMachineProvider,
   std::set<NodeId> drained_ids_;
   /// The time of each revocation, by subject.
   std::map<std::string, int64_t> revocations_;
-  std::set<uint64_t> deleted_key_fingerprints_;
+  /// By fingerprint.
+  std::map<uint64_t, pb::KeyDeletion> key_deletions_;
+  std::map<NodeId, pb::NodeKeyHistory> key_histories_;
+  /// See pb::ClusterMap.
+  uint32_t initial_partition_count_ = 0;
   PartitionEntries partitions_;
   ClusterHistoryId history_id_;
   /// See HistoryStore::set_upgraded_nodes().

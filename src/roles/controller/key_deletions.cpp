@@ -1,6 +1,7 @@
 #include "roles/controller/key_deletions.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -8,68 +9,150 @@ namespace tickarena {
 namespace {
 
 using Voters = std::vector<const pb::NodeEntry*>;
+using KeyList = google::protobuf::RepeatedField<uint64_t>;
 
-bool contains_key(const google::protobuf::RepeatedField<uint64_t>& keys, uint64_t key) {
+bool contains_key(const KeyList& keys, uint64_t key) {
   return std::ranges::find(keys, key) != keys.end();
 }
 
-bool has_shared_token_key(const pb::NodeLoad& left, const pb::NodeLoad& right) {
-  return std::ranges::any_of(left.token_key_fingerprints(), [&](uint64_t key) {
-    return contains_key(right.token_key_fingerprints(), key);
-  });
+template <typename Keys>
+bool has_shared_key(const KeyList& left, const Keys& right) {
+  return std::ranges::find_first_of(left, right) != left.end();
 }
 
-bool decide_deletion(Voters voters, uint64_t key, bool is_deleted) {
-  const bool is_sign_in_key = std::ranges::any_of(voters, [&](const pb::NodeEntry* node) {
-    return contains_key(node->load().issuer_key_hashes(), key);
-  });
-  std::erase_if(voters, [&](const pb::NodeEntry* node) {
-    return is_sign_in_key && node->description().role() != pb::NODE_ROLE_GATEWAY;
-  });
-  std::vector<const pb::NodeLoad*> holding_loads;
-  std::vector<const pb::NodeLoad*> removing_loads;
-  size_t lacking_count = 0;
-  bool is_loaded_again = false;
-  bool is_on_every_voter = !voters.empty();
-  for (const pb::NodeEntry* node : voters) {
-    const pb::NodeLoad& load = node->load();
-    const bool has_key = contains_key(load.token_key_fingerprints(), key) ||
-                         contains_key(load.issuer_key_hashes(), key);
-    is_on_every_voter &= has_key;
-    if (!node->is_alive()) {
-      continue;
-    }
-    const bool was_removed = contains_key(load.deleted_token_key_fingerprints(), key);
-    if (has_key) {
-      holding_loads.push_back(&load);
-      is_loaded_again |= was_removed;
-    } else {
-      ++lacking_count;
-      if (was_removed) {
-        removing_loads.push_back(&load);
+void append_new_key(uint64_t key, KeyList& keys) {
+  if (!contains_key(keys, key)) {
+    keys.Add(key);
+  }
+}
+
+bool has_key(const pb::NodeEntry& node, uint64_t key) {
+  return contains_key(node.load().token_key_fingerprints(), key) ||
+         contains_key(node.load().issuer_key_hashes(), key);
+}
+
+/// Returns whether `node` has a token key that it acquired after `key`.
+bool has_successor_key(const pb::NodeEntry& node, uint64_t key) {
+  const KeyList& past_keys = node.key_history().token_key_fingerprints();
+  const auto position = std::ranges::find(past_keys, key);
+  return position != past_keys.end() &&
+         has_shared_key(node.load().token_key_fingerprints(),
+                        std::ranges::subrange(position + 1, past_keys.end()));
+}
+
+/// The reports of all voters on one key.
+class KeyVote {
+ public:
+  KeyVote(Voters voters, uint64_t key) : voters_(std::move(voters)), key_(key) {
+    is_sign_in_key_ = std::ranges::any_of(voters_, [&](const pb::NodeEntry* node) {
+      return contains_key(node->load().issuer_key_hashes(), key) ||
+             contains_key(node->key_history().issuer_key_hashes(), key);
+    });
+    std::erase_if(voters_, [this](const pb::NodeEntry* node) {
+      return is_sign_in_key_ && node->description().role() != pb::NODE_ROLE_GATEWAY;
+    });
+    for (const pb::NodeEntry* node : voters_) {
+      if (node->is_alive()) {
+        (has_key(*node, key) ? holding_nodes_ : lacking_nodes_).push_back(node);
       }
     }
   }
 
-  const auto wins_vote = [&](const pb::NodeLoad* removing_load) {
-    if (lacking_count != holding_loads.size()) {
-      return lacking_count > holding_loads.size();
-    }
-    return !is_sign_in_key && std::ranges::all_of(holding_loads, [&](const pb::NodeLoad* load) {
-      return has_shared_token_key(*load, *removing_load);
+  [[nodiscard]] bool is_deletion(const std::set<uint64_t>& deleted_keys,
+                                 bool counts_restarts) const {
+    return std::ranges::any_of(lacking_nodes_, [&](const pb::NodeEntry* node) {
+      const size_t tie_breaker = has_successor_key(*node, key_) ? 1 : 0;
+      return lacking_nodes_.size() + tie_breaker > holding_nodes_.size() &&
+             (has_removed_by_reload(*node) ||
+              (counts_restarts && has_removed_by_restart(*node, deleted_keys)));
     });
+  }
+
+  [[nodiscard]] bool is_reinstatement() const {
+    const bool is_restored_by_reload = std::ranges::any_of(
+        holding_nodes_, [this](const pb::NodeEntry* node) { return has_removed_by_reload(*node); });
+    if (is_restored_by_reload) {
+      return lacking_nodes_.size() <= (is_sign_in_key_ ? 0 : holding_nodes_.size());
+    }
+    // Every voter also has the key once all that deleted it have left the map.
+    return std::ranges::all_of(
+               voters_, [this](const pb::NodeEntry* node) { return has_key(*node, key_); }) &&
+           std::ranges::any_of(holding_nodes_, [this](const pb::NodeEntry* node) {
+             return contains_key(node->key_history().deleted_key_fingerprints(), key_) ||
+                    contains_key(node->load().confirmed_key_fingerprints(), key_);
+           });
+  }
+
+ private:
+  [[nodiscard]] bool has_removed_by_reload(const pb::NodeEntry& node) const {
+    return contains_key(node.load().deleted_token_key_fingerprints(), key_);
+  }
+
+  /// A node that starts with an outdated or foreign file also lacks a token key that it had. So it
+  /// must have the key's successor, or else a current file and most voters, live or not, with it.
+  [[nodiscard]] bool has_removed_by_restart(const pb::NodeEntry& node,
+                                            const std::set<uint64_t>& deleted_keys) const {
+    return contains_key(node.key_history().issuer_key_hashes(), key_) ||
+           has_successor_key(node, key_) ||
+           (contains_key(node.key_history().token_key_fingerprints(), key_) &&
+            2 * lacking_nodes_.size() > voters_.size() &&
+            !has_shared_key(node.load().token_key_fingerprints(), deleted_keys));
+  }
+
+  Voters voters_;
+  uint64_t key_;
+  bool is_sign_in_key_ = false;
+  /// The live voters with and without the key.
+  Voters holding_nodes_;
+  Voters lacking_nodes_;
+};
+
+/// Returns the history of `node` with its current load added.
+pb::KeyHistory extend_key_history(const pb::NodeEntry& node, const Voters& voters,
+                                  const std::set<uint64_t>& deleted_keys) {
+  pb::KeyHistory history = node.key_history();
+  const KeyList& token_keys = node.load().token_key_fingerprints();
+  KeyList& past_keys = *history.mutable_token_key_fingerprints();
+  const auto shares_key = [&](const pb::NodeEntry* other) {
+    return has_shared_key(token_keys, other->load().token_key_fingerprints());
   };
-  const bool is_reinstated =
-      is_on_every_voter ||
-      (is_loaded_again && lacking_count <= (is_sign_in_key ? 0 : holding_loads.size()));
-  return std::ranges::any_of(removing_loads, wins_vote) || (is_deleted && !is_reinstated);
+  // The keys of a foreign file must not become successors.
+  if (past_keys.empty() || has_shared_key(token_keys, past_keys) ||
+      2 * std::ranges::count_if(voters, shares_key) > std::ssize(voters)) {
+    // The first key signs, so it counts as the newest.
+    for (const uint64_t key : std::views::reverse(token_keys)) {
+      append_new_key(key, past_keys);
+    }
+  }
+  for (const uint64_t key : node.load().issuer_key_hashes()) {
+    append_new_key(key, *history.mutable_issuer_key_hashes());
+  }
+  for (const uint64_t key : deleted_keys) {
+    if (!has_key(node, key)) {
+      append_new_key(key, *history.mutable_deleted_key_fingerprints());
+    }
+  }
+  return history;
+}
+
+void add_key_histories(const Voters& voters, const std::set<uint64_t>& deleted_keys,
+                       pb::ControllerUpdate& update) {
+  for (const pb::NodeEntry* node : voters) {
+    // A history only grows.
+    if (pb::KeyHistory history = extend_key_history(*node, voters, deleted_keys);
+        node->is_alive() && history.ByteSizeLong() > node->key_history().ByteSizeLong()) {
+      pb::NodeKeyHistory& changed = *update.add_key_histories();
+      changed.set_node_id(node->description().node_id());
+      *changed.mutable_history() = std::move(history);
+    }
+  }
 }
 
 }  // namespace
 
-void add_key_changes(const pb::ClusterMap& map, bool awaits_reports, pb::ControllerUpdate& update) {
-  const auto& deleted_keys = map.deleted_token_key_fingerprints();
-  std::set<uint64_t> keys(deleted_keys.begin(), deleted_keys.end());
+void add_key_changes(const pb::ClusterMap& map, bool awaits_reports,
+                     std::chrono::sys_seconds wall_time, pb::ControllerUpdate& update) {
+  std::set<uint64_t> known_keys;
   Voters voters;
   for (const pb::NodeEntry& node : map.nodes()) {
     if (node.description().role() != pb::NODE_ROLE_GATEWAY &&
@@ -80,18 +163,36 @@ void add_key_changes(const pb::ClusterMap& map, bool awaits_reports, pb::Control
       return;
     }
     voters.push_back(&node);
-    const auto& removed_keys = node.load().deleted_token_key_fingerprints();
-    keys.insert(removed_keys.begin(), removed_keys.end());
-  }
-  for (const uint64_t key : keys) {
-    const bool was_deleted = contains_key(deleted_keys, key);
-    const bool is_deleted = decide_deletion(voters, key, was_deleted);
-    if (is_deleted && !was_deleted) {
-      update.add_deleted_token_key_fingerprints(key);
-    } else if (was_deleted && !is_deleted) {
-      update.add_reinstated_token_key_fingerprints(key);
+    for (const KeyList* keys :
+         {&node.load().deleted_token_key_fingerprints(),
+          &node.key_history().token_key_fingerprints(), &node.key_history().issuer_key_hashes()}) {
+      known_keys.insert(keys->begin(), keys->end());
     }
   }
+  std::set<uint64_t> previous_keys;
+  std::set<uint64_t> retained_keys;
+  for (const pb::KeyDeletion& deletion : map.key_deletions()) {
+    previous_keys.insert(deletion.fingerprint());
+    if (awaits_reports || !KeyVote(voters, deletion.fingerprint()).is_reinstatement()) {
+      retained_keys.insert(deletion.fingerprint());
+    }
+  }
+  std::set<uint64_t> deleted_keys = retained_keys;
+  for (const uint64_t key : known_keys) {
+    if (KeyVote(voters, key).is_deletion(retained_keys, /*counts_restarts=*/!awaits_reports)) {
+      deleted_keys.insert(key);
+    }
+  }
+  for (const uint64_t key : deleted_keys) {
+    if (previous_keys.erase(key) == 0) {
+      pb::KeyDeletion& deletion = *update.add_key_deletions();
+      deletion.set_fingerprint(key);
+      deletion.set_deleted_at_unix_s(wall_time.time_since_epoch().count());
+    }
+  }
+  update.mutable_reinstated_token_key_fingerprints()->Add(previous_keys.begin(),
+                                                          previous_keys.end());
+  add_key_histories(voters, deleted_keys, update);
 }
 
 }  // namespace tickarena

@@ -118,6 +118,45 @@ TEST(Token, NeedsALongKey) {
   EXPECT_NE(generate_token_key(), generate_token_key());
 }
 
+RevocationSet make_key_deletion(uint64_t fingerprint, sys_seconds deleted_at = kNow) {
+  RevocationSet revocations;
+  revocations.add_key_deletion(fingerprint, deleted_at);
+  return revocations;
+}
+
+TEST(Token, DeletedKeyNeitherSignsNorVerifiesUntilAReloadConfirmsIt) {
+  const std::string new_key = generate_token_key();
+  const std::string both_keys = fmt::format("{}\n{}", kKey, new_key);
+  TokenAuthority authority = make_authority(both_keys);
+  const std::string token = sign_claims(kValidClaims);
+  const RevocationSet deletion = make_key_deletion(authority.get_key_fingerprints().front());
+  authority.set_revocations(deletion);
+  EXPECT_FALSE(authority.verify_token(token, kNow));
+  EXPECT_TRUE(make_authority(new_key).verify_token(
+      authority.sign_token({Role::kAdmin, std::nullopt, "ada", kExpiry}).value(), kNow));
+  ASSERT_TRUE(authority.set_keys(both_keys, ""));
+  authority.set_revocations(deletion);
+  EXPECT_TRUE(authority.verify_token(token, kNow));
+
+  authority.set_revocations({});
+  authority.set_revocations(deletion);
+  EXPECT_FALSE(authority.verify_token(token, kNow)) << "a confirmation covered a later deletion";
+}
+
+TEST(Token, EndsOnlyIfTheKeyOfItsCreatorWasDeletedBeforeThatTokenExpired) {
+  constexpr uint64_t kCreatorKey = 7;
+  TokenAuthority authority = make_authority();
+  const std::string token =
+      authority
+          .sign_token(
+              {.arena_id = ArenaId{1}, .expires_at = kExpiry, .creator_token = {kCreatorKey, kNow}})
+          .value();
+  authority.set_revocations(make_key_deletion(kCreatorKey, kNow));
+  EXPECT_TRUE(authority.verify_token(token, kNow + seconds(1)));
+  authority.set_revocations(make_key_deletion(kCreatorKey, kNow - seconds(1)));
+  EXPECT_FALSE(authority.verify_token(token, kNow + seconds(1)));
+}
+
 TEST(Token, OpensOnlyItsArena) {
   EXPECT_TRUE(check_arena_access({Role::kSpectator, ArenaId{1}}, ArenaId{1}));
   EXPECT_TRUE(check_arena_access({Role::kAdmin}, ArenaId{1}));

@@ -62,9 +62,13 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   const TokenClaims& creator = call->claims;
   claims.issued_at = creator.issued_at;
   claims.issuer_key_hash = creator.issuer_key_hash;
-  // An old key is deleted once its tokens have expired, which must not end a longer link.
-  claims.origin_key_hash =
-      creator.arena_id && claims.expires_at <= creator.expires_at ? creator.origin_key_hash : 0;
+  claims.creator_token = creator.creator_token;
+  if (creator.arena_id && claims.expires_at <= creator.expires_at) {
+    claims.origin_key_hash = creator.origin_key_hash;
+  } else if (creator.arena_id && claims.creator_token.expires_at <= environment_.get_wall_time()) {
+    // An old key is deleted once its tokens have expired, which must not end a longer link.
+    claims.creator_token = {creator.origin_key_hash, creator.expires_at};
+  }
   claims.delegator_hashes = creator.delegator_hashes;
   if (!creator.subject.empty() && creator.subject != claims.grantor) {
     claims.delegator_hashes.push_back(hash_bytes(creator.subject));

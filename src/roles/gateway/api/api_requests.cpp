@@ -316,7 +316,8 @@ Result<void> validate_name(std::string name) {
   return read_name({{"name", std::move(name)}}).map([](const std::string& /*name*/) {});
 }
 
-Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source) {
+Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source,
+                                       uint64_t source_hash) {
   const Result<json> object =
       parse_object(body.empty() ? "{}" : body, {"name", "tick", "idempotency_key"});
   TICKARENA_RETURN_IF_ERROR(object);
@@ -326,8 +327,7 @@ Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader
   const Result<uint64_t> tick = read_integer(*object, "tick", source.verified_tick(), INT64_MAX);
   TICKARENA_RETURN_IF_ERROR(tick);
   TICKARENA_RETURN_IF_ERROR(check_fork_tick(source, {*tick}));
-  const Result<std::string> key =
-      read_idempotency_key(*object, body, hash_bytes(source.name(), source.arena_id()));
+  const Result<std::string> key = read_idempotency_key(*object, body, source_hash);
   TICKARENA_RETURN_IF_ERROR(key);
   return ForkRequest{*name, {*tick}, *key};
 }

@@ -34,7 +34,9 @@ struct ForkRequest {
 };
 
 /// The defaults are the name and the last verified tick of `source`.
-Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source);
+/// Requests with different values of `source_hash` never share an idempotency key.
+Result<ForkRequest> parse_fork_request(ByteView body, const pb::ExperimentHeader& source,
+                                       uint64_t source_hash = 0);
 
 /// Checks the stored name of an arena or experiment.
 Result<void> validate_name(std::string name);

@@ -16,6 +16,9 @@ std::vector<PartitionId> list_partitions_by_key(const pb::ClusterMap& map, std::
   for (const pb::PartitionEntry& partition : map.partitions()) {
     if (const uint64_t hash = hash_bytes(key, partition.partition_id()); hash >= hash_max) {
       hash_max = hash;
+      if (partition.partition_id() <= map.initial_partition_count()) {
+        partition_ids.clear();
+      }
       partition_ids.push_back({partition.partition_id()});
     }
   }
@@ -49,9 +52,6 @@ Result<void> ArenaCreator::submit_creation(const CallPointer& call,
     return make_no_partition_error();
   }
   const PartitionId partition_id = query.partition_ids.back();
-  // The first partition is in every key's list, so its outage must not block the creation.
-  std::erase_if(query.partition_ids,
-                [&](PartitionId id) { return id != partition_id && !cluster_.find_leader(id); });
   find_created_arena(
       requester_, std::move(query),
       [=, this, creation = std::move(creation)](const auto& found) mutable {

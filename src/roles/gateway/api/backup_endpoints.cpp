@@ -4,6 +4,7 @@
 
 #include "base/limits.hpp"
 #include "history/experiment/restore_validation.hpp"
+#include "history/records/creation_keys.hpp"
 #include "history/records/serial_numbers.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
@@ -11,6 +12,11 @@
 
 namespace tickarena {
 namespace {
+
+struct RestoredRecord {
+  pb::ArenaRequest request;
+  bool has_client_key = false;
+};
 
 Result<PartitionId> parse_partition_id(const HttpRequest& request) {
   return api::parse_query_integer(request, "partition_id", 0, kPartitionIdLimit - 1)
@@ -47,6 +53,8 @@ void BackupEndpoints::add_load(pb::NodeReport& report) {
     requested_partition_count_ = 0;
   }
   report.set_requested_partition_count(requested_partition_count_);
+  clears_initial_partition_count_ &= cluster_.get_map().initial_partition_count() != 0;
+  report.set_clears_initial_partition_count(clears_initial_partition_count_);
 }
 
 void BackupEndpoints::submit_backup_request(const CallPointer& call, PartitionId partition_id,
@@ -129,7 +137,7 @@ Result<void> BackupEndpoints::reserve_ids(const CallPointer& call) {
 Result<void> BackupEndpoints::restore_record(const CallPointer& call) {
   const Result<PartitionId> partition_id = parse_partition_id(call->request);
   TICKARENA_RETURN_IF_ERROR(partition_id);
-  run_in_background<pb::ArenaRequest>(
+  run_in_background<RestoredRecord>(
       environment_,
       [body = std::move(call->request.body),
        unix_s = environment_.get_wall_time().time_since_epoch().count()] {
@@ -137,11 +145,21 @@ Result<void> BackupEndpoints::restore_record(const CallPointer& call) {
           arena.set_used_at_unix_s(unix_s);
           pb::ArenaRequest request;
           request.mutable_restore()->set_record(arena.SerializeAsString());
-          return request;
+          return RestoredRecord{std::move(request),
+                                has_client_key(arena.properties().idempotency_key())};
         });
       },
-      [this, call, partition_id = *partition_id](Result<pb::ArenaRequest> request) {
-        submit_backup_request(call, partition_id, std::move(request));
+      [this, call, partition_id = *partition_id](Result<RestoredRecord> record) {
+        // The backup's cluster may have had fewer partitions when the key selected this one.
+        if (record && record->has_client_key && cluster_.get_map().initial_partition_count() != 0) {
+          clears_initial_partition_count_ = true;
+          call->respond(make_error(ErrorCode::kUnavailable,
+                                   "the controller has not recorded the start of the restore yet"));
+          return;
+        }
+        submit_backup_request(call, partition_id, record.map([](RestoredRecord& parsed) {
+          return std::move(parsed.request);
+        }));
       });
   return {};
 }

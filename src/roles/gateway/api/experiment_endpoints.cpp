@@ -1,5 +1,6 @@
 #include "roles/gateway/api/experiment_endpoints.hpp"
 
+#include "history/records/creation_keys.hpp"
 #include "history/records/engine_records.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
@@ -41,6 +42,13 @@ Result<void> check_page_version(const Bytes& bytes, physics::EngineVersion versi
     return {};
   }
   return check_engine_upgrades(page, version_max);
+}
+
+/// Identifies the arena or experiment by what a restore keeps, which excludes the arena's id.
+uint64_t hash_fork_source(const ApiCall& call) {
+  return hash_bytes(fmt::format("{} {} {} {}",
+                                get_original_creation_key(call.arena.idempotency_key()),
+                                call.arena.created_at_unix_s(), call.item_id, call.arena.owner()));
 }
 
 }  // namespace
@@ -241,7 +249,8 @@ Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
 }
 
 void ExperimentEndpoints::submit_fork(const CallPointer& call, const pb::ExperimentHeader& header) {
-  const Result<api::ForkRequest> fork = api::parse_fork_request(call->request.body, header);
+  const Result<api::ForkRequest> fork =
+      api::parse_fork_request(call->request.body, header, hash_fork_source(*call));
   if (!fork) {
     call->respond(tl::unexpected(fork.error()));
     return;

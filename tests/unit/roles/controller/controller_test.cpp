@@ -72,7 +72,7 @@ class ControllerTest : public testing::Test {
     node.cluster = &node.machine->emplace<ClusterClient>(
         environment, *node.network, description,
         std::vector<ControllerAddress>{{{1}, "1:1"}, {{2}, "2:1"}, {{3}, "3:1"}});
-    if (id <= 4) {
+    if (description.role() == pb::NODE_ROLE_SEQUENCER) {
       node.log_host = &node.machine->adopt(LogHost::open(environment, *node.network).value());
       node.log_host->add_provider({1}, {kPartitionIdLimit - 1},
                                   node.machine->emplace<EmptyStateMachine>());
@@ -111,6 +111,16 @@ TEST_F(ControllerTest, RecordOfAnUnknownVersionStopsTheControllerAndIsKeptAcross
   simulation.run_for(5s);
   EXPECT_FALSE(get_router_view().find_leader(kControllerPartitionId));
   EXPECT_FALSE(get_router_view().get_map().partitions().empty());
+}
+
+TEST_F(ControllerTest, InitialPartitionCountExcludesAddedPartitions) {
+  const uint32_t initial_count = get_router_view().get_map().initial_partition_count();
+  EXPECT_GE(initial_count, 12);
+  nodes[7].machine = &simulation.add_machine("7");
+  start_node(7, pb::NODE_ROLE_SEQUENCER);
+  simulation.run_for(5s);
+  ASSERT_EQ(get_router_view().get_map().partitions_size(), 20);
+  EXPECT_EQ(get_router_view().get_map().initial_partition_count(), initial_count);
 }
 
 TEST_F(ControllerTest, RegisteredNodeCannotChangeItsRole) {

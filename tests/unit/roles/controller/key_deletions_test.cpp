@@ -25,12 +25,14 @@ class KeyCluster {
       pb::NodeEntry& node = *map_.add_nodes();
       node.mutable_description()->set_role(index % 2 == 0 ? pb::NODE_ROLE_GATEWAY
                                                           : pb::NODE_ROLE_ROUTER);
+      node.mutable_description()->set_node_id(index);
       node.set_is_alive(true);
       node.mutable_load()->add_token_key_fingerprints(uses_sign_in_keys ? kOtherKey : kOldKey);
       if (uses_sign_in_keys && index % 2 == 0) {
         node.mutable_load()->add_issuer_key_hashes(kOldKey);
       }
     }
+    apply_changes();
   }
 
   void reload_nodes(Indices indices, const Keys& keys) {
@@ -55,6 +57,16 @@ class KeyCluster {
       map_.mutable_nodes(index)->set_is_alive(true);
       apply_changes();
     }
+  }
+
+  void remove_last_host() {
+    map_.mutable_nodes()->DeleteSubrange(map_.nodes_size() - 2, 2);
+    apply_changes();
+  }
+
+  void confirm_key(int index, uint64_t key) {
+    map_.mutable_nodes(index)->mutable_load()->add_confirmed_key_fingerprints(key);
+    apply_changes();
   }
 
   void await_report(int index) {
@@ -86,16 +98,23 @@ class KeyCluster {
 
   void apply_changes() {
     pb::ControllerUpdate update;
-    add_key_changes(map_, awaits_reports_, update);
-    deleted_keys_.insert(update.deleted_token_key_fingerprints().begin(),
-                         update.deleted_token_key_fingerprints().end());
+    add_key_changes(map_, awaits_reports_, {}, update);
+    for (const pb::KeyDeletion& deletion : update.key_deletions()) {
+      deleted_keys_.insert(deletion.fingerprint());
+    }
     for (const uint64_t key : update.reinstated_token_key_fingerprints()) {
       deleted_keys_.erase(key);
     }
-    map_.mutable_deleted_token_key_fingerprints()->Assign(deleted_keys_.begin(),
-                                                          deleted_keys_.end());
+    map_.clear_key_deletions();
+    for (const uint64_t key : deleted_keys_) {
+      map_.add_key_deletions()->set_fingerprint(key);
+    }
+    for (const pb::NodeKeyHistory& changed : update.key_histories()) {
+      *map_.mutable_nodes(static_cast<int>(changed.node_id()))->mutable_key_history() =
+          changed.history();
+    }
     update.Clear();
-    add_key_changes(map_, awaits_reports_, update);
+    add_key_changes(map_, awaits_reports_, {}, update);
     EXPECT_EQ(update.ByteSizeLong(), 0) << "equal reports caused a second change";
   }
 
@@ -146,7 +165,59 @@ TEST(TokenKeyDeletion, EndsOnceEveryNodeHasRestartedWithTheKey) {
   cluster.restart_nodes({0, 1, 2}, {kOldKey});
   EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
   cluster.restart_nodes({3}, {kOldKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOtherKey});
+}
+
+TEST(TokenKeyDeletion, FollowsFromARotationByRestartsOfTheOnlyLiveHost) {
+  KeyCluster cluster(3, /*uses_sign_in_keys=*/false);
+  cluster.stop_nodes({2, 3, 4, 5});
+  cluster.restart_nodes({0, 1}, {kOldKey, kNewKey});
+  cluster.restart_nodes({0, 1}, {kNewKey});
+  cluster.restart_nodes({2, 3, 4, 5}, {kOldKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+}
+
+TEST(TokenKeyDeletion, FollowsFromRestartsOfMostHostsWithAnotherKey) {
+  KeyCluster cluster(3, /*uses_sign_in_keys=*/false);
+  cluster.restart_nodes({0, 1, 2, 3}, {kNewKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+}
+
+TEST(TokenKeyDeletion, DoesNotFollowFromAHostThatStartsFirstWithAnOutdatedOrForeignFile) {
+  for (const uint64_t key : {kOldKey, kOtherKey}) {
+    KeyCluster cluster(2, /*uses_sign_in_keys=*/false);
+    cluster.reload_nodes({0, 1, 2, 3}, {kOldKey, kNewKey});
+    cluster.stop_nodes({2, 3});
+    cluster.restart_nodes({0, 1}, {key});
+    EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+  }
+}
+
+TEST(TokenKeyDeletion, DoesNotFollowFromAnOutdatedFileOnOneOfTwoHosts) {
+  KeyCluster cluster(2, /*uses_sign_in_keys=*/false);
+  cluster.reload_nodes({0, 1, 2, 3}, {kOldKey, kNewKey});
+  cluster.reload_nodes({0, 1}, {kOldKey});
   EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+}
+
+TEST(TokenKeyDeletion, DoesNotFollowFromMostHostsThatStartWithADeletedKey) {
+  KeyCluster cluster(3, /*uses_sign_in_keys=*/false);
+  cluster.reload_nodes({0, 1, 2, 3, 4, 5}, {kNewKey});
+  cluster.restart_nodes({0, 1, 2, 3}, {kOldKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+}
+
+TEST(KeyDeletion, OutlastsTheRemovalOfAllNodesThatMadeItUntilAReloadConfirmsTheKey) {
+  for (const bool uses_sign_in_keys : {false, true}) {
+    KeyCluster cluster(2, uses_sign_in_keys);
+    cluster.stop_nodes({0, 1, 3});
+    cluster.reload_nodes({2}, {kNewKey});
+    cluster.restart_nodes({0}, {kOldKey});
+    cluster.remove_last_host();
+    EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+    cluster.confirm_key(0, kOldKey);
+    EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+  }
 }
 
 TEST(SignInKeyDeletion, DoesNotFollowFromOneOfTwoGateways) {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "gateway_fixture.hpp"
+#include "history/records/arena_blobs.hpp"
 
 namespace tickarena {
 namespace {
@@ -40,6 +40,7 @@ void store_created_arenas(ScriptedSequencer& sequencer, std::map<uint32_t, pb::A
 TEST_F(Admission, RepeatedCreationFindsItsArenaAfterAPartitionWasAdded) {
   std::map<uint32_t, pb::ArenaList> lists;
   store_created_arenas(sequencer, lists);
+  sequencer.initial_partition_count = 1;
   const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
   for (const bool has_second_partition : {false, true}) {
     sequencer.has_second_partition = has_second_partition;
@@ -54,10 +55,10 @@ TEST_F(Admission, RepeatedCreationFindsItsArenaAfterAPartitionWasAdded) {
   EXPECT_EQ(lists[kSecondPartition.value].arenas_size(), 0);
 }
 
-/// A known issue: the search for the key skips a partition that has no leader.
 TEST_F(Admission, RepeatedCreationMakesNoSecondArenaWhileItsOriginalPartitionHasNoLeader) {
   std::map<uint32_t, pb::ArenaList> lists;
   store_created_arenas(sequencer, lists);
+  sequencer.initial_partition_count = 1;
   const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
   const auto create_arenas = [&] {
     sequencer.publish_map();
@@ -75,8 +76,27 @@ TEST_F(Admission, RepeatedCreationMakesNoSecondArenaWhileItsOriginalPartitionHas
   sequencer.has_second_partition = true;
   sequencer.resign_partition(kFirstPartition);
   create_arenas();
-  const int duplicate_count = lists[kSecondPartition.value].arenas_size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(duplicate_count, 0), "duplicate_count");
+  EXPECT_EQ(lists[kSecondPartition.value].arenas_size(), 0);
+}
+
+TEST_F(Admission, RestoreOfAClientKeyWaitsUntilCreationsSearchAllEarlierPartitions) {
+  std::map<uint32_t, pb::ArenaList> lists;
+  store_created_arenas(sequencer, lists);
+  const auto restore_arena = [&](const std::string& key) {
+    pb::ArenaRecord record;
+    record.set_first_tick(1);
+    record.mutable_tail()->set_first_tick(1);
+    record.mutable_properties()->set_idempotency_key(key);
+    return call_api(sign_token(Role::kAdmin, std::nullopt, "root"), "POST",
+                    "/v1/restore/record?partition_id=1", serialize_arena_record(record))
+        .status;
+  };
+  EXPECT_EQ(restore_arena("restore-1:origin-1"), 200);
+  EXPECT_EQ(restore_arena("restore-1:request-1"), 503);
+  sequencer.initial_partition_count = 0;
+  sequencer.publish_map();
+  simulation.run_for(100ms);
+  EXPECT_EQ(restore_arena("restore-1:request-1"), 200);
 }
 
 TEST_F(Admission, CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartition) {

@@ -58,6 +58,7 @@ ScriptedSequencer::ScriptedSequencer(Environment& environment)
 void ScriptedSequencer::publish_map() {
   pb::ClusterMap map;
   map.set_term(1);
+  map.set_initial_partition_count(initial_partition_count);
   map.set_sequence(++map_sequence_);
   for (const pb::NodeDescription& description :
        {cluster_.get_description(),

@@ -42,6 +42,7 @@ class ScriptedSequencer final : private PeerHandler {
   pb::PartitionEntry first_partition;
   /// Of the next map.
   bool has_second_partition = true;
+  uint32_t initial_partition_count = 2;
   std::map<ArenaId, pb::ArenaDescription> arenas;
   std::vector<pb::ArenaRequest> arena_requests;
   /// All session requests so far.

@@ -1,0 +1,39 @@
+"""A known issue: a backup does not have the times at which token keys were deleted."""
+
+import secrets
+import signal
+import unittest
+
+from backup_fixture import BackupClusterTest
+from client.http_api import sign_token
+from fixture import wait_until
+from harness.cluster import CLUSTER_ID
+
+
+class RestoredKeyDeletionTest(BackupClusterTest):
+    async def reload_keys(self, content, token, expected_error):
+        (self.cluster.directory / "token.key").write_bytes(content)
+        self.cluster.signal_nodes(self.cluster.gateways + self.cluster.routers, signal.SIGHUP)
+
+        async def is_reloaded():
+            return await self.get_error(token, "POST", "/v1/join") == expected_error
+
+        await wait_until(is_reloaded)
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        (arena_id,) = await self.create_arenas(1)
+        old_key = secrets.token_hex(32).encode()
+        guest = sign_token(old_key, aud=CLUSTER_ID, role="teacher", sub="eve", arena=arena_id)
+        await self.reload_keys(self.cluster.token_key + b"\n" + old_key, guest, None)
+        link = await self.create_link(guest, f"/v1/arenas/{arena_id}", "student")
+        await self.reload_keys(self.cluster.token_key, link["token"], "unauthenticated")
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        self.error = await self.get_error(link["token"], "POST", "/v1/join")
+        self.assertIn(self.error, (None, "unauthenticated"))
+
+    @unittest.expectedFailure
+    def test_link_of_a_guest_whose_key_was_deleted_stays_refused(self):
+        self.assertEqual(self.error, "unauthenticated")
