@@ -20,8 +20,12 @@ clocks.
 
 A generation from a clock that was ahead exceeded that of the next restore, so open clients ignored the restored arena.
 The manifest now has the highest served generation, and a restore exceeds it
-(`test_restore_exceeds_a_generation_from_a_clock_that_was_ahead`). Two restores of one backup still depend on the clocks,
-because nothing else survives between them.
+(`test_restore_exceeds_a_generation_from_a_clock_that_was_ahead`). A restore also records its generation in the
+directory, which costs one more listing (`test_restore_exceeds_the_generation_of_an_earlier_restore`).
+
+Restores of two copies, or of a read-only one, still depend on the clocks (`RestoreOfTwoCopiesTest`, expected to fail): only
+the clients survive between them. Raising the generation on a client's word would let any student rebuild a partition's
+replicas at will, and letting the view go back would break the order of generations. Such a view ends with `conflict`.
 
 The original reproduction also flags any tick number that arrives with two hashes, and so still fails, although the
 protocol lets the snapshot of a higher generation go back. To avoid that, a restore would have to close all clients, or log

@@ -26,7 +26,34 @@ async def wait_for_new_generation(view):
     await wait_for_message(view, messages.FRAME)
 
 
-class RestoreTest(BackupClusterTest):
+class GenerationTest(BackupClusterTest):
+    async def get_generation(self, token):
+        view = await self.connect(self.cluster.routers[0], "/v1/view")
+        await view.send(messages.encode_subscribe(0, 0, token, version=2))
+        generation = 0
+        async with asyncio.timeout(TIMEOUT_S):
+            while (message := await view.recv())[0] != messages.SNAPSHOT:
+                if message[0] == GENERATION_NOTICE:
+                    generation = Reader(message[1:]).read_varint()
+        return generation
+
+    async def restore_twice(self, uses_copy):
+        """Returns both generations. The first is as from clocks that are ahead."""
+        (arena_id,) = await self.create_arenas(1)
+        token = self.cluster.sign_token(role="student", sub="ada", arena=arena_id)
+        await self.check_command("backup", self.backup_directory)
+        copy_directory = shutil.copytree(self.backup_directory, self.cluster.directory / "copy")
+        await self.replace_cluster()
+        query = f"partition_id={arena_id % 10_000}&served_generation={2**32}"
+        await self.call(self.admin, "POST", f"/v1/restore/reservation?{query}")
+        await self.check_command("restore", self.backup_directory)
+        first_generation = await self.get_generation(token)
+        await self.replace_cluster()
+        await self.check_command("restore", copy_directory if uses_copy else self.backup_directory)
+        return first_generation, await self.get_generation(token)
+
+
+class RestoreTest(GenerationTest):
     async def test_copy_from_a_trial_restore_is_reported(self):
         arena_id, _ = await self.create_arenas(2)
         trial_directory = self.cluster.directory / "trial"
@@ -149,16 +176,6 @@ class RestoreTest(BackupClusterTest):
         await wait_for_new_generation(view)
         await self.call(self.admin, "POST", f"{arena}/actions", {"action": "reset"})
 
-    async def get_generation(self, token):
-        view = await self.connect(self.cluster.routers[0], "/v1/view")
-        await view.send(messages.encode_subscribe(0, 0, token, version=2))
-        generation = 0
-        async with asyncio.timeout(TIMEOUT_S):
-            while (message := await view.recv())[0] != messages.SNAPSHOT:
-                if message[0] == GENERATION_NOTICE:
-                    generation = Reader(message[1:]).read_varint()
-        return generation
-
     async def test_restore_exceeds_a_generation_from_a_clock_that_was_ahead(self):
         (arena_id,) = await self.create_arenas(1)
         token = self.cluster.sign_token(role="student", sub="ada", arena=arena_id)
@@ -170,6 +187,9 @@ class RestoreTest(BackupClusterTest):
         await self.replace_cluster()
         await self.check_command("restore", self.backup_directory)
         self.assertGreater(await self.get_generation(token), previous_generation)
+
+    async def test_restore_exceeds_the_generation_of_an_earlier_restore(self):
+        self.assertLess(*await self.restore_twice(uses_copy=False))
 
     async def test_each_restore_begins_a_higher_generation(self):
         link = await self.create_link(self.admin, await self.create_arena(self.admin), "student")
@@ -260,6 +280,16 @@ class RestoreTest(BackupClusterTest):
         session = await self.connect(self.cluster.gateways[0], "/v1/commands")
         await session.send(messages.encode_open_epoch(1, 2, 0, token))
         self.assertEqual((await asyncio.wait_for(session.recv(), TIMEOUT_S))[0], EPOCH_ENDED)
+
+
+class RestoreOfTwoCopiesTest(GenerationTest):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        self.generations = await self.restore_twice(uses_copy=True)
+
+    @unittest.expectedFailure
+    def test_second_restore_begins_a_higher_generation(self):
+        self.assertLess(*self.generations)
 
 
 class ForeignBackupMergeTest(BackupClusterTest):

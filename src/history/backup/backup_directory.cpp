@@ -22,6 +22,8 @@ constexpr const char* kManifestFile = "manifest.json";
 constexpr const char* kStatusFile = "status";
 constexpr ByteView kCompleteStatus = "complete\n";
 constexpr const char* kRevocationsFile = "revocations.json";
+/// A manifest that has only `served_generation`.
+constexpr const char* kRestoreFile = "last_restore.json";
 constexpr const char* kRecordFile = "record";
 /// In a retired entry: seconds since 1970.
 constexpr const char* kDeletionTimeFile = "deleted_at";
@@ -303,6 +305,18 @@ Result<void> BackupDirectory::write_manifest(const BackupManifest& manifest) {
     has_manifest_ = true;
   }
   return {};
+}
+
+uint64_t BackupDirectory::read_restore_generation() const {
+  return decode_file(*file_system_, kRestoreFile, decode_manifest)
+      .value_or(BackupManifest())
+      .served_generation;
+}
+
+Result<void> BackupDirectory::write_restore_generation(uint64_t generation) const {
+  return replace_file(*file_system_, kRestoreFile,
+                      encode_manifest({.served_generation = generation}))
+      .and_then([this] { return file_system_->sync_directory(""); });
 }
 
 bool BackupDirectory::is_complete() const {

@@ -63,6 +63,10 @@ class BackupDirectory {
   /// Also writes the revocations, and raises the format version.
   Result<void> write_manifest(const BackupManifest& manifest);
 
+  /// Returns the highest log generation that a restore of this directory began, or 0 if unknown.
+  [[nodiscard]] uint64_t read_restore_generation() const;
+  Result<void> write_restore_generation(uint64_t generation) const;
+
   /// Whether the latest backup into the directory ran to its end.
   [[nodiscard]] bool is_complete() const;
   Result<void> set_complete(bool is_complete) const;

@@ -51,7 +51,8 @@ bool is_deleted(ApiClient& client, const BackupDirectory& directory, const std::
 /// Also creates the partitions that `entries` need to keep their ids. Returns the new number of
 /// partitions.
 Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t partition_count,
-                             uint64_t served_generation) {
+                             const BackupDirectory& directory, uint64_t served_generation) {
+  served_generation = std::max(served_generation, directory.read_restore_generation());
   uint64_t serial_number_max = 0;
   for (const std::string& entry : entries) {
     const ArenaId arena_id = get_blob_arena_id(entry);
@@ -68,6 +69,10 @@ Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t
     TICKARENA_RETURN_IF_ERROR(
         send_with_retries(client, "POST", target, {}, kReservationAttemptCountMax));
   }
+  // The directory may be read-only. Only the clocks then order its restores.
+  std::ignore = list_stored_arenas(client).and_then([&](const ClusterListing& listing) {
+    return directory.write_restore_generation(listing.served_generation);
+  });
   return partition_count;
 }
 
@@ -373,7 +378,7 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   };
   const bool needs_reservation = listing->arenas.empty() || std::ranges::any_of(*entries, is_lost);
   const Result<uint32_t> partition_count =
-      needs_reservation ? reserve_ids(client, *all_entries, listing->partition_count,
+      needs_reservation ? reserve_ids(client, *all_entries, listing->partition_count, *directory,
                                       restore.manifest.served_generation)
                         : listing->partition_count;
   TICKARENA_RETURN_IF_ERROR(partition_count);
