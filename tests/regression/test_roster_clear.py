@@ -51,6 +51,33 @@ class RouterOutageTest(RosterTest):
         view.transport.abort()
         await wait_until(is_cleared)
 
+    async def test_student_of_one_unreachable_router_is_not_cleared_until_it_is_drained(self):
+        arena = await self.create_arena(self.admin)
+        link = await self.create_link(self.admin, arena, "student")
+        _, session, _ = await self.connect_student(link)
+        await self.wait_for_redundancy()
+        await session.close()
+        router_id = self.cluster.routers[0]
+        self.cluster.partition_nodes([router_id])
+
+        async def is_refused():
+            status, body = await self.request(self.admin, "POST", f"{arena}/roster/clear")
+            self.assertEqual(status, 503)
+            return f"router node_id={router_id}" in body["error"]["message"]
+
+        await wait_until(is_refused)
+        # The next leader has never had a watch of the router.
+        self.cluster.kill_nodes([(await self.call(self.admin, "GET", arena))["leader_node_id"]])
+        for _ in range(2):
+            await wait_until(is_refused)
+
+        async def is_cleared():
+            await self.request(self.admin, "POST", f"/v1/nodes/{router_id}/drain")
+            await self.request(self.admin, "POST", f"{arena}/roster/clear")
+            return not await self.list_participants(arena)
+
+        await wait_until(is_cleared)
+
 
 class LargeRosterTest(RosterTest):
     async def test_students_beyond_the_listed_ones_are_cleared(self):

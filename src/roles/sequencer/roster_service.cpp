@@ -27,17 +27,34 @@ void RosterService::expect_reconnections() {
   }
 }
 
-bool RosterService::are_routers_unreachable() const {
-  bool has_router = false;
+void RosterService::check_router_links(Instant now) {
+  bool has_connected_router = false;
+  std::optional<NodeId> disconnected_id;
   for (const pb::NodeEntry& node : context_.node.cluster.get_map().nodes()) {
-    if (node.description().role() == pb::NODE_ROLE_ROUTER) {
-      if (context_.node.network.is_connected({node.description().node_id()})) {
-        return false;
-      }
-      has_router = true;
+    const NodeId node_id{node.description().node_id()};
+    if (node.description().role() != pb::NODE_ROLE_ROUTER) {
+      continue;
+    }
+    if (context_.node.network.is_connected(node_id)) {
+      has_connected_router = true;
+      continue;
+    }
+    disconnected_id = node_id;
+    // A router that is cut off keeps its students, and cannot be told from a dead one.
+    if (!node.is_drain_requested()) {
+      await_router(node_id, now + (node.is_alive() ? kReconnectTimeout : kRouterReturnTimeout));
     }
   }
-  return has_router;
+  if (disconnected_id && !has_connected_router) {
+    await_router(*disconnected_id, now + kRouterReturnTimeout);
+  }
+}
+
+void RosterService::await_router(NodeId router_id, Instant deadline) {
+  if (deadline > router_return_deadline_) {
+    router_return_deadline_ = deadline;
+    awaited_router_id_ = router_id;
+  }
 }
 
 void RosterService::request_roster(ArenaId arena_id, const ArenaResponder& responder) {
@@ -111,9 +128,7 @@ void RosterService::add_presence(NodeId router_id, const pb::Presence& presence)
 void RosterService::expire_queries(Instant now) {
   if (now >= next_router_check_time_) {
     next_router_check_time_ = now + kRouterCheckInterval;
-    if (are_routers_unreachable()) {
-      router_return_deadline_ = now + kRouterReturnTimeout;
-    }
+    check_router_links(now);
   }
   while (!queries_.empty() && queries_.begin()->second.deadline <= now &&
          answer_query(queries_.begin()->second, now)) {
@@ -150,8 +165,13 @@ Result<pb::ArenaResponse> RosterService::list_offline_students(const Query& quer
   }
   const auto deadline = reconnect_deadlines_.find(arena_id);
   const Instant now = context_.node.environment.get_time();
-  const bool may_reconnect = now < router_return_deadline_ ||
-                             (deadline != reconnect_deadlines_.end() && now < deadline->second);
+  if (!students.ids().empty() && now < router_return_deadline_) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} students of arena_id={} may be connected to the unreachable router "
+                      "node_id={}; try again {} s after it has returned or was drained",
+                      students.ids_size(), arena_id, awaited_router_id_, kRouterReturnTimeout / 1s);
+  }
+  const bool may_reconnect = deadline != reconnect_deadlines_.end() && now < deadline->second;
   if (!students.ids().empty() && (may_reconnect || !query.awaited_router_ids.empty())) {
     return make_error(ErrorCode::kUnavailable,
                       "{} students of arena_id={} may be reconnecting after the failure of a node",

@@ -20,7 +20,7 @@ class RosterService {
   /// long. With kTimeout and an election, it fits into the time for which a gateway repeats a
   /// request.
   static constexpr Duration kReconnectTimeout = 3500ms;
-  /// After a time without any router, the backoff of clients can delay them for this long.
+  /// After the outage of their router, the backoff of clients can delay them for this long.
   static constexpr Duration kRouterReturnTimeout = 8s;
   static constexpr Duration kRouterCheckInterval = 250ms;
   /// A further request is refused with kOverloaded.
@@ -53,8 +53,9 @@ class RosterService {
 
   /// Sets the deadline of each arena that may have had connections.
   void expect_reconnections();
-  /// True if the cluster has routers, and this node has a link to none of them.
-  [[nodiscard]] bool are_routers_unreachable() const;
+  /// Extends `router_return_deadline_` if students may depend on a router that has no link.
+  void check_router_links(Instant now);
+  void await_router(NodeId router_id, Instant deadline);
   void start_query(ArenaId arena_id, Query query);
   /// Returns false if it has sent no answer, because `query` must wait.
   [[nodiscard]] bool answer_query(const Query& query, Instant now) const;
@@ -71,6 +72,8 @@ class RosterService {
   std::map<ArenaId, Instant> reconnect_deadlines_;
   /// As above, for all arenas, since they may hibernate while their students wait for a router.
   Instant router_return_deadline_{};
+  /// The cause of `router_return_deadline_`.
+  NodeId awaited_router_id_;
   Instant next_router_check_time_{};
 };
 
