@@ -14,3 +14,8 @@ Stored entries lack the field and apply as they did.
 sessions that evict it.
 
 **Cost.** One added field in log entries.
+
+## Openings in one tick
+
+Found by reading. The number was taken before the other openings were applied, so of 32 sessions that opened together, 16 were
+evicted at once. It now includes the identity's unapplied openings (`Sessions.SessionsThatOpenInOneTickDoNotEvictEachOther`).

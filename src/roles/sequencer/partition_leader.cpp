@@ -92,8 +92,12 @@ SessionConnection* PartitionLeader::find_waiting_connection(
 
 void PartitionLeader::drop_abandoned_openings() {
   const auto is_abandoned = [&](const pb::ControlRecord& record) {
-    return record.has_session_opening() &&
-           find_waiting_connection({record.arena_id()}, record.session_opening()) == nullptr;
+    if (!record.has_session_opening() ||
+        find_waiting_connection({record.arena_id()}, record.session_opening()) != nullptr) {
+      return false;
+    }
+    unapplied_openings_.extract({{record.arena_id()}, record.session_opening().subject()});
+    return true;
   };
   auto& records = context_.pending_records;
   records.erase(std::remove_if(records.begin(), records.end(), is_abandoned), records.end());
@@ -201,11 +205,15 @@ void PartitionLeader::propose_opening(NodeId gateway_id, const pb::OpenSession& 
   opening.set_limits_connected_participants(true);
   opening.set_link_nonce(request.link_nonce());
   opening.set_records_revision(true);
+  const std::pair identity(ArenaId{request.arena_id()}, request.subject());
+  size_t session_count = unapplied_openings_.count(identity);
+  unapplied_openings_.insert(identity);
   LiveArena* arena = find_live_arena({request.arena_id()});
   if (const auto id = context_.state.find_participant({request.arena_id()}, request.subject());
       id && arena != nullptr) {
-    opening.set_connected_session_count(arena->get_sessions().count_sessions(*id));
+    session_count += arena->get_sessions().count_sessions(*id);
   }
+  opening.set_connected_session_count(session_count);
 }
 
 void PartitionLeader::continue_watch(NodeId router_id, ArenaId arena_id, int64_t watched_at_ns) {
@@ -354,6 +362,7 @@ void PartitionLeader::on_access_changed(ArenaId arena_id, const pb::AccessChange
 
 void PartitionLeader::on_session_opened(ArenaId arena_id, const pb::SessionOpening& opening,
                                         const Result<ParticipantId>& participant_id) {
+  unapplied_openings_.extract({arena_id, opening.subject()});
   SessionConnection* connection = find_waiting_connection(arena_id, opening);
   if (connection == nullptr) {
     return;

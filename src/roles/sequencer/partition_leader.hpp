@@ -93,6 +93,8 @@ class PartitionLeader final : public StateObserver {
   ArenaService arena_service_{context_, live_arenas_, archiver_};
   /// The `watched_at_ns` of the watches that wait for a majority or for their arena to be loaded.
   std::multimap<std::pair<NodeId, ArenaId>, int64_t> deferred_watches_;
+  /// The arena and subject of each SessionOpening that is pending or proposed.
+  std::multiset<std::pair<ArenaId, std::string>> unapplied_openings_;
 
   Instant deadline_;
   pb::SequencerEntry entry_;

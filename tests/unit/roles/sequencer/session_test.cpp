@@ -249,6 +249,26 @@ TEST_F(Sessions, ConnectedSessionsOfOneIdentityDoNotEvictEachOther) {
   }
 }
 
+TEST_F(Sessions, SessionsThatOpenInOneTickDoNotEvictEachOther) {
+  start_cluster();
+  const NodeId leader_id = wait_for_leader();
+  pb::OpenSession request;
+  request.set_arena_id(arena_id.value);
+  request.set_subject("ada");
+  request.set_epoch(1);
+  std::vector<const FakeGateway::Handle*> handles;
+  while (std::ssize(handles) < int64_t{2} * kSessionCountMax) {
+    request.set_session_id(100 + handles.size());
+    handles.push_back(&get_gateway().open_session(leader_id, request));
+  }
+  wait_until([&] { return handles.back()->opened.has_value(); });
+  for (const FakeGateway::Handle* handle : handles) {
+    get_gateway().submit_command(*handle, 1);
+    wait_until([&] { return handle->closed || !handle->outcomes.empty(); });
+    EXPECT_THAT(get_acknowledged_commands(*handle), SizeIs(1));
+  }
+}
+
 TEST_F(Sessions, ScheduledCommandSurvivesItsLeaderAndPrecedesTheOthersOfItsTick) {
   start_cluster();
   watch_arena();
