@@ -13,11 +13,16 @@ identity's reserve.
 For clients that keep their epoch, the leader takes a steady sender's silence of over 1.5 s for a stall, and raises the burst
 by what that sender can have issued meanwhile.
 
-**Limits.** A client that only starts to send during a stall must still open the next epoch. Its commands arrive exactly
-like a burst after idling, which the leader promises to refuse beyond 90.
+The commands of a client that only starts to send during a stall arrive exactly like a burst after idling, which the leader
+promises to refuse beyond 90. So gateways and routers ping a session after 1 s of silence, and a silence of 2 s is a stall. A command
+that follows one and exceeds the bucket ends the epoch, and the next epoch admits the rest.
+
+**Attempts.** Raising the burst after such a stall would break the promised bucket size. A first version ended the epoch in the
+gateway when the refusal came back; later commands could be saved meanwhile, ahead of the resent ones.
 
 **Test.** `CommandSessionTest.StalledEpochTakesNoFurtherCommandsAlthoughItsConnectionStays`,
-`RateLimiter.BacklogOfAStalledSenderIsAdmittedInTheSameEpoch`.
+`RateLimiter.BacklogOfAStalledSenderIsAdmittedInTheSameEpoch`, `WebSocketTest.PingsDistinguishAStalledPeerFromAnIdleOne`,
+tests/regression/test_stalled_sender.py.
 
 **Cost.** On a link whose acknowledgements take over 2 s, commands also wait for each new epoch. A steady sender
-that pauses may then exceed a burst of 90, though never its mean rate.
+that pauses may then exceed a burst of 90, though never its mean rate. An idle session costs up to one ping and pong per second.

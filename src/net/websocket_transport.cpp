@@ -18,6 +18,9 @@ constexpr Duration kCheckInterval = 5s;
 /// Checks that fall due within this time share one wake-up.
 constexpr Duration kCheckDelayMax = 100ms;
 constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kStallPingDelay = 1s;
+constexpr Duration kStallDurationMin = 2s;
+constexpr Duration kRecentStallAgeMax = 2s;
 constexpr uint32_t kHandshakeResponseBytesMax = 8 << 10;
 /// Pings, pongs and non-final fragments between two checks. No handler sees or limits them, so a
 /// further one closes an accepted connection.
@@ -48,6 +51,10 @@ struct Connection {
   bool is_blocked = false;
   bool is_flush_scheduled = false;
   bool is_in_fragmented_message = false;
+  /// By ping_if_silent(), since the last input.
+  bool is_pinged = false;
+  Instant last_input_at{};
+  std::optional<Instant> stall_ended_at;
   /// Since the last input, or since closing began.
   uint32_t check_count = 0;
   uint32_t overhead_frame_count = 0;
@@ -185,6 +192,21 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
     environment_.set_reading(stream_id, is_reading);
   }
 
+  void ping_if_silent(StreamId stream_id) {
+    Connection* connection = find_connection(stream_id);
+    if (connection != nullptr &&
+        environment_.get_time() - connection->last_input_at >= kStallPingDelay &&
+        !std::exchange(connection->is_pinged, true)) {
+      send_frame(stream_id, WebSocketOpcode::kPing, {});
+    }
+  }
+
+  bool has_recent_stall(StreamId stream_id) {
+    const Connection* connection = find_connection(stream_id);
+    return connection != nullptr && connection->stall_ended_at &&
+           environment_.get_time() - *connection->stall_ended_at <= kRecentStallAgeMax;
+  }
+
   Connection* find_connection(StreamId stream_id) {
     const auto entry = connections_.find(stream_id.value);
     return entry == connections_.end() ? nullptr : entry->second.get();
@@ -265,7 +287,8 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
 
   Connection& add_connection(StreamId stream_id) {
     checks_.push_back({environment_.get_time() + kCheckInterval, stream_id});
-    return *(connections_[stream_id.value] = std::make_unique<Connection>(Connection{stream_id}));
+    return *(connections_[stream_id.value] = std::make_unique<Connection>(
+                 Connection{.id = stream_id, .last_input_at = environment_.get_time()}));
   }
 
   void remove_connection(StreamId stream_id) {
@@ -314,6 +337,11 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
       return;
     }
     connection.check_count = 0;
+    connection.is_pinged = false;
+    if (const Instant now = environment_.get_time();
+        now - std::exchange(connection.last_input_at, now) >= kStallDurationMin) {
+      connection.stall_ended_at = now;
+    }
     const bool is_buffered = !connection.partial_frame.empty();
     ByteView input = is_buffered ? ByteView(connection.partial_frame.append(data)) : data;
     while (connection.state == State::kOpen) {
@@ -463,6 +491,20 @@ void WebSocketTransport::close(StreamId stream_id, uint16_t code, std::string_vi
 
 void WebSocketTransport::set_reading(StreamId stream_id, bool is_reading) {
   implementation_->set_reading(stream_id, is_reading);
+}
+
+void WebSocketTransport::ping_if_silent(StreamId stream_id) {
+  implementation_->ping_if_silent(stream_id);
+}
+
+bool WebSocketTransport::has_recent_stall(StreamId stream_id) const {
+  return implementation_->has_recent_stall(stream_id);
+}
+
+void WebSocketTransport::clear_stall(StreamId stream_id) {
+  if (Connection* connection = implementation_->find_connection(stream_id)) {
+    connection->stall_ended_at.reset();
+  }
 }
 
 size_t WebSocketTransport::get_connection_count() const {

@@ -213,6 +213,7 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::Submit
   forwarded.set_handle(client.open_request.handle());
   forwarded.set_sequence(command.sequence);
   forwarded.set_target_tick(command.target_tick.value);
+  forwarded.set_follows_stall(transport_.has_recent_stall(client.stream_id));
   if (validation) {
     forwarded.mutable_payload()->assign(command.payload);
   } else {
@@ -320,6 +321,8 @@ void CommandRelay::handle_response(Client& client, const pb::SessionOpened& open
   client.phase = Phase::kOpen;
   client.deadline = kNever;
   client.tick_deadline = make_instant(opened.tick_deadline_ns());
+  // An earlier silence has delayed no command of this epoch.
+  transport_.clear_stall(client.stream_id);
   if (opened.log_generation() != 0 && client.protocol_version >= protocol::kGenerationVersion) {
     host_.send_generation(client.stream_id, {opened.log_generation()});
   }
@@ -403,6 +406,8 @@ void CommandRelay::check_clients(Instant now) {
     } else if (now >= client.deadline) {
       record_coverage("gateway.open_timeout");
       end_epoch(client, ErrorCode::kNoQuorum);
+    } else if (client.phase == Phase::kOpen) {
+      transport_.ping_if_silent(client.stream_id);
     }
   }
 }

@@ -262,7 +262,13 @@ void ArenaSessions::submit_command(SessionConnection& connection, const pb::Subm
     connection.twin->last_sequence = command.sequence();
   }
   if (const Result<void> admitted = admit_command(connection, command, now); !admitted) {
-    context_.node.connections.refuse_command(connection, command.sequence(), admitted.error());
+    if (admitted.error().code == ErrorCode::kRateLimited && command.follows_stall()) {
+      // The next epoch admits the rest of the backlog, in order, from the identity's reserve.
+      context_.node.connections.close(
+          connection, {ErrorCode::kUnavailable, "the backlog of a stall exceeds the burst"});
+    } else {
+      context_.node.connections.refuse_command(connection, command.sequence(), admitted.error());
+    }
     return;
   }
   queue_.push_back({.session_key = {connection.participant_id, connection.session_id},

@@ -276,6 +276,27 @@ TEST_F(WebSocketTest, KeepsAnIdlePeerOnlyIfItAnswersPings) {
   EXPECT_THAT(client.close_codes, IsEmpty());
 }
 
+TEST_F(WebSocketTest, PingsDistinguishAStalledPeerFromAnIdleOne) {
+  connect_client();
+  const auto ping_for = [&](Duration duration) {
+    for (; duration > 0ms; duration -= 250ms) {
+      server.transport.ping_if_silent(server.stream_id);
+      simulation.run_for(250ms);
+    }
+  };
+  for (int index = 0; index < 10; ++index) {
+    ping_for(1s);
+    EXPECT_FALSE(server.transport.has_recent_stall(server.stream_id));
+  }
+  client_machine.set_paused(true);
+  ping_for(2s);
+  client_machine.set_paused(false);
+  ping_for(1s);
+  EXPECT_TRUE(server.transport.has_recent_stall(server.stream_id));
+  ping_for(2s);
+  EXPECT_FALSE(server.transport.has_recent_stall(server.stream_id));
+}
+
 TEST_F(WebSocketTest, ConnectTimesOutOnAFrozenServer) {
   server_machine.set_paused(true);
   connect_client();

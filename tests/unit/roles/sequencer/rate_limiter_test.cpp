@@ -1,6 +1,5 @@
 #include "roles/sequencer/rate_limiter.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -60,17 +59,6 @@ TEST(RateLimiter, SilenceWithoutEarlierSteadySendingDoesNotRaiseTheBurst) {
     count_admitted_commands(limiter, now);
   }
   EXPECT_EQ(count_admitted_commands(limiter, Instant(30s)), limits::kCommandBurstMax);
-}
-
-/// A known issue: this backlog arrives exactly like the first burst of the previous test.
-TEST(RateLimiter, BacklogOfASenderThatStartsDuringAStallIsAdmittedInTheSameEpoch) {
-  constexpr auto kStallDuration = 4s;
-  constexpr int kIssuedCount = (limits::kCommandsPerSecondMax - 1) * (kStallDuration / 1s);
-  RateLimiter limiter;
-  ASSERT_TRUE(limiter.try_consume(Instant{}));
-  const int admitted_count = count_admitted_commands(limiter, Instant(1min + kStallDuration));
-  ASSERT_GE(admitted_count, limits::kCommandBurstMax);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(admitted_count, kIssuedCount), "admitted_count");
 }
 
 TEST(RateLimiter, ReopeningSessionsDoesNotRaiseTheSustainedRate) {
