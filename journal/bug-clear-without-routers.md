@@ -7,10 +7,12 @@ to one.
 
 **Cause.** The leader waited a fixed time after the loss of a node, even if students had no router to move to.
 
-**Fix.** It names no offline student while it has a link to none of the cluster's routers, or for 8 s afterwards.
+**Fix.** It names no offline student while it has no link to a router that is not drained, or for up to 8 s afterwards.
 
-**Limits.** A student who can reach only a cut router, while another one works, counts as offline after 4 s.
+**Attempts.** The first version waited only while all routers were unreachable, and so cleared a student who could reach
+only a cut one. Waiting only for the routers that had watched the arena was rejected, because a new leader does not know them.
+A link that the router closed is no proof of its death either: it does that after a one-way cut too.
 
 **Test.** `RouterOutageTest` in tests/regression/test_roster_clear.py.
 
-**Cost.** In that time, a clear that would remove somebody gets 503 or waits.
+**Cost.** While any router is down and not drained, a clear that would remove somebody gets 503, which names the router.
