@@ -142,6 +142,42 @@ test("the output keeps the values that JSON lacks, and a program can catch error
   assert.equal(await runProgram(page, "// first\narena.fetchDetails();"), "Line 2: Error: denied");
 });
 
+const COMPUTE = "for (const end = Date.now() + 1000; Date.now() < end; );";
+
+test("a program's view is stale after a long computation", async (t) => {
+  const source = `while (arena.status !== "live") await arena.waitForTick();
+    ${COMPUTE} console.log(arena.status);`;
+  assert.equal(await runProgram(await openCodePanel(t), source), "stale\nFinished.");
+});
+
+test("after a long computation, a program reads a tick that arrived during it", async (t) => {
+  const page = await openCodePanel(t);
+  await page.evaluate(() => {
+    window.arrivals = [];
+    arena.on("tick", ({ tick }) => window.arrivals.push({ tick, time: Date.now() }));
+  });
+  const source = `await arena.waitForTick(5); ${COMPUTE}
+    console.log(Date.now(), (await arena.waitForTick()).tick);`;
+  const [endTime, tick] = (await runProgram(page, source)).split(/\s/).map(Number);
+  const arrivals = await page.evaluate(() => window.arrivals);
+  const expected = arrivals.findLast(({ time }) => time < endTime - 100).tick;
+  assert.ok(tick >= expected, `tick=${tick}, expected at least ${expected}`);
+});
+
+test("a program gets no reading of its previous sensor options", async (t) => {
+  const source = `for (let index = 0; index < 6; index++) {
+      arena.enableSensors({ angles: [0], rangeMax: 1 + (index % 2) });
+      const previous = arena.getReading();
+      console.log(previous, (await arena.waitForReading()).ranges[0].distance);
+    }
+    arena.enableSensors({ angles: [0], rangeMax: 2 });
+    console.log(arena.getReading().ranges[0].distance);`;
+  assert.equal(
+    await runProgram(await openCodePanel(t), source),
+    `${"undefined 1\nundefined 2\n".repeat(3)}2\nFinished.`,
+  );
+});
+
 test("a program can generate UUIDs", async (t) => {
   const output = await runProgram(await openCodePanel(t), "console.log(crypto.randomUUID());");
   assert.match(output, /^[\da-f]{8}-[\da-f]{4}-4[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}\n/);

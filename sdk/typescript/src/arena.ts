@@ -105,6 +105,11 @@ export class Arena extends WorldView {
     return status === "failed" ? "closed" : (status as types.ArenaStatus);
   }
 
+  /** How long a live view stays live without another tick, for a copy of it in another thread. */
+  getLiveDurationMs(): number {
+    return this.connection.getLiveDurationMs();
+  }
+
   /** The tick that the view shows. */
   get tickInfo(): types.TickInfo {
     return this.newestTick;

@@ -91,6 +91,10 @@ export class Connection {
     return this.wasm.callForText("get_status", this.client, this.getTime());
   }
 
+  getLiveDurationMs(): number {
+    return this.wasm.call("get_live_until", this.client) - this.getTime();
+  }
+
   runQuery(name: string, ...values: number[]): Float64Array {
     return this.wasm.callForNumbers(name, this.client, ...values);
   }

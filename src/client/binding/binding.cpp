@@ -21,6 +21,10 @@ Instant to_instant(double milliseconds) {
   return make_instant(static_cast<int64_t>(milliseconds * kNanosecondsPerMillisecond));
 }
 
+double to_milliseconds(Instant time) {
+  return static_cast<double>(to_nanoseconds(time)) / kNanosecondsPerMillisecond;
+}
+
 }  // namespace
 
 TickarenaHandle* tickarena_create_client(const char* token, int sends_commands,
@@ -64,8 +68,7 @@ void tickarena_request_snapshot(TickarenaHandle* client, double now) {
 }
 
 double tickarena_poll(TickarenaHandle* client, double now) {
-  return static_cast<double>(to_nanoseconds(get_client(client).poll(to_instant(now)))) /
-         kNanosecondsPerMillisecond;
+  return to_milliseconds(get_client(client).poll(to_instant(now)));
 }
 
 double tickarena_submit_command(TickarenaHandle* client, double now, const char* command,
@@ -81,6 +84,10 @@ size_t tickarena_take_event(TickarenaHandle* client) {
 size_t tickarena_get_status(TickarenaHandle* client, double now) {
   return get_client(client).output_text(
       Bytes(get_status_name(get_client(client).get_view_session().get_status(to_instant(now)))));
+}
+
+double tickarena_get_live_until(TickarenaHandle* client) {
+  return to_milliseconds(get_client(client).get_view_session().get_live_until());
 }
 
 size_t tickarena_enable_sensors(TickarenaHandle* client, double range_max, const char* angles,

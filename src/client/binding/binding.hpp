@@ -63,6 +63,8 @@ TICKARENA_EXPORT size_t tickarena_take_event(TickarenaHandle* client);
 
 /// The name of the view's status at `now`.
 TICKARENA_EXPORT size_t tickarena_get_status(TickarenaHandle* client, double now);
+/// The time at which a live view becomes stale, unless another tick arrives.
+TICKARENA_EXPORT double tickarena_get_live_until(TickarenaHandle* client);
 
 /// Starts readings of the participant's rover. `angles` holds `size` bytes of doubles. Outputs
 /// nothing, or an error code, a line feed and a message.

@@ -109,6 +109,8 @@ class ViewSession final : public CommandTransport, private PathOwner {
 
   /// Exact at `now`, even if poll() is overdue.
   [[nodiscard]] ViewStatus get_status(Instant now) const;
+  /// When a live view becomes stale, unless another tick arrives.
+  [[nodiscard]] Instant get_live_until() const;
   /// Returns the header of the last update, if any.
   [[nodiscard]] const std::optional<view::FrameHeader>& get_header() const {
     return cursor_.get_header();
@@ -156,7 +158,6 @@ class ViewSession final : public CommandTransport, private PathOwner {
   void handle_control_message(Instant now, RouterPath& path,
                               const protocol::RouterResponse& response);
   void handle_redirect(Instant now, RouterPath& path, const protocol::Redirect& redirect);
-  [[nodiscard]] Instant get_live_until() const;
   void report_status(Instant now);
   /// A router that is cut off from the cluster cannot be told from an arena without quorum.
   [[nodiscard]] bool may_be_cut_off() const;

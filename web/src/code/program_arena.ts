@@ -9,7 +9,12 @@ import {
   type Vector,
   WorldView,
 } from "tickarena";
-import { FORWARDED_METHODS, type ForwardedMethod, type ViewCopy } from "./protocol";
+import {
+  type ArenaFields,
+  FORWARDED_METHODS,
+  type ForwardedMethod,
+  type ViewCopy,
+} from "./protocol";
 import { getRayDistance } from "./ray_cast";
 
 const SENSOR_RAY_COUNT_MAX = 16;
@@ -31,21 +36,26 @@ function checkSensorOptions({ angles = [], rangeMax = 10 }: SensorOptions = {}):
 /** The SDK's Arena as a program sees it: queries read a copy of the view, and the page sends commands. */
 export class ProgramArena extends WorldView {
   private readonly listeners = new Set<{ name: string; callback: (value: unknown) => void }>();
-  private hasSensors = false;
+  /** As in ViewCopy; undefined while the sensors are disabled. */
+  private sensorParameters?: string;
 
   constructor(
     private view: ViewCopy,
     callPage: (method: ForwardedMethod, parameters: unknown[]) => Promise<unknown>,
   ) {
     super();
-    Object.assign(this, view.fields);
+    for (const name of Object.keys(view.fields) as (keyof ArenaFields)[]) {
+      const get = () => (name === "status" ? this.getStatus() : this.view.fields[name]);
+      Object.defineProperty(this, name, { get, enumerable: true });
+    }
     for (const method of FORWARDED_METHODS) {
       const forward = (...parameters: unknown[]) => {
         if (method === "enableSensors") {
           checkSensorOptions(parameters[0] as SensorOptions | undefined);
+          this.sensorParameters = JSON.stringify(parameters);
+        } else if (method === "disableSensors") {
+          this.sensorParameters = undefined;
         }
-        this.hasSensors =
-          method === "enableSensors" || (this.hasSensors && method !== "disableSensors");
         return callPage(method, parameters);
       };
       Object.assign(this, { [method]: forward });
@@ -59,7 +69,6 @@ export class ProgramArena extends WorldView {
   setView(view: ViewCopy): void {
     const [previous, { status, tickInfo }] = [this.view.fields, view.fields];
     this.view = view;
-    Object.assign(this, view.fields);
     for (const { name, callback } of [...this.listeners]) {
       if (name === "tick" && tickInfo.tick !== previous.tickInfo.tick) {
         callback(tickInfo);
@@ -101,11 +110,12 @@ export class ProgramArena extends WorldView {
   }
 
   getReading(): SensorReading | undefined {
-    return this.hasSensors ? this.view.reading : undefined;
+    const { reading, sensorParameters } = this.view;
+    return sensorParameters && sensorParameters === this.sensorParameters ? reading : undefined;
   }
 
   async waitForReading(tickCount = 1): Promise<SensorReading> {
-    if (!this.hasSensors) {
+    if (!this.sensorParameters) {
       throw new Error("waitForReading() needs enableSensors()");
     }
     await this.waitForTick(tickCount);
@@ -136,6 +146,11 @@ export class ProgramArena extends WorldView {
 
   protected runQuery(name: string, ...values: number[]): Float64Array {
     return this.view.queries[[name, ...values].join(" ")] ?? this.findBodyRow(values[0]);
+  }
+
+  private getStatus(): ArenaFields["status"] {
+    const { fields, liveUntil } = this.view;
+    return fields.status === "live" && Date.now() >= liveUntil ? "stale" : fields.status;
   }
 
   private findBodyRow(bodyId: number): Float64Array {

@@ -12,10 +12,12 @@ import {
 /** After this time, the output says why a run has not started or stopped yet. */
 const BRAKE_NOTICE_DELAY_MS = 3000;
 
-function copyView(arena: Arena): ViewCopy {
+function copyView(arena: Arena, sensorParameters?: string): ViewCopy {
+  const liveUntil = Date.now() + arena.getLiveDurationMs();
   const { id, name, role, participantId, participantName, status, tickInfo } = arena;
   const fields = { id, name, role, participantId, participantName, status, tickInfo };
-  return { fields, reading: arena.getReading(), queries: arena.copyQueries() };
+  const [reading, queries] = [arena.getReading(), arena.copyQueries()];
+  return { fields, copiedAt: Date.now(), liveUntil, reading, sensorParameters, queries };
 }
 
 /** One run of a program, in a worker, as the page's participant. */
@@ -28,6 +30,7 @@ export class ProgramRun {
   /** Only one view is in transit, so a busy program accumulates none. */
   private isViewInTransit = false;
   private isViewOutdated = false;
+  private sensorParameters?: string;
   /** Set when the program ends. Resolves once the run sends no further command. */
   private completion?: Promise<void>;
 
@@ -111,7 +114,7 @@ export class ProgramRun {
     this.isViewOutdated = this.isViewInTransit;
     if (!this.isViewInTransit) {
       this.isViewInTransit = true;
-      this.sendMessage({ type: "view", view: copyView(this.arena) });
+      this.sendMessage({ type: "view", view: copyView(this.arena, this.sensorParameters) });
       this.results.splice(0).forEach((result) => this.sendMessage(result));
     }
   }
@@ -120,7 +123,7 @@ export class ProgramRun {
     switch (message.type) {
       case "viewReceived":
         this.isViewInTransit = false;
-        return this.isViewOutdated ? this.sendView() : undefined;
+        return this.isViewOutdated || message.isOutdated ? this.sendView() : undefined;
       case "call":
         return void this.callArena(message);
       case "output":
@@ -137,7 +140,9 @@ export class ProgramRun {
     }
     try {
       const result: unknown = Reflect.apply(this.arena[method], this.arena, parameters);
-      if (method === "drive" || method === "applyForce") {
+      if (method === "enableSensors") {
+        this.sensorParameters = JSON.stringify(parameters);
+      } else if (method === "drive" || method === "applyForce") {
         this.heldCommands.addCommand(
           method,
           parameters[0] ?? {},

@@ -14,8 +14,12 @@ const LINES_PER_SECOND_MAX = 500;
 const LINE_LENGTH_MAX = 2000;
 /** An unhandled rejection is reported by a later task, before which a program must not finish. */
 const REJECTION_DELAY_MS = 50;
+/** An older view waited while the program computed, so the page may have a newer tick. */
+const VIEW_AGE_MAX_MS = 1000 / TICKS_PER_SECOND;
 
-const pendingCalls = new Map<number, (result: PageMessage & { type: "result" }) => void>();
+type CallResult = PageMessage & { type: "result" };
+
+const pendingCalls = new Map<number, (result: CallResult) => void>();
 const timerIds = new Set<number>();
 const warnings = new Set<string>();
 const output = { second: 0, lineCount: 0 };
@@ -23,6 +27,8 @@ let pagePort: MessagePort;
 let arena: ProgramArena;
 let lastCallId = 0;
 let hasReturned = false;
+/** Defined while an outdated view is being replaced. The results must follow the new one. */
+let deferredResults: CallResult[] | undefined;
 
 function sendMessage(message: WorkerMessage): void {
   pagePort.postMessage(message);
@@ -146,17 +152,36 @@ async function runProgram(source: string, view: ViewCopy): Promise<void> {
   hasReturned = true;
 }
 
+function handleResult(result: CallResult): void {
+  if (deferredResults) {
+    deferredResults.push(result);
+  } else {
+    pendingCalls.get(result.callId)?.(result);
+    pendingCalls.delete(result.callId);
+  }
+}
+
+function handleView(view: ViewCopy): void {
+  // A replacement is always accepted, or a program that is never idle would get no view.
+  const isOutdated = !deferredResults && Date.now() - view.copiedAt > VIEW_AGE_MAX_MS;
+  sendMessage({ type: "viewReceived", isOutdated });
+  const results = deferredResults ?? [];
+  deferredResults = isOutdated ? [] : undefined;
+  if (!isOutdated) {
+    arena.setView(view);
+    results.forEach(handleResult);
+  }
+}
+
 function handleMessage({ data: message }: MessageEvent<PageMessage>): void {
   if (message.type === "start") {
     runProgram(message.source, message.view).catch(exitWithError);
   } else if (message.type === "result") {
-    pendingCalls.get(message.callId)?.(message);
-    pendingCalls.delete(message.callId);
+    handleResult(message);
   } else if (hasReturned && !arena.hasListeners && pendingCalls.size + timerIds.size === 0) {
     sendMessage({ type: "exit" });
   } else {
-    sendMessage({ type: "viewReceived" });
-    arena.setView(message.view);
+    handleView(message.view);
   }
 }
 

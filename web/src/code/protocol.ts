@@ -34,7 +34,12 @@ export type ArenaFields = Pick<
 /** What a program can read of one tick. */
 export interface ViewCopy {
   fields: ArenaFields;
+  /** Values of Date.now(): when the copy was complete, and when a status of "live" expires. */
+  copiedAt: number;
+  liveUntil: number;
   reading?: SensorReading;
+  /** The arguments of the enableSensors() call that `reading` is for, as JSON. */
+  sensorParameters?: string;
   /** The results of WorldView.runQuery(), by its arguments joined with spaces. */
   queries: Record<string, Float64Array>;
 }
@@ -52,7 +57,7 @@ export type PageMessage =
   | { type: "result"; callId: number; value?: unknown; error?: string };
 
 export type WorkerMessage =
-  | { type: "viewReceived" }
+  | { type: "viewReceived"; isOutdated: boolean }
   | { type: "call"; callId: number; method: ForwardedMethod; parameters: unknown[] }
   | { type: "output"; line: OutputLine }
   | { type: "exit"; error?: OutputLine };
