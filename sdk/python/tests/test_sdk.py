@@ -54,6 +54,15 @@ class BlockingTest(unittest.TestCase):
             for future in arena.remove_body(body_id), arena.create_joint("weld", 0, body_id):
                 self.assertEqual(future.result().code, "invalid_argument")
 
+    def test_outcome_without_an_effect_does_not_name_the_rover(self):
+        arena = self.join("student")
+        refused = arena.spawn_body("circle", math.nan, 0, radius=0.25).result()
+        failed = arena.create_joint("weld", 0, 9999).result()
+        self.assertEqual((refused.status, failed.status), ("refused", "failed"))
+        for outcome in refused, failed:
+            push = arena.apply_force(1, 0, body_id=outcome.id).result()
+            self.assertEqual(push.code, "invalid_argument")
+
     def test_refusals_name_their_cause(self):
         arena = self.join("student")
         self.assertIn("x=nan", arena.apply_force(math.nan, 0).result().message)

@@ -105,7 +105,7 @@ class Connection:
         future: Future[CommandOutcome] = CallbackFuture(self._callback_thread)
         with self._lock:
             if error := self._closure:
-                future.set_result(CommandOutcome("refused", 0, 0, error.code, error.message))
+                future.set_result(CommandOutcome("refused", code=error.code, message=error.message))
             else:
                 number = self._core.call("submit_command", self._get_time_ms(), text.encode(), tick)
                 self._commands[int(number)] = future

@@ -150,6 +150,7 @@ class CommandOutcome(NamedTuple):
 
     status: Literal["applied", "failed", "saved", "refused", "unresolved"]
     tick: int = 0
-    id: int = 0
+    #: None unless applied, since a later command would take 0 for the rover.
+    id: int | None = None
     code: str = ""
     message: str = ""
