@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";
-import { joinArena, loadReplay } from "tickarena";
+import { joinArena, loadReplay, parseLink } from "tickarena";
 import {
   clickButton,
   clickWorld,
@@ -195,4 +195,20 @@ test("a replay from before the retained history starts at its first tick", async
   await page.goto(`${url}&replay=1`);
   await waitForStatus(page, "hashes match");
   assert.ok(await page.locator("#load-earlier").isHidden());
+});
+
+test("a replay does not copy a student's personal token", async (t) => {
+  const { link, id } = await saveTrial(t, { kind: "empty" }, () => undefined);
+  const { arenaId, token: teacherToken } = parseLink(link);
+  const options = ["--role", "student", "--arena", `${arenaId}`, "--subject", "ada"];
+  const { token } = await fixture.cluster.runCommand("token", ...options);
+  const page = await openBlankPage(t);
+  await page.goto(`${link.replace(teacherToken, token)}&experiment=${id}`);
+  await waitForStatus(page, /hashes match/);
+  await page.evaluate(() => {
+    navigator.clipboard.writeText = async (text) => (window.copiedText = text);
+  });
+  await clickButton(page, "Copy a link");
+  await waitForText(page, "Your link is personal");
+  assert.equal(await page.evaluate(() => window.copiedText), undefined);
 });

@@ -1,4 +1,4 @@
-import { Api, loadReplay, type Replay, TICKS_PER_SECOND } from "tickarena";
+import { Api, loadReplay, readTokenClaims, type Replay, TICKS_PER_SECOND } from "tickarena";
 import { CameraControls } from "./camera_controls";
 import { copyLink } from "./clipboard";
 import { setAction } from "./controls";
@@ -94,6 +94,11 @@ function addTickActions(link: PageLink, arenaId: number, replay: Replay): void {
       );
     if (!experiment) {
       return showToast("Others can replay only experiments. Save one that includes this tick.");
+    }
+    if (!canTeach(link.role) && readTokenClaims(link.token).subject) {
+      return showToast(
+        `Your link is personal, so it was not copied. Tell others to open tick ${tick} of ${experiment.name}.`,
+      );
     }
     const parameters = { experiment: experiment.id, replay: tick };
     await (canTeach(link.role)
