@@ -8,8 +8,9 @@ import socket
 import ssl
 import subprocess
 import time
+import unittest
 
-from deployment import BENCHMARK, GATEWAYS, ROUTERS, DeploymentTest, wait_until
+from deployment import BENCHMARK, GATEWAYS, ROUTERS, TIMEOUT_S, DeploymentTest, wait_until
 
 
 class HaproxyTest(DeploymentTest):
@@ -119,6 +120,21 @@ class HaproxyTest(DeploymentTest):
         self.processes[201].wait()
         self.assertEqual(request_status(), 503)
         self.assertEqual(self.read_statistic("wretr")["router-201"], 0)
+
+    @unittest.expectedFailure
+    def test_abandoned_handshake_is_dropped(self) -> None:
+        """In a surge, such handshakes take the proxy's CPU time from clients that still wait."""
+        address = (f"{self.subnet}.9", 9443)
+        wait_until("the proxy", lambda: socket.create_connection(address)).close()
+        output = ssl.MemoryBIO()
+        session = ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), output, False, "proxy")
+        self.assertRaises(ssl.SSLWantReadError, session.do_handshake)
+        self.proxy.send_signal(signal.SIGSTOP)
+        with socket.create_connection(address, TIMEOUT_S) as connection:
+            connection.sendall(output.read())
+            connection.shutdown(socket.SHUT_WR)
+            self.proxy.send_signal(signal.SIGCONT)
+            self.assertEqual(connection.recv(1), b"")
 
     def test_added_host_serves_class_through_proxy(self) -> None:
         self.add_nodes(f"{self.subnet}.4")
