@@ -28,8 +28,8 @@ experiments and state hashes, or a later state of each. Backups use the same che
 
 **Test.** `TrialCopyWithoutRevisionTest`.
 
-**Cost.** Such a restore downloads the history of each arena that it skips. Records do not order changes of a display name,
-nor, before 0.3.0, of `keeps_running`, so a difference in those alone can still pass.
+**Cost.** Such a restore downloads the history of each arena that it skips. [Names and settings](bug-merge-ignores-names-and-settings.md)
+have a check of their own.
 
 **Regression.** An independent test of this fix found that a newer copy was called older if a forced recovery had lost some
 of the backup's ticks, with the advice to delete it. A copy from a later generation is now skipped

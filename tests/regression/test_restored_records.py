@@ -11,6 +11,7 @@ from fixture import CONNECTION_ERROR
 
 # Field numbers of ArenaRecord, ArenaProperties, ParticipantRecord and ArenaDescription.
 PROPERTIES, PARTICIPANTS, FIRST_TICK, START_DIGEST, CHANGE_COUNT = 2, 6, 18, 19, 22
+KEEPS_RUNNING = 29
 IDEMPOTENCY_KEY = 3
 SUBJECT, NAME = 1, 30
 NEXT_BLOB_NAME = 23
@@ -57,9 +58,12 @@ class RecordTest(BackupClusterTest):
         return call_zstd("ZSTD_decompress", read_frame(self.find_entry(self.arena_id) / "record"))
 
     def merge_into_record(self, encoded_fields):
+        self.write_record(self.read_record() + encoded_fields)
+
+    def write_record(self, record):
         path = self.find_entry(self.arena_id) / "record"
         content = path.read_bytes()[:BLOB_VERSION_BYTES]
-        content += call_zstd("ZSTD_compress", self.read_record() + encoded_fields, 1)
+        content += call_zstd("ZSTD_compress", record, 1)
         shard = self.arena_id // 10_000 // SHARD_ARENA_COUNT
         seed = xxhash.xxh3_64_intdigest(f"blobs/0/{shard}/{path.parent.name}/record")
         checksum = xxhash.xxh3_64_intdigest(content, seed)
@@ -178,3 +182,37 @@ class TrialCopyWithoutRevisionTest(RecordTest):
 
     async def test_copy_with_other_commands_is_reported(self):
         await self.check_difference("POST", f"{self.arena}/actions", {"action": "lock_spawning"})
+
+    async def check_copy_is_skipped(self):
+        summary = await self.check_command("restore", self.backup_directory, "--merge")
+        self.assertEqual(summary["skipped_arena_count"], 1)
+
+    async def open_named_session(self, name):
+        token = self.cluster.sign_token(role="student", sub="ada", arena=self.arena_id, name=name)
+        session, error = await self.open_session(token)
+        self.assertIsNone(error)
+        await session.close()
+
+    async def check_edited_backup(self, field, edit_record):
+        """`edit_record` makes the backup a later one of a release that records no revisions."""
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.upload_trial_copy()
+        await self.check_copy_is_skipped()
+        self.write_record(edit_record(self.read_record()))
+        self.assertIn(field, await self.get_failure("restore", self.backup_directory, "--merge"))
+
+    async def test_copy_with_another_name_is_reported_unless_that_was_set_later(self):
+        await self.open_named_session("Old name")
+        await self.check_edited_backup(
+            "display name", lambda record: record.replace(b"Old name", b"New name")
+        )
+        await self.open_named_session("Newest name")
+        await self.check_copy_is_skipped()
+
+    async def test_copy_with_another_setting_is_reported_unless_that_was_set_later(self):
+        await self.check_edited_backup(
+            "keeps_running", lambda record: record + encode_field(KEEPS_RUNNING, 1)
+        )
+        await self.call(self.admin, "POST", f"{self.arena}/settings", {"keeps_running": False})
+        await self.check_copy_is_skipped()

@@ -8,6 +8,7 @@
 #include "base/compression.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
+#include "history/records/history_chunk.hpp"
 #include "log/storage/blob_file.hpp"
 #include "log/storage/whole_file.hpp"
 #include "runtime/posix_file_system.hpp"
@@ -88,6 +89,27 @@ auto decode_file(FileSystem& file_system, const char* path, Decode decode) {
   });
 }
 
+Result<Bytes> read_entry_blob(FileSystem& file_system, const std::string& directory,
+                              const std::string& entry, const std::string& name) {
+  const std::string path = fmt::format("{}/{}", directory, name);
+  const Result<Bytes> file = read_file(file_system, path);
+  TICKARENA_RETURN_IF_ERROR(file);
+  const Result<ByteView> frame = decode_blob_file(get_key(entry, name), *file);
+  if (!frame) {
+    return make_error(frame.error().code, "{} has {}", path,
+                      frame.error().code == ErrorCode::kCorruptData ? "a wrong checksum"
+                                                                    : "an unknown format version");
+  }
+  return Bytes(*frame);
+}
+
+Result<pb::ArenaRecord> read_entry_record(FileSystem& file_system, const std::string& directory,
+                                          const std::string& entry) {
+  return read_entry_blob(file_system, directory, entry, kRecordFile)
+      .and_then(decompress_blob)
+      .and_then(parse_arena_record);
+}
+
 }  // namespace
 
 Result<BackupDirectory> BackupDirectory::open(const std::string& path, bool may_create) {
@@ -137,6 +159,9 @@ Result<std::vector<std::string>> BackupDirectory::list_entries() const {
 Result<void> BackupDirectory::retire_entry(const std::string& entry) const {
   // Creating a file also creates its directory.
   TICKARENA_RETURN_IF_ERROR(file_system_->open_file("deleted/.keep", OpenMode::kCreate));
+  if (is_retired_record_newer(entry)) {
+    return discard_superseded_entry(entry);
+  }
   // A rename replaces only an empty directory, so the files of an earlier retirement move back.
   const std::string retired_directory = "deleted/" + entry;
   const Result<std::vector<std::string>> names = file_system_->list_directory(retired_directory);
@@ -148,7 +173,7 @@ Result<void> BackupDirectory::retire_entry(const std::string& entry) const {
           retired_path, fmt::format("{}/{}", get_directory(entry), name)));
     }
   }
-  TICKARENA_RETURN_IF_ERROR(erase_retired_entry(entry));
+  TICKARENA_RETURN_IF_ERROR(erase_directory(retired_directory));
   TICKARENA_RETURN_IF_ERROR(file_system_->rename_file(get_directory(entry), retired_directory));
   TICKARENA_RETURN_IF_ERROR(file_system_->sync_directory("deleted"));
   return file_system_->sync_directory("arenas");
@@ -158,11 +183,37 @@ bool BackupDirectory::has_retired_record(const std::string& entry) const {
   return read_file(*file_system_, fmt::format("deleted/{}/{}", entry, kRecordFile)).has_value();
 }
 
-Result<void> BackupDirectory::erase_retired_entry(const std::string& entry) const {
+bool BackupDirectory::is_retired_record_newer(const std::string& entry) const {
+  const auto read_revision = [&](const std::string& directory) {
+    return read_entry_record(*file_system_, directory, entry).map(get_revision);
+  };
+  const Result<uint64_t> revision = read_revision("arenas/" + entry);
+  const Result<uint64_t> retired_revision = read_revision("deleted/" + entry);
+  return retired_revision &&
+         (revision ? *revision < *retired_revision : revision.error().code == ErrorCode::kNotFound);
+}
+
+Result<void> BackupDirectory::discard_superseded_entry(const std::string& entry) const {
+  const std::string retired_directory = "deleted/" + entry;
+  const Result<std::vector<std::string>> names = list_blobs(entry);
+  TICKARENA_RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (!read_entry_blob(*file_system_, retired_directory, entry, name)) {
+      TICKARENA_RETURN_IF_ERROR(
+          file_system_->rename_file(fmt::format("{}/{}", get_directory(entry), name),
+                                    fmt::format("{}/{}", retired_directory, name)));
+    }
+  }
+  TICKARENA_RETURN_IF_ERROR(file_system_->sync_directory(retired_directory));
+  TICKARENA_RETURN_IF_ERROR(erase_directory(get_directory(entry)));
+  return file_system_->sync_directory("arenas");
+}
+
+Result<void> BackupDirectory::erase_directory(const std::string& directory) const {
   std::error_code error;
-  std::filesystem::remove_all(fmt::format("{}/deleted/{}", path_, entry), error);
+  std::filesystem::remove_all(fmt::format("{}/{}", path_, directory), error);
   if (error) {
-    return make_error(ErrorCode::kIoError, "cannot remove deleted/{}: {}", entry, error.message());
+    return make_error(ErrorCode::kIoError, "cannot remove {}: {}", directory, error.message());
   }
   return {};
 }
@@ -181,8 +232,13 @@ Result<std::vector<std::string>> BackupDirectory::select_entries(ArenaId arena_i
     TICKARENA_RETURN_IF_ERROR(entries);
     std::erase_if(*entries,
                   [&](const std::string& entry) { return get_blob_arena_id(entry) != arena_id; });
-    if (is_retired) {
-      selected_retired_entries_.insert(entries->begin(), entries->end());
+    for (const std::string& entry : *entries) {
+      // A damaged record may be the newer one, so the restore has to report it.
+      if (is_retired || is_retired_record_newer(entry) ||
+          (has_retired_record(entry) &&
+           !read_entry_record(*file_system_, "deleted/" + entry, entry))) {
+        selected_retired_entries_.insert(entry);
+      }
     }
     if (!entries->empty()) {
       return entries;
@@ -206,7 +262,7 @@ Result<size_t> BackupDirectory::prune_retired_entries(std::chrono::seconds reten
         std::from_chars(text.data(), &text.back(), deleted_at_unix_s).ptr == &text.back();
     Result<void> result;
     if ((has_time ? deleted_at_unix_s : unix_s) <= unix_s - retention.count()) {
-      result = erase_retired_entry(entry).map([&] { ++pruned_count; });
+      result = erase_directory("deleted/" + entry).map([&] { ++pruned_count; });
     } else if (!has_time) {
       result = replace_file(*file_system_, time_path, fmt::format("{}\n", unix_s));
     }
@@ -234,7 +290,7 @@ Result<void> BackupDirectory::verify_retired_entries() {
 }
 
 Result<pb::ArenaRecord> BackupDirectory::read_record(const std::string& entry) const {
-  return read_blob(entry, kRecordFile).and_then(decompress_blob).and_then(parse_arena_record);
+  return read_entry_record(*file_system_, get_directory(entry), entry);
 }
 
 Result<void> BackupDirectory::commit_record(const std::string& entry,
@@ -267,16 +323,7 @@ Result<std::vector<std::string>> BackupDirectory::list_blobs(const std::string& 
 }
 
 Result<Bytes> BackupDirectory::read_blob(const std::string& entry, const std::string& name) const {
-  const std::string path = fmt::format("{}/{}", get_directory(entry), name);
-  const Result<Bytes> file = read_file(*file_system_, path);
-  TICKARENA_RETURN_IF_ERROR(file);
-  const Result<ByteView> frame = decode_blob_file(get_key(entry, name), *file);
-  if (!frame) {
-    return make_error(frame.error().code, "{} has {}", path,
-                      frame.error().code == ErrorCode::kCorruptData ? "a wrong checksum"
-                                                                    : "an unknown format version");
-  }
-  return Bytes(*frame);
+  return read_entry_blob(*file_system_, get_directory(entry), entry, name);
 }
 
 Result<void> BackupDirectory::write_blob(const std::string& entry, const std::string& name,

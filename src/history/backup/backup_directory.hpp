@@ -35,7 +35,7 @@ class BackupDirectory {
   Result<std::vector<std::string>> list_entries() const;
   Result<std::vector<std::string>> list_retired_entries() const;
   /// Moves the entry of a deleted arena to where a restore ignores it. An entry that was retired
-  /// before is merged, and its retention starts again.
+  /// before is merged with it, and the newer record stays.
   Result<void> retire_entry(const std::string& entry) const;
   [[nodiscard]] bool has_retired_record(const std::string& entry) const;
   /// Returns the entries of `arena_id`, also retired ones, and makes those readable.
@@ -76,7 +76,11 @@ class BackupDirectory {
       : path_(std::move(path)), file_system_(std::move(file_system)), has_manifest_(has_manifest) {}
 
   [[nodiscard]] std::string get_directory(const std::string& entry) const;
-  Result<void> erase_retired_entry(const std::string& entry) const;
+  /// Copying a backup over an older copy leaves an outdated entry beside the retired one.
+  [[nodiscard]] bool is_retired_record_newer(const std::string& entry) const;
+  /// Erases such an outdated entry, except for the files that the retired one lacks.
+  Result<void> discard_superseded_entry(const std::string& entry) const;
+  Result<void> erase_directory(const std::string& directory) const;
 
   std::string path_;
   std::unique_ptr<FileSystem> file_system_;

@@ -77,6 +77,10 @@ Result<Bytes> download_data(ApiClient& client, const pb::ArenaDescription& arena
                            make_data_target({arena.arena_id()}, name, arena.log_generation(), {}));
 }
 
+Result<pb::ArenaRecord> download_record(ApiClient& client, const pb::ArenaDescription& arena) {
+  return download_data(client, arena, "").and_then(parse_arena_record);
+}
+
 /// `current` is the record of `arena`. A later state keeps the first tick of each chunk.
 Result<bool> continues_chunk(ApiClient& client, const pb::ArenaDescription& arena,
                              const pb::ArenaRecord& current, const pb::HistoryChunk& stored) {
@@ -98,11 +102,25 @@ Result<bool> continues_chunk(ApiClient& client, const pb::ArenaDescription& aren
 
 }  // namespace
 
+Result<bool> has_lineage_position(ApiClient& client, const pb::ArenaRecord& stored,
+                                  const pb::ArenaDescription& arena) {
+  if (stored.lineage_position().leadership_id() == 0) {
+    return false;
+  }
+  const Result<Bytes> data = send_with_retries(
+      client, "GET",
+      make_data_target({arena.arena_id()}, "", arena.log_generation(), stored.lineage_position()));
+  if (data || is_absence(data.error())) {
+    return true;
+  }
+  return data.error().code == ErrorCode::kConflict ? Result<bool>(false)
+                                                   : tl::unexpected(data.error());
+}
+
 Result<bool> continues_record(ApiClient& client, const BackupDirectory& directory,
                               const std::string& entry, const pb::ArenaRecord& stored,
                               const pb::ArenaDescription& arena) {
-  const Result<pb::ArenaRecord> current =
-      download_data(client, arena, "").and_then(parse_arena_record);
+  const Result<pb::ArenaRecord> current = download_record(client, arena);
   if (!current && is_absence(current.error())) {
     return get_revision(stored) <= arena.revision();
   }
@@ -122,6 +140,36 @@ Result<bool> continues_record(ApiClient& client, const BackupDirectory& director
     }
   }
   return continues_chunk(client, arena, *current, stored.tail());
+}
+
+Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& stored,
+                                      const pb::ArenaDescription& arena) {
+  const Result<pb::ArenaRecord> current = download_record(client, arena);
+  if (!current && is_absence(current.error())) {
+    return {};
+  }
+  TICKARENA_RETURN_IF_ERROR(current);
+  const auto make_conflict_error = [&](const std::string& field) {
+    return make_error(ErrorCode::kConflict,
+                      "the cluster keeps its copy of arena_id={}, whose {} differs from this "
+                      "backup's and may be from an older backup; for this backup's value, restore "
+                      "into an empty cluster",
+                      arena.arena_id(), field);
+  };
+  // Both revisions are 0 for a value that was set before format version 2.
+  if (current->keeps_running() != stored.keeps_running() &&
+      current->access().settings_revision() <= get_revision(stored)) {
+    return make_conflict_error("keeps_running");
+  }
+  const int participant_count = std::min(stored.participants_size(), current->participants_size());
+  for (int index = 0; index < participant_count; ++index) {
+    if (const pb::ParticipantRecord& participant = current->participants(index);
+        participant.name() != stored.participants(index).name() &&
+        participant.opened_revision() <= get_revision(stored)) {
+      return make_conflict_error(fmt::format("display name of participant_id={}", index + 1));
+    }
+  }
+  return {};
 }
 
 }  // namespace tickarena

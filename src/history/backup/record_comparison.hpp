@@ -7,11 +7,21 @@
 
 namespace tickarena {
 
+/// Returns whether the partition of `arena` has applied the log entry at which `stored` was read.
+/// False if `stored` names none.
+Result<bool> has_lineage_position(ApiClient& client, const pb::ArenaRecord& stored,
+                                  const pb::ArenaDescription& arena);
+
 /// Returns whether the cluster's `arena` has the content of `stored`, the record of `entry`, or a
 /// later state of it. For where neither a lineage position nor a digest relates the two. Data that
 /// either side has trimmed or lost is not compared.
 Result<bool> continues_record(ApiClient& client, const BackupDirectory& directory,
                               const std::string& entry, const pb::ArenaRecord& stored,
                               const pb::ArenaDescription& arena);
+
+/// For an `arena` that continues_record() accepts. Fails with kConflict if a display name or
+/// `keeps_running` differs from `stored`, unless `arena` records that it was set later.
+Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& stored,
+                                      const pb::ArenaDescription& arena);
 
 }  // namespace tickarena

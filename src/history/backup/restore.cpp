@@ -255,8 +255,20 @@ struct Restore {
 
   Result<bool> has_content(ApiClient& client, const pb::ArenaDescription& arena,
                            const std::string& entry, const pb::ArenaRecord& record) const {
-    const std::optional<bool> is_older = is_older_copy(arena, entry, record);
-    return is_older ? !*is_older : continues_record(client, directory, entry, record, arena);
+    if (arena.history_id() == record.properties().history_id()) {
+      // A rollback or forced recovery of the partition may have spared this arena.
+      if (Result<bool> has_position = has_lineage_position(client, record, arena);
+          has_position.value_or(true)) {
+        return has_position;
+      }
+    } else if (const std::optional<bool> is_older = is_older_copy(arena, entry, record)) {
+      return !*is_older;
+    }
+    Result<bool> is_continued = continues_record(client, directory, entry, record, arena);
+    if (is_continued.value_or(false)) {
+      TICKARENA_RETURN_IF_ERROR(check_names_and_settings(client, record, arena));
+    }
+    return is_continued;
   }
 
   Result<void> restore_record(ApiClient& client, const std::string& entry,
@@ -265,6 +277,13 @@ struct Restore {
     const Result<bool> is_current =
         present == nullptr ? true : has_content(client, *present, entry, record);
     TICKARENA_RETURN_IF_ERROR(is_current);
+    if (!*is_current && present->history_id() == record.properties().history_id()) {
+      return make_error(
+          ErrorCode::kConflict,
+          "arena_id={} lacks changes that this backup has, as after a rollback or forced recovery, "
+          "and the cluster keeps it; repeat its revocations, or restore into an empty cluster",
+          present->arena_id());
+    }
     if (!*is_current) {
       return make_error(
           ErrorCode::kConflict,
@@ -365,8 +384,6 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
         {ErrorCode::kNotFound,
          "this backup has neither an arena nor a manifest; it may be a partial copy"});
   }
-  const auto has_original = std::bind_front(&RestoreTarget::has_original, &target);
-  restore.summary.skipped_arena_count = std::erase_if(*entries, has_original);
   restore.entry_count = entries->size();
   // First, so that a revoked token never opens a restored arena.
   TICKARENA_RETURN_IF_ERROR(restore_revocations(client, restore.manifest.revocations));

@@ -58,11 +58,6 @@ Result<void> RestoreTarget::check_is_empty(const std::vector<std::string>& entri
   return {};
 }
 
-bool RestoreTarget::has_original(const std::string& entry) const {
-  const auto arena = arenas_.find(get_blob_arena_id(entry));
-  return arena != arenas_.end() && BackupDirectory::get_entry_name(*arena->second) == entry;
-}
-
 bool RestoreTarget::has_copy_or_id(const std::string& entry) const {
   return restored_arenas_.contains(entry) || arenas_.contains(get_blob_arena_id(entry));
 }
@@ -99,9 +94,6 @@ bool RestoreTarget::has_other_origin(const std::vector<std::string>& entries) co
 
 std::optional<bool> is_older_copy(const pb::ArenaDescription& arena, const std::string& entry,
                                   const pb::ArenaRecord& record) {
-  if (arena.history_id() == record.properties().history_id()) {
-    return false;
-  }
   // A forced recovery after `record` supersedes it, even where it lost some of its ticks.
   if (const std::string source = get_source_entry(arena); !source.empty()) {
     const uint64_t generation = BackupDirectory::get_log_generation(source, record);

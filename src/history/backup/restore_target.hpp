@@ -23,8 +23,6 @@ class RestoreTarget {
 
   /// Fails with kConflict if an arena was not restored from one of `entries`.
   Result<void> check_is_empty(const std::vector<std::string>& entries) const;
-  /// True if `entry` was copied from an arena of the cluster, as opposed to restored as one.
-  [[nodiscard]] bool has_original(const std::string& entry) const;
   /// True if an arena was restored from `entry`, or has its id.
   [[nodiscard]] bool has_copy_or_id(const std::string& entry) const;
   /// Returns the arena of which `record` is an earlier, equal or later state, or null.

@@ -1,0 +1,11 @@
+# A merge skipped an arena that a rollback had made older than the backup
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** After a rollback of all disks or a forced recovery, `restore --merge` exited with 0. The arena lacked the
+  backup's experiment, and a revoked link worked.
+- **Cause.** An arena with the entry's history id counted as its later state, without a look at the record.
+- **Fix.** The arena is skipped if its partition has the record's lineage position, or else if its content continues the record.
+  Otherwise the restore fails and names it. It is not replaced, because it may have acknowledged changes of its own.
+- **Test.** `RolledBackArenaTest`.
+- **Cost.** A merge reads the record of each arena that it skips, and its history if there is no matching position. A damaged
+  record of such an arena is now reported.

@@ -1,0 +1,57 @@
+"""A restore or backup takes no outdated state of an arena for its latest one."""
+
+import shutil
+
+from backup_fixture import BackupClusterTest
+
+
+class RolledBackArenaTest(BackupClusterTest):
+    async def test_merge_reports_only_the_arena_that_lost_changes(self):
+        changed_id, unchanged_id = await self.create_arenas(2)
+        link = await self.create_link(self.admin, f"/v1/arenas/{changed_id}", "teacher")
+        await self.copy_disks()
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{changed_id}/links/{link['id']}")
+        await self.check_command("backup", self.backup_directory)
+        arguments = "restore", self.backup_directory
+
+        async def check_merge():
+            for options in ["--merge"], ["--arena", changed_id]:
+                failure = await self.get_failure(*arguments, *options)
+                self.assertIn(f"first of 1 errors: arena_id={changed_id} lacks changes", failure)
+            summary = await self.check_command(*arguments, "--arena", unchanged_id)
+            self.assertEqual(summary["skipped_arena_count"], 1)
+
+        summary = await self.check_command(*arguments, "--merge")
+        self.assertEqual(summary["skipped_arena_count"], 2)
+        await self.roll_back_disks()
+        await check_merge()
+        await self.force_recovery(self.cluster.sequencers[0])
+        await check_merge()
+
+
+class OverwrittenBackupCopyTest(BackupClusterTest):
+    async def test_deleted_arena_has_its_latest_state(self):
+        arena_id, _ = await self.create_arenas(2)
+        copy_directory = self.cluster.directory / "copy"
+
+        async def update_copy():
+            await self.check_command("backup", self.backup_directory)
+            shutil.copytree(self.backup_directory, copy_directory, dirs_exist_ok=True)
+
+        async def count_restored_experiments():
+            summary = await self.check_command("restore", copy_directory, "--arena", arena_id)
+            restored_id = summary["changed_ids"][0]["new_id"]
+            await self.check_command("arena", "delete", restored_id, "--delete-experiments")
+            return summary["experiment_count"]
+
+        await update_copy()
+        await self.pause_arena(arena_id)
+        await self.check_command("experiment", "save", arena_id, "Later", "--last-tick", 5)
+        await self.check_command("backup", self.backup_directory)
+        await self.check_command("arena", "delete", arena_id, "--delete-experiments")
+        await update_copy()
+        experiment_counts = [await count_restored_experiments()]
+        await self.check_command("backup", copy_directory, "--verify")
+        experiment_counts.append(await count_restored_experiments())
+        self.assertEqual(experiment_counts, [1, 1])
+        self.assertEqual(list(copy_directory.glob(f"arenas/{arena_id}-*")), [])
