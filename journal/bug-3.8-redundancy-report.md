@@ -23,11 +23,11 @@ A comparison with its documented meaning found two wrong successes.
 | Node | Cause | Fix | Test |
 |---|---|---|---|
 | A restarted sequencer, far behind its leader | It compared its applied entries with its own commit index | It is unready while over 60 entries behind | `Members.RestartedMemberIsReadyOnlyOnceItHasCaughtUp` |
-| A gateway without the controller | It counted live simulators and routers in a map that nobody updated | Open | `GatewayReadiness.*`, expected to fail |
+| A gateway without the controller | It counted live simulators and routers in a map that nobody updated | It then counts only those that a sequencer reaches | `GatewayReadiness.*`, `ReadinessWithoutControllerTest` |
 
 Answering 503 whenever the controller has no leader was built and undone. Arenas run without the controller, and
-`ProcessFailure.ArenaRunsAndClientsReconnectWithoutTheController` requires a restarted gateway to become ready then. A fix needs
-the sequencers to report which simulators and routers they reach.
+`ProcessFailure.ArenaRunsAndClientsReconnectWithoutTheController` requires a restarted gateway to become ready then. Instead, each
+sequencer tells its peers which simulators and routers answer it, in one new message per change.
 
 A simulator with a lagging replica stays ready: it does its job, and the redundancy report lists the arena.
 Such a replica catches up at niceness 10. After a cut of 60 s, with 4,900 bodies, `wait` took 58 s at a load average of about 100 on

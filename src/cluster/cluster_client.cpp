@@ -77,6 +77,12 @@ std::optional<NodeId> ClusterClient::find_leader(PartitionId partition_id) const
   return leader == leaders_.end() ? std::nullopt : leader->second.node_id;
 }
 
+bool ClusterClient::is_reached_by_sequencer(NodeId node_id) const {
+  return std::ranges::any_of(responsive_nodes_, [&](const auto& entry) {
+    return std::ranges::count(entry.second.node_ids(), node_id.value) > 0;
+  });
+}
+
 bool ClusterClient::is_draining(NodeId node_id) const {
   const pb::NodeEntry* node = find_node(node_id);
   return (node != nullptr && node->is_drain_requested()) ||
@@ -308,6 +314,9 @@ void ClusterClient::on_peer_connected(NodeId node_id) {
   if (is_stopping_) {
     network_.send(node_id, Channel::kCluster, make_stop_notice());
   }
+  if (own_responsive_nodes_.has_responsive_nodes()) {
+    send_message(node_id, own_responsive_nodes_);
+  }
   for (const auto& [partition_id, message] : own_announcements_) {
     send_message(node_id, message);
   }
@@ -315,6 +324,7 @@ void ClusterClient::on_peer_connected(NodeId node_id) {
 
 void ClusterClient::on_peer_disconnected(NodeId node_id, CloseReason /*reason*/) {
   stopping_ids_.erase(node_id);
+  responsive_nodes_.erase(node_id);
   peer_history_ids_.erase(node_id);
   for (auto& [partition_id, leader] : leaders_) {
     if (leader.node_id == node_id) {
@@ -336,6 +346,8 @@ void ClusterClient::on_peer_message(NodeId node_id, Channel /*channel*/, ByteVie
     record_announcement(node_id, parsed.announcement());
   } else if (parsed.has_stop_notice()) {
     stopping_ids_.insert(node_id);
+  } else if (parsed.has_responsive_nodes()) {
+    responsive_nodes_[node_id] = parsed.responsive_nodes();
   } else if (parsed.has_node_response()) {
     finish_node_request(parsed.node_response());
   } else if (parsed.has_term_end_query()) {
@@ -360,6 +372,7 @@ Instant ClusterClient::poll() {
   if (now >= next_report_time_) {
     next_report_time_ = now + kReportInterval;
     send_report(now);
+    publish_responsive_nodes();
   }
   while (!pending_requests_.empty() && now >= pending_requests_.begin()->second.deadline) {
     pending_requests_.extract(pending_requests_.begin())
@@ -424,6 +437,25 @@ void ClusterClient::send_report(Instant now) {
   load_ = report.load();
   if (controller_id) {
     network_.send(*controller_id, Channel::kController, message);
+  }
+}
+
+void ClusterClient::publish_responsive_nodes() {
+  if (description_.role() != pb::NODE_ROLE_SEQUENCER) {
+    return;
+  }
+  pb::ClusterMessage message;
+  auto& node_ids = *message.mutable_responsive_nodes()->mutable_node_ids();
+  for (const pb::NodeEntry& node : map_.nodes()) {
+    const pb::NodeDescription& peer = node.description();
+    if ((peer.role() == pb::NODE_ROLE_SIMULATOR || peer.role() == pb::NODE_ROLE_ROUTER) &&
+        network_.is_responsive({peer.node_id()})) {
+      node_ids.Add(peer.node_id());
+    }
+  }
+  if (!std::ranges::equal(node_ids, own_responsive_nodes_.responsive_nodes().node_ids())) {
+    own_responsive_nodes_ = message;
+    broadcast(std::move(message));
   }
 }
 

@@ -79,6 +79,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   [[nodiscard]] bool is_linked(NodeId node_id) const {
     return node_id.value == description_.node_id() || network_.is_connected(node_id);
   }
+  /// Returns true if a linked sequencer reaches the simulator or router `node_id`. Unlike the map,
+  /// this stays current while the controller has no leader.
+  [[nodiscard]] bool is_reached_by_sequencer(NodeId node_id) const;
 
   /// Returns true if this node is stopping or an operator drains it.
   [[nodiscard]] bool is_draining() const { return is_draining(NodeId{description_.node_id()}); }
@@ -145,6 +148,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   void broadcast(pb::ClusterMessage message);
   void send_confirmation_query(bool collects_reports, NodeRequestCallback callback);
   void send_report(Instant now);
+  void publish_responsive_nodes();
   void add_impaired_links(pb::NodeLoad& load) const;
   /// Returns what keeps a node of any role from being ready, or an empty string.
   [[nodiscard]] std::string find_problem() const;
@@ -187,6 +191,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   bool is_stopping_ = false;
   /// The nodes whose current link has carried a stop notice.
   std::set<NodeId> stopping_ids_;
+  /// The latest ResponsiveNodes of each linked sequencer, and the latest that this one has sent.
+  std::map<NodeId, pb::ResponsiveNodes> responsive_nodes_;
+  pb::ClusterMessage own_responsive_nodes_;
   /// By id, which is also the order of their deadlines.
   std::map<uint64_t, PendingRequest> pending_requests_;
   uint64_t last_request_id_;

@@ -88,10 +88,12 @@ size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node
          load.replica_count() + load.viewer_count() + load.session_count();
 }
 
-Result<void> check_role_counts(const pb::ClusterMap& map) {
+Result<void> check_role_counts(const ClusterClient& cluster) {
+  const bool is_map_current = cluster.find_leader(kControllerPartitionId).has_value();
   const auto count_live_nodes = [&](pb::NodeRole role) {
-    return std::ranges::count_if(map.nodes(), [&](const pb::NodeEntry& node) {
-      return node.is_alive() && node.description().role() == role;
+    return std::ranges::count_if(cluster.get_map().nodes(), [&](const pb::NodeEntry& node) {
+      return node.is_alive() && node.description().role() == role &&
+             (is_map_current || cluster.is_reached_by_sequencer({node.description().node_id()}));
     });
   };
   const auto simulator_count = count_live_nodes(pb::NODE_ROLE_SIMULATOR);
@@ -170,7 +172,7 @@ std::vector<std::string> find_cluster_problems(const ClusterClient& cluster) {
                     fmt::join(partition_ids, ","), fmt::join(missing_ids, ", ")));
   }
   // The map lacks the nodes that never started, and those that have been down for long.
-  if (const Result<void> counts = check_role_counts(cluster.get_map());
+  if (const Result<void> counts = check_role_counts(cluster);
       !counts && cluster.find_leader(kControllerPartitionId)) {
     problems.push_back(counts.error().message);
   }

@@ -17,8 +17,9 @@ namespace tickarena {
 /// move off `node`. A controller host keeps its member of the controller's partition.
 [[nodiscard]] size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node);
 
-/// Fails if too few simulators or routers are alive to serve an arena.
-Result<void> check_role_counts(const pb::ClusterMap& map);
+/// Fails if too few simulators or routers are alive to serve an arena. While the controller has no
+/// leader, only those count that a sequencer still reaches.
+Result<void> check_role_counts(const ClusterClient& cluster);
 
 /// Returns what keeps the cluster from full redundancy. While the list is empty, any one node can
 /// stop without pausing an arena. A node that is drained and empty is ignored.

@@ -76,7 +76,7 @@ Result<void> check_readiness(const ClusterClient& cluster) {
                         partition.partition_id());
     }
   }
-  return check_role_counts(map);
+  return check_role_counts(cluster);
 }
 
 }  // namespace
