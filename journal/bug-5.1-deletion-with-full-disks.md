@@ -13,9 +13,17 @@
 
 - **Symptom.** That member had used up its WAL reserve, so it could append no deletion and freed nothing.
 - **Fix.** The leader also sends each committed deletion outside the log. A member whose WAL cannot be written removes the arena's
-  files at once, and applies the entry when it has space. The notice is not repeated for a member that was stopped.
+  files at once, and applies the entry when it has space.
 - **Test.** `FullDisk.DeletionFreesSpaceOnAMemberWhoseDiskFilledFirst`.
 - **Cost.** If that member later survives a forced recovery, the deleted arena returns with lost blobs.
+
+## Missed notices
+
+- **Symptom.** A member that was stopped during the deletion kept the files. So did one whose WAL had room, but whose backfill had none.
+- **Fix.** While failed writes keep a member behind, it sends the leader the arena ids of its files, four pages per second. The leader
+  answers with a notice for each id that its history has used and no longer has. Files of unknown ids stay.
+- **Test.** `FullDisk.DeletionFreesSpaceOnAStoppedMemberWhoseDiskFilledFirst`, `FullDisk.MissedDeletionFreesSpaceForABackfillAndKeepsOtherArenas`.
+- **Cost.** A new message between sequencers.
 
 ## Expiry
 

@@ -1,10 +1,12 @@
 """`status ID` and `wait` fail on a cluster that has leaders but cannot run arenas."""
 
+import signal
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
+from client.http_api import send_request
 from fixture import BINARY, wait_until
 from harness.cluster import Cluster
 
@@ -48,6 +50,41 @@ class HealthCommandsTest(unittest.IsolatedAsyncioTestCase):
             command = ["dd", "if=/dev/zero", f"of={directory}/filler", "bs=1M"]
             subprocess.run(command, capture_output=True)
         await self.wait_for_output(arguments, 1, "'state': 'paused'", "the disk is full")
+        description = await cluster.api.fetch_json("GET", f"/v1/arenas/{arena['id']}")
+        self.assertEqual(description["state"], "paused")
         for directory in directories:
             (directory / "filler").unlink()
         await self.wait_for_output(arguments, 0, "'state': 'live'")
+
+
+class ReadinessWithoutControllerTest(unittest.IsolatedAsyncioTestCase):
+    def setUp(self):
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory(dir="/var/tmp")))
+        self.cluster = self.enterContext(Cluster(BINARY, directory, 3, spare_count=2))
+
+    async def wait_for_readiness(self, expected_status, expected_text=""):
+        async def has_expected_readiness():
+            url = self.cluster.api.gateway_urls[0]
+            status, body = await send_request(url, "GET", "/readyz", "")
+            return status == expected_status and expected_text in str(body)
+
+        await wait_until(has_expected_readiness)
+
+    async def test_gateway_notices_failures_and_returns_of_simulators_and_routers(self):
+        cluster = self.cluster
+        cluster.start_nodes(cluster.node_ids)
+        await self.wait_for_readiness(200)
+        for arguments in ["wait"], ["drain", 1], ["drain", 2]:
+            exit_code, output = await cluster.run_admin_command(*arguments)
+            self.assertEqual(exit_code, 0, output)
+        cluster.kill_nodes([1, 2] + cluster.gateways)
+        cluster.start_nodes(cluster.gateways)
+        await self.wait_for_readiness(200)
+        cluster.kill_nodes(cluster.routers)
+        await self.wait_for_readiness(503, "router_count=0")
+        cluster.start_nodes(cluster.routers)
+        await self.wait_for_readiness(200)
+        cluster.signal_nodes(cluster.simulators[1:], signal.SIGSTOP)
+        await self.wait_for_readiness(503, "simulator_count=1")
+        cluster.signal_nodes(cluster.simulators[1:], signal.SIGCONT)
+        await self.wait_for_readiness(200)

@@ -27,6 +27,7 @@ const STATE_LABELS: Record<ArenaSummary["state"], string> = {
   starting: "Starting",
   live: "Running",
   overloaded: "Overloaded",
+  paused: "Paused by full disks",
   hibernated: "Idle",
   suspended: "Stopped after a fault",
   imported: "Imported experiment",

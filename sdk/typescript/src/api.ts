@@ -32,7 +32,7 @@ export interface ArenaSummary {
   /** Seconds since 1970. */
   createdAt: number;
   /** "imported" is a read-only arena that holds one imported experiment. */
-  state: "starting" | "live" | "overloaded" | "hibernated" | "suspended" | "imported";
+  state: "starting" | "live" | "overloaded" | "paused" | "hibernated" | "suspended" | "imported";
   keepsRunning: boolean;
   tick: number;
 }

@@ -112,7 +112,7 @@ std::string describe_arena_state(const Json& arena) {
                               : "";
 }
 
-/// Returns the leader's description. The leader also reports "live" while its log refuses or fails
+/// Returns the leader's description. The leader also reports "live" while its log fails
 /// to commit ticks, so that state becomes "paused" unless a tick follows.
 Result<Json> fetch_arena(ApiClient& client, uint64_t arena_id) {
   const std::string path = fmt::format("/v1/arenas/{}", arena_id);
@@ -246,8 +246,7 @@ Result<void> show_arena_status(ApiClient& client, uint64_t arena_id, bool prints
     const auto arena = fetch_arena(client, arena_id);
     TICKARENA_RETURN_IF_ERROR(arena);
     if (arena->at("state") == "paused") {
-      problems.push_back(fmt::format("partition {} has committed no tick for {} s", partition_id,
-                                     kTickTimeout.count()));
+      problems.push_back(fmt::format("partition {} commits no ticks", partition_id));
       add_member_problems(partition, cluster->at("nodes"), problems);
     }
     add_leader_view(*arena, cluster->at("nodes"), status, problems);

@@ -143,6 +143,7 @@ void BlobRepairer::count_repair(const BlobKey& key, const Repair& repair, int in
   const bool is_required = is_irreplaceable && repair.is_required;
   if (is_required || (repair.is_damaged && (is_irreplaceable || !repair.has_failed_fetch))) {
     counts.missing_count += increment;
+    counts.unwritable_count += repair.is_unwritable ? increment : 0;
   }
   counts.required_count += is_required ? increment : 0;
   counts.unavailable_count += is_required && repair.has_failed_fetch ? increment : 0;
@@ -356,6 +357,7 @@ void BlobRepairer::finish_fetch(const BlobKey& key, FetchResult result) {
   }
   update_repair(key, [&](Repair& repair) {
     repair.has_failed_fetch = true;
+    repair.is_unwritable = false;
     // An attempt that began before a forced recovery has written no marker.
     const bool lacks_marker = repair.inherited_generation && !repair.has_inheritance_marker;
     if (!lacks_marker && proves_loss(result, partitions_[key.partition_id].sources) &&
@@ -373,7 +375,8 @@ void BlobRepairer::store_copy(const BlobKey& key, Bytes file) {
   const auto copy = std::make_shared<const Bytes>(file);
   store_.write_file(key, std::move(file), [this, key, copy](const Result<void>& result) {
     if (!result) {
-      update_repair(key, [](Repair& repair) { repair.has_failed_write = true; });
+      update_repair(key,
+                    [](Repair& repair) { repair.has_failed_write = repair.is_unwritable = true; });
       finish_attempt(key);
       return;
     }

@@ -46,6 +46,8 @@ struct RepairCounts {
   size_t required_count = 0;
   /// The required ones that the latest fetch did not find.
   size_t unavailable_count = 0;
+  /// The missing ones whose fetched copy could not be stored.
+  size_t unwritable_count = 0;
 };
 
 /// Finds a node's damaged blobs, and fetches those and the required ones from other members.
@@ -104,6 +106,8 @@ class BlobRepairer final : private Poller {
     bool is_superseded = false;
     /// A readable file may not be durable.
     bool has_failed_write = false;
+    /// The latest attempt ended with a failed write.
+    bool is_unwritable = false;
     bool has_failed_fetch = false;
     bool is_lost = false;
     std::optional<uint64_t> inherited_generation;

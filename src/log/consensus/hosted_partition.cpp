@@ -182,6 +182,14 @@ void HostedPartition::store_marker() {
   host_.markers.write_marker(partition_id_, is_in_service ? member_->get_marker() : std::nullopt);
 }
 
+std::optional<Error> HostedPartition::find_backfill_write_error() const {
+  // A received snapshot is applied before it is durable and part of the log.
+  if (snapshot_error_ && applied_index_ > member_->get_log().get_commit_index()) {
+    return snapshot_error_;
+  }
+  return state_machine_ != nullptr ? state_machine_->find_write_error() : std::nullopt;
+}
+
 std::optional<PartitionStatus> HostedPartition::get_status() const {
   if (!member_) {
     return std::nullopt;
@@ -191,6 +199,10 @@ std::optional<PartitionStatus> HostedPartition::get_status() const {
   if (const SharedSnapshot& snapshot = member_->get_log().get_snapshot()) {
     status.snapshot_term = snapshot->metadata.position.term;
   }
+  const std::optional<Error> write_error = find_backfill_write_error();
+  status.lacks_majority_with_space = !check_disk_space();
+  status.is_blocked_by_disk =
+      !host_.is_disk_working || is_log_oversized_ || (write_error && !status.is_current);
   if (!failure_.empty()) {
     status.role = MemberRole::kFailed;
     status.problem = failure_;
@@ -203,6 +215,9 @@ std::optional<PartitionStatus> HostedPartition::get_status() const {
     status.problem = "the WAL cannot be written";
   } else if (host_.is_disk_full) {
     status.problem = "the disk is full or refuses new files";
+  } else if (write_error) {
+    status.problem = fmt::format("stored data cannot be written: {}{}{}", write_error->message,
+                                 status.problem.empty() ? "" : "; ", status.problem);
   } else if (status.problem.empty() && !(has_caught_up_ && state_machine_->is_backfilled())) {
     status.problem = "stored data is being verified or backfilled";
   }
@@ -447,7 +462,7 @@ size_t HostedPartition::count_applied_bytes() const {
 }
 
 bool HostedPartition::has_overdue_snapshot() const {
-  return member_ && has_failed_snapshot_ &&
+  return member_ && snapshot_error_ &&
          count_applied_bytes() > host_.options.get_log_bytes_max() / 2;
 }
 
@@ -467,7 +482,7 @@ void HostedPartition::check_log_size() {
 }
 
 void HostedPartition::record_snapshot_failure(const Error& error) {
-  if (!std::exchange(has_failed_snapshot_, true)) {
+  if (!std::exchange(snapshot_error_, error)) {
     spdlog::warn("Partition {} cannot write its snapshot or tombstone, retrying: {}", partition_id_,
                  error.message);
   }
@@ -649,7 +664,7 @@ void HostedPartition::write_file_if_due() {
           is_file_outdated_ = true;
           file_retry_time_ = host_.raft_context.get_time() + kRetryInterval;
         } else if (removal_count == file_.removal_count && snapshot) {
-          has_failed_snapshot_ = false;
+          snapshot_error_.reset();
           member_->install_snapshot(snapshot);
         } else if (removal_count == file_.removal_count) {
           pinned_sequence_.reset();

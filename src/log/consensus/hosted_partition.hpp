@@ -122,6 +122,7 @@ class HostedPartition {
   void complete_deletions();
   void check_log_size();
   [[nodiscard]] size_t count_applied_bytes() const;
+  [[nodiscard]] std::optional<Error> find_backfill_write_error() const;
   void record_snapshot_failure(const Error& error);
   void load_snapshot(const Snapshot& snapshot);
   size_t apply_entries(size_t bytes_max);
@@ -167,8 +168,8 @@ class HostedPartition {
   };
   std::shared_ptr<StagedSnapshot> staged_;
 
-  /// True from a failed save or write of a snapshot until one is durable.
-  bool has_failed_snapshot_ = false;
+  /// Of the latest failed save or write of a snapshot, until one is durable.
+  std::optional<Error> snapshot_error_;
   /// The member is out of service until a snapshot succeeds, which bounds its memory and WAL.
   bool is_log_oversized_ = false;
   bool is_snapshot_requested_ = false;

@@ -100,6 +100,10 @@ struct PartitionStatus {
   bool is_pending = false;
   /// True if the member has applied all that its leader last reported as committed.
   bool is_current = false;
+  /// True if the member leads and refuses proposals because no majority has disk space.
+  bool lacks_majority_with_space = false;
+  /// True while failed writes keep the member from following its leader.
+  bool is_blocked_by_disk = false;
   /// True if the member has recovered and its state machine is backfilled.
   bool is_healthy = false;
   /// For operators: why the member is not healthy, such as the peers that it waits for.

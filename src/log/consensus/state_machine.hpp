@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 
 #include "base/bytes.hpp"
@@ -84,6 +85,8 @@ class StateMachine {
   /// promotion to voter, the removal of other voters and planned transfers of leadership to it.
   /// Called for every message batch, so it must be cheap.
   [[nodiscard]] virtual bool is_backfilled() const { return true; }
+  /// Returns the error of a write whose failure keeps is_backfilled() false.
+  [[nodiscard]] virtual std::optional<Error> find_write_error() const { return std::nullopt; }
 };
 
 /// Owns the state machines of a range of partitions.

@@ -145,6 +145,7 @@ void BlobStore::run_batch(FileSystem& file_system, std::vector<Operation>& opera
 void BlobStore::log_write_failure(const Error& error) {
   record_coverage("blob.write_failed");
   ++failed_write_count_;
+  last_write_error_ = error;
   if (const Instant now = environment_.get_time(); now >= next_failure_log_time_) {
     next_failure_log_time_ = now + kFailureLogInterval;
     spdlog::error("cannot store a blob, retrying (failed_write_count={}): {}", failed_write_count_,

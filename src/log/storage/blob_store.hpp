@@ -33,6 +33,10 @@ class BlobStore final : private Poller {
   void quarantine_partition(PartitionId partition_id, uint64_t generation,
                             const Task& on_quarantined);
 
+  [[nodiscard]] const std::optional<Error>& get_last_write_error() const {
+    return last_write_error_;
+  }
+
   /// Runs `work` in order with the other operations, and passes its result to `callback`.
   template <typename Work, typename ResultCallback>
   void run_operation(Work work, ResultCallback callback) {
@@ -68,6 +72,7 @@ class BlobStore final : private Poller {
   Instant retry_time_ = kNever;
   bool is_disk_busy_ = false;
   uint64_t failed_write_count_ = 0;
+  std::optional<Error> last_write_error_;
   Instant next_failure_log_time_{};
 };
 

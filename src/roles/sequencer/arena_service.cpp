@@ -271,7 +271,7 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
 void ArenaService::finish_creation(const Result<pb::ArenaDescription>& arena) {
   finish_proposal(arena.map([&](const pb::ArenaDescription& created) {
     pb::ArenaResponse response;
-    add_members(get_voter_ids(), *response.mutable_arena() = created);
+    add_members(get_partition_status().voter_ids, *response.mutable_arena() = created);
     return response;
   }));
 }
@@ -368,7 +368,7 @@ pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request
   const uint32_t count_max = request.arena_count_max() == 0
                                  ? kListedArenaCountMax
                                  : std::min(request.arena_count_max(), kListedArenaCountMax);
-  const std::vector<NodeId> voter_ids = get_voter_ids();
+  const PartitionStatus status = get_partition_status();
   const auto& arenas = context_.state.get_arenas();
   pb::ArenaResponse response;
   pb::ArenaList& list = *response.mutable_list();
@@ -383,7 +383,7 @@ pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request
       const pb::ArenaRecord& arena = position->second;
       if ((request.owner().empty() || arena.properties().owner() == request.owner()) &&
           arena.missing_blob_count() == 0 && has_room()) {
-        describe_arena(arena, voter_ids, *list.add_arenas());
+        describe_arena(arena, status, *list.add_arenas());
       }
     }
   };
@@ -391,7 +391,7 @@ pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request
       {request.after_arena_id()}, request.owner(), [&](const pb::ArchivedArena& arena) {
         add_resident_arenas({arena.description().arena_id()});
         if (has_room()) {
-          add_members(voter_ids, *list.add_arenas() = arena.description());
+          add_members(status.voter_ids, *list.add_arenas() = arena.description());
         }
         return !list.has_more();
       });
@@ -401,27 +401,26 @@ pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request
 
 pb::ArenaResponse ArenaService::inspect_arena(const pb::ArenaRecord& arena) const {
   pb::ArenaResponse response;
-  describe_arena(arena, get_voter_ids(), *response.mutable_arena());
+  describe_arena(arena, get_partition_status(), *response.mutable_arena());
   return response;
 }
 
-std::vector<NodeId> ArenaService::get_voter_ids() const {
-  return context_.node.log_host.get_status(context_.partition_id)
-      .value_or(PartitionStatus{})
-      .voter_ids;
+PartitionStatus ArenaService::get_partition_status() const {
+  return context_.node.log_host.get_status(context_.partition_id).value_or(PartitionStatus{});
 }
 
-void ArenaService::describe_arena(const pb::ArenaRecord& arena,
-                                  const std::vector<NodeId>& voter_ids,
+void ArenaService::describe_arena(const pb::ArenaRecord& arena, const PartitionStatus& status,
                                   pb::ArenaDescription& description) const {
   description = summarize_arena(arena);
-  add_members(voter_ids, description);
+  add_members(status.voter_ids, description);
   add_placements(arena, *description.mutable_replicas());
   *description.mutable_lost_blobs() =
       describe_lost_blobs(context_.state, context_.blobs, ArenaId{arena.arena_id()});
   *description.mutable_fences() = arena.fences();
   if (const auto live = live_arenas_.find({arena.arena_id()}); live != live_arenas_.end()) {
-    description.set_state(live->second.get_state());
+    description.set_state(status.lacks_majority_with_space && !arena.is_suspended()
+                              ? pb::ARENA_STATE_PAUSED
+                              : live->second.get_state());
     description.set_open_session_count(live->second.get_sessions().get_connection_count());
   }
 }

@@ -42,8 +42,8 @@ class ArenaService {
   void serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder);
   [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request) const;
   [[nodiscard]] pb::ArenaResponse inspect_arena(const pb::ArenaRecord& arena) const;
-  [[nodiscard]] std::vector<NodeId> get_voter_ids() const;
-  void describe_arena(const pb::ArenaRecord& arena, const std::vector<NodeId>& voter_ids,
+  [[nodiscard]] PartitionStatus get_partition_status() const;
+  void describe_arena(const pb::ArenaRecord& arena, const PartitionStatus& status,
                       pb::ArenaDescription& description) const;
   void add_members(const std::vector<NodeId>& voter_ids, pb::ArenaDescription& description) const;
   /// These are in history_export.cpp.

@@ -36,7 +36,8 @@ Partition::Partition(NodeContext& node, ClusterClient& cluster, BlobStore& blob_
       blobs_(
           std::make_shared<PartitionBlobs>(node.environment, blob_store, repairer, partition_id)),
       state_(partition_id, *blobs_),
-      backfill_(node, state_.get_table(), *blobs_, blob_store, repairer, partition_id) {}
+      backfill_(node, state_.get_table(), *blobs_, blob_store, repairer, partition_id),
+      deletion_poller_(node, blob_store, partition_id) {}
 
 void Partition::apply_entry(const CommittedEntry& entry) {
   if (std::exchange(applied_term_, entry.term) != entry.term) {
@@ -61,22 +62,41 @@ void Partition::apply_entry(const CommittedEntry& entry) {
 void Partition::send_deletion_notices(const CommittedEntry& entry,
                                       const pb::SequencerEntry& parsed) const {
   for (const pb::ControlRecord& record : parsed.records()) {
-    const ArenaId arena_id{record.arena_id()};
-    if ((!record.has_deletion() && !record.has_archival()) ||
-        state_.get_arenas().contains(arena_id) || state_.get_catalog().contains(arena_id)) {
-      continue;
+    if (record.has_deletion() || record.has_archival()) {
+      send_deletion_notice({record.arena_id()}, entry.index,
+                           node_.log_host.get_status(partition_id_).value().voter_ids);
     }
-    const PartitionStatus status = node_.log_host.get_status(partition_id_).value();
-    pb::ArenaRequest request;
-    request.set_partition_id(partition_id_.value);
-    pb::DeletionNotice& notice = *request.mutable_deletion_notice();
-    notice.set_arena_id(arena_id.value);
-    notice.set_log_id(status.log_id.value);
-    notice.set_term(entry.term.value);
-    notice.set_log_index(entry.index.value);
-    for (const NodeId node_id : status.voter_ids) {
-      node_.network.send(node_id, Channel::kArena, request);
+  }
+}
+
+void Partition::answer_deletion_query(NodeId member_id, const pb::DeletionQuery& query) const {
+  if (leader_ == nullptr) {
+    return;
+  }
+  const LogIndex applied_index = node_.log_host.get_status(partition_id_).value().applied_index;
+  for (const uint64_t arena_id : query.arena_ids()) {
+    // The member may hold the only copy of an arena that this history never had.
+    if (get_partition_id({arena_id}) == partition_id_ &&
+        state_.get_table().has_used_id({arena_id})) {
+      send_deletion_notice({arena_id}, applied_index, {member_id});
     }
+  }
+}
+
+void Partition::send_deletion_notice(ArenaId arena_id, LogIndex index,
+                                     const std::vector<NodeId>& node_ids) const {
+  if (state_.get_arenas().contains(arena_id) || state_.get_catalog().contains(arena_id)) {
+    return;
+  }
+  pb::ArenaRequest request;
+  request.set_partition_id(partition_id_.value);
+  pb::DeletionNotice& notice = *request.mutable_deletion_notice();
+  notice.set_arena_id(arena_id.value);
+  notice.set_log_id(node_.log_host.get_status(partition_id_).value().log_id.value);
+  notice.set_term(leader_->get_term().value);
+  notice.set_log_index(index.value);
+  for (const NodeId node_id : node_ids) {
+    node_.network.send(node_id, Channel::kArena, request);
   }
 }
 
@@ -165,9 +185,10 @@ Result<void> Partition::load_snapshot(ByteView snapshot) {
 void Partition::handle_deletion_notice(const pb::DeletionNotice& notice) {
   const std::optional<PartitionStatus> status = node_.log_host.get_status(partition_id_);
   // In another log or generation, and after the deletion, the id may name another arena.
-  if (!node_.log_host.is_disk_working() && status && status->log_id.value == notice.log_id() &&
+  if (status && status->is_blocked_by_disk && status->role != MemberRole::kFailed &&
+      status->log_id.value == notice.log_id() &&
       raft::get_generation(status->term) == raft::get_generation(Term{notice.term()}) &&
-      status->applied_index.value < notice.log_index()) {
+      status->applied_index.value <= notice.log_index()) {
     blobs_->remove_arena_early({notice.arena_id()});
   }
 }
@@ -175,6 +196,7 @@ void Partition::handle_deletion_notice(const pb::DeletionNotice& notice) {
 void Partition::maintain_blobs() {
   blobs_->retry_failed_writes();
   backfill_.poll();
+  deletion_poller_.query_next_shards();
   if (blobs_->get_write_count() - snapshot_write_count_ >=
       std::max<uint64_t>(kSnapshotWriteCount, state_.get_arenas().size())) {
     node_.log_host.request_snapshot(partition_id_);

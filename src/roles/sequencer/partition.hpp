@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_client.hpp"
 #include "log/consensus/state_machine.hpp"
+#include "roles/sequencer/deletion_poller.hpp"
 #include "roles/sequencer/leader_context.hpp"
 #include "roles/sequencer/partition_backfill.hpp"
 #include "roles/sequencer/partition_leader.hpp"
@@ -32,13 +33,17 @@ class Partition final : public StateMachine {
   void cancel_preparation() override { backfill_.audit_current_state(); }
   Result<void> load_snapshot(ByteView snapshot) override;
   [[nodiscard]] bool is_backfilled() const override { return backfill_.is_complete(); }
+  [[nodiscard]] std::optional<Error> find_write_error() const override {
+    return backfill_.find_write_error();
+  }
   [[nodiscard]] bool has_pending_deletions() const override {
     return blobs_->has_pending_removals();
   }
   void complete_deletions(LogIndex index) override { blobs_->complete_removals(index); }
 
-  /// Frees the arena's space if this member's WAL has none for the deletion.
+  /// Frees the arena's space if failed writes keep this member from applying the deletion.
   void handle_deletion_notice(const pb::DeletionNotice& notice);
+  void answer_deletion_query(NodeId member_id, const pb::DeletionQuery& query) const;
   /// Repeats failed writes, and continues the backfill and archival.
   void maintain_blobs();
 
@@ -48,9 +53,11 @@ class Partition final : public StateMachine {
   [[nodiscard]] PartitionBlobs& get_blobs() { return *blobs_; }
 
  private:
-  /// Follows the application of `parsed`. A member whose WAL is full learns of its deletions only
-  /// this way.
+  /// Follows the application of `parsed`. A member whose WAL is full cannot append it.
   void send_deletion_notices(const CommittedEntry& entry, const pb::SequencerEntry& parsed) const;
+  /// Sends nothing if the state, which has applied `index`, has the arena.
+  void send_deletion_notice(ArenaId arena_id, LogIndex index,
+                            const std::vector<NodeId>& node_ids) const;
   void continue_snapshot(SnapshotCallback callback);
   void finish_snapshot(std::vector<Bytes> pieces, SnapshotCallback callback);
 
@@ -61,6 +68,7 @@ class Partition final : public StateMachine {
   PartitionState state_;
   std::unique_ptr<PartitionLeader> leader_;
   PartitionBackfill backfill_;
+  DeletionPoller deletion_poller_;
   Term applied_term_;
   /// The blobs' write count when the latest snapshot was begun.
   uint64_t snapshot_write_count_ = 0;

@@ -167,4 +167,10 @@ bool PartitionBackfill::is_complete() const {
          repairer_.get_counts(partition_id_).missing_count == 0;
 }
 
+std::optional<Error> PartitionBackfill::find_write_error() const {
+  return blobs_.has_failed_writes() || repairer_.get_counts(partition_id_).unwritable_count > 0
+             ? store_.get_last_write_error()
+             : std::nullopt;
+}
+
 }  // namespace tickarena

@@ -32,6 +32,8 @@ class PartitionBackfill final : private RepairObserver {
 
   /// True if every file is verified and the current state lacks no blob but lost ones.
   [[nodiscard]] bool is_complete() const;
+  /// Implements StateMachine::find_write_error().
+  [[nodiscard]] std::optional<Error> find_write_error() const;
 
  private:
   enum class Verification { kDue, kRunning, kComplete };

@@ -253,12 +253,22 @@ class Sequencer::Implementation final : private StateMachineProvider,
     }
   }
 
+  void handle_member_request(NodeId member_id, const pb::ArenaRequest& request) {
+    const auto partition = partitions_.find({request.partition_id()});
+    if (partition == partitions_.end() || !cluster_.get_sequencer_ids().contains(member_id)) {
+      return;
+    }
+    if (request.has_deletion_notice()) {
+      partition->second.handle_deletion_notice(request.deletion_notice());
+    } else {
+      partition->second.answer_deletion_query(member_id, request.deletion_query());
+    }
+  }
+
   void handle_arena_request(NodeId gateway_id, pb::ArenaRequest& request) {
     const PartitionId partition_id{request.partition_id()};
-    if (request.has_deletion_notice()) {
-      if (partitions_.contains(partition_id) && cluster_.get_sequencer_ids().contains(gateway_id)) {
-        partitions_.at(partition_id).handle_deletion_notice(request.deletion_notice());
-      }
+    if (request.has_deletion_notice() || request.has_deletion_query()) {
+      handle_member_request(gateway_id, request);
       return;
     }
     const ArenaResponder responder(node_.network, gateway_id, request.request_id());

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "member_fixture.hpp"
 #include "proto/partition.pb.h"
@@ -19,6 +18,24 @@ class FullDisk : public Members {
     set_disks_full(true);
     simulation.run_for(60s);
     ASSERT_THAT(create_arena("refused").error_message(), testing::HasSubstr("free disk space"));
+  }
+
+  /// Restarts `node_c` on a full disk, too far behind to catch up without a snapshot.
+  void check_write_error_after_restart() {
+    simulation.run_for(5s);
+    get_machine(node_c).kill_process();
+    simulation.run_for(10s);
+    get_machine(node_c).get_disk().set_full(true);
+    start_node(node_c);
+    simulation.run_for(5s);
+    for (int step = 0; step < 20; ++step) {
+      simulation.run_for(250ms);
+      ASSERT_THAT(log_hosts[node_c]->get_status(kPartitionId).value().problem,
+                  testing::HasSubstr("no space left"));
+      ASSERT_THAT(clusters[node_c]->get_load().problem(), testing::HasSubstr("no space left"));
+    }
+    set_disks_full(false);
+    wait_until([&] { return clusters[node_c]->check_readiness().has_value(); });
   }
 };
 
@@ -78,7 +95,6 @@ TEST_F(FullDisk, DeletionFreesSpaceOnAMemberWhoseDiskFilledFirst) {
   EXPECT_EQ(count_arena_files(node_c), 0);
 }
 
-/// A known issue: the leader sends the notice of a deletion only once.
 TEST_F(FullDisk, DeletionFreesSpaceOnAStoppedMemberWhoseDiskFilledFirst) {
   log_options.segment_bytes = 1 << 20;
   start_members();
@@ -93,8 +109,70 @@ TEST_F(FullDisk, DeletionFreesSpaceOnAStoppedMemberWhoseDiskFilledFirst) {
 
   start_node(node_c);
   simulation.run_for(60s);
-  const auto file_count = count_arena_files(node_c);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(file_count, 0), "file_count");
+  EXPECT_EQ(count_arena_files(node_c), 0);
+}
+
+TEST_F(FullDisk, MissedDeletionFreesSpaceForABackfillAndKeepsOtherArenas) {
+  // The WAL has room throughout.
+  log_options.segment_bytes = 16 << 20;
+  options.archival_delay = 1s;
+  start_members();
+  const ArenaId live_id = arena_id;
+  const ArenaId archived_id{create_arena("archived").arena().arena_id()};
+  arena_id = {create_arena("deleted").arena().arena_id()};
+  simulation.run_for(5s);
+  get_machine(node_c).kill_process();
+  const ArenaId unknown_id = make_arena_id(kPartitionId, 200);
+  DiskImage image = get_machine(node_c).get_disk().copy_image();
+  image[fmt::format("blobs/1/0/{}.scene", unknown_id)] = "x";
+  get_machine(node_c).get_disk().restore_image(image);
+  ASSERT_EQ(delete_arena().error_message(), "");
+  simulation.run_for(10s);
+  ASSERT_GT(count_arena_files(node_c), 0);
+
+  get_machine(node_c).get_disk().set_full(true);
+  start_node(node_c);
+  simulation.run_for(10s);
+  ASSERT_TRUE(log_hosts[node_c]->is_disk_working());
+  EXPECT_EQ(count_arena_files(node_c), 0);
+  for (const ArenaId kept_id : {live_id, archived_id, unknown_id}) {
+    arena_id = kept_id;
+    EXPECT_GT(count_arena_files(node_c), 0);
+  }
+
+  set_disks_full(false);
+  wait_until([&] { return are_members_healthy(); });
+}
+
+TEST_F(FullDisk, BackfillReportsItsWriteError) {
+  log_options.segment_bytes = 16 << 20;
+  start_members();
+  check_write_error_after_restart();
+  EXPECT_TRUE(branches.contains("blob.write_failed"));
+}
+
+TEST_F(FullDisk, ReceivedSnapshotReportsItsWriteError) {
+  log_options.segment_bytes = 16 << 20;
+  options.segment_tick_count = options.checkpoint_interval_ticks = 10'000;
+  start_members();
+  check_write_error_after_restart();
+  EXPECT_FALSE(branches.contains("blob.backfilled"));
+}
+
+TEST_F(FullDisk, ArenaIsDescribedAsPausedWhileNoMajorityHasSpace) {
+  log_options.segment_bytes = 1 << 20;
+  start_members();
+  fill_disks();
+  ASSERT_EQ(count_verified_ticks(1s), 0);
+  EXPECT_EQ(pb::ArenaState_Name(inspect_arena().state()), "ARENA_STATE_PAUSED");
+  pb::ArenaRequest request;
+  request.mutable_list();
+  EXPECT_EQ(call_leader(request).list().arenas(0).state(), inspect_arena().state());
+
+  get_machine(node_a).get_disk().set_full(false);
+  get_machine(node_b).get_disk().set_full(false);
+  simulation.run_for(5s);
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_LIVE);
 }
 
 TEST_F(FullDisk, ArchivedArenaExpiresWhileAllDisksAreFull) {
