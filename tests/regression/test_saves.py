@@ -35,6 +35,36 @@ class SaveTest(BackupClusterTest):
         error = await self.get_error(self.admin, "POST", f"{arena}/experiments", {"name": "Trial"})
         self.assertEqual(error, "unavailable")
 
+    async def test_default_fork_and_export_have_the_last_action(self):
+        (arena_id,) = await self.create_arenas(1)
+        arena = f"/v1/arenas/{arena_id}"
+
+        async def fork_arena():
+            return await self.call(self.admin, "POST", f"{arena}/fork", {})
+
+        async def copy_through_file():
+            path = self.cluster.directory / "whole.experiment"
+            path.write_bytes(await self.call(self.admin, "GET", f"{arena}/file"))
+            imported = await self.check_command("experiment", "import", path)
+            return await self.check_command("arena", "fork", imported["arena_id"])
+
+        for quota, copy_arena in enumerate([fork_arena, copy_through_file] * 4, 1):
+            action = {"action": "set_permissions", "body_quota": quota}
+            await self.call(self.admin, "POST", f"{arena}/actions", action)
+            path = f"/v1/arenas/{(await copy_arena())['id']}/controls"
+            with self.subTest(copy_arena.__name__):
+                self.assertEqual((await self.call(self.admin, "GET", path))["body_quota"], quota)
+
+    async def test_export_needs_no_simulator(self):
+        (arena_id,) = await self.create_arenas(1)
+        arena = f"/v1/arenas/{arena_id}"
+        await self.call(self.admin, "POST", f"{arena}/settings", {"keeps_running": True})
+        await self.pause_arena(arena_id)
+        self.cluster.stop_nodes(self.cluster.simulators)
+        path = self.cluster.directory / "whole.experiment"
+        await self.check_command("experiment", "export", arena_id, path)
+        self.assertGreater(path.stat().st_size, 0)
+
     async def test_import_finds_its_restored_arena(self):
         path = REPOSITORY / "tests/releases/0.1.0/lesson.experiment"
         imported = await self.check_command("experiment", "import", path)

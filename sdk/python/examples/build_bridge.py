@@ -13,7 +13,7 @@ PLANK_COUNT = 8
 
 def get_id(command: Future[CommandOutcome]) -> int:
     outcome = command.result()
-    if outcome.status != "applied":
+    if outcome.status != "applied" or outcome.id is None:
         sys.exit(str(outcome))
     return outcome.id
 

@@ -212,6 +212,27 @@ Result<void> ExperimentEndpoints::export_history(const CallPointer& call) {
 }
 
 Result<void> ExperimentEndpoints::export_file(const CallPointer& call) {
+  const Tick tick = get_current_tick(call->arena);
+  if (call->has_item || tick.value <= call->arena.verified_tick()) {
+    send_file(call);
+    return {};
+  }
+  // A timeout is no error, since the history must be exportable without simulators.
+  verification_waiter_.wait_for_tick(
+      call->arena_id, tick, [this, call](const Result<Tick>& verified_tick) {
+        if (!verified_tick) {
+          call->respond(tl::unexpected(verified_tick.error()));
+          return;
+        }
+        call->arena.set_verified_tick(verified_tick->value);
+        call->arena.set_committed_tick(
+            std::max(call->arena.committed_tick(), verified_tick->value));
+        send_file(call);
+      });
+  return {};
+}
+
+void ExperimentEndpoints::send_file(const CallPointer& call) {
   find_range(call, [this, call](const pb::ExperimentHeader& header) {
     const Result<BodyReader> read_file =
         exports_.open_file(call->claims, {call->arena_id, call->item_id}, header);
@@ -232,7 +253,6 @@ Result<void> ExperimentEndpoints::export_file(const CallPointer& call) {
       }));
     });
   });
-  return {};
 }
 
 Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
@@ -244,7 +264,8 @@ Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
   endless_header.set_verified_tick(kOpenEnd);
   const Result<api::ForkRequest> requested =
       api::parse_fork_request(call->request.body, endless_header);
-  wait_for_verification(call, requested && !call->has_item ? requested->tick : Tick{}, fork);
+  const Tick tick = requested && !call->has_item ? requested->tick : Tick{};
+  wait_for_verification(call, tick.value == kOpenEnd ? get_current_tick(call->arena) : tick, fork);
   return {};
 }
 

@@ -32,6 +32,7 @@ class ExperimentEndpoints {
   /// once the call's arena has verified `tick`, or will not do so soon.
   void wait_for_verification(const CallPointer& call, Tick tick, Task on_ready);
   void submit_experiment(const CallPointer& call, bool has_explicit_end);
+  void send_file(const CallPointer& call);
   void submit_fork(const CallPointer& call, const pb::ExperimentHeader& header);
   /// Responds with the error, or calls `on_found`, after reading the experiment that the path
   /// names.
