@@ -21,13 +21,14 @@ old tokens. Only a link that expires no later than its creator's token now has t
 **Symptom.** That exception let a guest keep a student link although the key of their own link had leaked and was deleted.
 
 **Fix.** The two cases differ in whether the creator's token was still valid at the deletion. The link names that token's
-key and expiry (`creator_key`, `creator_exp`), and the controller stores the time of each deletion.
+key and expiry (`creator_key`, `creator_exp`), and the controller stores the time of each deletion as the revocation of a
+subject `token-key-FINGERPRINT`.
 
-**Attempts and limits.** A rule without stored state can only compare the present time with `creator_exp`, so the link would
-work again from then on. A backup has no deletions, so the link does work again in a new cluster. Refusing it there for lack
-of a record would end the links of planned rotations, which a restore must keep. Adding the deletions to backups was not
-tried. `RestoredKeyDeletionTest` is expected to fail.
+**Failed attempts.** A rule without stored state can only compare the present time with `creator_exp`, so the link would
+work again from then on. The first version stored the time in a field of its own, which no backup had, so the link worked
+again after a restore.
 
-**Test.** `test_secret_key_rotates_without_a_restart`, which failed before the fix, now has both cases.
+**Test.** `test_secret_key_rotates_without_a_restart` has both cases, and failed before the fix. `RestoredKeyDeletionTest`
+failed on the first version.
 
-**Cost.** Two claims, in links that are created during a rotation.
+**Cost.** Two claims, in links that are created during a rotation. `GET /v1/revocations` lists each deleted token key.

@@ -53,10 +53,10 @@ bool has_deleted_sign_in_key_on_all_live_gateways(const pb::ClusterMap& map) {
     return node.is_alive() && node.description().role() == pb::NODE_ROLE_GATEWAY;
   };
   return std::ranges::any_of(map.nodes(), is_live_gateway) &&
-         std::ranges::any_of(map.key_deletions(), [&](const pb::KeyDeletion& deletion) {
+         std::ranges::any_of(map.deleted_token_key_fingerprints(), [&](uint64_t key_hash) {
            return std::ranges::none_of(map.nodes(), [&](const pb::NodeEntry& node) {
-             return is_live_gateway(node) && std::ranges::count(node.load().issuer_key_hashes(),
-                                                                deletion.fingerprint()) == 0;
+             return is_live_gateway(node) &&
+                    std::ranges::count(node.load().issuer_key_hashes(), key_hash) == 0;
            });
          });
 }

@@ -20,6 +20,15 @@ Credential make_credential(const TokenClaims& claims) {
           claims.creator_token};
 }
 
+std::string format_key_subject(uint64_t key_hash) {
+  return fmt::format("token-key-{:016x}", key_hash);
+}
+
+bool RevocationSet::has_ended_early(const CreatorToken& token) const {
+  const auto entry = revocation_times_.find(hash_bytes(format_key_subject(token.key_hash)));
+  return entry != revocation_times_.end() && entry->second < token.expires_at;
+}
+
 void RevocationSet::revoke_subject(std::string_view subject, std::chrono::sys_seconds revoked_at) {
   revocation_times_[hash_bytes(subject)] = revoked_at;
 }
@@ -33,11 +42,9 @@ Result<void> RevocationSet::check_credential(const Credential& credential) const
     return valid_key_hashes_ && !valid_key_hashes_->contains(key_hash);
   };
   const uint64_t issuer_hash = credential.issuer_key_hash;
-  const auto creator_deletion = key_deletion_times_.find(credential.creator_token.key_hash);
-  const bool is_creator_invalidated =
-      creator_deletion != key_deletion_times_.end() &&
-      creator_deletion->second < credential.creator_token.expires_at;
-  if (is_unknown_key(credential.key_hash) || is_creator_invalidated ||
+  const CreatorToken& creator = credential.creator_token;
+  if (is_unknown_key(credential.key_hash) ||
+      (creator.key_hash != 0 && is_unknown_key(creator.key_hash) && has_ended_early(creator)) ||
       is_key_deleted(issuer_hash) ||
       (credential.origin_key_hash != 0 && is_unknown_key(credential.origin_key_hash)) ||
       removed_issuer_key_hashes_.contains(issuer_hash) ||

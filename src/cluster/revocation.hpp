@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -37,19 +38,19 @@ struct Credential {
 
 [[nodiscard]] Credential make_credential(const TokenClaims& claims);
 
+/// Returns the subject whose revocation records when the token key `key_hash` was deleted.
+[[nodiscard]] std::string format_key_subject(uint64_t key_hash);
+
 /// The revocations of the whole cluster.
 class RevocationSet {
  public:
   /// Revokes the tokens with `subject` as subject or grantor that were issued until `revoked_at`.
   void revoke_subject(std::string_view subject,
                       std::chrono::sys_seconds revoked_at = std::chrono::sys_seconds::max());
-  /// Rejects the tokens with `key_hash` as their issuer key, and those whose CreatorToken has that
-  /// key and was valid at `deleted_at`.
-  void add_key_deletion(uint64_t key_hash, std::chrono::sys_seconds deleted_at) {
-    key_deletion_times_[key_hash] = deleted_at;
-  }
+  /// Rejects the tokens with `key_hash` as their issuer key.
+  void add_key_deletion(uint64_t key_hash) { deleted_key_hashes_.insert(key_hash); }
   [[nodiscard]] bool is_key_deleted(uint64_t key_hash) const {
-    return key_deletion_times_.contains(key_hash);
+    return deleted_key_hashes_.contains(key_hash);
   }
   /// Rejects the tokens of every key other than `valid_key_hashes`.
   void restrict_keys(std::set<uint64_t> valid_key_hashes);
@@ -72,10 +73,12 @@ class RevocationSet {
                                                         std::chrono::sys_seconds wall_time) const;
 
  private:
+  /// Returns whether the key of `token` was deleted before `token` expired.
+  [[nodiscard]] bool has_ended_early(const CreatorToken& token) const;
+
   /// By subject hash.
   std::map<uint64_t, std::chrono::sys_seconds> revocation_times_;
-  /// By key hash.
-  std::map<uint64_t, std::chrono::sys_seconds> key_deletion_times_;
+  std::set<uint64_t> deleted_key_hashes_;
   std::optional<std::set<uint64_t>> valid_key_hashes_;
   bool requires_issuer_keys_ = false;
   std::set<uint64_t> removed_issuer_key_hashes_;

@@ -1,8 +1,7 @@
-"""A known issue: a backup does not have the times at which token keys were deleted."""
+"""A backup has the times at which token keys were deleted."""
 
 import secrets
 import signal
-import unittest
 
 from backup_fixture import BackupClusterTest
 from client.http_api import sign_token
@@ -20,20 +19,17 @@ class RestoredKeyDeletionTest(BackupClusterTest):
 
         await wait_until(is_reloaded)
 
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_link_of_a_guest_whose_key_was_deleted_stays_refused(self):
         (arena_id,) = await self.create_arenas(1)
         old_key = secrets.token_hex(32).encode()
         guest = sign_token(old_key, aud=CLUSTER_ID, role="teacher", sub="eve", arena=arena_id)
         await self.reload_keys(self.cluster.token_key + b"\n" + old_key, guest, None)
         link = await self.create_link(guest, f"/v1/arenas/{arena_id}", "student")
+        # The first waits for every node's report of the key, and the second for its commit.
+        for _ in range(2):
+            await self.call(self.admin, "POST", "/v1/revocations", {"subject": "other"})
         await self.reload_keys(self.cluster.token_key, link["token"], "unauthenticated")
         await self.check_command("backup", self.backup_directory)
         await self.replace_cluster()
         await self.check_command("restore", self.backup_directory)
-        self.error = await self.get_error(link["token"], "POST", "/v1/join")
-        self.assertIn(self.error, (None, "unauthenticated"))
-
-    @unittest.expectedFailure
-    def test_link_of_a_guest_whose_key_was_deleted_stays_refused(self):
-        self.assertEqual(self.error, "unauthenticated")
+        self.assertEqual(await self.get_error(link["token"], "POST", "/v1/join"), "unauthenticated")

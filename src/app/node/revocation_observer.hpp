@@ -37,10 +37,8 @@ class RevocationObserver final : private ClusterObserver {
     for (const auto& [subject, unix_s] : revocation_times_) {
       revocations.revoke_subject(subject, std::chrono::sys_seconds(std::chrono::seconds(unix_s)));
     }
-    for (const pb::KeyDeletion& deletion : cluster_.get_map().key_deletions()) {
-      revocations.add_key_deletion(
-          deletion.fingerprint(),
-          std::chrono::sys_seconds(std::chrono::seconds(deletion.deleted_at_unix_s())));
+    for (const uint64_t key_hash : cluster_.get_map().deleted_token_key_fingerprints()) {
+      revocations.add_key_deletion(key_hash);
     }
     if (is_gateway()) {
       revocations.require_issuer_keys();

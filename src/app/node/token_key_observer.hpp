@@ -34,8 +34,8 @@ class TokenKeyObserver final : private ClusterObserver {
   }
 
   [[nodiscard]] bool is_deleted(uint64_t fingerprint) const {
-    return std::ranges::count(cluster_.get_map().key_deletions(), fingerprint,
-                              &pb::KeyDeletion::fingerprint) > 0;
+    return std::ranges::binary_search(cluster_.get_map().deleted_token_key_fingerprints(),
+                                      fingerprint);
   }
 
   [[nodiscard]] bool is_outvoted(const std::vector<uint64_t>& own_keys) const {

@@ -94,7 +94,7 @@ void Controller::remove_state_machine(PartitionId /*partition_id*/) {
   nodes_.clear();
   drained_ids_.clear();
   revocations_.clear();
-  key_deletions_.clear();
+  deleted_key_fingerprints_.clear();
   key_histories_.clear();
   initial_partition_count_ = 0;
   partitions_.clear();
@@ -165,9 +165,8 @@ void Controller::save_snapshot(SnapshotCallback callback) {
     snapshot.add_drained_node_ids(node_id.value);
   }
   write_revocations(revocations_, *snapshot.mutable_revocations());
-  for (const auto& [fingerprint, deletion] : key_deletions_) {
-    *snapshot.add_key_deletions() = deletion;
-  }
+  snapshot.mutable_deleted_token_key_fingerprints()->Add(deleted_key_fingerprints_.begin(),
+                                                         deleted_key_fingerprints_.end());
   for (const auto& [node_id, history] : key_histories_) {
     *snapshot.add_key_histories() = history;
   }
@@ -179,7 +178,7 @@ Result<void> Controller::load_snapshot(ByteView snapshot) {
   nodes_.clear();
   drained_ids_.clear();
   revocations_.clear();
-  key_deletions_.clear();
+  deleted_key_fingerprints_.clear();
   key_histories_.clear();
   initial_partition_count_ = 0;
   partitions_.clear();
@@ -221,11 +220,10 @@ Result<void> Controller::apply_update(ByteView bytes) {
   for (const pb::NodeKeyHistory& history : update.key_histories()) {
     key_histories_[NodeId{history.node_id()}] = history;
   }
-  for (const pb::KeyDeletion& deletion : update.key_deletions()) {
-    key_deletions_[deletion.fingerprint()] = deletion;
-  }
+  deleted_key_fingerprints_.insert(update.deleted_token_key_fingerprints().begin(),
+                                   update.deleted_token_key_fingerprints().end());
   for (const uint64_t fingerprint : update.reinstated_token_key_fingerprints()) {
-    key_deletions_.erase(fingerprint);
+    deleted_key_fingerprints_.erase(fingerprint);
   }
   for (const uint32_t node_id : update.removed_node_ids()) {
     nodes_.erase(NodeId{node_id});
@@ -629,9 +627,8 @@ pb::ClusterMap Controller::make_map() const {
     }
   }
   write_revocations(revocations_, *map.mutable_revocations());
-  for (const auto& [fingerprint, deletion] : key_deletions_) {
-    *map.add_key_deletions() = deletion;
-  }
+  map.mutable_deleted_token_key_fingerprints()->Add(deleted_key_fingerprints_.begin(),
+                                                    deleted_key_fingerprints_.end());
   map.set_initial_partition_count(initial_partition_count_);
   return map;
 }

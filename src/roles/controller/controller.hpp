@@ -125,8 +125,7 @@ class Controller final : private StateMachineProvider,
   std::set<NodeId> drained_ids_;
   /// The time of each revocation, by subject.
   std::map<std::string, int64_t> revocations_;
-  /// By fingerprint.
-  std::map<uint64_t, pb::KeyDeletion> key_deletions_;
+  std::set<uint64_t> deleted_key_fingerprints_;
   std::map<NodeId, pb::NodeKeyHistory> key_histories_;
   /// See pb::ClusterMap.
   uint32_t initial_partition_count_ = 0;

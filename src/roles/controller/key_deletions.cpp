@@ -5,6 +5,8 @@
 #include <set>
 #include <vector>
 
+#include "cluster/revocation.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -148,6 +150,19 @@ void add_key_histories(const Voters& voters, const std::set<uint64_t>& deleted_k
   }
 }
 
+void add_deletion(const Voters& voters, uint64_t key, std::chrono::sys_seconds wall_time,
+                  pb::ControllerUpdate& update) {
+  update.add_deleted_token_key_fingerprints(key);
+  // A node that runs through a restore reports earlier deletions, whose times the backup has.
+  if (std::ranges::any_of(voters, [&](const pb::NodeEntry* node) {
+        return contains_key(node->key_history().token_key_fingerprints(), key);
+      })) {
+    pb::SubjectRevocation& revocation = *update.add_revocations();
+    revocation.set_subject(format_key_subject(key));
+    revocation.set_revoked_at_unix_s(wall_time.time_since_epoch().count());
+  }
+}
+
 }  // namespace
 
 void add_key_changes(const pb::ClusterMap& map, bool awaits_reports,
@@ -171,10 +186,10 @@ void add_key_changes(const pb::ClusterMap& map, bool awaits_reports,
   }
   std::set<uint64_t> previous_keys;
   std::set<uint64_t> retained_keys;
-  for (const pb::KeyDeletion& deletion : map.key_deletions()) {
-    previous_keys.insert(deletion.fingerprint());
-    if (awaits_reports || !KeyVote(voters, deletion.fingerprint()).is_reinstatement()) {
-      retained_keys.insert(deletion.fingerprint());
+  for (const uint64_t key : map.deleted_token_key_fingerprints()) {
+    previous_keys.insert(key);
+    if (awaits_reports || !KeyVote(voters, key).is_reinstatement()) {
+      retained_keys.insert(key);
     }
   }
   std::set<uint64_t> deleted_keys = retained_keys;
@@ -185,9 +200,7 @@ void add_key_changes(const pb::ClusterMap& map, bool awaits_reports,
   }
   for (const uint64_t key : deleted_keys) {
     if (previous_keys.erase(key) == 0) {
-      pb::KeyDeletion& deletion = *update.add_key_deletions();
-      deletion.set_fingerprint(key);
-      deletion.set_deleted_at_unix_s(wall_time.time_since_epoch().count());
+      add_deletion(voters, key, wall_time, update);
     }
   }
   update.mutable_reinstated_token_key_fingerprints()->Add(previous_keys.begin(),

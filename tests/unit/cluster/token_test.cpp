@@ -120,7 +120,8 @@ TEST(Token, NeedsALongKey) {
 
 RevocationSet make_key_deletion(uint64_t fingerprint, sys_seconds deleted_at = kNow) {
   RevocationSet revocations;
-  revocations.add_key_deletion(fingerprint, deleted_at);
+  revocations.add_key_deletion(fingerprint);
+  revocations.revoke_subject(format_key_subject(fingerprint), deleted_at);
   return revocations;
 }
 

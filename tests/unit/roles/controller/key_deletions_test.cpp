@@ -99,16 +99,13 @@ class KeyCluster {
   void apply_changes() {
     pb::ControllerUpdate update;
     add_key_changes(map_, awaits_reports_, {}, update);
-    for (const pb::KeyDeletion& deletion : update.key_deletions()) {
-      deleted_keys_.insert(deletion.fingerprint());
-    }
+    deleted_keys_.insert(update.deleted_token_key_fingerprints().begin(),
+                         update.deleted_token_key_fingerprints().end());
     for (const uint64_t key : update.reinstated_token_key_fingerprints()) {
       deleted_keys_.erase(key);
     }
-    map_.clear_key_deletions();
-    for (const uint64_t key : deleted_keys_) {
-      map_.add_key_deletions()->set_fingerprint(key);
-    }
+    map_.mutable_deleted_token_key_fingerprints()->Assign(deleted_keys_.begin(),
+                                                          deleted_keys_.end());
     for (const pb::NodeKeyHistory& changed : update.key_histories()) {
       *map_.mutable_nodes(static_cast<int>(changed.node_id()))->mutable_key_history() =
           changed.history();
