@@ -93,4 +93,4 @@ class MaintenanceScenario(FaultScenario):
             frozenset(token for token, is_accepted in token_states.items() if is_accepted),
         )
         await lost_tokens.reuse_ids()
-        await self.stale_tokens.try_tokens()
+        await self.stale_tokens.try_tokens(self.backup_started_at)

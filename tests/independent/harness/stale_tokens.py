@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 
 from client import messages
 from client.http_api import send_request, sign_token
@@ -100,11 +101,16 @@ class StaleTokens:
                 attempts[path] = functools.partial(try_request, url, method, path, token, body)
             await self.expect_refusals("other arena", token, attempts, OTHER_ARENA_REFUSALS)
 
-    async def try_tokens(self):
-        """Tries the first and last revocation of each kind, and all lost and foreign tokens."""
+    async def try_tokens(self, answered_before=math.inf):
+        """Tries the first and last revocation of each kind, and all lost and foreign tokens.
+
+        Only revocations before `answered_before` count: a backup holds no later one.
+        """
         workload = self.observer.workload
         tokens = dict(self.lost_tokens)
-        revocations = [r for r in self.record.revocations if r.is_confirmed]
+        revocations = [
+            r for r in self.record.revocations if r.is_confirmed and r.answered_at < answered_before
+        ]
         for ordered in revocations, reversed(revocations):
             tokens |= {t: f"revoked {k}" for k, t in {r.kind: r.token for r in ordered}.items()}
         await asyncio.gather(*(self.try_on_all_nodes(tokens[token], token) for token in tokens))
