@@ -9,3 +9,12 @@
   showed. That form of the key now still verifies.
 - **Tests.** `test_command_line.py`: the four tests of token keys.
 - **Cost.** A key that looks like a comment must be replaced before the upgrade.
+
+## The mark during a rotation
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** Putting a new key in front of a marked file's key invalidated the old key's links.
+- **Cause.** The mark was skipped only at the start of the file, and only the first key verified in its marked form.
+- **Fix.** It is skipped at the start of any line, and every key verifies in both forms.
+- **Test.** `Token.KeyWithAByteOrderMarkVerifiesOnAnyLine`.
+- **Cost.** A second HMAC for each key that did not sign the token.

@@ -4,7 +4,8 @@
 without it had left the map.
 
 **How it showed.** Two of three hosts were down or paused during a deletion, and accepted the key afterwards. So did one
-host whose peers had deleted a token key or sign-in key by restarting.
+host whose peers had deleted a token key or sign-in key by restarting. An independent test of the operator's tools showed
+the same on one running host that missed the last step.
 
 **Cause.** Each node put a stored deletion to a second vote, and a running node ignored it. Only a process's memory
 recorded that it had removed a key.
@@ -17,6 +18,9 @@ node that has put the key back or confirmed it.
 **Rejected.** Counting every restart without a key: one host with an outdated or foreign file that starts first after a
 power loss would then delete the current key. The node must have a later key, or most of all nodes must agree.
 
+The first version took every reload for a confirmation, so renewing a certificate on a ready node restored the key unnoticed.
+Now the reload must add the key, or the node must be unready because of it.
+
 **What stays open, and why.** A deletion on a minority of the running nodes is not stored, nor one on half of them outside
 a rotation. The controller then receives the same reports as after a mistaken reload of those nodes, which must not end
 anyone's access (bug-one-gateway-ends-sign-in.md is the attempt that did). Likewise, a minority of all nodes that restarts
@@ -24,7 +28,7 @@ with only a new key, while the rest is down, reports the same as hosts with a fo
 expected to fail.
 
 **Test.** `OutdatedMajorityTest`, `DeletionByRestartTest` and `test_deletion_by_a_restart_of_all_nodes_is_stored`, which failed
-before the fix; `TokenKeyDeletion`, `KeyDeletion`, `Token.DeletedKeyNeitherSignsNorVerifiesUntilAReloadConfirmsIt`.
+before the fix; `TokenKeyDeletion`, `KeyDeletion`, `Token.DeletedKeyNeitherSignsNorVerifiesUntilAReloadRestoresIt`.
 
 **Cost.** A mistaken reload of most running nodes takes the others out of service too, until it is corrected or they are
 reloaded. A rolling restart cannot put a deleted token key back: the first node looks like one that missed the deletion,

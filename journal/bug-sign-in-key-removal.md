@@ -18,3 +18,8 @@ wait for the next map, and for the controller if that is down. Tokens of earlier
 
 **Cost.** Links that came from a service's tokens end with its key, as all links end with the token key. Every
 gateway needs the service's keys.
+
+**Why tokens of earlier releases cannot be covered.** An independent test of the operator's tools showed that they survive the
+deletion. A join of 0.2.0 copies the same claims from a service's token as from an account's token under the cluster's key,
+and stores nothing of its issuer. The two identities, and their links, are therefore indistinguishable, and the account's
+must keep working. Revoking the subject or replacing the token key ends them. `IdentityWithoutIssuerKeyTest` is expected to fail.

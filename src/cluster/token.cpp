@@ -12,6 +12,7 @@
 #include <memory>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/assert.hpp"
 #include "base/hash.hpp"
@@ -303,21 +304,28 @@ struct TokenAuthority::State {
     revocations = std::make_shared<RevocationSet>(std::move(new_revocations));
   }
 
+  [[nodiscard]] bool needs_confirmation() const {
+    return !has_valid_key || (has_suspect_keys && key_load_count == 1);
+  }
+
   /// Call before `new_keys` replaces `keys`. `mutex` must be locked.
   void record_reload(const std::vector<TokenKey>& new_keys) {
-    std::set<uint64_t> previous_hashes = hash_keys(*keys);
-    reloads.confirmed_keys.clear();
-    for (const uint64_t key_hash : hash_keys(new_keys)) {
-      const bool is_added = previous_hashes.erase(key_hash) == 0;
+    const std::set<uint64_t> previous_hashes = hash_keys(*keys);
+    const std::set<uint64_t> previously_confirmed = std::exchange(reloads.confirmed_keys, {});
+    for (const TokenKey& key : new_keys) {
+      const uint64_t key_hash = hash_key(key);
       const bool is_deleted = revocations->is_key_deleted(key_hash);
-      if (is_added && is_deleted) {
+      if (!previous_hashes.contains(key_hash) &&
+          (is_deleted || reloads.removed_keys.contains(key_hash))) {
         reloads.removed_keys.insert(key_hash);
-      }
-      if (is_added ? reloads.removed_keys.contains(key_hash) : is_deleted) {
+        reloads.confirmed_keys.insert(key_hash);
+      } else if (is_deleted && (needs_confirmation() || key.public_key != nullptr ||
+                                previously_confirmed.contains(key_hash))) {
         reloads.confirmed_keys.insert(key_hash);
       }
     }
-    reloads.removed_keys.merge(previous_hashes);
+    std::ranges::set_difference(previous_hashes, hash_keys(new_keys),
+                                std::inserter(reloads.removed_keys, reloads.removed_keys.end()));
   }
 
   std::shared_ptr<const TokenKey> get_signing_key() {
@@ -389,7 +397,7 @@ KeyReloads TokenAuthority::get_key_reloads() const {
 }
 
 Result<void> TokenAuthority::check_keys() const {
-  if (!state_->has_valid_key || (state_->has_suspect_keys && state_->key_load_count == 1)) {
+  if (state_->needs_confirmation()) {
     return make_error(
         ErrorCode::kUnavailable,
         "client.token_key_file shares no key with most gateways and routers, or has one that they "

@@ -65,7 +65,8 @@ struct TokenClaims {
 struct KeyReloads {
   /// Removed by any reload, or added by one while deleted. One that is loaded was thus restored.
   std::set<uint64_t> removed_keys;
-  /// Restored by the last reload, or kept by it although deleted.
+  /// Restored by a reload, or kept by one although deleted. Keeping a secret key counts only if
+  /// check_keys() failed, because otherwise nothing has told the operator of its deletion.
   std::set<uint64_t> confirmed_keys;
 };
 

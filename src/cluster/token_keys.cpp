@@ -105,9 +105,13 @@ Result<std::vector<TokenKey>> parse_secret_keys(std::string_view text) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the token key file is UTF-16; save it as UTF-8");
   }
-  text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
   std::vector<TokenKey> keys;
   while (skip_whitespace(text) || keys.empty()) {
+    // Concatenating files can put the mark at the start of any line.
+    if (text.starts_with(kByteOrderMark)) {
+      text.remove_prefix(kByteOrderMark.size());
+      continue;
+    }
     std::string_view line = text.substr(0, text.find('\n'));
     text.remove_prefix(line.size());
     line = line.substr(0, line.find_last_not_of(kWhitespace) + 1);
@@ -124,6 +128,12 @@ Result<std::vector<TokenKey>> parse_secret_keys(std::string_view text) {
     keys.push_back({kSecretKeyAlgorithm, std::string(line)});
   }
   return keys;
+}
+
+bool has_secret_signature(const TokenKey& secret_key, ByteView input, ByteView signature) {
+  const Bytes expected = compute_signature(secret_key, input);
+  return signature.size() == expected.size() &&
+         CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
 }
 
 }  // namespace
@@ -144,10 +154,6 @@ Result<std::vector<TokenKey>> parse_token_keys(std::string_view secret_keys,
     return make_error(ErrorCode::kInvalidArgument, "token key_count={} exceeds the maximum of {}",
                       keys.size(), kKeyCountMax);
   }
-  // Links of releases before 0.3.0 were signed with the mark as part of the key.
-  if (secret_keys.starts_with(kByteOrderMark)) {
-    keys.push_back({kSecretKeyAlgorithm, std::string(kByteOrderMark) + keys.front().text});
-  }
   return keys;
 }
 
@@ -163,9 +169,9 @@ Bytes compute_signature(const TokenKey& secret_key, ByteView input) {
 
 bool verify_signature(const TokenKey& key, ByteView input, ByteView signature) {
   if (key.public_key == nullptr) {
-    const Bytes expected = compute_signature(key, input);
-    return signature.size() == expected.size() &&
-           CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
+    // Releases before 0.3.0 signed with a file's byte order mark as part of its first key.
+    return has_secret_signature(key, input, signature) ||
+           has_secret_signature({.text = std::string(kByteOrderMark) + key.text}, input, signature);
   }
   const Bytes encoded =
       key.algorithm == kEcdsaAlgorithm ? encode_ecdsa_signature(signature) : Bytes(signature);

@@ -3,6 +3,7 @@
 import asyncio
 import signal
 import time
+import unittest
 
 import jwt
 from access_fixture import AccessTest
@@ -25,7 +26,7 @@ def generate_service():
     return key.public_key().public_bytes(*encoding), jwt.encode(claims, key, "ES256")
 
 
-class SignInKeyTest(AccessTest):
+class ServiceKeyTest(AccessTest):
     async def reload_keys(self, content, token, expected_error):
         (self.cluster.directory / "sign_in.pem").write_bytes(content)
         self.cluster.signal_nodes(self.cluster.gateways, signal.SIGHUP)
@@ -35,6 +36,8 @@ class SignInKeyTest(AccessTest):
 
         await wait_until(is_reloaded)
 
+
+class SignInKeyTest(ServiceKeyTest):
     async def get_view_error(self, token):
         """Returns the error in a router's first message, or None. Retries after `unavailable`."""
         async with asyncio.timeout(TIMEOUT_S):
@@ -166,3 +169,26 @@ class SignInKeyTest(AccessTest):
         await self.wait_for_redundancy()
         await self.wait_for_reports()
         self.assertEqual((await self.send_to_gateway(1, token, "GET", "/v1/arenas"))[0], 401)
+
+
+class IdentityWithoutIssuerKeyTest(ServiceKeyTest):
+    """A known issue: tokens from before 0.3.0 have no claim `issuer_key`."""
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        key, token = generate_service()
+        await self.reload_keys(key, token, None)
+        arena = await self.create_arena(token)
+        identity = (await self.call(token, "POST", f"{arena}/join"))["token"]
+        claims = jwt.decode(identity, options={"verify_signature": False})
+        del claims["issuer_key"]
+        earlier_identity = jwt.encode(claims, self.cluster.token_key, "HS256")
+        await self.reload_keys(b"", token, "unauthenticated")
+        self.assertEqual(await self.get_error(identity, "POST", "/v1/join"), "unauthenticated")
+        self.error = await self.get_error(earlier_identity, "POST", "/v1/join")
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": claims["sub"]})
+        self.assertIsNotNone(await self.get_error(earlier_identity, "POST", "/v1/join"))
+
+    @unittest.expectedFailure
+    def test_identity_ends_with_its_sign_in_key(self):
+        self.assertEqual(self.error, "unauthenticated")

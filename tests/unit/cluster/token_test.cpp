@@ -125,7 +125,7 @@ RevocationSet make_key_deletion(uint64_t fingerprint, sys_seconds deleted_at = k
   return revocations;
 }
 
-TEST(Token, DeletedKeyNeitherSignsNorVerifiesUntilAReloadConfirmsIt) {
+TEST(Token, DeletedKeyNeitherSignsNorVerifiesUntilAReloadRestoresIt) {
   const std::string new_key = generate_token_key();
   const std::string both_keys = fmt::format("{}\n{}", kKey, new_key);
   TokenAuthority authority = make_authority(both_keys);
@@ -135,6 +135,9 @@ TEST(Token, DeletedKeyNeitherSignsNorVerifiesUntilAReloadConfirmsIt) {
   EXPECT_FALSE(authority.verify_token(token, kNow));
   EXPECT_TRUE(make_authority(new_key).verify_token(
       authority.sign_token({Role::kAdmin, std::nullopt, "ada", kExpiry}).value(), kNow));
+  ASSERT_TRUE(authority.set_keys(both_keys, ""));
+  EXPECT_FALSE(authority.verify_token(token, kNow)) << "an unchanged file restored the key";
+  ASSERT_TRUE(authority.set_keys(new_key, ""));
   ASSERT_TRUE(authority.set_keys(both_keys, ""));
   authority.set_revocations(deletion);
   EXPECT_TRUE(authority.verify_token(token, kNow));
@@ -156,6 +159,23 @@ TEST(Token, EndsOnlyIfTheKeyOfItsCreatorWasDeletedBeforeThatTokenExpired) {
   EXPECT_TRUE(authority.verify_token(token, kNow + seconds(1)));
   authority.set_revocations(make_key_deletion(kCreatorKey, kNow - seconds(1)));
   EXPECT_FALSE(authority.verify_token(token, kNow + seconds(1)));
+}
+
+TEST(Token, KeyWithAByteOrderMarkVerifiesOnAnyLine) {
+  const std::string mark = "\xEF\xBB\xBF";
+  const std::string token = sign_claims(kValidClaims);
+  const std::string input = token.substr(0, token.rfind('.'));
+  const std::string earlier_release_token =
+      input + '.' + encode_base64_url(compute_signature({.text = mark + std::string(kKey)}, input));
+  const std::string new_key = generate_token_key();
+  for (const std::string& keys : {fmt::format("{}\n{}{}", new_key, mark, kKey),
+                                  fmt::format("{}{}\n{}", mark, new_key, kKey)}) {
+    EXPECT_TRUE(make_authority(keys).verify_token(token, kNow));
+    EXPECT_TRUE(make_authority(keys).verify_token(earlier_release_token, kNow));
+  }
+  EXPECT_FALSE(make_authority(mark + new_key).verify_token(earlier_release_token, kNow));
+  const std::string commented_keys = fmt::format("{}\n{}# {}", new_key, mark, kKey);
+  EXPECT_EQ(make_authority(commented_keys).get_key_fingerprints().size(), 1);
 }
 
 TEST(Token, OpensOnlyItsArena) {
