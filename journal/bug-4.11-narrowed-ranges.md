@@ -42,4 +42,4 @@ The same sweeps showed that stacks of 9 or more boxes with masses of 10:1 or 100
 (`TallStackOfUnevenMassesKeepsItsHeight`). Applying that limit to islands with joints made a loaded beam sag by 18 cm.
 That test first drew all masses at random, and failed in 3 of 180 trials, whose neighboring masses all differ by less
 than 8:1. Such stacks stay with the kernels, because every small pile would otherwise pay for the solver
-(`KnownError.TallStackOfSimilarMassesSinks`).
+(later fixed: bug-even-stack-sinks.md).

@@ -37,6 +37,8 @@ with other changes in between. I did not measure `hot_arena`.
   of 300 pendulums in one arena still missed 2%; now each may use eight shares, and none does.
 - **200 welds** had more than 512 rows. An island may have 1,024, and joints outside loops are 32 times stiffer. The
   tip of 40 m sags by 9 mm. 400 welds exceed the bound and still sag (`KnownError.BeamOfFourHundredWeldsSags`).
+  Four times stiffer again, the tip of 200 sags by 1.3 instead of 6 mm (`BeamOfUpToTwoHundredWeldsStaysStraight`).
+  With 2,048 rows, 400 welds still sagged by 23 mm. That only moves the bound, and admits twice the work, so I undid it.
 - **The early bounce stays.** I built the bounce at its exact time. Then 33 of 40 pendulums at a wall changed their
   energy by over 2%, the worst by 41%, and a ball on a sprung platform gained 26-fold. An exact time needs the
   mechanism's substep to be split at the impact.

@@ -16,7 +16,6 @@ the substep hardly changed the two seeds that I compared.
 
 **Test.** `FrictionHoldsABoxInACentrifuge`: 13 of 16 seeds failed before.
 
-**Still open.** An arena with a damped floor or over 512 contacts, and an island that the mechanism solver does not
-take, keep the old geometry.
+Crowded arenas and damped floors are in bug-distant-bodies-change-experiment.md.
 
 **Cost.** Changes engine version 3. See bug-loaded-swing-loses-energy.md.

@@ -12,7 +12,6 @@ ratio.
 **Test.** `StackOfGraduallyRisingMassesKeepsItsHeight`: 16 of its 20 seeds failed before. It includes the former scene
 of `KnownError.TallStackOfSimilarMassesSinks`.
 
-**Still open.** Stacks within 8:1 stay with the kernels. That expected failure now has such a stack, which sinks by
-5.6%.
+Stacks within 8:1 are in bug-even-stack-sinks.md, whose fix replaced this one.
 
 **Cost.** Changes engine version 3. More small piles use the solver, within its existing row budget.

@@ -12,8 +12,7 @@ each substep.
 
 **Test.** `SwingWithALooseLoadKeepsItsEnergy`: 19 of 20 seeds failed before.
 
-**Still open.** An arena with a damped floor or over 512 contacts, and an island that the mechanism solver does not
-take, keep the old geometry.
+Crowded arenas and damped floors are in bug-distant-bodies-change-experiment.md.
 
 **Cost.** Changes engine version 3. Two more manifolds per substep for each such contact. The pinned runs took 5.0 to
 7.4 s of CPU time, against 5.1 to 7.2 s before, on a loaded machine.

@@ -13,8 +13,10 @@
 **Test.** `PlankThatRocksOnACylinderKeepsItsEnergy`. With radii to 1.5 m and planks from 0.5 m, 15 of 24 seeds failed
 before, by up to 168%.
 
-**Still open.** In those ranges 6 of 144 seeds still gain 2 to 7%, all short planks on radii over 1 m. I did not find
-the cause. The property test therefore has radii to 1 m and planks from 0.8 m, and
-`KnownError.FastRockingPlankGainsEnergy` shows the rest.
+**The remaining 2 to 8%** of short planks. The geometry of the middle of a substep was predicted without the
+acceleration. The gap then oscillated by 8 micrometers, and its lagging correction did work against a varying load. A
+substep with a ball on a turning surface is now solved again, with the mean of its first and final geometry. An exact
+final geometry alone left 5%. The property test has its full ranges again, and
+`ShortPlankThatRocksQuicklyKeepsItsEnergy` goes to radii of 2 m: 11 of its 24 seeds failed before, and none of 360 does.
 
 **Cost.** Changes engine version 3. See bug-loaded-swing-loses-energy.md.

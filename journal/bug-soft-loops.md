@@ -13,7 +13,8 @@ first error was rounded to 1 micrometer before its other rows were made orthogon
 to its lever. A passive mechanism whose substep did not converge keeps no more kinetic energy than free motion gives.
 
 **Failed attempts.** One lower compliance for all loops made redundant welds pull against each other and gain up to
-71-fold. A compliance in proportion to mass still had one such case in 200.
+71-fold. A compliance in proportion to mass still had one such case in 200. A cap on the compliance that was 16 times lower
+doubled the gain of the expected failure below, from 0.20 to 0.40 m of height.
 
 **Test.** `loop_properties_test.cpp`. Of 3,000 random linkages with mass ratios up to 200,000, 7 instead of 28 rise over
 2% above their least energy, the worst by 16% instead of 68%. In those that I examined, a small body holds a far heavier

@@ -10,25 +10,16 @@ inline bool is_damped_floor(const State& state) {
   return state.settings.linear_damping >= to_fixed(1) && state.settings.gravity == Vector2{};
 }
 
-/// Returns true if every impact is worth solving exactly.
+/// Returns true if every impact of the world is worth solving exactly. Under
+/// Rules::has_mechanism_solver, MechanismSelector decides that for each island instead.
 inline bool is_small_experiment(const State& state) {
-  return get_rules(state.version).has_mechanism_solver
-             ? !is_damped_floor(state) && state.contact_count <= 64
-             : state.settings.linear_damping == 0 && state.contact_count <= 32;
+  return !get_rules(state.version).has_mechanism_solver && state.settings.linear_damping == 0 &&
+         state.contact_count <= 32;
 }
 
-/// Returns true if only joints, uneven masses and restitution are worth the accurate methods.
-inline bool is_crowded_or_damped(const State& state) {
-  constexpr uint32_t kContactCountMax = 512;
-  return is_damped_floor(state) || state.contact_count > kContactCountMax;
-}
-
-/// Returns true if seams between loose bodies are worth examining at any speed. It can be called
-/// before the contacts are counted.
-inline bool has_few_bodies(const State& state) {
-  constexpr uint32_t kAwakeBodyCountMax = 128;
-  return get_rules(state.version).has_mechanism_solver && !is_damped_floor(state) &&
-         state.moved_body_count <= kAwakeBodyCountMax;
+/// Returns true if grazing contacts, and seams between loose bodies, are worth examining.
+inline bool has_precise_grazing(const State& state) {
+  return get_rules(state.version).has_mechanism_solver && !is_damped_floor(state);
 }
 
 }  // namespace tickarena::physics

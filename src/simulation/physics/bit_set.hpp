@@ -33,6 +33,11 @@ class BitSet {
     }
   }
 
+  void clear() {
+    for_each_word([&](uint32_t word_index, uint64_t /*word*/) { words_[word_index] = 0; });
+    occupied_words_ = {};
+  }
+
   /// `visit` may erase the index that it receives.
   template <typename Visitor>
   void for_each(const Visitor& visit) const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstdlib>
 
 #include "simulation/physics/body_partition.hpp"
 #include "simulation/physics/contact_graph.hpp"
@@ -52,6 +53,16 @@ inline int64_t compute_reduced_mass(const State& state, const ConstraintRow& row
 inline Int128 compute_kinetic_energy(const State& state, BodyIndex index, const Twist& velocity) {
   return Int128{state.properties[index].mass} *
          ((dot(velocity.linear, velocity.linear) + int64_t{velocity.spin} * velocity.spin) / 2);
+}
+
+/// Returns false if another corner or edge touches in `after` than in `before`.
+inline bool is_same_feature(const ConstraintRow& before, const ConstraintRow& after) {
+  constexpr Fixed kDirectionChangeMax = to_fixed(0.14);
+  constexpr Fixed kArmChangeMax = to_fixed(0.25);
+  const Vector2 change = after.direction - before.direction;
+  return dot(change, change) < int64_t{kDirectionChangeMax} * kDirectionChangeMax &&
+         std::abs(after.arms[0] - before.arms[0]) < kArmChangeMax &&
+         std::abs(after.arms[1] - before.arms[1]) < kArmChangeMax;
 }
 
 enum class RowKind : uint8_t { kRigid, kSpring, kMotor, kLimit, kNormal, kFriction };

@@ -28,14 +28,20 @@ int64_t compute_opening(const Manifold& manifold, const Manifold::Point& point,
   return row.project_twists(displacements[0], displacements[1]) / kSubstepsPerSecond;
 }
 
-/// Returns the least gap that `manifold` predicts after `displacements`.
-int64_t predict_gap(PairKind kind, const Manifold& manifold,
-                    const std::array<Twist, 2>& displacements) {
+/// Returns the gaps that `manifold` predicts after `displacements`. A single point counts twice.
+std::array<int64_t, 2> predict_point_gaps(PairKind kind, const Manifold& manifold,
+                                          const std::array<Twist, 2>& displacements) {
   const auto predict_point = [&](const Manifold::Point& point) {
     return point.separation + compute_opening(manifold, point, displacements);
   };
-  return std::min(predict_point(manifold.first_point),
-                  get_point_count(kind) == 2 ? predict_point(manifold.second_point) : INT64_MAX);
+  return {predict_point(manifold.first_point),
+          predict_point(get_point_count(kind) == 2 ? manifold.second_point : manifold.first_point)};
+}
+
+/// Returns the least gap that `manifold` predicts after `displacements`.
+int64_t predict_gap(PairKind kind, const Manifold& manifold,
+                    const std::array<Twist, 2>& displacements) {
+  return std::ranges::min(predict_point_gaps(kind, manifold, displacements));
 }
 
 /// Converts separations that hold after `displacements` to those of the start of the step.
@@ -54,14 +60,17 @@ bool is_equivalent(PairKind kind, const Manifold& first, const Manifold& second,
   constexpr int32_t kCosineMin = to_q<30>(0.999995);
   constexpr Fixed kGapTolerance = to_fixed(0.0002);
   constexpr int32_t kArmTolerance = to_q<kArmFractionBits>(0.003);
-  const int64_t gap = predict_gap(kind, first, displacements);
+  const auto gaps = predict_point_gaps(kind, first, displacements);
+  const auto other_gaps = predict_point_gaps(kind, second, displacements);
   const auto have_equal_arms = [](const Manifold::Point& left, const Manifold::Point& right) {
     return std::max(std::abs(left.arm_a - right.arm_a), std::abs(left.arm_b - right.arm_b)) <
            kArmTolerance;
   };
   return project(first.frame.normal, second.frame.normal) > kCosineMin &&
-         std::abs(gap - predict_gap(kind, second, displacements)) < kGapTolerance &&
-         (gap < kGapTolerance || have_equal_arms(first.first_point, second.first_point));
+         std::max(std::abs(gaps[0] - other_gaps[0]), std::abs(gaps[1] - other_gaps[1])) <
+             kGapTolerance &&
+         (std::ranges::min(gaps) < kGapTolerance ||
+          have_equal_arms(first.first_point, second.first_point));
 }
 
 Twist predict_displacement(const Workspace& workspace, BodyIndex index, Fixed delay) {
@@ -78,17 +87,15 @@ struct Prediction {
   Twist displacement;
 };
 
-/// Returns the body as of `delay` substeps after the start of this one.
+/// Returns the body, which began the step at `start`, as of `delay` substeps after its present
+/// displacement.
 Prediction predict_body(const State& state, const Workspace& workspace, BodyIndex index,
-                        Fixed delay) {
+                        const Pose& start, Fixed delay) {
   Prediction prediction{state.bodies[index], {}};
   if (!state.awake_bodies.contains(index)) {
     return prediction;
   }
   Body& body = prediction.body;
-  const Pose start = state.properties[index].joint_count != 0
-                         ? workspace.start_poses[index]
-                         : Pose{body.transform.position, body.motion.angle};
   prediction.displacement = predict_displacement(workspace, index, delay);
   displace_body(start, prediction.displacement, body);
   const Twist& velocity = workspace.impact_bodies[index].velocity;
@@ -101,8 +108,9 @@ Prediction predict_body(const State& state, const Workspace& workspace, BodyInde
 
 /// Makes the body's box contain its new path.
 void extend_box(State& state, const Workspace& workspace, BodyIndex index, int substep) {
-  const Body body =
-      predict_body(state, workspace, index, (kSubstepCount - substep) * kFixedOne).body;
+  const Body body = predict_body(state, workspace, index, get_start_pose(state, workspace, index),
+                                 (kSubstepCount - substep) * kFixedOne)
+                        .body;
   // SeamFilter reads these, and finish_integration() replaces them.
   state.bodies[index].motion.velocity = body.motion.velocity;
   state.bodies[index].motion.spin = body.motion.spin;
@@ -115,6 +123,14 @@ void extend_box(State& state, const Workspace& workspace, BodyIndex index, int s
     state.tree.update(index, box);
     state.unpaired_bodies.insert(index);
   }
+}
+
+/// Returns true if a polygon turns by over 0.5 rad per step.
+bool is_outline_spinning(const State& state, BodyIndex index) {
+  constexpr int64_t kTurnRateMin = kStepsPerSecond / 2;
+  return state.properties[index].shape_type != ShapeType::kCircle &&
+         std::abs(state.bodies[index].motion.spin) >
+             kTurnRateMin * state.bounds[index].traits.gyration_radius;
 }
 
 /// Wakes the islands that the contacts from `first_contact_index` on touch. Returns their bodies.
@@ -152,7 +168,8 @@ void prepare_constraints(State& state, Workspace& workspace, int substep,
       point.separation = kSeparationMax;
     }
   }
-  workspace.seam_filter.disable_covered_contacts(state, graph);
+  workspace.mechanism_selector.classify_islands(state, workspace);
+  workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
   graph.build_groups();
   workspace.mechanism_solver.prepare_mechanisms(state, workspace);
   prepare_contacts(state, workspace);
@@ -161,10 +178,20 @@ void prepare_constraints(State& state, Workspace& workspace, int substep,
 
 }  // namespace
 
+Pose get_start_pose(const State& state, const Workspace& workspace, BodyIndex index) {
+  const Body& body = state.bodies[index];
+  return state.properties[index].joint_count != 0
+             ? workspace.start_poses[index]
+             : Pose{body.transform.position, body.motion.angle};
+}
+
 Manifold predict_manifold(const State& state, const Workspace& workspace,
                           ContactGraph::Contact contact, Fixed delay) {
-  std::array bodies{predict_body(state, workspace, contact.index_a, delay).body,
-                    predict_body(state, workspace, contact.index_b, delay).body};
+  std::array bodies{
+      predict_body(state, workspace, contact.index_a, workspace.start_poses[contact.index_a], delay)
+          .body,
+      predict_body(state, workspace, contact.index_b, workspace.start_poses[contact.index_b], delay)
+          .body};
   // Without velocities, the sweep stays at these poses.
   for (Body& body : bodies) {
     body.motion.velocity = {};
@@ -180,7 +207,8 @@ ContactRefresher::ContactRefresher() {
 }
 
 void ContactRefresher::begin_step() {
-  budget_ = kRefreshBudget;
+  scope_budgets_.fill(kRefreshBudget);
+  spinning_bodies_.clear();
 }
 
 void ContactRefresher::collect_candidates(const State& state, const ContactGraph& graph,
@@ -226,8 +254,10 @@ void ContactRefresher::update_candidate(State& state, Workspace& workspace,
   // The present paths begin at each body's last impact.
   const Fixed delay = std::max(workspace.impact_solver.get_last_delay(pair.index_a),
                                workspace.impact_solver.get_last_delay(pair.index_b));
-  const Prediction a = predict_body(state, workspace, pair.index_a, delay);
-  const Prediction b = predict_body(state, workspace, pair.index_b, delay);
+  const Prediction a = predict_body(state, workspace, pair.index_a,
+                                    get_start_pose(state, workspace, pair.index_a), delay);
+  const Prediction b = predict_body(state, workspace, pair.index_b,
+                                    get_start_pose(state, workspace, pair.index_b), delay);
   const std::array displacements{a.displacement, b.displacement};
   PairSweep sweep = sweep_pair(state, kind, pair, {a.body, b.body});
   rewind_separations(displacements, sweep.manifold);
@@ -268,14 +298,32 @@ void ContactRefresher::update_candidate(State& state, Workspace& workspace,
   }
 }
 
-void ContactRefresher::refresh_contacts(State& state, Workspace& workspace, int substep) {
-  if (budget_ <= 0 || workspace.impact_solver.get_deflected_bodies().is_empty()) {
-    return;
+bool ContactRefresher::refresh_spinning_bodies(State& state, Workspace& workspace, int substep) {
+  return !spinning_bodies_.is_empty() &&
+         refresh_bodies(state, workspace, substep, std::exchange(spinning_bodies_, {}));
+}
+
+bool ContactRefresher::refresh_contacts(State& state, Workspace& workspace, int substep) {
+  const BodySet& bodies = workspace.impact_solver.get_deflected_bodies();
+  return !bodies.is_empty() && refresh_bodies(state, workspace, substep, bodies);
+}
+
+bool ContactRefresher::refresh_bodies(State& state, Workspace& workspace, int substep,
+                                      BodySet bodies) {
+  int64_t& scope_budget = scope_budgets_[static_cast<size_t>(workspace.impact_solver.get_scope())];
+  budget_ = scope_budget;
+  if (budget_ <= 0) {
+    return false;
   }
-  BodySet bodies = workspace.impact_solver.get_deflected_bodies();
   PairSearch search{.budget = {/*allowance=*/32, /*shared_count=*/1024},
                     .deferred_bodies = std::exchange(state.unpaired_bodies, {})};
-  bodies.for_each([&](BodyIndex index) { extend_box(state, workspace, index, substep); });
+  bodies.for_each([&](BodyIndex index) {
+    extend_box(state, workspace, index, substep);
+    if (workspace.mechanism_selector.is_in_small_island(index) &&
+        is_outline_spinning(state, index)) {
+      spinning_bodies_.insert(index);
+    }
+  });
   const uint32_t previous_body_count = state.moved_body_count;
   // A body that wakes needs all its contacts, whatever they cost. That happens once per step.
   for (bool are_woken = false; !bodies.is_empty(); are_woken = true) {
@@ -292,12 +340,15 @@ void ContactRefresher::refresh_contacts(State& state, Workspace& workspace, int 
     bodies = wake_touched_islands(state, workspace, contact_count);
   }
   state.unpaired_bodies = search.deferred_bodies;
-  if (std::exchange(is_graph_open_, false)) {
+  const bool has_changed = std::exchange(is_graph_open_, false);
+  if (has_changed) {
     prepare_constraints(state, workspace, substep, previous_body_count);
     budget_ -= kPreparationCost + state.contact_count + state.awake_joints.count() +
                state.moved_body_count / kElementsPerPreparation +
                workspace.mechanism_solver.get_row_count();
   }
+  scope_budget = budget_;
+  return has_changed;
 }
 
 }  // namespace tickarena::physics

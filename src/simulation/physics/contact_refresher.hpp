@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -9,8 +10,12 @@ namespace tickarena::physics {
 
 struct Workspace;
 
-/// Returns the manifold of `contact` as of `delay` substeps after the start of this one. The bodies
-/// must not have moved in this substep yet.
+/// Returns the pose of an awake body at the start of the step. Valid until the last substep moves
+/// the bodies.
+[[nodiscard]] Pose get_start_pose(const State& state, const Workspace& workspace, BodyIndex index);
+
+/// Returns the manifold of `contact` as of `delay` substeps after the present displacements.
+/// Workspace::start_poses must have its awake bodies.
 [[nodiscard]] Manifold predict_manifold(const State& state, const Workspace& workspace,
                                         ContactGraph::Contact contact, Fixed delay);
 
@@ -23,8 +28,11 @@ class ContactRefresher {
   /// Renews the budget that bounds the work of one step.
   void begin_step();
   /// Follows ImpactSolver::solve_round(). May add pairs and contacts, append to
-  /// State::moved_bodies, and prepare all constraints again.
-  void refresh_contacts(State& state, Workspace& workspace, int substep);
+  /// State::moved_bodies, and prepare all constraints again. Returns true if it has done that.
+  bool refresh_contacts(State& state, Workspace& workspace, int substep);
+  /// The same before the first round, for the polygons that have spun quickly since an impact of
+  /// this step. While one corner touches, a sweep cannot find the impact of the next.
+  bool refresh_spinning_bodies(State& state, Workspace& workspace, int substep);
 
  private:
   static constexpr uint32_t kNoContact = UINT32_MAX;
@@ -35,6 +43,7 @@ class ContactRefresher {
     uint32_t contact_index = kNoContact;
   };
 
+  bool refresh_bodies(State& state, Workspace& workspace, int substep, BodySet bodies);
   /// Lists the pairs of `bodies`.
   void collect_candidates(const State& state, const ContactGraph& graph, const BodySet& bodies);
   /// Adds the pair's contact or replaces its manifold, if the present one is wrong.
@@ -43,7 +52,10 @@ class ContactRefresher {
   void open_graph(State& state, Workspace& workspace);
 
   std::vector<Candidate> candidates_;
+  BodySet spinning_bodies_;
   bool is_graph_open_ = false;
+  /// By ImpactScope, what remains of this step. `budget_` is that of the present scope.
+  std::array<int64_t, 2> scope_budgets_{};
   int64_t budget_ = 0;
 };
 

@@ -79,6 +79,7 @@ struct ContactBatch {
   IntVector restitution;
   /// No contact had an impulse at the start of the step.
   bool was_unloaded;
+  bool has_small_island;
 };
 
 struct TwistPair {
@@ -254,6 +255,12 @@ struct BatchPreparer {
       }
     }
     batch.was_unloaded = get_lane_bits((abs(pair.y) | pair.z | pair.w) > 0) == 0;
+    const MechanismSelector& selector = workspace.mechanism_selector;
+    batch.has_small_island =
+        !selector.get_small_island_contacts().empty() &&
+        std::ranges::any_of(sources.contact_indices, [&](uint32_t index) {
+          return selector.is_in_small_island(workspace.graph.get_contacts()[index]);
+        });
     workspace.has_restitution |= get_lane_bits(batch.restitution > 0) != 0;
   }
 };
@@ -466,6 +473,12 @@ struct BatchBouncer {
   }
 };
 
+template <int kPointCount>
+HWY_INLINE bool is_in_impact_scope(const ContactBatch<kPointCount>& batch,
+                                   const Workspace& workspace) {
+  return batch.has_small_island || workspace.impact_solver.get_scope() == ImpactScope::kAllIslands;
+}
+
 /// Adds the contacts with restitution that close within this substep to Workspace::impact_solver.
 struct BatchImpactFinder {
   template <int kPointCount>
@@ -473,7 +486,7 @@ struct BatchImpactFinder {
                              std::span<const uint32_t> contact_indices, const State& state,
                              Workspace& workspace) const {
     const Mask is_elastic = batch.restitution > 0;
-    if (get_lane_bits(is_elastic) == 0) {
+    if (!is_in_impact_scope(batch, workspace) || get_lane_bits(is_elastic) == 0) {
       return;
     }
     const TwistPair start =
@@ -542,8 +555,13 @@ struct BatchSeparationUpdater {
   template <int kPointCount>
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
                              Workspace& workspace) const {
-    update_separations(batch, workspace.solver_bodies.data());
+    if (is_newly_prepared || is_in_impact_scope(batch, workspace)) {
+      update_separations(batch, workspace.solver_bodies.data());
+    }
   }
+
+  /// Every batch has the separations of the start of the step.
+  bool is_newly_prepared;
 };
 
 struct BatchReleaser {
@@ -606,7 +624,7 @@ void solve_batches(const State& state, Workspace& workspace, SolverPass pass) {
                    BatchSolver<SolverPass::kPush>{
                        dither, get_rules(state.version).has_stiff_contacts ? -1 : 0},
                    bodies);
-  } else if (workspace.has_impacts ||
+  } else if (workspace.has_impacts || get_rules(state.version).has_ordered_impacts ||
              (pass == SolverPass::kFinalRelax && get_rules(state.version).has_swept_contacts)) {
     for_each_batch(workspace, BatchSolver<SolverPass::kRelax, true>{dither}, bodies);
   } else {
@@ -626,16 +644,28 @@ void bounce_batches(const Settings& settings, Workspace& workspace) {
 
 bool solve_impact_batches(State& state, Workspace& workspace, int substep) {
   ImpactSolver& solver = workspace.impact_solver;
+  ContactRefresher& refresher = workspace.contact_refresher;
   solver.begin_substep(substep);
   bool has_impact = false;
-  while (solver.has_budget()) {
-    for_each_batch(workspace, BatchImpactFinder(), state, workspace);
-    if (!solver.solve_round(state, workspace)) {
-      break;
+  for (const ImpactScope scope : {ImpactScope::kSmallIslands, ImpactScope::kAllIslands}) {
+    if (!solver.begin_scope(state, workspace, scope)) {
+      continue;
     }
-    has_impact = true;
-    workspace.contact_refresher.refresh_contacts(state, workspace, substep);
-    for_each_batch(workspace, BatchSeparationUpdater(), workspace);
+    if (scope == ImpactScope::kSmallIslands &&
+        refresher.refresh_spinning_bodies(state, workspace, substep)) {
+      for_each_batch(workspace, BatchSeparationUpdater{.is_newly_prepared = true}, workspace);
+      // A body may have woken.
+      has_impact = true;
+    }
+    while (solver.has_budget()) {
+      for_each_batch(workspace, BatchImpactFinder(), state, workspace);
+      if (!solver.solve_round(state, workspace)) {
+        break;
+      }
+      has_impact = true;
+      const bool is_newly_prepared = refresher.refresh_contacts(state, workspace, substep);
+      for_each_batch(workspace, BatchSeparationUpdater{is_newly_prepared}, workspace);
+    }
   }
   return has_impact;
 }

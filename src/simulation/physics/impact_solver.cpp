@@ -243,6 +243,19 @@ bool has_rigid_joint(const State& state, BodyIndex index) {
   return is_found;
 }
 
+/// Returns true if the body's joints only guide it along a fixed straight line.
+bool is_free_slider(const State& state, BodyIndex index) {
+  bool is_free = true;
+  for_each_joint(state, index, [&](uint32_t joint_index) {
+    const Joint& joint = state.joints[joint_index];
+    const BodyIndex other_index = joint.body_indices[joint.body_indices[0] == index ? 1 : 0];
+    is_free &= joint.definition.type == JointType::kPrismatic &&
+               joint.definition.motor_force_max == 0 &&
+               state.properties[other_index].type == BodyType::kStatic;
+  });
+  return is_free;
+}
+
 /// Limits the acceleration, which is only a prediction, to what gravity can cause.
 int64_t get_steady_acceleration(const Settings& settings, const ImpactPoint& point) {
   const Fixed gravity = std::abs(settings.gravity.x) + std::abs(settings.gravity.y);
@@ -316,7 +329,20 @@ ImpactSolver::ImpactSolver() {
 void ImpactSolver::begin_substep(int substep) {
   substep_ = substep;
   delayed_bodies_.for_each([&](BodyIndex index) { delayed_bodies_.erase(index); });
-  budget_ = kImpactBudget;
+}
+
+bool ImpactSolver::begin_scope(const State& state, const Workspace& workspace, ImpactScope scope) {
+  const int64_t small_count = std::ssize(workspace.mechanism_selector.get_small_island_contacts());
+  const bool was_exhausted = std::exchange(budget_, kImpactBudget) <= 0;
+  scope_ = scope;
+  is_exact_scope_ = scope == ImpactScope::kSmallIslands || is_small_experiment(state);
+  search_cost_ = state.contact_count / kContactsPerSolve;
+  if (scope == ImpactScope::kAllIslands) {
+    return was_exhausted || small_count != state.contact_count;
+  }
+  // These contacts share their batches with others.
+  search_cost_ = 2 * small_count / kContactsPerSolve;
+  return small_count != 0;
 }
 
 void ImpactSolver::add_body(const Workspace& workspace, BodyIndex index, Fixed delay) {
@@ -328,6 +354,10 @@ void ImpactSolver::add_body(const Workspace& workspace, BodyIndex index, Fixed d
 
 void ImpactSolver::add_impact(const State& state, Workspace& workspace, uint32_t contact_index,
                               const std::array<ImpactPoint, 2>& points) {
+  if (scope_ == ImpactScope::kSmallIslands && !workspace.mechanism_selector.is_in_small_island(
+                                                  workspace.graph.get_contacts()[contact_index])) {
+    return;
+  }
   Fixed delay = INT32_MAX;
   for (const ImpactPoint& point : points) {
     if (point.is_closing) {
@@ -375,9 +405,8 @@ void ImpactSolver::collect_earliest_impacts(const State& state, Workspace& works
     return std::tuple(!impact.is_closing(), impact.delay, impact.contact_index);
   });
   // An impact may also affect bodies that it does not touch yet. Waiting for it takes more rounds.
-  constexpr uint32_t kSerialContactCountMax = 256;
   const bool is_serial = imminent_impacts_.size() <= 2 * kCrowdImpactCount &&
-                         state.contact_count <= kSerialContactCountMax &&
+
                          budget_ > 3 * kImpactBudget / 4;
   BodySet waiting_bodies;
   for (const ImminentImpact& impact : imminent_impacts_) {
@@ -437,7 +466,9 @@ void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint3
       coupled_bodies_.insert(index);
     }
     // A mechanism bounces at once: a kink within a substep would change the energy of its joints.
-    if (get_rules(state.version).has_ordered_impacts ? material.restitution > 0 : is_rigid) {
+    if (get_rules(state.version).has_ordered_impacts
+            ? material.restitution > 0 && !is_free_slider(state, index)
+            : is_rigid) {
       delay = 0;
     }
   }
@@ -520,13 +551,17 @@ void ImpactSolver::collect_supports(const State& state, Workspace& workspace, bo
                            &std::pair<BodyIndex, Twist>::first)) {
     return;
   }
+  const bool is_small_scope = scope_ == ImpactScope::kSmallIslands;
+  const auto small_island_contacts = workspace.mechanism_selector.get_small_island_contacts();
+  const size_t count = is_small_scope ? small_island_contacts.size() : contacts.size();
   examined_contacts_.assign(contacts.size(), false);
   const size_t impact_count_max = impacts_.size() + kSupportCountMax;
   for (size_t impact_count = 0; impact_count != impacts_.size() && budget_ > kImpactBudget / 2;) {
     impact_count = impacts_.size();
-    budget_ -= std::ssize(contacts) / kContactsPerSolve;
-    for (uint32_t index = 0; index < contacts.size() && impacts_.size() < impact_count_max;
-         ++index) {
+    budget_ -= search_cost_;
+    for (uint32_t position = 0; position < count && impacts_.size() < impact_count_max;
+         ++position) {
+      const uint32_t index = is_small_scope ? small_island_contacts[position] : position;
       if ((needs_support(contacts[index].index_a) || needs_support(contacts[index].index_b)) &&
           !examined_contacts_[index]) {
         add_support(state, workspace, index);
@@ -642,10 +677,10 @@ bool ImpactSolver::solve_directly(Workspace& workspace, const Group& group) {
   return is_in_range;
 }
 
-void ImpactSolver::solve_group(const State& state, Workspace& workspace, const Group& group) {
+void ImpactSolver::solve_group(Workspace& workspace, const Group& group) {
   const bool is_pile =
       std::ranges::count(group.impacts, false, &Impact::is_support) > int64_t{kCrowdImpactCount} &&
-      !is_small_experiment(state) &&
+      !is_exact_scope_ &&
       !workspace.mechanism_solver.is_member(group.impacts[0]->tangent.get_dynamic_body());
   const bool has_motor = std::ranges::any_of(group.joint_rows, &JointImpactRow::is_motor);
   if ((iterate(workspace, group, kCoupledIterationCountMin) && !has_motor) || is_pile) {
@@ -740,7 +775,7 @@ void ImpactSolver::solve_group_passively(const State& state, Workspace& workspac
       }
     }
   });
-  solve_group(state, workspace, group);
+  solve_group(workspace, group);
   Fixed factor = compute_impulse_scale(state, workspace, group);
   if (factor < kImpulseScaleMin) {
     // Where friction locks a mechanism, DirectSolver can find huge impulses whose friction does
@@ -844,7 +879,7 @@ void ImpactSolver::finish_round(const State& state, Workspace& workspace, bool h
       const int32_t substep_count = substep_ + 2;
       body.displacement = add_scaled(body.displacement, change, -last_delays_[index],
                                      substep_count * kSpeedMax, substep_count * spin_max);
-      if ((has_rebound || !is_crowded_or_damped(state)) &&
+      if ((has_rebound || workspace.mechanism_selector.is_in_refined_island(index)) &&
           std::abs(change.linear.x) + std::abs(change.linear.y) + std::abs(change.spin) >
               kDeflectionSpeedMin) {
         deflected_bodies_.insert(index);
@@ -868,8 +903,8 @@ bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
   if (impacts_.empty()) {
     return false;
   }
-  budget_ -= kRoundCost + state.contact_count / kContactsPerSolve;
-  const bool is_crowd = impacts_.size() > kCrowdImpactCount && !is_small_experiment(state);
+  budget_ -= kRoundCost + search_cost_;
+  const bool is_crowd = impacts_.size() > kCrowdImpactCount && !is_exact_scope_;
   const bool has_rebound = std::exchange(has_rebound_, false);
   if (state.settings.gravity != Vector2{}) {
     const bool has_landing =
@@ -877,7 +912,7 @@ bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
           return impact.tangent.share_a != 0 && impact.tangent.share_a != kUnitOne;
         });
     collect_supports(state, workspace,
-                     is_crowd || (!has_rebound && !has_landing && !is_small_experiment(state)));
+                     is_crowd || (!has_rebound && !has_landing && !is_exact_scope_));
   }
   collect_joint_rows(state, workspace);
   coupled_impacts_.clear();

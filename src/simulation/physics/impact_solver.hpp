@@ -49,6 +49,9 @@ struct JointImpactRow {
   bool is_motor = false;
 };
 
+/// Small islands are solved first and on a budget of their own, so that no pile can exhaust it.
+enum class ImpactScope : uint8_t { kSmallIslands, kAllIslands };
+
 /// Applies restitution, in rounds. The impacts of one round are solved together, with the rigid
 /// joints and the supports of their bodies, so a symmetric impact has a symmetric result. An impact
 /// that another one causes belongs to the next round, so it passes along a row of bodies as in
@@ -57,8 +60,11 @@ class ImpactSolver {
  public:
   ImpactSolver();
 
-  /// Renews the budget that bounds the work of one substep.
   void begin_substep(int substep);
+  /// Renews the budget that bounds the work of `scope` in one substep. Returns false if the scope
+  /// has no unsolved contacts. The scopes must follow in their order.
+  [[nodiscard]] bool begin_scope(const State& state, const Workspace& workspace, ImpactScope scope);
+  [[nodiscard]] ImpactScope get_scope() const { return scope_; }
 
   /// Adds an impact to this round, if the budget allows. If none of `points` is closing, the impact
   /// is solved only if one of its bodies has another impact in this round.
@@ -127,7 +133,7 @@ class ImpactSolver {
   bool iterate(Workspace& workspace, const Group& group, int64_t iteration_count_max);
   /// Returns false if an impulse is too large for iterate() to continue.
   bool solve_directly(Workspace& workspace, const Group& group);
-  void solve_group(const State& state, Workspace& workspace, const Group& group);
+  void solve_group(Workspace& workspace, const Group& group);
   /// Returns kFixedOne if the impulses of a solved `group` add no energy. Otherwise returns the
   /// factor for them at which the group as a whole rebounds with its greatest restitution.
   [[nodiscard]] Fixed compute_impulse_scale(const State& state, const Workspace& workspace,
@@ -169,6 +175,11 @@ class ImpactSolver {
   std::vector<Fixed> last_delays_ = std::vector<Fixed>(kBodyCountMax);
   BodySet delayed_bodies_;
   int substep_ = 0;
+  ImpactScope scope_ = ImpactScope::kAllIslands;
+  /// Every impact of the scope is worth solving exactly.
+  bool is_exact_scope_ = false;
+  /// The work of searching the scope's contacts, in the unit of the budget.
+  int64_t search_cost_ = 0;
   int64_t budget_ = 0;
 };
 

@@ -141,7 +141,8 @@ class MechanismIntegrator {
         set_halving_count(halving_count_ - 1);
       }
       const int64_t previous_budget = budget_;
-      has_failed = !solve_motion() || !solve_velocities();
+      has_failed = !solve_motion() || (correct_rolling_geometries() && !solve_motion()) ||
+                   !solve_velocities();
       if (!has_failed) {
         interval_cost_ = (interval_cost_ + previous_budget - budget_) / 2;
         time_ += kSubstepTime >> halving_count_;
@@ -309,6 +310,39 @@ class MechanismIntegrator {
                        extrapolate(start.arms[1], middle.arms[1])};
     row.travel_offset -= project_displacements(workspace_, constraint);
     equation.set_geometry(constraint);
+  }
+
+  /// Follows solve_motion(). Where a turning surface touches a ball, makes the middle geometry the
+  /// mean of the first and the final one. The predicted one lacks the acceleration, so the gap
+  /// would oscillate and its correction add energy. Returns true if a geometry has changed.
+  bool correct_rolling_geometries() {
+    bool has_changed = false;
+    std::optional<Manifold> manifold;
+    for (MechanismRow& row : view_.rows) {
+      if (row.row_index == 0) {
+        manifold.reset();
+      }
+      if (!row.substep_geometries || halving_count_ != 0) {
+        continue;
+      }
+      const ContactGraph::Contact contact = workspace_.graph.get_contacts()[row.constraint_index];
+      if (get_point_count(static_cast<PairKind>(contact.pair_kind)) != 1) {
+        continue;
+      }
+      if (!manifold) {
+        manifold = predict_manifold(state_, workspace_, contact, 0);
+      }
+      const ConstraintRow& present = row.source.constraint;
+      const ConstraintRow end =
+          make_contact_row(contact, present.share_a, *manifold, row.source.kind, row.row_index);
+      if (auto& [start, middle] = *row.substep_geometries; is_same_feature(present, end)) {
+        middle = {
+            {(start.direction.x + end.direction.x) / 2, (start.direction.y + end.direction.y) / 2},
+            {(start.arms[0] + end.arms[0]) / 2, (start.arms[1] + end.arms[1]) / 2}};
+        has_changed = true;
+      }
+    }
+    return has_changed;
   }
 
   /// Returns the velocity at which the row's error is removed. A gap may close at once. A contact's

@@ -1,5 +1,7 @@
 #include "simulation/physics/mechanism_selector.hpp"
 
+#include <cstdlib>
+
 #include "simulation/physics/accuracy.hpp"
 #include "simulation/physics/joints.hpp"
 #include "simulation/physics/narrow_phase.hpp"
@@ -12,11 +14,19 @@ namespace {
 /// joint raises the first limit by one; the second is for an island of even masses without joints.
 constexpr uint32_t kContactCountMax = 8;
 constexpr uint32_t kEvenContactCountMax = 5;
-/// The same for uneven masses under gravity, where the kernels would let heavy bodies sink into
-/// light ones.
+/// The same under gravity, where the kernels would let a load sink into the bodies below. The
+/// second value is for a column, whose matrix is banded.
 constexpr uint32_t kStackContactCountMax = 32;
-/// The part of kMechanismRowBudget that islands without joints may use.
-constexpr uint32_t kUnjointedRowBudget = 192;
+constexpr uint32_t kColumnContactCountMax = 80;
+/// A column has at most this many more contacts than bodies.
+constexpr uint32_t kColumnExtraContactCountMax = 4;
+/// The parts of kMechanismRowBudget that islands without joints may use. The second is for those
+/// that the kernels solve almost as well.
+constexpr uint32_t kUnjointedRowBudget = 512;
+constexpr uint32_t kSimpleIslandRowBudget = 192;
+/// The contacts of an island; see is_in_small_island() and is_in_refined_island().
+constexpr uint32_t kSmallIslandContactCountMax = 64;
+constexpr uint32_t kRefinedIslandContactCountMax = 512;
 /// Two masses with a greater ratio are uneven.
 constexpr int32_t kEvenMassRatioMax = 8;
 /// On a damped floor, two masses are uneven if one has a smaller share.
@@ -32,9 +42,32 @@ bool is_uneven(const State& state, const PairMaterial& material) {
              (is_damped_floor(state) ? kDampedShareMin : kUnitOne / (kEvenMassRatioMax + 1));
 }
 
-/// Returns true if kStackContactCountMax applies.
-bool has_accurate_stacks(const State& state) {
-  return state.settings.gravity != Vector2{} && !is_crowded_or_damped(state);
+/// Returns false for a ball on a static edge, and for polygons that do not turn. On a damped floor,
+/// returns true only for a turning kinematic body, whose load does not come to rest.
+bool has_variable_geometry(const State& state, ContactGraph::Contact contact,
+                           const PairMaterial& material) {
+  const auto is_turning = [&](BodyIndex index) {
+    return std::abs(state.bodies[index].motion.spin) > kTurningSpinMin;
+  };
+  if (is_damped_floor(state)) {
+    return material.immovable_mask != 0 &&
+           is_turning(material.share_a == 0 ? contact.index_a : contact.index_b);
+  }
+  const auto kind = static_cast<PairKind>(contact.pair_kind);
+  return get_point_count(kind) == 1
+             ? kind == PairKind::kCircles || material.share_a != 0 || is_turning(contact.index_a)
+             : is_turning(contact.index_a) || is_turning(contact.index_b);
+}
+
+/// Returns true if two edges touch, and are horizontal or vertical within 1/16 rad.
+bool is_aligned_with_gravity(const State& state, ContactGraph::Contact contact,
+                             const Manifold& manifold) {
+  if (get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1) {
+    return false;
+  }
+  const Vector2 gravity = rotate_inverse(state.settings.gravity, manifold.frame.normal);
+  const auto [low, high] = std::minmax({std::abs(gravity.x), std::abs(gravity.y)});
+  return low < high / 16;
 }
 
 /// Returns the greater index of the dynamic bodies of a constraint.
@@ -120,16 +153,15 @@ int64_t scale_mechanism_budget(const State& state, int64_t budget) {
 }
 
 bool is_kernel_sufficient(const State& state, const Joint& joint) {
-  constexpr size_t kBodyCountMin = 64;
   // In rad/s. The kernels lose rate^2 / 480 of the speed per second.
   constexpr int64_t kTurnRateMax = 2;
   // Stretches the joint by 2 mm.
   constexpr Fixed kImpulseMax = to_fixed(1);
   const JointDefinition& definition = joint.definition;
   const int32_t share_a = joint.constants.share_a;
-  if (!is_damped_floor(state) || state.body_ids.get_entries().size() < kBodyCountMin ||
-      definition.type != JointType::kDistance || definition.anchor_a != Vector2{} ||
-      definition.anchor_b != Vector2{} || std::min(share_a, kUnitOne - share_a) < kDampedShareMin ||
+  if (!is_damped_floor(state) || definition.type != JointType::kDistance ||
+      definition.anchor_a != Vector2{} || definition.anchor_b != Vector2{} ||
+      std::min(share_a, kUnitOne - share_a) < kDampedShareMin ||
       std::abs(joint.impulses[0]) > kImpulseMax) {
     return false;
   }
@@ -142,6 +174,7 @@ bool is_kernel_sufficient(const State& state, const Joint& joint) {
 
 MechanismSelector::MechanismSelector() {
   roots_.reserve(kBodyCountMax);
+  small_island_contacts_.reserve(kBodyCountMax);
   constraints_.reserve(kMechanismRowBudget);
 }
 
@@ -166,6 +199,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     part.ground_joint_count += is_ground_joint(joint) ? 1 : 0;
     part.has_loop = loop_bodies.contains(select_body(joint));
   });
+  const Manifold* next_manifold = workspace.graph.get_manifolds().data();
   for (const ContactGraph::Contact contact : workspace.graph.get_contacts()) {
     const PairMaterial& material = get_material(state, contact);
     if (material.immovable_mask == 0) {
@@ -175,18 +209,23 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     part.row_count += get_point_count(static_cast<PairKind>(contact.pair_kind)) + 1;
     ++part.contact_count;
     part.has_uneven_masses |= is_uneven(state, material);
+    part.has_oblique_contact |= !is_aligned_with_gravity(state, contact, *next_manifold++);
+    part.has_variable_geometry |= has_variable_geometry(state, contact, material);
   }
   for (const BodyIndex index : bodies) {
     const Island& part = islands_[index];
-    if (part.row_count != 0 && partition.find_root(index) != index) {
-      Island& island = islands_[partition.find_root(index)];
+    if (const uint32_t root = partition.find_root(index); root != index) {
+      Island& island = islands_[root];
+      ++island.body_count;
       island.row_count += part.row_count;
       island.contact_count += part.contact_count;
       island.joint_count += part.joint_count;
       island.ground_joint_count += part.ground_joint_count;
       island.has_uneven_masses |= part.has_uneven_masses;
       island.has_difficult_joint |= part.has_difficult_joint;
+      island.has_oblique_contact |= part.has_oblique_contact;
       island.has_loop |= part.has_loop;
+      island.has_variable_geometry |= part.has_variable_geometry;
     }
   }
   roots_.clear();
@@ -199,21 +238,43 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
   }
 }
 
-void MechanismSelector::mark_uneven_stacks(const State& state, BodyPartition& partition) {
-  const auto get_mass = [&](BodyIndex index) { return state.properties[index].mass; };
+void MechanismSelector::classify_islands(const State& state, Workspace& workspace) {
+  refined_island_bodies_.clear();
+  small_island_bodies_.clear();
+  small_island_contacts_.clear();
+  has_refined_contacts_ = false;
+  const bool is_damped = is_damped_floor(state);
+  has_islands_ =
+      get_rules(state.version).has_mechanism_solver &&
+      (!is_damped || !state.awake_joints.is_empty() ||
+       std::ranges::any_of(workspace.graph.get_contacts(), [&](ContactGraph::Contact contact) {
+         const PairMaterial& material = get_material(state, contact);
+         return is_uneven(state, material) || has_variable_geometry(state, contact, material);
+       }));
+  if (!has_islands_) {
+    return;
+  }
+  measure_islands(state, workspace);
   for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
-    Island& island = islands_[partition.find_root(index)];
-    if (island.joint_count != 0 || island.contact_count <= kEvenContactCountMax) {
+    const uint32_t root = workspace.partition.find_root(index);
+    const Island& island = islands_[root];
+    if (island.contact_count > kRefinedIslandContactCountMax ||
+        (is_damped && !island.has_difficult_joint && !island.has_variable_geometry) ||
+        state.properties[index].type != BodyType::kDynamic) {
       continue;
     }
-    if (island.lightest_index == kNoIndex || get_mass(index) < get_mass(island.lightest_index)) {
-      island.lightest_index = index;
+    refined_island_bodies_.insert(index);
+    has_refined_contacts_ |= island.contact_count != 0;
+    if (!is_damped && island.contact_count <= kSmallIslandContactCountMax) {
+      small_island_bodies_.insert(index);
     }
-    if (island.heaviest_index == kNoIndex || get_mass(index) > get_mass(island.heaviest_index)) {
-      island.heaviest_index = index;
+  }
+  const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
+  for (uint32_t index = 0; has_refined_contacts_ && !is_damped && index < contacts.size();
+       ++index) {
+    if (is_in_small_island(contacts[index])) {
+      small_island_contacts_.push_back(index);
     }
-    island.has_uneven_masses |=
-        get_mass(island.heaviest_index) / kEvenMassRatioMax > get_mass(island.lightest_index);
   }
 }
 
@@ -237,21 +298,35 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
            island.contact_count <= kContactCountMax + island.joint_count;
   });
   const uint32_t row_budget = std::min(row_count + kUnjointedRowBudget, total_row_budget);
-  const uint32_t uneven_count_max =
-      has_accurate_stacks(state) ? kStackContactCountMax : kContactCountMax;
+  const uint32_t simple_row_budget = std::min(row_count + kSimpleIslandRowBudget, row_budget);
+  const auto is_stack = [&](const Island& island) {
+    const bool is_column = island.contact_count <= island.body_count + kColumnExtraContactCountMax;
+    return state.settings.gravity != Vector2{} && island.joint_count == 0 &&
+           island.contact_count > kEvenContactCountMax &&
+           island.contact_count <= (is_column ? kColumnContactCountMax : kStackContactCountMax);
+  };
   // The kernels solve a single contact exactly, whatever its masses are.
   assign_matching(row_budget, [&](const Island& island) {
     return island.has_uneven_masses && island.contact_count > 1 &&
-           island.contact_count <= (island.joint_count == 0 ? uneven_count_max : kContactCountMax);
+           (island.contact_count <= kContactCountMax || is_stack(island));
   });
+  // Half of the budget remains for stacks.
+  assign_matching((row_count + row_budget) / 2, [](const Island& island) {
+    return island.has_variable_geometry && island.contact_count <= kEvenContactCountMax;
+  });
+  assign_matching(row_budget, is_stack);
   if (!is_damped_floor(state)) {
     assign_matching(row_budget, [](const Island& island) {
       return island.contact_count > 1 && island.contact_count <= kEvenContactCountMax;
     });
+    assign_matching(simple_row_budget,
+                    [](const Island& island) { return island.contact_count == 1; });
   }
-  if (!is_crowded_or_damped(state)) {
-    assign_matching(row_budget, [](const Island& island) { return island.contact_count == 1; });
-  }
+  // A wall or tower of boxes would buckle on the kernels' soft contacts. It soon sleeps.
+  assign_matching(total_row_budget, [](const Island& island) {
+    return island.joint_count == 0 && island.contact_count > kEvenContactCountMax &&
+           !island.has_oblique_contact;
+  });
   return mechanism_count != 0;
 }
 
@@ -279,16 +354,8 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
     const State& state, Workspace& workspace) {
   constraints_.clear();
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
-  if (!get_rules(state.version).has_mechanism_solver ||
-      (state.awake_joints.is_empty() &&
-       std::ranges::none_of(contacts, [&](ContactGraph::Contact contact) {
-         return !is_damped_floor(state) || is_uneven(state, get_material(state, contact));
-       }))) {
+  if (!has_islands_) {
     return {};
-  }
-  measure_islands(state, workspace);
-  if (has_accurate_stacks(state)) {
-    mark_uneven_stacks(state, workspace.partition);
   }
   // The kernels would let linked bodies rebound from an inelastic impact.
   for (uint32_t index = 0; is_damped_floor(state) && index < contacts.size(); ++index) {

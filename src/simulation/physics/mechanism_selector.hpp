@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "simulation/physics/body_partition.hpp"
-#include "simulation/physics/state.hpp"
+#include "simulation/physics/contact_graph.hpp"
 
 namespace tickarena::physics {
 
@@ -19,11 +19,12 @@ inline constexpr uint32_t kMechanismRowBudget = 1024;
 [[nodiscard]] int64_t scale_mechanism_budget(const State& state, int64_t budget);
 
 /// Returns true for a slowly turning, lightly loaded distance joint between the centers of similar
-/// bodies on a populated damped floor. There the kernels err by under 1% of what damping removes.
+/// bodies on a damped floor. There the kernels err by under 1% of what damping removes.
 [[nodiscard]] bool is_kernel_sufficient(const State& state, const Joint& joint);
 
-/// Selects the islands that MechanismSolver integrates, as far as a budget allows: first those with
-/// joints, then those in which a body touches a much lighter one, then other small ones.
+/// Classifies each island by its own contacts and joints, and selects those that MechanismSolver
+/// integrates, as far as a budget allows: first those with joints, then those in which a body
+/// touches a much lighter one, then those whose geometry varies, stacks, and other small ones.
 class MechanismSelector {
  public:
   /// A joint or contact of a mechanism. In ascending order, a chain has a banded matrix.
@@ -41,7 +42,30 @@ class MechanismSelector {
 
   MechanismSelector();
 
-  /// Returns the constraints in ascending order. Valid until the next call.
+  /// Finds the islands of the present contacts, and fills Workspace::partition.
+  void classify_islands(const State& state, Workspace& workspace);
+  /// Returns true if every impact in the island of a dynamic body is worth solving exactly.
+  [[nodiscard]] bool is_in_small_island(BodyIndex index) const {
+    return small_island_bodies_.contains(index);
+  }
+  [[nodiscard]] bool is_in_small_island(ContactGraph::Contact contact) const {
+    return is_in_small_island(contact.index_a) || is_in_small_island(contact.index_b);
+  }
+  /// Returns true if the contacts in the island of a dynamic body are worth updating within a step.
+  [[nodiscard]] bool is_in_refined_island(BodyIndex index) const {
+    return refined_island_bodies_.contains(index);
+  }
+  [[nodiscard]] bool is_in_refined_island(ContactGraph::Contact contact) const {
+    return is_in_refined_island(contact.index_a) || is_in_refined_island(contact.index_b);
+  }
+  [[nodiscard]] bool has_refined_contacts() const { return has_refined_contacts_; }
+  /// Returns the ascending indices of the contacts in small islands.
+  [[nodiscard]] std::span<const uint32_t> get_small_island_contacts() const {
+    return small_island_contacts_;
+  }
+
+  /// Follows classify_islands(). Returns the constraints in ascending order, which are valid until
+  /// the next call.
   std::span<const Constraint> select_constraints(const State& state, Workspace& workspace);
   /// `root` is that of an island with a joint in Workspace::partition, as the last call left it.
   [[nodiscard]] bool has_loop(uint32_t root) const { return islands_[root].has_loop; }
@@ -50,9 +74,7 @@ class MechanismSelector {
   /// Stored at the index of the island's root.
   struct Island {
     uint32_t row_count = 0;
-    /// Set only for a stack; see mark_uneven_stacks().
-    uint16_t lightest_index = kNoIndex;
-    uint16_t heaviest_index = kNoIndex;
+    uint16_t body_count = 1;
     uint16_t contact_count = 0;
     uint16_t mechanism_index = kNoIndex;
     uint16_t joint_count = 0;
@@ -62,13 +84,14 @@ class MechanismSelector {
     bool has_difficult_joint = false;
     bool has_uneven_masses = false;
     bool has_loop = false;
+    /// The normal or the arms of a contact may change within a step.
+    bool has_variable_geometry = false;
+    /// A contact is not one of horizontal or vertical edges under gravity.
+    bool has_oblique_contact = false;
   };
 
   /// Fills Workspace::partition, `islands_` and `roots_`.
   void measure_islands(const State& state, Workspace& workspace);
-  /// Sets Island::has_uneven_masses for the islands without joints in which any two bodies are
-  /// uneven, whether or not they touch.
-  void mark_uneven_stacks(const State& state, BodyPartition& partition);
   /// Sets Island::mechanism_index. Returns false if no island gets one.
   bool assign_mechanisms(const State& state);
   /// Clears Constraint::is_in_loop for the joints of open branches.
@@ -78,6 +101,12 @@ class MechanismSelector {
   /// Of the islands that have a constraint and fit a DirectSolver.
   std::vector<uint16_t> roots_;
   std::vector<Constraint> constraints_;
+  BodySet small_island_bodies_;
+  BodySet refined_island_bodies_;
+  std::vector<uint32_t> small_island_contacts_;
+  bool has_refined_contacts_ = false;
+  /// False if classify_islands() saw that no island needs an accurate method.
+  bool has_islands_ = false;
 };
 
 }  // namespace tickarena::physics

@@ -15,15 +15,18 @@ constexpr int64_t kSharedBudget = 1'048'576;
 constexpr int64_t kSharedRowBudgetMax = 65'536;
 /// Few mechanisms whip in the same step, so each may use this many times its share.
 constexpr int64_t kOversubscriptionFactor = 8;
-/// The bound on the sum, however often the mechanisms of a step are prepared.
+/// The bound on the sum, however often the mechanisms of a step are prepared. Those with and
+/// without joints each have their own, so that a wall cannot take that of a pendulum.
 constexpr int64_t kStepBudget = 3 * kSharedBudget / 2;
+/// The most that one mechanism without joints may use of it.
+constexpr int64_t kUnjointedBudgetMax = 2 * kStepBudget / 3;
 /// The kernels first close a joint that is wider open.
 constexpr Fixed kJointErrorMax = to_fixed(0.1);
 
 /// A contact yields by 1 um under the weight of its lighter body.
 constexpr int32_t kContactCompliance = kUnitOne >> 10;
 /// Little enough for the lever of a long arm. No rigid row outside a loop is redundant.
-constexpr int32_t kBranchCompliance = kUnitOne >> 24;
+constexpr int32_t kBranchCompliance = kUnitOne >> 26;
 constexpr int32_t kJointCompliance = kUnitOne >> 19;
 constexpr int32_t kLoopComplianceMax = kUnitOne >> 9;
 
@@ -89,10 +92,15 @@ void limit_kinetic_energy(const State& state, Workspace& workspace, const Mechan
 
 /// Returns true for two turning polygons, or for a turning polygon and a ball.
 bool has_turning_surface(ContactGraph::Contact contact, Fixed spin_a, Fixed spin_b) {
-  constexpr Fixed kSpinMin = to_fixed(0.0002);
   const auto kind = static_cast<PairKind>(contact.pair_kind);
-  return kind != PairKind::kCircles && std::abs(spin_a) > kSpinMin &&
-         (get_point_count(kind) == 1 || std::abs(spin_b) > kSpinMin);
+  return kind != PairKind::kCircles && std::abs(spin_a) > kTurningSpinMin &&
+         (get_point_count(kind) == 1 || std::abs(spin_b) > kTurningSpinMin);
+}
+
+bool has_start_manifold(const Workspace& workspace, uint32_t contact_index) {
+  return contact_index < workspace.start_manifolds.size() &&
+         workspace.mechanism_selector.is_in_refined_island(
+             workspace.graph.get_contacts()[contact_index]);
 }
 
 /// Returns true if a body rests on a turning surface. ImpactSolver has one normal for the whole
@@ -103,7 +111,7 @@ bool is_resting_on_turning_surface(const State& state, Workspace& workspace,
   const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
   const auto& a = state.bodies[contact.index_a].motion;
   const auto& b = state.bodies[contact.index_b].motion;
-  if (contact_index >= workspace.start_manifolds.size() ||
+  if (!has_start_manifold(workspace, contact_index) ||
       !has_turning_surface(contact, a.spin, b.spin)) {
     return false;
   }
@@ -151,21 +159,10 @@ bool is_touching_turning_surface(const State& state, Workspace& workspace, uint3
                           manifold.second_point.separation < kRestingGapMax);
   const auto [first, second] =
       state.pair_lists[contact.pair_kind].pairs[contact.pair_index].normal_impulses;
-  return contact_index < workspace.start_manifolds.size() &&
-         (first > 0 || second > 0 || is_closed) && point.separation < kSeparationMax &&
-         point.release_substep == 0 &&
+  return has_start_manifold(workspace, contact_index) && (first > 0 || second > 0 || is_closed) &&
+         point.separation < kSeparationMax && point.release_substep == 0 &&
          has_turning_surface(contact, workspace.impact_bodies[contact.index_a].velocity.spin,
                              workspace.impact_bodies[contact.index_b].velocity.spin);
-}
-
-/// Returns false if another corner or edge touches in `after` than in `before`.
-bool is_same_feature(const ConstraintRow& before, const ConstraintRow& after) {
-  constexpr Fixed kDirectionChangeMax = to_fixed(0.14);
-  constexpr Fixed kArmChangeMax = to_fixed(0.25);
-  const Vector2 change = after.direction - before.direction;
-  return dot(change, change) < int64_t{kDirectionChangeMax} * kDirectionChangeMax &&
-         std::abs(after.arms[0] - before.arms[0]) < kArmChangeMax &&
-         std::abs(after.arms[1] - before.arms[1]) < kArmChangeMax;
 }
 
 /// Sets MechanismRow::substep_geometries for the `rows` of one contact. A prediction for the whole
@@ -179,6 +176,9 @@ void update_substep_geometries(const State& state, Workspace& workspace,
     return;
   }
   const ContactGraph::Contact contact = workspace.graph.get_contacts()[rows[0].constraint_index];
+  for (const BodyIndex index : {contact.index_a, contact.index_b}) {
+    workspace.start_poses[index] = get_start_pose(state, workspace, index);
+  }
   const Manifold start_manifold = predict_manifold(state, workspace, contact, 0);
   Manifold middle_manifold = predict_manifold(state, workspace, contact, kFixedOne / 2);
   if (rows.size() == 3 && rows[0].impulse > 0 && rows[1].impulse > 0) {
@@ -271,7 +271,7 @@ void MechanismSolver::add_contact_rows(const State& state, Workspace& workspace,
 }
 
 void MechanismSolver::begin_step(const State& state) {
-  step_budget_ = scale_mechanism_budget(state, kStepBudget);
+  step_budgets_.fill(scale_mechanism_budget(state, kStepBudget));
   abandoned_bodies_.for_each([&](BodyIndex index) { abandoned_bodies_.erase(index); });
 }
 
@@ -299,17 +299,22 @@ void MechanismSolver::prepare_mechanisms(const State& state, Workspace& workspac
 }
 
 void MechanismSolver::assign_budgets(const State& state) {
-  int64_t jointed_row_count = 1;
+  row_counts_ = {};
   for (const Mechanism& mechanism : mechanisms_) {
-    jointed_row_count += mechanism.has_joint ? mechanism.row_count : 0;
+    row_counts_[mechanism.has_joint ? 1 : 0] += mechanism.row_count;
   }
+  const int64_t jointed_row_count = row_counts_[1] + 1;
   const int64_t shared_budget = scale_mechanism_budget(state, kSharedBudget);
+  const int64_t unjointed_budget_max = scale_mechanism_budget(state, kUnjointedBudgetMax);
   const int64_t share =
       std::min(kOversubscriptionFactor * shared_budget / jointed_row_count, kSharedRowBudgetMax);
   for (Mechanism& mechanism : mechanisms_) {
     mechanism.budget =
         mechanism.row_count * kRowBudget +
         (mechanism.has_joint ? std::min(mechanism.row_count * share, shared_budget) : 0);
+    if (!mechanism.has_joint) {
+      mechanism.budget = std::min(mechanism.budget, unjointed_budget_max);
+    }
     const MechanismView view = get_view(mechanism);
     mechanism.is_abandoned =
         std::ranges::any_of(
@@ -365,14 +370,16 @@ void MechanismSolver::move_mechanisms(State& state, Workspace& workspace, int su
     mechanism.halving_count = std::max(mechanism.halving_count - 1, 0);
     // The other mechanisms keep enough for the rest of the step without halving.
     const int64_t cost_per_row = kIntervalCostPerRow * (kSubstepCount - substep);
-    const int64_t surplus = std::max<int64_t>(step_budget_ - cost_per_row * get_row_count(), 0);
+    const size_t group = mechanism.has_joint ? 1 : 0;
+    int64_t& step_budget = step_budgets_[group];
+    const int64_t surplus = std::max<int64_t>(step_budget - cost_per_row * row_counts_[group], 0);
     const int64_t previous_budget = mechanism.budget =
-        std::min({mechanism.budget, step_budget_, surplus + kRowBudget * mechanism.row_count});
+        std::min({mechanism.budget, step_budget, surplus + kRowBudget * mechanism.row_count});
     const IntegrationResult result = integrate_mechanism(state, workspace, view, substep,
                                                          mechanism.halving_count, mechanism.budget);
     mechanism.is_abandoned = result == IntegrationResult::kFailed;
     mechanism.is_exact = result == IntegrationResult::kExact;
-    step_budget_ -= previous_budget - mechanism.budget;
+    step_budget -= previous_budget - mechanism.budget;
     for (const MechanismBody& body :
          view.bodies.first(mechanism.is_abandoned ? view.bodies.size() : 0)) {
       abandoned_bodies_.insert(body.index);

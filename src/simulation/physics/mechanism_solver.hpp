@@ -69,7 +69,9 @@ class MechanismSolver {
   BodySet member_bodies_;
   /// The members of the mechanisms that were abandoned in this step.
   BodySet abandoned_bodies_;
-  int64_t step_budget_ = 0;
+  /// Of the mechanisms without and with joints, like the next field.
+  std::array<int64_t, 2> step_budgets_{};
+  std::array<int64_t, 2> row_counts_{};
   /// Grouped by mechanism, like the two parallel arrays that follow.
   std::vector<MechanismBody> members_;
   std::vector<MechanismRow> rows_;

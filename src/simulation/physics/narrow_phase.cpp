@@ -26,6 +26,11 @@ constexpr Fixed kSweepApproachMin = to_fixed(0.0005);
 constexpr Fixed kSweepTolerance = to_fixed(0.0001);
 constexpr Fixed kGrazingSweepTolerance = to_fixed(0.000002);
 constexpr int kSweepAdvanceCountMax = 8;
+/// The greatest turn of one advance, in radians. After a longer one, a corner that the manifold
+/// does not have could touch.
+constexpr Fixed kAdvanceTurnMax = to_fixed(0.25);
+/// A corner that separates by more during a sweep does not stay in contact.
+constexpr Fixed kSweepDepartureMin = to_fixed(0.005);
 /// Further contacts of one PairKind keep the geometry of the start of the step.
 constexpr size_t kSweepCountMax = 2048;
 /// The least speed of approach at which a corner of a body that is not static may be a seam.
@@ -65,6 +70,71 @@ HWY_INLINE ManifoldBatch collide_shapes(const State& state, const SideBatch& a,
     return collide_polygons(a.shape, OutlineBatch(state, a.indices), b.shape,
                             OutlineBatch(state, b.indices), flip_margin);
   }
+}
+
+/// The motion of a SideBatch during a sweep, at its present velocity.
+struct SweptPath {
+  HWY_INLINE explicit SweptPath(const SideBatch& side)
+      : start(side.shape.position),
+        travel{scale(side.motion.x, to_q<30>(kSweepDuration)),
+               scale(side.motion.y, to_q<30>(kSweepDuration))},
+        turn(scale(round_shift<kInverseRadiusFractionBits>(side.motion.z *
+                                                           side.shape.inverse_gyration_radius),
+                   to_q<30>(kSweepDuration))) {}
+
+  /// Moves `side` to the Q1.30 `fraction` of the path.
+  template <bool kIsCircle>
+  HWY_INLINE void move_side(IntVector fraction, SideBatch& side) const {
+    side.shape.position = start + PointVector{scale(travel.x, fraction), scale(travel.y, fraction)};
+    if constexpr (!kIsCircle) {
+      // The angle can exceed half a turn, so its high part wraps.
+      const WideVector product = scale(turn, fraction) * to_q<20>(4096 / kRadiansPerTurn);
+      const IntVector high_part = round_shift<24>(product);
+      const IntVector angle = add_wrapping(shift_left_wrapping<4>(high_part),
+                                           round_shift<20>(product - high_part * (1 << 24)));
+      side.shape.rotation = compute_rotation(add_wrapping(side.motion.w, angle));
+    }
+  }
+
+  /// Returns the distance that the rotation moves a point with the lever `arm` along the normal.
+  [[nodiscard]] HWY_INLINE IntVector compute_arc(IntVector arm) const {
+    return round_shift<kFixedFractionBits>(turn * clamp_magnitude(arm, 2 * kMovingHalfExtentMax));
+  }
+
+  PointVector start;
+  PointVector travel;
+  /// In radians.
+  IntVector turn;
+};
+
+/// Returns the distance by which the paths close the gap at `point`, at its present rate.
+HWY_INLINE IntVector compute_approach(const SweptPath& a, const SweptPath& b, PointVector normal,
+                                      const PointBatch& point) {
+  return project(a.travel - b.travel, normal) + a.compute_arc(point.arm_a) -
+         b.compute_arc(point.arm_b);
+}
+
+/// Returns the sum of the radians by which the outlines turn, or zero without Rules::has_fast_spin.
+template <PairKind kKind>
+HWY_INLINE IntVector sum_outline_turns(const State& state, const SweptPath& a, const SweptPath& b) {
+  if (kKind == PairKind::kCircles || !get_rules(state.version).has_fast_spin) {
+    return 0;
+  }
+  return get_point_count(kKind) == 2 ? abs(a.turn) + abs(b.turn) : abs(a.turn);
+}
+
+/// Selects the lanes in which every point that touches separates by over kSweepDepartureMin.
+HWY_INLINE Mask is_departing(const SweptPath& a, const SweptPath& b,
+                             const ManifoldBatch& manifold) {
+  const IntVector separation_max =
+      min(manifold.first_point.separation, manifold.second_point.separation) - manifold.distance +
+      kSweepTolerance;
+  const auto compute_touching_approach = [&](const PointBatch& point) HWY_ATTR {
+    return select(point.separation > separation_max, INT32_MIN,
+                  compute_approach(a, b, manifold.normal, point));
+  };
+  return max(compute_touching_approach(manifold.first_point),
+             compute_touching_approach(manifold.second_point)) < -kSweepDepartureMin;
 }
 
 /// One bit per lane.
@@ -109,13 +179,23 @@ HWY_INLINE ContactBits classify_pairs(const ManifoldBatch& manifold, const SideB
                     min(min(a.shape.half_extents.x, b.shape.half_extents.x), kFixedOne / 2));
     bits.closing = get_lane_bits(mask_and(mask_and(is_fast, manifold.distance > -1),
                                           approach > max(manifold.distance, kSweepApproachMin)));
+    const SweptPath path_a(a);
+    const SweptPath path_b(b);
+    if (const uint32_t spinning_bits = get_lane_bits(
+            sum_outline_turns<kKind>(state, path_a, path_b) > kAdvanceTurnMax)) [[unlikely]] {
+      // Another corner may strike after the overlapping one has left.
+      bits.closing |=
+          spinning_bits &
+          get_lane_bits(mask_and(manifold.distance < 0, is_departing(path_a, path_b, manifold)));
+    }
     bits.contact |= bits.closing;
     // kEdgeOverlapMin already lets a box slide along a row of other boxes.
     const Mask may_be_seam =
         kKind == PairKind::kBoxes || kKind == PairKind::kCircles
             ? has_static_body
-            : mask_or(has_static_body,
-                      linear_speed > (has_few_bodies(state) ? INT32_MIN : kMovableSeamSpeedMin));
+            : mask_or(
+                  has_static_body,
+                  linear_speed > (has_precise_grazing(state) ? INT32_MIN : kMovableSeamSpeedMin));
     bits.seam = bits.contact & ~bits.open & get_lane_bits(may_be_seam);
     if constexpr (kKind == PairKind::kBoxAndCircle || kKind == PairKind::kPolygonAndCircle) {
       bits.rolling =
@@ -220,81 +300,49 @@ void collide_pairs(State& state, Workspace& workspace, PairCursors& cursors) {
   }
 }
 
-/// The motion of a SideBatch during a sweep, at its present velocity.
-struct SweptPath {
-  HWY_INLINE explicit SweptPath(const SideBatch& side)
-      : start(side.shape.position),
-        travel{scale(side.motion.x, to_q<30>(kSweepDuration)),
-               scale(side.motion.y, to_q<30>(kSweepDuration))},
-        turn(scale(round_shift<kInverseRadiusFractionBits>(side.motion.z *
-                                                           side.shape.inverse_gyration_radius),
-                   to_q<30>(kSweepDuration))) {}
-
-  /// Moves `side` to the Q1.30 `fraction` of the path.
-  template <bool kIsCircle>
-  HWY_INLINE void move_side(IntVector fraction, SideBatch& side) const {
-    side.shape.position = start + PointVector{scale(travel.x, fraction), scale(travel.y, fraction)};
-    if constexpr (!kIsCircle) {
-      // The angle can exceed half a turn, so its high part wraps.
-      const WideVector product = scale(turn, fraction) * to_q<20>(4096 / kRadiansPerTurn);
-      const IntVector high_part = round_shift<24>(product);
-      const IntVector angle = add_wrapping(shift_left_wrapping<4>(high_part),
-                                           round_shift<20>(product - high_part * (1 << 24)));
-      side.shape.rotation = compute_rotation(add_wrapping(side.motion.w, angle));
-    }
-  }
-
-  /// Returns the distance that the rotation moves a point with the lever `arm` along the normal.
-  [[nodiscard]] HWY_INLINE IntVector compute_arc(IntVector arm) const {
-    return round_shift<kFixedFractionBits>(turn * clamp_magnitude(arm, 2 * kMovingHalfExtentMax));
-  }
-
-  PointVector start;
-  PointVector travel;
-  /// In radians.
-  IntVector turn;
-};
-
 /// Finds the time of impact by Newton's method on the distance. That function is convex under
-/// translation, so no iteration passes the impact. Returns the manifold of that time, with its
-/// separations extrapolated back to the start of the step.
+/// translation and short turns, so no iteration passes the impact. Returns the manifold of that
+/// time, with its separations extrapolated back to the start of the step.
 template <PairKind kKind>
 HWY_INLINE ManifoldBatch sweep_shapes(const State& state, SideBatch& a, SideBatch& b) {
   constexpr int kPointCount = get_point_count(kKind);
   const SweptPath path_a(a);
   const SweptPath path_b(b);
-  const Fixed tolerance = kPointCount == 1 && get_rules(state.version).has_mechanism_solver &&
-                                  !is_crowded_or_damped(state)
-                              ? kGrazingSweepTolerance
-                              : kSweepTolerance;
+  const Fixed tolerance =
+      kPointCount == 1 && has_precise_grazing(state) ? kGrazingSweepTolerance : kSweepTolerance;
+  const IntVector turn = sum_outline_turns<kKind>(state, path_a, path_b);
+  const Mask is_spinning = turn > kAdvanceTurnMax;
+  const IntVector advance_max = compute_fraction(kAdvanceTurnMax, turn);
+  // Eight more per radian, half of which are for the corners that nearly touch.
+  const IntVector count_max = kSweepAdvanceCountMax + shift_right<kFixedFractionBits - 3>(turn);
   IntVector fraction = 0;
   ManifoldBatch manifold;
   PointBatch* const points[] = {&manifold.first_point, &manifold.second_point};
   IntVector approaches[kPointCount];
   for (int count = 0;; ++count) {
     manifold = collide_shapes<kKind>(state, a, b);
-    const IntVector linear_approach = project(path_a.travel - path_b.travel, manifold.normal);
     const IntVector clipped_distance =
         min(points[0]->separation, points[1]->separation) - manifold.distance;
-    IntVector advance = kUnitOne;
+    IntVector advance = advance_max;
     for (int index = 0; index < kPointCount; ++index) {
       const PointBatch& point = *points[index];
-      approaches[index] =
-          linear_approach + path_a.compute_arc(point.arm_a) - path_b.compute_arc(point.arm_b);
+      approaches[index] = compute_approach(path_a, path_b, manifold.normal, point);
       advance = min(advance, compute_fraction(max(point.separation - clipped_distance, 0),
                                               approaches[index]));
     }
     // A lane that has stopped computes the same values again, so other lanes do not affect it.
+    const Mask is_apart = mask_or(manifold.distance > tolerance,
+                                  mask_and(is_spinning, is_departing(path_a, path_b, manifold)));
     const Mask is_advancing =
-        mask_and(manifold.distance > tolerance, advance < kUnitOne - fraction);
-    if (count == kSweepAdvanceCountMax || get_lane_bits(is_advancing) == 0) {
+        mask_and(is_apart, mask_and(advance<kUnitOne - fraction, count_max> count));
+    if (get_lane_bits(is_advancing) == 0) {
       break;
     }
     fraction = fraction + select(is_advancing, advance, 0);
     path_a.move_side<kKind == PairKind::kCircles>(fraction, a);
     path_b.move_side<kPointCount == 1>(fraction, b);
   }
-  const Mask has_passed = mask_and(min(fraction, manifold.distance) > 0,
+  const Mask has_passed = mask_and(select(is_spinning, 0, min(fraction, manifold.distance)) > 0,
                                    max(approaches[0], approaches[kPointCount - 1]) < 0);
   for (int index = 0; index < kPointCount; ++index) {
     IntVector& separation = points[index]->separation;
@@ -306,9 +354,10 @@ HWY_INLINE ManifoldBatch sweep_shapes(const State& state, SideBatch& a, SideBatc
 
 /// The contact solver's few iterations leave a spin or rebound after an inelastic impact at two
 /// points or on a mechanism. That goes unnoticed in a crowd, where ImpactSolver would cost most.
-bool is_exact_impact(const State& state, const ContactGraph& graph, ContactGraph::Contact contact) {
+bool is_exact_impact(const State& state, const Workspace& workspace,
+                     ContactGraph::Contact contact) {
   constexpr uint32_t kAwakeJointCountMax = 16;
-  if (is_small_experiment(state)) {
+  if (is_small_experiment(state) || workspace.mechanism_selector.is_in_small_island(contact)) {
     return true;
   }
   const auto has_joint = [&](BodyIndex index) {
@@ -319,6 +368,7 @@ bool is_exact_impact(const State& state, const ContactGraph& graph, ContactGraph
       (has_joint(contact.index_a) || has_joint(contact.index_b))) {
     return state.awake_joints.count() <= kAwakeJointCountMax;
   }
+  const ContactGraph& graph = workspace.graph;
   const uint32_t colors =
       graph.get_used_colors(contact.index_a) | graph.get_used_colors(contact.index_b);
   return (colors & ContactGraph::kDynamicColors) == 0 &&
@@ -328,7 +378,14 @@ bool is_exact_impact(const State& state, const ContactGraph& graph, ContactGraph
 template <PairKind kKind>
 void sweep_pairs(const State& state, Workspace& workspace) {
   std::vector<uint32_t>& contact_indices = workspace.closing_contacts[static_cast<size_t>(kKind)];
-  contact_indices.resize(std::min(contact_indices.size(), kSweepCountMax));
+  if (contact_indices.size() > kSweepCountMax) {
+    // The indices ascend, so this keeps their order unless there are small islands.
+    std::ranges::sort(contact_indices, {}, [&](uint32_t index) {
+      const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
+      return std::pair(!workspace.mechanism_selector.is_in_small_island(contact), index);
+    });
+    contact_indices.resize(kSweepCountMax);
+  }
   for (size_t first = 0; first < contact_indices.size(); first += kLaneCount) {
     uint32_t targets[kLaneCount];
     uint16_t indices_a[kLaneCount];
@@ -348,7 +405,7 @@ void sweep_pairs(const State& state, Workspace& workspace) {
   ContactGraph& graph = workspace.graph;
   for (const uint32_t index : contact_indices) {
     graph.get_manifolds()[index].first_point.is_exact_impact =
-        is_exact_impact(state, graph, graph.get_contacts()[index]) ? 1 : 0;
+        is_exact_impact(state, workspace, graph.get_contacts()[index]) ? 1 : 0;
   }
 }
 
@@ -434,7 +491,7 @@ PairSweep sweep_any_pair(const State& state, PairKind kind, const Pair& pair,
   return kFunctionByKind[static_cast<size_t>(kind)](state, pair, bodies);
 }
 
-void refine_manifolds(const State& state, ContactGraph& graph) {
+void refine_manifolds(const State& state, const MechanismSelector& selector, ContactGraph& graph) {
   constexpr std::array kFunctionByKind = {compute_midstep_manifold<PairKind::kCircles>,
                                           compute_midstep_manifold<PairKind::kBoxAndCircle>,
                                           compute_midstep_manifold<PairKind::kPolygonAndCircle>,
@@ -444,11 +501,14 @@ void refine_manifolds(const State& state, ContactGraph& graph) {
   constexpr int32_t kCosineMin = to_q<30>(0.99);
   constexpr int32_t kArmChangeMax = to_q<kArmFractionBits>(0.25);
   for (uint32_t index = 0; index < graph.get_contacts().size(); ++index) {
+    const ContactGraph::Contact contact = graph.get_contacts()[index];
+    if (!selector.is_in_refined_island(contact)) {
+      continue;
+    }
     const std::optional<int> point_index = find_pivot_point(state, graph, index);
     if (!point_index) {
       continue;
     }
-    const ContactGraph::Contact contact = graph.get_contacts()[index];
     const auto member = point_index == 0 ? &Manifold::first_point : &Manifold::second_point;
     const Manifold midstep = kFunctionByKind[contact.pair_kind](state, contact);
     Manifold& manifold = graph.get_manifolds()[index];
@@ -494,38 +554,44 @@ void mark_open_contact(ContactGraph& graph, uint32_t contact_index) {
 
 namespace {
 
-/// Selects ImpactSolver for the impacts of fast bodies on resting ones, unless there are so many
-/// that the pile is in motion anyway. The contacts of a pile would act as a trampoline.
+/// Selects ImpactSolver for the impacts of fast bodies on resting ones, unless their island has so
+/// many that it is in motion anyway. The contacts of a pile would act as a trampoline.
 void mark_landings(const State& state, Workspace& workspace) {
   constexpr Fixed kLandingSpeedMin = to_fixed(0.5);
   constexpr Fixed kRestingSpeedMax = to_fixed(0.1);
   // A stack sinks into its soft contacts when it grows too large for MechanismSolver.
   constexpr int32_t kLandingSpeedRatioMin = 8;
-  std::array<uint32_t, 8> landings{};
-  size_t count = 0;
-  for (const std::vector<uint32_t>& contact_indices : workspace.closing_contacts) {
-    for (const uint32_t index : contact_indices) {
-      const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
-      const auto sum_speeds = [&](BodyIndex body_index) {
-        const Vector2 velocity = state.bodies[body_index].motion.velocity;
-        return std::abs(velocity.x) + std::abs(velocity.y);
-      };
-      const auto [low, high] =
-          std::minmax({sum_speeds(contact.index_a), sum_speeds(contact.index_b)});
-      if (low > std::max(kRestingSpeedMax, high / kLandingSpeedRatioMin) ||
-          high < kLandingSpeedMin ||
-          state.pair_lists[contact.pair_kind].materials[contact.pair_index].immovable_mask != 0) {
-        continue;
+  constexpr uint32_t kLandingCountMax = 8;
+  const auto is_landing = [&](uint32_t index) {
+    const ContactGraph::Contact contact = workspace.graph.get_contacts()[index];
+    const auto sum_speeds = [&](BodyIndex body_index) {
+      const Vector2 velocity = state.bodies[body_index].motion.velocity;
+      return std::abs(velocity.x) + std::abs(velocity.y);
+    };
+    const auto [low, high] =
+        std::minmax({sum_speeds(contact.index_a), sum_speeds(contact.index_b)});
+    return low <= std::max(kRestingSpeedMax, high / kLandingSpeedRatioMin) &&
+           high >= kLandingSpeedMin &&
+           state.pair_lists[contact.pair_kind].materials[contact.pair_index].immovable_mask == 0;
+  };
+  const auto for_each_landing = [&](const auto& visit) {
+    for (const std::vector<uint32_t>& contact_indices : workspace.closing_contacts) {
+      for (const uint32_t index : contact_indices) {
+        if (is_landing(index)) {
+          const uint32_t root =
+              workspace.partition.find_root(workspace.graph.get_contacts()[index].index_a);
+          visit(index, workspace.island_counts[root].landing_count);
+        }
       }
-      if (count == landings.size()) {
-        return;
-      }
-      landings[count++] = index;
     }
-  }
-  for (const uint32_t index : std::span(landings).first(count)) {
-    workspace.graph.get_manifolds()[index].first_point.is_exact_impact = 1;
-  }
+  };
+  for_each_landing([](uint32_t /*index*/, uint32_t& count) { count = 0; });
+  for_each_landing([](uint32_t /*index*/, uint32_t& count) { ++count; });
+  for_each_landing([&](uint32_t index, uint32_t count) {
+    if (count <= kLandingCountMax) {
+      workspace.graph.get_manifolds()[index].first_point.is_exact_impact = 1;
+    }
+  });
 }
 
 void mark_open_contacts(const State& state, ContactGraph& graph) {
@@ -543,11 +609,13 @@ PairSweep sweep_pair(const State& state, PairKind kind, const Pair& pair,
 
 void refine_contacts(const State& state, Workspace& workspace) {
   workspace.start_manifolds.clear();
-  if (get_rules(state.version).has_mechanism_solver && !is_crowded_or_damped(state)) {
+  if (workspace.mechanism_selector.has_refined_contacts()) {
     const auto manifolds = workspace.graph.get_manifolds().first(state.contact_count);
     workspace.start_manifolds.assign(manifolds.begin(), manifolds.end());
-    HWY_DYNAMIC_DISPATCH(refine_manifolds)(state, workspace.graph);
-    mark_open_contacts(state, workspace.graph);
+    HWY_DYNAMIC_DISPATCH(refine_manifolds)(state, workspace.mechanism_selector, workspace.graph);
+    for (const uint32_t index : workspace.mechanism_selector.get_small_island_contacts()) {
+      mark_open_contact(workspace.graph, index);
+    }
   }
 }
 

@@ -18,7 +18,7 @@ void find_contacts(State& state, Workspace& workspace, PairCursors& cursors);
 /// at which the shapes are seen to miss each other.
 void sweep_contacts(const State& state, Workspace& workspace);
 
-/// Unless the world is crowded or damped, gives each contact that carries a load at one point the
+/// In a refined island, gives each contact that carries a load at one point the
 /// normal and the arms of the middle of the step. A tipping box or a ball on a curve then follows a
 /// chord of its path. On the tangent it would rise, and lose that energy.
 void refine_contacts(const State& state, Workspace& workspace);

@@ -17,6 +17,9 @@ inline constexpr int32_t kSubstepDuration = to_q<30>(1.0 / kSubstepsPerSecond);
 /// Shapes closer than this, plus the distance by which they approach in one step, are in contact.
 inline constexpr Fixed kContactDistance = to_fixed(0.02);
 
+/// A surface with less spin counts as not turning.
+inline constexpr Fixed kTurningSpinMin = to_fixed(0.0002);
+
 /// Bound on each velocity component between the iterations of a step.
 inline constexpr Fixed kSolverSpeedMax = to_fixed(128);
 /// Bound on each component of the velocity change that forces cause in one substep.

@@ -2,8 +2,6 @@
 
 #include <cstdlib>
 
-#include "simulation/physics/accuracy.hpp"
-
 namespace tickarena::physics {
 namespace {
 
@@ -95,8 +93,8 @@ SeamFilter::SeamFilter() {
   covered_contacts_.reserve(kContactListCapacity);
 }
 
-void SeamFilter::select_candidates(const State& state, const ContactGraph& graph) {
-  const Fixed surface_speed_min = has_few_bodies(state) ? 0 : kDynamicSurfaceSpeedMin;
+void SeamFilter::select_candidates(const State& state, const MechanismSelector& selector,
+                                   const ContactGraph& graph) {
   size_t selected_count = 0;
   for (const Candidate candidate : candidates_) {
     const ContactGraph::Contact contact = graph.get_contacts()[candidate.contact_index];
@@ -105,6 +103,8 @@ void SeamFilter::select_candidates(const State& state, const ContactGraph& graph
     const BodyIndex moving_index = speed_a > speed_b ? contact.index_a : contact.index_b;
     // A body that is not dynamic has no colors.
     const uint32_t colors = graph.get_used_colors(moving_index);
+    const Fixed surface_speed_min =
+        selector.is_in_refined_island(contact) ? 0 : kDynamicSurfaceSpeedMin;
     const int64_t speed_min =
         std::max<int64_t>(kSurfaceSpeedRatio * std::min(speed_a, speed_b),
                           graph.has_two_immovable_contacts(moving_index) ? 0 : surface_speed_min);
@@ -120,8 +120,9 @@ void SeamFilter::select_candidates(const State& state, const ContactGraph& graph
   }
 }
 
-void SeamFilter::disable_covered_contacts(const State& state, ContactGraph& graph) {
-  select_candidates(state, graph);
+void SeamFilter::disable_covered_contacts(const State& state, const MechanismSelector& selector,
+                                          ContactGraph& graph) {
+  select_candidates(state, selector, graph);
   if (candidates_.empty()) {
     return;
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "simulation/physics/contact_graph.hpp"
+#include "simulation/physics/mechanism_selector.hpp"
 
 namespace tickarena::physics {
 
@@ -17,7 +18,8 @@ class SeamFilter {
   void add_candidate(uint32_t contact_index) { candidates_.push_back({contact_index, 0}); }
 
   /// Examines and forgets the candidates. The manifolds of `graph` must be final.
-  void disable_covered_contacts(const State& state, ContactGraph& graph);
+  void disable_covered_contacts(const State& state, const MechanismSelector& selector,
+                                ContactGraph& graph);
 
  private:
   static constexpr uint32_t kEndOfList = UINT32_MAX;
@@ -34,7 +36,8 @@ class SeamFilter {
   };
 
   /// Keeps the candidates in which a body with further contacts moves along a much slower one.
-  void select_candidates(const State& state, const ContactGraph& graph);
+  void select_candidates(const State& state, const MechanismSelector& selector,
+                         const ContactGraph& graph);
 
   std::vector<Candidate> candidates_;
   BodySet moving_bodies_;

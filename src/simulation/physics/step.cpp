@@ -41,8 +41,9 @@ void build_contact_graph(State& state, Workspace& workspace) {
   }
   state.unpaired_bodies = search.deferred_bodies;
   state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
+  workspace.mechanism_selector.classify_islands(state, workspace);
   sweep_contacts(state, workspace);
-  workspace.seam_filter.disable_covered_contacts(state, graph);
+  workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
   find_departures(state, workspace);
   refine_contacts(state, workspace);
   graph.build_groups();

@@ -38,6 +38,7 @@ struct ImpactBody {
 struct IslandCounts {
   uint32_t body_count = 0;
   uint32_t neighbor_count = 0;
+  uint32_t landing_count = 0;
 };
 
 /// The memory of a step. One thread's engines share it; nothing in it outlives a step.
@@ -48,8 +49,9 @@ struct Workspace {
   std::vector<SolverBody> solver_bodies = std::vector<SolverBody>(kBodyCountMax);
   /// Like `solver_bodies`, but used only while `has_impacts` is set.
   std::vector<ImpactBody> impact_bodies = std::vector<ImpactBody>(kBodyCountMax);
-  /// By body index, the pose at the start of the step of each awake body with a joint. Under
-  /// Rules::has_ordered_impacts, other bodies keep that pose until the last substep.
+  /// By body index, the pose at the start of the step of each awake body with a joint, or with a
+  /// contact that has MechanismRow::substep_geometries. Under Rules::has_ordered_impacts, other
+  /// bodies keep that pose until the last substep.
   std::vector<Pose> start_poses = std::vector<Pose>(kBodyCountMax);
   ImpactSolver impact_solver;
   ContactRefresher contact_refresher;
@@ -58,7 +60,7 @@ struct Workspace {
   JointBlockSolver joint_block_solver;
   DirectSolver direct_solver;
   BodyPartition partition;
-  /// By the root in `partition`, for put_islands_to_sleep().
+  /// By the root in `partition`, for put_islands_to_sleep() and sweep_contacts().
   std::vector<IslandCounts> island_counts = std::vector<IslandCounts>(kBodyCountMax + 1);
   SeamFilter seam_filter;
   /// By PairKind, the contacts whose gap may close during this step.

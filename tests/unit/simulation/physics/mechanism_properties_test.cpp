@@ -1,22 +1,10 @@
+#include "distant_crowds.hpp"
 #include "property_sweep.hpp"
 
 namespace tickarena::physics {
 namespace {
 
 using std::numbers::pi;
-
-/// Adds `count` balls that keep gliding on floors far above the origin, each with one contact.
-void add_distant_gliders(TestWorld& world, int count) {
-  if (count != 0) {
-    world.add_wall(make_crate(250, 0.5), 0, 199.5);
-  }
-  for (int index = 0; index < count; ++index) {
-    world.add_body({.shape = make_ball(0.1),
-                    .position = to_fixed(-240 + 0.5 * index, 200.1),
-                    .velocity = to_fixed(0.2, 0),
-                    .friction = 0});
-  }
-}
 
 /// A third of the trials have more than 512 contacts.
 void add_random_crowd(Trial& trial, TestWorld& world) {
@@ -396,17 +384,20 @@ TEST(MechanismProperty, InelasticBallStaysOnAPile) {
   });
 }
 
-/// Stacks one box of `height` for each of `densities`, and returns the fraction of its height that
-/// the top one loses in 3 s.
-double measure_stack_compression(double height, const std::vector<double>& densities) {
+/// Stacks one row of boxes of `height` for each of `densities`, and returns the fraction of its
+/// height that the top one loses in 3 s.
+double measure_stack_compression(double height, const std::vector<double>& densities,
+                                 int column_count = 1) {
   TestWorld world(kSideView);
   BodyIndex top = world.add_floor();
   double y = -height / 2;
   for (const double density : densities) {
     y += height;
-    top = world.add_body({.shape = make_crate(height, height / 2),
-                          .position = to_fixed(0, y),
-                          .density = to_fixed(density)});
+    for (int column = 0; column < column_count; ++column) {
+      top = world.add_body({.shape = make_crate(height, height / 2),
+                            .position = to_fixed(column * (2 * height + 0.01), y),
+                            .density = to_fixed(density)});
+    }
   }
   world.run_for(3);
   return std::abs(1 - world.get_sample(top).y / y);
@@ -414,13 +405,38 @@ double measure_stack_compression(double height, const std::vector<double>& densi
 
 TEST(MechanismProperty, TallStackOfUnevenMassesKeepsItsHeight) {
   run_trials(12, [](Trial& trial) {
-    // KnownError.TallStackOfSimilarMassesSinks covers a stack without such a pair.
     std::vector densities{1.0, trial.draw_magnitude("density", 10, 100)};
     for (int count = 7 + trial.draw_index("extra_box_count", 12); count > 0; --count) {
       densities.push_back(trial.draw_magnitude("density", 1, 100));
     }
     const double height = trial.draw_magnitude("height", 0.2, 1);
     trial.expect_below("compression", measure_stack_compression(height, densities), 0.02);
+  });
+}
+
+TEST(MechanismProperty, TallStackOfSimilarMassesKeepsItsHeight) {
+  EXPECT_LT(measure_stack_compression(0.2, {1, 1, 1, 1, 1, 1, 7, 7, 7, 7}), 0.02);
+  run_trials(20, [](Trial& trial) {
+    std::vector<double> densities(static_cast<size_t>(trial.draw_magnitude("box_count", 6, 80)));
+    const double density_max = trial.draw_uniform("density_max", 1, 8);
+    for (double& density : densities) {
+      density = trial.draw_magnitude("density", 1, density_max);
+    }
+    const double height = trial.draw_magnitude("height", 0.11, 0.5);
+    trial.expect_below("compression", measure_stack_compression(height, densities), 0.02);
+  });
+}
+
+TEST(MechanismProperty, WallOfBoxesKeepsItsHeight) {
+  run_trials(12, [](Trial& trial) {
+    const int column_count = 2 + trial.draw_index("extra_column_count", 4);
+    std::vector<double> densities(10 + trial.draw_index("extra_row_count", 11));
+    for (double& density : densities) {
+      density = trial.draw_magnitude("density", 1, 30);
+    }
+    const double height = trial.draw_magnitude("height", 0.11, 0.5);
+    trial.expect_below("compression", measure_stack_compression(height, densities, column_count),
+                       0.02);
   });
 }
 
@@ -458,20 +474,78 @@ TEST(MechanismProperty, SlowLinkedPairOnAPopulatedDampedFloorStopsAtAWall) {
   EXPECT_LT(rebound_speed, 0.005 * kSpeed);
 }
 
-// Each of these shows an error that docs/physics.md lists, and is expected to fail.
-
-TEST(KnownError, BeamOfTwoHundredWeldsSags) {
-  TestWorld world(kSideView);
-  const BodyIndex tip = add_chain(world, JointType::kWeld, 200, 0.2, 0.25);
-  world.run_for(1);
-  expect_known_error(std::abs(world.get_sample(tip).y), 0.005);
+TEST(MechanismProperty, SlidersOnARailBounceAtTheExactTime) {
+  run_trials(40, [](Trial& trial) {
+    const double speed = trial.draw_magnitude("speed", 6, 30);
+    const double gap = trial.draw_uniform("gap", 0.5, 1.1);
+    const double restitution = trial.draw_restitution();
+    const bool is_target_static = trial.draw_index("is_target_static", 2) == 1;
+    TestWorld world(trial.draw_index("has_gravity", 2) == 1 ? kSideView : kEmptySpace);
+    const BodyIndex rail = world.add_pivot();
+    const auto add_slider = [&](double x, double velocity) {
+      const BodyIndex index =
+          world.add_body({.shape = make_ball(0.1),
+                          .position = to_fixed(x, 0),
+                          .velocity = to_fixed(velocity, 0),
+                          .density = to_fixed(trial.draw_magnitude("density", 1, 20)),
+                          .restitution = to_fixed(restitution)});
+      world.add_joint(rail, index, {.type = JointType::kPrismatic, .anchor_a = to_fixed(x, 0)});
+      return index;
+    };
+    const BodyIndex slider = add_slider(0, speed);
+    const BodyIndex target = is_target_static ? world.add_wall(make_crate(0.5, 5), gap + 0.6, 0)
+                                              : add_slider(gap + 0.2, 0);
+    const double share =
+        is_target_static ? 1 : 1 / (1 + get_mass(world, slider) / get_mass(world, target));
+    world.run_for(0.2);
+    const double expected_x = gap + (1 - share * (1 + restitution)) * (0.2 * speed - gap);
+    trial.expect_below("error", std::abs(world.get_sample(slider).x - expected_x), 0.005);
+  });
 }
 
-TEST(KnownError, BeamOfFourHundredWeldsSags) {
+TEST(MechanismProperty, ElasticSliderOnASlopingRailKeepsItsEnergy) {
+  run_trials(20, [](Trial& trial) {
+    const Incline incline{trial.draw_uniform("slope", 0.1, pi / 2)};
+    const double height = trial.draw_magnitude("height", 0.2, 5);
+    TestWorld world(kSideView);
+    world.add_floor();
+    const BodyIndex rail = world.add_wall(make_ball(0.05), 0, height + 0.1);
+    const BodyIndex slider = world.add_body({.shape = make_ball(0.1),
+                                             .position = to_fixed(0, height + 0.1),
+                                             .friction = 0,
+                                             .restitution = kFixedOne});
+    world.add_joint(rail, slider,
+                    {.type = JointType::kPrismatic, .axis_angle = convert_to_angle(incline.angle)});
+    world.run_for(20);
+    const Sample sample = world.get_sample(slider);
+    trial.expect_close("height", sample.y - 0.1 + compute_kinetic_energy(sample, 0) / kGravity,
+                       height);
+  });
+}
+
+/// Returns the sag after 1 s of a horizontal beam of welded links.
+double measure_beam_sag(int link_count, double length, double half_height) {
   TestWorld world(kSideView);
-  const BodyIndex tip = add_chain(world, JointType::kWeld, 400, 0.2, 0.25);
+  const BodyIndex tip = add_chain(world, JointType::kWeld, link_count, length, half_height);
   world.run_for(1);
-  expect_known_error(-world.get_sample(tip).y, 0.005);
+  return std::abs(world.get_sample(tip).y);
+}
+
+TEST(MechanismProperty, BeamOfUpToTwoHundredWeldsStaysStraight) {
+  EXPECT_LT(measure_beam_sag(200, 0.2, 0.25), 0.005);
+  run_trials(6, [](Trial& trial) {
+    const int link_count = 100 + trial.draw_index("extra_link_count", 101);
+    const double length = trial.draw_uniform("length", 0.15, 0.5);
+    const double half_height = trial.draw_uniform("half_height", 0.06, 0.3);
+    trial.expect_below(
+        "slope", measure_beam_sag(link_count, length, half_height) / (link_count * length), 0.0002);
+  });
+}
+
+// Each of these shows an error that docs/physics.md lists, and is expected to fail.
+
+TEST(KnownError, BeamOfFourHundredWeldsSags) {
+  expect_known_error(measure_beam_sag(400, 0.2, 0.25), 0.005);
 }
 
 TEST(KnownError, SmallBodyOnLongLeversGainsEnergy) {
@@ -496,19 +570,22 @@ TEST(KnownError, SmallBodyOnLongLeversGainsEnergy) {
   expect_known_error(height_gain, 0.005);
 }
 
-TEST(KnownError, TallStackOfSimilarMassesSinks) {
-  expect_known_error(measure_stack_compression(0.2, {1, 1, 1, 1, 1, 1, 7, 7, 7, 7}), 0.02);
+TEST(KnownError, WallOfFourHundredBoxesSinks) {
+  expect_known_error(measure_stack_compression(0.2, {1, 1, 1, 1, 1, 1, 7, 7}, 50), 0.02);
 }
 
-TEST(KnownError, JointedBodyBouncesEarly) {
+TEST(KnownError, PendulumBouncesEarly) {
   TestWorld world(kEmptySpace);
-  const BodyIndex rail = world.add_pivot();
+  const BodyIndex pivot = world.add_wall(make_ball(0.05), 0, 10);
   world.add_wall(make_crate(0.5, 5), 1.63, 0);
-  const BodyIndex slider = world.add_body(
-      {.shape = make_ball(0.1), .velocity = to_fixed(10, 0), .restitution = kFixedOne});
-  world.add_joint(rail, slider, {.type = JointType::kPrismatic});
+  const BodyIndex bob = world.add_body({.shape = make_ball(0.1),
+                                        .velocity = to_fixed(10, 0),
+                                        .friction = 0,
+                                        .restitution = kFixedOne});
+  world.add_joint(pivot, bob, {});
   world.run_for(0.2);
-  expect_known_error(std::abs(world.get_sample(slider).x - 0.06), 0.005);
+  const double expected_x = 10 * std::sin(2 * std::asin(0.103) - 0.2);
+  expect_known_error(std::abs(world.get_sample(bob).x - expected_x), 0.005);
 }
 
 }  // namespace

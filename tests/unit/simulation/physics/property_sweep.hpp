@@ -89,6 +89,10 @@ inline void expect_known_error(double error, double tolerance) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, tolerance), "tolerance");
 }
 
+inline Angle convert_to_angle(double radians) {
+  return static_cast<Angle>(round_to_integer(std::ldexp(radians / kRadiansPerTurn, 32)));
+}
+
 inline double get_mass(const TestWorld& world, BodyIndex index) {
   return std::ldexp(static_cast<double>(world.engine.get_mass(index)), -kMassFractionBits);
 }
