@@ -80,12 +80,13 @@ void SimulatedMachine::run_task(TaskQueue queue, Task work, Task on_finished) {
   }
   const Duration latency =
       simulation_.get_options().compute_task_latency.draw(simulation_.get_random());
-  schedule_in_process(
-      latency + compute_delay_ + (queue == TaskQueue::kHeavy ? heavy_task_delay_ : 0s),
-      [work = std::move(work), on_finished = std::move(on_finished)] {
-        work();
-        on_finished();
-      });
+  schedule_in_process(latency + compute_delay_ +
+                          (queue == TaskQueue::kHeavy ? heavy_task_delay_ : 0s) +
+                          (queue == TaskQueue::kBackground ? background_task_delay_ : 0s),
+                      [work = std::move(work), on_finished = std::move(on_finished)] {
+                        work();
+                        on_finished();
+                      });
 }
 
 void SimulatedMachine::schedule_disk_task(DiskQueue& queue) {

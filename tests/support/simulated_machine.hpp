@@ -53,6 +53,8 @@ class SimulatedMachine {
   void set_log_write_delay(Duration delay) { log_write_delay_ = delay; }
   /// Adds a further `delay` to every task of TaskQueue::kHeavy.
   void set_heavy_task_delay(Duration delay) { heavy_task_delay_ = delay; }
+  /// Adds a further `delay` to every task of TaskQueue::kBackground.
+  void set_background_task_delay(Duration delay) { background_task_delay_ = delay; }
   void set_wall_clock_offset(std::chrono::seconds offset) { wall_clock_offset_ = offset; }
   /// Polls the process soon. Needed after calling into a core from outside the process.
   void request_poll();
@@ -92,6 +94,7 @@ class SimulatedMachine {
   std::chrono::seconds wall_clock_offset_{};
   Duration compute_delay_{};
   Duration heavy_task_delay_{};
+  Duration background_task_delay_{};
   Duration log_write_delay_{};
   bool is_paused_ = false;
   bool is_disk_hung_ = false;

@@ -20,6 +20,7 @@ constexpr Duration kBatchCostPerReplica = 5us;
 /// Further completed batches are freed.
 constexpr size_t kSpareBatchCountMax = 64;
 constexpr size_t kBackgroundJobCountMax = 32;
+constexpr Duration kBoostLeaseDuration = 30s;
 
 void finish_task(const TickTask& task, Instant now) {
   task.prefetch_outputs();
@@ -45,6 +46,20 @@ void JobScheduler::dispatch_jobs() {
   if (batch_) {
     submit_batch();
   }
+}
+
+bool JobScheduler::acquire_priority_boost(const std::shared_ptr<Replica>& replica) {
+  const std::shared_ptr<Replica> holder = boosted_replica_.lock();
+  if (holder == replica) {
+    return true;
+  }
+  const Instant now = environment_.get_time();
+  if (holder && !holder->is_live() && !holder->is_stopped() && now < boost_expiry_time_) {
+    return false;
+  }
+  boosted_replica_ = replica;
+  boost_expiry_time_ = now + kBoostLeaseDuration;
+  return true;
 }
 
 void JobScheduler::submit_ticks(JobPlan plan, TickJob job, std::span<const TickInput> inputs) {
@@ -90,6 +105,10 @@ void JobScheduler::submit_job(JobPlan plan, const Replica& replica, Task work, T
   const Instant deadline = environment_.get_time() + plan.estimated_cost;
   if (plan.job_class == JobClass::kLive) {
     environment_.run_task(TaskQueue::kHeavy, deadline, std::move(work), std::move(completion));
+  } else if (plan.job_class == JobClass::kBoosted) {
+    // The live jobs of this tick period go first.
+    environment_.run_task(TaskQueue::kHeavy, deadline + kTickPeriod, std::move(work),
+                          std::move(completion));
   } else if (plan.job_class == JobClass::kBackground) {
     ++background_job_count_;
     environment_.run_task(TaskQueue::kBackground, deadline, std::move(work),

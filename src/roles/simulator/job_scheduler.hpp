@@ -15,6 +15,8 @@ enum class JobClass : uint8_t {
   kLive,
   /// Loading and catching up.
   kBackground,
+  /// Catching up at the priority of heavy live jobs; see JobScheduler::acquire_priority_boost().
+  kBoosted,
   /// May crash the process, so one runs at a time, between two IsolatedRunNotice messages.
   kIsolated,
 };
@@ -42,6 +44,9 @@ class JobScheduler {
   void dispatch_jobs();
 
   // For Replica::start_job().
+  /// Returns true if `replica` may submit JobClass::kBoosted jobs. One replica at a time has that
+  /// right, until it is live or its lease has expired and another one asks.
+  [[nodiscard]] bool acquire_priority_boost(const std::shared_ptr<Replica>& replica);
   /// Ends with Replica::finish_ticks().
   void submit_ticks(JobPlan plan, TickJob job, std::span<const TickInput> inputs);
   /// Runs `work` on another thread, and then `completion`.
@@ -73,6 +78,8 @@ class JobScheduler {
   std::vector<std::shared_ptr<TickTask>> spare_batches_;
   size_t running_batch_count_ = 0;
   size_t background_job_count_ = 0;
+  std::weak_ptr<Replica> boosted_replica_;
+  Instant boost_expiry_time_{};
   /// The first one is running.
   std::deque<IsolatedJob> isolated_jobs_;
 };

@@ -16,9 +16,12 @@ namespace {
 /// A replica becomes live at the first lag, and returns to the background at the second.
 constexpr uint64_t kLiveLagTicks = 30;
 constexpr uint64_t kBackgroundLagTicks = 300;
+/// On a saturated host, background jobs may get less CPU time than the arena's new ticks take.
+constexpr Duration kPriorityBoostDelay = 3s;
 
 /// A job takes at least one tick, and further ones up to these estimated costs.
 constexpr Duration kLiveJobCostMax = 1ms;
+constexpr Duration kBoostedJobCostMax = 4ms;
 constexpr Duration kBackgroundJobCostMax = 20ms;
 constexpr size_t kJobTickCountMax = 64;
 
@@ -39,6 +42,13 @@ struct StateCopies {
   std::shared_ptr<const FrameProducer> state;
   Bytes snapshot;
 };
+
+Duration get_job_cost_max(JobClass job_class) {
+  if (job_class == JobClass::kLive) {
+    return kLiveJobCostMax;
+  }
+  return job_class == JobClass::kBoosted ? kBoostedJobCostMax : kBackgroundJobCostMax;
+}
 
 bool has_reset_command(const TickInput& input) {
   return input.commands && std::ranges::any_of(*input.commands, [](const auto& command) {
@@ -240,7 +250,7 @@ void Replica::start_copies(bool copies_state, bool saves_snapshot) {
   // This job follows the publication of a tick, so it normally delays none.
   const auto copies = std::make_shared<StateCopies>();
   services_.scheduler.submit_job(
-      {is_live_ ? JobClass::kLive : JobClass::kBackground, kCopyCost}, *this,
+      {choose_job_class(), kCopyCost}, *this,
       [producer = producer_.get(), copies, copies_state, saves_snapshot] {
         if (copies_state) {
           copies->state = std::make_shared<const FrameProducer>(*producer);
@@ -269,10 +279,22 @@ void Replica::update_liveness() {
   is_live_ = queue_.get_lag() <= (is_live_ ? kBackgroundLagTicks : kLiveLagTicks);
 }
 
+JobClass Replica::choose_job_class() {
+  if (is_live_) {
+    boost_time_ = kNever;
+    return JobClass::kLive;
+  }
+  const Instant now = services_.environment.get_time();
+  boost_time_ = std::min(boost_time_, now + kPriorityBoostDelay);
+  return now >= boost_time_ && services_.scheduler.acquire_priority_boost(shared_from_this())
+             ? JobClass::kBoosted
+             : JobClass::kBackground;
+}
+
 void Replica::start_ticks() {
   update_liveness();
-  const Duration cost_max = is_live_ ? kLiveJobCostMax : kBackgroundJobCostMax;
-  JobPlan plan{is_live_ ? JobClass::kLive : JobClass::kBackground};
+  JobPlan plan{choose_job_class()};
+  const Duration cost_max = get_job_cost_max(plan.job_class);
   const Duration tick_cost =
       std::max({tick_cost_, kTickCostMin, awake_body_count_ * kCostPerAwakeBody});
   std::vector<TickInput>& inputs = services_.input_buffer;

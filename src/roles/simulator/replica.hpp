@@ -83,6 +83,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void advance();
   [[nodiscard]] bool can_save_snapshot() const;
   void update_liveness();
+  [[nodiscard]] JobClass choose_job_class();
   void start_load();
   void start_copies(bool copies_state, bool saves_snapshot);
   void start_ticks();
@@ -113,6 +114,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   /// Moving average.
   Duration tick_cost_ = 50us;
   Duration last_cost_sample_ = 1s;
+  /// When the replica starts to ask for a priority boost; kNever while it is live.
+  Instant boost_time_ = kNever;
   TickQueue queue_;
   FramePublisher publisher_;
   /// Null until a base state is loaded. Belongs to a task queue while `job_state_` is kRunning.

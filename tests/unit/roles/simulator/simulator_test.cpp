@@ -350,6 +350,28 @@ TEST_F(SimulatorRole, RebuildsFromCheckpointWhileTicksArrive) {
   EXPECT_EQ(take_frame_ticks(), make_ticks(273, 430));
 }
 
+TEST_F(SimulatorRole, ReplicasCatchUpOneAtATimeWhileBackgroundJobsStarve) {
+  constexpr ArenaId kOtherArenaId = make_arena_id(kTestPartitionId, 2);
+  add_arena(kOtherArenaId, kScene);
+  assign_replicas();
+  run_ticks(10);
+  // A job has at most 64 ticks, so the background queue is slower than the arenas.
+  simulator_machine_.set_background_task_delay(2s);
+  simulator_machine_.set_heavy_task_delay(10ms);
+  commit_ticks(1000);
+  const auto get_lag = [&](ArenaId arena_id) {
+    return logs_.at(arena_id).arena.get_tick().value - leader_->reported_ticks[arena_id].size();
+  };
+  for (int step = 0; step < 600 && std::min(get_lag(kArenaId), get_lag(kOtherArenaId)) > 30;
+       ++step) {
+    run_ticks(1);
+  }
+  EXPECT_LE(std::min(get_lag(kArenaId), get_lag(kOtherArenaId)), 30);
+  EXPECT_GT(std::max(get_lag(kArenaId), get_lag(kOtherArenaId)), 1000);
+  run_ticks(300);
+  expect_all_verified();
+}
+
 TEST_F(SimulatorRole, DamagedCheckpointsFallBackToOlderStates) {
   assign_replicas();
   run_ticks(2, /*requests_checkpoint=*/true);
