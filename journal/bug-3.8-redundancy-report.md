@@ -28,7 +28,8 @@ A comparison with its documented meaning found two wrong successes.
 Answering 503 whenever the controller has no leader was built and undone. Arenas run without the controller, and
 `ProcessFailure.ArenaRunsAndClientsReconnectWithoutTheController` requires a restarted gateway to become ready then. Instead, each
 sequencer tells its peers which simulators and routers answer it, in one new message per change.
+A first version also required the map's `is_alive`, and so stayed at 503 after a router had returned during the outage.
 
 A simulator with a lagging replica stays ready: it does its job, and the redundancy report lists the arena.
 Such a replica catches up at niceness 10. After a cut of 60 s, with 4,900 bodies, `wait` took 58 s at a load average of about 100 on
-32 cores, and failed at its limit of 120 s at a load of about 200. That was left: a higher priority would take the time from live ticks.
+32 cores, and failed at its limit of 120 s at a load of about 200. See [the fix](bug-starved-catch-up.md).

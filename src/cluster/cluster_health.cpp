@@ -92,8 +92,9 @@ Result<void> check_role_counts(const ClusterClient& cluster) {
   const bool is_map_current = cluster.find_leader(kControllerPartitionId).has_value();
   const auto count_live_nodes = [&](pb::NodeRole role) {
     return std::ranges::count_if(cluster.get_map().nodes(), [&](const pb::NodeEntry& node) {
-      return node.is_alive() && node.description().role() == role &&
-             (is_map_current || cluster.is_reached_by_sequencer({node.description().node_id()}));
+      return node.description().role() == role &&
+             (is_map_current ? node.is_alive()
+                             : cluster.is_reached_by_sequencer({node.description().node_id()}));
     });
   };
   const auto simulator_count = count_live_nodes(pb::NODE_ROLE_SIMULATOR);

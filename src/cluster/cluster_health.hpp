@@ -18,7 +18,7 @@ namespace tickarena {
 [[nodiscard]] size_t count_remaining_work(const pb::ClusterMap& map, const pb::NodeEntry& node);
 
 /// Fails if too few simulators or routers are alive to serve an arena. While the controller has no
-/// leader, only those count that a sequencer still reaches.
+/// leader, those count that a sequencer reaches.
 Result<void> check_role_counts(const ClusterClient& cluster);
 
 /// Returns what keeps the cluster from full redundancy. While the list is empty, any one node can

@@ -63,12 +63,18 @@ class ReadinessWithoutControllerTest(unittest.IsolatedAsyncioTestCase):
         self.cluster = self.enterContext(Cluster(BINARY, directory, 3, spare_count=2))
 
     async def wait_for_readiness(self, expected_status, expected_text=""):
+        status = body = None
+
         async def has_expected_readiness():
+            nonlocal status, body
             url = self.cluster.api.gateway_urls[0]
             status, body = await send_request(url, "GET", "/readyz", "")
             return status == expected_status and expected_text in str(body)
 
-        await wait_until(has_expected_readiness)
+        try:
+            await wait_until(has_expected_readiness)
+        except TimeoutError:
+            self.fail(f"expected_status={expected_status}, but status={status} and body={body}")
 
     async def test_gateway_notices_failures_and_returns_of_simulators_and_routers(self):
         cluster = self.cluster
@@ -77,8 +83,17 @@ class ReadinessWithoutControllerTest(unittest.IsolatedAsyncioTestCase):
         for arguments in ["wait"], ["drain", 1], ["drain", 2]:
             exit_code, output = await cluster.run_admin_command(*arguments)
             self.assertEqual(exit_code, 0, output)
+        # The last map shows the routers as down and the simulators as alive.
+        cluster.kill_nodes(cluster.routers)
+        await self.wait_for_readiness(503, "router_count=0")
         cluster.kill_nodes([1, 2] + cluster.gateways)
-        cluster.start_nodes(cluster.gateways)
+
+        async def has_no_controller_leader():
+            _, members = await cluster.run_log_command(3, "status")
+            return members[0]["leader_id"] is None
+
+        await wait_until(has_no_controller_leader)
+        cluster.start_nodes(cluster.gateways + cluster.routers)
         await self.wait_for_readiness(200)
         cluster.kill_nodes(cluster.routers)
         await self.wait_for_readiness(503, "router_count=0")
