@@ -25,6 +25,15 @@ class AddedNodeTest(DeploymentTest):
         self.add_nodes(self.new_host)
         self.assertIn(f"https://{self.new_host}:8443", self.config_files[304].read_text())
 
+    def test_id_of_a_node_that_the_output_directory_lacks_is_skipped(self):
+        outdated_directory = shutil.copytree(self.output_directory, self.directory / "kept")
+        self.add_nodes("--sequencers", self.new_host)
+        self.start_cluster()
+        self.output_directory = outdated_directory
+        running_ids = set(self.config_files)
+        self.add_nodes("--sequencers", f"{self.subnet}.5")
+        self.assertEqual(self.config_files.keys() - running_ids, {5})
+
     def install_sign_in_key(self):
         """Returns the PEM text."""
         command = ["openssl", "pkey", "-pubout", "-in", self.output_directory / "ca.key"]

@@ -187,8 +187,9 @@ Result<std::vector<PlannedNode>> load_existing_nodes(const fs::path& root) {
   return nodes;
 }
 
-/// Adds a copy of the newest node of `role`, with the next id.
-Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std::string& host) {
+/// Adds a copy of the newest node of `role`, with the next id that `registered_ids` lacks.
+Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std::string& host,
+                      std::span<const uint32_t> registered_ids) {
   TICKARENA_RETURN_IF_ERROR(validate_host(host));
   const auto model = std::find_if(nodes.rbegin(), nodes.rend(), [&](const PlannedNode& node) {
     return node.config.role == role;
@@ -199,7 +200,8 @@ Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std:
   }
   NodeConfig config = model->config;
   uint32_t number = 1;
-  while (make_node_id(role, number) <= config.node_id) {
+  while (make_node_id(role, number) <= config.node_id ||
+         std::ranges::count(registered_ids, make_node_id(role, number).value) > 0) {
     TICKARENA_RETURN_IF_ERROR(validate_node_count(role, std::max(++number, kControllerCount)));
   }
   config.node_id = make_node_id(role, number);
@@ -227,12 +229,13 @@ Result<void> add_node(std::vector<PlannedNode>& nodes, NodeRole role, const std:
 }
 
 /// Returns the existing nodes, then the new ones.
-Result<std::vector<PlannedNode>> plan_added_nodes(const InitOptions& options) {
+Result<std::vector<PlannedNode>> plan_added_nodes(const InitOptions& options,
+                                                  std::span<const uint32_t> registered_ids) {
   auto nodes = load_existing_nodes(options.output_directory);
   TICKARENA_RETURN_IF_ERROR(nodes);
   for (const NodeRole role : kNodeRoles) {
     for (const std::string& host : get_role_hosts(options, role)) {
-      TICKARENA_RETURN_IF_ERROR(add_node(*nodes, role, host));
+      TICKARENA_RETURN_IF_ERROR(add_node(*nodes, role, host, registered_ids));
     }
   }
   if (std::ranges::none_of(*nodes, &PlannedNode::is_new)) {
@@ -470,13 +473,19 @@ Result<void> write_node_lists(const fs::path& root, const std::vector<PlannedNod
 
 Result<void> initialize_cluster(const InitOptions& options, bool prints_json) {
   const fs::path& root = options.output_directory;
-  auto nodes = options.adds_nodes ? plan_added_nodes(options) : plan_nodes(options);
+  auto nodes = options.adds_nodes ? plan_added_nodes(options, {}) : plan_nodes(options);
   TICKARENA_RETURN_IF_ERROR(nodes);
   if (options.adds_nodes) {
     TICKARENA_RETURN_IF_ERROR(renew_invalid_certificates(root, *nodes));
   }
   const Result<pb::ClusterSecrets> secrets = select_cluster_secrets(root, *nodes, prints_json);
   TICKARENA_RETURN_IF_ERROR(secrets);
+  if (options.adds_nodes) {
+    // The cluster may have nodes that `root` lacks.
+    nodes = plan_added_nodes(options, {secrets->registered_node_ids().data(),
+                                       static_cast<size_t>(secrets->registered_node_ids_size())});
+    TICKARENA_RETURN_IF_ERROR(nodes);
+  }
   for (PlannedNode& node : *nodes) {
     node.config.cluster.id = secrets->cluster_id();
   }

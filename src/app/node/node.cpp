@@ -72,7 +72,7 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
   // First, since the RevocationObserver lets tokens pass with the first map.
   token_key_observer_ = std::make_unique<TokenKeyObserver>(cluster_, *authority);
   revocation_observer_ = std::make_unique<RevocationObserver>(cluster_, *authority);
-  secret_service_ = std::make_unique<SecretService>(network_, config, *authority);
+  secret_service_ = std::make_unique<SecretService>(network_, cluster_, config, *authority);
   const bool uses_tls = !config.client.tls_certificate_file.empty();
   if (config.role == NodeRole::kRouter) {
     resources.router_options.listen_address = config.client.listen_address;

@@ -3,6 +3,7 @@
 #include "base/node_config.hpp"
 #include "base/node_identity.hpp"
 #include "base/text_file.hpp"
+#include "cluster/cluster_client.hpp"
 #include "cluster/token.hpp"
 #include "net/peer_network.hpp"
 #include "proto/operator.pb.h"
@@ -13,8 +14,12 @@ namespace tickarena {
 /// that it has this node's private key, which is stored beside those keys.
 class SecretService final : private PeerHandler {
  public:
-  SecretService(PeerNetwork& network, NodeConfig config, TokenAuthority authority)
-      : network_(network), config_(std::move(config)), authority_(std::move(authority)) {
+  SecretService(PeerNetwork& network, const ClusterClient& cluster, NodeConfig config,
+                TokenAuthority authority)
+      : network_(network),
+        cluster_(cluster),
+        config_(std::move(config)),
+        authority_(std::move(authority)) {
     network.add_handler(Channel::kOperator, *this);
   }
 
@@ -42,6 +47,9 @@ class SecretService final : private PeerHandler {
     }
     pb::ClusterSecrets secrets;
     secrets.set_cluster_id(config_.cluster.id);
+    for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
+      secrets.add_registered_node_ids(node.description().node_id());
+    }
     constexpr size_t kCertificateBytesMax = size_t{64} << 10;
     if (const auto text =
             read_text_file(config_.client.tls_certificate_file, kCertificateBytesMax)) {
@@ -57,6 +65,7 @@ class SecretService final : private PeerHandler {
   }
 
   PeerNetwork& network_;
+  const ClusterClient& cluster_;
   NodeConfig config_;
   TokenAuthority authority_;
 };
