@@ -24,7 +24,8 @@ history once any of its members had recovered, also from another foreign directo
 member and a new one, with a member's own older disk, and with two members on foreign directories.
 
 **Limits.** If all members of a partition were in the cluster at the upgrade, all have directories of one foreign history, and none
-of them shares a log with another sequencer, nothing can be compared. They then serve that partition, without adopting the history.
+of them shares a log with another sequencer, nothing can be compared. At the upgrade they then serve that partition, without
+adopting the history; [afterwards they do not](bug-foreign-directory-without-comparison.md).
 A sequencer that had left the map before the upgrade needs an empty directory, even if its old one is its own.
 
 **Tests.** `tests/regression/test_added_sequencers.py` and `HistoryGuard.*`.

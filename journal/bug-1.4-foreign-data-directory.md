@@ -36,7 +36,7 @@ refused and nothing was lost. Before, the one with snapshots and higher terms lo
 Two cases remain, in which every log of the directory has a legitimate twin. One that ends before the majority's snapshots looks
 like a lagging member: no intact member loses anything, but the node keeps foreign blobs under the same names. One of a later
 generation looks like a forced survivor, and the others quarantine their logs. A single comparable entry in any partition,
-the controller's included, exposes both.
+the controller's included, exposes both. [A later fix](bug-foreign-directory-without-comparison.md) narrows them.
 
 **Tests.** `Upgrade.*`; `ClusterHistory.DirectoryOfAnEarlierHistoryIsNamedAndHarmsNoOtherNode` and
 `DirectoryOfAnotherNodeIsRefusedAndLeftUntouched`; `tests/regression/test_cluster_history.py`; the schedule

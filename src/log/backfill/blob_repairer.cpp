@@ -219,8 +219,9 @@ void BlobRepairer::fetch_file(const BlobKey& key, std::optional<uint64_t> inheri
 }
 
 void BlobRepairer::answer_query(const BlobQuery& query, const BlobExchange::Responder& respond) {
-  const std::optional<uint64_t> generation = partitions_[query.key.partition_id].sources.generation;
-  const bool shares_generation = generation == query.generation;
+  const BlobSources& sources = partitions_[query.key.partition_id].sources;
+  const bool shares_generation =
+      sources.generation == query.generation && !sources.may_have_foreign_blobs;
   const auto send_file = [this, key = query.key, shares_generation, respond](Result<Bytes> file) {
     pb::BlobResponse response;
     if (file) {

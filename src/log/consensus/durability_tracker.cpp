@@ -24,6 +24,7 @@ void DurabilityTracker::begin_write(pb::WalRecord& record, bool is_recovered) {
   }
   state_.committed = std::max(state_.committed, log.get_position(log.get_commit_index()));
   record.set_is_recovered(is_recovered);
+  record.set_predates_upgrade(state_.predates_upgrade);
   if (state_.lost_position != Position{}) {
     encode(state_.lost_position, *record.mutable_lost_position());
   }

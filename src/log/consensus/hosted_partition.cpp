@@ -41,7 +41,15 @@ void HostedPartition::create_member(StoredLog stored) {
   member_.emplace(host_.raft_context, host_.options, partition_id_, host_.node_id,
                   std::move(stored), file_.tombstone);
   member_->set_desired_voters(desired_ids_);
+  member_->set_upgraded(is_upgraded_);
   on_disk_changed();
+}
+
+void HostedPartition::repeat_removal() {
+  if (!member_ && provider_ != nullptr && file_.tombstone.position != Position{}) {
+    provider_->create_state_machine(partition_id_);
+    provider_->remove_state_machine(partition_id_);
+  }
 }
 
 void HostedPartition::join_log(LogId log_id) {
@@ -72,6 +80,13 @@ void HostedPartition::set_log_id(LogId log_id, PartitionPhase phase) {
   if (const bool has_conflict = has_other_log && has_payloads && is_established_;
       has_conflict != std::exchange(has_log_conflict_, has_conflict)) {
     on_disk_changed();
+  }
+}
+
+void HostedPartition::set_upgraded(bool is_upgraded) {
+  is_upgraded_ = is_upgraded;
+  if (member_) {
+    member_->set_upgraded(is_upgraded);
   }
 }
 

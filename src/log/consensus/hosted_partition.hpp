@@ -40,7 +40,10 @@ class HostedPartition {
   HostedPartition& operator=(const HostedPartition&) = delete;
 
   void set_provider(StateMachineProvider& provider) { provider_ = &provider; }
+  /// Removes the stored data of a former member, because a crash may have interrupted that.
+  void repeat_removal();
   void set_log_id(LogId log_id, PartitionPhase phase);
+  void set_upgraded(bool is_upgraded);
   void create_empty_member(const std::vector<NodeId>& initial_node_ids);
   void create(const std::vector<NodeId>& initial_node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids);
@@ -141,6 +144,7 @@ class HostedPartition {
   LogId assigned_log_id_;
   bool is_pending_ = false;
   bool is_established_ = false;
+  bool is_upgraded_ = false;
   /// True if an earlier release left this member waiting for its first entry.
   bool has_unfinished_creation_ = false;
   /// True if the member has data of a log other than the established one. It is out of service.

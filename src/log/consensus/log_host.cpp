@@ -55,6 +55,10 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     providers_.push_back({first_id, last_id, &provider});
     for (auto& [partition_id, partition] : partitions_) {
       assign_provider(partition_id, partition);
+      // An unreadable segment may hold the records of a later membership.
+      if (!wal_->has_unreadable_segment()) {
+        partition.repeat_removal();
+      }
     }
   }
 
@@ -93,6 +97,10 @@ class WalLogHost final : public LogHost, private PeerHandler, private Poller {
     if (phase != PartitionPhase::kPending) {
       guard_.record_partition(partition_id);
     }
+  }
+
+  void set_upgraded(PartitionId partition_id, bool is_upgraded) override {
+    get_partition(partition_id).set_upgraded(is_upgraded);
   }
 
   void create_empty_member(PartitionId partition_id,

@@ -46,6 +46,9 @@ class LogHost : public HistoryStore {
   /// Names the log of `partition_id`. A local member of another log is removed if it has no
   /// payloads, and is otherwise out of service. Call it for every partition of every map.
   virtual void set_log_id(PartitionId partition_id, LogId log_id, PartitionPhase phase) = 0;
+  /// Takes PartitionEntry.is_upgraded. If it is true, logs that all predate the upgrade need a
+  /// forced recovery.
+  virtual void set_upgraded(PartitionId partition_id, bool is_upgraded) = 0;
   /// For a partition of which no running node has a log: makes a desired voter a member, which
   /// reports that and accepts force_recovery(), but never starts the log by itself. Only a creation
   /// on `initial_node_ids` that an earlier release left unfinished continues.

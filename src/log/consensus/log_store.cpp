@@ -47,7 +47,8 @@ Result<void> decode_partition_file(ByteView content, PartitionMap& partitions,
   if (header.has_snapshot()) {
     partition.file.snapshot = std::make_shared<Snapshot>(
         Snapshot{decode(header.snapshot()), Bytes(reader.get_remaining())});
-    partition.log = StoredLog{.term = partition.file.term};
+    partition.log =
+        StoredLog{.term = partition.file.term, .predates_upgrade = !header.has_identity()};
     partition.log->log.install_snapshot(partition.file.snapshot, 0);
   }
   return {};
@@ -105,6 +106,7 @@ void replay_record(uint64_t sequence, pb::WalRecord& record, StoredPartition& pa
   }
   stored.term = std::max(stored.term, term);
   stored.lost_position = decode(record.lost_position());
+  stored.predates_upgrade = record.predates_upgrade();
   stored.was_recovered |= record.is_recovered();
   stored.crash_vector.merge(CrashVector(record.crash_vector()));
   partition.pinned_sequence = partition.pinned_sequence.value_or(sequence);
@@ -156,6 +158,7 @@ Wal::BatchVisitor make_batch_visitor(PartitionMap& partitions,
     }
     for (pb::WalRecord& record : *batch.mutable_records()) {
       StoredPartition& partition = partitions[PartitionId{record.partition_id()}];
+      record.set_predates_upgrade(record.predates_upgrade() || !batch.has_identity());
       replay_record(sequence, record, partition);
       partition.has_version_1_record |= !batch.has_identity();
     }

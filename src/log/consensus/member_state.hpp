@@ -52,6 +52,8 @@ struct StoredLog {
   LogId log_id;
   /// True if this start skipped a WAL segment, which may hold any later entry.
   bool has_unreadable_segment = false;
+  /// See WalRecord.predates_upgrade.
+  bool predates_upgrade = false;
 
   /// Returns what the RestartMarkerTable must hold.
   [[nodiscard]] std::optional<RestartMarker> get_marker() const {
@@ -72,6 +74,8 @@ struct MemberState : StoredLog {
   std::vector<NodeId> desired_ids;
   LogIndex applied_index;
   bool is_backfilled = false;
+  /// See LogHost::set_upgraded().
+  bool is_partition_upgraded = false;
 
   /// Returns a message of this member's partition, term and round, without a body.
   [[nodiscard]] pb::RaftMessage make_message() const {
@@ -82,6 +86,7 @@ struct MemberState : StoredLog {
     message.set_loss_count(incarnation.loss_count);
     message.set_log_id(log_id.value);
     message.set_has_entries(log.get_last_index() != LogIndex{});
+    message.set_predates_upgrade(predates_upgrade);
     return message;
   }
 

@@ -298,11 +298,19 @@ void RaftMember::become_leader(const Configuration& configuration) {
   spdlog::info("Partition {}: leading term {}", state_.partition_id, state_.term);
   election_.on_leader_found();
   forced_recovery_.cancel_request();
+  state_.predates_upgrade = false;
   leadership_.emplace(state_, configuration);
 }
 
+bool RaftMember::has_unverified_generation(NodeId sender_id, const pb::RaftMessage& message) const {
+  return message.predates_upgrade() && state_.log.get_last() != Position{} &&
+         (message.has_recovery_request() || message.has_recovery_response()) &&
+         CrashVector(message.crash_vector()).has_unrecorded_disk(sender_id);
+}
+
 bool RaftMember::admit_message(NodeId sender_id, const pb::RaftMessage& message) {
-  if (const Term term{message.term()}; get_generation(term) > get_generation(state_.term)) {
+  if (const Term term{message.term()}; get_generation(term) > get_generation(state_.term) &&
+                                       !has_unverified_generation(sender_id, message)) {
     // A majority that still works was abandoned by mistake, and may hold acknowledged entries.
     const Configuration& configuration = state_.log.get_configuration();
     has_rival_generation_ |=
@@ -521,6 +529,8 @@ PartitionStatus RaftMember::get_status() const {
                          .applied_index = state_.applied_index,
                          .snapshot_index = log.get_snapshot_index(),
                          .has_payloads = log.has_payloads()};
+  status.has_unverified_origin =
+      state_.predates_upgrade && state_.crash_vector.has_unrecorded_disk(state_.node_id);
   if (follower_.get_leader_id()) {
     status.leader_commit_index = follower_.get_leader_commit_index();
   }
@@ -569,6 +579,10 @@ std::string RaftMember::find_problem() const {
       }
       return fmt::format("nodes [{}] have lost their logs; see `tickarena log force-recovery`",
                          fmt::join(node_ids, ", "));
+    }
+    if (recovery_.lacks_upgraded_log() && recovery_.find_missing_voters().empty()) {
+      return "the members' data directories are of another cluster or from before the upgrade; "
+             "start them on their current ones, or see `tickarena log force-recovery`";
     }
     if (const std::optional<NodeId> node_id = recovery_.find_unconfirmed_upgrade()) {
       return fmt::format(

@@ -61,6 +61,7 @@ class RaftMember {
 
   void set_initial_voters(const NodeSet& node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids) { state_.desired_ids = node_ids; }
+  void set_upgraded(bool is_upgraded) { state_.is_partition_upgraded = is_upgraded; }
   void set_applied_state(LogIndex applied_index, bool is_backfilled);
   /// An unavailable member gives up leadership and ignores all messages.
   void set_available(bool is_available);
@@ -93,6 +94,10 @@ class RaftMember {
   [[nodiscard]] PartitionStatus get_status() const;
 
  private:
+  /// Returns true if the generation of `message` may be that of another cluster of release 0.1.0.
+  /// It ends the local log only once one of its members has recovered and campaigns.
+  [[nodiscard]] bool has_unverified_generation(NodeId sender_id,
+                                               const pb::RaftMessage& message) const;
   /// Returns false if the generation or an incarnation in `message` forbids handling it.
   bool admit_message(NodeId sender_id, const pb::RaftMessage& message);
   void handle_response(NodeId sender_id, const pb::RaftMessage& message);

@@ -109,7 +109,8 @@ Recovery::Answer Recovery::make_own_answer() const {
           .is_intact = is_complete_ || state_.marker.has_value(),
           .has_recovered_on_disk = is_complete_ || state_.was_recovered,
           .has_log = !is_behind_tombstone,
-          .lost_position = has_unknown_gap ? kUnknownLostPosition : state_.lost_position};
+          .lost_position = has_unknown_gap ? kUnknownLostPosition : state_.lost_position,
+          .predates_upgrade = state_.predates_upgrade};
 }
 
 void Recovery::fill_response(pb::RecoveryResponse& response) const {
@@ -243,6 +244,10 @@ std::optional<NodeId> Recovery::find_unconfirmed_upgrade() const {
   return is_unconfirmed ? std::optional(best->first) : std::nullopt;
 }
 
+bool Recovery::lacks_upgraded_log() const {
+  return state_.is_partition_upgraded && select_best_answer(true).predates_upgrade;
+}
+
 bool Recovery::lacks_every_log() const {
   const Answer best = select_best_answer(true);
   // A history begins with an entry of the controller's log.
@@ -308,7 +313,8 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .has_log = response.has_log(),
                        .has_foreign_data = response.has_foreign_data(),
                        .lost_position = decode(response.lost_position()),
-                       .has_known_history = response.has_known_history()};
+                       .has_known_history = response.has_known_history(),
+                       .predates_upgrade = message.predates_upgrade()};
   if (!floor_ && find_best_answer().configuration != previous_configuration) {
     record_coverage("recovery.newer_configuration");
     expedite();
@@ -344,13 +350,20 @@ std::optional<Term> Recovery::evaluate_answers() {
     record_coverage("recovery.majority_wiped");
     return std::nullopt;
   }
-  if (find_unconfirmed_upgrade()) {
+  if (find_unconfirmed_upgrade() || lacks_upgraded_log()) {
     return std::nullopt;
   }
 
   Position floor = make_own_answer().committed;
   Term term = state_.term;
   for (const auto& [node_id, answer] : answers_) {
+    // See RaftMember::has_unverified_generation(). This log must not take a term of that one.
+    if (get_generation(answer.term) > get_generation(state_.term)) {
+      if (state_.rounds.is_countable(answer.round)) {
+        return std::nullopt;
+      }
+      continue;
+    }
     term = std::max(term, answer.term);
     if (state_.marker) {
       continue;

@@ -29,6 +29,7 @@ class Recovery {
     bool has_foreign_data = false;
     Position lost_position;
     bool has_known_history = false;
+    bool predates_upgrade = false;
   };
 
   /// `tombstone` is where this node last left the partition, if it ever did.
@@ -55,6 +56,8 @@ class Recovery {
   /// Returns the holder of the best log if release 0.1.0 wrote that, and a majority has logs that
   /// end before its committed entries. Either it is of another cluster, or those are outdated.
   [[nodiscard]] std::optional<NodeId> find_unconfirmed_upgrade() const;
+  /// Returns true if the best log predates an upgrade after which the partition has committed.
+  [[nodiscard]] bool lacks_upgraded_log() const;
   /// Returns true if no known member has an entry, and the partition must not start empty.
   [[nodiscard]] bool lacks_every_log() const;
   /// Returns the nodes that have answered with data of another history or log.

@@ -73,6 +73,8 @@ void BlobStore::remove_partition(PartitionId partition_id) {
     TICKARENA_RETURN_IF_ERROR(shards);
     for (const auto& shard : *shards) {
       TICKARENA_RETURN_IF_ERROR(remove_prefixed_files(file_system, {partition_id, shard.second}));
+      TICKARENA_RETURN_IF_ERROR(
+          file_system.sync_directory(get_blob_directory(partition_id, shard.second)));
     }
     return {};
   }});

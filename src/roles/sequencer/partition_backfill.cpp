@@ -24,6 +24,10 @@ void PartitionBackfill::poll() {
     return;
   }
   update_sources(*status);
+  if (staged_state_ && may_have_foreign_blobs(*status)) {
+    quarantine_blobs();
+    return;
+  }
   if (verification_ == Verification::kDue) {
     start_verification();
   }
@@ -95,12 +99,31 @@ void PartitionBackfill::update_sources(const PartitionStatus& status) {
     member_ids.insert(*status.leader_id);
   }
   BlobSources sources{.generation = generation, .peer_ids = {member_ids.begin(), member_ids.end()}};
+  sources.may_have_foreign_blobs = may_have_foreign_blobs(status);
   // The peers may have deleted the blobs of a staged state, and a recovering member may not know
   // the voters.
   if (!staged_state_ && status.role != MemberRole::kRecovering && !status.voter_ids.empty()) {
     sources.voter_ids = std::move(voter_ids);
   }
   repairer_.set_sources(partition_id_, std::move(sources));
+}
+
+bool PartitionBackfill::may_have_foreign_blobs(const PartitionStatus& status) const {
+  return status.has_unverified_origin && quarantine_ != Verification::kComplete;
+}
+
+void PartitionBackfill::quarantine_blobs() {
+  if (quarantine_ != Verification::kDue || blobs_.get_pending_write_count() > 0) {
+    return;
+  }
+  quarantine_ = Verification::kRunning;
+  store_.quarantine_partition(partition_id_, generation_.value_or(0),
+                              [this, token = lifetime_.get_token()] {
+                                if (!token.expired()) {
+                                  quarantine_ = Verification::kComplete;
+                                  auditor_.reset();
+                                }
+                              });
 }
 
 void PartitionBackfill::start_verification() {

@@ -47,6 +47,10 @@ class PartitionBackfill final : private RepairObserver {
 
   void update_sources(const PartitionStatus& status);
   void stop_inheriting();
+  [[nodiscard]] bool may_have_foreign_blobs(const PartitionStatus& status) const;
+  /// For a log that a snapshot replaces without a comparison: another cluster's blobs have the same
+  /// names, so all are fetched again.
+  void quarantine_blobs();
   void start_verification();
   void start_audit(const ArenaTable& state);
   void continue_preparation();
@@ -74,6 +78,9 @@ class PartitionBackfill final : private RepairObserver {
   /// True while the blobs of a state that precedes a forced recovery are being checked.
   bool is_inheriting_ = false;
   Task on_inherited_;
+  /// The progress of quarantine_blobs().
+  Verification quarantine_ = Verification::kDue;
+  Lifetime lifetime_;
 };
 
 }  // namespace tickarena

@@ -162,62 +162,134 @@ TEST(Upgrade, ThreeVotersGrowToFiveBeforeTheyServe) {
   EXPECT_EQ(cluster.get_violations(), "");
 }
 
-/// A known issue: no log of the cluster's history can be compared with those of the members.
-TEST(Upgrade, PartitionWhoseMembersAllHaveForeignDirectoriesIsNotServed) {
-  // The lowest bit marks the history of an upgraded cluster.
-  constexpr ClusterHistoryId kHistoryId{7};
-  const std::vector<uint32_t> upgraded_ids{1, 2, 3, 4};
-  const NodeList member_ids{kNodeA, kNodeB, kNodeC};
-  LogCluster cluster({.node_count = 4});
-  cluster.create_partition({});
-  cluster.set_desired_voters(member_ids);
-  const auto start_members = [&](const Bytes& payload) {
-    for (const NodeId node_id : member_ids) {
-      cluster.restart_node(node_id, make_unidentified_image(1, {}, {payload, payload}));
-    }
+/// The members share no partition with another node, so their directories stay unidentified.
+class IsolatedMembers : public testing::Test {
+ protected:
+  IsolatedMembers() {
+    cluster.create_partition({});
+    cluster.set_desired_voters(member_ids);
+  }
+
+  void publish_maps(bool is_upgraded) {
+    // The lowest bit marks the history of an upgraded cluster.
+    constexpr ClusterHistoryId kHistoryId{7};
     for (int map_count = 0; map_count < 10; ++map_count) {
       for (const NodeId node_id : cluster.get_node_ids()) {
-        cluster.get_log(node_id).set_upgraded_nodes(kHistoryId, upgraded_ids);
+        cluster.get_log(node_id).set_upgraded_nodes(kHistoryId, std::vector<uint32_t>{1, 2, 3, 4});
         cluster.get_log(node_id).observe_history(kHistoryId, /*is_current=*/true);
+        cluster.get_log(node_id).set_upgraded(kPartition, is_upgraded);
       }
       cluster.run_for(1s);
     }
-  };
-  start_members("own");
-  ASSERT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
-  start_members("other");
-  ASSERT_EQ(cluster.get_log(kNodeD).get_history_id(), kHistoryId);
+    ASSERT_EQ(cluster.get_log(kNodeD).get_history_id(), kHistoryId);
+  }
+
+  void install_directories(const NodeList& node_ids, const Bytes& payload) {
+    for (const NodeId node_id : node_ids) {
+      cluster.restart_node(node_id, make_unidentified_image(1, {}, {payload, payload}));
+    }
+  }
+
+  void upgrade_members() {
+    install_directories(member_ids, "own");
+    publish_maps(/*is_upgraded=*/false);
+    ASSERT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
+  }
+
+  const NodeList member_ids{kNodeA, kNodeB, kNodeC};
+  LogCluster cluster{{.node_count = 4}};
+};
+
+TEST_F(IsolatedMembers, ForeignDirectoriesAreNotServedAfterTheUpgradeUnlessForced) {
+  upgrade_members();
+  install_directories(member_ids, "other");
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (const NodeId node_id : member_ids) {
+      cluster.restart_node(node_id);
+    }
+    publish_maps(/*is_upgraded=*/true);
+    ASSERT_TRUE(cluster.find_leaders().empty());
+    EXPECT_THAT(cluster.get_status(kNodeA)->problem, testing::HasSubstr("before the upgrade"));
+  }
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, /*is_dry_run=*/false));
+  EXPECT_TRUE(cluster.wait_for_leader(kNodeA)) << cluster.describe_members();
+}
+
+TEST_F(IsolatedMembers, OwnDirectoriesFromBeforeTheUpgradeRecoverFromACurrentOne) {
+  upgrade_members();
+  cluster.run_for(1s);
+  install_directories({kNodeA, kNodeB}, "own");
+  cluster.restart_node(kNodeC);
+  publish_maps(/*is_upgraded=*/true);
+  EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+  EXPECT_EQ(cluster.get_violations(), "");
+}
+
+/// A known issue: no other node has a record that the directories could contradict.
+TEST_F(IsolatedMembers, ForeignDirectoriesAreNotServedAtTheUpgrade) {
+  install_directories(member_ids, "other");
+  publish_maps(/*is_upgraded=*/false);
   const NodeList leader_ids = cluster.find_leaders();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leader_ids.empty()), "leader_ids.empty()");
 }
 
-/// A known issue: the directory is like that of a lagging member.
-TEST(Upgrade, ForeignDirectoryThatEndsBeforeTheSnapshotsIsRefused) {
+/// A known issue: no entry can be compared, and the leader's log continues the snapshot.
+TEST(Upgrade, ForeignDirectoryThatEndsWithASnapshotIsRefused) {
   LogCluster cluster;
   publish_partition(cluster);
-  cluster.restart_node(kNodeA, make_unidentified_snapshot_image({50}));
-  cluster.restart_node(kNodeB, make_unidentified_snapshot_image({50}));
-  cluster.restart_node(kNodeC, make_unidentified_image(1, {}, std::vector<Bytes>(5, "other")));
+  cluster.restart_node(kNodeA, make_unidentified_image(1, {}, std::vector<Bytes>(9, "own")));
+  cluster.restart_node(kNodeB, make_unidentified_image(1, {}, std::vector<Bytes>(9, "own")));
+  cluster.restart_node(kNodeC, make_unidentified_snapshot_image({5}));
   cluster.run_for(10s);
   ASSERT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
-  ASSERT_GT(cluster.get_status(kNodeA)->last_index, LogIndex{50});
   const bool is_accepted = cluster.get_status(kNodeC)->is_healthy;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
 }
 
-/// A known issue: the directory is like that of a forced recovery's survivor.
-TEST(Upgrade, ForeignDirectoryOfALaterGenerationQuarantinesNoLog) {
+bool has_quarantine(LogCluster& cluster, NodeId node_id) {
+  return std::ranges::any_of(cluster.copy_disk(node_id), [](const auto& file) {
+    return file.first.find("quarantine") != std::string::npos;
+  });
+}
+
+DiskImage make_forced_image() {
+  return make_unidentified_image(1, {}, {"other", "other"},
+                                 (uint64_t{1} << raft::kGenerationShift) + 1);
+}
+
+TEST(Upgrade, DirectoryOfALaterGenerationQuarantinesNoMajorityUnlessForced) {
+  for (const bool is_foreign : {true, false}) {
+    SCOPED_TRACE(is_foreign);
+    LogCluster cluster;
+    publish_partition(cluster);
+    cluster.restart_node(kNodeA, make_unidentified_snapshot_image({50}));
+    cluster.restart_node(kNodeB, make_unidentified_snapshot_image({50}));
+    cluster.restart_node(kNodeC, make_forced_image());
+    cluster.run_for(5s);
+    cluster.restart_node(kNodeC);
+    cluster.run_for(5s);
+    ASSERT_FALSE(has_quarantine(cluster, kNodeA));
+    EXPECT_THAT(cluster.get_status(kNodeA)->problem, testing::HasSubstr("only node 3 has"));
+    if (is_foreign) {
+      cluster.restart_node(kNodeC, DiskImage{});
+    } else {
+      ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, /*is_dry_run=*/false));
+    }
+    ASSERT_TRUE(cluster.commit_entries(1) && cluster.wait_until_settled())
+        << cluster.describe_members();
+    EXPECT_EQ(has_quarantine(cluster, kNodeA), !is_foreign);
+  }
+}
+
+TEST(Upgrade, MemberThatMissedAForcedRecoveryFollowsTheMajority) {
   LogCluster cluster;
   publish_partition(cluster);
   cluster.restart_node(kNodeA, make_unidentified_snapshot_image({50}));
-  cluster.restart_node(kNodeB, make_unidentified_snapshot_image({50}));
-  const uint64_t forced_term = (uint64_t{1} << raft::kGenerationShift) + 1;
-  cluster.restart_node(kNodeC, make_unidentified_image(1, {}, {"other", "other"}, forced_term));
-  cluster.run_for(10s);
-  const bool has_quarantine = std::ranges::any_of(cluster.copy_disk(kNodeA), [](const auto& file) {
-    return file.first.find("quarantine") != std::string::npos;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_quarantine), "has_quarantine");
+  cluster.restart_node(kNodeB, make_forced_image());
+  cluster.restart_node(kNodeC, make_forced_image());
+  ASSERT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+  EXPECT_TRUE(has_quarantine(cluster, kNodeA));
+  EXPECT_EQ(cluster.get_violations(), "");
 }
 
 }  // namespace
