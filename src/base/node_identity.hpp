@@ -18,4 +18,7 @@ inline constexpr uint32_t kOperatorNodeIdBit = uint32_t{1} << 31;
   return "node-" + std::to_string(node_id.value);
 }
 
+/// The subject of the command line's tokens, in every cluster.
+inline constexpr const char* kAdminSubject = "admin";
+
 }  // namespace tickarena

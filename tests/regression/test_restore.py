@@ -369,3 +369,25 @@ class BackupCopyTest(BackupClusterTest):
         self.assertEqual(await self.list_arena_ids(), [kept_id])
         await self.check_command("restore", copy_directory, "--arena", pruned_id)
         self.assertCountEqual(await self.list_arena_ids(), [kept_id, pruned_id])
+
+
+class ForeignRevocationTest(BackupClusterTest):
+    async def test_merge_revokes_no_local_link_until_the_operator_does(self):
+        admin = self.cluster.sign_token(role="admin", sub="admin")
+        link = await self.create_link(admin, await self.create_arena(self.admin), "student")
+        local_directory = self.cluster.directory / "local"
+        await self.check_command("backup", local_directory)
+        await self.replace_cluster()
+        (arena_id,) = await self.create_arenas(1)
+        body = {"subject": "admin"}
+        await self.call(self.admin, "POST", "/v1/revocations", body)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", local_directory)
+
+        arguments = "restore", self.backup_directory, "--arena", arena_id
+        self.assertIn("subject=admin", await self.get_failure(*arguments))
+        await self.join(link)
+        self.assertNotIn(arena_id, await self.list_arena_ids())
+        await self.call(self.admin, "POST", "/v1/revocations", body)
+        await self.check_command(*arguments)

@@ -305,7 +305,8 @@ Result<std::string> issue_token(const NodeConfig& config, TokenClaims claims,
 }
 
 Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime) {
-  const auto token = issue_token(config, {.role = Role::kAdmin, .subject = "admin"}, lifetime);
+  const auto token =
+      issue_token(config, {.role = Role::kAdmin, .subject = kAdminSubject}, lifetime);
   TICKARENA_RETURN_IF_ERROR(token);
   return ApiEndpoint{get_client_url(config), *token, config.client.tls_certificate_file};
 }

@@ -76,12 +76,18 @@ Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t
   return partition_count;
 }
 
-Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revocations) {
+Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revocations,
+                                 const RestoreTarget& target, const Entries& entries) {
+  const bool is_foreign =
+      std::ranges::none_of(entries, std::bind_front(&RestoreTarget::has_copy_or_id, &target));
   const Result<RevocationTimes> present = list_revocations(client);
   TICKARENA_RETURN_IF_ERROR(present);
   std::vector<Bytes> bodies;
   for (const auto& [subject, unix_s] : revocations) {
     if (const auto time = present->find(subject); time == present->end() || time->second < unix_s) {
+      if (is_foreign) {
+        TICKARENA_RETURN_IF_ERROR(target.check_foreign_revocation(subject, unix_s));
+      }
       bodies.push_back(nlohmann::json{{"subject", subject}, {"revoked_at", unix_s}}.dump());
     }
   }
@@ -386,7 +392,8 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   }
   restore.entry_count = entries->size();
   // First, so that a revoked token never opens a restored arena.
-  TICKARENA_RETURN_IF_ERROR(restore_revocations(client, restore.manifest.revocations));
+  TICKARENA_RETURN_IF_ERROR(
+      restore_revocations(client, restore.manifest.revocations, target, *all_entries));
   // A reservation interrupts the running arenas, so the return of deleted ones does without it.
   const auto is_lost = [&](const std::string& entry) {
     return !target.has_copy_or_id(entry) &&

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/hash.hpp"
+#include "base/node_identity.hpp"
 #include "history/backup/backup_directory.hpp"
 #include "history/records/blob_names.hpp"
 #include "history/records/creation_keys.hpp"
@@ -53,6 +54,21 @@ Result<void> RestoreTarget::check_is_empty(const std::vector<std::string>& entri
                         "the cluster has arena_id={}, which is not from this backup; use --merge "
                         "to restore beside it",
                         arena_id);
+    }
+  }
+  return {};
+}
+
+Result<void> RestoreTarget::check_foreign_revocation(const std::string& subject,
+                                                     int64_t revoked_at_unix_s) const {
+  for (const auto& [arena_id, arena] : arenas_) {
+    if (arena->created_at_unix_s() <= revoked_at_unix_s &&
+        (subject == kAdminSubject || subject == arena->owner())) {
+      return make_error(ErrorCode::kConflict,
+                        "this backup of another cluster revokes subject={0}, which would end that "
+                        "subject's links to arena_id={1} here; restore into an empty cluster, or "
+                        "accept that with `tickarena revoke {0}` and repeat the restore",
+                        subject, arena_id);
     }
   }
   return {};

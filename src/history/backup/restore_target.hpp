@@ -23,6 +23,10 @@ class RestoreTarget {
 
   /// Fails with kConflict if an arena was not restored from one of `entries`.
   Result<void> check_is_empty(const std::vector<std::string>& entries) const;
+  /// Fails with kConflict if `subject` is the command line's admin or the owner of an arena, and so
+  /// may have created links to it by `revoked_at_unix_s`.
+  Result<void> check_foreign_revocation(const std::string& subject,
+                                        int64_t revoked_at_unix_s) const;
   /// True if an arena was restored from `entry`, or has its id.
   [[nodiscard]] bool has_copy_or_id(const std::string& entry) const;
   /// Returns the arena of which `record` is an earlier, equal or later state, or null.

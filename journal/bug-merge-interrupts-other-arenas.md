@@ -1,0 +1,11 @@
+# Open: a merge interrupts the arenas that it does not touch
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** During ten merges, about 400 of 3,400 commands in other arenas ended with `outcome_unknown`, and views went back
+  by up to 26 ticks. No command was lost or repeated.
+- **Cause.** A restore reuses tick numbers, so it begins a log generation. Generations belong to partitions, and a client cannot
+  tell that its own arena has continued.
+- **Fix.** None was tried. It needs a generation per arena on the links to simulators and routers. Beginning one only in the
+  partitions that receive arenas would still interrupt their other arenas.
+- **Test.** None. `test_arena_that_runs_during_a_merge_continues` asserts the new generation.
+- **Cost.** None.

@@ -1,0 +1,11 @@
+# Restoring another cluster's arena revoked local links
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** After `restore --arena`, links from this cluster's command line got `token_revoked`.
+- **Cause.** The backup's revoked subjects apply to the whole cluster, and every cluster's command line is the subject `admin`.
+- **Fix.** If the cluster has none of the backup's arenas, and a new revocation of `admin` or of an owner is later than a local
+  arena's creation, the restore fails before it changes anything.
+- **Rejected.** Omitting such a revocation. Two clusters can share a token key or a sign-in service, so a revoked token could
+  open the restored arena.
+- **Test.** `ForeignRevocationTest`.
+- **Cost.** Such a merge needs the same revocation by hand, and new links. Other subjects are still revoked without a notice.
