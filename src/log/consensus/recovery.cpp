@@ -17,7 +17,7 @@ Recovery::Recovery(MemberState& state, SnapshotMetadata tombstone)
     : state_(state), tombstone_(std::move(tombstone)) {
   if (state_.crash_vector.get_incarnation(state_.node_id) == Incarnation{}) {
     uint64_t disk_id = state_.context.generate_random();
-    if (state_.log.get_commit_index() != LogIndex{} &&
+    if (state_.log.get_last_index() != LogIndex{} &&
         state_.context.get_history_id() == kUnidentifiedHistory) {
       for (const NodeId node_id : state_.log.get_configuration().get_members()) {
         state_.crash_vector.record_empty_disk(node_id, kUnrecordedDiskId);
@@ -201,7 +201,11 @@ NodeSet Recovery::find_wiped_majority() const {
       return true;
     }
     // An empty log alone may only have missed every entry.
+    const bool may_have_missed_creation = answer->predates_upgrade &&
+                                          best.committed == Position{} &&
+                                          state_.crash_vector.has_unrecorded_disk(node_id);
     const bool is_wiped = !has_entries(node_id) && !answer->has_recovered_on_disk &&
+                          !may_have_missed_creation &&
                           state_.crash_vector.has_replaced_disk(node_id);
     // A voter answers from a tombstone, or from nothing, until it has joined again.
     const bool has_lost_member =

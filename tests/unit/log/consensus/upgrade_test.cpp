@@ -146,6 +146,48 @@ TEST(Upgrade, OneLaggingAndOneEmptyDirectoryRecoverFromTheThird) {
   EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
 }
 
+/// Returns a directory of release 0.1.0 whose only entry is not known to be committed.
+DiskImage make_uncommitted_image() {
+  pb::WalBatch batch;
+  pb::WalRecord& record = *batch.add_records();
+  record.set_partition_id(kPartition.value);
+  record.set_term(1);
+  pb::LogEntry& entry = *record.add_entries();
+  entry.set_term(1);
+  raft::encode({.voter_ids = {kNodeA, kNodeB, kNodeC}}, *entry.mutable_configuration());
+  return {{"log/wal-00000001", encode_wal_blocks(1, batch.SerializeAsString())}};
+}
+
+TEST(Upgrade, LogWithoutAKnownCommitWaitsForTheDisksOfAnEmptyMajority) {
+  LogCluster cluster;
+  publish_partition(cluster);
+  cluster.restart_node(kNodeC, make_uncommitted_image());
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.find_leaders().empty());
+  cluster.restart_node(kNodeA, make_unidentified_image(1));
+  cluster.restart_node(kNodeB, make_uncommitted_image());
+  EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+}
+
+TEST(Upgrade, OnlyMemberThatKnowsOfACommitMayStartLast) {
+  LogCluster cluster;
+  publish_partition(cluster);
+  cluster.kill_node(kNodeA);
+  cluster.restart_node(kNodeB, make_uncommitted_image());
+  cluster.restart_node(kNodeC, make_uncommitted_image());
+  cluster.run_for(5s);
+  cluster.restart_node(kNodeA, make_unidentified_image(1));
+  EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+}
+
+TEST(Upgrade, FirstEntryThatReachedNoOtherMemberIsContinued) {
+  LogCluster cluster;
+  publish_partition(cluster);
+  cluster.restart_node(kNodeA, make_uncommitted_image());
+  cluster.restart_node(kNodeB, make_unidentified_image(0));
+  EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+}
+
 TEST(Upgrade, ThreeVotersGrowToFiveBeforeTheyServe) {
   LogCluster cluster({.node_count = 5});
   publish_partition(cluster);
