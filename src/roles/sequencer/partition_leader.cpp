@@ -70,6 +70,10 @@ Instant PartitionLeader::poll(Instant now) {
   drop_abandoned_openings();
   if (!is_entry_unproposed_ && uncommitted_indexes_.size() < kUncommittedEntryCountMax) {
     build_entry(now);
+  } else {
+    for (auto& [arena_id, arena] : live_arenas_) {
+      arena.get_sessions().expire_commands(now);
+    }
   }
   if (is_entry_unproposed_) {
     propose_entry();

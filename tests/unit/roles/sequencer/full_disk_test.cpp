@@ -159,6 +159,26 @@ TEST_F(FullDisk, ReceivedSnapshotReportsItsWriteError) {
   EXPECT_FALSE(branches.contains("blob.backfilled"));
 }
 
+TEST_F(FullDisk, CommandIsRefusedWhileNoMajorityHasSpace) {
+  log_options.segment_bytes = 1 << 20;
+  start_members();
+  const auto& handle = open_session({});
+  get_machine(node_b).get_disk().set_full(true);
+  get_machine(node_c).get_disk().set_full(true);
+  simulation.run_for(60s);
+  ASSERT_EQ(count_verified_ticks(1s), 0);
+  ASSERT_FALSE(handle.closed);
+  get_gateway().submit_command(handle, 1);
+  simulation.run_for(3s);
+  ASSERT_TRUE(handle.outcomes.contains(1));
+  EXPECT_EQ(static_cast<ErrorCode>(handle.outcomes.at(1).error_code()), ErrorCode::kOverloaded);
+
+  set_disks_full(false);
+  simulation.run_for(5s);
+  ASSERT_GT(count_verified_ticks(1s), 0);
+  EXPECT_TRUE(export_commands().empty());
+}
+
 TEST_F(FullDisk, ArenaIsDescribedAsPausedWhileNoMajorityHasSpace) {
   log_options.segment_bytes = 1 << 20;
   start_members();
