@@ -16,3 +16,9 @@ A link that the router closed is no proof of its death either: it does that afte
 **Test.** `RouterOutageTest` in tests/regression/test_roster_clear.py.
 
 **Cost.** While any router is down and not drained, a clear that would remove somebody gets 503, which names the router.
+
+## After a change of leader
+
+An independent test of the core found that the next leader cleared the students 1 s after their routers had returned: the
+deadline belonged to one term. Every sequencer now watches its router links all the time, and one that restarts assumes an
+outage until then (`RouterReturnTest`). So a clear can also get 503 for 8 s after its leader's process has restarted.

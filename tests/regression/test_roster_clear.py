@@ -1,9 +1,13 @@
 """Clearing offline students removes all of them, and nobody who is only reconnecting."""
 
 import asyncio
+import time
 
 from access_fixture import AccessTest
 from fixture import wait_until
+
+# 8 s, less the interval at which a sequencer checks its links.
+ROUTER_RETURN_TIMEOUT_MIN_S = 7.5
 
 
 class RosterTest(AccessTest):
@@ -77,6 +81,33 @@ class RouterOutageTest(RosterTest):
             return not await self.list_participants(arena)
 
         await wait_until(is_cleared)
+
+
+class RouterReturnTest(RosterTest):
+    async def test_next_leader_waits_for_the_students_too(self):
+        arena = await self.create_arena(self.admin)
+        link = await self.create_link(self.admin, arena, "student")
+        _, session, _ = await self.connect_student(link)
+        await self.wait_for_redundancy()
+        await session.close()
+        self.cluster.kill_nodes(self.cluster.routers)
+
+        async def is_hibernated():
+            return (await self.call(self.admin, "GET", arena))["state"] == "hibernated"
+
+        await wait_until(is_hibernated)
+        leader_id = (await self.call(self.admin, "GET", arena))["leader_node_id"]
+        for restarted_ids in [leader_id], self.cluster.sequencers:
+            started_at = time.monotonic()
+            self.cluster.start_nodes(self.cluster.routers)
+            await self.wait_for_redundancy()
+            self.cluster.kill_nodes(restarted_ids)
+            self.cluster.start_nodes(restarted_ids)
+            status, _ = await self.request(self.admin, "POST", f"{arena}/roster/clear")
+            if status != 503:
+                self.assertGreater(time.monotonic() - started_at, ROUTER_RETURN_TIMEOUT_MIN_S)
+                break
+            self.cluster.kill_nodes(self.cluster.routers)
 
 
 class LargeRosterTest(RosterTest):

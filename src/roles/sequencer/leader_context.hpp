@@ -13,6 +13,7 @@
 #include "roles/sequencer/outbox.hpp"
 #include "roles/sequencer/partition_blobs.hpp"
 #include "roles/sequencer/partition_state.hpp"
+#include "roles/sequencer/router_outage_tracker.hpp"
 #include "roles/sequencer/sequencer_options.hpp"
 #include "roles/sequencer/simulator_directory.hpp"
 
@@ -28,6 +29,7 @@ struct NodeContext {
   SimulatorDirectory simulators;
   ConnectionTable connections{network};
   Outbox<pb::WatchUpdate> watch_updates{network, Channel::kWatch};
+  RouterOutageTracker router_outages;
   /// No partition that this node leads closes a tick earlier.
   Instant next_tick_deadline = kNever;
   /// No arena that still has two replicas gets a replacement from this node earlier.

@@ -22,38 +22,8 @@ void RosterService::expect_reconnections() {
     // Hibernation discards the sessions.
     if (arena.is_awake() || live_arenas_.contains(arena_id) ||
         std::ranges::any_of(arena.participants(), &pb::ParticipantRecord::sessions_size)) {
-      reconnect_deadlines_[arena_id] = now + kReconnectTimeout;
+      reconnect_deadlines_[arena_id] = now + RouterOutageTracker::kReconnectTimeout;
     }
-  }
-}
-
-void RosterService::check_router_links(Instant now) {
-  bool has_connected_router = false;
-  std::optional<NodeId> disconnected_id;
-  for (const pb::NodeEntry& node : context_.node.cluster.get_map().nodes()) {
-    const NodeId node_id{node.description().node_id()};
-    if (node.description().role() != pb::NODE_ROLE_ROUTER) {
-      continue;
-    }
-    if (context_.node.network.is_connected(node_id)) {
-      has_connected_router = true;
-      continue;
-    }
-    disconnected_id = node_id;
-    // A router that is cut off keeps its students, and cannot be told from a dead one.
-    if (!node.is_drain_requested()) {
-      await_router(node_id, now + (node.is_alive() ? kReconnectTimeout : kRouterReturnTimeout));
-    }
-  }
-  if (disconnected_id && !has_connected_router) {
-    await_router(*disconnected_id, now + kRouterReturnTimeout);
-  }
-}
-
-void RosterService::await_router(NodeId router_id, Instant deadline) {
-  if (deadline > router_return_deadline_) {
-    router_return_deadline_ = deadline;
-    awaited_router_id_ = router_id;
   }
 }
 
@@ -126,10 +96,6 @@ void RosterService::add_presence(NodeId router_id, const pb::Presence& presence)
 }
 
 void RosterService::expire_queries(Instant now) {
-  if (now >= next_router_check_time_) {
-    next_router_check_time_ = now + kRouterCheckInterval;
-    check_router_links(now);
-  }
   while (!queries_.empty() && queries_.begin()->second.deadline <= now &&
          answer_query(queries_.begin()->second, now)) {
     queries_.erase(queries_.begin());
@@ -165,13 +131,18 @@ Result<pb::ArenaResponse> RosterService::list_offline_students(const Query& quer
   }
   const auto deadline = reconnect_deadlines_.find(arena_id);
   const Instant now = context_.node.environment.get_time();
-  if (!students.ids().empty() && now < router_return_deadline_) {
+  const RouterOutageTracker& outages = context_.node.router_outages;
+  // This applies to all arenas, since they may hibernate while their students wait for a router.
+  if (!students.ids().empty() && now < outages.get_return_deadline() &&
+      outages.get_awaited_router_id()) {
     return make_error(ErrorCode::kUnavailable,
                       "{} students of arena_id={} may be connected to the unreachable router "
                       "node_id={}; try again {} s after it has returned or was drained",
-                      students.ids_size(), arena_id, awaited_router_id_, kRouterReturnTimeout / 1s);
+                      students.ids_size(), arena_id, *outages.get_awaited_router_id(),
+                      RouterOutageTracker::kRouterReturnTimeout / 1s);
   }
-  const bool may_reconnect = deadline != reconnect_deadlines_.end() && now < deadline->second;
+  const bool may_reconnect = now < outages.get_return_deadline() ||
+                             (deadline != reconnect_deadlines_.end() && now < deadline->second);
   if (!students.ids().empty() && (may_reconnect || !query.awaited_router_ids.empty())) {
     return make_error(ErrorCode::kUnavailable,
                       "{} students of arena_id={} may be reconnecting after the failure of a node",

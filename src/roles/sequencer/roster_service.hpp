@@ -16,13 +16,6 @@ class RosterService {
   /// The viewers of a router that has not answered within this time count as absent in a roster.
   /// A student must also stay disconnected for this long to be cleared.
   static constexpr Duration kTimeout = 500ms;
-  /// After a new leader or the loss of a router or gateway, students may be reconnecting for this
-  /// long. With kTimeout and an election, it fits into the time for which a gateway repeats a
-  /// request.
-  static constexpr Duration kReconnectTimeout = 3500ms;
-  /// After the outage of their router, the backoff of clients can delay them for this long.
-  static constexpr Duration kRouterReturnTimeout = 8s;
-  static constexpr Duration kRouterCheckInterval = 250ms;
   /// A further request is refused with kOverloaded.
   static constexpr size_t kQueryCountMax = 1'024;
   /// Beyond this many entries, a roster omits the oldest participants that are not connected.
@@ -53,9 +46,6 @@ class RosterService {
 
   /// Sets the deadline of each arena that may have had connections.
   void expect_reconnections();
-  /// Extends `router_return_deadline_` if students may depend on a router that has no link.
-  void check_router_links(Instant now);
-  void await_router(NodeId router_id, Instant deadline);
   void start_query(ArenaId arena_id, Query query);
   /// Returns false if it has sent no answer, because `query` must wait.
   [[nodiscard]] bool answer_query(const Query& query, Instant now) const;
@@ -70,11 +60,6 @@ class RosterService {
   std::set<NodeId> client_node_ids_;
   /// Until this time, a student of the arena who has no connection may be reconnecting.
   std::map<ArenaId, Instant> reconnect_deadlines_;
-  /// As above, for all arenas, since they may hibernate while their students wait for a router.
-  Instant router_return_deadline_{};
-  /// The cause of `router_return_deadline_`.
-  NodeId awaited_router_id_;
-  Instant next_router_check_time_{};
 };
 
 }  // namespace tickarena

@@ -57,6 +57,9 @@ class Sequencer::Implementation final : private StateMachineProvider,
          {Channel::kSession, Channel::kArena, Channel::kReplica, Channel::kWatch}) {
       network.add_handler(channel, *this);
     }
+    if (log_host.get_last_partition_id() != PartitionId{}) {
+      node_.router_outages.record_restart(environment.get_time());
+    }
     cluster.add_observer(*this);
     environment.add_poller(*this);
   }
@@ -89,6 +92,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
       node_.flush();
     } else if (now >= next_maintenance_time_) {
       next_maintenance_time_ = now + kBlobMaintenanceInterval;
+      node_.router_outages.check_links(cluster_.get_map(), node_.network, now);
       for (auto& [partition_id, partition] : partitions_) {
         partition.maintain_blobs();
       }
