@@ -7,3 +7,9 @@
 - **Fix.** The higher revision wins. A restore reports a damaged record on either side instead of taking the other.
 - **Test.** `OverwrittenBackupCopyTest`.
 - **Cost.** None known.
+
+## Regression
+
+An independent test of this fix rolled back all disks after the deletion. The next backup was accepted, so the two entries were of
+different histories, and the abandoned one won by its revision. A backup now checks the lineage position of a retired entry whose arena
+has returned. An entry that the manifest lists always wins (`RolledBackDeletionTest`).

@@ -55,3 +55,38 @@ class OverwrittenBackupCopyTest(BackupClusterTest):
         experiment_counts.append(await count_restored_experiments())
         self.assertEqual(experiment_counts, [1, 1])
         self.assertEqual(list(copy_directory.glob(f"arenas/{arena_id}-*")), [])
+
+
+class RolledBackDeletionTest(BackupClusterTest):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        self.arena_id, _ = await self.create_arenas(2)
+        await self.copy_disks()
+        await self.check_command("backup", self.backup_directory)
+        for _ in range(3):
+            await self.create_link(self.admin, f"/v1/arenas/{self.arena_id}", "student")
+        await self.check_command("backup", self.backup_directory)
+        await self.check_command("arena", "delete", self.arena_id)
+        await self.check_command("backup", self.backup_directory)
+        await self.roll_back_disks()
+
+    async def count_restored_links(self, directory):
+        summary = await self.check_command("restore", directory, "--arena", self.arena_id)
+        arena = f"/v1/arenas/{summary['changed_ids'][0]['new_id']}"
+        links = (await self.call(self.admin, "GET", f"{arena}/links"))["links"]
+        await self.call(self.admin, "DELETE", arena)
+        return len(links)
+
+    async def test_neither_history_replaces_the_other(self):
+        await self.create_link(self.admin, f"/v1/arenas/{self.arena_id}", "student")
+        refusal = await self.cluster.run_admin_command("backup", self.backup_directory)
+        # The result of copying the new backup over a copy of the old one.
+        new_directory = self.cluster.directory / "new"
+        await self.check_command("backup", new_directory)
+        shutil.copytree(self.backup_directory / "deleted", new_directory / "deleted")
+        await self.check_command("arena", "delete", self.arena_id)
+        self.assertEqual(await self.count_restored_links(new_directory), 1)
+        await self.check_command("backup", new_directory)
+        self.assertEqual(await self.count_restored_links(new_directory), 1)
+        self.assertIn("another history", str(refusal))
+        self.assertEqual(await self.count_restored_links(self.backup_directory), 3)

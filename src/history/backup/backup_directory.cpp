@@ -159,7 +159,7 @@ Result<std::vector<std::string>> BackupDirectory::list_entries() const {
 Result<void> BackupDirectory::retire_entry(const std::string& entry) const {
   // Creating a file also creates its directory.
   TICKARENA_RETURN_IF_ERROR(file_system_->open_file("deleted/.keep", OpenMode::kCreate));
-  if (is_retired_record_newer(entry)) {
+  if (may_be_superseded(entry) && is_retired_record_newer(entry)) {
     return discard_superseded_entry(entry);
   }
   // A rename replaces only an empty directory, so the files of an earlier retirement move back.
@@ -183,12 +183,20 @@ bool BackupDirectory::has_retired_record(const std::string& entry) const {
   return read_file(*file_system_, fmt::format("deleted/{}/{}", entry, kRecordFile)).has_value();
 }
 
+Result<pb::ArenaRecord> BackupDirectory::read_retired_record(const std::string& entry) const {
+  return read_entry_record(*file_system_, "deleted/" + entry, entry);
+}
+
+bool BackupDirectory::may_be_superseded(const std::string& entry) const {
+  // A retirement removes the entry from the manifest, so a listed one was copied after it.
+  return has_retired_record(entry) &&
+         !read_manifest().value_or(BackupManifest()).revisions.contains(entry);
+}
+
 bool BackupDirectory::is_retired_record_newer(const std::string& entry) const {
-  const auto read_revision = [&](const std::string& directory) {
-    return read_entry_record(*file_system_, directory, entry).map(get_revision);
-  };
-  const Result<uint64_t> revision = read_revision("arenas/" + entry);
-  const Result<uint64_t> retired_revision = read_revision("deleted/" + entry);
+  const Result<uint64_t> revision =
+      read_entry_record(*file_system_, "arenas/" + entry, entry).map(get_revision);
+  const Result<uint64_t> retired_revision = read_retired_record(entry).map(get_revision);
   return retired_revision &&
          (revision ? *revision < *retired_revision : revision.error().code == ErrorCode::kNotFound);
 }
@@ -234,9 +242,8 @@ Result<std::vector<std::string>> BackupDirectory::select_entries(ArenaId arena_i
                   [&](const std::string& entry) { return get_blob_arena_id(entry) != arena_id; });
     for (const std::string& entry : *entries) {
       // A damaged record may be the newer one, so the restore has to report it.
-      if (is_retired || is_retired_record_newer(entry) ||
-          (has_retired_record(entry) &&
-           !read_entry_record(*file_system_, "deleted/" + entry, entry))) {
+      if (is_retired || (may_be_superseded(entry) &&
+                         (is_retired_record_newer(entry) || !read_retired_record(entry)))) {
         selected_retired_entries_.insert(entry);
       }
     }

@@ -52,6 +52,29 @@ Result<void> check_entry(ApiClient& client, const BackupDirectory& directory,
   return *is_continued ? Result<void>() : make_divergence_error({arena->arena_id()});
 }
 
+/// Fails if a rollback has brought back a deleted arena without the state that the directory keeps.
+Result<void> check_retired_entries(ApiClient& client, const BackupDirectory& directory,
+                                   const std::map<ArenaId, const pb::ArenaDescription*>& arenas) {
+  const Result<std::vector<std::string>> entries = directory.list_retired_entries();
+  TICKARENA_RETURN_IF_ERROR(entries);
+  for (const std::string& entry : *entries) {
+    const auto arena = arenas.find(get_blob_arena_id(entry));
+    if (arena == arenas.end()) {
+      continue;
+    }
+    const Result<pb::ArenaRecord> record = directory.read_retired_record(entry);
+    if (!record || record->lineage_position().leadership_id() == 0) {
+      continue;
+    }
+    const Result<bool> has_position = has_lineage_position(client, *record, *arena->second);
+    TICKARENA_RETURN_IF_ERROR(has_position);
+    if (!*has_position) {
+      return make_divergence_error(arena->first);
+    }
+  }
+  return {};
+}
+
 /// Sets the positions and the manifest's revisions.
 Result<void> add_stored_records(const BackupDirectory& directory,
                                 const std::vector<std::string>& entries, BackupPlan& plan) {
@@ -124,6 +147,7 @@ Result<BackupPlan> plan_backup(ApiClient& client, const BackupDirectory& directo
       run_in_parallel(client.get_endpoint(), entries->size(), [&](ApiClient& worker, size_t index) {
         return check_entry(worker, directory, (*entries)[index], find_arena((*entries)[index]));
       }));
+  TICKARENA_RETURN_IF_ERROR(check_retired_entries(client, directory, arenas));
   std::erase_if(plan.manifest.revisions,
                 [&](const auto& revision) { return find_arena(revision.first) == nullptr; });
   // The directory keeps the revocations that the cluster has lost.
