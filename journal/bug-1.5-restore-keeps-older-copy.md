@@ -32,6 +32,7 @@ experiments and state hashes, or a later state of each. Backups use the same che
 have a check of their own.
 
 **Regression.** An independent test of this fix found that a newer copy was called older if a forced recovery had lost some
-of the backup's ticks, with the advice to delete it. A copy from a later generation is now skipped
+of the backup's ticks, with the advice to delete it. A copy from a later generation is now skipped, or
+[reported as lacking changes](bug-merge-skips-rolled-back-arena.md)
 (`test_copy_from_after_a_forced_recovery_is_not_called_older`). Other diverged copies have no order, so the error says
 that the copy may have changes of its own, and advises no deletion.

@@ -6,6 +6,6 @@
 - **Cause.** An arena with the entry's history id counted as its later state, without a look at the record.
 - **Fix.** The arena is skipped if its partition has the record's lineage position, or else if its content continues the record.
   Otherwise the restore fails and names it. It is not replaced, because it may have acknowledged changes of its own.
-- **Test.** `RolledBackArenaTest`.
+- **Test.** `RolledBackArenaTest`. A copy of such an arena was skipped too: `test_copy_from_after_a_forced_recovery_is_not_called_older`.
 - **Cost.** A merge reads the record of each arena that it skips, and its history if there is no matching position. A damaged
   record of such an arena is now reported.

@@ -68,6 +68,8 @@ class RestoreTest(GenerationTest):
 
     async def test_copy_from_after_a_forced_recovery_is_not_called_older(self):
         (arena_id,) = await self.create_arenas(1)
+        earlier_directory = self.cluster.directory / "earlier"
+        await self.check_command("backup", earlier_directory)
         await self.copy_disks()
         await self.create_link(self.admin, f"/v1/arenas/{arena_id}", "student")
         await self.check_command("backup", self.backup_directory)
@@ -77,7 +79,10 @@ class RestoreTest(GenerationTest):
         await self.check_command("backup", newer_directory)
         await self.replace_cluster()
         await self.check_command("restore", newer_directory)
-        summary = await self.check_command("restore", self.backup_directory, "--merge")
+        failure = await self.get_failure("restore", self.backup_directory, "--merge")
+        self.assertIn(f"arena_id={arena_id} lacks changes", failure)
+        self.assertNotIn("older", failure)
+        summary = await self.check_command("restore", earlier_directory, "--merge")
         self.assertEqual(summary["skipped_arena_count"], 1)
 
     async def test_partial_copy_is_reported(self):

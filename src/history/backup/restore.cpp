@@ -283,7 +283,8 @@ struct Restore {
     const Result<bool> is_current =
         present == nullptr ? true : has_content(client, *present, entry, record);
     TICKARENA_RETURN_IF_ERROR(is_current);
-    if (!*is_current && present->history_id() == record.properties().history_id()) {
+    if (!*is_current && (present->history_id() == record.properties().history_id() ||
+                         is_copy_of_later_generation(*present, entry, record))) {
       return make_error(
           ErrorCode::kConflict,
           "arena_id={} lacks changes that this backup has, as after a rollback or forced recovery, "

@@ -108,16 +108,16 @@ bool RestoreTarget::has_other_origin(const std::vector<std::string>& entries) co
   return has_origin && std::ranges::none_of(entries, has_kept_id);
 }
 
+bool is_copy_of_later_generation(const pb::ArenaDescription& arena, const std::string& entry,
+                                 const pb::ArenaRecord& record) {
+  const std::string source = get_source_entry(arena);
+  const uint64_t generation = BackupDirectory::get_log_generation(source, record);
+  return !source.empty() && generation <= UINT32_MAX &&
+         generation > BackupDirectory::get_log_generation(entry, record);
+}
+
 std::optional<bool> is_older_copy(const pb::ArenaDescription& arena, const std::string& entry,
                                   const pb::ArenaRecord& record) {
-  // A forced recovery after `record` supersedes it, even where it lost some of its ticks.
-  if (const std::string source = get_source_entry(arena); !source.empty()) {
-    const uint64_t generation = BackupDirectory::get_log_generation(source, record);
-    if (generation <= UINT32_MAX &&
-        generation > BackupDirectory::get_log_generation(entry, record)) {
-      return false;
-    }
-  }
   const std::string& key = arena.idempotency_key();
   const size_t colon_index = key.find(':');
   if (get_source_entry(arena) != entry || colon_index == std::string::npos) {

@@ -42,6 +42,11 @@ class RestoreTarget {
   std::map<std::string, const pb::ArenaDescription*> restored_arenas_;
 };
 
+/// True if `arena` was restored from a backup that followed a forced recovery after `record`.
+[[nodiscard]] bool is_copy_of_later_generation(const pb::ArenaDescription& arena,
+                                               const std::string& entry,
+                                               const pb::ArenaRecord& record);
+
 /// True if `arena`, which find_arena() returned, was restored from a state that precedes `record`.
 /// Returns nothing if its key has no digest of `entry`, so that only its content can tell.
 [[nodiscard]] std::optional<bool> is_older_copy(const pb::ArenaDescription& arena,
