@@ -90,6 +90,7 @@ Result<void> Node::start_role(const NodeConfig& config, NodeResources resources)
 }
 
 Result<void> Node::start_sequencer(const NodeConfig& config, NodeResources resources) {
+  resources.log_options.replication_factor = config.cluster.replication_factor;
   auto log_host = LogHost::open(environment_, network_, resources.log_options);
   TICKARENA_RETURN_IF_ERROR(log_host);
   log_host_ = std::move(*log_host);

@@ -283,7 +283,8 @@ Configuration RaftMember::make_first_configuration() const {
   Configuration configuration = state_.log.get_configuration();
   // An upgrade may add controller hosts. Until they vote, two lost disks of five are a majority.
   if (state_.context.get_history_id() == kUnidentifiedHistory &&
-      configuration.voter_ids.size() < state_.desired_ids.size()) {
+      configuration.voter_ids.size() <
+          std::min(state_.desired_ids.size(), state_.options.replication_factor)) {
     configuration.is_reduced = true;
     for (const NodeId node_id : state_.desired_ids) {
       if (!configuration.is_voter(node_id)) {

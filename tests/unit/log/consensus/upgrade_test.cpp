@@ -188,8 +188,24 @@ TEST(Upgrade, FirstEntryThatReachedNoOtherMemberIsContinued) {
   EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
 }
 
-TEST(Upgrade, ThreeVotersGrowToFiveBeforeTheyServe) {
+TEST(Upgrade, AbsentHostsBeyondTheReplicationFactorBecomeNoVoters) {
   LogCluster cluster({.node_count = 5});
+  publish_partition(cluster);
+  cluster.kill_node(kNodeD);
+  cluster.kill_node(kNodeE);
+  for (const NodeId node_id : {kNodeA, kNodeB, kNodeC}) {
+    cluster.restart_node(node_id, make_unidentified_image(1));
+  }
+  ASSERT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
+  cluster.run_for(1s);
+  cluster.kill_node(kNodeC);
+  EXPECT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
+}
+
+TEST(Upgrade, ThreeVotersGrowToFiveBeforeTheyServe) {
+  LogClusterOptions options{.node_count = 5};
+  options.log.replication_factor = 5;
+  LogCluster cluster(options);
   publish_partition(cluster);
   // An ordinary membership change would wait for the backfill.
   cluster.get_behavior(kNodeE).is_backfilled = false;
