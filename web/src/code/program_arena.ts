@@ -38,6 +38,8 @@ export class ProgramArena extends WorldView {
   private readonly listeners = new Set<{ name: string; callback: (value: unknown) => void }>();
   /** As in ViewCopy; undefined while the sensors are disabled. */
   private sensorParameters?: string;
+  /** The program has read "stale" for a view that was live on the page. */
+  private hasViewExpired = false;
 
   constructor(
     private view: ViewCopy,
@@ -68,11 +70,12 @@ export class ProgramArena extends WorldView {
 
   setView(view: ViewCopy): void {
     const [previous, { status, tickInfo }] = [this.view.fields, view.fields];
-    this.view = view;
+    const hasNewStatus = status !== previous.status || this.hasViewExpired;
+    [this.view, this.hasViewExpired] = [view, false];
     for (const { name, callback } of [...this.listeners]) {
       if (name === "tick" && tickInfo.tick !== previous.tickInfo.tick) {
         callback(tickInfo);
-      } else if (name === "status" && status !== previous.status) {
+      } else if (name === "status" && hasNewStatus) {
         callback(status);
       }
     }
@@ -150,7 +153,8 @@ export class ProgramArena extends WorldView {
 
   private getStatus(): ArenaFields["status"] {
     const { fields, liveUntil } = this.view;
-    return fields.status === "live" && Date.now() >= liveUntil ? "stale" : fields.status;
+    this.hasViewExpired ||= fields.status === "live" && Date.now() >= liveUntil;
+    return this.hasViewExpired ? "stale" : fields.status;
   }
 
   private findBodyRow(bodyId: number): Float64Array {

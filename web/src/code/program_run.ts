@@ -71,7 +71,8 @@ export class ProgramRun {
       arena.on("status", () => this.sendView()),
       arena.on("close", reportClosure),
     ];
-    this.sendMessage({ type: "start", source, view: copyView(arena) });
+    this.sendMessage({ type: "start", source });
+    this.sendView();
   }
 
   private async waitForBrake(braking: Promise<void>): Promise<void> {

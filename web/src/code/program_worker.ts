@@ -24,7 +24,9 @@ const timerIds = new Set<number>();
 const warnings = new Set<string>();
 const output = { second: 0, lineCount: 0 };
 let pagePort: MessagePort;
-let arena: ProgramArena;
+/** Defined from the first view on, with which the program starts. */
+let arena: ProgramArena | undefined;
+let source: string;
 let lastCallId = 0;
 let hasReturned = false;
 /** Defined while an outdated view is being replaced. The results must follow the new one. */
@@ -126,7 +128,7 @@ function generateUuid(): string {
   return digits.replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
 }
 
-async function runProgram(source: string, view: ViewCopy): Promise<void> {
+async function runProgram(view: ViewCopy): Promise<void> {
   arena = new ProgramArena(view, callPage);
   const createPrinter =
     (level: OutputLine["level"]) =>
@@ -167,18 +169,23 @@ function handleView(view: ViewCopy): void {
   sendMessage({ type: "viewReceived", isOutdated });
   const results = deferredResults ?? [];
   deferredResults = isOutdated ? [] : undefined;
-  if (!isOutdated) {
+  if (isOutdated) {
+    return;
+  }
+  if (arena) {
     arena.setView(view);
     results.forEach(handleResult);
+  } else {
+    runProgram(view).catch(exitWithError);
   }
 }
 
 function handleMessage({ data: message }: MessageEvent<PageMessage>): void {
   if (message.type === "start") {
-    runProgram(message.source, message.view).catch(exitWithError);
+    source = message.source;
   } else if (message.type === "result") {
     handleResult(message);
-  } else if (hasReturned && !arena.hasListeners && pendingCalls.size + timerIds.size === 0) {
+  } else if (hasReturned && !arena?.hasListeners && pendingCalls.size + timerIds.size === 0) {
     sendMessage({ type: "exit" });
   } else {
     handleView(message.view);

@@ -52,7 +52,7 @@ export interface OutputLine {
 }
 
 export type PageMessage =
-  | { type: "start"; source: string; view: ViewCopy }
+  | { type: "start"; source: string }
   | { type: "view"; view: ViewCopy }
   | { type: "result"; callId: number; value?: unknown; error?: string };
 
