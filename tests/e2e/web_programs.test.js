@@ -144,9 +144,11 @@ test("the output keeps the values that JSON lacks, and a program can catch error
 
 const COMPUTE = "for (const end = Date.now() + 1000; Date.now() < end; );";
 
-test("a program's view is stale after a long computation", async (t) => {
+test("a program's view is stale after a long computation, until a status event", async (t) => {
   const source = `while (arena.status !== "live") await arena.waitForTick();
-    ${COMPUTE} console.log(arena.status);`;
+    ${COMPUTE} console.log(arena.status);
+    await new Promise((resolve) => arena.on("status", (status) => status === "live" && resolve()));
+    arena.close();`;
   assert.equal(await runProgram(await openCodePanel(t), source), "stale\nFinished.");
 });
 
@@ -162,6 +164,24 @@ test("after a long computation, a program reads a tick that arrived during it", 
   const arrivals = await page.evaluate(() => window.arrivals);
   const expected = arrivals.findLast(({ time }) => time < endTime - 100).tick;
   assert.ok(tick >= expected, `tick=${tick}, expected at least ${expected}`);
+});
+
+test("a slow loop on the page's thread reads the ticks of its last computation", async (t) => {
+  const page = await (await createStudent(t)).openTab();
+  const tickCounts = await page.evaluate(async () => {
+    const counts = [];
+    for (let index = 0; index < 10; index++) {
+      const firstTick = arena.tickInfo.tick;
+      for (const end = performance.now() + 300; performance.now() < end;);
+      // A stopped clock keeps a loaded machine from reaching the timeout of the catch-up.
+      const now = performance.now();
+      performance.now = () => now;
+      counts.push((await arena.waitForTick()).tick - firstTick);
+      delete performance.now;
+    }
+    return counts;
+  });
+  assert.ok(Math.min(...tickCounts) >= 15, `tickCounts=${tickCounts}`);
 });
 
 test("a program gets no reading of its previous sensor options", async (t) => {

@@ -10,7 +10,7 @@ import {
   retryRequest,
 } from "./http.js";
 import type * as types from "./types.js";
-import { type CommandOutcome, TickarenaError } from "./types.js";
+import { type CommandOutcome, TickarenaError, TICKS_PER_SECOND } from "./types.js";
 import type { WasmInstance } from "./wasm.js";
 import { WorldView } from "./world_view.js";
 
@@ -22,6 +22,8 @@ const REJOIN_TIMEOUT_MS = 3000;
 const TOKEN_REJECTION_COUNT_MAX = 16;
 /** Covers a change of router and a change of leader. */
 const CLOSE_TIMEOUT_MS = 5000;
+/** How long waitForTick() waits for the ticks that were due while the event loop was blocked. */
+const CATCH_UP_TIMEOUT_MS = 100;
 
 export interface ArenaEvents {
   /** Every tick, in order; only a snapshot may skip some. The view holds that tick meanwhile. */
@@ -37,6 +39,9 @@ type Listeners = { [Name in keyof ArenaEvents]: Set<(value: ArenaEvents[Name]) =
 
 interface TickWaiter {
   targetTick: number;
+  /** Also awaited, until `catchUpDeadline`: a browser hands over queued frames in several tasks. */
+  catchUpTick: number;
+  catchUpDeadline: number;
   resolve: (info: types.TickInfo) => void;
   reject: (error: TickarenaError) => void;
 }
@@ -72,6 +77,7 @@ export class Arena extends WorldView {
   /** Consecutive joins that refused the token while no router answered. */
   private tokenRejectionCount = 0;
   private newestTick: types.TickInfo = { tick: 0, stateHash: "", viewHash: "", isSnapshot: true };
+  private tickReceivedAt = Infinity;
   private tickWaiters: TickWaiter[] = [];
   private participant = 0;
   private hasSensors = false;
@@ -137,11 +143,15 @@ export class Arena extends WorldView {
    */
   waitForTick(tickCount = 1): Promise<types.TickInfo> {
     const targetTick = this.newestTick.viewHash ? this.newestTick.tick + tickCount : 0;
+    const now = performance.now();
+    const dueTickCount = Math.floor(((now - this.tickReceivedAt) * TICKS_PER_SECOND) / 1000);
+    const catchUpTick = this.newestTick.tick + dueTickCount - 1;
+    const catchUpDeadline = now + CATCH_UP_TIMEOUT_MS;
     return new Promise((resolve, reject) => {
       if (this.closure) {
         reject(this.getClosureError());
       } else {
-        this.tickWaiters.push({ targetTick, resolve, reject });
+        this.tickWaiters.push({ targetTick, catchUpTick, catchUpDeadline, resolve, reject });
       }
     });
   }
@@ -313,6 +323,7 @@ export class Arena extends WorldView {
         const rewoundTickCount = tick < this.newestTick.tick ? this.newestTick.tick - tick + 1 : 0;
         this.tickWaiters.forEach((waiter) => (waiter.targetTick -= rewoundTickCount));
         this.newestTick = { tick, stateHash, viewHash, isSnapshot };
+        this.tickReceivedAt = performance.now();
         this.tokenRejectionCount = 0;
         this.resolveTickWaiters(tick);
         this.emitEvent("tick", this.newestTick);
@@ -320,6 +331,7 @@ export class Arena extends WorldView {
         return this.reportedStatus === "live" ? undefined : this.reportStatus();
       }
       case "status":
+        this.resolveTickWaiters(this.newestTick.tick);
         return this.reportStatus();
       case "rejoin":
         return void this.refreshAddresses();
@@ -353,13 +365,17 @@ export class Arena extends WorldView {
   }
 
   private resolveTickWaiters(tick: number): void {
-    this.tickWaiters = this.tickWaiters.filter(({ targetTick, resolve }) => {
-      if (targetTick <= tick) {
-        // Frames that have already arrived are applied before the caller runs.
-        scheduleTask(() => resolve(this.newestTick));
-      }
-      return targetTick > tick;
-    });
+    this.tickWaiters = this.tickWaiters.filter(
+      ({ targetTick, catchUpTick, catchUpDeadline, resolve }) => {
+        const isDue =
+          targetTick <= tick && (catchUpTick <= tick || performance.now() >= catchUpDeadline);
+        if (isDue) {
+          // Frames that have already arrived are applied before the caller runs.
+          scheduleTask(() => resolve(this.newestTick));
+        }
+        return !isDue;
+      },
+    );
   }
 
   private getClosureError(): TickarenaError {
