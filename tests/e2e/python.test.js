@@ -60,3 +60,21 @@ test("Python example drive_to_point arrives although every server is killed", as
   assert.match((await example).stdout, /^Arrived/);
   await waitUntil(() => Math.hypot(findRover().x - 3, findRover().y - 2) < 0.5);
 });
+
+test("both SDKs write a body's whole name to CSV", async () => {
+  const name = "\ufeffa\0b";
+  const links = await cluster.createArena({ bodies: [{ name, radius: 1, position: [0, 0] }] });
+  await cluster.runCommand("arena", "pause", `${links.id}`);
+  await cluster.api.saveExperiment(links.id, "Trial", { lastTick: 1 });
+  const replay = await loadReplay(links.spectator, { experiment: "Trial" });
+  const [{ id }] = replay.getBodies();
+  const path = join(cluster.directory, "names.csv");
+  const source = `import sys, tickarena
+tickarena.write_csv(sys.argv[2], tickarena.load_replay(sys.argv[1], "Trial").measure([${id}]))`;
+  await runPython(["-c", source, links.spectator, path]);
+  const texts = [formatCsv(await replay.measure([id])), await readFile(path, "utf8")];
+  assert.deepEqual(
+    texts.map((text) => text.includes(name)),
+    [true, true],
+  );
+});

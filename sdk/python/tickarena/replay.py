@@ -173,7 +173,8 @@ def write_csv(output_file: str | PathLike[str], rows: Iterable[Measurement]) -> 
     content = bytearray(core.call_for_bytes("format_csv_header"))
     for row in rows:
         values = array("d", [getattr(row, name) for name in _MEASUREMENT_FIELDS]).tobytes()
-        names = (row.body_name.encode(), row.experiment_name.encode())
+        body_name, experiment_name = row.body_name.encode(), row.experiment_name.encode()
+        names = body_name, len(body_name), experiment_name, len(experiment_name)
         content += core.call_for_bytes("format_csv_row", values, len(values), *names)
     with open(output_file, "wb") as stream:
         # The byte order mark makes spreadsheets read UTF-8.

@@ -10,7 +10,7 @@ type Value = number | bigint | string | Uint8Array;
 const WASI_ERRNO_NOSYS = 52;
 
 const encoder = new TextEncoder();
-const decoder = new TextDecoder();
+const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 let compiledModule: Promise<WebAssembly.Module> | undefined;
 
 /** One instance of the C++ core. Its memory is released with this object. */

@@ -35,4 +35,5 @@ TICKARENA_EXPORT size_t tickarena_get_body_name(TickarenaHandle* replay, uint32_
 TICKARENA_EXPORT size_t tickarena_format_csv_header(TickarenaHandle* handle);
 TICKARENA_EXPORT size_t tickarena_format_csv_row(TickarenaHandle* handle, const char* values,
                                                  size_t size, const char* body_name,
-                                                 const char* experiment_name);
+                                                 size_t body_name_size, const char* experiment_name,
+                                                 size_t experiment_name_size);

@@ -1,0 +1,7 @@
+# The SDKs changed some names in CSV
+
+- **Found by** an independent test of the clients, as a lead.
+- **Symptom.** Python cut a body's name at a NUL character, and TypeScript dropped a leading U+FEFF. The command line kept both.
+- **Cause.** Python passed names to the core as C strings, and `TextDecoder` strips a byte order mark by default.
+- **Fix.** Names are passed with their sizes, and the decoder keeps the mark.
+- **Test.** "both SDKs write a body's whole name to CSV" in tests/e2e/python.test.js.
