@@ -20,7 +20,9 @@ constexpr Duration kCheckDelayMax = 100ms;
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kStallPingDelay = 1s;
 constexpr Duration kStallDurationMin = 2s;
-constexpr Duration kRecentStallAgeMax = 2s;
+/// A link that delivers 20% faster than its client sends needs this multiple of a stall to catch
+/// up.
+constexpr int kStallRecoveryFactor = 5;
 constexpr uint32_t kHandshakeResponseBytesMax = 8 << 10;
 /// Pings, pongs and non-final fragments between two checks. No handler sees or limits them, so a
 /// further one closes an accepted connection.
@@ -54,7 +56,7 @@ struct Connection {
   /// By ping_if_silent(), since the last input.
   bool is_pinged = false;
   Instant last_input_at{};
-  std::optional<Instant> stall_ended_at;
+  Instant stall_recovered_at = Instant::min();
   /// Since the last input, or since closing began.
   uint32_t check_count = 0;
   uint32_t overhead_frame_count = 0;
@@ -203,8 +205,7 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
 
   bool has_recent_stall(StreamId stream_id) {
     const Connection* connection = find_connection(stream_id);
-    return connection != nullptr && connection->stall_ended_at &&
-           environment_.get_time() - *connection->stall_ended_at <= kRecentStallAgeMax;
+    return connection != nullptr && environment_.get_time() < connection->stall_recovered_at;
   }
 
   Connection* find_connection(StreamId stream_id) {
@@ -338,9 +339,11 @@ class WebSocketTransport::Implementation final : private StreamHandler, private 
     }
     connection.check_count = 0;
     connection.is_pinged = false;
-    if (const Instant now = environment_.get_time();
-        now - std::exchange(connection.last_input_at, now) >= kStallDurationMin) {
-      connection.stall_ended_at = now;
+    const Instant now = environment_.get_time();
+    if (const Duration silence = now - std::exchange(connection.last_input_at, now);
+        silence >= kStallDurationMin) {
+      connection.stall_recovered_at =
+          std::max(connection.stall_recovered_at, now) + kStallRecoveryFactor * silence;
     }
     const bool is_buffered = !connection.partial_frame.empty();
     ByteView input = is_buffered ? ByteView(connection.partial_frame.append(data)) : data;
@@ -503,7 +506,7 @@ bool WebSocketTransport::has_recent_stall(StreamId stream_id) const {
 
 void WebSocketTransport::clear_stall(StreamId stream_id) {
   if (Connection* connection = implementation_->find_connection(stream_id)) {
-    connection->stall_ended_at.reset();
+    connection->stall_recovered_at = Instant::min();
   }
 }
 

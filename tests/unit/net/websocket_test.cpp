@@ -291,9 +291,9 @@ TEST_F(WebSocketTest, PingsDistinguishAStalledPeerFromAnIdleOne) {
   client_machine.set_paused(true);
   ping_for(2s);
   client_machine.set_paused(false);
-  ping_for(1s);
+  ping_for(9s);
   EXPECT_TRUE(server.transport.has_recent_stall(server.stream_id));
-  ping_for(2s);
+  ping_for(9s);
   EXPECT_FALSE(server.transport.has_recent_stall(server.stream_id));
 }
 
