@@ -7,6 +7,12 @@
 #include "simulation/replay/logged_ticks.hpp"
 
 namespace tickarena {
+namespace {
+
+/// Joints can make a unit of work 300 times slower, so a segment with this much gets a checkpoint.
+constexpr uint64_t kSegmentCheckpointWorkMin = 40'000;
+
+}  // namespace
 
 bool ExperimentImporter::needs_input() const {
   return !is_input_complete_ && !is_replaying() &&
@@ -51,7 +57,10 @@ void ExperimentImporter::observe_tick(const world::World& world) {
     upgrade.set_tick(world.get_tick().value);
     upgrade.set_previous_version(std::exchange(engine_version_, version));
   }
-  if (replay_->get_work() >= checkpoint_work_ + limits_.checkpoint_interval_work) {
+  const uint64_t work = replay_->get_work() - checkpoint_work_;
+  const uint64_t tick_count = world.get_tick().value + 1 - record_.first_tick();
+  if (work >= limits_.checkpoint_interval_work ||
+      (work >= kSegmentCheckpointWorkMin && tick_count % kDefaultSegmentTickCount == 0)) {
     checkpoint_work_ = replay_->get_work();
     Bytes checkpoint;
     world.save(checkpoint);

@@ -19,7 +19,7 @@ struct ImportLimits {
   /// 4 hours.
   uint64_t tick_count_max = 864'000;
   uint64_t work_max = kExperimentWorkMax;
-  /// The work between two checkpoints: a few seconds, as between those that a live arena keeps.
+  /// The most work between two checkpoints: a few seconds in a world without joints.
   uint64_t checkpoint_interval_work = 40'000'000;
   /// A sequencer admits 2,048 new and 2,048 scheduled commands.
   int tick_command_count_max = 16'384;

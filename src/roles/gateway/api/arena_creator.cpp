@@ -46,25 +46,33 @@ Result<void> ArenaCreator::submit_creation(const CallPointer& call,
       return send_creation(call, partition_id, std::move(creation));
     });
   }
-  CreationQuery query{call->claims.subject, creation.idempotency_key(),
-                      list_partitions_by_key(cluster_.get_map(), creation.idempotency_key())};
+  const std::string key = creation.idempotency_key();
+  check_repetition(call, key, [=, this, creation = std::move(creation)](PartitionId id) mutable {
+    if (const Result<void> sent = send_creation(call, id, std::move(creation)); !sent) {
+      call->respond(tl::unexpected(sent.error()));
+    }
+  });
+  return {};
+}
+
+void ArenaCreator::check_repetition(const CallPointer& call, const std::string& key,
+                                    std::function<void(PartitionId)> on_new_key) {
+  CreationQuery query{call->claims.subject, key, list_partitions_by_key(cluster_.get_map(), key)};
   if (query.partition_ids.empty()) {
-    return make_no_partition_error();
+    call->respond(make_no_partition_error());
+    return;
   }
   const PartitionId partition_id = query.partition_ids.back();
-  find_created_arena(
-      requester_, std::move(query),
-      [=, this, creation = std::move(creation)](const auto& found) mutable {
-        if (!found) {
-          call->respond(tl::unexpected(found.error()));
-        } else if (*found) {
-          call->respond(api::make_arena_response(201, **found));
-        } else if (const Result<void> sent = send_creation(call, partition_id, std::move(creation));
-                   !sent) {
-          call->respond(tl::unexpected(sent.error()));
-        }
-      });
-  return {};
+  find_created_arena(requester_, std::move(query),
+                     [=, on_new_key = std::move(on_new_key)](const auto& found) {
+                       if (!found) {
+                         call->respond(tl::unexpected(found.error()));
+                       } else if (*found) {
+                         call->respond(api::make_arena_response(201, **found));
+                       } else {
+                         on_new_key(partition_id);
+                       }
+                     });
 }
 
 Result<void> ArenaCreator::send_creation(const CallPointer& call, PartitionId partition_id,

@@ -26,6 +26,10 @@ class ArenaCreator {
   /// Responds with the new arena, or with that of the same idempotency key, unless it returns an
   /// error.
   Result<void> submit_creation(const CallPointer& call, pb::CreateArenaRequest creation);
+  /// Responds with the caller's arena of the idempotency key `key`, or with an error. If there is
+  /// none, calls `on_new_key` with the partition for it.
+  void check_repetition(const CallPointer& call, const std::string& key,
+                        std::function<void(PartitionId)> on_new_key);
 
  private:
   Result<void> send_creation(const CallPointer& call, PartitionId partition_id,

@@ -276,13 +276,20 @@ void ExperimentEndpoints::submit_fork(const CallPointer& call, const pb::Experim
     call->respond(tl::unexpected(fork.error()));
     return;
   }
-  if (!call->quota_result && fork->idempotency_key.empty()) {
+  if (!fork->idempotency_key.empty()) {
+    creator_.check_repetition(call, fork->idempotency_key,
+                              [=, this](PartitionId /*id*/) { create_fork(call, *fork); });
+  } else if (call->quota_result) {
+    create_fork(call, *fork);
+  } else {
     call->respond(tl::unexpected(call->quota_result.error()));
-    return;
   }
+}
+
+void ExperimentEndpoints::create_fork(const CallPointer& call, const api::ForkRequest& request) {
   replays_.compute_checkpoint(
-      call->claims, {call->arena_id, call->item_id}, fork->tick,
-      /*compresses=*/false, [this, call, request = *fork](Result<Bytes> checkpoint) {
+      call->claims, {call->arena_id, call->item_id}, request.tick,
+      /*compresses=*/false, [this, call, request](Result<Bytes> checkpoint) {
         const Result<void> result = checkpoint.and_then([&](Bytes& scene) {
           pb::CreateArenaRequest creation;
           creation.set_name(request.name);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/arena_creator.hpp"
 #include "roles/gateway/jobs/export_jobs.hpp"
 #include "roles/gateway/jobs/replay_jobs.hpp"
@@ -34,6 +35,7 @@ class ExperimentEndpoints {
   void submit_experiment(const CallPointer& call, bool has_explicit_end);
   void send_file(const CallPointer& call);
   void submit_fork(const CallPointer& call, const pb::ExperimentHeader& header);
+  void create_fork(const CallPointer& call, const api::ForkRequest& request);
   /// Responds with the error, or calls `on_found`, after reading the experiment that the path
   /// names.
   void find_experiment(const CallPointer& call,

@@ -12,6 +12,7 @@
 #include "history/experiment/experiment_importer.hpp"
 #include "history/experiment/restore_validation.hpp"
 #include "history/records/arena_blobs.hpp"
+#include "history/records/segment_limits.hpp"
 #include "world_support/recorded_arena.hpp"
 
 namespace tickarena::cli {
@@ -168,6 +169,21 @@ TEST_F(ExperimentFile, ImportKeepsACheckpointPerIntervalOfWork) {
   EXPECT_EQ(world::World::load(checkpoint).value().get_hash(), *pages[1].state_hashes().rbegin());
   arena.record.set_missing_blob_count(1);
   EXPECT_EQ(get_next_blob_name(arena.record), "0.history.11");
+}
+
+TEST_F(ExperimentFile, ImportOfFewMovingBodiesKeepsACheckpointPerSegment) {
+  RecordedArena arena(R"({"kind": "pendulums"})", 1);
+  const Tick last_tick{2 * kDefaultSegmentTickCount + 10};
+  while (arena.get_tick() < last_tick) {
+    arena.run_tick(/*command_count_max=*/0);
+  }
+  header.set_first_tick(1);
+  header.set_last_tick(last_tick.value);
+  header.set_verified_tick(last_tick.value);
+  pages = {arena.make_page({1}, {4000}, {4000}), arena.make_page({4001}, last_tick, last_tick)};
+  pages[0].set_scene(arena.get_scene());
+  EXPECT_THAT(list_arena_blobs(import_file(write_file()).value().record),
+              testing::IsSupersetOf({"0.checkpoint.4096", "0.checkpoint.8192"}));
 }
 
 TEST_F(ExperimentFile, ImportRefusesAWrongHashAndEachExceededLimit) {
