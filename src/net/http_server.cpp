@@ -61,6 +61,9 @@ struct HttpConnection {
   bool is_keep_alive = false;
   bool is_head_request = false;
   OutputBuffer output;
+  Instant read_deadline = kNever;
+  Instant write_deadline = kNever;
+  /// The earlier of the two.
   Instant deadline = kNever;
   /// Set while the server waits for a part of the request body.
   std::optional<Instant> body_awaited_since;
@@ -255,7 +258,8 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
 
   void read_body(StreamId stream_id, PartCallback callback) {
     HttpConnection* connection = find_connection(stream_id);
-    if (connection == nullptr || connection->state != HttpState::kAwaitingHandler) {
+    if (connection == nullptr ||
+        (connection->state != HttpState::kAwaitingHandler && !connection->read_response_body)) {
       callback(make_interruption_error());
       return;
     }
@@ -308,7 +312,16 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
       }
     }
     connection.response_lease = std::move(response.lease);
-    connection.on_body_part = {};
+    write_response(connection);
+  }
+
+  void write_response(HttpConnection& connection) {
+    if (!connection.read_response_body) {
+      connection.on_body_part = {};
+    }
+    if (!connection.on_body_part) {
+      set_deadline(connection, kNever);
+    }
     connection.state = HttpState::kWritingResponse;
     flush(connection);
   }
@@ -319,18 +332,18 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     if (connection.state != HttpState::kWritingResponse) {
       return;
     }
-    if (!is_drained) {
-      set_deadline(connection, environment_.get_time() + options_.transfer_timeout);
-    } else if (connection.read_response_body) {
+    connection.write_deadline =
+        is_drained ? kNever : environment_.get_time() + options_.transfer_timeout;
+    update_deadline(connection);
+    if (is_drained && connection.read_response_body) {
       read_response_part(connection);
-    } else {
+    } else if (is_drained) {
       finish_response(connection);
     }
   }
 
   void read_response_part(HttpConnection& connection) {
     connection.state = HttpState::kAwaitingResponsePart;
-    set_deadline(connection, kNever);
     // Posted, so that a fast client of a fast source does not hold the event loop.
     environment_.post([this, stream_id = connection.id] {
       if (const HttpConnection* waiting = find_connection(stream_id)) {
@@ -353,8 +366,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
     if (part->empty()) {
       connection->read_response_body = {};
     }
-    connection->state = HttpState::kWritingResponse;
-    flush(*connection);
+    write_response(*connection);
   }
 
   void finish_response(HttpConnection& connection) {
@@ -382,6 +394,12 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
 
   void set_deadline(HttpConnection& connection, Instant deadline) {
     connection.body_awaited_since.reset();
+    connection.read_deadline = deadline;
+    update_deadline(connection);
+  }
+
+  void update_deadline(HttpConnection& connection) {
+    const Instant deadline = std::min(connection.read_deadline, connection.write_deadline);
     deadlines_.erase({std::exchange(connection.deadline, deadline), connection.id});
     if (deadline != kNever) {
       deadlines_.emplace(deadline, connection.id);
@@ -394,6 +412,7 @@ class HttpServer::Implementation final : private StreamHandler, private Poller {
   }
 
   void remove_connection(HttpConnection& connection) {
+    connection.write_deadline = kNever;
     set_deadline(connection, kNever);
     if (connection.on_body_part) {
       environment_.post(

@@ -12,7 +12,8 @@ namespace tickarena {
 /// How a server receives one request's body.
 struct BodyPolicy {
   size_t bytes_max = 0;
-  /// The handler gets the request at once, and the body from HttpRequest::read_body.
+  /// The handler gets the request at once, and the body from HttpRequest::read_body, also during a
+  /// streamed response.
   bool is_streamed = false;
   /// Held until the response has left or the stream has closed.
   std::shared_ptr<const void> lease;

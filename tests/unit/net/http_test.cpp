@@ -274,6 +274,29 @@ TEST_F(HttpTest, ReadsAStreamedRequestOnlyAsFastAsItsHandler) {
   EXPECT_EQ(size, kBodyBytesMax);
 }
 
+TEST_F(HttpTest, StreamedRequestContinuesAndTimesOutDuringAStreamedResponse) {
+  const StreamId stream_id =
+      send_raw("POST /hold?stream HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n");
+  std::function<void(Result<Bytes>)> send_part;
+  echo.server.respond(echo.last_stream_id, {.body = "a", .read_body = [&](auto callback) {
+                                              send_part = std::move(callback);
+                                            }});
+  std::optional<Result<Bytes>> part;
+  const auto store_part = [&](Result<Bytes> read) { part = std::move(read); };
+  echo.read_body(store_part);
+  raw_client.send(stream_id, "xy");
+  simulation.run_for(50ms);
+  ASSERT_EQ(part.value().value_or("error"), "xy");
+
+  echo.read_body(store_part);
+  simulation.run_for(20s);
+  std::exchange(send_part, {})("b");
+  simulation.run_for(11s);
+  EXPECT_THAT(get_received(stream_id), EndsWith("\r\n1\r\nb\r\n"));
+  EXPECT_FALSE(is_open(stream_id));
+  EXPECT_FALSE(part.value());
+}
+
 TEST_F(HttpTest, StreamedResponseHasItsLastChunkOnlyIfItIsComplete) {
   const auto download = [&](ByteView version, const Result<Bytes>& end) {
     const StreamId stream_id =

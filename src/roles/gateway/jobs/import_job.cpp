@@ -17,6 +17,12 @@ constexpr Duration kProgressInterval = 1s;
 /// Holds the hashes of four hours, so that a slow replay of a small file does not stall its upload.
 constexpr size_t kReadAheadBytes = size_t{8} << 20;
 constexpr size_t kPartBytes = 64 << 10;
+/// Socket buffers can hide a slower upload from a proxy, which then takes the connection for idle.
+constexpr size_t kUploadWindowBytesMin = size_t{16} << 20;
+constexpr Duration kUploadWindow = 30s;
+/// A proxy also ends an upload that is blocked, so the buffer grows to take this much per window.
+constexpr size_t kReadAheadStepBytes = size_t{1} << 20;
+constexpr size_t kReadAheadBytesMax = size_t{64} << 20;
 
 }  // namespace
 
@@ -27,10 +33,12 @@ ImportJob::ImportJob(Environment& environment, const ClusterClient& cluster,
       requester_(requester),
       request_(std::move(request)),
       deadline_(environment.get_time() + kImportTimeout),
-      next_progress_time_(environment.get_time() + kProgressInterval) {}
+      next_progress_time_(environment.get_time() + kProgressInterval),
+      window_end_time_(environment.get_time() + kUploadWindow),
+      read_ahead_bytes_(kReadAheadBytes) {}
 
 void ImportJob::read_ahead() {
-  if (is_reading_ || has_whole_file_ || is_finished_ || buffered_bytes_ >= kReadAheadBytes) {
+  if (is_reading_ || has_whole_file_ || is_finished_ || buffered_bytes_ >= read_ahead_bytes_) {
     return;
   }
   is_reading_ = true;
@@ -62,13 +70,24 @@ void ImportJob::advance() {
                       kImportTimeout.count()));
     return;
   }
-  if (has_whole_file_ && now >= next_progress_time_) {
+  if (now >= window_end_time_) {
+    window_end_time_ = now + kUploadWindow;
+    const size_t consumed_bytes = std::exchange(window_bytes_, 0);
+    if (consumed_bytes < kUploadWindowBytesMin && buffered_bytes_ >= kReadAheadBytes / 2) {
+      is_upload_throttled_ = true;
+      if (consumed_bytes < 2 * kReadAheadStepBytes) {
+        read_ahead_bytes_ = std::min(read_ahead_bytes_ + kReadAheadStepBytes, kReadAheadBytesMax);
+      }
+    }
+  }
+  if ((has_whole_file_ || is_upload_throttled_) && now >= next_progress_time_) {
     next_progress_time_ = now + kProgressInterval;
     request_.on_progress(importer_.get_progress());
   }
   for (; importer_.needs_input() && !parts_.empty(); parts_.pop_front()) {
     importer_.add_input(parts_.front());
     buffered_bytes_ -= parts_.front().size();
+    window_bytes_ += parts_.front().size();
   }
   if (!next_blob_) {
     next_blob_ = importer_.take_blob();

@@ -21,7 +21,8 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
     std::function<Result<void>(std::string name)> validate_name;
     /// An error fails the job, unless it repeats an earlier import.
     Result<void> quota_result;
-    /// Called about once a second after the whole file has arrived.
+    /// Called about once a second after the whole file has arrived, or the replay has throttled
+    /// its upload.
     std::function<void(double fraction)> on_progress;
     /// Called once. `experiment` is valid if `arena` is.
     std::function<void(const Result<pb::ArenaDescription>& arena, const pb::Experiment& experiment)>
@@ -61,6 +62,12 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
   std::optional<pb::ArenaDescription> arena_;
   Instant deadline_;
   Instant next_progress_time_;
+  /// The interval in which `importer_` has consumed `window_bytes_`.
+  Instant window_end_time_;
+  size_t window_bytes_ = 0;
+  /// The limit of `buffered_bytes_`.
+  size_t read_ahead_bytes_;
+  bool is_upload_throttled_ = false;
   bool is_reading_ = false;
   bool has_whole_file_ = false;
   bool is_step_running_ = false;

@@ -11,23 +11,64 @@
 namespace tickarena {
 namespace {
 
-TEST(ImportJob, EndsAtItsTimeout) {
+class SlowImport : public testing::Test {
+ protected:
+  SlowImport() {
+    header.set_engine_version(physics::kEngineVersion);
+    header.set_first_tick(1);
+    header.set_last_tick(1);
+    header.set_verified_tick(1);
+  }
+
+  static pb::NodeDescription describe_gateway() {
+    pb::NodeDescription description;
+    description.set_node_id(2);
+    description.set_role(pb::NODE_ROLE_GATEWAY);
+    return description;
+  }
+
+  /// The first step of the job takes `pause`.
+  void run_job(ImportJob::Request request, Duration pause) {
+    std::make_shared<ImportJob>(environment, cluster, requester, std::move(request))->start();
+    machine.set_paused(true);
+    simulation.run_for(pause);
+    machine.set_paused(false);
+    simulation.run_for(1s);
+  }
+
   Simulation simulation;
   SimulatedMachine& machine = simulation.add_machine("gateway");
   Environment& environment = machine.start_process();
-  auto& network = machine.emplace<PeerNetwork>(environment, NodeId{2}, "test");
-  pb::NodeDescription description;
-  description.set_node_id(2);
-  description.set_role(pb::NODE_ROLE_GATEWAY);
-  auto& cluster = machine.emplace<ClusterClient>(
-      environment, network, description, std::vector<ControllerAddress>{{NodeId{1}, "gateway:1"}});
-  auto& requester = machine.emplace<ArenaRequester>(environment, network, cluster);
-
+  PeerNetwork& network = machine.emplace<PeerNetwork>(environment, NodeId{2}, "test");
+  ClusterClient& cluster =
+      machine.emplace<ClusterClient>(environment, network, describe_gateway(),
+                                     std::vector<ControllerAddress>{{NodeId{1}, "gateway:1"}});
+  ArenaRequester& requester = machine.emplace<ArenaRequester>(environment, network, cluster);
   pb::ExperimentHeader header;
-  header.set_engine_version(physics::kEngineVersion);
-  header.set_first_tick(1);
-  header.set_last_tick(1);
-  header.set_verified_tick(1);
+};
+
+TEST_F(SlowImport, ReportsProgressAndReadsOnWhileItsReplayThrottlesTheUpload) {
+  int read_count = 0;
+  const auto count_reports = [&](Duration pause) {
+    int report_count = 0;
+    Bytes part = ExperimentFileEncoder().encode_header(header);
+    run_job({.read_file =
+                 [&](const auto& callback) {
+                   ++read_count;
+                   callback(std::exchange(part, Bytes(1 << 20, 'x')));
+                 },
+             .on_progress = [&](double) { ++report_count; },
+             .on_finished = [](const auto&, const auto&) {}},
+            pause);
+    return report_count;
+  };
+  EXPECT_EQ(count_reports(20s), 0);
+  const int initial_read_count = std::exchange(read_count, 0);
+  EXPECT_GT(count_reports(40s), 0);
+  EXPECT_GT(read_count, initial_read_count);
+}
+
+TEST_F(SlowImport, EndsAtItsTimeout) {
   const auto get_error_after_pause = [&](Duration pause) {
     std::string message;
     Bytes file = ExperimentFileEncoder().encode_header(header);
@@ -35,15 +76,47 @@ TEST(ImportJob, EndsAtItsTimeout) {
         .read_file = [&](const auto& callback) { callback(std::exchange(file, {})); },
         .on_progress = [](double) {},
         .on_finished = [&](const auto& arena, const auto&) { message = arena.error().message; }};
-    std::make_shared<ImportJob>(environment, cluster, requester, std::move(request))->start();
-    machine.set_paused(true);
-    simulation.run_for(pause);
-    machine.set_paused(false);
-    simulation.run_for(1s);
+    run_job(std::move(request), pause);
     return message;
   };
   EXPECT_THAT(get_error_after_pause(119min), testing::HasSubstr("is truncated"));
   EXPECT_THAT(get_error_after_pause(121min), testing::HasSubstr("maximum of 120 minutes"));
+}
+
+using RepeatedFork = GatewayFixture;
+
+TEST_F(RepeatedFork, ReadsNoHistory) {
+  RecordedArena source(R"({"kind": "pile", "bodies": 3})", 1);
+  source.run_tick();
+  pb::HistoryPage page = source.make_page({1}, {1}, {1});
+  page.set_scene(source.get_scene());
+  pb::ArenaDescription description = sequencer.arenas.at(kArena);
+  description.set_first_tick(1);
+  description.set_verified_tick(1);
+  pb::ArenaList forks;
+  int read_count = 0;
+  sequencer.answer_request = [&](const pb::ArenaRequest& request) {
+    pb::ArenaResponse response;
+    response.set_request_id(request.request_id());
+    if (request.has_export_history()) {
+      ++read_count;
+      response.set_history(page.SerializeAsString());
+    } else if (request.has_list()) {
+      *response.mutable_list() = forks;
+    } else {
+      *response.mutable_arena() = description;
+    }
+    if (request.has_create()) {
+      forks.add_arenas()->set_idempotency_key(request.create().idempotency_key());
+    }
+    return response;
+  };
+  const std::string token = sign_token(Role::kAdmin, std::nullopt, "admin");
+  for (int index = 0; index < 2; ++index) {
+    const Bytes body = R"({"tick": 1, "idempotency_key": "key"})";
+    EXPECT_EQ(call_api(token, "POST", "/v1/arenas/10001/fork", body).status, 201);
+    EXPECT_EQ(read_count, 1);
+  }
 }
 
 using ConcurrentImport = GatewayFixture;
