@@ -18,7 +18,8 @@ promises to refuse beyond 90. So gateways and routers ping a session after 1 s o
 that follows one and exceeds the bucket ends the epoch, and the next epoch admits the rest.
 
 **Attempts.** Raising the burst after such a stall would break the promised bucket size. A first version ended the epoch in the
-gateway when the refusal came back; later commands could be saved meanwhile, ahead of the resent ones.
+gateway when the refusal came back; later commands could be saved meanwhile, ahead of the resent ones. A second one
+covered only 2 s after the stall, and a review showed refusals on a link that recovered more slowly.
 
 **Test.** `CommandSessionTest.StalledEpochTakesNoFurtherCommandsAlthoughItsConnectionStays`,
 `RateLimiter.BacklogOfAStalledSenderIsAdmittedInTheSameEpoch`, `WebSocketTest.PingsDistinguishAStalledPeerFromAnIdleOne`,
