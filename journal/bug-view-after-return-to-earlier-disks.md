@@ -13,4 +13,7 @@ outcomes rely on generations that only rise.
 **Test.** `NewLogGeneration.RouterInAnOlderGenerationSendsItsViewerOn`, whose redirect now needs a router without a
 leader.
 
-**Cost.** None.
+**Second find.** An independent test of the core got `conflict` for a valid view, from a router that was cut off with an
+abandoned majority. The proof now also needs the controller's leader, and no sequencer that is down and not drained.
+
+**Cost.** After a return to earlier disks, open clients keep retrying while such a sequencer is down.

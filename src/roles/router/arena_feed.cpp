@@ -22,6 +22,15 @@ constexpr Duration kBypassDuration = 10s;
 /// A feed without a leader misses revocations, so it takes no more frames after this time.
 constexpr Duration kLeaderlessTimeMax = 1s;
 
+/// Returns true if a forced recovery may have happened beyond a network partition.
+bool may_miss_newer_generation(const ClusterClient& cluster) {
+  return !cluster.find_leader(kControllerPartitionId) ||
+         std::ranges::any_of(cluster.get_map().nodes(), [](const pb::NodeEntry& node) {
+           return node.description().role() == pb::NODE_ROLE_SEQUENCER && !node.is_alive() &&
+                  !node.is_drain_requested();
+         });
+}
+
 }  // namespace
 
 ArenaFeed::ArenaFeed(FeedContext& context, ArenaId arena_id)
@@ -186,8 +195,10 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
   if (generation > generation_) {
     start_generation(generation);
   }
-  generation_confirmation_ = GenerationConfirmation{confirmed_at_};
-  publish(*generation_confirmation_);
+  if (!may_miss_newer_generation(context_.cluster)) {
+    generation_confirmation_ = GenerationConfirmation{confirmed_at_};
+    publish(*generation_confirmation_);
+  }
   if (status.replica_set_version() < replica_set_version_) {
     return;
   }

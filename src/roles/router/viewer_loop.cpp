@@ -212,10 +212,11 @@ void ViewerLoop::confirm_generation(Audience& audience,
 
 Result<void> ViewerLoop::check_abandoned_tick(const Viewer& viewer) {
   Audience& audience = *viewer.audience;
-  if (!audience.generation_confirmation || viewer.generation <= audience.generation) {
+  if (viewer.generation <= audience.generation) {
     return {};
   }
-  if (audience.generation_confirmation->confirmed_at < viewer.subscribed_at) {
+  if (!audience.generation_confirmation ||
+      audience.generation_confirmation->confirmed_at < viewer.subscribed_at) {
     // The viewer may have got a newer generation from another router.
     request_revocations(audience);
     return {};

@@ -36,9 +36,26 @@ TEST_F(NewLogGeneration, RouterInAnOlderGenerationSendsItsViewerOn) {
   EXPECT_FALSE(viewer.header);
   EXPECT_EQ(viewer.redirect_url, "");
 
-  // Unless the cluster has returned to its earlier disks.
+  // An abandoned majority has a leader, but lacks the controller or the forced survivor.
   set_leader(kLeaderId, true);
   join_viewer();
+  for (const bool has_controller : {false, true}) {
+    sequencers_.at(kLeaderId)->links.cluster.announce_leadership(kControllerPartitionId, {1},
+                                                                 has_controller);
+    get_map_entry(kFollowerId).set_is_alive(!has_controller);
+    publish_map();
+    simulation_.run_for(1s);
+    const RecordingViewer& valid_viewer = connect_raw_viewer(subscribe);
+    simulation_.run_for(4s);
+    EXPECT_FALSE(valid_viewer.header);
+    EXPECT_EQ(valid_viewer.error_code, std::nullopt);
+    EXPECT_EQ(valid_viewer.redirect_url, "");
+  }
+
+  // Otherwise the cluster has returned to its earlier disks.
+  get_map_entry(kFollowerId).set_is_alive(true);
+  publish_map();
+  simulation_.run_for(1s);
   const RecordingViewer& later_viewer = connect_raw_viewer(subscribe);
   simulation_.run_for(1s);
   EXPECT_FALSE(later_viewer.header);
