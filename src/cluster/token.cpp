@@ -315,8 +315,7 @@ struct TokenAuthority::State {
     for (const TokenKey& key : new_keys) {
       const uint64_t key_hash = hash_key(key);
       const bool is_deleted = revocations->is_key_deleted(key_hash);
-      if (!previous_hashes.contains(key_hash) &&
-          (is_deleted || reloads.removed_keys.contains(key_hash))) {
+      if (is_deleted && !previous_hashes.contains(key_hash)) {
         reloads.removed_keys.insert(key_hash);
         reloads.confirmed_keys.insert(key_hash);
       } else if (is_deleted && (needs_confirmation() || key.public_key != nullptr ||

@@ -28,18 +28,28 @@ void append_new_key(uint64_t key, KeyList& keys) {
   }
 }
 
+template <typename Predicate>
+void erase_keys(KeyList& keys, Predicate is_erased) {
+  keys.erase(std::ranges::remove_if(keys, is_erased).begin(), keys.end());
+}
+
 bool has_key(const pb::NodeEntry& node, uint64_t key) {
   return contains_key(node.load().token_key_fingerprints(), key) ||
          contains_key(node.load().issuer_key_hashes(), key);
 }
 
-/// Returns whether `node` has a token key that it acquired after `key`.
-bool has_successor_key(const pb::NodeEntry& node, uint64_t key) {
+/// Returns whether `node` has a token key that it acquired after `key`, and that `holders` have
+/// too.
+bool has_successor_key(const pb::NodeEntry& node, uint64_t key, const Voters& holders = {}) {
   const KeyList& past_keys = node.key_history().token_key_fingerprints();
   const auto position = std::ranges::find(past_keys, key);
   return position != past_keys.end() &&
-         has_shared_key(node.load().token_key_fingerprints(),
-                        std::ranges::subrange(position + 1, past_keys.end()));
+         std::any_of(position + 1, past_keys.end(), [&](uint64_t successor) {
+           return has_key(node, successor) &&
+                  std::ranges::all_of(holders, [&](const pb::NodeEntry* holder) {
+                    return has_key(*holder, successor);
+                  });
+         });
 }
 
 /// The reports of all voters on one key.
@@ -63,8 +73,9 @@ class KeyVote {
   [[nodiscard]] bool is_deletion(const std::set<uint64_t>& deleted_keys,
                                  bool counts_restarts) const {
     return std::ranges::any_of(lacking_nodes_, [&](const pb::NodeEntry* node) {
-      const size_t tie_breaker = has_successor_key(*node, key_) ? 1 : 0;
+      const size_t tie_breaker = has_successor_key(*node, key_, holding_nodes_) ? 1 : 0;
       return lacking_nodes_.size() + tie_breaker > holding_nodes_.size() &&
+             !has_missed_change(*node, deleted_keys) &&
              (has_removed_by_reload(*node) ||
               (counts_restarts && has_removed_by_restart(*node, deleted_keys)));
     });
@@ -72,16 +83,16 @@ class KeyVote {
 
   [[nodiscard]] bool is_reinstatement() const {
     const bool is_restored_by_reload = std::ranges::any_of(
-        holding_nodes_, [this](const pb::NodeEntry* node) { return has_removed_by_reload(*node); });
+        holding_nodes_,
+        [this](const pb::NodeEntry* node) { return has_restored_by_reload(*node); });
     if (is_restored_by_reload) {
-      return lacking_nodes_.size() <= (is_sign_in_key_ ? 0 : holding_nodes_.size());
+      return lacking_nodes_.size() < (is_sign_in_key_ ? 1 : holding_nodes_.size());
     }
     // Every voter also has the key once all that deleted it have left the map.
     return std::ranges::all_of(
                voters_, [this](const pb::NodeEntry* node) { return has_key(*node, key_); }) &&
            std::ranges::any_of(holding_nodes_, [this](const pb::NodeEntry* node) {
-             return contains_key(node->key_history().deleted_key_fingerprints(), key_) ||
-                    contains_key(node->load().confirmed_key_fingerprints(), key_);
+             return has_followed_deletion(*node) || has_confirmed_key(*node);
            });
   }
 
@@ -90,15 +101,42 @@ class KeyVote {
     return contains_key(node.load().deleted_token_key_fingerprints(), key_);
   }
 
-  /// A node that starts with an outdated or foreign file also lacks a token key that it had. So it
-  /// must have the key's successor, or else a current file and most voters, live or not, with it.
+  [[nodiscard]] bool has_followed_deletion(const pb::NodeEntry& node) const {
+    return contains_key(node.key_history().deleted_key_fingerprints(), key_);
+  }
+
+  [[nodiscard]] bool has_confirmed_key(const pb::NodeEntry& node) const {
+    return contains_key(node.load().confirmed_key_fingerprints(), key_);
+  }
+
+  /// Excludes a reload that restored the key before its present deletion.
+  [[nodiscard]] bool has_restored_by_reload(const pb::NodeEntry& node) const {
+    return has_followed_deletion(node) ? has_removed_by_reload(node) || has_confirmed_key(node)
+                                       : has_removed_by_reload(node) && has_confirmed_key(node);
+  }
+
+  /// Returns whether `node` missed the key's reinstatement, or the deletion of all its token keys.
+  [[nodiscard]] bool has_missed_change(const pb::NodeEntry& node,
+                                       const std::set<uint64_t>& deleted_keys) const {
+    return contains_key(node.key_history().unrestored_key_fingerprints(), key_) ||
+           std::ranges::all_of(node.load().token_key_fingerprints(),
+                               [&](uint64_t key) { return deleted_keys.contains(key); });
+  }
+
+  /// A node that starts with an outdated or foreign file also lacks a key that it had. So it must
+  /// have no deleted key, and a token key's successor or else most voters, live or not, with it.
   [[nodiscard]] bool has_removed_by_restart(const pb::NodeEntry& node,
                                             const std::set<uint64_t>& deleted_keys) const {
-    return contains_key(node.key_history().issuer_key_hashes(), key_) ||
-           has_successor_key(node, key_) ||
-           (contains_key(node.key_history().token_key_fingerprints(), key_) &&
-            2 * lacking_nodes_.size() > voters_.size() &&
-            !has_shared_key(node.load().token_key_fingerprints(), deleted_keys));
+    if (contains_key(node.key_history().omitted_key_fingerprints(), key_)) {
+      return false;
+    }
+    if (is_sign_in_key_) {
+      return contains_key(node.key_history().issuer_key_hashes(), key_) &&
+             !has_shared_key(node.load().issuer_key_hashes(), deleted_keys);
+    }
+    return contains_key(node.key_history().token_key_fingerprints(), key_) &&
+           !has_shared_key(node.load().token_key_fingerprints(), deleted_keys) &&
+           (has_successor_key(node, key_) || 2 * lacking_nodes_.size() > voters_.size());
   }
 
   Voters voters_;
@@ -109,22 +147,51 @@ class KeyVote {
   Voters lacking_nodes_;
 };
 
-/// Returns the history of `node` with its current load added.
-pb::KeyHistory extend_key_history(const pb::NodeEntry& node, const Voters& voters,
-                                  const std::set<uint64_t>& deleted_keys) {
-  pb::KeyHistory history = node.key_history();
-  const KeyList& token_keys = node.load().token_key_fingerprints();
+/// Adds `token_keys` to `history`. A key that a step of a rotation has added to the previous file,
+/// or moved to its top, becomes the newest.
+void record_token_keys(const KeyList& token_keys, pb::KeyHistory& history) {
   KeyList& past_keys = *history.mutable_token_key_fingerprints();
+  const KeyList& previous_keys = history.loaded_key_fingerprints();
+  const bool keeps_all_keys = std::ranges::all_of(
+      previous_keys, [&](uint64_t key) { return contains_key(token_keys, key); });
+  for (const uint64_t key : std::views::reverse(token_keys)) {
+    if (keeps_all_keys &&
+        (!contains_key(previous_keys, key) || (key == token_keys[0] && key != previous_keys[0]))) {
+      erase_keys(past_keys, [&](uint64_t past_key) { return past_key == key; });
+    }
+    append_new_key(key, past_keys);
+  }
+  *history.mutable_loaded_key_fingerprints() = token_keys;
+}
+
+/// An outdated file must not start to remove keys when its own deleted key is reinstated.
+void record_omitted_keys(const pb::NodeEntry& node, const std::set<uint64_t>& deleted_keys,
+                         pb::KeyHistory& history) {
+  KeyList& omitted_keys = *history.mutable_omitted_key_fingerprints();
+  const auto add_keys = [&](const KeyList& loaded_keys, const KeyList& past_keys) {
+    if (has_shared_key(loaded_keys, deleted_keys)) {
+      std::ranges::for_each(past_keys, [&](uint64_t key) { append_new_key(key, omitted_keys); });
+    }
+  };
+  add_keys(node.load().token_key_fingerprints(), history.token_key_fingerprints());
+  add_keys(node.load().issuer_key_hashes(), history.issuer_key_hashes());
+  erase_keys(omitted_keys, [&](uint64_t key) {
+    return has_key(node, key) || !node.load().confirmed_key_fingerprints().empty();
+  });
+}
+
+/// Adds the current load of `node` to `history`.
+void record_load(const pb::NodeEntry& node, const Voters& voters,
+                 const std::set<uint64_t>& deleted_keys, pb::KeyHistory& history) {
+  const KeyList& token_keys = node.load().token_key_fingerprints();
+  const KeyList& past_keys = history.token_key_fingerprints();
   const auto shares_key = [&](const pb::NodeEntry* other) {
     return has_shared_key(token_keys, other->load().token_key_fingerprints());
   };
   // The keys of a foreign file must not become successors.
   if (past_keys.empty() || has_shared_key(token_keys, past_keys) ||
       2 * std::ranges::count_if(voters, shares_key) > std::ssize(voters)) {
-    // The first key signs, so it counts as the newest.
-    for (const uint64_t key : std::views::reverse(token_keys)) {
-      append_new_key(key, past_keys);
-    }
+    record_token_keys(token_keys, history);
   }
   for (const uint64_t key : node.load().issuer_key_hashes()) {
     append_new_key(key, *history.mutable_issuer_key_hashes());
@@ -134,15 +201,24 @@ pb::KeyHistory extend_key_history(const pb::NodeEntry& node, const Voters& voter
       append_new_key(key, *history.mutable_deleted_key_fingerprints());
     }
   }
-  return history;
+  record_omitted_keys(node, deleted_keys, history);
+  erase_keys(*history.mutable_unrestored_key_fingerprints(),
+             [&](uint64_t key) { return has_key(node, key) && !deleted_keys.contains(key); });
 }
 
 void add_key_histories(const Voters& voters, const std::set<uint64_t>& deleted_keys,
                        pb::ControllerUpdate& update) {
   for (const pb::NodeEntry* node : voters) {
-    // A history only grows.
-    if (pb::KeyHistory history = extend_key_history(*node, voters, deleted_keys);
-        node->is_alive() && history.ByteSizeLong() > node->key_history().ByteSizeLong()) {
+    pb::KeyHistory history = node->key_history();
+    if (node->is_alive()) {
+      record_load(*node, voters, deleted_keys, history);
+    }
+    erase_keys(*history.mutable_deleted_key_fingerprints(),
+               [&](uint64_t key) { return !deleted_keys.contains(key); });
+    for (const uint64_t key : deleted_keys) {
+      append_new_key(key, *history.mutable_unrestored_key_fingerprints());
+    }
+    if (history.SerializeAsString() != node->key_history().SerializeAsString()) {
       pb::NodeKeyHistory& changed = *update.add_key_histories();
       changed.set_node_id(node->description().node_id());
       *changed.mutable_history() = std::move(history);

@@ -10,10 +10,12 @@ namespace tickarena {
 /// in `map`. Gateways and routers vote on a token key, and only gateways on a sign-in key.
 ///
 /// A key is deleted once a live node has removed it, by a reload or a restart, and most live voters
-/// lack it. A tie deletes only a token key whose successor that node has, as in a rotation.
+/// lack it. A tie deletes only a token key whose successor that node and the key's holders have.
+/// A removal causes at most one deletion, and none if the node has only deleted token keys or has
+/// restarted with a deleted key.
+///
 /// A key is reinstated once every voter has it and an operator has restored or confirmed it, or
-/// once a reload has restored it and the live voters without it are at most half (token key) or
-/// none (sign-in key).
+/// once a reload has restored it and most (token key) or all (sign-in key) live voters have it.
 ///
 /// Also adds each pb::KeyHistory that has changed. If `awaits_reports`, loads may be outdated, so
 /// no restart counts as a removal, no key is reinstated, and nothing changes while the keys of any

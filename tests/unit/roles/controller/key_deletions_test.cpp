@@ -204,6 +204,18 @@ TEST(TokenKeyDeletion, DoesNotFollowFromMostHostsThatStartWithADeletedKey) {
   EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
 }
 
+TEST(TokenKeyDeletion, IsNotRepeatedByAHostThatMissedTheReinstatement) {
+  for (const Keys& keys : {Keys{kOldKey}, Keys{kOldKey, kNewKey}}) {
+    KeyCluster cluster(2, /*uses_sign_in_keys=*/false);
+    cluster.reload_nodes({0, 1, 2, 3}, {kOldKey, kNewKey});
+    cluster.reload_nodes({0, 1, 2, 3}, {kNewKey});
+    cluster.stop_nodes({2, 3});
+    cluster.reload_nodes({0, 1}, keys);
+    cluster.restart_nodes({2, 3}, {kNewKey});
+    EXPECT_FALSE(cluster.get_deleted_keys().contains(kOldKey));
+  }
+}
+
 TEST(KeyDeletion, OutlastsTheRemovalOfAllNodesThatMadeItUntilAReloadConfirmsTheKey) {
   for (const bool uses_sign_in_keys : {false, true}) {
     KeyCluster cluster(2, uses_sign_in_keys);
