@@ -12,7 +12,8 @@ could be done. But an action that is safe for both needs no distinction.
 | A 0.1.0 directory of a later generation made the majority quarantine its logs | Its recovery messages end no log. A majority with other logs pauses it until it is emptied or forced |
 
 **Failed attempt.** Any acknowledgement first counted as a match with the leader. A member also acknowledges heartbeats while it
-waits for a snapshot, so it kept its blobs.
+waits for a snapshot, so it kept its blobs. A review then found that a current log could keep its mark across a crash, and so not
+recover in an idle partition. An equal log without the mark now overrides it.
 
 **Rejected.** Quarantining the lagging log too: three lagging members of five would then count as lost disks.
 

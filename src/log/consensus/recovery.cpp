@@ -249,7 +249,14 @@ std::optional<NodeId> Recovery::find_unconfirmed_upgrade() const {
 }
 
 bool Recovery::lacks_upgraded_log() const {
-  return state_.is_partition_upgraded && select_best_answer(true).predates_upgrade;
+  const Answer best = select_best_answer(true);
+  // A member can crash between storing a leader's snapshot and clearing `predates_upgrade`.
+  const auto confirms_best_log = [&](const auto& entry) {
+    return entry.second.last == best.last && !entry.second.predates_upgrade &&
+           state_.rounds.is_countable(entry.second.round);
+  };
+  return state_.is_partition_upgraded && best.predates_upgrade &&
+         (best.last == Position{} || std::ranges::none_of(answers_, confirms_best_log));
 }
 
 bool Recovery::lacks_every_log() const {

@@ -113,6 +113,14 @@ TEST_F(BlobRepairerTest, FlippedBitIsRepairedWithoutARead) {
   EXPECT_EQ(copy_disk(0), copy_disk(1));
 }
 
+TEST_F(BlobRepairerTest, BlobThatMayBeForeignIsNotServed) {
+  ASSERT_TRUE(store_blob(0, "a", "content"));
+  repairers[0]->set_sources(kPartitionId, {.generation = 0, .may_have_foreign_blobs = true});
+  EXPECT_FALSE(load_blob(1, "a"));
+  set_sources(0, 0);
+  EXPECT_EQ(load_blob(1, "a").value(), "content");
+}
+
 TEST_F(BlobRepairerTest, DamagedOnlyCopyIsNeverReturned) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
   ASSERT_TRUE(machines[0]->get_disk().flip_random_bit(simulation.get_random()));

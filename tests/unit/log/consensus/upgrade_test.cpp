@@ -283,6 +283,21 @@ TEST_F(IsolatedMembers, OwnDirectoriesFromBeforeTheUpgradeRecoverFromACurrentOne
   EXPECT_EQ(cluster.get_violations(), "");
 }
 
+TEST_F(IsolatedMembers, CurrentLogThatIsStillMarkedAsOldRecoversInAnIdlePartition) {
+  upgrade_members();
+  cluster.run_for(1s);
+  // A crash after the write of a received snapshot can leave the mark in the last WAL record.
+  pb::WalBatch batch;
+  pb::WalRecord& record = *batch.add_records();
+  record.set_partition_id(kPartition.value);
+  record.set_predates_upgrade(true);
+  DiskImage image = cluster.copy_disk(kNodeC);
+  image.insert({"log/wal-00000099", encode_wal_blocks(999, batch.SerializeAsString())});
+  cluster.restart_node(kNodeC, image);
+  publish_maps(/*is_upgraded=*/true);
+  EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+}
+
 /// A known issue: no other node has a record that the directories could contradict.
 TEST_F(IsolatedMembers, ForeignDirectoriesAreNotServedAtTheUpgrade) {
   install_directories(member_ids, "other");
