@@ -44,11 +44,10 @@ Result<void> check_page_version(const Bytes& bytes, physics::EngineVersion versi
   return check_engine_upgrades(page, version_max);
 }
 
-/// Identifies the arena or experiment by what a restore keeps, which excludes the arena's id.
+/// Identifies the arena or experiment. Restored copies of one arena differ only in their ids.
 uint64_t hash_fork_source(const ApiCall& call) {
-  return hash_bytes(fmt::format("{} {} {} {}",
-                                get_original_creation_key(call.arena.idempotency_key()),
-                                call.arena.created_at_unix_s(), call.item_id, call.arena.owner()));
+  return hash_bytes(fmt::format("{} {} {}", call.arena_id, call.item_id,
+                                get_original_creation_key(call.arena.idempotency_key())));
 }
 
 }  // namespace
@@ -263,9 +262,19 @@ Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
   pb::ExperimentHeader endless_header = make_header(call->arena);
   endless_header.set_verified_tick(kOpenEnd);
   const Result<api::ForkRequest> requested =
-      api::parse_fork_request(call->request.body, endless_header);
+      api::parse_fork_request(call->request.body, endless_header, hash_fork_source(*call));
   const Tick tick = requested && !call->has_item ? requested->tick : Tick{};
-  wait_for_verification(call, tick.value == kOpenEnd ? get_current_tick(call->arena) : tick, fork);
+  const auto wait_and_fork = [=, this](PartitionId /*id*/ = {}) {
+    wait_for_verification(call, tick.value == kOpenEnd ? get_current_tick(call->arena) : tick,
+                          fork);
+  };
+  // A repetition must not depend on the simulators.
+  if (requested && !requested->idempotency_key.empty() &&
+      tick.value > call->arena.verified_tick()) {
+    creator_.check_repetition(call, requested->idempotency_key, wait_and_fork);
+  } else {
+    wait_and_fork();
+  }
   return {};
 }
 
