@@ -32,3 +32,8 @@ again after a restore.
 failed on the first version.
 
 **Cost.** Two claims, in links that are created during a rotation. `GET /v1/revocations` lists each deleted token key.
+
+## Through a shorter link
+
+An independent review created the long link with a teacher link of 3 s, whose expiry then became `creator_exp`. Shorter links now
+have both claims too, and pass them on. `test_secret_key_rotates_without_a_restart` has the case, and failed before the fix.

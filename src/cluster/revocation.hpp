@@ -15,7 +15,7 @@ namespace tickarena {
 
 struct TokenClaims;
 
-/// The token of a link's creator, if the link expires later and has another key.
+/// The guest teacher's token from which a link came, if it has another key or expires later.
 struct CreatorToken {
   uint64_t key_hash = 0;
   std::chrono::sys_seconds expires_at{};

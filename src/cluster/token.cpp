@@ -451,7 +451,8 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
   add_claim(payload, "arena", claims.arena_id.value_or(ArenaId{}).value);
   const auto key = state_->get_signing_key();
   const uint64_t key_hash = hash_key(*key);
-  if (claims.creator_token.key_hash != 0 && claims.creator_token.key_hash != key_hash) {
+  if (claims.creator_token.key_hash != 0 && (claims.creator_token.key_hash != key_hash ||
+                                             claims.creator_token.expires_at > claims.expires_at)) {
     add_claim(payload, "creator_key", claims.creator_token.key_hash);
     add_claim(payload, "creator_exp", claims.creator_token.expires_at.time_since_epoch().count());
   }

@@ -222,6 +222,8 @@ class KeyTest(ClusterTest):
         guest = await self.join({"token": await self.join(old_link)})
         guest_link = await self.create_link(guest, arena, "teacher")
         longer_link = await self.create_link(guest, arena, "student", ttl_s=300 * 86400)
+        short_link = await self.create_link(guest, arena, "teacher", ttl_s=5)
+        indirect_link = await self.create_link(short_link["token"], arena, "student")
         expiry = int(time.time()) + 5
         expiring_guest = sign_token(old_key, **{**claims, "role": "teacher", "exp": expiry})
         expired_guest_link = await self.create_link(expiring_guest, arena, "student")
@@ -235,8 +237,9 @@ class KeyTest(ClusterTest):
         await self.join(account_link)
         for socket in (old_view, old_session, *guest_sockets, *student_sockets):
             self.assertEqual(await receive_error(socket), "unauthenticated")
-        error = await self.get_error(longer_link["token"], "POST", "/v1/join")
-        self.assertEqual(error, "unauthenticated")
+        for link in longer_link, indirect_link:
+            error = await self.get_error(link["token"], "POST", "/v1/join")
+            self.assertEqual(error, "unauthenticated")
         await self.join(expired_guest_link)
         self.assertIsNone(await self.submit_command(new_session, 1, payloads.encode_claim_rover()))
         await self.call(account, "GET", "/v1/arenas")

@@ -214,6 +214,23 @@ class DeletionByRestartTest(RotationTest):
         self.wait_for_refusal(GATEWAYS[0])
 
 
+class RestoredDeletionTest(RotationTest):
+    def test_host_that_missed_a_deletion_refuses_the_key_after_a_restore(self):
+        self.install_keys(GATEWAYS, self.old_key + self.new_key)
+        self.start_cluster()
+        self.wait_for_reports()
+        self.install_keys(GATEWAYS[:2], self.new_key)
+        self.reload_nodes(ROUTERS[:2] + GATEWAYS[:2])
+        self.wait_for_reports()
+        self.run_command("backup", self.directory / "backup").check_returncode()
+        self.kill_nodes(list(self.processes))
+        shutil.rmtree(self.directory / "state")
+        self.start_cluster()
+        self.run_command("restore", self.directory / "backup").check_returncode()
+        wait_until("the refusal", lambda: "was removed" in self.list_arenas(GATEWAYS[2]).stderr)
+        self.wait_for_acceptance(GATEWAYS[0])
+
+
 class DeletionByMinorityTest(RotationTest):
     """One of three running hosts deletes the old key."""
 

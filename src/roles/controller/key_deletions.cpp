@@ -38,6 +38,11 @@ bool has_key(const pb::NodeEntry& node, uint64_t key) {
          contains_key(node.load().issuer_key_hashes(), key);
 }
 
+bool has_past_key(const pb::NodeEntry& node, uint64_t key) {
+  return contains_key(node.key_history().token_key_fingerprints(), key) ||
+         contains_key(node.key_history().issuer_key_hashes(), key);
+}
+
 /// Returns whether `node` has a token key that it acquired after `key`, and that `holders` have
 /// too.
 bool has_successor_key(const pb::NodeEntry& node, uint64_t key, const Voters& holders = {}) {
@@ -79,6 +84,17 @@ class KeyVote {
              (has_removed_by_reload(*node) ||
               (counts_restarts && has_removed_by_restart(*node, deleted_keys)));
     });
+  }
+
+  /// For a key that was deleted before, as in a backup's cluster. It may have been reinstated
+  /// since, so most voters, live or not, must lack it without having missed a change.
+  [[nodiscard]] bool is_restored_deletion(const std::set<uint64_t>& deleted_keys) const {
+    return 2 * std::ranges::count_if(lacking_nodes_,
+                                     [&](const pb::NodeEntry* node) {
+                                       return !has_missed_change(*node, deleted_keys) &&
+                                              !has_outdated_file(*node, deleted_keys);
+                                     }) >
+           std::ssize(voters_);
   }
 
   [[nodiscard]] bool is_reinstatement() const {
@@ -123,20 +139,22 @@ class KeyVote {
                                [&](uint64_t key) { return deleted_keys.contains(key); });
   }
 
+  /// Returns whether the file of `node` that lacks the key has or had a deleted key.
+  [[nodiscard]] bool has_outdated_file(const pb::NodeEntry& node,
+                                       const std::set<uint64_t>& deleted_keys) const {
+    return contains_key(node.key_history().omitted_key_fingerprints(), key_) ||
+           has_shared_key(is_sign_in_key_ ? node.load().issuer_key_hashes()
+                                          : node.load().token_key_fingerprints(),
+                          deleted_keys);
+  }
+
   /// A node that starts with an outdated or foreign file also lacks a key that it had. So it must
-  /// have no deleted key, and a token key's successor or else most voters, live or not, with it.
+  /// have a token key's successor, or else most voters, live or not, with it.
   [[nodiscard]] bool has_removed_by_restart(const pb::NodeEntry& node,
                                             const std::set<uint64_t>& deleted_keys) const {
-    if (contains_key(node.key_history().omitted_key_fingerprints(), key_)) {
-      return false;
-    }
-    if (is_sign_in_key_) {
-      return contains_key(node.key_history().issuer_key_hashes(), key_) &&
-             !has_shared_key(node.load().issuer_key_hashes(), deleted_keys);
-    }
-    return contains_key(node.key_history().token_key_fingerprints(), key_) &&
-           !has_shared_key(node.load().token_key_fingerprints(), deleted_keys) &&
-           (has_successor_key(node, key_) || 2 * lacking_nodes_.size() > voters_.size());
+    return has_past_key(node, key_) && !has_outdated_file(node, deleted_keys) &&
+           (is_sign_in_key_ || has_successor_key(node, key_) ||
+            2 * lacking_nodes_.size() > voters_.size());
   }
 
   Voters voters_;
@@ -226,12 +244,17 @@ void add_key_histories(const Voters& voters, const std::set<uint64_t>& deleted_k
   }
 }
 
+bool has_deletion_time(const pb::ClusterMap& map, uint64_t key) {
+  return std::ranges::count(map.revocations(), format_key_subject(key),
+                            &pb::SubjectRevocation::subject) > 0;
+}
+
 void add_deletion(const Voters& voters, uint64_t key, std::chrono::sys_seconds wall_time,
                   pb::ControllerUpdate& update) {
   update.add_deleted_token_key_fingerprints(key);
   // A node that runs through a restore reports earlier deletions, whose times the backup has.
   if (std::ranges::any_of(voters, [&](const pb::NodeEntry* node) {
-        return contains_key(node->key_history().token_key_fingerprints(), key);
+        return !has_key(*node, key) && has_past_key(*node, key);
       })) {
     pb::SubjectRevocation& revocation = *update.add_revocations();
     revocation.set_subject(format_key_subject(key));
@@ -270,7 +293,13 @@ void add_key_changes(const pb::ClusterMap& map, bool awaits_reports,
   }
   std::set<uint64_t> deleted_keys = retained_keys;
   for (const uint64_t key : known_keys) {
-    if (KeyVote(voters, key).is_deletion(retained_keys, /*counts_restarts=*/!awaits_reports)) {
+    if (retained_keys.contains(key)) {
+      continue;
+    }
+    if (const KeyVote vote(voters, key);
+        vote.is_deletion(retained_keys, /*counts_restarts=*/!awaits_reports) ||
+        (!awaits_reports && vote.is_restored_deletion(retained_keys) &&
+         has_deletion_time(map, key))) {
       deleted_keys.insert(key);
     }
   }

@@ -12,7 +12,7 @@ namespace tickarena {
 /// A key is deleted once a live node has removed it, by a reload or a restart, and most live voters
 /// lack it. A tie deletes only a token key whose successor that node and the key's holders have.
 /// A removal causes at most one deletion, and none if the node has only deleted token keys or has
-/// restarted with a deleted key.
+/// restarted with a deleted key. A deletion from a backup is stored once most voters lack the key.
 ///
 /// A key is reinstated once every voter has it and an operator has restored or confirmed it, or
 /// once a reload has restored it and most (token key) or all (sign-in key) live voters have it.

@@ -25,7 +25,7 @@ constexpr std::array<std::string_view, 3> kPublicKeyPoints = {
 class RotationModel {
  public:
   RotationModel(uint32_t seed, bool uses_sign_in_keys)
-      : random_(seed), uses_sign_in_keys_(uses_sign_in_keys), hosts_(1 + (seed % 3)) {
+      : random_(seed), uses_sign_in_keys_(uses_sign_in_keys) {
     for (size_t key_index = 0; key_index < kPublicKeyPoints.size(); ++key_index) {
       const TokenAuthority authority = make_authority({key_index}, kGatewayIndex);
       credentials_.push_back(
@@ -34,14 +34,8 @@ class RotationModel {
     }
     // The controller may first see the hosts during a rotation.
     files_.push_back(seed % 2 == 0 ? KeyFile{0} : KeyFile{0, 1});
-    for (Host& host : hosts_) {
-      host.file = files_.back();
-      for (const pb::NodeRole role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_ROUTER}) {
-        pb::NodeEntry* entry = map_.add_nodes();
-        entry->mutable_description()->set_role(role);
-        entry->mutable_description()->set_node_id(map_.nodes_size() - 1);
-        host.nodes.push_back({entry, make_authority(host.file, host.nodes.size()), {}});
-      }
+    while (hosts_.size() <= seed % 3) {
+      add_host();
     }
     exchange_reports();
   }
@@ -52,7 +46,7 @@ class RotationModel {
     const auto record_step = [&](std::string_view name) {
       trace_ += fmt::format("host {}: {} [{}]\n", host_index, name, fmt::join(host.file, ","));
     };
-    switch (random_() % 8) {
+    switch (random_() % 9) {
       case 0:
         host.is_running = false;
         record_step("stop");
@@ -76,6 +70,12 @@ class RotationModel {
         break;
       case 5:
         replace_controller_leader();
+        break;
+      case 6:
+        if (hosts_.size() < 4 && random_() % 4 == 0) {
+          trace_ += "host added\n";
+          add_host();
+        }
         break;
       default:
         run_procedure_step();
@@ -191,6 +191,17 @@ class RotationModel {
           return &other != &host && other.file == files_.back();
         })) {
       host.file = file;
+    }
+  }
+
+  void add_host() {
+    Host& host = hosts_.emplace_back();
+    host.file = files_.back();
+    for (const pb::NodeRole role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_ROUTER}) {
+      pb::NodeEntry* entry = map_.add_nodes();
+      entry->mutable_description()->set_role(role);
+      entry->mutable_description()->set_node_id(map_.nodes_size() - 1);
+      host.nodes.push_back({entry, make_authority(host.file, host.nodes.size()), {}});
     }
   }
 
