@@ -41,3 +41,5 @@ former expected failures; `Admission.RestoreOfAClientKeyWaitsUntilCreationsSearc
 
 **Cost.** After partitions were added, a creation with a key can need several leaders. After the restore of an arena with a
 key, it always needs partition 1. That restore needs the controller, and repeats a request after 0.5 s.
+
+**Regressions.** See bug-creation-needs-first-partition.md and bug-fork-of-another-copy.md.

@@ -365,8 +365,9 @@ void Controller::record_report(NodeId node_id, const pb::NodeReport& report) {
     leadership_->requested_partition_count = report.requested_partition_count();
     schedule_update();
   }
-  if (report.clears_initial_partition_count()) {
-    leadership_->clears_initial_partition_count = true;
+  if (report.has_initial_partition_count_max()) {
+    leadership_->initial_partition_count_max =
+        std::min(leadership_->initial_partition_count_max, report.initial_partition_count_max());
     schedule_update();
   }
   if (!report.members().empty() && !partitions_.empty() &&
@@ -478,8 +479,8 @@ void Controller::propose_changes(Instant now) {
 }
 
 void Controller::add_initial_partition_count(pb::ControllerUpdate& update) const {
-  if (leadership_->clears_initial_partition_count && initial_partition_count_ != 0) {
-    update.set_initial_partition_count(0);
+  if (leadership_->initial_partition_count_max < initial_partition_count_) {
+    update.set_initial_partition_count(leadership_->initial_partition_count_max);
   }
   const size_t created_count =
       std::ranges::count_if(update.partitions(), [this](const pb::PartitionEntry& partition) {

@@ -67,7 +67,7 @@ class Controller final : private StateMachineProvider,
     std::map<PartitionId, pb::PartitionLoad> partition_loads;
     PartitionTracker tracker;
     uint32_t requested_partition_count = 0;
-    bool clears_initial_partition_count = false;
+    uint32_t initial_partition_count_max = UINT32_MAX;
     /// By then every live node has reported.
     Instant reports_complete_time{};
     /// Reported descriptions that differ from the replicated ones.

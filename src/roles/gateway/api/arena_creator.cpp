@@ -9,14 +9,16 @@ namespace tickarena {
 namespace {
 
 /// Only its own partition knows an idempotency key, so every gateway must choose the same one.
-/// Returns each partition that was that choice as the cluster grew. The last is the present one.
-std::vector<PartitionId> list_partitions_by_key(const pb::ClusterMap& map, std::string_view key) {
+/// Returns each partition that was that choice as the cluster grew from `initial_count` partitions.
+/// The last is the present one.
+std::vector<PartitionId> list_partitions_by_key(const pb::ClusterMap& map, std::string_view key,
+                                                uint32_t initial_count) {
   std::vector<PartitionId> partition_ids;
   uint64_t hash_max = 0;
   for (const pb::PartitionEntry& partition : map.partitions()) {
     if (const uint64_t hash = hash_bytes(key, partition.partition_id()); hash >= hash_max) {
       hash_max = hash;
-      if (partition.partition_id() <= map.initial_partition_count()) {
+      if (partition.partition_id() <= initial_count) {
         partition_ids.clear();
       }
       partition_ids.push_back({partition.partition_id()});
@@ -26,6 +28,13 @@ std::vector<PartitionId> list_partitions_by_key(const pb::ClusterMap& map, std::
 }
 
 }  // namespace
+
+uint32_t compute_partition_count_max(const pb::ClusterMap& map, std::string_view key,
+                                     PartitionId partition_id) {
+  const std::vector<PartitionId> partition_ids = list_partitions_by_key(map, key, 0);
+  const auto position = std::ranges::find(partition_ids, partition_id);
+  return partition_ids.end() - position > 1 ? position[1].value - 1 : UINT32_MAX;
+}
 
 Result<PartitionId> ArenaCreator::select_partition() {
   const std::optional<PartitionId> partition_id =
@@ -57,7 +66,9 @@ Result<void> ArenaCreator::submit_creation(const CallPointer& call,
 
 void ArenaCreator::check_repetition(const CallPointer& call, const std::string& key,
                                     std::function<void(PartitionId)> on_new_key) {
-  CreationQuery query{call->claims.subject, key, list_partitions_by_key(cluster_.get_map(), key)};
+  const pb::ClusterMap& map = cluster_.get_map();
+  CreationQuery query{call->claims.subject, key,
+                      list_partitions_by_key(map, key, map.initial_partition_count())};
   if (query.partition_ids.empty()) {
     call->respond(make_no_partition_error());
     return;

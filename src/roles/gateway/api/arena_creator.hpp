@@ -7,6 +7,11 @@
 
 namespace tickarena {
 
+/// Returns the highest pb::ClusterMap::initial_partition_count with which a creation with `key`
+/// searches `partition_id`, or UINT32_MAX if that count makes no difference.
+[[nodiscard]] uint32_t compute_partition_count_max(const pb::ClusterMap& map, std::string_view key,
+                                                   PartitionId partition_id);
+
 /// Places new arenas on partitions, within their owners' quota.
 class ArenaCreator {
  public:

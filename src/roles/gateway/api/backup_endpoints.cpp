@@ -8,6 +8,7 @@
 #include "history/records/serial_numbers.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
+#include "roles/gateway/api/arena_creator.hpp"
 #include "roles/gateway/jobs/background_task.hpp"
 
 namespace tickarena {
@@ -15,7 +16,7 @@ namespace {
 
 struct RestoredRecord {
   pb::ArenaRequest request;
-  bool has_client_key = false;
+  std::string creation_key;
 };
 
 Result<PartitionId> parse_partition_id(const HttpRequest& request) {
@@ -53,8 +54,11 @@ void BackupEndpoints::add_load(pb::NodeReport& report) {
     requested_partition_count_ = 0;
   }
   report.set_requested_partition_count(requested_partition_count_);
-  clears_initial_partition_count_ &= cluster_.get_map().initial_partition_count() != 0;
-  report.set_clears_initial_partition_count(clears_initial_partition_count_);
+  if (initial_partition_count_max_ < cluster_.get_map().initial_partition_count()) {
+    report.set_initial_partition_count_max(initial_partition_count_max_);
+  } else {
+    initial_partition_count_max_ = UINT32_MAX;
+  }
 }
 
 void BackupEndpoints::submit_backup_request(const CallPointer& call, PartitionId partition_id,
@@ -146,13 +150,17 @@ Result<void> BackupEndpoints::restore_record(const CallPointer& call) {
           pb::ArenaRequest request;
           request.mutable_restore()->set_record(arena.SerializeAsString());
           return RestoredRecord{std::move(request),
-                                has_client_key(arena.properties().idempotency_key())};
+                                get_original_creation_key(arena.properties().idempotency_key())};
         });
       },
       [this, call, partition_id = *partition_id](Result<RestoredRecord> record) {
         // The backup's cluster may have had fewer partitions when the key selected this one.
-        if (record && record->has_client_key && cluster_.get_map().initial_partition_count() != 0) {
-          clears_initial_partition_count_ = true;
+        const uint32_t count_max = record && has_client_key(record->creation_key)
+                                       ? compute_partition_count_max(
+                                             cluster_.get_map(), record->creation_key, partition_id)
+                                       : UINT32_MAX;
+        if (count_max < cluster_.get_map().initial_partition_count()) {
+          initial_partition_count_max_ = std::min(initial_partition_count_max_, count_max);
           call->respond(make_error(ErrorCode::kUnavailable,
                                    "the controller has not recorded the start of the restore yet"));
           return;

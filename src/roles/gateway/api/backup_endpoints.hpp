@@ -31,8 +31,8 @@ class BackupEndpoints final : private ClusterObserver {
   ArenaRequester& requester_;
   /// Reported to the controller until the map has this many partitions.
   uint32_t requested_partition_count_ = 0;
-  /// Reported to the controller until the map's initial_partition_count is 0.
-  bool clears_initial_partition_count_ = false;
+  /// Reported to the controller until the map's initial_partition_count is at most this.
+  uint32_t initial_partition_count_max_ = UINT32_MAX;
 };
 
 }  // namespace tickarena

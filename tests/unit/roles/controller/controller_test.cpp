@@ -123,6 +123,22 @@ TEST_F(ControllerTest, InitialPartitionCountExcludesAddedPartitions) {
   EXPECT_EQ(get_router_view().get_map().initial_partition_count(), initial_count);
 }
 
+TEST_F(ControllerTest, RestoreOnlyLowersTheInitialPartitionCount) {
+  struct CountReporter final : ClusterObserver {
+    uint32_t count_max = 0;
+    void add_load(pb::NodeReport& report) override {
+      report.set_initial_partition_count_max(count_max);
+    }
+  };
+  auto& reporter = nodes[5].machine->emplace<CountReporter>();
+  nodes[5].cluster->add_observer(reporter);
+  for (const uint32_t count_max : {7, 9}) {
+    reporter.count_max = count_max;
+    simulation.run_for(2s);
+    EXPECT_EQ(get_router_view().get_map().initial_partition_count(), 7);
+  }
+}
+
 TEST_F(ControllerTest, RegisteredNodeCannotChangeItsRole) {
   nodes[5].machine->kill_process();
   start_node(5, pb::NODE_ROLE_GATEWAY);

@@ -79,24 +79,34 @@ TEST_F(Admission, RepeatedCreationMakesNoSecondArenaWhileItsOriginalPartitionHas
   EXPECT_EQ(lists[kSecondPartition.value].arenas_size(), 0);
 }
 
-TEST_F(Admission, RestoreOfAClientKeyWaitsUntilCreationsSearchAllEarlierPartitions) {
+TEST_F(Admission, RestoreOfAClientKeyWaitsUntilCreationsSearchItsPartition) {
   std::map<uint32_t, pb::ArenaList> lists;
   store_created_arenas(sequencer, lists);
-  const auto restore_arena = [&](const std::string& key) {
+  const auto restore_arena = [&](const std::string& key, PartitionId partition_id) {
     pb::ArenaRecord record;
     record.set_first_tick(1);
     record.mutable_tail()->set_first_tick(1);
     record.mutable_properties()->set_idempotency_key(key);
     return call_api(sign_token(Role::kAdmin, std::nullopt, "root"), "POST",
-                    "/v1/restore/record?partition_id=1", serialize_arena_record(record))
+                    fmt::format("/v1/restore/record?partition_id={}", partition_id),
+                    serialize_arena_record(record))
         .status;
   };
-  EXPECT_EQ(restore_arena("restore-1:origin-1"), 200);
-  EXPECT_EQ(restore_arena("restore-1:request-1"), 503);
-  sequencer.initial_partition_count = 0;
+  const auto restore_arenas = [&](std::string_view key_kind, PartitionId partition_id) {
+    std::set<unsigned> statuses;
+    for (int index = 0; index < 10; ++index) {
+      statuses.insert(restore_arena(fmt::format("restore-1:{}-{}", key_kind, index), partition_id));
+    }
+    return statuses;
+  };
+  EXPECT_THAT(restore_arenas("origin", kFirstPartition), testing::ElementsAre(200));
+  EXPECT_THAT(restore_arenas("request", kSecondPartition), testing::ElementsAre(200));
+  // Only the keys that now select the second partition need a lower count.
+  EXPECT_THAT(restore_arenas("request", kFirstPartition), testing::ElementsAre(200, 503));
+  sequencer.initial_partition_count = 1;
   sequencer.publish_map();
   simulation.run_for(100ms);
-  EXPECT_EQ(restore_arena("restore-1:request-1"), 200);
+  EXPECT_THAT(restore_arenas("request", kFirstPartition), testing::ElementsAre(200));
 }
 
 TEST_F(Admission, CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartition) {
