@@ -336,6 +336,22 @@ async function recordUpdates(link, count) {
   return updates.slice(0, count);
 }
 
+/** Returns a link whose router sends the first update, and the others after an HTTP request. */
+async function serveUpdates(t, link, [firstUpdate, ...laterUpdates]) {
+  const proxy = await startFaultProxy(t, link);
+  const server = new WebSocketServer({ noServer: true });
+  let reportWaiting;
+  const waiting = new Promise((resolve) => (reportWaiting = resolve));
+  proxy.handleUpgrade = (request, socket) =>
+    server.handleUpgrade(request, socket, Buffer.of(), async (client) => {
+      proxy.handleRequest = (response) => reportWaiting(response.end());
+      client.send(firstUpdate);
+      await waiting;
+      laterUpdates.forEach((data) => client.send(data));
+    });
+  return proxy.link;
+}
+
 testPrograms(
   "a wait for ticks counts those after a rewind",
   {
@@ -352,18 +368,29 @@ asyncio.run(main())`,
   async (t, links, run) => {
     const updates = await recordUpdates(links.spectator, 100);
     const generationNotice = Buffer.of(0x04, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f);
-    const proxy = await startFaultProxy(t, links.spectator);
-    const server = new WebSocketServer({ noServer: true });
-    let reportWaiting;
-    const waiting = new Promise((resolve) => (reportWaiting = resolve));
-    proxy.handleUpgrade = (request, socket) =>
-      server.handleUpgrade(request, socket, Buffer.of(), async (client) => {
-        proxy.handleRequest = (response) => reportWaiting(response.end());
-        client.send(updates[0]);
-        await waiting;
-        [...updates.slice(1), generationNotice, ...updates].forEach((data) => client.send(data));
-      });
-    await assert.doesNotReject(run(proxy.link));
+    const link = await serveUpdates(t, links.spectator, [...updates, generationNotice, ...updates]);
+    await assert.doesNotReject(run(link));
+  },
+);
+
+testPrograms(
+  "a wait ends although fewer ticks arrive than were due",
+  {
+    TypeScript: `import { setTimeout } from "node:timers/promises";
+      const arena = await join();
+      await setTimeout(300);
+      let hasResolved = false;
+      arena.waitForTick().then(() => (hasResolved = true));
+      await Promise.all([new Promise((resolve) => arena.on("tick", resolve)), fetch(process.argv[1])]);
+      // Timers fire in order, and the second lets the tasks of earlier ones run.
+      await setTimeout(150);
+      await setTimeout(10);
+      print(hasResolved);
+      process.exit();`,
+  },
+  async (t, links, run) => {
+    const updates = await recordUpdates(links.spectator, 2);
+    assert.equal(await run(await serveUpdates(t, links.spectator, updates)), true);
   },
 );
 

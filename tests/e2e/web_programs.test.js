@@ -169,15 +169,15 @@ test("after a long computation, a program reads a tick that arrived during it", 
 test("a slow loop on the page's thread reads the ticks of its last computation", async (t) => {
   const page = await (await createStudent(t)).openTab();
   const tickCounts = await page.evaluate(async () => {
+    // A loaded machine must not reach the timeout of the catch-up, which is 100 ms.
+    const startTimer = window.setTimeout;
+    window.setTimeout = (callback, delayMs) =>
+      startTimer(callback, delayMs === 100 ? 60_000 : delayMs);
     const counts = [];
     for (let index = 0; index < 10; index++) {
       const firstTick = arena.tickInfo.tick;
       for (const end = performance.now() + 300; performance.now() < end;);
-      // A stopped clock keeps a loaded machine from reaching the timeout of the catch-up.
-      const now = performance.now();
-      performance.now = () => now;
       counts.push((await arena.waitForTick()).tick - firstTick);
-      delete performance.now;
     }
     return counts;
   });

@@ -39,9 +39,9 @@ type Listeners = { [Name in keyof ArenaEvents]: Set<(value: ArenaEvents[Name]) =
 
 interface TickWaiter {
   targetTick: number;
-  /** Also awaited, until `catchUpDeadline`: a browser hands over queued frames in several tasks. */
+  /** Also awaited, until its timeout: a browser hands over queued frames in several tasks. */
   catchUpTick: number;
-  catchUpDeadline: number;
+  catchUpTimer?: ReturnType<typeof setTimeout>;
   resolve: (info: types.TickInfo) => void;
   reject: (error: TickarenaError) => void;
 }
@@ -143,15 +143,14 @@ export class Arena extends WorldView {
    */
   waitForTick(tickCount = 1): Promise<types.TickInfo> {
     const targetTick = this.newestTick.viewHash ? this.newestTick.tick + tickCount : 0;
-    const now = performance.now();
-    const dueTickCount = Math.floor(((now - this.tickReceivedAt) * TICKS_PER_SECOND) / 1000);
+    const elapsedMs = performance.now() - this.tickReceivedAt;
+    const dueTickCount = Math.floor((elapsedMs * TICKS_PER_SECOND) / 1000);
     const catchUpTick = this.newestTick.tick + dueTickCount - 1;
-    const catchUpDeadline = now + CATCH_UP_TIMEOUT_MS;
     return new Promise((resolve, reject) => {
       if (this.closure) {
         reject(this.getClosureError());
       } else {
-        this.tickWaiters.push({ targetTick, catchUpTick, catchUpDeadline, resolve, reject });
+        this.tickWaiters.push({ targetTick, catchUpTick, resolve, reject });
       }
     });
   }
@@ -325,13 +324,12 @@ export class Arena extends WorldView {
         this.newestTick = { tick, stateHash, viewHash, isSnapshot };
         this.tickReceivedAt = performance.now();
         this.tokenRejectionCount = 0;
-        this.resolveTickWaiters(tick);
+        this.resolveTickWaiters();
         this.emitEvent("tick", this.newestTick);
         // The core reports no end of a stale period that began and ended between two of its polls.
         return this.reportedStatus === "live" ? undefined : this.reportStatus();
       }
       case "status":
-        this.resolveTickWaiters(this.newestTick.tick);
         return this.reportStatus();
       case "rejoin":
         return void this.refreshAddresses();
@@ -364,18 +362,24 @@ export class Arena extends WorldView {
     }
   }
 
-  private resolveTickWaiters(tick: number): void {
-    this.tickWaiters = this.tickWaiters.filter(
-      ({ targetTick, catchUpTick, catchUpDeadline, resolve }) => {
-        const isDue =
-          targetTick <= tick && (catchUpTick <= tick || performance.now() >= catchUpDeadline);
-        if (isDue) {
-          // Frames that have already arrived are applied before the caller runs.
-          scheduleTask(() => resolve(this.newestTick));
-        }
-        return !isDue;
-      },
-    );
+  private resolveTickWaiters(): void {
+    const { tick } = this.newestTick;
+    this.tickWaiters = this.tickWaiters.filter((waiter) => {
+      if (tick < waiter.targetTick) {
+        return true;
+      }
+      if (tick < waiter.catchUpTick) {
+        waiter.catchUpTimer ??= setTimeout(() => {
+          waiter.catchUpTick = 0;
+          this.resolveTickWaiters();
+        }, CATCH_UP_TIMEOUT_MS);
+        return true;
+      }
+      clearTimeout(waiter.catchUpTimer);
+      // Frames that have already arrived are applied before the caller runs.
+      scheduleTask(() => waiter.resolve(this.newestTick));
+      return false;
+    });
   }
 
   private getClosureError(): TickarenaError {
