@@ -18,7 +18,8 @@ deletion. An outdated file began to remove keys once its own key was reinstated.
 lost a deletion that the operator had confirmed by a reload.
 
 **Limits.** The only running gateway deletes a sign-in key if it restarts without it and has no deleted key. Its reports equal
-those of a deliberate deletion. The model has no faults within a step, no foreign files, and not the nodes' vote on those.
+those of a deliberate deletion (`KnownError.OutdatedFileOnTheOnlyRunningGatewayDeletesASignInKey`).
+The model has no faults within a step, no foreign files, and not the nodes' vote on those.
 
 **Test.** `KeyRotationModel` runs seeded sequences of steps, undos, reloads, restarts, outages and failovers on one to three hosts.
 Both of its tests failed before the fix. `TokenKeyDeletion.IsNotRepeatedByAHostThatMissedTheReinstatement` has the first case.

@@ -10,7 +10,8 @@
 
 **Rejected.** Deleting the key unconditionally: the revocation outlasts a reinstatement, so a restore could lock everyone out.
 
-**Limits.** One of two hosts still accepts the key. So does a host that joins after the restore, until the controller has its report.
+**Limits.** One of two hosts still accepts the key. So does a host that joins after the restore, until the controller has its report
+(`KnownError.HostThatJoinsAfterARestoreAcceptsADeletedKeyUntilItsReport`).
 
 **Test.** `RestoredDeletionTest`, which failed before the fix.
 

@@ -1,5 +1,6 @@
 #include "roles/controller/key_deletions.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -253,6 +254,19 @@ TEST(SignInKeyDeletion, EndsOnceEveryLiveGatewayHasReloadedTheKey) {
   cluster.stop_nodes({4});
   cluster.reload_nodes({0}, {kOldKey});
   EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+  cluster.reload_nodes({2}, {kOldKey});
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
+}
+
+TEST(KnownError, OutdatedFileOnTheOnlyRunningGatewayDeletesASignInKey) {
+  KeyCluster cluster(2, /*uses_sign_in_keys=*/true);
+  cluster.restart_nodes({2}, {});
+  ASSERT_EQ(cluster.get_deleted_keys(), Keys{});
+  cluster.restart_nodes({0}, {kOldKey});
+  cluster.confirm_key(0, kOldKey);
+  const bool is_deleted = cluster.get_deleted_keys().contains(kOldKey);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
+
   cluster.reload_nodes({2}, {kOldKey});
   EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
 }

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -102,6 +103,25 @@ class RotationModel {
     }
     return testing::AssertionSuccess();
   }
+
+  /// A restore brings a key's deletion into the map only as a revocation.
+  void restore_key_deletion(size_t key_index) {
+    map_.add_revocations()->set_subject(format_key_subject(credentials_[key_index].key_hash));
+    exchange_reports();
+  }
+
+  /// The host has the map, and the controller has no report from it yet.
+  void join_host(const KeyFile& file) {
+    add_host();
+    Host& host = hosts_.back();
+    host.file = file;
+    for (size_t index = 0; index < host.nodes.size(); ++index) {
+      host.nodes[index].authority = make_authority(file, index);
+      deliver_map(host.nodes[index]);
+    }
+  }
+
+  void complete_join() { exchange_reports(); }
 
  private:
   static constexpr size_t kGatewayIndex = 0;
@@ -324,6 +344,17 @@ TEST(KeyRotationModel, AcceptsExactlyTheCurrentTokenKeys) {
 
 TEST(KeyRotationModel, AcceptsExactlyTheCurrentSignInKeys) {
   run_rotation_models(60, /*uses_sign_in_keys=*/true);
+}
+
+TEST(KnownError, HostThatJoinsAfterARestoreAcceptsADeletedKeyUntilItsReport) {
+  // Three hosts that have only key 0.
+  RotationModel model(/*seed=*/2, /*uses_sign_in_keys=*/false);
+  model.restore_key_deletion(1);
+  model.join_host({0, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(model.check_invariants()),
+                          "host 3 has is_accepted=true for key 1");
+  model.complete_join();
+  EXPECT_TRUE(model.check_invariants());
 }
 
 }  // namespace
