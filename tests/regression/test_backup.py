@@ -65,6 +65,15 @@ class BackupTest(BackupClusterTest):
         await self.roll_back_disks()
         await self.assert_backup_is_refused()
 
+    async def test_directory_is_kept_after_the_only_arena_is_deleted_and_restored(self):
+        (arena_id,) = await self.create_arenas(1)
+        await self.check_command("backup", self.backup_directory)
+        await self.check_command("arena", "delete", arena_id)
+        await self.assert_backup_is_refused()
+        await self.check_command("restore", self.backup_directory, "--arena", arena_id)
+        await self.assert_backup_is_refused()
+        self.assertIn("deleted", await self.get_failure("backup", self.backup_directory))
+
     async def test_expired_arena_is_erased_although_writes_fail(self):
         _, deleted_id = await self.create_arenas(2)
         await self.check_command("backup", self.backup_directory)

@@ -135,7 +135,7 @@ Result<BackupPlan> plan_backup(ApiClient& client, const BackupDirectory& directo
   if (!entries->empty() && plan.deleted_entries.size() == entries->size()) {
     return make_error(ErrorCode::kConflict,
                       "the cluster has none of the {} arenas in this backup; a new or restored "
-                      "cluster needs a new directory",
+                      "cluster, or one that has deleted them all, needs a new directory",
                       entries->size());
   }
   for (const std::string& entry : plan.deleted_entries) {
