@@ -21,3 +21,13 @@
 - **Fix.** It is now one that a majority has not passed. No arena is archived until a majority has reported its clocks.
 - **Test.** `Retention.OneClockThatWasBehindDeletesNothingWhileAnotherMemberIsDown`.
 - **Cost.** A sequencer that has had no map since its start keeps unused arenas in memory.
+
+## With a dead member's last report
+
+- **Found by** an independent test with stepped clocks.
+- **Symptom.** One member had been down for longer than `arena_days`, and a leader's clock was as far behind. After its correction,
+  arenas that had just been used were deleted.
+- **Cause.** The dead member's last reported time counted as a second clock that had not passed the leader's.
+- **Fix.** Only live members count for the time of last use.
+- **Test.** `Retention.LastReportOfADeadMemberConfirmsNoClockThatIsBehind`.
+- **Cost.** Nothing is archived while the map shows most of a partition's voters as down.

@@ -9,10 +9,11 @@ namespace {
 
 /// Returns the reported time that completes a majority in `order`, or 0.
 template <typename Order>
-int64_t select_unix_s(const pb::ClusterMap& map, std::span<const NodeId> node_ids, Order order) {
+int64_t select_unix_s(const pb::ClusterMap& map, std::span<const NodeId> node_ids, Order order,
+                      bool counts_dead_nodes) {
   std::vector<int64_t> times;
   for (const pb::NodeEntry& node : map.nodes()) {
-    if (node.load().wall_time_unix_s() != 0 &&
+    if (node.load().wall_time_unix_s() != 0 && (node.is_alive() || counts_dead_nodes) &&
         std::ranges::count(node_ids, NodeId{node.description().node_id()}) != 0) {
       times.push_back(node.load().wall_time_unix_s());
     }
@@ -25,11 +26,12 @@ int64_t select_unix_s(const pb::ClusterMap& map, std::span<const NodeId> node_id
 }  // namespace
 
 int64_t find_majority_unix_s(const pb::ClusterMap& map, std::span<const NodeId> node_ids) {
-  return select_unix_s(map, node_ids, std::greater());
+  return select_unix_s(map, node_ids, std::greater(), /*counts_dead_nodes=*/true);
 }
 
 int64_t find_majority_unix_s_max(const pb::ClusterMap& map, std::span<const NodeId> node_ids) {
-  return select_unix_s(map, node_ids, std::less());
+  // The last report of a dead node is only a lower bound of its clock.
+  return select_unix_s(map, node_ids, std::less(), /*counts_dead_nodes=*/false);
 }
 
 }  // namespace tickarena

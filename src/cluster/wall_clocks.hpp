@@ -14,7 +14,7 @@ namespace tickarena {
                                            std::span<const NodeId> node_ids);
 
 /// Returns the earliest Unix time that a majority of `node_ids` has reported not passing, or 0 if
-/// no majority has reported. A minority of wrong clocks cannot move it into the past.
+/// no live majority has reported. A minority of wrong clocks cannot move it into the past.
 [[nodiscard]] int64_t find_majority_unix_s_max(const pb::ClusterMap& map,
                                                std::span<const NodeId> node_ids);
 

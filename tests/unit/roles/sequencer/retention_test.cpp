@@ -142,5 +142,22 @@ TEST_F(Retention, OneClockThatWasBehindDeletesNothingWhileAnotherMemberIsDown) {
   EXPECT_TRUE(find_listed_arena());
 }
 
+TEST_F(Retention, LastReportOfADeadMemberConfirmsNoClockThatIsBehind) {
+  options.arena_retention = 24h;
+  options.archival_delay = 20s;
+  start_cluster();
+  simulation.run_for(3s);
+  const NodeId leader_id = wait_for_leader();
+  const NodeId dead_id{leader_id.value % 3 + 1};
+  get_machine(dead_id).kill_process();
+  get_machine({dead_id.value % 3 + 1}).set_wall_clock_offset(48h);
+  simulation.run_for(40s);
+  ASSERT_EQ(wait_for_leader(), leader_id);
+  ASSERT_EQ(count_files(leader_id, ".record."), 1);
+  get_machine(leader_id).set_wall_clock_offset(48h);
+  simulation.run_for(20s);
+  EXPECT_TRUE(find_listed_arena());
+}
+
 }  // namespace
 }  // namespace tickarena
