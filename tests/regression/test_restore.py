@@ -168,6 +168,15 @@ class RestoreTest(GenerationTest):
             self.assertEqual(len(merged["changed_ids"]), summary["arena_count"])
         self.assertEqual(len(await self.list_arena_ids()), summary["arena_count"] + 1)
 
+    async def test_revocation_beyond_the_gateways_clock_is_reported(self):
+        directory = self.extract_first_release("release")
+        revocation = {"subject": "mallory", "revoked_at": int(time.time()) + 3600}
+        (directory / "revocations.json").write_text(json.dumps({"revocations": [revocation]}))
+        for _ in range(2):
+            failure = await self.get_failure("restore", directory)
+            self.assertIn("4 arenas were restored", failure)
+            self.assertRegex(failure, "subject=mallory .* clock")
+
     async def test_arena_that_runs_during_a_merge_continues(self):
         await self.create_arenas(1)
         await self.check_command("backup", self.backup_directory)
@@ -295,6 +304,34 @@ class RestoreOfTwoCopiesTest(GenerationTest):
     @unittest.expectedFailure
     def test_second_restore_begins_a_higher_generation(self):
         self.assertLess(*self.generations)
+
+
+class MergeBesideRunningArenaTest(GenerationTest):
+    """A new generation resets a view, and ends its commands in flight with `outcome_unknown`."""
+
+    async def create_student_token(self):
+        (arena_id,) = await self.create_arenas(1)
+        return self.cluster.sign_token(role="student", sub="ada", arena=arena_id)
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        merged_token = await self.create_student_token()
+        lost_generation = await self.get_generation(merged_token)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        running_token = await self.create_student_token()
+        self.previous_generation = await self.get_generation(running_token)
+        await self.check_command("restore", self.backup_directory, "--merge")
+        self.assertGreater(await self.get_generation(merged_token), lost_generation)
+        # A restarted router has no cached generation.
+        self.cluster.kill_nodes(self.cluster.routers)
+        self.cluster.start_nodes(self.cluster.routers)
+        await self.wait_for_cluster()
+        self.generation = await self.get_generation(running_token)
+
+    @unittest.expectedFailure
+    def test_running_arena_keeps_its_generation(self):
+        self.assertEqual(self.generation, self.previous_generation)
 
 
 class ForeignBackupMergeTest(BackupClusterTest):

@@ -76,20 +76,29 @@ Result<uint32_t> reserve_ids(ApiClient& client, const Entries& entries, uint32_t
   return partition_count;
 }
 
+/// Returns those of `revocations` that the cluster lacks, or has with an earlier time.
+Result<RevocationTimes> find_missing_revocations(ApiClient& client, RevocationTimes revocations) {
+  const Result<RevocationTimes> present = list_revocations(client);
+  TICKARENA_RETURN_IF_ERROR(present);
+  std::erase_if(revocations, [&](const auto& revocation) {
+    const auto time = present->find(revocation.first);
+    return time != present->end() && time->second >= revocation.second;
+  });
+  return revocations;
+}
+
 Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revocations,
                                  const RestoreTarget& target, const Entries& entries) {
   const bool is_foreign =
       std::ranges::none_of(entries, std::bind_front(&RestoreTarget::has_copy_or_id, &target));
-  const Result<RevocationTimes> present = list_revocations(client);
-  TICKARENA_RETURN_IF_ERROR(present);
+  const Result<RevocationTimes> missing = find_missing_revocations(client, revocations);
+  TICKARENA_RETURN_IF_ERROR(missing);
   std::vector<Bytes> bodies;
-  for (const auto& [subject, unix_s] : revocations) {
-    if (const auto time = present->find(subject); time == present->end() || time->second < unix_s) {
-      if (is_foreign) {
-        TICKARENA_RETURN_IF_ERROR(target.check_foreign_revocation(subject, unix_s));
-      }
-      bodies.push_back(nlohmann::json{{"subject", subject}, {"revoked_at", unix_s}}.dump());
+  for (const auto& [subject, unix_s] : *missing) {
+    if (is_foreign) {
+      TICKARENA_RETURN_IF_ERROR(target.check_foreign_revocation(subject, unix_s));
     }
+    bodies.push_back(nlohmann::json{{"subject", subject}, {"revoked_at", unix_s}}.dump());
   }
   return run_in_parallel(client.get_endpoint(), bodies.size(),
                          [&](ApiClient& worker, size_t index) -> Result<void> {
@@ -97,6 +106,19 @@ Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revoc
                                send_with_retries(worker, "POST", "/v1/revocations", bodies[index]));
                            return {};
                          });
+}
+
+/// A gateway stores no revocation time beyond its own clock.
+Result<void> check_revocation_times(ApiClient& client, const RevocationTimes& revocations) {
+  const Result<RevocationTimes> missing = find_missing_revocations(client, revocations);
+  TICKARENA_RETURN_IF_ERROR(missing);
+  if (missing->empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "subject={} has revoked_at={}, which is ahead of the gateway's clock, so its "
+                    "revoked tokens may work; correct the clock and repeat the restore",
+                    missing->begin()->first, missing->begin()->second);
 }
 
 /// Returns the entries for each partition.
@@ -395,6 +417,10 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   // First, so that a revoked token never opens a restored arena.
   TICKARENA_RETURN_IF_ERROR(
       restore_revocations(client, restore.manifest.revocations, target, *all_entries));
+  if (const Result<void> times = check_revocation_times(client, restore.manifest.revocations);
+      !times) {
+    restore.add_error(times.error());
+  }
   // A reservation interrupts the running arenas, so the return of deleted ones does without it.
   const auto is_lost = [&](const std::string& entry) {
     return !target.has_copy_or_id(entry) &&
