@@ -90,8 +90,7 @@ Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
     wait_for_verification(call, {requested ? requested->last_tick() : 0}, submit);
     return {};
   }
-  const int64_t created_at_min =
-      (environment_.get_wall_time() - kSaveRetryWindow).time_since_epoch().count();
+  const int64_t unix_s = environment_.get_wall_time().time_since_epoch().count();
   requester_.send_request(
       get_partition_id(call->arena_id), make_list_request(call->arena_id),
       [=, this](const Result<pb::ArenaResponse>& response) {
@@ -100,10 +99,12 @@ Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
           return;
         }
         for (const pb::Experiment& saved : response->experiment_list().experiments()) {
-          const bool has_same_end =
-              requested->last_tick() == kOpenEnd
-                  ? !saved.has_explicit_end() && saved.created_at_unix_s() >= created_at_min
-                  : saved.last_tick() == requested->last_tick();
+          // The clock that dated `saved` may have been ahead.
+          const bool is_recent =
+              std::abs(saved.created_at_unix_s() - unix_s) <= kSaveRetryWindow.count();
+          const bool has_same_end = requested->last_tick() == kOpenEnd
+                                        ? !saved.has_explicit_end() && is_recent
+                                        : saved.last_tick() == requested->last_tick();
           if (saved.name() == requested->name() && saved.first_tick() == requested->first_tick() &&
               has_same_end) {
             call->respond(api::make_experiment_response(201, call->arena, saved));

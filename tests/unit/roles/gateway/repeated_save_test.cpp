@@ -1,0 +1,43 @@
+#include "gateway_fixture.hpp"
+
+namespace tickarena {
+namespace {
+
+using RepeatedSave = GatewayFixture;
+
+TEST_F(RepeatedSave, DoesNotMatchASaveFromAClockThatWasAhead) {
+  pb::Experiment saved;
+  saved.set_name("Trial");
+  saved.set_first_tick(1);
+  saved.set_last_tick(2);
+  pb::ArenaDescription description = sequencer.arenas.at(kArena);
+  description.set_first_tick(1);
+  description.set_committed_tick(300);
+  description.set_verified_tick(300);
+  bool has_further_request = false;
+  sequencer.answer_request = [&](const pb::ArenaRequest& request) {
+    pb::ArenaResponse response;
+    response.set_request_id(request.request_id());
+    if (request.has_list_experiments()) {
+      *response.mutable_experiment_list()->add_experiments() = saved;
+    } else {
+      *response.mutable_arena() = description;
+    }
+    has_further_request |= request.has_save_experiment() || request.has_export_history();
+    return response;
+  };
+  const std::string token = sign_token(Role::kAdmin, std::nullopt, "admin");
+  const auto counts_as_retry = [&](std::chrono::seconds clock_offset) {
+    saved.set_created_at_unix_s(
+        (client_environment.get_wall_time() + clock_offset).time_since_epoch().count());
+    const ApiResponse response =
+        call_api(token, "POST", "/v1/arenas/10001/experiments", R"({"name": "Trial"})");
+    return !std::exchange(has_further_request, false) && response.status == 201;
+  };
+  EXPECT_TRUE(counts_as_retry(-60s));
+  EXPECT_TRUE(counts_as_retry(60s));
+  EXPECT_FALSE(counts_as_retry(1h));
+}
+
+}  // namespace
+}  // namespace tickarena
