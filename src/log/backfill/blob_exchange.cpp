@@ -7,6 +7,8 @@ namespace {
 
 /// Bounds the wait for a peer whose link is open and whose disk hangs.
 constexpr Duration kRequestTimeout = 3s;
+/// After a late file, further responses of its sender may be queued on a slow link for this long.
+constexpr Duration kQueuedResponseTimeout = 30s;
 
 }  // namespace
 
@@ -105,15 +107,30 @@ void BlobExchange::on_peer_message(NodeId node_id, Channel /*channel*/, ByteView
     answer_request(node_id, parsed.request());
   } else if (parsed.has_response()) {
     const uint64_t request_id = parsed.response().request_id();
+    const Instant now = environment_.get_time();
+    if (const auto fetch = fetches_.find(request_id);
+        !parsed.response().file().empty() &&
+        (fetch == fetches_.end() || fetch->second.deadline < now)) {
+      queue_deadlines_[node_id] = now + kQueuedResponseTimeout;
+    }
     finish_request(request_id, std::move(*parsed.mutable_response()));
   }
 }
 
+Instant BlobExchange::get_deadline(const Fetch& fetch) const {
+  // A fetch that has another node to ask does not wait, because that one may be faster.
+  const auto queue = queue_deadlines_.find(fetch.node_ids.back());
+  return fetch.node_ids.size() == 1 && queue != queue_deadlines_.end()
+             ? std::max(fetch.deadline, queue->second)
+             : fetch.deadline;
+}
+
 Instant BlobExchange::poll() {
   while (!fetches_.empty()) {
-    const auto& [request_id, fetch] = *fetches_.begin();
-    if (fetch.deadline > environment_.get_time()) {
-      return fetch.deadline;
+    const auto& [request_id, fetch] = *std::ranges::min_element(
+        fetches_, {}, [&](const auto& entry) { return get_deadline(entry.second); });
+    if (const Instant deadline = get_deadline(fetch); deadline > environment_.get_time()) {
+      return deadline;
     }
     finish_request(request_id, {});
   }

@@ -60,12 +60,15 @@ class BlobExchange final : private PeerHandler, private Poller {
   void answer_request(NodeId node_id, const pb::BlobRequest& request);
   /// Ends the request, and asks the next node unless `response` has an intact file.
   void finish_request(uint64_t request_id, pb::BlobResponse response);
+  [[nodiscard]] Instant get_deadline(const Fetch& fetch) const;
 
   Environment& environment_;
   PeerNetwork& network_;
   QueryHandler answer_query_;
-  /// By request id, and so in order of deadline.
+  /// By request id.
   std::map<uint64_t, Fetch> fetches_;
+  /// Of each node that has delivered a file after its request's deadline.
+  std::map<NodeId, Instant> queue_deadlines_;
   uint64_t next_request_id_;
 };
 

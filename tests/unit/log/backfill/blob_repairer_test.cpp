@@ -19,6 +19,8 @@ BlobKey make_key(const std::string& name) {
 
 class BlobRepairerTest : public testing::Test, public RepairObserver {
  protected:
+  explicit BlobRepairerTest(const SimulationOptions& options = {}) : simulation(options) {}
+
   void on_repair_attempted() override {}
   void on_audit_needed(uint64_t /*shard*/) override {}
 
@@ -242,6 +244,45 @@ TEST_F(BlobRepairerTest, BlobOfAnUnknownVersionIsRefusedAndLeftUntouched) {
   simulation.run_for(1s);
   EXPECT_EQ(load_blob(0, "a").error().message, "blobs/1/0/a has format version 2, expected 1");
   EXPECT_EQ(copy_disk(0), image);
+}
+
+/// Each peer sends 160 KiB/s to member 2.
+class SlowLinkBackfill : public BlobRepairerTest {
+ protected:
+  SlowLinkBackfill()
+      : BlobRepairerTest({.stream_capacity_bytes = 16 << 10, .send_buffer_bytes_max = 16 << 10}) {}
+
+  void start_backfill(int blob_count, size_t blob_bytes) {
+    for (size_t index = 0; index < 2; ++index) {
+      simulation.get_network().set_delay(std::to_string(index), "2", 100ms);
+      for (int number = 0; number < blob_count; ++number) {
+        ASSERT_TRUE(store_blob(index, std::to_string(number), Bytes(blob_bytes, 'x')));
+      }
+    }
+    for (int number = 0; number < blob_count; ++number) {
+      require_blob(2, std::to_string(number));
+    }
+  }
+};
+
+TEST_F(SlowLinkBackfill, FinishesAlthoughResponsesQueueBeyondTheRequestTimeout) {
+  start_backfill(64, 200 << 10);
+  simulation.run_for(150s);
+  EXPECT_EQ(get_missing_count(2), 0);
+}
+
+TEST_F(SlowLinkBackfill, FinishesAlthoughOneBlobTakesLongerThanTheRequestTimeout) {
+  start_backfill(4, 1 << 20);
+  simulation.run_for(150s);
+  EXPECT_EQ(get_missing_count(2), 0);
+}
+
+TEST_F(SlowLinkBackfill, FinishesIfTheDiskOfOnePeerHangsMeanwhile) {
+  start_backfill(32, 200 << 10);
+  simulation.run_for(10s);
+  machines[0]->set_disk_hung(true);
+  simulation.run_for(240s);
+  EXPECT_EQ(get_missing_count(2), 0);
 }
 
 }  // namespace
