@@ -17,11 +17,13 @@ groups:
         annotations:
           summary: "Partitions are paused until sequencer {{ $labels.missing_node_id }} returns or is declared lost"
       - alert: TickarenaNoClusterMap
-        expr: max(tickarena_partitions) == 0
+        expr: >-
+          max(tickarena_partitions) == 0 or
+          min(tickarena_partitions and on (instance) tickarena_node_id{role=~"gateway|router"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No node has a cluster map, so no arena runs"
+          summary: "A gateway or router, or every node, has no cluster map and so serves no arena"
       - alert: TickarenaNoGateway
         expr: absent(tickarena_node_id{role="gateway"})
         for: 15s

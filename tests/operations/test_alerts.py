@@ -129,6 +129,12 @@ class AlertTest(unittest.TestCase):
         alerts = re.findall(r"alert: Tickarena(\w+)", RULE_FILE.read_text())
         self.assertCountEqual(FAULTS, alerts)
         tests = [make_rule_test(alert) for alert in alerts]
+        for instance in ("gateway", "router"):
+            fault = {
+                'tickarena_partitions{instance="sequencer"}': make_gauge(12, 12),
+                f'tickarena_partitions{{instance="{instance}"}}': make_gauge(12, 0),
+            }
+            tests.append(make_rule_test("NoClusterMap", fault))
         for event in DAMAGE_EVENTS:
             tests.append(make_rule_test("StorageFailing", make_events(event)))
             tests.append(make_rule_test("StorageFailing", make_event_at_start(event)))
