@@ -23,10 +23,12 @@ recover in an idle partition. An equal log without the mark now overrides it.
   members in their controllers, and format 1 links no arena log to a controller. So no node has anything to contradict, and
   refusing would refuse every upgrade of such a cluster.
 - A directory that 0.3.0 has run in such a group of another cluster. Such groups never adopt their history, because a node
-  cannot tell whether a peer's peer will yet be found foreign. Not attempted.
+  cannot tell whether a peer's peer will yet be found foreign. An attempt let every member with a current log adopt it. That
+  exposed the swapped group. But a group that was foreign at the upgrade adopted it too, and then merged its log with that of a
+  member's own directory, which is otherwise refused. It was undone.
 - A 0.1.0 log that ends exactly with a snapshot, at a position that the leader's log has too, is continued. Members take
   snapshots at different indexes, so the leader has no state to compare. Refusing it would refuse idle partitions' own members.
-- By reasoning, a later generation still wins if its log names other members: they join empty and pass its term on.
+- A 0.1.0 log of a later term or generation still wins if it names [one other member](bug-foreign-log-removes-members.md).
 
 **Tests.** `IsolatedMembers.*`, `Upgrade.DirectoryOfALaterGenerationQuarantinesNoMajorityUnlessForced`,
 `tests/regression/test_upgraded_blobs.py`. The first symptom was also reproduced and rechecked on real processes.
@@ -37,4 +39,5 @@ own disks from before the upgrade, and the controller does not, the partition ne
 
 An independent review showed two more costs of that quarantine. Files of arenas that were deleted meanwhile stay in it. And a
 blob that is damaged on both other members is reported as lost until the operator copies it back; before, it was repaired. Reading
-the quarantine automatically would serve foreign blobs again, which is worse, so the fix stays.
+the quarantine automatically would serve foreign blobs again, which is worse, so the fix stays. `QuarantinedIntactBlobTest` is
+expected to fail.

@@ -303,6 +303,10 @@ void RaftMember::become_leader(const Configuration& configuration) {
   leadership_.emplace(state_, configuration);
 }
 
+bool RaftMember::has_unverified_origin() const {
+  return state_.predates_upgrade && state_.crash_vector.has_unrecorded_disk(state_.node_id);
+}
+
 bool RaftMember::has_unverified_generation(NodeId sender_id, const pb::RaftMessage& message) const {
   return message.predates_upgrade() && state_.log.get_last() != Position{} &&
          (message.has_recovery_request() || message.has_recovery_response()) &&
@@ -476,7 +480,8 @@ void RaftMember::handle_recovery_request(NodeId sender_id, const pb::RaftMessage
   response.set_has_leader(has_recent_leader());
   response.set_has_forced_recovery_request(forced_recovery_.is_pending());
   const RaftLog& log = state_.log;
-  if (log.get_commit_index() > LogIndex{0} &&
+  // Another cluster's log must not remove this cluster's members.
+  if (log.get_commit_index() > LogIndex{0} && !has_unverified_origin() &&
       !log.is_member_since(log.get_commit_index(), sender_id)) {
     encode(log.get_metadata(log.get_commit_index()),
            *durability_.add_response(sender_id, message).mutable_removal());
@@ -530,8 +535,7 @@ PartitionStatus RaftMember::get_status() const {
                          .applied_index = state_.applied_index,
                          .snapshot_index = log.get_snapshot_index(),
                          .has_payloads = log.has_payloads()};
-  status.has_unverified_origin =
-      state_.predates_upgrade && state_.crash_vector.has_unrecorded_disk(state_.node_id);
+  status.has_unverified_origin = has_unverified_origin();
   if (follower_.get_leader_id()) {
     status.leader_commit_index = follower_.get_leader_commit_index();
   }

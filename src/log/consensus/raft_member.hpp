@@ -119,6 +119,8 @@ class RaftMember {
   void forget_leader(Duration election_delay);
   void resign(NodeId successor_id);
   [[nodiscard]] bool can_campaign() const;
+  /// Returns true if release 0.1.0 wrote the log, and no leader has continued it since.
+  [[nodiscard]] bool has_unverified_origin() const;
   Instant poll_role();
   Instant poll_election();
   /// Returns the first entry of an elected leader's term.

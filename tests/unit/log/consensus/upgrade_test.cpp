@@ -13,7 +13,8 @@ namespace {
 /// Returns a directory that names no history, as earlier releases wrote them. The last of
 /// `payloads` is not known to be committed.
 DiskImage make_unidentified_image(int entry_count, const raft::CrashVector& crash_vector = {},
-                                  const std::vector<Bytes>& payloads = {}, uint64_t term = 1) {
+                                  const std::vector<Bytes>& payloads = {}, uint64_t term = 1,
+                                  const raft::NodeSet& voter_ids = {kNodeA, kNodeB, kNodeC}) {
   pb::WalBatch batch;
   pb::WalRecord& record = *batch.add_records();
   record.set_partition_id(kPartition.value);
@@ -24,7 +25,7 @@ DiskImage make_unidentified_image(int entry_count, const raft::CrashVector& cras
     record.mutable_committed()->set_index(index);
     pb::LogEntry& entry = *record.add_entries();
     entry.set_term(term);
-    raft::encode({.voter_ids = {kNodeA, kNodeB, kNodeC}}, *entry.mutable_configuration());
+    raft::encode({.voter_ids = voter_ids}, *entry.mutable_configuration());
   }
   for (const Bytes& payload : payloads) {
     record.mutable_committed()->set_index(record.entries_size());
@@ -221,25 +222,22 @@ TEST(Upgrade, ThreeVotersGrowToFiveBeforeTheyServe) {
 }
 
 /// The members share no partition with another node, so their directories stay unidentified.
-class IsolatedMembers : public testing::Test {
- protected:
-  IsolatedMembers() {
+struct IsolatedGroup {
+  IsolatedGroup() {
     cluster.create_partition({});
     cluster.set_desired_voters(member_ids);
   }
 
   void publish_maps(bool is_upgraded) {
-    // The lowest bit marks the history of an upgraded cluster.
-    constexpr ClusterHistoryId kHistoryId{7};
     for (int map_count = 0; map_count < 10; ++map_count) {
       for (const NodeId node_id : cluster.get_node_ids()) {
-        cluster.get_log(node_id).set_upgraded_nodes(kHistoryId, std::vector<uint32_t>{1, 2, 3, 4});
-        cluster.get_log(node_id).observe_history(kHistoryId, /*is_current=*/true);
+        cluster.get_log(node_id).set_upgraded_nodes(history_id, std::vector<uint32_t>{1, 2, 3, 4});
+        cluster.get_log(node_id).observe_history(history_id, /*is_current=*/true);
         cluster.get_log(node_id).set_upgraded(kPartition, is_upgraded);
       }
       cluster.run_for(1s);
     }
-    ASSERT_EQ(cluster.get_log(kNodeD).get_history_id(), kHistoryId);
+    ASSERT_EQ(cluster.get_log(kNodeD).get_history_id(), history_id);
   }
 
   void install_directories(const NodeList& node_ids, const Bytes& payload) {
@@ -255,8 +253,12 @@ class IsolatedMembers : public testing::Test {
   }
 
   const NodeList member_ids{kNodeA, kNodeB, kNodeC};
+  /// The lowest bit marks the history of an upgraded cluster.
+  ClusterHistoryId history_id{7};
   LogCluster cluster{{.node_count = 4}};
 };
+
+class IsolatedMembers : public testing::Test, protected IsolatedGroup {};
 
 TEST_F(IsolatedMembers, ForeignDirectoriesAreNotServedAfterTheUpgradeUnlessForced) {
   upgrade_members();
@@ -306,6 +308,23 @@ TEST_F(IsolatedMembers, ForeignDirectoriesAreNotServedAtTheUpgrade) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leader_ids.empty()), "leader_ids.empty()");
 }
 
+/// A known issue: the directories name no history, even after their upgrade.
+TEST_F(IsolatedMembers, DirectoriesOfAnotherUpgradedClusterAreNotServed) {
+  upgrade_members();
+  IsolatedGroup other_group;
+  other_group.history_id = {11};
+  other_group.upgrade_members();
+  for (const NodeId node_id : member_ids) {
+    cluster.restart_node(node_id, other_group.cluster.copy_disk(node_id));
+  }
+  publish_maps(/*is_upgraded=*/true);
+  // Other nodes ignore a leader of another history.
+  const bool is_served = std::ranges::any_of(cluster.find_leaders(), [&](NodeId node_id) {
+    return are_histories_compatible(cluster.get_log(node_id).get_history_id(), history_id);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+}
+
 /// A known issue: no entry can be compared, and the leader's log continues the snapshot.
 TEST(Upgrade, ForeignDirectoryThatEndsWithASnapshotIsRefused) {
   LogCluster cluster;
@@ -325,9 +344,9 @@ bool has_quarantine(LogCluster& cluster, NodeId node_id) {
   });
 }
 
-DiskImage make_forced_image() {
+DiskImage make_forced_image(const raft::NodeSet& voter_ids = {kNodeA, kNodeB, kNodeC}) {
   return make_unidentified_image(1, {}, {"other", "other"},
-                                 (uint64_t{1} << raft::kGenerationShift) + 1);
+                                 (uint64_t{1} << raft::kGenerationShift) + 1, voter_ids);
 }
 
 TEST(Upgrade, DirectoryOfALaterGenerationQuarantinesNoMajorityUnlessForced) {
@@ -352,6 +371,46 @@ TEST(Upgrade, DirectoryOfALaterGenerationQuarantinesNoMajorityUnlessForced) {
         << cluster.describe_members();
     EXPECT_EQ(has_quarantine(cluster, kNodeA), !is_foreign);
   }
+}
+
+/// Returns true if nodes A and B keep their logs while node C starts on `foreign_image`, and
+/// continue them once that node is emptied.
+bool survives_foreign_directory(const DiskImage& foreign_image) {
+  LogCluster cluster({.node_count = 5});
+  cluster.create_partition({});
+  cluster.set_desired_voters({kNodeA, kNodeB, kNodeC});
+  cluster.restart_node(kNodeA, make_unidentified_snapshot_image({50}));
+  cluster.restart_node(kNodeB, make_unidentified_snapshot_image({50}));
+  cluster.restart_node(kNodeC, foreign_image);
+  cluster.run_for(10s);
+  cluster.restart_node(kNodeC, DiskImage{});
+  return cluster.commit_entries(1) && cluster.wait_until_settled() &&
+         cluster.get_status(kNodeA)->last_index > LogIndex{50};
+}
+
+TEST(Upgrade, ForeignLogWithTwoOtherMembersRemovesNoMember) {
+  const raft::NodeSet voter_ids{kNodeC, kNodeD, kNodeE};
+  EXPECT_TRUE(survives_foreign_directory(make_forced_image(voter_ids)));
+  EXPECT_TRUE(
+      survives_foreign_directory(make_unidentified_image(1, {}, {"other", "other"}, 3, voter_ids)));
+}
+
+/// A known issue: to that log, node B only lags and node D is empty.
+TEST(Upgrade, ForeignLogWithOneOtherMemberIsNotContinued) {
+  const bool survives = survives_foreign_directory(make_forced_image({kNodeB, kNodeC, kNodeD}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(survives), "survives");
+}
+
+TEST(Upgrade, MemberThatMissedItsRemovalLeaves) {
+  LogCluster cluster({.node_count = 4});
+  cluster.create_partition({});
+  cluster.set_desired_voters({kNodeB, kNodeC, kNodeD});
+  cluster.restart_node(kNodeA, make_unidentified_snapshot_image({5}));
+  for (const NodeId node_id : {kNodeB, kNodeC, kNodeD}) {
+    cluster.restart_node(node_id, make_unidentified_image(9, {}, {}, 3, {kNodeB, kNodeC, kNodeD}));
+  }
+  ASSERT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+  EXPECT_FALSE(cluster.get_status(kNodeA));
 }
 
 TEST(Upgrade, MemberThatMissedAForcedRecoveryFollowsTheMajority) {
