@@ -1,6 +1,7 @@
 #include "roles/gateway/jobs/import_job.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway_fixture.hpp"
 #include "history/experiment/experiment_file.hpp"
@@ -66,6 +67,40 @@ TEST_F(SlowImport, ReportsProgressAndReadsOnWhileItsReplayThrottlesTheUpload) {
   const int initial_read_count = std::exchange(read_count, 0);
   EXPECT_GT(count_reports(40s), 0);
   EXPECT_GT(read_count, initial_read_count);
+}
+
+/// A known issue: the buffer has a limit, and a proxy ends an upload that is blocked.
+TEST_F(SlowImport, ReadsOnAfterHalfAnHourOfReplay) {
+  constexpr Duration kProxyTimeout = 120s;
+  constexpr uint64_t kTickCount = 100;
+  header.set_last_tick(kTickCount);
+  header.set_verified_tick(kTickCount);
+  ExperimentFileEncoder encoder;
+  Bytes part = encoder.encode_header(header);
+  RecordedArena source(R"({"kind": "pile", "bodies": 3})", 1);
+  for (Tick tick{1}; tick.value <= kTickCount; tick = tick.next()) {
+    source.run_tick();
+    pb::HistoryPage page = source.make_page(tick, tick, tick);
+    if (tick == Tick{1}) {
+      page.set_scene(source.get_scene());
+    }
+    part += encoder.encode_page(page);
+  }
+  Instant read_time;
+  machine.set_background_task_delay(30s);
+  run_job({.read_file =
+               [&](const auto& callback) {
+                 read_time = environment.get_time();
+                 callback(std::exchange(part, Bytes(1 << 20, 'x')));
+               },
+           .on_progress = [](double) {},
+           .on_finished = [](const auto& arena, const auto&) { FAIL() << arena.error().message; }},
+          0s);
+  simulation.run_for(25min);
+  ASSERT_LT(environment.get_time() - read_time, kProxyTimeout);
+  simulation.run_for(10min);
+  const Duration blocked_duration = environment.get_time() - read_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(blocked_duration, kProxyTimeout), "blocked_duration");
 }
 
 TEST_F(SlowImport, EndsAtItsTimeout) {
