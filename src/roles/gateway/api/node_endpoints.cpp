@@ -21,6 +21,14 @@ Result<HttpResponse> describe_drain(const ClusterClient& cluster, NodeId node_id
   return api::make_drain_response(*node, count_remaining_work(cluster.get_map(), *node));
 }
 
+/// Links between sequencers have no relay, so one cut link makes the map list a running sequencer
+/// as down.
+bool is_sequencer_cut_from_controller(const ClusterClient& cluster, NodeId node_id) {
+  const pb::NodeEntry* node = cluster.find_node(node_id);
+  return node != nullptr && node->description().role() == pb::NODE_ROLE_SEQUENCER &&
+         !node->is_alive() && cluster.is_linked(node_id);
+}
+
 }  // namespace
 
 Result<void> NodeEndpoints::inspect_cluster(const CallPointer& call) {
@@ -65,6 +73,12 @@ Result<void> NodeEndpoints::remove_node(const CallPointer& call) {
 Result<void> NodeEndpoints::submit_node_request(const CallPointer& call, pb::NodeAction action) {
   const Result<NodeId> node_id = parse_node_id(call->item_id);
   TICKARENA_RETURN_IF_ERROR(node_id);
+  if (action == pb::NODE_ACTION_REMOVE && is_sequencer_cut_from_controller(cluster_, *node_id)) {
+    return make_error(ErrorCode::kConflict,
+                      "node_id={} is running, although the controller's leader does not reach it; "
+                      "drain and stop it first",
+                      *node_id);
+  }
   controller_.send_node_request(*node_id, action, [=, this](const Result<void>& result) {
     call->respond(result.and_then([&]() -> Result<HttpResponse> {
       return action == pb::NODE_ACTION_REMOVE ? HttpResponse{.status = 204}
