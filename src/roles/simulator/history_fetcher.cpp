@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 20ms;
 constexpr Duration kResponseTimeout = 5s;
+constexpr Duration kResponseTimeoutMax = 160s;
 constexpr Duration kTimeoutCheckInterval = 1s;
 
 using Response = std::shared_ptr<const pb::FetchResponse>;
@@ -51,6 +52,7 @@ FetchId HistoryFetcher::add_fetch(const ReplicaKey& key, Fetch fetch) {
   fetch.message.mutable_fetch_request()->set_request_id(last_fetch_id_.value);
   fetch.message.mutable_fetch_request()->set_arena_id(key.arena_id.value);
   fetch.message.mutable_fetch_request()->set_log_generation(key.generation.value);
+  fetch.response_timeout = kResponseTimeout;
   fetches_.emplace(last_fetch_id_, std::move(fetch));
   enqueue_fetch(last_fetch_id_);
   return last_fetch_id_;
@@ -122,7 +124,7 @@ void HistoryFetcher::send_fetch(FetchId fetch_id, Instant now) {
     return;
   }
   const bool is_bulk = !message.fetch_request().tick_range().is_urgent();
-  sent_fetches_[fetch_id] = {*node_id, now + kResponseTimeout, is_bulk};
+  sent_fetches_[fetch_id] = {*node_id, now + entry->second.response_timeout, is_bulk};
   sent_bulk_count_ += is_bulk ? 1 : 0;
   leaders_.send_message(arena_id, message);
 }
@@ -130,6 +132,12 @@ void HistoryFetcher::send_fetch(FetchId fetch_id, Instant now) {
 Instant HistoryFetcher::poll(Instant now, bool may_start_bulk) {
   if (now >= next_timeout_check_time_) {
     next_timeout_check_time_ = now + kTimeoutCheckInterval;
+    for (const auto& [fetch_id, sent] : sent_fetches_) {
+      if (now >= sent.timeout_time) {
+        Duration& timeout = fetches_.at(fetch_id).response_timeout;
+        timeout = std::min(2 * timeout, kResponseTimeoutMax);
+      }
+    }
     resend_fetches_if([now](ArenaId, const SentFetch& sent) { return now >= sent.timeout_time; });
   }
   for (; !retry_queue_.empty() && retry_queue_.front().first <= now; retry_queue_.pop_front()) {

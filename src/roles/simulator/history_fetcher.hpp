@@ -43,6 +43,9 @@ class HistoryFetcher {
     pb::SimulatorMessage message;
     /// Returns false for an unusable response. Otherwise it has called the user's handler.
     std::function<bool(const std::shared_ptr<const pb::FetchResponse>&)> deliver;
+    /// Doubles with each timeout. The leader answers every copy of a request, so on a slow link
+    /// copies at a fixed interval would delay the next response more in each round.
+    Duration response_timeout{};
   };
 
   struct SentFetch {

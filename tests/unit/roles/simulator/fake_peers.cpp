@@ -59,7 +59,9 @@ void FakeLeader::on_peer_message(NodeId /*node_id*/, Channel /*channel*/, ByteVi
   for (const pb::HashReport& report : message.hash_reports().reports()) {
     handle_report(report);
   }
-  if (message.has_fetch_request()) {
+  if (message.has_fetch_request() && queues_fetches) {
+    queued_fetches_.push_back(message.fetch_request());
+  } else if (message.has_fetch_request()) {
     answer_fetch(message.fetch_request());
   } else if (message.has_checkpoint_digest()) {
     const pb::CheckpointDigest& digest = message.checkpoint_digest();
@@ -100,6 +102,13 @@ void FakeLeader::handle_report(const pb::HashReport& report) {
     }
   }
   is_reported_idle = report.is_idle();
+}
+
+void FakeLeader::answer_queued_fetch() {
+  if (!queued_fetches_.empty()) {
+    answer_fetch(queued_fetches_.front());
+    queued_fetches_.pop_front();
+  }
 }
 
 void FakeLeader::answer_fetch(const pb::FetchRequest& request) {

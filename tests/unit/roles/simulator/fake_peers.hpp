@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -34,7 +35,11 @@ class FakeLeader final : PeerHandler {
   void send_assignments(const std::vector<pb::ReplicaFence>& fences = {});
   /// Pushes the newest tick of every arena.
   void push_ticks(Instant closed_at, bool requests_checkpoint);
+  /// Answers the oldest request that arrived while `queues_fetches` was set, if any.
+  void answer_queued_fetch();
 
+  /// While set, fetches wait for answer_queued_fetch(), as their responses do on a slow link.
+  bool queues_fetches = false;
   /// While set, every fetch is answered with an error.
   bool refuses_fetches = false;
   /// While set, reports do not advance the verified tick.
@@ -60,6 +65,7 @@ class FakeLeader final : PeerHandler {
   Term term_;
   ArenaLogs& logs_;
   std::map<ArenaId, uint64_t> digests_;
+  std::deque<pb::FetchRequest> queued_fetches_;
 };
 
 /// Records what a simulator sends to a router.

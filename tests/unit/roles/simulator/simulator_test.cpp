@@ -334,6 +334,20 @@ TEST_F(SimulatorRole, FetchesSurviveErrorsAndLeaderLoss) {
   expect_all_verified();
 }
 
+TEST_F(SimulatorRole, RepeatedFetchesDoNotMultiplyOnASlowLink) {
+  // The scene and nine pages.
+  constexpr int kFetchCount = 10;
+  constexpr int kResponsesPerFetchMax = 4;
+  commit_ticks(900);
+  leader_->queues_fetches = true;
+  assign_replicas();
+  for (int index = 0; index < kFetchCount * kResponsesPerFetchMax; ++index) {
+    simulation_.run_for(10s);
+    leader_->answer_queued_fetch();
+  }
+  expect_all_verified();
+}
+
 TEST_F(SimulatorRole, RebuildsFromCheckpointWhileTicksArrive) {
   assign_replicas();
   run_ticks(49);
