@@ -9,3 +9,9 @@
   open the restored arena.
 - **Test.** `ForeignRevocationTest`.
 - **Cost.** Such a merge needs the same revocation by hand, and new links. Other subjects are still revoked without a notice.
+
+## After an earlier merge
+
+An independent review found that one arena from the backup, or one with an equal sequential id, turned the check off. It now covers
+each local arena that is neither in the backup, by id and history, nor a copy from it (`SecondMergeTest`, which failed before).
+Local links to such a copy still end with the backup's revocation.

@@ -2,7 +2,7 @@
 
 import shutil
 
-from backup_fixture import BackupClusterTest
+from backup_fixture import BackupClusterTest, read_files
 
 
 class RolledBackArenaTest(BackupClusterTest):
@@ -55,6 +55,36 @@ class OverwrittenBackupCopyTest(BackupClusterTest):
         experiment_counts.append(await count_restored_experiments())
         self.assertEqual(experiment_counts, [1, 1])
         self.assertEqual(list(copy_directory.glob(f"arenas/{arena_id}-*")), [])
+
+
+class OutdatedManifestTest(BackupClusterTest):
+    async def test_listed_entry_does_not_replace_a_later_retired_one(self):
+        arena_id, other_id = await self.create_arenas(2)
+        copy_directory = self.cluster.directory / "copy"
+        await self.check_command("backup", self.backup_directory)
+        shutil.copytree(self.backup_directory, copy_directory)
+        entry = self.find_entry(arena_id).name
+        await self.create_link(self.admin, f"/v1/arenas/{arena_id}", "student")
+        await self.check_command("backup", self.backup_directory)
+        await self.check_command("arena", "delete", arena_id)
+        await self.check_command("backup", self.backup_directory)
+        # The update of the copy ends before manifest.json.
+        shutil.copytree(self.backup_directory / "deleted", copy_directory / "deleted")
+
+        expected_files = read_files(copy_directory)
+        self.assertIn(f"deleted/{entry}", await self.get_failure("backup", copy_directory))
+        self.assertEqual(read_files(copy_directory), expected_files)
+        await self.replace_cluster()
+        for options in [], ["--arena", arena_id]:
+            failure = await self.get_failure("restore", copy_directory, *options)
+            self.assertIn(f"deleted/{entry}", failure)
+        self.assertEqual(await self.list_arena_ids(), [other_id])
+
+        shutil.rmtree(copy_directory / "arenas" / entry)
+        await self.check_command("restore", copy_directory, "--arena", arena_id)
+        (restored_id,) = set(await self.list_arena_ids()) - {other_id}
+        listing = await self.call(self.admin, "GET", f"/v1/arenas/{restored_id}/links")
+        self.assertEqual(len(listing["links"]), 1)
 
 
 class RolledBackDeletionTest(BackupClusterTest):

@@ -39,6 +39,8 @@ class BackupDirectory {
   Result<void> retire_entry(const std::string& entry) const;
   [[nodiscard]] bool has_retired_record(const std::string& entry) const;
   Result<pb::ArenaRecord> read_retired_record(const std::string& entry) const;
+  /// Copying a backup over an older copy leaves an outdated entry beside the retired one.
+  [[nodiscard]] bool may_be_superseded(const std::string& entry) const;
   /// Returns the entries of `arena_id`, also retired ones, and makes those readable.
   Result<std::vector<std::string>> select_entries(ArenaId arena_id);
   /// Erases the entries that an earlier call found retired at least `retention` ago, and returns
@@ -77,8 +79,6 @@ class BackupDirectory {
       : path_(std::move(path)), file_system_(std::move(file_system)), has_manifest_(has_manifest) {}
 
   [[nodiscard]] std::string get_directory(const std::string& entry) const;
-  /// Copying a backup over an older copy leaves an outdated entry beside the retired one.
-  [[nodiscard]] bool may_be_superseded(const std::string& entry) const;
   [[nodiscard]] bool is_retired_record_newer(const std::string& entry) const;
   /// Erases such an outdated entry, except for the files that the retired one lacks.
   Result<void> discard_superseded_entry(const std::string& entry) const;

@@ -36,6 +36,7 @@ Result<void> check_entry(ApiClient& client, const BackupDirectory& directory,
     return {};
   }
   if (arena == nullptr) {
+    TICKARENA_RETURN_IF_ERROR(check_retired_record(directory, entry, *record));
     return confirm_deletion(client, entry, *record);
   }
   if (get_revision(*record) > arena->revision()) {

@@ -34,6 +34,7 @@ bool continues_links(const pb::ArenaAccess& stored, const pb::ArenaAccess& curre
            return earlier == stored.links().end()
                       ? link.link_id() > stored.last_link_id()
                       : earlier->idempotency_key() == link.idempotency_key() &&
+                            earlier->nonce() == link.nonce() &&
                             (link.is_revoked() || !earlier->is_revoked());
          });
 }
@@ -168,6 +169,20 @@ Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& 
         participant.opened_revision() <= get_revision(stored)) {
       return make_conflict_error(fmt::format("display name of participant_id={}", index + 1));
     }
+  }
+  return {};
+}
+
+Result<void> check_retired_record(const BackupDirectory& directory, const std::string& entry,
+                                  const pb::ArenaRecord& stored) {
+  const Result<pb::ArenaRecord> retired = directory.read_retired_record(entry);
+  if (retired && get_revision(stored) < get_revision(*retired) &&
+      has_earlier_records(stored, *retired) && !directory.may_be_superseded(entry)) {
+    return make_error(ErrorCode::kConflict,
+                      "the manifest lists arenas/{0}, but deleted/{0} has a higher revision, so "
+                      "this copy mixes two backups; copy the backup again, or move one of the two "
+                      "directories out of it",
+                      entry);
   }
   return {};
 }

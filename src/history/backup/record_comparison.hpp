@@ -24,4 +24,9 @@ Result<bool> continues_record(ApiClient& client, const BackupDirectory& director
 Result<void> check_names_and_settings(ApiClient& client, const pb::ArenaRecord& stored,
                                       const pb::ArenaDescription& arena);
 
+/// Fails with kConflict if the manifest lists `entry`, although its retired record may be a later
+/// state of `stored`. A copy of a backup is like this if its update ended before the manifest.
+Result<void> check_retired_record(const BackupDirectory& directory, const std::string& entry,
+                                  const pb::ArenaRecord& stored);
+
 }  // namespace tickarena

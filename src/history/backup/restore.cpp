@@ -89,15 +89,11 @@ Result<RevocationTimes> find_missing_revocations(ApiClient& client, RevocationTi
 
 Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revocations,
                                  const RestoreTarget& target, const Entries& entries) {
-  const bool is_foreign =
-      std::ranges::none_of(entries, std::bind_front(&RestoreTarget::has_copy_or_id, &target));
   const Result<RevocationTimes> missing = find_missing_revocations(client, revocations);
   TICKARENA_RETURN_IF_ERROR(missing);
+  TICKARENA_RETURN_IF_ERROR(target.check_foreign_revocations(*missing, entries));
   std::vector<Bytes> bodies;
   for (const auto& [subject, unix_s] : *missing) {
-    if (is_foreign) {
-      TICKARENA_RETURN_IF_ERROR(target.check_foreign_revocation(subject, unix_s));
-    }
     bodies.push_back(nlohmann::json{{"subject", subject}, {"revoked_at", unix_s}}.dump());
   }
   return run_in_parallel(client.get_endpoint(), bodies.size(),
@@ -326,6 +322,7 @@ struct Restore {
       --entry_count;
       return {};
     }
+    TICKARENA_RETURN_IF_ERROR(check_retired_record(directory, entry, record));
     if (const auto listed = manifest.revisions.find(entry);
         listed != manifest.revisions.end() && listed->second > get_revision(record)) {
       return make_error(ErrorCode::kCorruptData,

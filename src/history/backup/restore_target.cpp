@@ -59,16 +59,30 @@ Result<void> RestoreTarget::check_is_empty(const std::vector<std::string>& entri
   return {};
 }
 
-Result<void> RestoreTarget::check_foreign_revocation(const std::string& subject,
-                                                     int64_t revoked_at_unix_s) const {
-  for (const auto& [arena_id, arena] : arenas_) {
-    if (arena->created_at_unix_s() <= revoked_at_unix_s &&
-        (subject == kAdminSubject || subject == arena->owner())) {
-      return make_error(ErrorCode::kConflict,
-                        "this backup of another cluster revokes subject={0}, which would end that "
-                        "subject's links to arena_id={1} here; restore into an empty cluster, or "
-                        "accept that with `tickarena revoke {0}` and repeat the restore",
-                        subject, arena_id);
+Result<void> RestoreTarget::check_foreign_revocations(
+    const RevocationTimes& revocations, const std::vector<std::string>& entries) const {
+  auto other_arenas = arenas_;
+  for (const std::string& entry : entries) {
+    if (const auto copy = restored_arenas_.find(entry); copy != restored_arenas_.end()) {
+      other_arenas.erase({copy->second->arena_id()});
+    }
+    if (const auto arena = arenas_.find(get_blob_arena_id(entry));
+        arena != arenas_.end() &&
+        BackupDirectory::is_entry_of_any_generation(entry, *arena->second)) {
+      other_arenas.erase(arena->first);
+    }
+  }
+  for (const auto& [arena_id, arena] : other_arenas) {
+    for (const std::string& subject : {std::string(kAdminSubject), arena->owner()}) {
+      if (const auto time = revocations.find(subject);
+          time != revocations.end() && arena->created_at_unix_s() <= time->second) {
+        return make_error(
+            ErrorCode::kConflict,
+            "this backup revokes subject={0}, which would end that subject's links "
+            "to arena_id={1}, an arena from another source; restore into an empty "
+            "cluster, or accept that with `tickarena revoke {0}` and repeat the restore",
+            subject, arena_id);
+      }
     }
   }
   return {};

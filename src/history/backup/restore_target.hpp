@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/ids.hpp"
+#include "history/backup/backup_manifest.hpp"
 #include "proto/partition.pb.h"
 
 namespace tickarena {
@@ -23,10 +24,10 @@ class RestoreTarget {
 
   /// Fails with kConflict if an arena was not restored from one of `entries`.
   Result<void> check_is_empty(const std::vector<std::string>& entries) const;
-  /// Fails with kConflict if `subject` is the command line's admin or the owner of an arena, and so
-  /// may have created links to it by `revoked_at_unix_s`.
-  Result<void> check_foreign_revocation(const std::string& subject,
-                                        int64_t revoked_at_unix_s) const;
+  /// Fails with kConflict if one of `revocations` may end links to an arena that is neither one of
+  /// `entries` nor a copy of one: those of the command line's admin, or of the arena's owner.
+  Result<void> check_foreign_revocations(const RevocationTimes& revocations,
+                                         const std::vector<std::string>& entries) const;
   /// True if an arena was restored from `entry`, or has its id.
   [[nodiscard]] bool has_copy_or_id(const std::string& entry) const;
   /// Returns the arena of which `record` is an earlier, equal or later state, or null.

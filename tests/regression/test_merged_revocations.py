@@ -1,0 +1,29 @@
+"""A backup's revocations end no link to an arena from another source."""
+
+from backup_fixture import BackupClusterTest
+
+
+class SecondMergeTest(BackupClusterTest):
+    async def test_earlier_merge_does_not_permit_a_revocation_of_local_links(self):
+        admin = self.cluster.sign_token(role="admin", sub="admin")
+        link = await self.create_link(admin, await self.create_arena(self.admin), "student")
+        local_directory = self.cluster.directory / "local"
+        earlier_directory = self.cluster.directory / "earlier"
+        await self.check_command("backup", local_directory)
+        await self.replace_cluster()
+        first_id, second_id = await self.create_arenas(2)
+        await self.check_command("backup", earlier_directory)
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "admin"})
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", local_directory)
+        await self.check_command("restore", earlier_directory, "--arena", first_id)
+
+        failure = await self.get_failure("restore", self.backup_directory, "--arena", second_id)
+        self.assertIn("subject=admin", failure)
+        await self.join(link)
+
+        # The copy of the backup's own arena is no reason to refuse.
+        (local_id,) = set(await self.list_arena_ids()) - {first_id}
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{local_id}")
+        await self.check_command("restore", self.backup_directory, "--arena", second_id)
