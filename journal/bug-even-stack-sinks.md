@@ -7,7 +7,7 @@
 **Cause.** The kernels' contacts yield in proportion to their load, and only uneven stacks went to the mechanism solver.
 
 **Fix.** Under gravity it takes any island of up to 32 contacts, a column of up to 80, and boxes with level edges as far
-as its rows last.
+as its rows last. bug-flush-wall-collapses.md narrowed that to columns.
 
 **Failed attempts.** With kernels four times as stiff, walls never slept, and one of 10 by 15 collapsed.
 

@@ -37,15 +37,15 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 14, 10, 300, 0x62df9947ad024074, {2, 2}},
     PinnedRun{CommandStream::Profile::kHeap, 15, 60, 200, 0x6f0821af73d1d8f3, {1, 2}},
     PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0x283c0d8e83748609, {1, 2}},
-    PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0xf14d5328c1f42f45, {3, 3}},
-    PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0xf76d260b0a598e6b, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0x9085f16c1b046316, {3, 3}},
-    PinnedRun{CommandStream::Profile::kHeap, 20, 100, 120, 0x665cc006a98ee042, {3, 3}},
-    PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0xa6052ad6440f3a4e, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0xba7f6876924c63e9, {3, 3}},
+    PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0x8d25b4d97b8ec050, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0x5e2a89362a16b061, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0x5b7b2c1c13971110, {3, 3}},
+    PinnedRun{CommandStream::Profile::kHeap, 20, 100, 120, 0x4844ef788e3cb4e0, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0x96b0dbbd19605e03, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0xb7ccd12161fc1f50, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 23, 10, 200, 0x738f9f67f3913938, {3, 3}},
-    PinnedRun{CommandStream::Profile::kHeap, 24, 40, 120, 0xab61216944cac96a, {2, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0x0a6f2362b2726d6e, {1, 3}},
+    PinnedRun{CommandStream::Profile::kHeap, 24, 40, 120, 0xd62b2824a536c6f1, {2, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0xb40c4a33440d8518, {1, 3}},
 };
 
 /// `verify-short` skips longer runs, which take minutes without optimization.

@@ -347,6 +347,11 @@ bool ContactRefresher::refresh_bodies(State& state, Workspace& workspace, int su
                state.moved_body_count / kElementsPerPreparation +
                workspace.mechanism_solver.get_row_count();
   }
+  if (workspace.impact_solver.get_scope() == ImpactScope::kSmallIslands) {
+    int64_t& later_budget = scope_budgets_.back();
+    later_budget = std::max(later_budget - (scope_budget - budget_),
+                            std::min(later_budget, kRefreshBudget / kReservedBudgetDivisor));
+  }
   scope_budget = budget_;
   return has_changed;
 }

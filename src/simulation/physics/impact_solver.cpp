@@ -333,7 +333,10 @@ void ImpactSolver::begin_substep(int substep) {
 
 bool ImpactSolver::begin_scope(const State& state, const Workspace& workspace, ImpactScope scope) {
   const int64_t small_count = std::ssize(workspace.mechanism_selector.get_small_island_contacts());
-  const bool was_exhausted = std::exchange(budget_, kImpactBudget) <= 0;
+  const bool was_exhausted = budget_ <= 0;
+  budget_ = scope == ImpactScope::kSmallIslands
+                ? kImpactBudget
+                : std::max(budget_, kImpactBudget / kReservedBudgetDivisor);
   scope_ = scope;
   is_exact_scope_ = scope == ImpactScope::kSmallIslands || is_small_experiment(state);
   search_cost_ = state.contact_count / kContactsPerSolve;

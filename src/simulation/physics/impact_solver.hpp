@@ -49,8 +49,11 @@ struct JointImpactRow {
   bool is_motor = false;
 };
 
-/// Small islands are solved first and on a budget of their own, so that no pile can exhaust it.
+/// Small islands are solved first, so that no pile can exhaust their budget.
 enum class ImpactScope : uint8_t { kSmallIslands, kAllIslands };
+
+/// The second scope gets what the first leaves of a budget, and at least this fraction of it.
+inline constexpr int64_t kReservedBudgetDivisor = 4;
 
 /// Applies restitution, in rounds. The impacts of one round are solved together, with the rigid
 /// joints and the supports of their bodies, so a symmetric impact has a symmetric result. An impact

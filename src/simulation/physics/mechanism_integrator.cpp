@@ -63,6 +63,16 @@ int64_t compute_error_speed(Fixed error, const SourceRow& source) {
               : 0);
 }
 
+/// Returns the part of `speed`, which removes the overlap of a contact, that does not lift its load
+/// above the equilibrium of the kernels. Otherwise each change between the solvers would add
+/// energy.
+int64_t limit_stack_correction(const MechanismRow& row, int64_t speed) {
+  // The overlap of a contact in the kernels, relative to that here under the same load.
+  constexpr int64_t kKernelOverlapFactor = 384;
+  const int64_t creep_speed = scale_precise(row.impulse, row.compliance) / to_precise(2);
+  return std::min(speed, std::max(creep_speed, speed - kKernelOverlapFactor * creep_speed));
+}
+
 /// Returns the row's displacement in this step so far, per substep duration.
 int64_t project_displacements(const Workspace& workspace, const ConstraintRow& row) {
   return row.project_twists(workspace.solver_bodies[row.body_indices[0]].displacement,
@@ -351,6 +361,9 @@ class MechanismIntegrator {
     const int64_t speed = compute_error_speed(row.start_error, row.source);
     if (is_unilateral(row.source.kind) && speed > 0) {
       return speed << halving_count_;
+    }
+    if (row.keeps_soft_overlap) {
+      return clamp_magnitude(-limit_stack_correction(row, -speed / 16), kCorrectionSpeedMax);
     }
     const int64_t fine_speed =
         row.is_contact() ? 0 : clamp_magnitude(speed / 2, kFineCorrectionSpeedMax);

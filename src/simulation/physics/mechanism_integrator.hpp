@@ -33,6 +33,8 @@ struct MechanismRow {
   uint16_t row_index = 0;
   /// DirectRow::compliance for an interval of one substep.
   int32_t compliance = 0;
+  /// See MechanismSelector::Constraint.
+  bool keeps_soft_overlap = false;
   /// The error or gap at the start of the interval.
   Fixed start_error = 0;
   /// The velocity that cancels the curvature of a joint's path.

@@ -14,18 +14,21 @@ namespace {
 /// joint raises the first limit by one; the second is for an island of even masses without joints.
 constexpr uint32_t kContactCountMax = 8;
 constexpr uint32_t kEvenContactCountMax = 5;
-/// The same under gravity, where the kernels would let a load sink into the bodies below. The
-/// second value is for a column, whose matrix is banded.
+/// The same under gravity, where the kernels would let a load sink into the bodies below: for
+/// uneven masses, and for a column, whose matrix is banded.
 constexpr uint32_t kStackContactCountMax = 32;
 constexpr uint32_t kColumnContactCountMax = 80;
 /// A column has at most this many more contacts than bodies.
 constexpr uint32_t kColumnExtraContactCountMax = 4;
+/// A contact with a smaller separation is closed.
+constexpr Fixed kClosedSeparationMax = to_fixed(0.0001);
 /// The parts of kMechanismRowBudget that islands without joints may use. The second is for those
 /// that the kernels solve almost as well.
 constexpr uint32_t kUnjointedRowBudget = 512;
 constexpr uint32_t kSimpleIslandRowBudget = 192;
 /// The contacts of an island; see is_in_small_island() and is_in_refined_island().
 constexpr uint32_t kSmallIslandContactCountMax = 64;
+constexpr uint32_t kSmallDampedIslandContactCountMax = 16;
 constexpr uint32_t kRefinedIslandContactCountMax = 512;
 /// Two masses with a greater ratio are uneven.
 constexpr int32_t kEvenMassRatioMax = 8;
@@ -68,6 +71,37 @@ bool is_aligned_with_gravity(const State& state, ContactGraph::Contact contact,
   const Vector2 gravity = rotate_inverse(state.settings.gravity, manifold.frame.normal);
   const auto [low, high] = std::minmax({std::abs(gravity.x), std::abs(gravity.y)});
   return low < high / 16;
+}
+
+Fixed get_least_separation(ContactGraph::Contact contact, const Manifold& manifold) {
+  return get_point_count(static_cast<PairKind>(contact.pair_kind)) == 1
+             ? manifold.first_point.separation
+             : std::min(manifold.first_point.separation, manifold.second_point.separation);
+}
+
+/// Returns true for a closed contact, unless it rests a body on one that is not dynamic.
+bool is_coupling(const State& state, ContactGraph::Contact contact, const PairMaterial& material,
+                 const Manifold& manifold) {
+  if (get_least_separation(contact, manifold) >= kClosedSeparationMax) {
+    return false;
+  }
+  const Vector2 gravity = rotate_inverse(state.settings.gravity, manifold.frame.normal);
+  return material.immovable_mask == 0 || std::abs(gravity.x) <= std::abs(gravity.y);
+}
+
+bool is_resting(const Body& body) {
+  constexpr Fixed kRestingSpeedMax = to_fixed(0.01);
+  return std::abs(body.motion.velocity.x) + std::abs(body.motion.velocity.y) < kRestingSpeedMax;
+}
+
+/// Returns true if the centers approach quickly enough to close the contact within this step.
+bool is_impact(const State& state, ContactGraph::Contact contact, const Manifold& manifold) {
+  constexpr Fixed kApproachSpeedMin = to_fixed(0.1);
+  const Fixed speed = project(
+      state.bodies[contact.index_a].motion.velocity - state.bodies[contact.index_b].motion.velocity,
+      manifold.frame.normal);
+  return speed > kApproachSpeedMin &&
+         speed / kStepsPerSecond >= get_least_separation(contact, manifold);
 }
 
 /// Returns the greater index of the dynamic bodies of a constraint.
@@ -209,7 +243,15 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     part.row_count += get_point_count(static_cast<PairKind>(contact.pair_kind)) + 1;
     ++part.contact_count;
     part.has_uneven_masses |= is_uneven(state, material);
-    part.has_oblique_contact |= !is_aligned_with_gravity(state, contact, *next_manifold++);
+    const Manifold& manifold = *next_manifold++;
+    part.coupling_contact_count += is_coupling(state, contact, material, manifold) ? 1 : 0;
+    part.has_oblique_contact |= !is_aligned_with_gravity(state, contact, manifold);
+    if (is_damped_floor(state) && material.immovable_mask == 0) {
+      const bool is_a_resting = is_resting(state.bodies[contact.index_a]);
+      const bool is_b_resting = is_resting(state.bodies[contact.index_b]);
+      part.has_resting_pair |= is_a_resting && is_b_resting;
+      part.has_struck_body |= is_a_resting != is_b_resting && is_impact(state, contact, manifold);
+    }
     part.has_variable_geometry |= has_variable_geometry(state, contact, material);
   }
   for (const BodyIndex index : bodies) {
@@ -219,11 +261,14 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
       ++island.body_count;
       island.row_count += part.row_count;
       island.contact_count += part.contact_count;
+      island.coupling_contact_count += part.coupling_contact_count;
       island.joint_count += part.joint_count;
       island.ground_joint_count += part.ground_joint_count;
       island.has_uneven_masses |= part.has_uneven_masses;
       island.has_difficult_joint |= part.has_difficult_joint;
       island.has_oblique_contact |= part.has_oblique_contact;
+      island.has_resting_pair |= part.has_resting_pair;
+      island.has_struck_body |= part.has_struck_body;
       island.has_loop |= part.has_loop;
       island.has_variable_geometry |= part.has_variable_geometry;
     }
@@ -238,40 +283,54 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
   }
 }
 
+void MechanismSelector::mark_uneven_stacks(const State& state, BodyPartition& partition) {
+  const auto get_mass = [&](BodyIndex index) { return state.properties[index].mass; };
+  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+    Island& island = islands_[partition.find_root(index)];
+    if (island.joint_count != 0 || island.contact_count <= kEvenContactCountMax) {
+      continue;
+    }
+    if (island.lightest_index == kNoIndex || get_mass(index) < get_mass(island.lightest_index)) {
+      island.lightest_index = index;
+    }
+    if (island.heaviest_index == kNoIndex || get_mass(index) > get_mass(island.heaviest_index)) {
+      island.heaviest_index = index;
+    }
+    island.has_uneven_masses |=
+        get_mass(island.heaviest_index) / kEvenMassRatioMax > get_mass(island.lightest_index);
+  }
+}
+
 void MechanismSelector::classify_islands(const State& state, Workspace& workspace) {
   refined_island_bodies_.clear();
   small_island_bodies_.clear();
   small_island_contacts_.clear();
   has_refined_contacts_ = false;
   const bool is_damped = is_damped_floor(state);
-  has_islands_ =
-      get_rules(state.version).has_mechanism_solver &&
-      (!is_damped || !state.awake_joints.is_empty() ||
-       std::ranges::any_of(workspace.graph.get_contacts(), [&](ContactGraph::Contact contact) {
-         const PairMaterial& material = get_material(state, contact);
-         return is_uneven(state, material) || has_variable_geometry(state, contact, material);
-       }));
-  if (!has_islands_) {
+  if (!get_rules(state.version).has_mechanism_solver) {
     return;
   }
   measure_islands(state, workspace);
   for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
     const uint32_t root = workspace.partition.find_root(index);
     const Island& island = islands_[root];
+    const bool is_small = is_damped ? island.joint_count == 0 && island.has_resting_pair &&
+                                          island.has_struck_body &&
+                                          island.contact_count <= kSmallDampedIslandContactCountMax
+                                    : island.contact_count <= kSmallIslandContactCountMax;
     if (island.contact_count > kRefinedIslandContactCountMax ||
-        (is_damped && !island.has_difficult_joint && !island.has_variable_geometry) ||
+        (is_damped && !is_small && !island.has_difficult_joint && !island.has_variable_geometry) ||
         state.properties[index].type != BodyType::kDynamic) {
       continue;
     }
     refined_island_bodies_.insert(index);
     has_refined_contacts_ |= island.contact_count != 0;
-    if (!is_damped && island.contact_count <= kSmallIslandContactCountMax) {
+    if (is_small) {
       small_island_bodies_.insert(index);
     }
   }
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
-  for (uint32_t index = 0; has_refined_contacts_ && !is_damped && index < contacts.size();
-       ++index) {
+  for (uint32_t index = 0; has_refined_contacts_ && index < contacts.size(); ++index) {
     if (is_in_small_island(contacts[index])) {
       small_island_contacts_.push_back(index);
     }
@@ -300,9 +359,11 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
   const uint32_t row_budget = std::min(row_count + kUnjointedRowBudget, total_row_budget);
   const uint32_t simple_row_budget = std::min(row_count + kSimpleIslandRowBudget, row_budget);
   const auto is_stack = [&](const Island& island) {
-    const bool is_column = island.contact_count <= island.body_count + kColumnExtraContactCountMax;
+    const bool is_column =
+        island.contact_count <= island.body_count + kColumnExtraContactCountMax &&
+        !island.has_redundant_contacts();
     return state.settings.gravity != Vector2{} && island.joint_count == 0 &&
-           island.contact_count > kEvenContactCountMax &&
+           island.contact_count > kEvenContactCountMax && (is_column || island.has_uneven_masses) &&
            island.contact_count <= (is_column ? kColumnContactCountMax : kStackContactCountMax);
   };
   // The kernels solve a single contact exactly, whatever its masses are.
@@ -322,10 +383,10 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
     assign_matching(simple_row_budget,
                     [](const Island& island) { return island.contact_count == 1; });
   }
-  // A wall or tower of boxes would buckle on the kernels' soft contacts. It soon sleeps.
+  // Adjacent columns would buckle on the kernels' soft contacts. They soon sleep.
   assign_matching(total_row_budget, [](const Island& island) {
     return island.joint_count == 0 && island.contact_count > kEvenContactCountMax &&
-           !island.has_oblique_contact;
+           !island.has_oblique_contact && !island.has_redundant_contacts();
   });
   return mechanism_count != 0;
 }
@@ -354,8 +415,11 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
     const State& state, Workspace& workspace) {
   constraints_.clear();
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
-  if (!has_islands_) {
+  if (!get_rules(state.version).has_mechanism_solver) {
     return {};
+  }
+  if (state.settings.gravity != Vector2{}) {
+    mark_uneven_stacks(state, workspace.partition);
   }
   // The kernels would let linked bodies rebound from an inelastic impact.
   for (uint32_t index = 0; is_damped_floor(state) && index < contacts.size(); ++index) {
@@ -364,7 +428,7 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
         select_body(contact.index_a, contact.index_b, get_material(state, contact).share_a))];
     if (island.joint_count != 0 && !island.has_difficult_joint &&
         island.contact_count <= kContactCountMax + island.joint_count) {
-      mark_open_contact(workspace.graph, index);
+      mark_open_contact(state, workspace.graph, index);
     }
   }
   if (!assign_mechanisms(state)) {
@@ -373,8 +437,13 @@ std::span<const MechanismSelector::Constraint> MechanismSelector::select_constra
   const auto add_constraint = [&](uint16_t body_index, bool is_contact, uint32_t index) {
     const Island& island = islands_[workspace.partition.find_root(body_index)];
     if (island.mechanism_index != kNoIndex) {
+      const bool keeps_soft_overlap =
+          island.joint_count == 0 &&
+          (!island.has_uneven_masses || island.has_redundant_contacts()) &&
+          island.contact_count > kEvenContactCountMax;
       constraints_.push_back({island.mechanism_index, body_index, is_contact,
-                              static_cast<uint16_t>(index), island.has_loop && !is_contact});
+                              static_cast<uint16_t>(index), island.has_loop && !is_contact,
+                              keeps_soft_overlap});
     }
   };
   state.awake_joints.for_each(

@@ -36,6 +36,8 @@ class MechanismSelector {
     uint16_t index = 0;
     /// It is a rigid joint in a loop or between two loops.
     bool is_in_loop = false;
+    /// It is a contact in a stack that the kernels may solve in another step.
+    bool keeps_soft_overlap = false;
 
     auto operator<=>(const Constraint&) const = default;
   };
@@ -73,13 +75,23 @@ class MechanismSelector {
  private:
   /// Stored at the index of the island's root.
   struct Island {
+    /// Redundant contacts can take tens of times the budget of DirectSolver.
+    [[nodiscard]] bool has_redundant_contacts() const {
+      return coupling_contact_count >= body_count;
+    }
+
     uint32_t row_count = 0;
     uint16_t body_count = 1;
     uint16_t contact_count = 0;
+    /// The closed contacts, other than those that rest a body on one that is not dynamic.
+    uint16_t coupling_contact_count = 0;
     uint16_t mechanism_index = kNoIndex;
     uint16_t joint_count = 0;
     /// The rigid joints to bodies that are not dynamic.
     uint16_t ground_joint_count = 0;
+    /// Set only for a stack; see mark_uneven_stacks().
+    uint16_t lightest_index = kNoIndex;
+    uint16_t heaviest_index = kNoIndex;
     /// is_kernel_sufficient() is false for one of its joints.
     bool has_difficult_joint = false;
     bool has_uneven_masses = false;
@@ -88,10 +100,16 @@ class MechanismSelector {
     bool has_variable_geometry = false;
     /// A contact is not one of horizontal or vertical edges under gravity.
     bool has_oblique_contact = false;
+    /// Set only on a damped floor: two bodies rest in contact, and a resting body has an impact.
+    bool has_resting_pair = false;
+    bool has_struck_body = false;
   };
 
   /// Fills Workspace::partition, `islands_` and `roots_`.
   void measure_islands(const State& state, Workspace& workspace);
+  /// Sets Island::has_uneven_masses for the islands without joints in which any two bodies are
+  /// uneven, whether or not they touch.
+  void mark_uneven_stacks(const State& state, BodyPartition& partition);
   /// Sets Island::mechanism_index. Returns false if no island gets one.
   bool assign_mechanisms(const State& state);
   /// Clears Constraint::is_in_loop for the joints of open branches.
@@ -105,8 +123,6 @@ class MechanismSelector {
   BodySet refined_island_bodies_;
   std::vector<uint32_t> small_island_contacts_;
   bool has_refined_contacts_ = false;
-  /// False if classify_islands() saw that no island needs an accurate method.
-  bool has_islands_ = false;
 };
 
 }  // namespace tickarena::physics

@@ -134,7 +134,7 @@ void select_impact_method(const State& state, Workspace& workspace, uint32_t con
   Manifold::Point& point = workspace.graph.get_manifolds()[contact_index].first_point;
   if (!is_resting_on_turning_surface(state, workspace, contact_index)) {
     point.is_exact_impact = std::max<int16_t>(point.is_exact_impact, 0);
-    mark_open_contact(workspace.graph, contact_index);
+    mark_open_contact(state, workspace.graph, contact_index);
     return;
   }
   const auto compute_turn_rate = [&](BodyIndex index) {
@@ -242,7 +242,7 @@ void MechanismSolver::add_joint_rows(const State& state, Workspace& workspace, u
 }
 
 void MechanismSolver::add_contact_rows(const State& state, Workspace& workspace,
-                                       uint16_t contact_index) {
+                                       uint16_t contact_index, bool keeps_soft_overlap) {
   ContactGraph& graph = workspace.graph;
   select_impact_method(state, workspace, contact_index);
   const ContactGraph::Contact contact = graph.get_contacts()[contact_index];
@@ -258,7 +258,8 @@ void MechanismSolver::add_contact_rows(const State& state, Workspace& workspace,
     return MechanismRow{{kind, row, error, kContactImpulseMax << kContactImpulseShift, {}},
                         contact_index,
                         row_index,
-                        kContactCompliance};
+                        kContactCompliance,
+                        keeps_soft_overlap};
   };
   add_row(make_row(RowKind::kNormal, 0, manifold.first_point.separation, pair.normal_impulses[0]));
   if (point_count == 2) {
@@ -290,7 +291,7 @@ void MechanismSolver::prepare_mechanisms(const State& state, Workspace& workspac
                              .first_member = static_cast<uint32_t>(members_.size())});
     }
     if (constraint.is_contact) {
-      add_contact_rows(state, workspace, constraint.index);
+      add_contact_rows(state, workspace, constraint.index, constraint.keeps_soft_overlap);
     } else {
       add_joint_rows(state, workspace, constraint.index, constraint.is_in_loop);
     }

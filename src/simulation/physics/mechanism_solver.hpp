@@ -60,7 +60,8 @@ class MechanismSolver {
   DirectRow& add_row(const MechanismRow& row);
   void add_joint_rows(const State& state, Workspace& workspace, uint16_t joint_index,
                       bool is_in_loop);
-  void add_contact_rows(const State& state, Workspace& workspace, uint16_t contact_index);
+  void add_contact_rows(const State& state, Workspace& workspace, uint16_t contact_index,
+                        bool keeps_soft_overlap);
   /// Also abandons the mechanisms that have no prospect of being solved.
   void assign_budgets(const State& state);
   [[nodiscard]] MechanismView get_view(const Mechanism& mechanism);

@@ -543,11 +543,15 @@ HWY_EXPORT(sweep_all_pairs);
 HWY_EXPORT(refine_manifolds);
 HWY_EXPORT(sweep_any_pair);
 
-void mark_open_contact(ContactGraph& graph, uint32_t contact_index) {
+void mark_open_contact(const State& state, ContactGraph& graph, uint32_t contact_index) {
   const auto kind = static_cast<PairKind>(graph.get_contacts()[contact_index].pair_kind);
   Manifold& manifold = graph.get_manifolds()[contact_index];
-  if (manifold.first_point.separation >= 0 &&
-      (get_point_count(kind) == 1 || manifold.second_point.separation >= 0)) {
+  // Rounding leaves such an overlap between bodies that only touch.
+  constexpr Fixed kRoundingOverlapMax = 8;
+  const Fixed separation_min =
+      get_rules(state.version).has_mechanism_solver ? -kRoundingOverlapMax : 0;
+  if (manifold.first_point.separation >= separation_min &&
+      (get_point_count(kind) == 1 || manifold.second_point.separation >= separation_min)) {
     manifold.first_point.is_exact_impact = 1;
   }
 }
@@ -596,7 +600,7 @@ void mark_landings(const State& state, Workspace& workspace) {
 
 void mark_open_contacts(const State& state, ContactGraph& graph) {
   for (uint32_t index = 0; is_small_experiment(state) && index < state.contact_count; ++index) {
-    mark_open_contact(graph, index);
+    mark_open_contact(state, graph, index);
   }
 }
 
@@ -614,7 +618,7 @@ void refine_contacts(const State& state, Workspace& workspace) {
     workspace.start_manifolds.assign(manifolds.begin(), manifolds.end());
     HWY_DYNAMIC_DISPATCH(refine_manifolds)(state, workspace.mechanism_selector, workspace.graph);
     for (const uint32_t index : workspace.mechanism_selector.get_small_island_contacts()) {
-      mark_open_contact(workspace.graph, index);
+      mark_open_contact(state, workspace.graph, index);
     }
   }
 }

@@ -1,0 +1,15 @@
+# Many small stirred piles reached the tick limit
+
+**Found by.** An independent review of the choice of methods per island, which caused it.
+
+**How it showed.** Thirty bins, each with a paddle and 25 boxes, took 13.6 ms per step, and once ran at 55 ticks/s.
+
+**Cause.** Small islands and the others each had whole budgets for impacts and new contacts, which doubled the bound on a step.
+Every pile of up to 32 contacts was also factorized.
+
+**Fix.** Larger islands get what the small ones leave, and at least a quarter. Piles of even masses stay with the kernels
+(bug-flush-wall-collapses.md). That scene takes 7.3 ms, and 18 variants 2.3 to 10.5 ms.
+
+**Test.** Measured only: the symptom is CPU time, which unit tests do not assert.
+
+**Cost.** Changes engine version 3. Such bins still cost up to 14 times as much as without exact impacts per island.

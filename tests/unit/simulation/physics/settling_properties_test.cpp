@@ -1,0 +1,114 @@
+#include "property_sweep.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+/// Adds a floor and touching columns of square boxes. Returns the index of the last box.
+BodyIndex add_flush_wall(TestWorld& world, int column_count, int row_count, double size,
+                         double friction) {
+  BodyIndex index = world.add_floor();
+  for (int row = 0; row < row_count; ++row) {
+    for (int column = 0; column < column_count; ++column) {
+      index = world.add_body({.shape = make_crate(size / 2, size / 2),
+                              .position = to_fixed(column * size, (row + 0.5) * size),
+                              .friction = to_fixed(friction)});
+    }
+  }
+  return index;
+}
+
+TEST(SettlingProperty, FlushWallStandsAndSleeps) {
+  run_trials(60, [](Trial& trial) {
+    const int column_count = 2 + trial.draw_index("extra_column_count", 3);
+    const int row_count = 4 + trial.draw_index("extra_row_count", 9);
+    const double size = 0.1 + 0.05 * trial.draw_index("size_index", 4);
+    const double friction = trial.draw_uniform("friction", 0.4, 0.9);
+    TestWorld world(kSideView);
+    const BodyIndex top = add_flush_wall(world, column_count, row_count, size, friction);
+    world.run_for(3);
+    trial.expect_below("compression", 1 - world.get_sample(top).y / ((row_count - 0.5) * size),
+                       0.03);
+    trial.expect_below("is_awake", world.engine.has_awake_bodies() ? 1 : 0, 0.5);
+  });
+}
+
+TEST(SettlingProperty, StruckWallSleeps) {
+  run_trials(600, [](Trial& trial) {
+    const int column_count = 2 + trial.draw_index("extra_column_count", 2);
+    const int row_count = 3 + trial.draw_index("extra_row_count", 5);
+    const double size = trial.draw_magnitude("size", 0.2, 1);
+    const double friction = trial.draw_uniform("friction", 0.3, 0.9);
+    TestWorld world(kSideView);
+    add_flush_wall(world, column_count, row_count, size, friction);
+    world.add_body({.shape = make_crate(size / 2, size / 2),
+                    .position = to_fixed(-3 * size, 2 * size),
+                    .velocity = to_fixed(trial.draw_uniform("speed", 2, 6), 0),
+                    .density = to_fixed(trial.draw_magnitude("density", 1, 20))});
+    world.run_for(25);
+    trial.expect_below("is_awake", world.engine.has_awake_bodies() ? 1 : 0, 0.5);
+  });
+}
+
+TEST(SettlingProperty, FlushWallOfUnevenMassesSleeps) {
+  run_trials(200, [](Trial& trial) {
+    const double size = trial.draw_magnitude("size", 0.11, 0.5);
+    TestWorld world(kSideView);
+    world.add_floor();
+    for (int row = 2 + trial.draw_index("extra_row_count", 5); row >= 0; --row) {
+      for (const double x : {0.0, size}) {
+        world.add_body({.shape = make_crate(size / 2, size / 2),
+                        .position = to_fixed(x, (row + 0.5) * size),
+                        .density = to_fixed(trial.draw_magnitude("density", 1, 20))});
+      }
+    }
+    world.run_for(10);
+    trial.expect_below("is_awake", world.engine.has_awake_bodies() ? 1 : 0, 0.5);
+  });
+}
+
+/// Throws a body at a row of `body_count` equal ones without restitution. Returns the relative
+/// error of the front body's speed afterwards.
+double measure_row_speed_error(double damping, const Shape& shape, double spacing, int body_count,
+                               double speed) {
+  constexpr double kDuration = 0.5;
+  Settings settings = kEmptySpace;
+  settings.linear_damping = to_fixed(damping);
+  TestWorld world(settings);
+  BodyIndex front = world.add_body(
+      {.shape = shape, .position = to_fixed(-spacing - 0.2, 0), .velocity = to_fixed(speed, 0)});
+  for (int index = 0; index < body_count; ++index) {
+    front = world.add_body({.shape = shape, .position = to_fixed(index * spacing, 0)});
+  }
+  world.run_for(kDuration);
+  const double expected = speed * std::exp(-damping * kDuration) / (body_count + 1);
+  return std::abs(world.get_sample(front).velocity_x / expected - 1);
+}
+
+TEST(SettlingProperty, StruckRowOfTouchingBodiesMovesAsOne) {
+  run_trials(80, [](Trial& trial) {
+    const double damping = trial.draw_index("damping", 3);
+    const double size = trial.draw_uniform("size", 0.2, 0.8);
+    const Shape shape =
+        trial.draw_index("is_ball", 2) == 1 ? make_ball(size / 2) : make_crate(size / 2, size / 2);
+    const int body_count = 2 + trial.draw_index("extra_body_count", 9);
+    const double speed = trial.draw_uniform("speed", 2, 9);
+    trial.expect_below("error", measure_row_speed_error(damping, shape, size, body_count, speed),
+                       0.02);
+  });
+}
+
+// Each of these shows an error that docs/physics.md lists, and is expected to fail.
+
+TEST(KnownError, FlushWallSinks) {
+  TestWorld world(kSideView);
+  const BodyIndex top = add_flush_wall(world, 4, 20, 0.1, 0.6);
+  world.run_for(3);
+  expect_known_error(1 - world.get_sample(top).y / 1.95, 0.02);
+}
+
+TEST(KnownError, StruckRowWithSmallGapsRebounds) {
+  expect_known_error(measure_row_speed_error(0, make_crate(0.25, 0.25), 0.505, 8, 4), 0.02);
+}
+
+}  // namespace
+}  // namespace tickarena::physics
