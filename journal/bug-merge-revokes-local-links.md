@@ -15,3 +15,7 @@
 An independent review found that one arena from the backup, or one with an equal sequential id, turned the check off. It now covers
 each local arena that is neither in the backup, by id and history, nor a copy from it (`SecondMergeTest`, which failed before).
 Local links to such a copy still end with the backup's revocation.
+
+The next review found that this refused the cluster's own backup, if a rollback had brought back an arena that the backup lacks.
+One arena with an entry's id and history id now proves that the backup is this cluster's (`OwnBackupTest`, which failed before).
+A cluster that was restored from an older backup has no such arena, so the merge of a newer one can still be refused.

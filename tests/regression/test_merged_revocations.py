@@ -27,3 +27,18 @@ class SecondMergeTest(BackupClusterTest):
         (local_id,) = set(await self.list_arena_ids()) - {first_id}
         await self.call(self.admin, "DELETE", f"/v1/arenas/{local_id}")
         await self.check_command("restore", self.backup_directory, "--arena", second_id)
+
+
+class OwnBackupTest(BackupClusterTest):
+    async def test_merge_after_a_rollback_repeats_a_revocation_for_all_arenas(self):
+        owner = await self.create_account("ada")
+        await self.create_arena(owner)
+        deleted_arena = await self.create_arena(owner)
+        await self.copy_disks()
+        await self.call(owner, "DELETE", deleted_arena)
+        await self.check_command("revoke", "ada")
+        await self.check_command("backup", self.backup_directory)
+        expected = await self.call(self.admin, "GET", "/v1/revocations")
+        await self.roll_back_disks()
+        await self.check_command("restore", self.backup_directory, "--merge")
+        self.assertEqual(await self.call(self.admin, "GET", "/v1/revocations"), expected)

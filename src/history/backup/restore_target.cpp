@@ -69,7 +69,8 @@ Result<void> RestoreTarget::check_foreign_revocations(
     if (const auto arena = arenas_.find(get_blob_arena_id(entry));
         arena != arenas_.end() &&
         BackupDirectory::is_entry_of_any_generation(entry, *arena->second)) {
-      other_arenas.erase(arena->first);
+      // A restore draws a new history id, so only the backup's own cluster has this one.
+      return {};
     }
   }
   for (const auto& [arena_id, arena] : other_arenas) {

@@ -24,8 +24,8 @@ class RestoreTarget {
 
   /// Fails with kConflict if an arena was not restored from one of `entries`.
   Result<void> check_is_empty(const std::vector<std::string>& entries) const;
-  /// Fails with kConflict if one of `revocations` may end links to an arena that is neither one of
-  /// `entries` nor a copy of one: those of the command line's admin, or of the arena's owner.
+  /// Fails with kConflict if `entries` may be another cluster's, and `revocations` may end links to
+  /// an arena that is no copy of them: those of the command line's admin, or of the arena's owner.
   Result<void> check_foreign_revocations(const RevocationTimes& revocations,
                                          const std::vector<std::string>& entries) const;
   /// True if an arena was restored from `entry`, or has its id.
