@@ -21,7 +21,7 @@ Credential make_credential(const TokenClaims& claims) {
 }
 
 std::string format_key_subject(uint64_t key_hash) {
-  return fmt::format("token-key-{:016x}", key_hash);
+  return fmt::format("{}{:016x}", kKeySubjectPrefix, key_hash);
 }
 
 bool RevocationSet::has_ended_early(const CreatorToken& token) const {

@@ -38,6 +38,8 @@ struct Credential {
 
 [[nodiscard]] Credential make_credential(const TokenClaims& claims);
 
+inline constexpr std::string_view kKeySubjectPrefix = "token-key-";
+
 /// Returns the subject whose revocation records when the token key `key_hash` was deleted.
 [[nodiscard]] std::string format_key_subject(uint64_t key_hash);
 

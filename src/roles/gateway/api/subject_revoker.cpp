@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/revocation.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -23,8 +25,15 @@ void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, Callback c
       new_subjects.insert(pending.revocation.subject());
     }
   }
+  const auto is_same_kind = [&](std::string_view subject) {
+    return subject.starts_with(kKeySubjectPrefix) ==
+           revocation.subject().starts_with(kKeySubjectPrefix);
+  };
+  const auto subject_count = std::ranges::count_if(cluster_.get_map().revocations(), is_same_kind,
+                                                   &pb::SubjectRevocation::subject) +
+                             std::ranges::count_if(new_subjects, is_same_kind);
   if (find_stored(revocation.subject()) == nullptr &&
-      cluster_.get_map().revocations_size() + new_subjects.size() > kRevocationCountMax) {
+      std::cmp_greater(subject_count, kRevocationCountMax)) {
     callback(make_error(ErrorCode::kLimitExceeded,
                         "the cluster has the maximum of {} revocations; replace the token key",
                         kRevocationCountMax));

@@ -17,6 +17,8 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
 
   static constexpr Duration kTimeout = 5s;
   /// Stored and pending revocations; one of a further subject fails with kLimitExceeded.
+  /// Deleted keys count separately: the controller adds them to a full list too, and a restore has
+  /// to repeat them all.
   static constexpr size_t kRevocationCountMax = 4'096;
 
   SubjectRevoker(Environment& environment, ClusterClient& cluster);

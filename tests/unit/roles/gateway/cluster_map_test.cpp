@@ -25,5 +25,24 @@ TEST_F(ClusterMapApi, ListsWaitForTheControllersConfirmation) {
   }
 }
 
+TEST_F(ClusterMapApi, RevokedSubjectsAndDeletedKeysHaveSeparateLimits) {
+  const auto exceeds_limit = [&](const std::string& subject) {
+    sequencer.publish_map();
+    simulation.run_for(100ms);
+    return call_api(sign_token(Role::kAdmin, {}, "root"), "POST", "/v1/revocations",
+                    fmt::format(R"({{"subject": "{}"}})", subject))
+               .status == 429;
+  };
+  for (uint64_t index = 1; index < 4'096; ++index) {
+    sequencer.revoked_subjects.insert({std::to_string(index), format_key_subject(index)});
+  }
+  EXPECT_FALSE(exceeds_limit("ada"));
+  sequencer.revoked_subjects.insert("ada");
+  EXPECT_TRUE(exceeds_limit("bob"));
+  EXPECT_FALSE(exceeds_limit(format_key_subject(4'096)));
+  sequencer.revoked_subjects.insert(format_key_subject(4'096));
+  EXPECT_TRUE(exceeds_limit(format_key_subject(4'097)));
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -60,6 +60,9 @@ void ScriptedSequencer::publish_map() {
   map.set_term(1);
   map.set_initial_partition_count(initial_partition_count);
   map.set_sequence(++map_sequence_);
+  for (const std::string& subject : revoked_subjects) {
+    map.add_revocations()->set_subject(subject);
+  }
   for (const pb::NodeDescription& description :
        {cluster_.get_description(),
         describe_node(kGatewayId.value, pb::NODE_ROLE_GATEWAY, "http://gateway:80"),

@@ -43,6 +43,7 @@ class ScriptedSequencer final : private PeerHandler {
   /// Of the next map.
   bool has_second_partition = true;
   uint32_t initial_partition_count = 2;
+  std::set<std::string> revoked_subjects;
   std::map<ArenaId, pb::ArenaDescription> arenas;
   std::vector<pb::ArenaRequest> arena_requests;
   /// All session requests so far.
