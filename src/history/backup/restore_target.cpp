@@ -77,12 +77,12 @@ Result<void> RestoreTarget::check_foreign_revocations(
     for (const std::string& subject : {std::string(kAdminSubject), arena->owner()}) {
       if (const auto time = revocations.find(subject);
           time != revocations.end() && arena->created_at_unix_s() <= time->second) {
-        return make_error(
-            ErrorCode::kConflict,
-            "this backup revokes subject={0}, which would end that subject's links "
-            "to arena_id={1}, an arena from another source; restore into an empty "
-            "cluster, or accept that with `tickarena revoke {0}` and repeat the restore",
-            subject, arena_id);
+        return make_error(ErrorCode::kConflict,
+                          "this backup revokes subject={0}, which would end that subject's links "
+                          "to arena_id={1}, an arena from another source; restore into an empty "
+                          "cluster, or accept that with POST /v1/revocations for that subject with "
+                          "revoked_at={2} and repeat the restore",
+                          subject, arena_id, time->second);
       }
     }
   }
