@@ -16,3 +16,6 @@
   every view must be live again.
 - **Cost.** An arena that really crashes costs one simulator restart per trial: four without clients, and then one per 256 s at most
   while it is used. Log entries and arena records have new fields, in format version 2.
+- **Remaining.** With 24 clusters on 20 cores, 8 or 9 restarts still suspended the arena in 11 of 48 runs. Each was live again
+  after 4.5 to 7.3 s. The probable cause is that the other simulators are killed before they have connected, so the leader sees only
+  the trial's exit. Not tried: counting a trial's exit only while another simulator is connected.
