@@ -5,3 +5,4 @@
 - **Cause.** Python passed names to the core as C strings, and `TextDecoder` strips a byte order mark by default.
 - **Fix.** Names are passed with their sizes, and the decoder keeps the mark.
 - **Test.** "both SDKs write a body's whole name to CSV" in tests/e2e/python.test.js.
+- **Cost.** One more argument per name; not measured.

@@ -25,3 +25,5 @@ nodes as down. Routers avoid this by bounding their handshakes in progress and d
 | `maxconnrate 150`, `backlog 64` | All after 19 s | The rate must suit the machine: by default, 9,000 connections would take 60 s on any |
 
 **Test.** `HaproxyTest.test_abandoned_handshake_is_dropped` is expected to fail. It shows the cause without depending on the machine.
+
+**Cost.** None: no attempt was kept.

@@ -6,3 +6,4 @@
   revocation outlasts only a restore from a later backup. The check of the gateways' joins already had that bound.
 - **Fix.** After the restore, all endpoints are tried with the first and last revocation of each kind before the backup's start.
 - **Test.** The variant itself.
+- **Cost.** None: the product is unchanged.
