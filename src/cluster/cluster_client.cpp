@@ -393,7 +393,7 @@ void ClusterClient::send_report(Instant now) {
         usage.thread_cpu_time - last_thread_cpu_time_.value_or(usage.thread_cpu_time);
     const float weight = elapsed / (elapsed + kUtilizationTimeConstant);
     main_loop_utilization_ += (loop_time / elapsed - main_loop_utilization_) * weight;
-    mean_busy_core_count_ += (busy_core_count_ - mean_busy_core_count_) * weight;
+    cpu_usage_window_.add_sample(now, usage.cpu_time);
     const Metrics& metrics = environment_.get_metrics();
     tick_lateness_.add_samples(get_tick_ages(metrics, description_.role()), now - last_usage_time_);
     sync_lateness_.add_samples(metrics.wal_sync, now - last_usage_time_);
@@ -406,7 +406,7 @@ void ClusterClient::send_report(Instant now) {
   *report.mutable_description() = description_;
   report.mutable_load()->set_core_count(usage.core_count);
   report.mutable_load()->set_busy_core_count(busy_core_count_);
-  report.mutable_load()->set_mean_busy_core_count(mean_busy_core_count_);
+  report.mutable_load()->set_mean_busy_core_count(cpu_usage_window_.get_mean_core_count());
   report.mutable_load()->set_cpu_set_id(usage.cpu_set_id);
   report.mutable_load()->set_main_loop_utilization(main_loop_utilization_);
   report.mutable_load()->set_throttled_core_count(usage.throttled_core_count);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/cluster_history.hpp"
+#include "cluster/cpu_usage_window.hpp"
 #include "cluster/lateness.hpp"
 #include "cluster/neighborhood.hpp"
 #include "cluster/term_end_table.hpp"
@@ -202,7 +203,7 @@ class ClusterClient final : private PeerHandler, private Poller {
   Instant last_usage_time_;
   Duration last_cpu_time_;
   float busy_core_count_ = 0;
-  float mean_busy_core_count_ = 0;
+  CpuUsageWindow cpu_usage_window_;
   /// Empty before the first report, because the constructor may run on another thread.
   std::optional<Duration> last_thread_cpu_time_;
   float main_loop_utilization_ = 0;

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/resource_limits.hpp"
@@ -9,7 +8,6 @@
 namespace tickarena {
 namespace {
 
-/// A known issue: nodes report a mean of their CPU time that follows a rise slowly.
 TEST(SharedCoreLoad, ArenasAreRefusedWithinTenSecondsOfSaturation) {
   constexpr NodeId kNodeId{1};
   Simulation simulation;
@@ -40,10 +38,15 @@ TEST(SharedCoreLoad, ArenasAreRefusedWithinTenSecondsOfSaturation) {
   };
   run_with_load(30s, 0);
   ASSERT_TRUE(has_capacity());
+  run_with_load(7s, usage.core_count);
+  EXPECT_TRUE(has_capacity()) << "a burst of 7 s counts as saturation";
+  run_with_load(30s, 0);
   run_with_load(10s, usage.core_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_capacity()), "has_capacity()");
+  EXPECT_FALSE(has_capacity());
   run_with_load(15s, usage.core_count);
   EXPECT_FALSE(has_capacity());
+  run_with_load(3s, 0);
+  EXPECT_TRUE(has_capacity());
 }
 
 }  // namespace
