@@ -11,3 +11,9 @@
 **Test.** `tests/e2e/client_lifecycle.test.js`: "a wait for ticks counts those after a rewind".
 
 **Cost.** None.
+
+## Its test hung once on a loaded machine
+
+The test's router sent the later ticks after any HTTP request. A client whose first WebSocket fails joins again, and that request
+released the ticks before the program waited for them. Only the program's GET does so now, and the test also runs with such a
+join forced. That case hangs with the earlier rule; that it was the hang on the loaded machine is an inference.

@@ -1,6 +1,7 @@
 // Joining, staying connected and closing, in programs of both SDKs.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import { promisify } from "node:util";
 import { joinArena, parseLink } from "tickarena";
@@ -336,19 +337,38 @@ async function recordUpdates(link, count) {
   return updates.slice(0, count);
 }
 
-/** Returns a link whose router sends the first update, and the others after an HTTP request. */
-async function serveUpdates(t, link, [firstUpdate, ...laterUpdates]) {
+/** Returns a link whose router sends the first update, and the others after a GET request. */
+async function serveUpdates(
+  t,
+  link,
+  [firstUpdate, ...laterUpdates],
+  { forcesRejoin = false } = {},
+) {
   const proxy = await startFaultProxy(t, link);
   const server = new WebSocketServer({ noServer: true });
   let reportWaiting;
   const waiting = new Promise((resolve) => (reportWaiting = resolve));
-  proxy.handleUpgrade = (request, socket) =>
+  let hasRejoined = false;
+  const handleRequest = (response) => {
+    // A client whose WebSocket fails or stalls joins again, possibly before its program waits.
+    if (response.req.method === "POST") {
+      hasRejoined = true;
+    } else {
+      reportWaiting();
+    }
+    response.end();
+  };
+  proxy.handleUpgrade = (request, socket) => {
+    proxy.handleRequest = handleRequest;
+    if (forcesRejoin && !hasRejoined) {
+      return socket.destroy();
+    }
     server.handleUpgrade(request, socket, Buffer.of(), async (client) => {
-      proxy.handleRequest = (response) => reportWaiting(response.end());
       client.send(firstUpdate);
       await waiting;
       laterUpdates.forEach((data) => client.send(data));
     });
+  };
   return proxy.link;
 }
 
@@ -368,8 +388,11 @@ asyncio.run(main())`,
   async (t, links, run) => {
     const updates = await recordUpdates(links.spectator, 100);
     const generationNotice = Buffer.of(0x04, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f);
-    const link = await serveUpdates(t, links.spectator, [...updates, generationNotice, ...updates]);
-    await assert.doesNotReject(run(link));
+    const messages = [...updates, generationNotice, ...updates];
+    for (const forcesRejoin of [false, true]) {
+      const link = await serveUpdates(t, links.spectator, messages, { forcesRejoin });
+      await assert.doesNotReject(run(link));
+    }
   },
 );
 
@@ -407,6 +430,63 @@ testPrograms(
       response.writeHead(500).end(JSON.stringify({ error: { code: "io_error", message: "" } }));
     };
     assert.equal(await run(proxy.link), 1);
+  },
+);
+
+testPrograms(
+  "a join of an imported arena fails with the cause",
+  {
+    TypeScript: `print(await join().catch(({ code, message }) => [code, message]));`,
+    Python: `try:
+    join()
+except tickarena.TickarenaError as error:
+    print([error.code, error.message])`,
+  },
+  async (_t, _links, run) => {
+    const file = await readFile(getRepositoryPath("tests/releases/0.1.0/lesson.experiment"));
+    const { arenaId } = await cluster.api.importExperiment(file);
+    const [code, message] = await run((await cluster.api.createLink(arenaId, "student")).url);
+    assert.equal(code, "conflict");
+    assert.match(message, /is an imported experiment/);
+  },
+);
+
+testPrograms(
+  "the retry timeout of an import or export starts at its first error",
+  {
+    // Each attempt advances the clock by at least a minute.
+    TypeScript: `import { Api, parseLink } from "tickarena";
+      const api = new Api(parseLink(process.argv[1]));
+      let timeMs = 0;
+      performance.now = () => timeMs;
+      const { fetch } = globalThis;
+      globalThis.fetch = (...values) => fetch(...values).finally(() => (timeMs += 60_000));
+      const getCode = ({ code }) => code;
+      print([
+        await api.exportExperiment(1).catch(getCode),
+        await api.importExperiment(new Uint8Array(1)).catch(getCode),
+      ]);`,
+    Python: `import time
+api, reports, codes = tickarena.Api(sys.argv[1]), [], []
+time.monotonic = lambda: 60 * len(reports)
+for transfer, source in (api.export_experiment, 1), (api.import_experiment, b"0"):
+    try:
+        transfer(source, on_progress=lambda *values: reports.append(values))
+    except tickarena.TickarenaError as error:
+        codes.append(error.code)
+print(codes)`,
+  },
+  async (t, links, run) => {
+    const proxy = await startFaultProxy(t, links.teacher);
+    const methods = [];
+    proxy.handleRequest = (response) => {
+      methods.push(response.req.method);
+      const interruptResponse = () =>
+        response.write('{"progress": 0.5}\n', () => response.socket.end());
+      response.req.resume().on("end", interruptResponse);
+    };
+    assert.deepEqual(await run(proxy.link), ["unavailable", "unavailable"]);
+    assert.deepEqual(methods, ["GET", "GET", "POST", "POST"]);
   },
 );
 

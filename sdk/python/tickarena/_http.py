@@ -11,6 +11,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 from collections.abc import Callable, Iterator
+from functools import cache
 from typing import Any, NamedTuple, TypeVar
 
 from .types import TickarenaError
@@ -23,6 +24,7 @@ KEY_OR_CLOCK_ERROR_CODES = {"unauthenticated", "token_expired"}
 # A gateway has refused the token itself.
 TOKEN_ERROR_CODES = KEY_OR_CLOCK_ERROR_CODES | {"token_revoked", "permission_denied"}
 _RETRY_DELAY_S = 0.5
+_TRANSFER_RETRY_TIMEOUT_S = 15
 # A save or a fork may replay for 30 s before it answers.
 _REQUEST_TIMEOUT_S = 60
 _JOIN_TIMEOUT_S = 10
@@ -165,10 +167,23 @@ def request_join(link: Link, name: str | None = None) -> dict[str, Any]:
 
 def retry_request(request: Callable[[], _Result], deadline: float) -> _Result:
     """Repeats `request` after each retryable error, until `deadline` on time.monotonic()."""
+    return _retry_until_deadline(request, lambda: deadline)
+
+
+def retry_transfer(request: Callable[[], _Result]) -> _Result:
+    """As retry_request(). The timeout starts at the first error, as a transfer may take longer."""
+    get_deadline = cache(lambda: time.monotonic() + _TRANSFER_RETRY_TIMEOUT_S)
+    return _retry_until_deadline(request, get_deadline)
+
+
+def _retry_until_deadline(
+    request: Callable[[], _Result], get_deadline: Callable[[], float]
+) -> _Result:
     while True:
         try:
             return request()
         except TickarenaError as error:
+            deadline = get_deadline()
             if error.code not in RETRYABLE_CODES or time.monotonic() + _RETRY_DELAY_S > deadline:
                 raise
             time.sleep(_RETRY_DELAY_S)

@@ -1,13 +1,12 @@
 """Arenas, links, rosters and experiments, over HTTP."""
 
 import dataclasses
-import time
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Literal, TypeVar
 
-from ._http import parse_json, parse_link, request_change, retry_request, send_request
+from ._http import parse_json, parse_link, request_change, retry_transfer, send_request
 from .types import TickarenaError
 
 _Record = TypeVar("_Record")
@@ -16,7 +15,6 @@ Role = Literal["spectator", "student", "teacher"]
 
 # The servers take a file only as fast as they replay it.
 _IMPORT_STALL_TIMEOUT_S = 300
-_RETRY_TIMEOUT_S = 15
 
 
 @dataclass(frozen=True)
@@ -196,11 +194,10 @@ class Api:
         `on_progress` gets the number of bytes received so far.
         """
         path = f"{get_source_path(arena_id, experiment_id)}/file"
-        return retry_request(
+        return retry_transfer(
             lambda: send_request(
                 self._link, "GET", path, on_download=lambda content: on_progress(len(content))
-            ),
-            time.monotonic() + _RETRY_TIMEOUT_S,
+            )
         )
 
     def import_experiment(
@@ -233,7 +230,7 @@ class Api:
             on_progress("verify", 1)
             return _read_record(Experiment, result)
 
-        return retry_request(send_file, time.monotonic() + _RETRY_TIMEOUT_S)
+        return retry_transfer(send_file)
 
     def fork_arena(
         self,

@@ -1,24 +1,18 @@
 """Re-runs a history locally, with the same stepper as on the servers."""
 
 import codecs
-import time
 from array import array
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from os import PathLike
-from typing import TypeVar
 
 from ._core import Core
-from ._http import parse_link, retry_request, send_request
+from ._http import parse_link, retry_transfer, send_request
 from ._world_view import WorldView, convert_body_id
 from .api import Api, Experiment, get_source_path
 from .types import Measurement, TickarenaError
 
-_Result = TypeVar("_Result")
-
 # The independent positions of src/client/binding.
 _VIEW_CURSOR, _VERIFICATION_CURSOR, _MEASUREMENT_CURSOR = range(3)
-# Each request is repeated for this long, so that a failover does not end a download.
-_RETRY_TIMEOUT_S = 15
 # The numeric fields of a measurement, in the order of src/simulation/world/measurement.hpp.
 _MEASUREMENT_FIELDS = (
     "tick",
@@ -141,19 +135,19 @@ def load_replay(link: str, experiment: int | str | None = None, from_tick: int =
     arena_id = parsed_link.require_arena_id()
     selector = parsed_link.experiment_id if experiment is None else experiment
     if selector is None:
-        details = _retry(lambda: api.get_arena(arena_id))
+        details = retry_transfer(lambda: api.get_arena(arena_id))
         saved, last_tick = None, details.verified_tick
         if from_tick < details.first_tick:
             from_tick = 0
     else:
-        saved = _find_experiment(_retry(lambda: api.list_experiments(arena_id)), selector)
+        saved = _find_experiment(retry_transfer(lambda: api.list_experiments(arena_id)), selector)
         last_tick = saved.last_tick
     path = f"{get_source_path(arena_id, saved.id if saved else None)}/history"
     core = Core("create_replay")
     path += f"?engine_version_max={core.call('get_engine_version_max')}"
 
     def add_page(query: str) -> int:
-        page = _retry(lambda: send_request(parsed_link, "GET", path + query))
+        page = retry_transfer(lambda: send_request(parsed_link, "GET", path + query))
         core.call_or_raise("add_page", page, len(page))
         return int(core.call_for_numbers("get_tick_range")[1])
 
@@ -179,10 +173,6 @@ def write_csv(output_file: str | PathLike[str], rows: Iterable[Measurement]) -> 
     with open(output_file, "wb") as stream:
         # The byte order mark makes spreadsheets read UTF-8.
         stream.write(content if content.isascii() else codecs.BOM_UTF8 + content)
-
-
-def _retry(request: Callable[[], _Result]) -> _Result:
-    return retry_request(request, time.monotonic() + _RETRY_TIMEOUT_S)
 
 
 def _find_experiment(experiments: list[Experiment], selector: int | str) -> Experiment:

@@ -3,14 +3,13 @@ import {
   parseJson,
   requestChange,
   requestJson,
-  retryRequest,
+  retryTransfer,
   sendRequest,
 } from "./http.js";
 import { type ErrorCode, type Permissions, type Role, TickarenaError } from "./types.js";
 
 /** The servers take a file only as fast as they replay it, for at most this long. */
 const IMPORT_TIMEOUT_MS = 7_200_000;
-const RETRY_TIMEOUT_MS = 15_000;
 const LINE_FEED = 10;
 
 export interface ExportOptions {
@@ -199,11 +198,11 @@ export class Api {
     { onProgress }: ExportOptions = {},
   ): Promise<Uint8Array<ArrayBuffer>> {
     const path = `${getSourcePath(arenaId, experimentId)}/file`;
-    return retryRequest(() => {
+    return retryTransfer(() => {
       let byteCount = 0;
       const onDownload = (part: Uint8Array) => onProgress?.((byteCount += part.length));
       return sendRequest(this.endpoint, "GET", path, undefined, undefined, { onDownload });
-    }, performance.now() + RETRY_TIMEOUT_MS);
+    });
   }
 
   /** Stores an experiment file in a read-only arena. A repetition returns the same one. */
@@ -222,7 +221,7 @@ export class Api {
       },
     };
     const path = "/v1/experiments?progress=true";
-    return retryRequest(async () => {
+    return retryTransfer(async () => {
       const result = parseLastLine(
         await sendRequest(this.endpoint, "POST", path, blob, IMPORT_TIMEOUT_MS, observer),
       );
@@ -232,7 +231,7 @@ export class Api {
       }
       onProgress?.("verify", 1);
       return result as Experiment;
-    }, performance.now() + RETRY_TIMEOUT_MS);
+    });
   }
 
   /** Creates an arena from the exact state after a tick. */

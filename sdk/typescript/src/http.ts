@@ -4,6 +4,7 @@ import { type ErrorCode, type Role, TickarenaError } from "./types.js";
 /** A save or a fork may replay for 30 s before it answers. */
 const REQUEST_TIMEOUT_MS = 60_000;
 const RETRY_DELAY_MS = 500;
+const TRANSFER_RETRY_TIMEOUT_MS = 15_000;
 
 export interface Endpoint {
   /** For example "http://127.0.0.1:8080". */
@@ -249,12 +250,28 @@ export function isRetryable(error: unknown): boolean {
 }
 
 /** Repeats `request` after each retryable error, until `deadline` on performance.now(). */
-export async function retryRequest<Result>(request: () => Promise<Result>, deadline: number) {
+export function retryRequest<Result>(request: () => Promise<Result>, deadline: number) {
+  return retryUntilDeadline(request, () => deadline);
+}
+
+/** As retryRequest(). The timeout starts at the first error, since a transfer may take longer. */
+export function retryTransfer<Result>(request: () => Promise<Result>) {
+  let deadline: number | undefined;
+  return retryUntilDeadline(
+    request,
+    () => (deadline ??= performance.now() + TRANSFER_RETRY_TIMEOUT_MS),
+  );
+}
+
+async function retryUntilDeadline<Result>(
+  request: () => Promise<Result>,
+  getDeadline: () => number,
+) {
   for (;;) {
     try {
       return await request();
     } catch (error) {
-      if (!isRetryable(error) || performance.now() + RETRY_DELAY_MS > deadline) {
+      if (!isRetryable(error) || performance.now() + RETRY_DELAY_MS > getDeadline()) {
         throw error;
       }
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));

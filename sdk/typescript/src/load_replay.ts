@@ -1,11 +1,8 @@
 import { Api, type Experiment, getSourcePath } from "./api.js";
-import { parseLink, requireArenaId, retryRequest, sendRequest } from "./http.js";
+import { parseLink, requireArenaId, retryTransfer, sendRequest } from "./http.js";
 import { Replay } from "./replay.js";
 import { TickarenaError } from "./types.js";
 import { WasmInstance } from "./wasm.js";
-
-/** Each request is repeated for this long, so that a failover does not end a download. */
-const RETRY_TIMEOUT_MS = 15_000;
 
 export interface ReplayOptions {
   /**
@@ -27,13 +24,11 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
   const arenaId = requireArenaId(endpoint);
   const { experiment: selector = endpoint.experimentId, fromTick = 0, onProgress } = options;
   const api = new Api(endpoint);
-  const retry = <Result>(request: () => Promise<Result>) =>
-    retryRequest(request, performance.now() + RETRY_TIMEOUT_MS);
   const experiment =
     selector === undefined
       ? undefined
-      : findExperiment(await retry(() => api.listExperiments(arenaId)), selector);
-  const source = experiment ?? (await retry(() => api.getArena(arenaId)));
+      : findExperiment(await retryTransfer(() => api.listExperiments(arenaId)), selector);
+  const source = experiment ?? (await retryTransfer(() => api.getArena(arenaId)));
   const lastTick = "lastTick" in source ? source.lastTick : source.verifiedTick;
 
   const wasm = await WasmInstance.create();
@@ -41,7 +36,11 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
   const versionQuery = `?engine_version_max=${wasm.call("get_engine_version_max", handle)}`;
   const addPage = async (query: string) => {
     const path = `${getSourcePath(arenaId, experiment?.id)}/history${versionQuery}${query}`;
-    wasm.callOrThrow("add_page", handle, await retry(() => sendRequest(endpoint, "GET", path)));
+    wasm.callOrThrow(
+      "add_page",
+      handle,
+      await retryTransfer(() => sendRequest(endpoint, "GET", path)),
+    );
     return wasm.callForNumbers("get_tick_range", handle);
   };
   const startsAtCheckpoint = !experiment && fromTick > 0;

@@ -18,6 +18,11 @@ constexpr uint32_t kPreferredSessionCountMax = 200;
 }  // namespace
 
 Result<void> JoinEndpoint::join_arena(const CallPointer& call) {
+  if (call->arena.is_imported()) {
+    return make_error(ErrorCode::kConflict,
+                      "arena_id={} is an imported experiment, which never ticks; replay or fork it",
+                      call->arena_id);
+  }
   if (call->arena.replicas().empty() && call->arena.state() != pb::ARENA_STATE_SUSPENDED) {
     TICKARENA_RETURN_IF_ERROR(check_simulator_capacity(cluster_.get_map()));
     TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, get_partition_id(call->arena_id)));
