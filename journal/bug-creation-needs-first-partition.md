@@ -16,3 +16,5 @@ either a new key and a repeated one both get 503, or the repeated one makes a se
 **Test.** `Admission.RestoreOfAClientKeyWaitsUntilCreationsSearchItsPartition`, `ControllerTest.RestoreOnlyLowersTheInitialPartitionCount`.
 
 **Cost.** In a cluster that grew from m to n partitions, a creation with a key still needs about 1 + ln(n/m) leaders on average.
+This is a known issue, with the expected failure `Admission.CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartitionInAGrownCluster`.
+A fix has to copy the earlier keys to each new partition. It was not attempted.

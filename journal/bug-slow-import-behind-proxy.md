@@ -17,3 +17,11 @@ at least 1 MiB is read per 30 s. The HTTP server keeps separate deadlines for re
 `HttpTest.StreamedRequestContinuesAndTimesOutDuringAStreamedResponse`.
 
 **Cost.** Such an import holds up to 64 MiB instead of 8, and its errors arrive as the last line of a 200.
+
+## The limit of 64 MiB
+
+**Fix.** The buffer grows until the import's own timeout of two hours, which bounds it to 248 MiB.
+
+**Test.** `SlowImport.KeepsReadingUntilItsTimeout`, a former expected failure. No import of that length was run behind a real proxy.
+
+**Cost:** If all eight imports of a gateway replay that slowly for two hours, they hold 2 GiB instead of 0.5.

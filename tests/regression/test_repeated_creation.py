@@ -1,7 +1,5 @@
 """A repetition of a creation, fork or import returns the arena of the first request."""
 
-import unittest
-
 from backup_fixture import BackupClusterTest
 from fixture import wait_until
 
@@ -88,6 +86,22 @@ class ChangedArenaIdTest(ForkKeyTest):
             arena = await self.call(self.admin, "POST", "/v1/arenas", body)
             self.assertEqual(arena["id"], arena_id)
 
+    async def test_fork_is_found_after_a_restore_changed_the_id_of_its_source(self):
+        body = {"name": "a", "scene": {}, "idempotency_key": "first"}
+        arena_id = (await self.call(self.admin, "POST", "/v1/arenas", body))["id"]
+        fork_id = await self.fork_arena(arena_id)
+        arena_id = await self.delete_and_restore(arena_id)
+        self.assertEqual((await self.call(self.admin, "POST", "/v1/arenas", body))["id"], arena_id)
+        self.assertEqual(await self.fork_arena(arena_id), fork_id)
+
+    async def test_equal_sources_without_a_key_keep_separate_forks_through_two_restores(self):
+        arena_id, other_id = await self.create_arenas(2)
+        fork_id = await self.fork_arena(arena_id)
+        self.assertNotEqual(await self.fork_arena(other_id), fork_id)
+        for _ in range(2):
+            arena_id = await self.delete_and_restore(arena_id)
+            self.assertEqual(await self.fork_arena(arena_id), fork_id)
+
 
 class RestoredCopiesTest(ForkKeyTest):
     async def test_two_copies_of_an_arena_have_separate_forks(self):
@@ -103,16 +117,19 @@ class RestoredCopiesTest(ForkKeyTest):
         for source_id in other_id, second_copy_id:
             self.assertNotEqual(await self.fork_arena(source_id), fork_id)
 
-
-class ChangedForkSourceTest(ForkKeyTest):
-    """A known issue: a fork's key includes the id of its source."""
-
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_copy_beside_its_original_does_not_return_the_fork_of_the_original(self):
         (arena_id,) = await self.create_arenas(1)
-        self.fork_id = await self.fork_arena(arena_id)
-        self.repeated_id = await self.fork_arena(await self.delete_and_restore(arena_id))
-
-    @unittest.expectedFailure
-    def test_fork_is_found_after_a_restore_changed_the_id_of_its_source(self):
-        self.assertEqual(self.repeated_id, self.fork_id)
+        fork_id = await self.fork_arena(arena_id)
+        await self.delete_and_restore(arena_id)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{fork_id}")
+        copy_directory = f"{self.backup_directory}-copy"
+        await self.check_command("backup", copy_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        await self.check_command("restore", copy_directory, "--merge")
+        (copy_id,) = set(await self.list_arena_ids()) - {arena_id, fork_id}
+        self.assertEqual(await self.fork_arena(arena_id), fork_id)
+        copy_fork_id = await self.fork_arena(copy_id)
+        self.assertNotEqual(copy_fork_id, fork_id)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{arena_id}")
+        self.assertEqual(await self.fork_arena(copy_id), copy_fork_id)

@@ -175,6 +175,7 @@ pb::ArenaDescription summarize_arena(const pb::ArenaRecord& arena) {
   description.set_owner(properties.owner());
   description.set_idempotency_key(properties.idempotency_key());
   description.set_history_id(properties.history_id());
+  *description.mutable_former_arena_ids() = properties.former_arena_ids();
   description.set_is_imported(properties.is_imported());
   description.set_engine_version(properties.engine_version());
   *description.mutable_engine_upgrades() = arena.engine_upgrades();

@@ -21,6 +21,8 @@ constexpr size_t kProposedBytesMax = size_t{8} << 20;
 /// Of one owner in one partition. No listing shows them, so the gateways' quota does not count
 /// them.
 constexpr size_t kUnfinishedImportCountMax = 8;
+/// For this long, a search stands in for the cluster map that this node may not have yet.
+constexpr Duration kSearchLifetime = 60s;
 
 Result<void> check_size(std::string_view parameter, ByteView value, size_t minimum,
                         size_t maximum) {
@@ -126,12 +128,15 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
   return {};
 }
 
+/// The restore of an imported arena has another key.
+bool has_import_key(const pb::ArenaProperties& properties) {
+  return properties.idempotency_key().starts_with("import-");
+}
+
 /// Fails if `record` starts a further import of an owner who has kUnfinishedImportCountMax.
 Result<void> check_import_quota(const PartitionState& state, const pb::ArenaRecord& record) {
   const pb::ArenaProperties& properties = record.properties();
-  // The restore of an imported arena has another key.
-  if (!properties.idempotency_key().starts_with("import-") ||
-      state.get_table().find_creation(properties)) {
+  if (!has_import_key(properties) || state.get_table().find_creation(properties)) {
     return {};
   }
   std::vector<ArenaId> arena_ids;
@@ -205,6 +210,10 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
                                        context_.node.environment.get_time());
     return;
   }
+  if (const Result<void> checked = check_partition_count(request); !checked) {
+    responder.send(tl::unexpected(checked.error()));
+    return;
+  }
   if (const ArenaId arena_id = get_arena_id(request); !request.has_deletion() &&
                                                       !request.inspect().is_for_deletion() &&
                                                       !archiver_.use_arena(arena_id)) {
@@ -236,6 +245,38 @@ void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponde
       });
 }
 
+Result<void> ArenaService::check_partition_count(const pb::ArenaRequest& request) {
+  const uint32_t partition_count = request.partition_count();
+  if (partition_count == 0) {
+    return {};
+  }
+  const Instant now = context_.node.environment.get_time();
+  if (now >= search_expiry_time_) {
+    searched_partition_count_ = 0;
+  }
+  if (!request.has_list()) {
+    const uint32_t known_count = std::max<uint32_t>(
+        searched_partition_count_, context_.node.cluster.get_map().partitions_size());
+    if (partition_count < known_count) {
+      return make_error(ErrorCode::kOverloaded,
+                        "the cluster has grown from {} to {} partitions; repeat the request",
+                        partition_count, known_count);
+    }
+    return {};
+  }
+  if (partition_count >= searched_partition_count_) {
+    searched_partition_count_ = partition_count;
+    search_expiry_time_ = now + kSearchLifetime;
+  }
+  if (std::ranges::any_of(proposals_, [&](const Proposal& proposal) {
+        return proposal.partition_count != 0 && proposal.partition_count < partition_count;
+      })) {
+    return make_error(ErrorCode::kUnavailable, "partition_id={} has an uncommitted creation",
+                      context_.partition_id);
+  }
+  return {};
+}
+
 Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                                           const ArenaResponder& responder) {
   if (const pb::AccessChange& change = request.change_access().change();
@@ -263,7 +304,7 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                ? tl::unexpected(index.error())
                : make_not_leader_error(context_.partition_id);
   }
-  proposals_.push_back({responder, size_bytes});
+  proposals_.push_back({responder, size_bytes, request.partition_count()});
   proposed_bytes_ += size_bytes;
   return {};
 }
@@ -322,7 +363,7 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
     return;
   }
   if (request.has_list()) {
-    responder.send(list_arenas(request.list()));
+    responder.send(list_arenas(request.list(), request.partition_count() != 0));
     return;
   }
   if (request.has_read_stored_data()) {
@@ -364,7 +405,8 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
   }
 }
 
-pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request) const {
+pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request,
+                                            bool includes_unfinished_imports) const {
   const uint32_t count_max = request.arena_count_max() == 0
                                  ? kListedArenaCountMax
                                  : std::min(request.arena_count_max(), kListedArenaCountMax);
@@ -382,7 +424,9 @@ pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request
     for (; position != arenas.end() && position->first < end_id && !list.has_more(); ++position) {
       const pb::ArenaRecord& arena = position->second;
       if ((request.owner().empty() || arena.properties().owner() == request.owner()) &&
-          arena.missing_blob_count() == 0 && has_room()) {
+          (arena.missing_blob_count() == 0 ||
+           (includes_unfinished_imports && has_import_key(arena.properties()))) &&
+          has_room()) {
         describe_arena(arena, status, *list.add_arenas());
       }
     }

@@ -35,12 +35,18 @@ class ArenaService {
   struct Proposal {
     ArenaResponder responder;
     size_t size_bytes = 0;
+    /// See pb::ArenaRequest.
+    uint32_t partition_count = 0;
   };
 
+  /// An idempotency key can select another partition once there are more. Refuses a creation from a
+  /// map with fewer partitions, and defers a search until such a creation in progress is decided.
+  Result<void> check_partition_count(const pb::ArenaRequest& request);
   Result<void> propose_change(pb::ArenaRequest& request, const ArenaResponder& responder);
   void finish_proposal(Result<pb::ArenaResponse> response);
   void serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder);
-  [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request) const;
+  [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request,
+                                              bool includes_unfinished_imports) const;
   [[nodiscard]] pb::ArenaResponse inspect_arena(const pb::ArenaRecord& arena) const;
   [[nodiscard]] PartitionStatus get_partition_status() const;
   void describe_arena(const pb::ArenaRecord& arena, const PartitionStatus& status,
@@ -57,6 +63,9 @@ class ArenaService {
   QuotaReservations quota_reservations_;
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
+  /// The greatest partition_count of a search. It expires, since a forced recovery can lower it.
+  uint32_t searched_partition_count_ = 0;
+  Instant search_expiry_time_;
   Lifetime lifetime_;
 };
 

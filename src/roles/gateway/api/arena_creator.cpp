@@ -2,8 +2,8 @@
 
 #include "base/hash.hpp"
 #include "cluster/sequencer_load.hpp"
+#include "history/records/creation_keys.hpp"
 #include "roles/gateway/api/api_responses.hpp"
-#include "roles/gateway/jobs/creation_lookup.hpp"
 
 namespace tickarena {
 namespace {
@@ -25,6 +25,12 @@ std::vector<PartitionId> list_partitions_by_key(const pb::ClusterMap& map, std::
     }
   }
   return partition_ids;
+}
+
+/// After a merge of another cluster's backup, an unrelated arena can have a copy's former id.
+bool has_same_origin(const pb::ArenaDescription& arena, const pb::ArenaDescription& copy) {
+  return arena.owner() == copy.owner() && get_original_creation_key(arena.idempotency_key()) ==
+                                              get_original_creation_key(copy.idempotency_key());
 }
 
 }  // namespace
@@ -56,43 +62,92 @@ Result<void> ArenaCreator::submit_creation(const CallPointer& call,
     });
   }
   const std::string key = creation.idempotency_key();
-  check_repetition(call, key, [=, this, creation = std::move(creation)](PartitionId id) mutable {
-    if (const Result<void> sent = send_creation(call, id, std::move(creation)); !sent) {
+  const uint32_t partition_count = cluster_.get_map().partitions_size();
+  const std::vector<PartitionId> partition_ids = list_partitions_by_key(cluster_.get_map(), key, 0);
+  find_arena(call, key, [=, this, creation = std::move(creation)](const auto& found) mutable {
+    if (!found) {
+      call->respond(tl::unexpected(found.error()));
+    } else if (*found) {
+      call->respond(api::make_arena_response(201, **found));
+    } else if (const Result<void> sent =
+                   send_creation(call, partition_ids.back(), std::move(creation), partition_count);
+               !sent) {
       call->respond(tl::unexpected(sent.error()));
     }
   });
   return {};
 }
 
-void ArenaCreator::check_repetition(const CallPointer& call, const std::string& key,
-                                    std::function<void(PartitionId)> on_new_key) {
+void ArenaCreator::find_arena(const CallPointer& call, const std::string& key,
+                              CreationCallback callback) {
   const pb::ClusterMap& map = cluster_.get_map();
   CreationQuery query{call->claims.subject, key,
-                      list_partitions_by_key(map, key, map.initial_partition_count())};
+                      list_partitions_by_key(map, key, map.initial_partition_count()),
+                      static_cast<uint32_t>(map.partitions_size())};
   if (query.partition_ids.empty()) {
-    call->respond(make_no_partition_error());
+    callback(make_no_partition_error());
     return;
   }
-  const PartitionId partition_id = query.partition_ids.back();
-  find_created_arena(requester_, std::move(query),
-                     [=, on_new_key = std::move(on_new_key)](const auto& found) {
-                       if (!found) {
-                         call->respond(tl::unexpected(found.error()));
-                       } else if (*found) {
-                         call->respond(api::make_arena_response(201, **found));
-                       } else {
-                         on_new_key(partition_id);
-                       }
-                     });
+  find_created_arena(requester_, std::move(query), std::move(callback));
+}
+
+void ArenaCreator::check_repeated_fork(const CallPointer& call, std::vector<ForkKey> keys,
+                                       Task on_new_key) {
+  if (keys.empty()) {
+    on_new_key();
+    return;
+  }
+  const ForkKey key = std::move(keys.back());
+  keys.pop_back();
+  find_arena(call, key.idempotency_key,
+             [this, call, source_id = key.source_id, keys = std::move(keys),
+              on_new_key = std::move(on_new_key)](const auto& found) {
+               const auto check_next_key = [=, this] {
+                 check_repeated_fork(call, keys, on_new_key);
+               };
+               if (!found) {
+                 call->respond(tl::unexpected(found.error()));
+               } else if (*found) {
+                 check_fork_source(call, source_id, **found, check_next_key);
+               } else {
+                 check_next_key();
+               }
+             });
+}
+
+void ArenaCreator::check_fork_source(const CallPointer& call, ArenaId source_id,
+                                     const pb::ArenaDescription& fork, Task on_other_source) {
+  if (source_id == call->arena_id ||
+      cluster_.find_partition(get_partition_id(source_id)) == nullptr) {
+    call->respond(api::make_arena_response(201, fork));
+    return;
+  }
+  pb::ArenaRequest request;
+  request.mutable_inspect()->set_arena_id(source_id.value);
+  // Leaves an archived arena unloaded.
+  request.mutable_inspect()->set_is_for_deletion(true);
+  requester_.send_request(get_partition_id(source_id), std::move(request),
+                          [call, fork, on_other_source = std::move(on_other_source)](
+                              const Result<pb::ArenaResponse>& source) {
+                            if (!source && source.error().code != ErrorCode::kNotFound) {
+                              call->respond(tl::unexpected(source.error()));
+                            } else if (source && has_same_origin(source->arena(), call->arena)) {
+                              on_other_source();
+                            } else {
+                              call->respond(api::make_arena_response(201, fork));
+                            }
+                          });
 }
 
 Result<void> ArenaCreator::send_creation(const CallPointer& call, PartitionId partition_id,
-                                         pb::CreateArenaRequest creation) {
+                                         pb::CreateArenaRequest creation,
+                                         uint32_t partition_count) {
   TICKARENA_RETURN_IF_ERROR(call->quota_result);
   TICKARENA_RETURN_IF_ERROR(check_sequencer_capacity(cluster_, partition_id));
   creation.set_owner(call->claims.subject);
   creation.set_created_at_unix_s(environment_.get_wall_time().time_since_epoch().count());
   pb::ArenaRequest request;
+  request.set_partition_count(partition_count);
   *request.mutable_create() = std::move(creation);
   requester_.send_request(
       partition_id, std::move(request), [call](const Result<pb::ArenaResponse>& response) {

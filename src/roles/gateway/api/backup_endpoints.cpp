@@ -4,6 +4,7 @@
 
 #include "base/limits.hpp"
 #include "history/experiment/restore_validation.hpp"
+#include "history/records/blob_names.hpp"
 #include "history/records/creation_keys.hpp"
 #include "history/records/serial_numbers.hpp"
 #include "roles/gateway/api/api_requests.hpp"
@@ -14,10 +15,26 @@
 namespace tickarena {
 namespace {
 
+/// Each costs a fork with an idempotency key one search. A further id replaces the oldest.
+constexpr int kFormerArenaIdCountMax = 16;
+
 struct RestoredRecord {
   pb::ArenaRequest request;
   std::string creation_key;
 };
+
+/// Reads the id from the key of make_restore_key(), because a merge may have cleared arena_id.
+void add_former_arena_id(pb::ArenaProperties& properties) {
+  const std::string& key = properties.idempotency_key();
+  const uint64_t arena_id = get_blob_arena_id(key.substr(key.find('-') + 1)).value;
+  auto& arena_ids = *properties.mutable_former_arena_ids();
+  if (arena_id != 0 && std::ranges::find(arena_ids, arena_id) == arena_ids.end()) {
+    arena_ids.Add(arena_id);
+  }
+  if (arena_ids.size() > kFormerArenaIdCountMax) {
+    arena_ids.erase(arena_ids.begin(), arena_ids.end() - kFormerArenaIdCountMax);
+  }
+}
 
 Result<PartitionId> parse_partition_id(const HttpRequest& request) {
   return api::parse_query_integer(request, "partition_id", 0, kPartitionIdLimit - 1)
@@ -147,6 +164,7 @@ Result<void> BackupEndpoints::restore_record(const CallPointer& call) {
        unix_s = environment_.get_wall_time().time_since_epoch().count()] {
         return parse_restored_record(body).map([&](pb::ArenaRecord arena) {
           arena.set_used_at_unix_s(unix_s);
+          add_former_arena_id(*arena.mutable_properties());
           pb::ArenaRequest request;
           request.mutable_restore()->set_record(arena.SerializeAsString());
           return RestoredRecord{std::move(request),

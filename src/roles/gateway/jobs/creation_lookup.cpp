@@ -4,11 +4,12 @@ namespace tickarena {
 
 void find_created_arena(ArenaRequester& requester, CreationQuery query, CreationCallback callback) {
   if (query.partition_ids.empty()) {
-    callback(std::nullopt);
+    callback(query.unfinished_import);
     return;
   }
   const PartitionId partition_id = query.partition_ids.back();
   pb::ArenaRequest request;
+  request.set_partition_count(query.partition_count);
   request.mutable_list()->set_owner(query.owner);
   request.mutable_list()->set_after_arena_id(query.after_arena_id);
   requester.send_request(partition_id, std::move(request),
@@ -20,8 +21,11 @@ void find_created_arena(ArenaRequester& requester, CreationQuery query, Creation
                            }
                            for (const pb::ArenaDescription& arena : response->list().arenas()) {
                              if (arena.idempotency_key().ends_with(query.idempotency_key)) {
-                               callback(arena);
-                               return;
+                               if (arena.next_blob_name().empty()) {
+                                 callback(arena);
+                                 return;
+                               }
+                               query.unfinished_import = arena;
                              }
                              query.after_arena_id = arena.arena_id();
                            }

@@ -21,8 +21,8 @@ constexpr size_t kPartBytes = 64 << 10;
 constexpr size_t kUploadWindowBytesMin = size_t{16} << 20;
 constexpr Duration kUploadWindow = 30s;
 /// A proxy also ends an upload that is blocked, so the buffer grows to take this much per window.
+/// kImportTimeout bounds the buffer to 248 MiB.
 constexpr size_t kReadAheadStepBytes = size_t{1} << 20;
-constexpr size_t kReadAheadBytesMax = size_t{64} << 20;
 
 }  // namespace
 
@@ -76,7 +76,7 @@ void ImportJob::advance() {
     if (consumed_bytes < kUploadWindowBytesMin && buffered_bytes_ >= kReadAheadBytes / 2) {
       is_upload_throttled_ = true;
       if (consumed_bytes < 2 * kReadAheadStepBytes) {
-        read_ahead_bytes_ = std::min(read_ahead_bytes_ + kReadAheadStepBytes, kReadAheadBytesMax);
+        read_ahead_bytes_ += kReadAheadStepBytes;
       }
     }
   }
@@ -125,17 +125,27 @@ void ImportJob::find_or_create_arena() {
   for (const pb::PartitionEntry& partition : cluster_.get_map().partitions()) {
     query.partition_ids.push_back({partition.partition_id()});
   }
-  find_created_arena(requester_, std::move(query),
-                     [this, self = shared_from_this()](const auto& found) {
-                       if (found && !*found && !is_finished_) {
-                         create_arena();
-                       } else {
-                         finish_step(found.map([&](const auto& arena) { arena_ = arena; }));
-                       }
-                     });
+  if (query.partition_ids.empty()) {
+    finish(make_error(ErrorCode::kUnavailable, "the cluster has no partition yet"));
+    return;
+  }
+  // Only its own partition knows an idempotency key, so every gateway must choose the same one.
+  const PartitionId selected_id = std::ranges::max(query.partition_ids, {}, [&](PartitionId id) {
+    return hash_bytes(query.owner + query.idempotency_key, id.value);
+  });
+  const uint32_t partition_count = query.partition_count = query.partition_ids.size();
+  find_created_arena(
+      requester_, std::move(query), [=, this, self = shared_from_this()](const auto& found) {
+        if (found && !is_finished_ && (!*found || !(*found)->next_blob_name().empty())) {
+          create_arena(*found ? get_partition_id({(*found)->arena_id()}) : selected_id,
+                       partition_count);
+        } else {
+          finish_step(found.map([&](const auto& arena) { arena_ = arena; }));
+        }
+      });
 }
 
-void ImportJob::create_arena() {
+void ImportJob::create_arena(PartitionId partition_id, uint32_t partition_count) {
   pb::ArenaRecord record = importer_.get_record();
   pb::ArenaProperties& properties = *record.mutable_properties();
   if (const Result<void> validation =
@@ -149,19 +159,10 @@ void ImportJob::create_arena() {
   properties.set_created_at_unix_s(unix_s);
   record.mutable_experiments(0)->set_created_at_unix_s(unix_s);
   record.set_used_at_unix_s(unix_s);
-  // Only its own partition knows an idempotency key, so every gateway must choose the same one.
-  const auto& partitions = cluster_.get_map().partitions();
-  const auto partition =
-      std::ranges::max_element(partitions, {}, [&](const pb::PartitionEntry& entry) {
-        return hash_bytes(request_.owner + properties.idempotency_key(), entry.partition_id());
-      });
-  if (partition == partitions.end()) {
-    finish(make_error(ErrorCode::kUnavailable, "the cluster has no partition yet"));
-    return;
-  }
   pb::ArenaRequest request;
+  request.set_partition_count(partition_count);
   request.mutable_restore()->set_record(record.SerializeAsString());
-  send_change({partition->partition_id()}, std::move(request));
+  send_change(partition_id, std::move(request));
 }
 
 void ImportJob::send_change(PartitionId partition_id, pb::ArenaRequest request) {

@@ -42,7 +42,8 @@ class ImportJob : public std::enable_shared_from_this<ImportJob> {
   void finish_step(const Result<void>& result);
   /// An earlier import may be in any partition, if partitions were added or it was restored.
   void find_or_create_arena();
-  void create_arena();
+  /// Also resumes an unfinished import in `partition_id`.
+  void create_arena(PartitionId partition_id, uint32_t partition_count);
   void send_change(PartitionId partition_id, pb::ArenaRequest request);
   /// An earlier import of a file with the same beginning may have stored another end.
   void check_stored_end();

@@ -1,12 +1,37 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "base/hash.hpp"
 #include "gateway_fixture.hpp"
 #include "history/records/arena_blobs.hpp"
 
 namespace tickarena {
 namespace {
 
-using Admission = GatewayFixture;
+class Admission : public GatewayFixture {
+ protected:
+  ApiResponse create_with_key(const std::string& key, Role role = Role::kTeacher) {
+    return call_api(sign_token(role, std::nullopt, "ada"), "POST", "/v1/arenas",
+                    fmt::format(R"({{"name": "a", "scene": {{}}, "idempotency_key": "{}"}})", key));
+  }
+
+  /// Returns the statuses of ten creations with unused keys, by the partition that each selects.
+  std::map<PartitionId, std::set<unsigned>> create_arenas_without_first_leader() {
+    std::map<std::string, PartitionId> partition_ids;
+    for (int index = 0; index < 10; ++index) {
+      const std::string key = std::to_string(index);
+      partition_ids[key] = get_partition_id({create_with_key(key).json.at("id").get<uint64_t>()});
+    }
+    sequencer.arenas.clear();
+    sequencer.resign_partition(kFirstPartition);
+    simulation.run_for(100ms);
+    std::map<PartitionId, std::set<unsigned>> statuses;
+    for (const auto& [key, partition_id] : partition_ids) {
+      statuses[partition_id].insert(create_with_key(key).status);
+    }
+    return statuses;
+  }
+};
 
 TEST_F(Admission, ForksAndImportsAreRefusedWhileMemoryIsShort) {
   const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
@@ -92,34 +117,67 @@ TEST_F(Admission, RestoreOfAClientKeyWaitsUntilCreationsSearchItsPartition) {
                     serialize_arena_record(record))
         .status;
   };
-  const auto restore_arenas = [&](std::string_view key_kind, PartitionId partition_id) {
-    std::set<unsigned> statuses;
-    for (int index = 0; index < 10; ++index) {
-      statuses.insert(restore_arena(fmt::format("restore-1:{}-{}", key_kind, index), partition_id));
+  std::vector<std::string> refused_keys;
+  for (int index = 0; index < 10; ++index) {
+    const std::string client_key = fmt::format("request-{}", index);
+    const std::string key = "restore-1:" + client_key;
+    EXPECT_EQ(restore_arena(fmt::format("restore-1:origin-{}", index), kFirstPartition), 200);
+    EXPECT_EQ(restore_arena(key, kSecondPartition), 200) << key;
+    // Only the keys that now select the second partition need a lower count.
+    const bool selects_second_partition = hash_bytes(client_key, kSecondPartition.value) >=
+                                          hash_bytes(client_key, kFirstPartition.value);
+    EXPECT_EQ(restore_arena(key, kFirstPartition), selects_second_partition ? 503 : 200) << key;
+    if (selects_second_partition) {
+      refused_keys.push_back(key);
     }
-    return statuses;
-  };
-  EXPECT_THAT(restore_arenas("origin", kFirstPartition), testing::ElementsAre(200));
-  EXPECT_THAT(restore_arenas("request", kSecondPartition), testing::ElementsAre(200));
-  // Only the keys that now select the second partition need a lower count.
-  EXPECT_THAT(restore_arenas("request", kFirstPartition), testing::ElementsAre(200, 503));
+  }
+  ASSERT_THAT(refused_keys.size(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
   sequencer.initial_partition_count = 1;
   sequencer.publish_map();
   simulation.run_for(100ms);
-  EXPECT_THAT(restore_arenas("request", kFirstPartition), testing::ElementsAre(200));
+  for (const std::string& key : refused_keys) {
+    EXPECT_EQ(restore_arena(key, kFirstPartition), 200) << key;
+  }
 }
 
 TEST_F(Admission, CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartition) {
-  sequencer.resign_partition(kFirstPartition);
+  auto statuses = create_arenas_without_first_leader();
+  EXPECT_THAT(statuses[kFirstPartition], testing::ElementsAre(503));
+  EXPECT_THAT(statuses[kSecondPartition], testing::ElementsAre(201));
+}
+
+/// A known issue: only the first partition knows the keys that it got while it was the only one.
+TEST_F(Admission, CreationWithAKeyNeedsOnlyTheLeaderOfItsOwnPartitionInAGrownCluster) {
+  sequencer.initial_partition_count = 1;
+  sequencer.publish_map();
   simulation.run_for(100ms);
-  const std::string token = sign_token(Role::kTeacher, std::nullopt, "ada");
-  std::vector<unsigned> statuses;
-  for (int index = 0; index < 10; ++index) {
-    const Bytes body =
-        fmt::format(R"({{"name": "a", "scene": {{}}, "idempotency_key": "{}"}})", index);
-    statuses.push_back(call_api(token, "POST", "/v1/arenas", body).status);
+  auto statuses = create_arenas_without_first_leader();
+  EXPECT_THAT(statuses[kFirstPartition], testing::ElementsAre(503));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(statuses[kSecondPartition], testing::ElementsAre(201)),
+                          "{ 503 }");
+}
+
+TEST_F(Admission, CreationHasThePartitionCountWithWhichItsSearchBegan) {
+  std::map<uint32_t, pb::ArenaList> lists;
+  store_created_arenas(sequencer, lists);
+  sequencer.initial_partition_count = 1;
+  sequencer.has_second_partition = false;
+  sequencer.publish_map();
+  simulation.run_for(100ms);
+  sequencer.answer_request = [&, answer_request =
+                                     sequencer.answer_request](const pb::ArenaRequest& request) {
+    sequencer.has_second_partition = true;
+    sequencer.publish_map();
+    return answer_request(request);
+  };
+  for (const uint32_t expected_count : {1, 2}) {
+    sequencer.arena_requests.clear();
+    create_with_key(std::to_string(expected_count), Role::kAdmin);
+    ASSERT_GE(sequencer.arena_requests.size(), 2);
+    EXPECT_TRUE(sequencer.arena_requests.back().has_create());
+    EXPECT_THAT(sequencer.arena_requests, testing::Each(testing::Property(
+                                              &pb::ArenaRequest::partition_count, expected_count)));
   }
-  EXPECT_THAT(statuses, testing::IsSupersetOf({201U, 503U}));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "roles/gateway/jobs/import_job.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "gateway_fixture.hpp"
 #include "history/experiment/experiment_file.hpp"
@@ -69,10 +68,10 @@ TEST_F(SlowImport, ReportsProgressAndReadsOnWhileItsReplayThrottlesTheUpload) {
   EXPECT_GT(read_count, initial_read_count);
 }
 
-/// A known issue: the buffer has a limit, and a proxy ends an upload that is blocked.
-TEST_F(SlowImport, ReadsOnAfterHalfAnHourOfReplay) {
+/// A proxy ends an upload that is blocked.
+TEST_F(SlowImport, KeepsReadingUntilItsTimeout) {
   constexpr Duration kProxyTimeout = 120s;
-  constexpr uint64_t kTickCount = 100;
+  constexpr uint64_t kTickCount = 400;
   header.set_last_tick(kTickCount);
   header.set_verified_tick(kTickCount);
   ExperimentFileEncoder encoder;
@@ -87,20 +86,23 @@ TEST_F(SlowImport, ReadsOnAfterHalfAnHourOfReplay) {
     part += encoder.encode_page(page);
   }
   Instant read_time;
+  int read_count = 0;
   machine.set_background_task_delay(30s);
   run_job({.read_file =
                [&](const auto& callback) {
                  read_time = environment.get_time();
+                 ++read_count;
                  callback(std::exchange(part, Bytes(1 << 20, 'x')));
                },
            .on_progress = [](double) {},
            .on_finished = [](const auto& arena, const auto&) { FAIL() << arena.error().message; }},
           0s);
-  simulation.run_for(25min);
-  ASSERT_LT(environment.get_time() - read_time, kProxyTimeout);
-  simulation.run_for(10min);
-  const Duration blocked_duration = environment.get_time() - read_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(blocked_duration, kProxyTimeout), "blocked_duration");
+  for (int minute = 1; minute < 120; ++minute) {
+    simulation.run_for(1min);
+    ASSERT_LT(environment.get_time() - read_time, kProxyTimeout) << "minute=" << minute;
+  }
+  // Each read adds 1 MiB to the buffer.
+  EXPECT_LE(read_count, 250);
 }
 
 TEST_F(SlowImport, EndsAtItsTimeout) {
@@ -154,22 +156,58 @@ TEST_F(RepeatedFork, ReadsNoHistory) {
   }
 }
 
-using ConcurrentImport = GatewayFixture;
+class ConcurrentImport : public GatewayFixture {
+ protected:
+  ConcurrentImport() {
+    RecordedArena source(R"({"kind": "pile", "bodies": 3})", 1);
+    source.run_tick();
+    page = source.make_page({1}, {1}, {1});
+    page.set_scene(source.get_scene());
+    pb::ExperimentHeader header;
+    header.set_name("Lesson");
+    header.set_engine_version(physics::kEngineVersion);
+    header.set_first_tick(1);
+    header.set_last_tick(1);
+    header.set_verified_tick(1);
+    ExperimentFileEncoder encoder;
+    file = encoder.encode_header(header);
+    file += encoder.encode_page(page);
+  }
+
+  pb::HistoryPage page;
+  Bytes file;
+};
+
+TEST_F(ConcurrentImport, ContinuesAnUnfinishedImportWhicheverPartitionItsKeySelectsNow) {
+  sequencer.answer_request = [&](const pb::ArenaRequest& request) {
+    pb::ArenaResponse response;
+    response.set_request_id(request.request_id());
+    if (request.has_list()) {
+      *response.mutable_list()->add_arenas() =
+          sequencer.arenas.at(make_arena_id({request.partition_id()}, 1));
+    } else {
+      response.set_error_code(static_cast<uint32_t>(ErrorCode::kOverloaded));
+    }
+    return response;
+  };
+  const auto start_import = [&] {
+    call_api(sign_token(Role::kAdmin, std::nullopt, "admin"), "POST", "/v1/experiments", file);
+    EXPECT_TRUE(sequencer.arena_requests.back().has_restore());
+    return sequencer.arena_requests.back();
+  };
+  pb::ArenaRecord record;
+  ASSERT_TRUE(record.ParseFromString(start_import().restore().record()));
+  for (auto& [arena_id, arena] : sequencer.arenas) {
+    arena.set_idempotency_key(record.properties().idempotency_key());
+    arena.set_next_blob_name(fmt::format("{}.scene", arena_id));
+    const pb::ArenaRequest request = start_import();
+    EXPECT_EQ(request.partition_id(), get_partition_id(arena_id).value);
+    EXPECT_EQ(request.partition_count(), 2);
+    arena.clear_idempotency_key();
+  }
+}
 
 TEST_F(ConcurrentImport, FailsIfAnotherImportStoredItsLastSegmentFirst) {
-  RecordedArena source(R"({"kind": "pile", "bodies": 3})", 1);
-  source.run_tick();
-  pb::HistoryPage page = source.make_page({1}, {1}, {1});
-  page.set_scene(source.get_scene());
-  pb::ExperimentHeader header;
-  header.set_name("Lesson");
-  header.set_engine_version(physics::kEngineVersion);
-  header.set_first_tick(1);
-  header.set_last_tick(1);
-  header.set_verified_tick(1);
-  ExperimentFileEncoder encoder;
-  Bytes file = encoder.encode_header(header);
-  file += encoder.encode_page(page);
   // The answer to an upload does not show whose blob was stored.
   sequencer.answer_request = [&](const pb::ArenaRequest& request) {
     pb::ArenaResponse response;

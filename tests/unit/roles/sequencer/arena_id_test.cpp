@@ -86,5 +86,45 @@ TEST_F(Members, UncommittedCreationOfAForcedSurvivorDoesNotTakeALostId) {
   EXPECT_NE(list.arenas(1).arena_id(), lost_id);
 }
 
+pb::ArenaRequest make_keyed_creation(uint32_t partition_count) {
+  pb::ArenaRequest request;
+  request.set_partition_id(1);
+  request.set_partition_count(partition_count);
+  request.mutable_create()->set_idempotency_key("request-1");
+  request.mutable_create()->set_scene("scene");
+  return request;
+}
+
+pb::ArenaRequest make_key_search(uint32_t partition_count) {
+  pb::ArenaRequest request = make_keyed_creation(partition_count);
+  request.mutable_list();
+  return request;
+}
+
+TEST_F(Members, CreationFromAMapWithFewerPartitionsIsRefused) {
+  start_members();
+  const uint32_t partition_count = clusters.at(node_a)->get_map().partitions_size();
+  ASSERT_GT(partition_count, 1);
+  const auto get_error_code = [&](const pb::ArenaRequest& request) {
+    return static_cast<ErrorCode>(call_leader(request).error_code());
+  };
+  EXPECT_EQ(get_error_code(make_keyed_creation(partition_count - 1)), ErrorCode::kOverloaded);
+  // This gateway has a newer map than the leader, and may now create the arena elsewhere.
+  const int arena_count = call_leader(make_key_search(partition_count + 1)).list().arenas_size();
+  EXPECT_EQ(get_error_code(make_keyed_creation(partition_count)), ErrorCode::kOverloaded);
+  EXPECT_EQ(call_leader(make_key_search(partition_count)).list().arenas_size(), arena_count);
+  simulation.run_for(61s);
+  EXPECT_TRUE(call_leader(make_keyed_creation(partition_count)).has_arena());
+}
+
+TEST_F(Members, SearchFromAMapWithMorePartitionsDoesNotMissAnUncommittedCreation) {
+  start_members();
+  const uint32_t partition_count = clusters.at(node_a)->get_map().partitions_size();
+  const int arena_count = call_leader(make_key_search(partition_count)).list().arenas_size();
+  get_gateway().send_request(wait_for_leader(), make_keyed_creation(partition_count));
+  EXPECT_EQ(call_leader(make_key_search(partition_count + 1)).list().arenas_size(),
+            arena_count + 1);
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -27,6 +27,12 @@ TEST_F(UnfinishedImports, AreLimitedForEachOwnerButCanBeResumedOrDeleted) {
   EXPECT_EQ(start_import("ada", 0).arena().arena_id(), first_id);
   EXPECT_EQ(start_import("bob", 8).error_message(), "");
 
+  pb::ArenaRequest listing;
+  listing.mutable_list()->set_owner("bob");
+  EXPECT_EQ(call_leader(listing).list().arenas_size(), 0);
+  listing.set_partition_count(1);
+  EXPECT_EQ(call_leader(listing).list().arenas_size(), 1);
+
   pb::ArenaRequest deletion;
   deletion.mutable_deletion()->set_arena_id(first_id);
   ASSERT_EQ(call_leader(deletion).error_message(), "");
