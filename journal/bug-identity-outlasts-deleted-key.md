@@ -38,10 +38,4 @@ failed on the first version.
 An independent review created the long link with a teacher link of 3 s, whose expiry then became `creator_exp`. Shorter links now
 have both claims too, and pass them on. `test_secret_key_rotates_without_a_restart` has the case, and failed before the fix.
 
-## Open: a second deletion
-
-An independent review started a replacement cluster with the deleted key, deleted it again, and restored the backup. The link worked
-again, because revocation times merge by their maximum, and the guest's token had expired by the second deletion.
-
-No fix was built. Keeping the earliest time would let a mistaken deletion that was undone end valid links at the planned rotation.
-One time per key cannot express both cases, so links need a list of deletion times. `RepeatedKeyDeletionTest` is expected to fail.
+A [second deletion](bug-second-key-deletion-revives-link.md) has its own entry.

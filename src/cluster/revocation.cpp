@@ -20,17 +20,19 @@ Credential make_credential(const TokenClaims& claims) {
           claims.creator_token};
 }
 
-std::string format_key_subject(uint64_t key_hash) {
-  return fmt::format("{}{:016x}", kKeySubjectPrefix, key_hash);
-}
-
-bool RevocationSet::has_ended_early(const CreatorToken& token) const {
-  const auto entry = revocation_times_.find(hash_bytes(format_key_subject(token.key_hash)));
-  return entry != revocation_times_.end() && entry->second < token.expires_at;
+bool RevocationSet::has_ended_early(const Credential& credential) const {
+  const CreatorToken& creator = credential.creator_token;
+  const KeyDeletionTimes::Times& times = key_deletion_times_.get_times(creator.key_hash);
+  // A restored cluster may have used the key after a deletion in its backup. The latest deletion
+  // counts regardless of issued_at, which comes from another clock.
+  const auto first_time = times.lower_bound(credential.issued_at - kClockSkewMax);
+  return !times.empty() &&
+         (first_time == times.end() ? *times.rbegin() : *first_time) < creator.expires_at;
 }
 
 void RevocationSet::revoke_subject(std::string_view subject, std::chrono::sys_seconds revoked_at) {
   revocation_times_[hash_bytes(subject)] = revoked_at;
+  key_deletion_times_.add_revocation(subject, revoked_at);
 }
 
 void RevocationSet::restrict_keys(std::set<uint64_t> valid_key_hashes) {
@@ -44,7 +46,7 @@ Result<void> RevocationSet::check_credential(const Credential& credential) const
   const uint64_t issuer_hash = credential.issuer_key_hash;
   const CreatorToken& creator = credential.creator_token;
   if (is_unknown_key(credential.key_hash) ||
-      (creator.key_hash != 0 && is_unknown_key(creator.key_hash) && has_ended_early(creator)) ||
+      (creator.key_hash != 0 && is_unknown_key(creator.key_hash) && has_ended_early(credential)) ||
       is_key_deleted(issuer_hash) ||
       (credential.origin_key_hash != 0 && is_unknown_key(credential.origin_key_hash)) ||
       removed_issuer_key_hashes_.contains(issuer_hash) ||

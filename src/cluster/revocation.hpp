@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "cluster/key_deletion_times.hpp"
 
 namespace tickarena {
 
@@ -38,10 +39,8 @@ struct Credential {
 
 [[nodiscard]] Credential make_credential(const TokenClaims& claims);
 
-inline constexpr std::string_view kKeySubjectPrefix = "token-key-";
-
-/// Returns the subject whose revocation records when the token key `key_hash` was deleted.
-[[nodiscard]] std::string format_key_subject(uint64_t key_hash);
+/// How far a token's `iat` may be ahead, as from the clock of a sign-in service.
+inline constexpr std::chrono::seconds kClockSkewMax{60};
 
 /// The revocations of the whole cluster.
 class RevocationSet {
@@ -75,11 +74,12 @@ class RevocationSet {
                                                         std::chrono::sys_seconds wall_time) const;
 
  private:
-  /// Returns whether the key of `token` was deleted before `token` expired.
-  [[nodiscard]] bool has_ended_early(const CreatorToken& token) const;
+  /// Returns whether the key of `credential.creator_token` was deleted before that token expired.
+  [[nodiscard]] bool has_ended_early(const Credential& credential) const;
 
   /// By subject hash.
   std::map<uint64_t, std::chrono::sys_seconds> revocation_times_;
+  KeyDeletionTimes key_deletion_times_;
   std::set<uint64_t> deleted_key_hashes_;
   std::optional<std::set<uint64_t>> valid_key_hashes_;
   bool requires_issuer_keys_ = false;

@@ -24,8 +24,6 @@
 namespace tickarena {
 namespace {
 
-/// Tolerates the clock of a sign-in service being ahead.
-constexpr std::chrono::seconds kClockSkewMax{60};
 /// The end of the year 2199, which a nanosecond clock can still represent.
 constexpr long kExpiryMax = 7'258'118'399;
 constexpr std::array<std::string_view, 4> kRoleNames = {"spectator", "student", "teacher", "admin"};

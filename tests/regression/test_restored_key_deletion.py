@@ -4,7 +4,6 @@ import asyncio
 import secrets
 import signal
 import time
-import unittest
 
 from backup_fixture import BackupClusterTest
 from client.http_api import sign_token
@@ -41,7 +40,7 @@ class RestoredKeyDeletionTest(KeyReloadTest):
 
 
 class RepeatedKeyDeletionTest(KeyReloadTest):
-    """A known issue: the cluster keeps only the time of a key's latest deletion."""
+    """A replacement cluster deletes the key again, after the guest's token has expired."""
 
     async def delete_old_key(self, token):
         # The first waits for every node's report of the key, and the second for its commit.
@@ -76,6 +75,5 @@ class RepeatedKeyDeletionTest(KeyReloadTest):
         self.join_error = await self.get_error(link["token"], "POST", "/v1/join")
         self.assertIn(self.join_error, (None, "unauthenticated"))
 
-    @unittest.expectedFailure
     def test_link_that_the_first_deletion_ended_stays_refused(self):
         self.assertEqual(self.join_error, "unauthenticated")

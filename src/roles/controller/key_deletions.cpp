@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/revocation.hpp"
+#include "cluster/key_deletion_times.hpp"
 
 namespace tickarena {
 namespace {
@@ -244,9 +244,21 @@ void add_key_histories(const Voters& voters, const std::set<uint64_t>& deleted_k
   }
 }
 
-bool has_deletion_time(const pb::ClusterMap& map, uint64_t key) {
-  return std::ranges::count(map.revocations(), format_key_subject(key),
-                            &pb::SubjectRevocation::subject) > 0;
+KeyDeletionTimes read_deletion_times(const pb::ClusterMap& map) {
+  KeyDeletionTimes times;
+  for (const pb::SubjectRevocation& revocation : map.revocations()) {
+    times.add_revocation(
+        revocation.subject(),
+        std::chrono::sys_seconds(std::chrono::seconds(revocation.revoked_at_unix_s())));
+  }
+  return times;
+}
+
+void add_revocation(const std::string& subject, std::chrono::sys_seconds revoked_at,
+                    pb::ControllerUpdate& update) {
+  pb::SubjectRevocation& revocation = *update.add_revocations();
+  revocation.set_subject(subject);
+  revocation.set_revoked_at_unix_s(revoked_at.time_since_epoch().count());
 }
 
 void add_deletion(const Voters& voters, uint64_t key, std::chrono::sys_seconds wall_time,
@@ -256,9 +268,7 @@ void add_deletion(const Voters& voters, uint64_t key, std::chrono::sys_seconds w
   if (std::ranges::any_of(voters, [&](const pb::NodeEntry* node) {
         return !has_key(*node, key) && has_past_key(*node, key);
       })) {
-    pb::SubjectRevocation& revocation = *update.add_revocations();
-    revocation.set_subject(format_key_subject(key));
-    revocation.set_revoked_at_unix_s(wall_time.time_since_epoch().count());
+    add_revocation(format_key_subject(key, wall_time), wall_time, update);
   }
 }
 
@@ -266,7 +276,9 @@ void add_deletion(const Voters& voters, uint64_t key, std::chrono::sys_seconds w
 
 void add_key_changes(const pb::ClusterMap& map, bool awaits_reports,
                      std::chrono::sys_seconds wall_time, pb::ControllerUpdate& update) {
-  std::set<uint64_t> known_keys;
+  const KeyDeletionTimes deletion_times = read_deletion_times(map);
+  // Includes a backup's keys that no node has reported, so that a node's first map lists them.
+  std::set<uint64_t> known_keys = deletion_times.list_keys();
   Voters voters;
   for (const pb::NodeEntry& node : map.nodes()) {
     if (node.description().role() != pb::NODE_ROLE_GATEWAY &&
@@ -299,17 +311,21 @@ void add_key_changes(const pb::ClusterMap& map, bool awaits_reports,
     if (const KeyVote vote(voters, key);
         vote.is_deletion(retained_keys, /*counts_restarts=*/!awaits_reports) ||
         (!awaits_reports && vote.is_restored_deletion(retained_keys) &&
-         has_deletion_time(map, key))) {
+         !deletion_times.get_times(key).empty())) {
       deleted_keys.insert(key);
     }
   }
   for (const uint64_t key : deleted_keys) {
     if (previous_keys.erase(key) == 0) {
-      add_deletion(voters, key, wall_time, update);
+      add_deletion(voters, key, deletion_times.find_unused_time(key, wall_time), update);
     }
   }
-  update.mutable_reinstated_token_key_fingerprints()->Add(previous_keys.begin(),
-                                                          previous_keys.end());
+  for (const uint64_t key : previous_keys) {
+    update.add_reinstated_token_key_fingerprints(key);
+    for (const std::chrono::sys_seconds deleted_at : deletion_times.get_times(key)) {
+      add_revocation(format_reinstatement_subject(key, deleted_at), deleted_at, update);
+    }
+  }
   add_key_histories(voters, deleted_keys, update);
 }
 

@@ -17,9 +17,9 @@ namespace tickarena {
 /// A key is reinstated once every voter has it and an operator has restored or confirmed it, or
 /// once a reload has restored it and most (token key) or all (sign-in key) live voters have it.
 ///
-/// Also adds each pb::KeyHistory that has changed. If `awaits_reports`, loads may be outdated, so
-/// no restart counts as a removal, no key is reinstated, and nothing changes while the keys of any
-/// voter are unknown.
+/// Also adds the revocations of KeyDeletionTimes, and each pb::KeyHistory that has changed. If
+/// `awaits_reports`, loads may be outdated, so no restart counts as a removal, no key is
+/// reinstated, and nothing changes while the keys of any voter are unknown.
 void add_key_changes(const pb::ClusterMap& map, bool awaits_reports,
                      std::chrono::sys_seconds wall_time, pb::ControllerUpdate& update);
 

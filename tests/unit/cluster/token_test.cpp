@@ -125,6 +125,33 @@ RevocationSet make_key_deletion(uint64_t fingerprint, sys_seconds deleted_at = k
   return revocations;
 }
 
+TEST(Token, GuestLinkEndsWithTheFirstDeletionThatFollowsItsIssueAndIsNotUndone) {
+  constexpr uint64_t kCreatorKeyHash = 0xab;
+  const auto get_time = [](int hour) { return kNow + std::chrono::hours(hour); };
+  RevocationSet revocations;
+  revocations.restrict_keys({1});
+  const auto is_accepted = [&](int issue_hour, int expiry_hour) {
+    return revocations
+        .check_credential({.issued_at = get_time(issue_hour),
+                           .key_hash = 1,
+                           .creator_token = {kCreatorKeyHash, get_time(expiry_hour)}})
+        .has_value();
+  };
+  // A stored subject may lack the time.
+  revocations.revoke_subject("token-key-00000000000000ab", get_time(1));
+  revocations.revoke_subject(format_key_subject(kCreatorKeyHash, get_time(4)), get_time(4));
+  EXPECT_TRUE(is_accepted(0, 1));
+  EXPECT_FALSE(is_accepted(0, 3));
+  EXPECT_TRUE(is_accepted(2, 3));
+  EXPECT_FALSE(is_accepted(2, 5));
+  EXPECT_FALSE(is_accepted(5, 6));
+  revocations.revoke_subject(format_reinstatement_subject(kCreatorKeyHash, get_time(1)),
+                             get_time(1));
+  EXPECT_TRUE(is_accepted(0, 3));
+  revocations.revoke_subject(format_key_subject(kCreatorKeyHash, get_time(1)), get_time(1));
+  EXPECT_TRUE(is_accepted(0, 3));
+}
+
 TEST(Token, DeletedKeyNeitherSignsNorVerifiesUntilAReloadRestoresIt) {
   const std::string new_key = generate_token_key();
   const std::string both_keys = fmt::format("{}\n{}", kKey, new_key);

@@ -258,6 +258,16 @@ TEST(SignInKeyDeletion, EndsOnceEveryLiveGatewayHasReloadedTheKey) {
   EXPECT_EQ(cluster.get_deleted_keys(), Keys{});
 }
 
+/// The controller receives the same reports as in the following test.
+TEST(SignInKeyDeletion, FollowsFromARestartIfTheOtherGatewayStopsBeforeItsFileChanges) {
+  KeyCluster cluster(2, /*uses_sign_in_keys=*/true);
+  cluster.restart_nodes({2}, {});
+  cluster.restart_nodes({0}, {kOldKey});
+  // As by the renewal of a certificate.
+  cluster.confirm_key(0, kOldKey);
+  EXPECT_EQ(cluster.get_deleted_keys(), Keys{kOldKey});
+}
+
 TEST(KnownError, OutdatedFileOnTheOnlyRunningGatewayDeletesASignInKey) {
   KeyCluster cluster(2, /*uses_sign_in_keys=*/true);
   cluster.restart_nodes({2}, {});

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <random>
 
 #include "cluster/token.hpp"
@@ -42,6 +42,7 @@ class RotationModel {
   }
 
   void run_random_step() {
+    wall_time_ += kStepDuration;
     const size_t host_index = random_() % hosts_.size();
     Host& host = hosts_[host_index];
     const auto record_step = [&](std::string_view name) {
@@ -101,8 +102,66 @@ class RotationModel {
         }
       }
     }
+    return check_guest_links();
+  }
+
+  /// A guest's link ends exactly if the guest's token outlasts the step that deleted its key.
+  [[nodiscard]] testing::AssertionResult check_guest_links() const {
+    for (const Host& host : hosts_) {
+      if (!host.is_running || host.file != files_.back() || uses_sign_in_keys_) {
+        continue;
+      }
+      const auto revocations = host.nodes[kGatewayIndex].authority.get_revocations();
+      for (const auto& [key_index, deleted_at] : deletion_times_) {
+        for (const auto expires_at : {deleted_at, deleted_at + kStepDuration}) {
+          Credential link = credentials_[files_.back().front()];
+          link.creator_token = {credentials_[key_index].key_hash, expires_at};
+          if (const bool is_accepted = revocations->check_credential(link).has_value();
+              is_accepted != (expires_at == deleted_at)) {
+            return testing::AssertionFailure()
+                   << fmt::format("a link from key {} has is_accepted={} after:\n{}", key_index,
+                                  is_accepted, trace_);
+          }
+        }
+      }
+    }
     return testing::AssertionSuccess();
   }
+
+  /// Starts all hosts with an empty controller, and restores the revocations. The hosts start with
+  /// the keys of an earlier file too, and delete those before or after the restore.
+  void replace_cluster() {
+    wall_time_ += kStepDuration;
+    const pb::ClusterMap backup = map_;
+    map_.clear_revocations();
+    map_.clear_deleted_token_key_fingerprints();
+    deleted_keys_.clear();
+    KeyFile initial_file = files_.back();
+    std::ranges::remove_copy_if(select_earlier_file(), std::back_inserter(initial_file),
+                                [this](size_t key_index) { return is_current(key_index); });
+    for (Host& host : hosts_) {
+      host.is_running = true;
+      host.file = files_.back();
+      for (size_t index = 0; index < host.nodes.size(); ++index) {
+        host.nodes[index] = {host.nodes[index].entry, make_authority(initial_file, index), {}};
+        host.nodes[index].entry->clear_key_history();
+      }
+    }
+    exchange_reports();
+    const bool restores_first = random_() % 2 == 0;
+    trace_ += fmt::format("cluster replaced with [{}], restores_first={}\n",
+                          fmt::join(initial_file, ","), restores_first);
+    for (const bool restores : {restores_first, !restores_first}) {
+      if (restores) {
+        map_.mutable_revocations()->MergeFrom(backup.revocations());
+      } else {
+        std::ranges::for_each(hosts_, [this](Host& host) { reload_host(host); });
+      }
+      exchange_reports();
+    }
+  }
+
+  KeyFile select_earlier_file() { return files_[random_() % files_.size()]; }
 
   /// A restore brings a key's deletion into the map only as a revocation.
   void restore_key_deletion(size_t key_index) {
@@ -112,12 +171,13 @@ class RotationModel {
 
   /// The host has the map, and the controller has no report from it yet.
   void join_host(const KeyFile& file) {
+    trace_ += fmt::format("host joins with [{}]\n", fmt::join(file, ","));
     add_host();
     Host& host = hosts_.back();
     host.file = file;
-    for (size_t index = 0; index < host.nodes.size(); ++index) {
-      host.nodes[index].authority = make_authority(file, index);
-      deliver_map(host.nodes[index]);
+    start_nodes(host);
+    for (Node& node : host.nodes) {
+      deliver_map(node);
     }
   }
 
@@ -125,6 +185,7 @@ class RotationModel {
 
  private:
   static constexpr size_t kGatewayIndex = 0;
+  static constexpr std::chrono::seconds kStepDuration{100};
 
   struct Node {
     pb::NodeEntry* entry;
@@ -168,7 +229,7 @@ class RotationModel {
   /// Returns the file after a step of a rotation, or an earlier file, which undoes steps.
   KeyFile select_next_file() {
     if (random_() % 3 == 0) {
-      return files_[random_() % files_.size()];
+      return select_earlier_file();
     }
     KeyFile file = files_.back();
     const size_t key_index = random_() % credentials_.size();
@@ -188,7 +249,11 @@ class RotationModel {
     // Only token keys must be put back without a restart.
     const bool restarts_first = uses_sign_in_keys_ && random_() % 4 == 0;
     for (const KeyFile& file : {files_.back(), select_next_file()}) {
+      for (const size_t key_index : files_.back()) {
+        deletion_times_[key_index] = wall_time_;
+      }
       files_.push_back(file);
+      std::erase_if(deletion_times_, [this](const auto& entry) { return is_current(entry.first); });
       for (Host& host : hosts_) {
         if (host.is_running && std::exchange(host.file, file) != file) {
           if (restarts_first) {
@@ -205,7 +270,7 @@ class RotationModel {
 
   /// A file without a deleted key, or one on every host, would equal a deliberate change.
   void install_outdated_file(Host& host) {
-    const KeyFile& file = files_[random_() % files_.size()];
+    const KeyFile file = select_earlier_file();
     if (!std::ranges::all_of(file, [this](size_t key_index) { return is_current(key_index); }) &&
         std::ranges::any_of(hosts_, [&](const Host& other) {
           return &other != &host && other.file == files_.back();
@@ -225,9 +290,7 @@ class RotationModel {
     }
   }
 
-  void restart_host(Host& host) {
-    host.is_running = false;
-    exchange_reports();
+  void start_nodes(Host& host) const {
     for (size_t index = 0; index < host.nodes.size(); ++index) {
       Node& node = host.nodes[index];
       node.authority = make_authority(host.file, index);
@@ -235,6 +298,12 @@ class RotationModel {
       std::erase_if(node.keys_deleted_at_start,
                     [this](uint64_t key) { return !deleted_keys_.contains(key); });
     }
+  }
+
+  void restart_host(Host& host) {
+    host.is_running = false;
+    exchange_reports();
+    start_nodes(host);
     host.is_running = true;
     exchange_reports();
   }
@@ -262,6 +331,11 @@ class RotationModel {
     revocations.require_issuer_keys();
     for (const uint64_t key : deleted_keys_) {
       revocations.add_key_deletion(key);
+    }
+    for (const pb::SubjectRevocation& revocation : map_.revocations()) {
+      revocations.revoke_subject(
+          revocation.subject(),
+          std::chrono::sys_seconds(std::chrono::seconds(revocation.revoked_at_unix_s())));
     }
     node.authority.set_revocations(revocations);
     node.authority.set_keys_suspect(std::ranges::any_of(
@@ -307,7 +381,7 @@ class RotationModel {
         }
       }
       pb::ControllerUpdate update;
-      add_key_changes(map_, awaits_reports, {}, update);
+      add_key_changes(map_, awaits_reports, wall_time_, update);
       if (update.ByteSizeLong() == 0) {
         return;
       }
@@ -323,6 +397,9 @@ class RotationModel {
   std::vector<Credential> credentials_;
   /// All that the operator has installed. The last is the current one.
   std::vector<KeyFile> files_;
+  /// By the index of a key that is not current: when the operator last deleted it.
+  std::map<size_t, std::chrono::sys_seconds> deletion_times_;
+  std::chrono::sys_seconds wall_time_{};
   pb::ClusterMap map_;
   std::set<uint64_t> deleted_keys_;
   std::string trace_;
@@ -335,6 +412,15 @@ void run_rotation_models(uint32_t seed_count, bool uses_sign_in_keys) {
       model.run_random_step();
       ASSERT_TRUE(model.check_invariants()) << "seed=" << seed;
     }
+    model.replace_cluster();
+    ASSERT_TRUE(model.check_invariants()) << "seed=" << seed;
+    model.join_host(model.select_earlier_file());
+    ASSERT_TRUE(model.check_invariants()) << "seed=" << seed;
+    model.complete_join();
+    for (int step = 0; step < 20; ++step) {
+      ASSERT_TRUE(model.check_invariants()) << "seed=" << seed;
+      model.run_random_step();
+    }
   }
 }
 
@@ -346,13 +432,12 @@ TEST(KeyRotationModel, AcceptsExactlyTheCurrentSignInKeys) {
   run_rotation_models(60, /*uses_sign_in_keys=*/true);
 }
 
-TEST(KnownError, HostThatJoinsAfterARestoreAcceptsADeletedKeyUntilItsReport) {
+TEST(KeyRotationModel, HostThatJoinsAfterARestoreRefusesADeletedKeyBeforeItsReport) {
   // Three hosts that have only key 0.
   RotationModel model(/*seed=*/2, /*uses_sign_in_keys=*/false);
   model.restore_key_deletion(1);
   model.join_host({0, 1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(model.check_invariants()),
-                          "host 3 has is_accepted=true for key 1");
+  EXPECT_TRUE(model.check_invariants());
   model.complete_join();
   EXPECT_TRUE(model.check_invariants());
 }
