@@ -26,6 +26,8 @@ directory, which costs one more listing (`test_restore_exceeds_the_generation_of
 Restores of two copies, or of a read-only one, still depend on the clocks (`RestoreOfTwoCopiesTest`, expected to fail): only
 the clients survive between them. Raising the generation on a client's word would let any student rebuild a partition's
 replicas at will, and letting the view go back would break the order of generations. Such a view ends with `conflict`.
+The same holds for a forced recovery after the backup, of which neither the backup nor the new cluster has a record
+(`RestoreKnownError.GenerationIsBelowThatOfAForcedRecoveryWhoseClockWasAhead`, on simulated clocks).
 
 The original reproduction also flags any tick number that arrives with two hashes, and so still fails, although the
 protocol lets the snapshot of a higher generation go back. To avoid that, a restore would have to close all clients, or log

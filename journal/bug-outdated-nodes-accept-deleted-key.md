@@ -33,3 +33,10 @@ before the fix; `TokenKeyDeletion`, `KeyDeletion`, `Token.DeletedKeyNeitherSigns
 **Cost.** A mistaken reload of most running nodes takes the others out of service too, until it is corrected or they are
 reloaded. A rolling restart cannot put a deleted token key back: the first node looks like one that missed the deletion,
 so it is unready until a reload. The map and the controller's log have a few fingerprints for each gateway and router.
+
+## Half of the nodes
+
+Letting every tie delete the key was built and reverted. One wrong or outdated file on one of two hosts then ended everyone's
+access: `TokenKeyDeletion.DoesNotFollowFromAWrongFileOnOneOfTwoHosts`, `DoesNotFollowFromAnOutdatedFileOnOneOfTwoHosts` and
+`SignInKeyDeletion.DoesNotFollowFromOneOfTwoGateways` failed. The first has the same reports as `DeletionByHalfTest`, which is expected
+to fail. After a restore, a tie is also what a backup from between a mistaken deletion and its undo gives, if one host missed the undo.

@@ -246,3 +246,23 @@ class DeletionByMinorityTest(RotationTest):
     @unittest.expectedFailure
     def test_other_hosts_refuse_the_deleted_key(self):
         self.assertNotEqual(self.listing.returncode, 0)
+
+
+class DeletionByHalfTest(RotationTest):
+    """One of two running hosts replaces the old key, without the steps of a rotation."""
+
+    def setUp(self):
+        super().setUp()
+        del self.config_files[ROUTERS[2]], self.config_files[GATEWAYS[2]]
+        self.start_cluster()
+        self.wait_for_reports()
+        old_token = self.get_client_options()[-1]
+        self.install_keys(GATEWAYS[1:2], self.new_key)
+        self.reload_nodes([ROUTERS[1], GATEWAYS[1]])
+        self.wait_for_reports()
+        self.assertIn("not signed", self.list_arenas(GATEWAYS[1], "--token", old_token).stderr)
+        self.listing = self.list_arenas(GATEWAYS[0], "--token", old_token)
+
+    @unittest.expectedFailure
+    def test_other_host_refuses_the_deleted_key(self):
+        self.assertNotEqual(self.listing.returncode, 0)

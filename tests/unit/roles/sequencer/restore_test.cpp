@@ -1,4 +1,10 @@
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+#include <ranges>
+
 #include "base/compression.hpp"
+#include "member_fixture.hpp"
 #include "proto/partition.pb.h"
 #include "sequencer_fixture.hpp"
 #include "simulation/formats/engine_version.hpp"
@@ -68,6 +74,39 @@ TEST_F(Restore, ReservationMovesLiveArenasIntoAHigherGeneration) {
   get_gateway().set_watched(wait_for_leader(), arena_id, true);
   wait_until([&] { return !get_gateway().statuses.empty(); });
   EXPECT_EQ(get_status().log_generation(), generation);
+}
+
+using RestoreKnownError = Members;
+
+TEST_F(RestoreKnownError, GenerationIsBelowThatOfAForcedRecoveryWhoseClockWasAhead) {
+  const auto get_generation = [&] {
+    get_gateway().statuses.clear();
+    get_gateway().set_watched(wait_for_leader(), arena_id, true);
+    wait_until([&] { return !get_gateway().statuses.empty(); });
+    return get_status().log_generation();
+  };
+  start_members();
+  wipe_node(node_a);
+  wipe_node(node_b);
+  simulation.run_for(5s);
+  get_machine(node_c).set_wall_clock_offset(1h);
+  force_recovery(node_c);
+  start_node(node_a);
+  start_node(node_b);
+  simulation.run_for(10s);
+  const uint64_t forced_generation = get_generation();
+
+  get_machine(node_c).set_wall_clock_offset(0h);
+  const auto node_ids = clusters | std::views::keys;
+  std::ranges::for_each(node_ids, [this](NodeId node_id) { wipe_node(node_id); });
+  start_cluster();
+  // The backup precedes the forced recovery, so the reservation has no served_generation.
+  pb::ArenaRequest request;
+  request.mutable_reserve_ids()->set_serial_number(10'000);
+  call_leader(request);
+  const uint64_t restored_generation = get_generation();
+  ASSERT_GT(restored_generation + 3600, forced_generation);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(restored_generation, forced_generation), "forced_generation");
 }
 
 }  // namespace
