@@ -8,3 +8,5 @@
 - **Rejected.** Storing the later time: a wrong one would lock out its subject, possibly `admin`, and revocations only grow.
 - **Test.** `test_revocation_beyond_the_gateways_clock_is_reported`.
 - **Cost.** One request. A revocation from a clock that was ahead makes restores exit with 1 until that time.
+
+A [later fix](bug-failed-restore-accepts-revoked-token.md) replaced this one and its test.

@@ -168,15 +168,6 @@ class RestoreTest(GenerationTest):
             self.assertEqual(len(merged["changed_ids"]), summary["arena_count"])
         self.assertEqual(len(await self.list_arena_ids()), summary["arena_count"] + 1)
 
-    async def test_revocation_beyond_the_gateways_clock_is_reported(self):
-        directory = self.extract_first_release("release")
-        revocation = {"subject": "mallory", "revoked_at": int(time.time()) + 3600}
-        (directory / "revocations.json").write_text(json.dumps({"revocations": [revocation]}))
-        for _ in range(2):
-            failure = await self.get_failure("restore", directory)
-            self.assertIn("4 arenas were restored", failure)
-            self.assertRegex(failure, "subject=mallory .* clock")
-
     async def test_arena_that_runs_during_a_merge_continues(self):
         await self.create_arenas(1)
         await self.check_command("backup", self.backup_directory)
@@ -304,6 +295,29 @@ class RestoreOfTwoCopiesTest(GenerationTest):
     @unittest.expectedFailure
     def test_second_restore_begins_a_higher_generation(self):
         self.assertLess(*self.generations)
+
+
+class MergeOfDeletedArenaTest(BackupClusterTest):
+    async def test_backups_from_before_and_after_a_restore_give_one_copy(self):
+        deleted_id, kept_id = await self.create_arenas(2)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        await self.create_link(self.admin, f"/v1/arenas/{deleted_id}", "student")
+        newer_directory = self.cluster.directory / "newer"
+        await self.check_command("backup", newer_directory)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{deleted_id}")
+
+        await self.check_command("restore", newer_directory, "--merge")
+        (copy_id,) = set(await self.list_arena_ids()) - {kept_id}
+        await self.check_command("restore", self.backup_directory, "--merge")
+        self.assertCountEqual(await self.list_arena_ids(), [copy_id, kept_id])
+
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{copy_id}")
+        await self.check_command("restore", self.backup_directory, "--merge")
+        failure = await self.get_failure("restore", newer_directory, "--merge")
+        self.assertIn("from an older backup", failure)
+        self.assertEqual(len(await self.list_arena_ids()), 2)
 
 
 class MergeBesideRunningArenaTest(GenerationTest):

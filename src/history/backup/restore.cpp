@@ -87,6 +87,18 @@ Result<RevocationTimes> find_missing_revocations(ApiClient& client, RevocationTi
   return revocations;
 }
 
+Result<void> check_revocation_times(ApiClient& client, const RevocationTimes& revocations) {
+  const Result<RevocationTimes> missing = find_missing_revocations(client, revocations);
+  TICKARENA_RETURN_IF_ERROR(missing);
+  if (missing->empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the cluster did not store revoked_at={} for subject={}, so no arena was "
+                    "restored; repeat the restore through a gateway of this release",
+                    missing->begin()->second, missing->begin()->first);
+}
+
 Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revocations,
                                  const RestoreTarget& target, const Entries& entries) {
   const Result<RevocationTimes> missing = find_missing_revocations(client, revocations);
@@ -96,25 +108,21 @@ Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revoc
   for (const auto& [subject, unix_s] : *missing) {
     bodies.push_back(nlohmann::json{{"subject", subject}, {"revoked_at", unix_s}}.dump());
   }
-  return run_in_parallel(client.get_endpoint(), bodies.size(),
-                         [&](ApiClient& worker, size_t index) -> Result<void> {
-                           TICKARENA_RETURN_IF_ERROR(
-                               send_with_retries(worker, "POST", "/v1/revocations", bodies[index]));
-                           return {};
-                         });
-}
-
-/// A gateway stores no revocation time beyond its own clock.
-Result<void> check_revocation_times(ApiClient& client, const RevocationTimes& revocations) {
-  const Result<RevocationTimes> missing = find_missing_revocations(client, revocations);
-  TICKARENA_RETURN_IF_ERROR(missing);
-  if (missing->empty()) {
+  const auto send_revocation = [&](ApiClient& worker, size_t index) -> Result<void> {
+    TICKARENA_RETURN_IF_ERROR(
+        send_with_retries(worker, "POST", "/v1/revocations?is_restored=true", bodies[index]));
     return {};
+  };
+  Result<void> result =
+      run_in_parallel(client.get_endpoint(), bodies.size(), send_revocation).and_then([&] {
+        return check_revocation_times(client, revocations);
+      });
+  if (!result && result.error().code == ErrorCode::kTokenRevoked) {
+    return make_error(ErrorCode::kTokenRevoked,
+                      "the backup revokes this command's token, so no arena was restored; correct "
+                      "the clock if it is behind, or use a newer token or another admin subject");
   }
-  return make_error(ErrorCode::kConflict,
-                    "subject={} has revoked_at={}, which is ahead of the gateway's clock, so its "
-                    "revoked tokens may work; correct the clock and repeat the restore",
-                    missing->begin()->first, missing->begin()->second);
+  return result;
 }
 
 /// Returns the entries for each partition.
@@ -179,20 +187,27 @@ struct Restore {
   size_t failed_arena_count = 0;
   std::vector<Error> errors;
 
-  /// Takes the revocations from either file that has them.
-  void read_manifest() {
+  /// Takes the revocations from either file that has them. Fails if neither is readable.
+  Result<void> read_manifest() {
     if (Result<BackupManifest> stored = directory.read_manifest()) {
       manifest = std::move(*stored);
       summary.is_copy_verified = directory.has_manifest();
     } else {
       errors.push_back(stored.error());
     }
-    const Result<RevocationTimes> revocations = directory.read_revocations();
-    if (!revocations) {
+    if (const Result<RevocationTimes> revocations = directory.read_revocations()) {
+      merge_revocations(*revocations, manifest.revocations);
+    } else if (summary.is_copy_verified) {
       errors.push_back(revocations.error());
-      return;
+    } else {
+      return make_error(
+          revocations.error().code,
+          "no arena was restored, because no list of revoked subjects is intact: {}; "
+          "take revocations.json from another copy, or repeat the revocations on this "
+          "cluster and take that file from its backup into a new directory",
+          revocations.error().message);
     }
-    merge_revocations(*revocations, manifest.revocations);
+    return {};
   }
 
   /// `entries` includes the retired ones, since a backup may end between a retirement and its
@@ -392,7 +407,7 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
                   .on_progress = on_progress,
                   .keeps_sequential_ids = !target.has_other_origin(*all_entries),
                   .summary = {.is_backup_complete = directory->is_complete()}};
-  restore.read_manifest();
+  TICKARENA_RETURN_IF_ERROR(restore.read_manifest());
   if (!options.arena_ids.empty()) {
     restore.manifest.revisions.clear();
     entries = select_entries(*directory, options.arena_ids);
@@ -414,10 +429,6 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   // First, so that a revoked token never opens a restored arena.
   TICKARENA_RETURN_IF_ERROR(
       restore_revocations(client, restore.manifest.revocations, target, *all_entries));
-  if (const Result<void> times = check_revocation_times(client, restore.manifest.revocations);
-      !times) {
-    restore.add_error(times.error());
-  }
   // A reservation interrupts the running arenas, so the return of deleted ones does without it.
   const auto is_lost = [&](const std::string& entry) {
     return !target.has_copy_or_id(entry) &&

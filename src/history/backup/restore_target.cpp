@@ -98,17 +98,28 @@ const pb::ArenaDescription* RestoreTarget::find_arena(const std::string& entry,
   if (const auto restored = restored_arenas_.find(entry); restored != restored_arenas_.end()) {
     return restored->second;
   }
-  const auto position = arenas_.find({record.arena_id()});
-  if (position == arenas_.end()) {
-    return nullptr;
-  }
   // A forced recovery or a restore changes the entry's name, but none of these properties.
-  const pb::ArenaDescription& arena = *position->second;
-  const pb::ArenaProperties& properties = record.properties();
-  return arena.created_at_unix_s() == properties.created_at_unix_s() &&
-                 arena.owner() == properties.owner() && arena.name() == properties.name()
-             ? &arena
-             : nullptr;
+  const auto has_properties = [&properties =
+                                   record.properties()](const pb::ArenaDescription& arena) {
+    return arena.created_at_unix_s() == properties.created_at_unix_s() &&
+           arena.owner() == properties.owner() && arena.name() == properties.name();
+  };
+  if (const auto original = arenas_.find({record.arena_id()});
+      original != arenas_.end() && has_properties(*original->second)) {
+    return original->second;
+  }
+  // A copy with a changed id may come from an entry of another name. Sequential ids repeat across
+  // clusters, so its creation key must be equal too.
+  const std::string prefix = entry.substr(0, entry.find('-') + 1);
+  for (auto copy = restored_arenas_.lower_bound(prefix);
+       copy != restored_arenas_.end() && copy->first.starts_with(prefix); ++copy) {
+    if (has_properties(*copy->second) &&
+        get_original_creation_key(copy->second->idempotency_key()) ==
+            get_original_creation_key(record.properties().idempotency_key())) {
+      return copy->second;
+    }
+  }
+  return nullptr;
 }
 
 bool RestoreTarget::has_other_origin(const std::vector<std::string>& entries) const {

@@ -431,11 +431,15 @@ Result<Bytes> parse_action_request(ByteView body) {
 
 Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
                                                        const TokenAuthority& authority,
-                                                       std::chrono::sys_seconds wall_time) {
+                                                       std::chrono::sys_seconds wall_time,
+                                                       bool is_restored) {
   const Result<json> object = parse_object(body, {"subject", "token", "revoked_at"});
   TICKARENA_RETURN_IF_ERROR(object);
   const uint64_t unix_s = wall_time.time_since_epoch().count();
-  const Result<uint64_t> revoked_at_unix_s = read_integer(*object, "revoked_at", unix_s, INT64_MAX);
+  // Exceeds every time that a nanosecond clock can represent.
+  constexpr uint64_t kRestoredUnixSMax = 9'999'999'999;
+  const Result<uint64_t> revoked_at_unix_s =
+      read_integer(*object, "revoked_at", unix_s, is_restored ? kRestoredUnixSMax : INT64_MAX);
   TICKARENA_RETURN_IF_ERROR(revoked_at_unix_s);
   if (object->contains("subject") == object->contains("token")) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -443,7 +447,8 @@ Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
   }
   Result<std::string> subject = read_string(*object, "subject");
   TICKARENA_RETURN_IF_ERROR(subject);
-  std::chrono::sys_seconds revoked_at{std::chrono::seconds(std::min(*revoked_at_unix_s, unix_s))};
+  std::chrono::sys_seconds revoked_at{std::chrono::seconds(
+      is_restored ? *revoked_at_unix_s : std::min(*revoked_at_unix_s, unix_s))};
   if (object->contains("token")) {
     const json& token = object->at("token");
     const Result<TokenClaims> claims =

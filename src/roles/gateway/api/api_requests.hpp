@@ -55,9 +55,11 @@ Result<void> validate_name(std::string name);
 [[nodiscard]] Result<bool> parse_settings_request(ByteView body);
 /// Returns an encoded teacher command.
 [[nodiscard]] Result<Bytes> parse_action_request(ByteView body);
-/// The body names a subject, or has a token that `authority` accepts.
+/// The body names a subject, or has a token that `authority` accepts. Its `revoked_at` is limited
+/// to `wall_time`, unless `is_restored`.
 [[nodiscard]] Result<pb::SubjectRevocation> parse_revocation_request(
-    ByteView body, const TokenAuthority& authority, std::chrono::sys_seconds wall_time);
+    ByteView body, const TokenAuthority& authority, std::chrono::sys_seconds wall_time,
+    bool is_restored = false);
 
 struct LinkRequest {
   TokenClaims claims;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/revocation.hpp"
+#include "cluster/key_deletion_times.hpp"
 
 namespace tickarena {
 namespace {
@@ -18,7 +18,8 @@ SubjectRevoker::SubjectRevoker(Environment& environment, ClusterClient& cluster)
   environment.add_poller(*this);
 }
 
-void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, Callback callback) {
+void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, bool is_restored,
+                                    Callback callback) {
   std::set<std::string_view> new_subjects = {revocation.subject()};
   for (const Pending& pending : pending_) {
     if (find_stored(pending.revocation.subject()) == nullptr) {
@@ -39,8 +40,8 @@ void SubjectRevoker::revoke_subject(pb::SubjectRevocation revocation, Callback c
                         kRevocationCountMax));
     return;
   }
-  pending_.push_back(
-      {std::move(revocation), std::move(callback), environment_.get_time() + kTimeout});
+  pending_.push_back({std::move(revocation), is_restored, std::move(callback),
+                      environment_.get_time() + kTimeout});
 }
 
 void SubjectRevoker::add_load(pb::NodeReport& report) {
@@ -75,8 +76,8 @@ bool SubjectRevoker::is_complete(const Pending& pending) const {
            std::pair(node.load().map_term(), node.load().map_sequence()) < pending.map_position;
   };
   return pending.map_position &&
-         environment_.get_wall_time().time_since_epoch().count() >
-             pending.revocation.revoked_at_unix_s() &&
+         (pending.is_restored || environment_.get_wall_time().time_since_epoch().count() >
+                                     pending.revocation.revoked_at_unix_s()) &&
          std::ranges::none_of(cluster_.get_map().nodes(), lacks_revocation);
 }
 

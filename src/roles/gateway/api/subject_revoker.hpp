@@ -24,13 +24,14 @@ class SubjectRevoker final : private ClusterObserver, private Poller {
   SubjectRevoker(Environment& environment, ClusterClient& cluster);
 
   /// Calls `callback` once. After an error of kTimeout the outcome is unknown. Success waits until
-  /// every live node has the revocation and the revoked second has ended, so a later token is
-  /// valid.
-  void revoke_subject(pb::SubjectRevocation revocation, Callback callback);
+  /// every live node has the revocation and, unless `is_restored`, the revoked second has ended, so
+  /// a later token is valid.
+  void revoke_subject(pb::SubjectRevocation revocation, bool is_restored, Callback callback);
 
  private:
   struct Pending {
     pb::SubjectRevocation revocation;
+    bool is_restored = false;
     Callback callback;
     Instant deadline;
     /// The term and sequence of the first map that has the revocation.

@@ -36,12 +36,15 @@ Result<void> TokenEndpoints::create_token(const CallPointer& call) {
 }
 
 Result<void> TokenEndpoints::revoke_subject(const CallPointer& call) {
-  const Result<pb::SubjectRevocation> revocation =
-      api::parse_revocation_request(call->request.body, authority_, environment_.get_wall_time());
+  const Result<bool> is_restored = api::parse_query_flag(call->request, "is_restored");
+  TICKARENA_RETURN_IF_ERROR(is_restored);
+  const Result<pb::SubjectRevocation> revocation = api::parse_revocation_request(
+      call->request.body, authority_, environment_.get_wall_time(), *is_restored);
   TICKARENA_RETURN_IF_ERROR(revocation);
-  revoker_.revoke_subject(*revocation, [call, revocation](const Result<void>& result) {
-    call->respond(result.map([&] { return api::make_revocation_response(*revocation); }));
-  });
+  revoker_.revoke_subject(
+      *revocation, *is_restored, [call, revocation](const Result<void>& result) {
+        call->respond(result.map([&] { return api::make_revocation_response(*revocation); }));
+      });
   return {};
 }
 
