@@ -19,3 +19,5 @@ without the fix. The model also passed 6,000 seeds for token keys and 900 for si
 
 **Cost.** One entry in `GET /v1/revocations` for each deletion and each reinstatement. Development versions of 0.3.0 did not record
 reinstatements, so a deletion that was undone there counts again once the key is removed.
+If a cluster goes on using a key that its restored backup had deleted, its next deletion also ends guests' links whose `iat` is absent
+or precedes the first.
