@@ -16,6 +16,23 @@
   every view must be live again.
 - **Cost.** An arena that really crashes costs one simulator restart per trial: four without clients, and then one per 256 s at most
   while it is used. Log entries and arena records have new fields, in format version 2.
-- **Remaining.** With 24 clusters on 20 cores, 8 or 9 restarts still suspended the arena in 11 of 48 runs. Each was live again
-  after 4.5 to 7.3 s. The probable cause is that the other simulators are killed before they have connected, so the leader sees only
-  the trial's exit. Not tried: counting a trial's exit only while another simulator is connected.
+
+## On loaded hosts
+
+- **Found by** repeating that test with 24 clusters on 20 cores.
+- **Symptom.** 8 or 9 restarts still suspended the arena in 11 of 48 runs. Each was live again after 4.5 to 7.3 s.
+- **Cause.** Each trial passed, but the next kill came while the two further replicas loaded. Those exits added up to 18.
+- **Fix.** The exit of a simulator whose replica has run all suspect ticks clears the counts. A passed trial alone does not, so
+  an arena that crashes all simulators but one is still suspended.
+- **Wrong guess.** The cause was thought to be simulators that are killed before they connect, so that the leader sees only the
+  trial's exit. The fix above alone ended the symptom in 60 runs. A unit test shows that second way too, so a trial
+  now waits until two simulators are connected. Ignoring a trial's exit while no other is connected was rejected, because a
+  crashing arena could then end each simulator as it returns, 18 times.
+- **Measured** with six clusters on four shared cores, at load averages near 100: 19 of 160 runs suspended the arena
+  before, and 0 of 100 with both changes.
+- **Tests.** `FatalCommand.RestartsAfterOneSimulatorRanTheSuspectTicksSuspendNoArena`,
+  `RestartsBeforeASecondSimulatorConnectsSuspendNoArena`, `ArenaThatCrashesAllSimulatorsButOneIsSuspended`.
+- **Cost:** no trial while only one simulator runs. No arena can verify a tick then.
+- **Remaining.** 18 exits still suspend an arena, which takes about 15 restarts in a row, each before any simulator has run its
+  ticks. A leader cannot tell them from three arenas that crash one simulator each, since those may have other leaders.
+  `ManyRestartsBeforeAnySimulatorRanTheSuspectTicksSuspendNoArena` is expected to fail.

@@ -23,6 +23,10 @@ bool is_suspended_for_crashes(const pb::ArenaRecord& arena) {
          arena.suspension_reason().ends_with(kCrashReasonSuffix);
 }
 
+bool has_run_suspect_ticks(const MonitoredReplica& replica, const pb::ArenaRecord& arena) {
+  return replica.reported_tick.value >= arena.suspect_tick();
+}
+
 void FaultAttribution::record_divergence(const MonitoredReplica& replica, Tick tick, Instant now) {
   if (tick > replica.start_tick) {
     simulators_.add_divergence(replica.node_id, now);
@@ -72,9 +76,15 @@ void FaultAttribution::record_disconnection(NodeId node_id, CloseReason reason,
   const bool ends_retry =
       arena_.is_suspended() &&
       std::ranges::count(monitor.get_replicas(), node_id, &MonitoredReplica::node_id) != 0;
+  const auto has_survived_ticks = [&](const MonitoredReplica& replica) {
+    return replica.node_id == node_id && has_run_suspect_ticks(replica, arena_);
+  };
   if (ends_retry || (run && monitor.has_replica(node_id, run.mapped()))) {
+    trial_crash_count_ += needs_trial() && monitor.get_replicas().size() == 1 ? 1 : 0;
     ++crash_count_;
-    trial_crash_count_ += monitor.get_replicas().size() == 1 ? 1 : 0;
+  } else if (std::ranges::any_of(monitor.get_replicas(), has_survived_ticks)) {
+    // The suspect ticks did not end this process, so simulators exit for another reason.
+    clear_crash_counts();
   } else if (trial_crash_count_ != 0 &&
              std::ranges::count(simulators_.get_node_ids(), node_id) != 0) {
     trial_crash_count_ = 0;

@@ -13,6 +13,9 @@ namespace tickarena {
 /// a suspension is retried.
 [[nodiscard]] bool is_suspended_for_crashes(const pb::ArenaRecord& arena);
 
+[[nodiscard]] bool has_run_suspect_ticks(const MonitoredReplica& replica,
+                                         const pb::ArenaRecord& arena);
+
 /// Decides whether the divergences and crashes of one arena's replicas are caused by a simulator,
 /// which is then quarantined, or by the arena, which is then suspended.
 class FaultAttribution {

@@ -97,11 +97,11 @@ bool ReplicaSupervisor::is_suspect() const {
 }
 
 bool ReplicaSupervisor::has_passed_trial() const {
-  const auto has_run_suspect_ticks = [&](const MonitoredReplica& replica) {
-    return replica.reported_tick.value >= arena_.suspect_tick();
+  const auto has_passed = [&](const MonitoredReplica& replica) {
+    return has_run_suspect_ticks(replica, arena_);
   };
   return arena_.is_awake() &&
-         (!is_suspect() || std::ranges::any_of(monitor_.get_replicas(), has_run_suspect_ticks));
+         (!is_suspect() || std::ranges::any_of(monitor_.get_replicas(), has_passed));
 }
 
 void ReplicaSupervisor::plan_trial(ReplicaSetPlan& plan, Instant now) {
@@ -115,7 +115,11 @@ void ReplicaSupervisor::plan_trial(ReplicaSetPlan& plan, Instant now) {
       handle_replica(replica, plan, now);
     }
   }
-  if (plan.usable_count == 0 && now >= fenced_at_ + fence_backoff_) {
+  const auto responsive_count =
+      std::ranges::count_if(node_.simulators.get_node_ids(),
+                            [&](NodeId node_id) { return node_.network.is_responsive(node_id); });
+  if (plan.usable_count == 0 && responsive_count >= kReplicaQuorumSize &&
+      now >= fenced_at_ + fence_backoff_) {
     add_replica(plan, /*allows_excluded=*/true, now);
   }
 }

@@ -27,7 +27,7 @@ class ReplicaSupervisor {
   [[nodiscard]] bool is_suspect() const;
   [[nodiscard]] bool has_passed_trial() const;
   /// Replaces lost replicas by only one, so that a further crash costs one simulator, and shows
-  /// that the others survive without the arena.
+  /// that the others survive without the arena. It therefore waits for a second simulator.
   void plan_trial(ReplicaSetPlan& plan, Instant now);
   void handle_learner(const MonitoredReplica& learner, ReplicaSetPlan& plan, Instant now);
   void handle_replica(const MonitoredReplica& replica, ReplicaSetPlan& plan, Instant now);

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -270,7 +271,7 @@ class FatalCommand : public Replicas {
         get_machine(node_id).kill_process();
         start_node(node_id);
       }
-      simulator->fatal_payload = fatal_payload;
+      simulator->fatal_payload = node_id == unaffected_node_id ? Bytes() : fatal_payload;
     }
   }
 
@@ -286,7 +287,24 @@ class FatalCommand : public Replicas {
         60s);
   }
 
+  /// Kills all simulators during `run_count` isolated runs. Returns true if an arena is suspended.
+  bool interrupt_isolated_runs(int64_t run_count) {
+    restart_crashed_simulators();
+    get_gateway().submit_command(open_session({}), 1, "fatal");
+    for (int step = 0; step < 300 && crash_count < run_count; ++step) {
+      simulation.run_for(1s);
+      if (branches.contains("sequencer.suspension")) {
+        return true;
+      }
+      restart_crashed_simulators(/*restarts_all=*/true);
+    }
+    EXPECT_GE(crash_count, run_count);
+    return false;
+  }
+
   Bytes fatal_payload = "fatal";
+  /// This simulator completes the tick that has `fatal_payload`.
+  std::optional<NodeId> unaffected_node_id;
   int64_t crash_count = 0;
 };
 
@@ -349,6 +367,51 @@ TEST_F(FatalCommand, RestartsOfAllSimulatorsSuspendNoArena) {
       },
       60s);
   EXPECT_FALSE(branches.contains("sequencer.suspension"));
+}
+
+TEST_F(FatalCommand, RestartsAfterOneSimulatorRanTheSuspectTicksSuspendNoArena) {
+  unaffected_node_id = kFirstSimulatorId;
+  start_cluster();
+  watch_arena();
+  EXPECT_FALSE(interrupt_isolated_runs(60));
+}
+
+TEST_F(FatalCommand, RestartsBeforeASecondSimulatorConnectsSuspendNoArena) {
+  start_cluster();
+  watch_arena();
+  ASSERT_FALSE(interrupt_isolated_runs(6));
+  const std::array slow_node_ids{kFirstSimulatorId.next(), kFirstSimulatorId.next().next()};
+  for (const NodeId node_id : slow_node_ids) {
+    get_machine(node_id).kill_process();
+  }
+  for (int restart_count = 0; restart_count < 20; ++restart_count) {
+    simulators.at(kFirstSimulatorId)->fatal_payload = fatal_payload;
+    simulation.run_for(1s);
+    get_machine(kFirstSimulatorId).kill_process();
+    start_node(kFirstSimulatorId);
+  }
+  EXPECT_FALSE(branches.contains("sequencer.suspension"));
+  for (const NodeId node_id : slow_node_ids) {
+    start_node(node_id);
+  }
+  watch_arena();
+}
+
+/// A known issue: to the leader, these exits look like those of three arenas that crash.
+TEST_F(FatalCommand, ManyRestartsBeforeAnySimulatorRanTheSuspectTicksSuspendNoArena) {
+  start_cluster();
+  watch_arena();
+  const bool is_suspended = interrupt_isolated_runs(30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_suspended), "is_suspended");
+}
+
+TEST_F(FatalCommand, ArenaThatCrashesAllSimulatorsButOneIsSuspended) {
+  unaffected_node_id = kFirstSimulatorId;
+  start_cluster();
+  watch_arena();
+  get_gateway().submit_command(open_session({}), 1, "fatal");
+  crash_replicas_until_suspension();
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
 }
 
 TEST_F(FatalCommand, SuspensionEndsWithTheCrashesAndAcknowledgedCommandsAreApplied) {
