@@ -8,7 +8,7 @@
 
 **Fix.** They also expire at a tick deadline without an entry. The commands of the one tick that has already closed stay pending.
 
-**Not changed.** The view is reported as stale, not as paused: its leader has a quorum.
+**Related.** [The view was reported as stale](bug-stale-view-on-full-disks.md), not as paused.
 
 **Test.** `FullDisk.CommandIsRefusedWhileNoMajorityHasSpace`.
 

@@ -5,11 +5,11 @@ groups:
       - alert: TickarenaArenasPaused
         expr: >-
           max(tickarena_partitions_without_leader and on (instance)
-          tickarena_node_id{role=~"gateway|router"}) > 0
+          tickarena_node_id{role=~"gateway|router"}) > 0 or max(tickarena_paused_arenas) > 0
         for: 5s
         labels: {severity: critical}
         annotations:
-          summary: "Partitions without a leader, whose arenas are paused: {{ $value }}"
+          summary: "Arenas are paused, because a partition has no leader or no majority with disk space"
       - alert: TickarenaRecoveryBlocked
         expr: max by (missing_node_id) (tickarena_recovery_blocked) == 1
         for: 5s
@@ -49,7 +49,9 @@ groups:
         annotations:
           summary: "Arenas that wait for simulators ({{ $labels.reason }}): {{ $value }}"
       - alert: TickarenaArenaSuspended
-        expr: increase(tickarena_events_total{event="sequencer.suspension"}[1h]) > 0
+        expr: >-
+          sum without (reason) (tickarena_impaired_arenas{reason="suspended"}) > 0 or
+          sum without (event) (increase(tickarena_events_total{event="sequencer.suspension"}[1h])) > 0
         labels: {severity: critical}
         annotations:
           summary: "An arena was stopped because it crashes simulators; see the log of {{ $labels.instance }}"

@@ -138,6 +138,19 @@ class AlertTest(unittest.TestCase):
         for event in DAMAGE_EVENTS:
             tests.append(make_rule_test("StorageFailing", make_events(event)))
             tests.append(make_rule_test("StorageFailing", make_event_at_start(event)))
+        self.check_rules(tests)
+
+    def test_suspension_alert_lasts_while_an_arena_is_suspended(self) -> None:
+        fault = {'tickarena_impaired_arenas{reason="suspended"}': make_gauge(0, 1)}
+        faults = [fault, fault | FAULTS["ArenaSuspended"]]
+        self.check_rules([make_rule_test("ArenaSuspended", series) for series in faults])
+
+    def test_pause_alert_fires_for_a_partition_that_has_a_leader(self) -> None:
+        fault = {"tickarena_paused_arenas": make_gauge(0, 1)}
+        faults = [fault, fault | FAULTS["ArenasPaused"]]
+        self.check_rules([make_rule_test("ArenasPaused", series) for series in faults])
+
+    def check_rules(self, tests: list[dict]) -> None:
         with tempfile.NamedTemporaryFile("w") as file:
             json.dump(
                 {"rule_files": [str(RULE_FILE)], "evaluation_interval": "1m", "tests": tests}, file

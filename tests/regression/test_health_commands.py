@@ -1,14 +1,16 @@
 """`status ID` and `wait` fail on a cluster that has leaders but cannot run arenas."""
 
+import asyncio
 import signal
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
+from client import messages
 from client.http_api import send_request
-from fixture import BINARY, wait_until
-from harness.cluster import Cluster
+from fixture import BINARY, TIMEOUT_S, wait_until
+from harness.cluster import CLIENT_PORT, Cluster
 
 
 class HealthCommandsTest(unittest.IsolatedAsyncioTestCase):
@@ -23,6 +25,17 @@ class HealthCommandsTest(unittest.IsolatedAsyncioTestCase):
             return exit_code == expected_exit_code and has_texts
 
         await wait_until(has_expected_output)
+
+    async def wait_for_paused_view(self, arena_id: int) -> None:
+        cluster = self.cluster
+        url = f"ws://{cluster.subnet}.{cluster.routers[0]}:{CLIENT_PORT}/v1/view"
+        view = await messages.connect_websocket(url, TIMEOUT_S)
+        token = cluster.sign_token(role="spectator", sub="ada", arena=arena_id)
+        await view.send(messages.encode_subscribe(0, 0, token))
+        async with asyncio.timeout(TIMEOUT_S):
+            while await view.recv() != bytes([messages.STREAM_STATUS, messages.STATE_PAUSED]):
+                pass
+        await view.close()
 
     async def test_wait_needs_two_simulators_and_a_router(self):
         cluster, arguments = self.cluster, ("wait", "--timeout-s", 3)
@@ -52,6 +65,7 @@ class HealthCommandsTest(unittest.IsolatedAsyncioTestCase):
         await self.wait_for_output(arguments, 1, "'state': 'paused'", "the disk is full")
         description = await cluster.api.fetch_json("GET", f"/v1/arenas/{arena['id']}")
         self.assertEqual(description["state"], "paused")
+        await self.wait_for_paused_view(arena["id"])
         for directory in directories:
             (directory / "filler").unlink()
         await self.wait_for_output(arguments, 0, "'state': 'live'")

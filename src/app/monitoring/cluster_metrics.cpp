@@ -39,8 +39,9 @@ void write_leader_metrics(const pb::NodeReport& report, MetricWriter& writer) {
   add_sum({"arenas", "Arenas of the led partitions."}, &Load::arena_count);
   add_sum({"live_arenas", "Led arenas that are awake or in use."}, &Load::live_arena_count);
   const auto make_series = [](std::string_view reason) {
-    return Series{
-        "impaired_arenas", "Led arenas that are in use and impaired.", {"reason", reason}};
+    return Series{"impaired_arenas",
+                  "Led arenas that are suspended, or in use and impaired.",
+                  {"reason", reason}};
   };
   add_sum(make_series("starting"), &Load::starting_arena_count);
   add_sum(make_series("overloaded"), &Load::overloaded_arena_count);
@@ -65,7 +66,7 @@ void write_recovery_metrics(const ClusterClient& cluster, const pb::NodeReport& 
 void write_router_metrics(const pb::NodeLoad& load, MetricWriter& writer) {
   writer.add_gauge({"viewers", "Connected viewers."}, load.viewer_count());
   writer.add_gauge({"viewers_limit", "Viewers that the router accepts."}, load.viewer_capacity());
-  writer.add_gauge({"paused_arenas", "Arenas whose viewers are told that there is no quorum."},
+  writer.add_gauge({"paused_arenas", "Arenas whose viewers are told that no tick commits."},
                    load.paused_arena_count());
   writer.add_gauge({"stale_arenas", "Arenas whose viewers are told that the stream is late."},
                    load.stale_arena_count());

@@ -391,7 +391,7 @@ void ArenaFeed::check_relayed_stream(Instant now) {
 protocol::StreamState ArenaFeed::compute_state(Instant now) const {
   using protocol::StreamState;
   const bool is_late = closed_at_ + kLiveAgeMax < now;
-  if (is_late && !leader_id_) {
+  if (is_late && (!leader_id_ || arena_state_ == pb::ARENA_STATE_PAUSED)) {
     return StreamState::kPaused;
   }
   if (arena_state_ == pb::ARENA_STATE_SUSPENDED) {

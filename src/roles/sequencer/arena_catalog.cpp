@@ -54,12 +54,14 @@ void ArenaCatalog::insert_arena(const pb::ArchivedArena& arena) {
   encoded.append(*page.encoded, 0, offset).append(field).append(*page.encoded, offset);
   page.encoded = std::make_shared<const Bytes>(std::move(encoded));
   ++size_;
+  suspended_count_ += is_suspended_by_fault(arena.description()) ? 1 : 0;
 }
 
 void ArenaCatalog::erase_arena(ArenaId arena_id) {
   Page& page = pages_.at(get_shard(arena_id));
   auto position = std::ranges::lower_bound(page.entries, arena_id, {}, &Entry::arena_id);
   const Entry erased = *position;
+  suspended_count_ -= is_suspended_by_fault(decode_entry(page, erased).description()) ? 1 : 0;
   for (position = page.entries.erase(position); position != page.entries.end(); ++position) {
     position->offset -= erased.size;
   }
@@ -86,6 +88,7 @@ std::optional<ArenaCatalog> ArenaCatalog::load(
     const size_t offset = encoded.size();
     append_wire_field(encoded, kFieldNumber, serialized);
     catalog.pages_[shard].entries.push_back(make_entry(arena, offset, encoded.size() - offset));
+    catalog.suspended_count_ += is_suspended_by_fault(arena.description()) ? 1 : 0;
   }
   for (const auto& [shard, encoded] : encoded_pages) {
     catalog.pages_[shard].encoded = std::make_shared<const Bytes>(encoded);
@@ -194,6 +197,10 @@ pb::ArenaDescription summarize_arena(const pb::ArenaRecord& arena) {
   description.set_revision(get_revision(arena));
   description.set_next_blob_name(get_next_blob_name(arena));
   return description;
+}
+
+bool is_suspended_by_fault(const pb::ArenaDescription& arena) {
+  return arena.state() == pb::ARENA_STATE_SUSPENDED && !arena.is_imported();
 }
 
 }  // namespace tickarena

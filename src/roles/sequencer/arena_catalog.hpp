@@ -38,6 +38,8 @@ class ArenaCatalog {
   void visit_arenas(ArenaId after_arena_id, std::string_view owner, const Visitor& visit) const;
 
   [[nodiscard]] size_t get_size() const { return size_; }
+  /// Returns the number of arenas for which is_suspended_by_fault() holds.
+  [[nodiscard]] size_t get_suspended_count() const { return suspended_count_; }
   [[nodiscard]] std::vector<uint64_t> get_shards() const;
   /// Returns the wire encoding of SequencerSnapshot.archived_arenas, in pieces.
   [[nodiscard]] std::vector<std::shared_ptr<const Bytes>> share_pages() const;
@@ -62,9 +64,13 @@ class ArenaCatalog {
 
   std::map<uint64_t, Page> pages_;
   size_t size_ = 0;
+  size_t suspended_count_ = 0;
 };
 
 /// Returns the fields that do not depend on the leader, with the state that it has when stopped.
 [[nodiscard]] pb::ArenaDescription summarize_arena(const pb::ArenaRecord& arena);
+
+/// Returns false for an imported arena, which is stored as suspended because it never ticks.
+[[nodiscard]] bool is_suspended_by_fault(const pb::ArenaDescription& arena);
 
 }  // namespace tickarena

@@ -462,9 +462,7 @@ void ArenaService::describe_arena(const pb::ArenaRecord& arena, const PartitionS
       describe_lost_blobs(context_.state, context_.blobs, ArenaId{arena.arena_id()});
   *description.mutable_fences() = arena.fences();
   if (const auto live = live_arenas_.find({arena.arena_id()}); live != live_arenas_.end()) {
-    description.set_state(status.lacks_majority_with_space && !arena.is_suspended()
-                              ? pb::ARENA_STATE_PAUSED
-                              : live->second.get_state());
+    description.set_state(live->second.get_state());
     description.set_open_session_count(live->second.get_sessions().get_connection_count());
   }
 }

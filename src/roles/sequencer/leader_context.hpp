@@ -55,6 +55,8 @@ struct LeaderContext {
   google::protobuf::RepeatedPtrField<pb::ControlRecord> pending_records;
   /// The tick deadline of the entry that is being applied.
   Instant applied_deadline;
+  /// PartitionStatus::lacks_majority_with_space as of the last tick deadline, if an arena is live.
+  bool lacks_majority_with_space = false;
   /// Never 0.
   uint64_t leadership_id = node.environment.generate_random() | 1;
 

@@ -320,6 +320,9 @@ pb::ArenaState LiveArena::get_state() const {
   if (arena_.is_suspended()) {
     return pb::ARENA_STATE_SUSPENDED;
   }
+  if (context_.lacks_majority_with_space) {
+    return pb::ARENA_STATE_PAUSED;
+  }
   if (!has_started_) {
     return is_waiting_for_capacity() ? pb::ARENA_STATE_OVERLOADED : pb::ARENA_STATE_STARTING;
   }
@@ -331,8 +334,6 @@ void LiveArena::add_load(pb::PartitionLoad& load) const {
     load.set_starting_arena_count(load.starting_arena_count() + 1);
   } else if (state == pb::ARENA_STATE_OVERLOADED) {
     load.set_overloaded_arena_count(load.overloaded_arena_count() + 1);
-  } else if (state == pb::ARENA_STATE_SUSPENDED) {
-    load.set_suspended_arena_count(load.suspended_arena_count() + 1);
   }
   if (supervisor_.get_monitor().is_under_replicated()) {
     load.set_under_replicated_arena_count(load.under_replicated_arena_count() + 1);

@@ -51,7 +51,7 @@ class LiveArena {
   [[nodiscard]] ArenaSessions& get_sessions() { return sessions_; }
   [[nodiscard]] const ArenaSessions& get_sessions() const { return sessions_; }
   [[nodiscard]] pb::ArenaState get_state() const;
-  /// Counts the arena in `load` if it is impaired.
+  /// Counts the arena in `load` if it is starting, overloaded or under-replicated.
   void add_load(pb::PartitionLoad& load) const;
   /// Returns true if the object can be destroyed without losing anything.
   [[nodiscard]] bool is_dormant() const;

@@ -75,9 +75,8 @@ Instant PartitionLeader::poll(Instant now) {
       arena.get_sessions().expire_commands(now);
     }
   }
-  if (is_entry_unproposed_) {
-    propose_entry();
-  }
+  const bool has_proposed_entry = is_entry_unproposed_ && propose_entry();
+  update_paused_state(has_proposed_entry);
   deadline_ = get_next_tick_deadline(context_.partition_id, deadline_, now);
   return deadline_;
 }
@@ -137,18 +136,33 @@ void PartitionLeader::build_entry(Instant now) {
   is_entry_unproposed_ = !entry_.records().empty() || !entry_.updates().empty();
 }
 
-void PartitionLeader::propose_entry() {
+bool PartitionLeader::propose_entry() {
   const Result<LogIndex> index =
       context_.node.log_host.propose(context_.partition_id, entry_.SerializeAsString());
   if (!index) {
     record_coverage("sequencer.proposal_refused");
-    return;
+    return false;
   }
   is_entry_unproposed_ = false;
   uncommitted_indexes_.push_back(*index);
   Environment& environment = context_.node.environment;
   environment.get_metrics().tick_proposed.record(environment.get_time() -
                                                  make_instant(entry_.deadline_ns()));
+  return true;
+}
+
+void PartitionLeader::update_paused_state(bool has_proposed_entry) {
+  // An accepted proposal implies disk space, so a ticking partition builds no PartitionStatus.
+  const bool is_paused = !has_proposed_entry && !live_arenas_.empty() &&
+                         context_.node.log_host.get_status(context_.partition_id)
+                             .value_or(PartitionStatus{})
+                             .lacks_majority_with_space;
+  if (std::exchange(context_.lacks_majority_with_space, is_paused) != is_paused) {
+    for (auto& [arena_id, arena] : live_arenas_) {
+      arena.publish_status();
+    }
+    context_.node.flush();
+  }
 }
 
 void PartitionLeader::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
@@ -320,6 +334,12 @@ pb::PartitionLoad PartitionLeader::measure_load(Instant now) {
   for (const auto& [arena_id, arena] : live_arenas_) {
     arena.add_load(load);
   }
+  size_t suspended_count = context_.state.get_catalog().get_suspended_count();
+  for (const auto& [arena_id, arena] : context_.state.get_arenas()) {
+    suspended_count +=
+        arena.is_suspended() && is_suspended_by_fault(summarize_arena(arena)) ? 1 : 0;
+  }
+  load.set_suspended_arena_count(suspended_count);
   return load;
 }
 

@@ -79,7 +79,10 @@ class PartitionLeader final : public StateObserver {
   /// Clients open one epoch after another while nothing commits, and wait only for the last.
   void drop_abandoned_openings();
   void build_entry(Instant now);
-  void propose_entry();
+  /// Returns false if the log refuses `entry_`.
+  bool propose_entry();
+  /// Tells the watching routers when full disks begin or cease to hold the ticks.
+  void update_paused_state(bool has_proposed_entry);
   /// Moves the live arenas into the generation that a restore has begun.
   void change_generation();
 

@@ -211,6 +211,21 @@ TEST_F(UpstreamFault, OverloadAndSuspensionArePassedOn) {
               ElementsAre(StreamState::kOverloaded, StreamState::kSuspended, StreamState::kLive));
 }
 
+TEST_F(UpstreamFault, PauseThatTheLeaderReportsIsPassedOn) {
+  RecordingViewer& viewer = join_viewer();
+  is_ticking_ = false;
+  status_.set_state(pb::ARENA_STATE_PAUSED);
+  publish_status();
+  simulation_.run_for(1s);
+  EXPECT_THAT(viewer.states, ElementsAre(StreamState::kPaused));
+
+  is_ticking_ = true;
+  status_.set_state(pb::ARENA_STATE_LIVE);
+  publish_status();
+  ASSERT_TRUE(wait_until_live(viewer));
+  expect_contiguous_stream(viewer);
+}
+
 TEST_F(UpstreamFault, LostBlobClosesTheViewersWithCorruptData) {
   RecordingViewer& viewer = join_viewer();
   status_.set_state(pb::ARENA_STATE_NOT_FOUND);

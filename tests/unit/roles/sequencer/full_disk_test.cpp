@@ -195,6 +195,24 @@ TEST_F(FullDisk, ArenaIsDescribedAsPausedWhileNoMajorityHasSpace) {
   EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_LIVE);
 }
 
+TEST_F(FullDisk, WatchersGetPausedStateWhileNoMajorityHasSpace) {
+  log_options.segment_bytes = 1 << 20;
+  start_members();
+  watch_arena();
+  fill_disks();
+  EXPECT_EQ(get_status().state(), pb::ARENA_STATE_PAUSED);
+  FakeGateway& late_watcher = get_gateway(kOtherGatewayId);
+  late_watcher.set_watched(wait_for_leader(), arena_id, true);
+  simulation.run_for(1s);
+  ASSERT_FALSE(late_watcher.statuses.empty());
+  EXPECT_EQ(late_watcher.statuses.back().state(), pb::ARENA_STATE_PAUSED);
+
+  set_disks_full(false);
+  simulation.run_for(5s);
+  EXPECT_EQ(get_status().state(), pb::ARENA_STATE_LIVE);
+  EXPECT_EQ(late_watcher.statuses.back().state(), pb::ARENA_STATE_LIVE);
+}
+
 TEST_F(FullDisk, ArchivedArenaExpiresWhileAllDisksAreFull) {
   log_options.segment_bytes = 1 << 20;
   options.archival_delay = 1s;
