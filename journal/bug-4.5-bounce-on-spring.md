@@ -18,3 +18,5 @@ substep.
 **Sliders** on a static rail without a motor now bounce at the exact time, because their paths are straight
 (`SlidersOnARailBounceAtTheExactTime`, which was off by up to 12 cm; `ElasticSliderOnASlopingRailKeepsItsEnergy` guards
 the energy). The failed attempt for other joints is in bug-4.8-joints-lose-energy.md.
+
+bug-pendulum-bounces-early.md fixed the early bounce for pendulums.

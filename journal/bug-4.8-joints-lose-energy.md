@@ -42,3 +42,5 @@ with other changes in between. I did not measure `hot_arena`.
 - **The early bounce stays.** I built the bounce at its exact time. Then 33 of 40 pendulums at a wall changed their
   energy by over 2%, the worst by 41%, and a ball on a sprung platform gained 26-fold. An exact time needs the
   mechanism's substep to be split at the impact.
+
+bug-pendulum-bounces-early.md fixed the early bounce for pendulums.

@@ -31,3 +31,12 @@ contact within a step prepares all contacts again, so a pile leaves fewer such r
 machine, with the other changes of this commit: 4,900 inelastic bodies of a gas 4.8 instead of 1.4 ms, 4,900 tumbling
 bodies 4.1 instead of 2.5, and an elastic pile of 4,400 beside 500 tumbling bodies 9.2 instead of 6.4. A slow distance joint
 on a damped floor may now stretch by 2 mm in an arena of under 64 bodies too.
+
+## Further attempts
+
+- Turning surfaces now get the rows that all other islands leave, so up to 512 planks fit instead of 128
+  (`PlankKeepsItsEnergyBesideTwoHundredRockingPlanks` failed before). That only moves the bound; the expected failure has 600.
+- I charged small islands only their own contacts for a new preparation. Of the 6 in 400 scenes that a pile moves by over 2 cm,
+  4 then ended at identical positions. But beside a pile of 4,800 their worst step took 42 to 60 ms instead of 4 to 7, so I undid
+  it. A fix has to prepare one island without the others.
+- The iterations of bug-soft-walls.md are one more shared budget, above 2,048 coupled contacts.

@@ -18,3 +18,5 @@ as before, by 0.1 to 2.6% in my runs, probably because their redundant contacts 
 
 **Cost.** Changes engine version 3. Until it sleeps, a pile of 4 to 15 bodies takes 0.16 instead of 0.02 ms per step, and
 a wall up to 2 ms.
+
+bug-soft-walls.md fixed the soft walls, and replaced their expected failure.

@@ -28,3 +28,5 @@ the floor as redundant toppled walls on the seam of two tiles.
 **Still open.** Flush walls are soft, as in version 2 (`KnownError.FlushWallSinks`).
 
 **Cost.** Changes engine version 3. A stack that was soft for a moment stays as low as it sank.
+
+bug-soft-walls.md fixed the soft walls, and replaced their expected failure.

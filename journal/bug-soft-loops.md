@@ -21,3 +21,16 @@ doubled the gain of the expected failure below, from 0.20 to 0.40 m of height.
 one on a long lever, and its joint springs back (`KnownError.SmallBodyOnLongLeversGainsEnergy`).
 
 **Cost.** Changes engine version 3. docs/performance.md has the step times.
+
+## Long levers
+
+**Fix.** A joint in a loop stiffens with its load: its compliance times its impulse is at most 2 mm/s. The lever of the expected
+failure gains 15 instead of 204 mm of height. Of 3,000 new random linkages with loops, 6 instead of 35 gain over 2 cm, the worst
+0.19 instead of 1.07 m, and 369 instead of 407 lose over 2 cm.
+
+**Failed attempts.** A bound of 0.3 mm/s left 0.7 mm for the lever, but 5 of 120 spinning bodies with redundant joints then lost up
+to 15% of their speed. With 2 mm/s none of 960 loses 2%.
+
+**Test.** `MechanismProperty.HeavyLoadOnALeverInALoopBarelySpringsBack`: all 20 seeds failed before. The expected failure remains.
+
+**Cost.** Changes engine version 3. The step time of those linkages is unchanged.

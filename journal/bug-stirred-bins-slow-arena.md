@@ -10,6 +10,8 @@ Every pile of up to 32 contacts was also factorized.
 **Fix.** Larger islands get what the small ones leave, and at least a quarter. Piles of even masses stay with the kernels
 (bug-flush-wall-collapses.md). That scene takes 7.3 ms, and 18 variants 2.3 to 10.5 ms.
 
-**Test.** Measured only: the symptom is CPU time, which unit tests do not assert.
+**Test.** `WorkBudget.SmallAndLargeIslandsShareTheBudgetsForImpacts` counts the work of 30 stirred bins. Their worst step uses 1.29
+budgets for impacts and 1.82 for new contacts; with the respective half of the fix undone, 2.04 and 2.12. The second saving is small
+because that budget lasts for a step, so large islands can use it before small ones need all of it.
 
 **Cost.** Changes engine version 3. Such bins still cost up to 14 times as much as without exact impacts per island.

@@ -21,3 +21,18 @@ exhaust the budget.
 
 **Cost.** Changes engine version 3. One run each on a loaded machine: 0.53 instead of 0.30 ms per step in `field`, and 1.15
 instead of 0.92 in `scrum`.
+
+## Rows with gaps
+
+**Cause.** Each new impact at the front passed back through the row one contact per round, which converges slowly. Soft contacts
+got the remainder and sprang back.
+
+**Fix.** In a small island, an inelastic impact is solved together with the bodies that it pushes through closed inelastic contacts.
+Of 6,000 rows with gaps of 0.1 to 20 mm, 1 instead of 2,685 has a body that errs by over 2%, the worst by 2.4% instead of 57%.
+
+**Failed attempts.** The iterations of bug-soft-walls.md alone left 177. On a damped floor, one iteration per contact of the island
+left 54; it gets two.
+
+**Test.** `SettlingProperty.StruckRowWithSmallGapsMovesAsOne`, which replaces the expected failure: 192 of 400 seeds failed before.
+
+**Cost.** Changes engine version 3; bug-soft-walls.md has the step times.

@@ -24,7 +24,7 @@ uint32_t ContactGraph::assign_overflow_color(const Pair& pair, int32_t share_a) 
   return color;
 }
 
-void ContactGraph::build_groups() {
+void ContactGraph::build_groups(std::span<const uint32_t> order) {
   grow_to(sorted_contact_indices_, contact_count_);
   groups_.reserve(group_sizes_.size());
   // Each size becomes the offset at which the group's next contact is written.
@@ -49,7 +49,7 @@ void ContactGraph::build_groups() {
   const size_t solved_group_count = groups_.size();
   add_groups(kUnsolvedColor, kUnsolvedColor + 1);
   groups_.resize(solved_group_count);
-  for (uint32_t index = 0; index < contact_count_; ++index) {
+  for (const uint32_t index : order) {
     sorted_contact_indices_[group_sizes_[contacts_[index].group_index]++] = index;
   }
 }

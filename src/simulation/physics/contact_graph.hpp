@@ -101,8 +101,9 @@ class ContactGraph {
     return contact_count_++;
   }
 
-  /// Sorts the contacts into groups. Call it after the last add_contact() of a step.
-  void build_groups();
+  /// Sorts the contacts into groups. Call it after the last add_contact() of a step. `order`
+  /// has the index of every contact, and affects only which ones share a batch.
+  void build_groups(std::span<const uint32_t> order);
   /// Undoes build_groups(), so that more contacts can be added.
   void dissolve_groups();
 

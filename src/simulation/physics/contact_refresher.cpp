@@ -170,7 +170,8 @@ void prepare_constraints(State& state, Workspace& workspace, int substep,
   }
   workspace.mechanism_selector.classify_islands(state, workspace);
   workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
-  graph.build_groups();
+  workspace.stiffness_selector.select_factors(state, workspace);
+  graph.build_groups(workspace.stiffness_selector.get_contact_order());
   workspace.mechanism_solver.prepare_mechanisms(state, workspace);
   prepare_contacts(state, workspace);
   workspace.has_impacts = true;
@@ -208,6 +209,7 @@ ContactRefresher::ContactRefresher() {
 
 void ContactRefresher::begin_step() {
   scope_budgets_.fill(kRefreshBudget);
+  spent_budget_ = 0;
   spinning_bodies_.clear();
 }
 
@@ -352,6 +354,7 @@ bool ContactRefresher::refresh_bodies(State& state, Workspace& workspace, int su
     later_budget = std::max(later_budget - (scope_budget - budget_),
                             std::min(later_budget, kRefreshBudget / kReservedBudgetDivisor));
   }
+  spent_budget_ += scope_budget - budget_;
   scope_budget = budget_;
   return has_changed;
 }

@@ -33,6 +33,8 @@ class ContactRefresher {
   /// The same before the first round, for the polygons that have spun quickly since an impact of
   /// this step. While one corner touches, a sweep cannot find the impact of the next.
   bool refresh_spinning_bodies(State& state, Workspace& workspace, int substep);
+  /// Returns how much of their budgets the scopes have used in this step.
+  [[nodiscard]] int64_t get_spent_budget() const { return spent_budget_; }
 
  private:
   static constexpr uint32_t kNoContact = UINT32_MAX;
@@ -57,6 +59,7 @@ class ContactRefresher {
   /// By ImpactScope, what remains of this step. `budget_` is that of the present scope.
   std::array<int64_t, 2> scope_budgets_{};
   int64_t budget_ = 0;
+  int64_t spent_budget_ = 0;
 };
 
 }  // namespace tickarena::physics

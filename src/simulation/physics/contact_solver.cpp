@@ -69,6 +69,9 @@ struct ContactBatch {
   PointVector normal;
   IntVector share_a;
   IntVector immovable_mask;
+  /// From StiffnessSelector, like the next field.
+  IntVector compliance;
+  IntVector iteration_count;
   PointConstraint points[kPointCount];
   /// The impulse at each point that cancels a unit impulse at the other; unused for one point.
   IntVector point_couplings[kPointCount];
@@ -77,6 +80,7 @@ struct ContactBatch {
   IntVector friction;
   IntVector tangent_impulse;
   IntVector restitution;
+  int32_t iteration_count_max;
   /// No contact had an impulse at the start of the step.
   bool was_unloaded;
   bool has_small_island;
@@ -209,10 +213,18 @@ struct BatchPreparer {
                              Workspace& workspace) const {
     constexpr int32_t kCouplingOne = 1 << kCouplingFractionBits;
     const BatchSources sources(state, workspace.graph, contact_indices);
+    int32_t compliances[kLaneCount];
+    int32_t iteration_counts[kLaneCount];
     for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
       batch.offsets_a[lane] = kOffsetsPerBody * sources.pairs(lane)->index_a;
       batch.offsets_b[lane] = kOffsetsPerBody * sources.pairs(lane)->index_b;
+      const uint32_t contact_index = sources.contact_indices[lane];
+      compliances[lane] = workspace.stiffness_selector.get_compliance(contact_index);
+      iteration_counts[lane] = workspace.stiffness_selector.get_iteration_count(contact_index);
     }
+    batch.compliance = load_lanes(compliances);
+    batch.iteration_count = load_lanes(iteration_counts);
+    batch.iteration_count_max = std::ranges::max(iteration_counts);
     const Manifold* const manifolds = workspace.graph.get_manifolds().data();
     const RowVectors pair = load_rows(sources.pairs);
     const RowVectors material = load_rows(sources.materials);
@@ -296,15 +308,16 @@ HWY_INLINE IntVector compute_needed_impulse(const PointConstraint& point, IntVec
 }
 
 /// Returns the part of `needed_impulse` that `point` can exert.
-template <SolverPass kPass>
+template <SolverPass kPass, int kPointCount>
 HWY_INLINE IntVector limit_impulse(const PointConstraint& point, IntVector needed_impulse,
-                                   IntVector immovable_mask) {
+                                   const ContactBatch<kPointCount>& batch) {
   const IntVector impulse = clamp(needed_impulse, 0, kContactImpulseMax);
   if constexpr (kPass == SolverPass::kRelax) {
     return impulse;
   }
   const IntVector compliance =
-      select(immovable_mask < 0, shift_right<6>(impulse), shift_right<4>(impulse));
+      scale(select(batch.immovable_mask < 0, shift_right<6>(impulse), shift_right<4>(impulse)),
+            batch.compliance);
   return select(point.separation > 0, impulse, impulse - compliance);
 }
 
@@ -313,25 +326,24 @@ HWY_INLINE IntVector limit_impulse(const PointConstraint& point, IntVector neede
 template <SolverPass kPass, int kPointCount>
 HWY_INLINE void solve_normals(ContactBatch<kPointCount>& batch,
                               const IntVector (&velocities)[kPointCount], IntVector stiffening_mask,
-                              IntVector (&changes)[kPointCount]) {
+                              Mask is_active, IntVector (&changes)[kPointCount]) {
   IntVector needed_impulses[kPointCount];
   for (int index = 0; index < kPointCount; ++index) {
     needed_impulses[index] =
         compute_needed_impulse<kPass>(batch.points[index], velocities[index], stiffening_mask);
   }
   const auto& first = batch.points[0];
-  changes[0] =
-      limit_impulse<kPass>(first, needed_impulses[0], batch.immovable_mask) - first.impulse;
+  changes[0] = limit_impulse<kPass>(first, needed_impulses[0], batch) - first.impulse;
   if constexpr (kPointCount == 2) {
     for (const int index : {1, 0, 1}) {
       const PointConstraint& point = batch.points[index];
       const IntVector needed_impulse =
           needed_impulses[index] - apply_coupling(changes[1 - index], batch.point_couplings[index]);
-      changes[index] =
-          limit_impulse<kPass>(point, needed_impulse, batch.immovable_mask) - point.impulse;
+      changes[index] = limit_impulse<kPass>(point, needed_impulse, batch) - point.impulse;
     }
   }
   for (int index = 0; index < kPointCount; ++index) {
+    changes[index] = select(is_active, changes[index], 0);
     batch.points[index].impulse = batch.points[index].impulse + changes[index];
   }
 }
@@ -390,7 +402,10 @@ struct BatchSolver {
   template <int kPointCount>
   HWY_INLINE void operator()(ContactBatch<kPointCount>& batch, std::span<const uint32_t>,
                              SolverBody* bodies) const {
-    if constexpr (kPass == SolverPass::kRelax) {
+    if (iteration >= batch.iteration_count_max) {
+      return;
+    }
+    if (kPass == SolverPass::kRelax && iteration == 0) {
       update_separations(batch, bodies);
     }
     const TwistPair twists = load_twists(batch, bodies, &SolverBody::velocity);
@@ -408,15 +423,20 @@ struct BatchSolver {
       return;
     }
     IntVector changes[kPointCount];
-    solve_normals<kPass>(batch, velocities, stiffening_mask, changes);
-    const IntVector tangent_impulse = solve_friction(
-        batch, twists, changes, sum_normal_impulses(batch), batch.tangent_impulse, dither);
+    const Mask is_active = batch.iteration_count > iteration;
+    solve_normals<kPass>(batch, velocities, stiffening_mask, is_active, changes);
+    const IntVector tangent_impulse =
+        select(is_active,
+               solve_friction(batch, twists, changes, sum_normal_impulses(batch),
+                              batch.tangent_impulse, dither),
+               batch.tangent_impulse);
     apply_impulses(batch, twists, changes, tangent_impulse - batch.tangent_impulse, bodies);
     batch.tangent_impulse = tangent_impulse;
   }
 
   /// compute_dither() in Q11.20.
   WideVector dither;
+  int32_t iteration = 0;
   /// All bits are set under Rules::has_stiff_contacts.
   int32_t stiffening_mask = 0;
 };
@@ -619,16 +639,19 @@ void solve_batches(const State& state, Workspace& workspace, SolverPass pass) {
   const WideVector dither =
       IntVector(compute_dither(state) >> (kUnitFractionBits - kFixedFractionBits)) * 1;
   SolverBody* const bodies = workspace.solver_bodies.data();
-  if (pass == SolverPass::kPush) {
-    for_each_batch(workspace,
-                   BatchSolver<SolverPass::kPush>{
-                       dither, get_rules(state.version).has_stiff_contacts ? -1 : 0},
-                   bodies);
-  } else if (workspace.has_impacts || get_rules(state.version).has_ordered_impacts ||
-             (pass == SolverPass::kFinalRelax && get_rules(state.version).has_swept_contacts)) {
-    for_each_batch(workspace, BatchSolver<SolverPass::kRelax, true>{dither}, bodies);
-  } else {
-    for_each_batch(workspace, BatchSolver<SolverPass::kRelax>{dither}, bodies);
+  const int32_t iteration_count = workspace.stiffness_selector.get_iteration_count_max();
+  for (int32_t iteration = 0; iteration < iteration_count; ++iteration) {
+    if (pass == SolverPass::kPush) {
+      for_each_batch(workspace,
+                     BatchSolver<SolverPass::kPush>{
+                         dither, iteration, get_rules(state.version).has_stiff_contacts ? -1 : 0},
+                     bodies);
+    } else if (workspace.has_impacts || get_rules(state.version).has_ordered_impacts ||
+               (pass == SolverPass::kFinalRelax && get_rules(state.version).has_swept_contacts)) {
+      for_each_batch(workspace, BatchSolver<SolverPass::kRelax, true>{dither, iteration}, bodies);
+    } else {
+      for_each_batch(workspace, BatchSolver<SolverPass::kRelax>{dither, iteration}, bodies);
+    }
   }
 }
 

@@ -43,6 +43,8 @@ constexpr int64_t kMultiplicationsPerSolve = 32;
 /// one happens. The second value is for bodies with edges.
 constexpr Fixed kCoincidentGapMax = to_fixed(0.0001 * kSubstepsPerSecond);
 constexpr Fixed kCoincidentEdgeGapMax = to_fixed(0.001 * kSubstepsPerSecond);
+/// Bodies with at most this gap, per substep duration, are pushed together.
+constexpr Fixed kTouchingGapMax = to_fixed(0.00005 * kSubstepsPerSecond);
 /// A smaller change of its velocity moves a body by less than 1 mm within a step.
 constexpr Fixed kDeflectionSpeedMin = to_fixed(0.05);
 /// Bound on the rounding error of a velocity after the solve of a group, as a Fixed.
@@ -256,6 +258,51 @@ bool is_free_slider(const State& state, BodyIndex index) {
   return is_free;
 }
 
+/// Returns the vector from the pivot to the center of a pendulum: a body whose only joint keeps
+/// that center on a fixed circle, without a motor or limits.
+std::optional<Vector2> find_pendulum_arm(const State& state, BodyIndex index) {
+  if (state.properties[index].joint_count != 1) {
+    return std::nullopt;
+  }
+  const Joint& joint = state.joints[state.properties[index].first_joint_index];
+  const JointDefinition& definition = joint.definition;
+  const int side = joint.body_indices[0] == index ? 0 : 1;
+  const std::array anchors{definition.anchor_a, definition.anchor_b};
+  const BodyIndex base_index = joint.body_indices[1 - side];
+  const bool is_circular =
+      definition.type == JointType::kRevolute
+          ? !definition.has_limits && definition.motor_force_max == 0
+          : definition.type == JointType::kDistance && anchors[side] == Vector2{};
+  if (!is_circular || state.properties[base_index].type != BodyType::kStatic) {
+    return std::nullopt;
+  }
+  const auto& base = state.bodies[base_index].transform;
+  return state.bodies[index].transform.position - base.position -
+         rotate(anchors[1 - side], base.rotation);
+}
+
+/// Returns true for a pendulum whose path is within 45 degrees of the Q1.30 `normal`. At a flatter
+/// impact, the tangent of that path can wedge the body between its joint and the obstacle.
+bool is_pendulum_struck_along_path(const State& state, BodyIndex index, Vector2 normal) {
+  const std::optional<Vector2> arm = find_pendulum_arm(state, index);
+  return arm && std::abs(dot(*arm, normal)) <= std::abs(dot(*arm, rotate_quarter_turn(normal)));
+}
+
+/// Returns the greatest Impact::delay of a jointed body whose velocity changes by `change`. Turning
+/// it back along its new path opens its joints by the square of that angle.
+int64_t compute_delay_max(const State& state, BodyIndex index, const Twist& change,
+                          bool is_bouncing_pendulum) {
+  const int64_t turn_max = is_bouncing_pendulum ? to_fixed(0.09) : to_fixed(0.03);
+  const JointDefinition& joint = state.joints[state.properties[index].first_joint_index].definition;
+  const int64_t rate =
+      is_bouncing_pendulum && joint.type == JointType::kDistance
+          ? int64_t{compute_square_root(dot(change.linear, change.linear))} * kFixedOne /
+                (joint.length + 1)
+          : (int64_t{std::abs(change.spin)} * state.bodies[index].extent.inverse_gyration_radius) >>
+                kInverseRadiusFractionBits;
+  return turn_max * kSubstepsPerSecond * kFixedOne / (rate + 1);
+}
+
 /// Limits the acceleration, which is only a prediction, to what gravity can cause.
 int64_t get_steady_acceleration(const Settings& settings, const ImpactPoint& point) {
   const Fixed gravity = std::abs(settings.gravity.x) + std::abs(settings.gravity.y);
@@ -282,6 +329,30 @@ Impact make_impact(const State& state, Workspace& workspace, uint32_t contact_in
 
 ConstraintRow& add_normal_row(const Manifold::Point& point, Impact& impact) {
   return impact.normals[impact.point_count++] = make_normal_row(impact.tangent, point);
+}
+
+/// Returns an inelastic impact of the contact's points for which `is_touching(point, row)` holds.
+/// It has no points unless all of those are at rest.
+template <typename Predicate>
+Impact make_support(const State& state, Workspace& workspace, uint32_t contact_index, Fixed delay,
+                    const Predicate& is_touching) {
+  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
+  const Manifold& manifold = workspace.graph.get_manifolds()[contact_index];
+  Impact support = make_impact(state, workspace, contact_index);
+  for (int index = 0; index < get_point_count(static_cast<PairKind>(contact.pair_kind)); ++index) {
+    const Manifold::Point& point = index == 0 ? manifold.first_point : manifold.second_point;
+    if (is_touching(point, make_normal_row(support.tangent, point))) {
+      ConstraintRow& row = add_normal_row(point, support);
+      const Fixed velocity = compute_row_velocity(row, workspace);
+      if (std::abs(velocity) > kSupportSpeedMax) {
+        return {};
+      }
+      row.target_velocity = std::min(-velocity, 0);
+    }
+  }
+  support.is_support = true;
+  support.delay = delay;
+  return support;
 }
 
 /// The support of a body that has just woken has no impulse yet, so the body was predicted to fall.
@@ -328,15 +399,20 @@ ImpactSolver::ImpactSolver() {
 
 void ImpactSolver::begin_substep(int substep) {
   substep_ = substep;
+  if (substep == 0) {
+    total_budget_ = budget_;
+  }
   delayed_bodies_.for_each([&](BodyIndex index) { delayed_bodies_.erase(index); });
 }
 
 bool ImpactSolver::begin_scope(const State& state, const Workspace& workspace, ImpactScope scope) {
   const int64_t small_count = std::ssize(workspace.mechanism_selector.get_small_island_contacts());
   const bool was_exhausted = budget_ <= 0;
+  total_budget_ -= budget_;
   budget_ = scope == ImpactScope::kSmallIslands
                 ? kImpactBudget
                 : std::max(budget_, kImpactBudget / kReservedBudgetDivisor);
+  total_budget_ += budget_;
   scope_ = scope;
   is_exact_scope_ = scope == ImpactScope::kSmallIslands || is_small_experiment(state);
   search_cost_ = state.contact_count / kContactsPerSolve;
@@ -350,6 +426,9 @@ bool ImpactSolver::begin_scope(const State& state, const Workspace& workspace, I
 
 void ImpactSolver::add_body(const Workspace& workspace, BodyIndex index, Fixed delay) {
   last_delays_[index] = std::max(delay, get_last_delay(index));
+  if (!delayed_bodies_.contains(index)) {
+    delay_displacements_[index] = {};
+  }
   delayed_bodies_.insert(index);
   struck_bodies_.insert(index);
   initial_velocities_.emplace_back(index, workspace.impact_bodies[index].velocity);
@@ -459,6 +538,7 @@ void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint3
   const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
   const Manifold& manifold = workspace.graph.get_manifolds()[contact_index];
   const PairMaterial& material = state.pair_lists[contact.pair_kind].materials[contact.pair_index];
+  bool is_pendulum_bounce = false;
   for (const BodyIndex index : {contact.index_a, contact.index_b}) {
     const BodyProperties& properties = state.properties[index];
     if (properties.type != BodyType::kDynamic || properties.joint_count == 0) {
@@ -468,10 +548,16 @@ void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint3
     if (is_rigid) {
       coupled_bodies_.insert(index);
     }
-    // A mechanism bounces at once: a kink within a substep would change the energy of its joints.
     if (get_rules(state.version).has_ordered_impacts
-            ? material.restitution > 0 && !is_free_slider(state, index)
-            : is_rigid) {
+            ? material.restitution == 0 || is_free_slider(state, index)
+            : !is_rigid) {
+      continue;
+    }
+    if (workspace.mechanism_solver.is_member(index) &&
+        is_pendulum_struck_along_path(state, index, manifold.frame.normal)) {
+      is_pendulum_bounce = true;
+    } else {
+      // A mechanism bounces at once: a kink within a substep would change the energy of its joints.
       delay = 0;
     }
   }
@@ -487,6 +573,7 @@ void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint3
   }
   Impact impact = make_impact(state, workspace, contact_index);
   impact.delay = delay;
+  impact.is_pendulum_bounce = is_pendulum_bounce;
   impact.restitution = material.restitution;
   impact.acceleration_factor =
       narrow(int64_t{impact.delay} * (kFixedOne + material.restitution) / kFixedOne);
@@ -495,6 +582,8 @@ void ImpactSolver::append_impact(const State& state, Workspace& workspace, uint3
     if (const ImpactPoint& point = points[index]; point.speed != 0) {
       ConstraintRow& row =
           add_normal_row(index == 0 ? manifold.first_point : manifold.second_point, impact);
+      impact.rebound_speeds[impact.point_count - 1] =
+          clamp_magnitude(int64_t{point.speed} * material.restitution / kFixedOne, kImpactValueMax);
       // The rebound at the time of impact, extrapolated back to the start of the substep.
       const int64_t gain =
           get_steady_acceleration(state.settings, point) * impact.delay / kFixedOne;
@@ -515,23 +604,14 @@ void ImpactSolver::add_support(const State& state, Workspace& workspace, uint32_
     return;
   }
   examined_contacts_[contact_index] = true;
-  Impact support = make_impact(state, workspace, contact_index);
-  for (int index = 0; index < get_point_count(static_cast<PairKind>(contact.pair_kind)); ++index) {
-    const Manifold::Point& point = index == 0 ? manifold.first_point : manifold.second_point;
-    if (point.separation < kSupportDistanceMax) {
-      ConstraintRow& row = add_normal_row(point, support);
-      const Fixed velocity = compute_row_velocity(row, workspace);
-      if (std::abs(velocity) > kSupportSpeedMax) {
-        return;
-      }
-      row.target_velocity = std::min(-velocity, 0);
-    }
-  }
+  const Fixed delay = find_delay(upper_index);
+  const Impact support = make_support(state, workspace, contact_index, delay,
+                                      [](const Manifold::Point& point, const ConstraintRow&) {
+                                        return point.separation < kSupportDistanceMax;
+                                      });
   if (support.point_count == 0) {
     return;
   }
-  support.is_support = true;
-  support.delay = find_delay(upper_index);
   cancel_predicted_fall(state.settings, workspace, upper_index, support.normals[0].direction,
                         impacts_);
   impacts_.push_back(support);
@@ -571,6 +651,69 @@ void ImpactSolver::collect_supports(const State& state, Workspace& workspace, bo
       }
     }
   }
+}
+
+void ImpactSolver::collect_pushed_bodies(const State& state, Workspace& workspace) {
+  const BodySet impacted_bodies = struck_bodies_;
+  BodySet pushing_bodies = struck_bodies_;
+  for (const Impact& impact : impacts_) {
+    if (impact.restitution > 0) {
+      pushing_bodies.erase(impact.tangent.body_indices[0]);
+      pushing_bodies.erase(impact.tangent.body_indices[1]);
+    }
+  }
+  const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
+  examined_contacts_.assign(contacts.size(), false);
+  for (size_t count = 0;
+       count != impacts_.size() && !pushing_bodies.is_empty() && budget_ > kImpactBudget / 2;) {
+    budget_ -= count == 0 ? 0 : search_cost_;
+    count = impacts_.size();
+    for (const uint32_t index : workspace.mechanism_selector.get_small_island_contacts()) {
+      const ContactGraph::Contact contact = contacts[index];
+      const bool is_a_pushing =
+          pushing_bodies.contains(contact.index_a) && !impacted_bodies.contains(contact.index_b);
+      const BodyIndex pushing_index = is_a_pushing ? contact.index_a : contact.index_b;
+      const BodyIndex pushed_index = is_a_pushing ? contact.index_b : contact.index_a;
+      if (pushing_bodies.contains(pushing_index) && !impacted_bodies.contains(pushed_index) &&
+          !examined_contacts_[index]) {
+        examined_contacts_[index] = true;
+        if (add_pushed_body(state, workspace, index, pushing_index, pushed_index)) {
+          pushing_bodies.insert(pushed_index);
+        }
+      }
+    }
+  }
+}
+
+bool ImpactSolver::add_pushed_body(const State& state, Workspace& workspace, uint32_t contact_index,
+                                   BodyIndex pushing_index, BodyIndex pushed_index) {
+  const ContactGraph::Contact contact = workspace.graph.get_contacts()[contact_index];
+  const PairMaterial& material = state.pair_lists[contact.pair_kind].materials[contact.pair_index];
+  const Vector2 gravity = rotate_inverse(
+      state.settings.gravity, workspace.graph.get_manifolds()[contact_index].frame.normal);
+  if (material.restitution > 0 || material.immovable_mask != 0 ||
+      std::abs(gravity.x) > std::abs(gravity.y)) {
+    return false;
+  }
+  const Fixed delay = last_delays_[pushing_index];
+  const auto is_touching = [&](const Manifold::Point& point, const ConstraintRow& row) {
+    return int64_t{point.separation} * kSubstepsPerSecond +
+               row.project_twists(workspace.solver_bodies[contact.index_a].displacement,
+                                  workspace.solver_bodies[contact.index_b].displacement) +
+               int64_t{compute_row_velocity(row, workspace)} * delay / kFixedOne <=
+           kTouchingGapMax;
+  };
+  const Impact support = make_support(state, workspace, contact_index, delay, is_touching);
+  if (support.point_count == 0) {
+    return false;
+  }
+  impacts_.push_back(support);
+  coupled_bodies_.insert(pushing_index);
+  coupled_bodies_.insert(pushed_index);
+  if (!struck_bodies_.contains(pushed_index)) {
+    add_body(workspace, pushed_index, delay);
+  }
+  return true;
 }
 
 void ImpactSolver::collect_joint_rows(const State& state, Workspace& workspace) {
@@ -798,17 +941,16 @@ void ImpactSolver::synchronize_delays(const State& state, Workspace& workspace,
   if (group.joint_rows.empty()) {
     return;
   }
-  // Turning a body back along its new path opens its joints by the square of this angle.
-  constexpr int64_t kTurnMax = to_fixed(0.03);
+  const bool has_pendulum_bounce = group.has_pendulum_bounce();
   int64_t delay = (*std::ranges::min_element(group.impacts, {}, &Impact::delay))->delay;
   const uint32_t root = workspace.partition.find_root(group.impacts[0]->tangent.get_dynamic_body());
   for (const auto& [index, before] : initial_velocities_) {
     if (state.properties[index].joint_count != 0 && workspace.partition.find_root(index) == root) {
-      const int64_t rate =
-          (int64_t{std::abs(workspace.impact_bodies[index].velocity.spin - before.spin)} *
-           state.bodies[index].extent.inverse_gyration_radius) >>
-          kInverseRadiusFractionBits;
-      delay = std::min(delay, kTurnMax * kSubstepsPerSecond * kFixedOne / (rate + 1));
+      const Twist& after = workspace.impact_bodies[index].velocity;
+      delay = std::min(
+          delay,
+          compute_delay_max(state, index, {after.linear - before.linear, after.spin - before.spin},
+                            has_pendulum_bounce && find_pendulum_arm(state, index)));
     }
   }
   budget_ -= std::ssize(initial_velocities_) / kContactsPerSolve;
@@ -817,6 +959,40 @@ void ImpactSolver::synchronize_delays(const State& state, Workspace& workspace,
       last_delays_[index] = narrow(delay);
     }
   }
+}
+
+void ImpactSolver::apply_delay_work(const State& state, Workspace& workspace, const Group& group) {
+  Int128 work = 0;
+  Int128 change_energy = 0;
+  for (const auto& [index, before] : group_velocities_) {
+    const auto& [after, acceleration] = workspace.impact_bodies[index];
+    const Twist change{after.linear - before.linear, after.spin - before.spin};
+    const Twist shift =
+        add_scaled({}, change, -last_delays_[index], kSolverSpeedMax, kSolverSpeedMax);
+    Int128 specific_work =
+        dot(acceleration.linear, shift.linear) + int64_t{acceleration.spin} * shift.spin;
+    if (const std::optional<Vector2> arm = find_pendulum_arm(state, index)) {
+      // The joint returns the center from the tangent to the circle.
+      const auto compute_return_work = [&](Vector2 displacement) {
+        const int64_t square = dot(displacement, displacement) / kSubstepsPerSecond;
+        return -Int128{dot(acceleration.linear, *arm)} * square /
+               (2 * dot(*arm, *arm) + square / kSubstepsPerSecond + 1);
+      };
+      const Vector2 earlier = delay_displacements_[index];
+      specific_work += compute_return_work(earlier + shift.linear) - compute_return_work(earlier);
+    }
+    work += specific_work * state.properties[index].mass;
+    change_energy += compute_kinetic_energy(state, index, change);
+  }
+  if (change_energy == 0) {
+    return;
+  }
+  const Fixed restitution =
+      (*std::ranges::max_element(group.impacts, {}, &Impact::restitution))->restitution;
+  const Int128 increase = work * ((kFixedOne + restitution) / 2) / change_energy;
+  scale_impulses(
+      workspace, group,
+      kFixedOne + static_cast<Fixed>(std::clamp<Int128>(increase, -kFixedOne / 4, kFixedOne / 4)));
 }
 
 void ImpactSolver::solve_coupled_impacts(const State& state, Workspace& workspace) {
@@ -847,8 +1023,19 @@ void ImpactSolver::solve_coupled_impacts(const State& state, Workspace& workspac
         std::ranges::equal_range(first, coupled_impacts_.end(), root, {}, find_impact_root);
     const Group group{impacts,
                       std::ranges::equal_range(sorted_joint_rows_, root, {}, find_row_root)};
+    const bool has_pendulum = group.has_pendulum_bounce();
+    for (Impact* const impact : impacts) {
+      // The predicted acceleration includes a joint's force, which does no work.
+      for (uint32_t index = 0; has_pendulum && !impact->is_support && index < impact->point_count;
+           ++index) {
+        impact->normals[index].target_velocity = impact->rebound_speeds[index];
+      }
+    }
     solve_group_passively(state, workspace, group);
     synchronize_delays(state, workspace, group);
+    if (has_pendulum) {
+      apply_delay_work(state, workspace, group);
+    }
     first = impacts.end();
   }
 }
@@ -882,6 +1069,9 @@ void ImpactSolver::finish_round(const State& state, Workspace& workspace, bool h
       const int32_t substep_count = substep_ + 2;
       body.displacement = add_scaled(body.displacement, change, -last_delays_[index],
                                      substep_count * kSpeedMax, substep_count * spin_max);
+      delay_displacements_[index] = add_scaled({delay_displacements_[index]}, change,
+                                               -last_delays_[index], kSolverSpeedMax, 0)
+                                        .linear;
       if ((has_rebound || workspace.mechanism_selector.is_in_refined_island(index)) &&
           std::abs(change.linear.x) + std::abs(change.linear.y) + std::abs(change.spin) >
               kDeflectionSpeedMin) {
@@ -909,6 +1099,9 @@ bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {
   budget_ -= kRoundCost + search_cost_;
   const bool is_crowd = impacts_.size() > kCrowdImpactCount && !is_exact_scope_;
   const bool has_rebound = std::exchange(has_rebound_, false);
+  if (scope_ == ImpactScope::kSmallIslands) {
+    collect_pushed_bodies(state, workspace);
+  }
   if (state.settings.gravity != Vector2{}) {
     const bool has_landing =
         rules.has_mechanism_solver && std::ranges::any_of(impacts_, [](const Impact& impact) {

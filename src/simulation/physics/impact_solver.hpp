@@ -38,6 +38,10 @@ struct Impact {
   Fixed acceleration_factor = 0;
   /// It is a contact on which a struck body rests.
   bool is_support = false;
+  /// It has restitution, and a body that is a pendulum.
+  bool is_pendulum_bounce = false;
+  /// Each normal's `target_velocity` without the acceleration.
+  std::array<Fixed, 2> rebound_speeds{};
 };
 
 /// A row of a joint, whose velocity an impact must not change.
@@ -79,6 +83,8 @@ class ImpactSolver {
 
   /// Once this is false, the remaining impacts of the substep should stay inelastic.
   [[nodiscard]] bool has_budget() const { return budget_ > 0; }
+  /// Returns how much of their budgets the scopes of all substeps have used in this step.
+  [[nodiscard]] int64_t get_spent_budget() const { return total_budget_ - budget_; }
 
   /// Returns the bodies whose contacts the last round has outdated.
   [[nodiscard]] const BodySet& get_deflected_bodies() const { return deflected_bodies_; }
@@ -100,6 +106,10 @@ class ImpactSolver {
   /// Impacts and joint rows that share no dynamic body with others.
   struct Group {
     [[nodiscard]] int64_t get_size() const { return std::ssize(impacts) + std::ssize(joint_rows); }
+
+    [[nodiscard]] bool has_pendulum_bounce() const {
+      return std::ranges::any_of(impacts, &Impact::is_pendulum_bounce);
+    }
 
     template <typename Function>
     void for_each_row(const Function& visit_row) const {
@@ -130,6 +140,12 @@ class ImpactSolver {
   /// Adds what the struck bodies rest on, so that a ball bounces off a block as off the floor
   /// below. With `is_selective`, it does so only in mechanisms.
   void collect_supports(const State& state, Workspace& workspace, bool is_selective);
+  /// Adds the bodies of small islands that an inelastic impact pushes sideways through inelastic
+  /// contacts. Passing it on in rounds would converge too slowly for a long row.
+  void collect_pushed_bodies(const State& state, Workspace& workspace);
+  /// Adds the contact as a support if it is inelastic, lateral and closed. Returns true if it is.
+  bool add_pushed_body(const State& state, Workspace& workspace, uint32_t contact_index,
+                       BodyIndex pushing_index, BodyIndex pushed_index);
   /// Adds the rigid joints that link to the struck bodies, directly or not, and their bodies.
   void collect_joint_rows(const State& state, Workspace& workspace);
   /// Returns true if the group has converged, or if the budget is spent.
@@ -147,6 +163,9 @@ class ImpactSolver {
   void solve_group_passively(const State& state, Workspace& workspace, const Group& group);
   /// Makes the jointed bodies of a solved group change their velocities at one time.
   void synchronize_delays(const State& state, Workspace& workspace, const Group& group);
+  /// finish_round() displaces the bodies of a solved group by their delays. Scales its impulses so
+  /// that the kinetic energy changes by the work that gravity and forces do on that displacement.
+  void apply_delay_work(const State& state, Workspace& workspace, const Group& group);
   void solve_coupled_impacts(const State& state, Workspace& workspace);
   /// Passes the results of the round to Workspace::solver_bodies.
   void finish_round(const State& state, Workspace& workspace, bool has_rebound);
@@ -176,6 +195,8 @@ class ImpactSolver {
   BodySet deflected_bodies_;
   /// By body index; valid for `delayed_bodies_`, which have been struck in this substep.
   std::vector<Fixed> last_delays_ = std::vector<Fixed>(kBodyCountMax);
+  /// Likewise, the sum of the displacements that the impacts of this substep have caused.
+  std::vector<Vector2> delay_displacements_ = std::vector<Vector2>(kBodyCountMax);
   BodySet delayed_bodies_;
   int substep_ = 0;
   ImpactScope scope_ = ImpactScope::kAllIslands;
@@ -184,6 +205,8 @@ class ImpactSolver {
   /// The work of searching the scope's contacts, in the unit of the budget.
   int64_t search_cost_ = 0;
   int64_t budget_ = 0;
+  /// `budget_` plus what this step has used.
+  int64_t total_budget_ = 0;
 };
 
 }  // namespace tickarena::physics

@@ -371,10 +371,11 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
     return island.has_uneven_masses && island.contact_count > 1 &&
            (island.contact_count <= kContactCountMax || is_stack(island));
   });
-  // Half of the budget remains for stacks.
-  assign_matching((row_count + row_budget) / 2, [](const Island& island) {
+  const auto is_turning = [](const Island& island) {
     return island.has_variable_geometry && island.contact_count <= kEvenContactCountMax;
-  });
+  };
+  // Half of the budget remains for stacks.
+  assign_matching((row_count + row_budget) / 2, is_turning);
   assign_matching(row_budget, is_stack);
   if (!is_damped_floor(state)) {
     assign_matching(row_budget, [](const Island& island) {
@@ -388,6 +389,7 @@ bool MechanismSelector::assign_mechanisms(const State& state) {
     return island.joint_count == 0 && island.contact_count > kEvenContactCountMax &&
            !island.has_oblique_contact && !island.has_redundant_contacts();
   });
+  assign_matching(total_row_budget, is_turning);
   return mechanism_count != 0;
 }
 

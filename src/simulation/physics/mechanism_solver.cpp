@@ -29,6 +29,9 @@ constexpr int32_t kContactCompliance = kUnitOne >> 10;
 constexpr int32_t kBranchCompliance = kUnitOne >> 26;
 constexpr int32_t kJointCompliance = kUnitOne >> 19;
 constexpr int32_t kLoopComplianceMax = kUnitOne >> 9;
+/// Bound on the compliance times the impulse of a joint in a loop. With a sixth of it, rounding
+/// makes redundant joints pull against each other.
+constexpr Fixed kLoopYieldSpeedMax = to_fixed(0.002);
 
 /// A contact with a smaller gap may carry a load within the step.
 constexpr Fixed kRestingGapMax = to_fixed(0.001);
@@ -37,6 +40,7 @@ constexpr int kContactImpulseShift = kFixedFractionBits - kImpulseFractionBits;
 
 /// Rounding makes the joints of a loop pull against each other, in inverse proportion to their
 /// compliance. That tension makes a small body on a long lever vibrate, so its joint yields more.
+/// Under a heavy load it stiffens again, because a joint that yields far springs back.
 int32_t compute_loop_compliance(const State& state, const Joint& joint) {
   // In 1/m.
   int64_t curvature = kFixedOne;
@@ -49,7 +53,13 @@ int32_t compute_loop_compliance(const State& state, const Joint& joint) {
     curvature += (lever * inverse_radius >> kInverseRadiusFractionBits) * inverse_radius >>
                  kInverseRadiusFractionBits;
   }
-  return clamp_magnitude(kJointCompliance * curvature / kFixedOne, kLoopComplianceMax);
+  int64_t load = 1;
+  for (const int64_t impulse : joint.impulses) {
+    load = std::max(load, std::abs(impulse));
+  }
+  const int32_t compliance_max = narrow(std::clamp<int64_t>(
+      int64_t{kLoopYieldSpeedMax} * kUnitOne / load, kJointCompliance, kLoopComplianceMax));
+  return clamp_magnitude(kJointCompliance * curvature / kFixedOne, compliance_max);
 }
 
 /// Returns true if no spring, motor or kinematic body can do work through `row`.

@@ -45,6 +45,9 @@ struct Rules {
   bool has_strict_free_rest;
   /// A joint's rows are orthogonalized before their errors are rounded.
   bool has_precise_joint_errors;
+  /// StiffnessSelector gives coupled contacts more stiffness and iterations. Otherwise each pass
+  /// has one iteration.
+  bool has_contact_iterations;
 };
 
 constexpr Rules get_rules(EngineVersion version) {
@@ -63,7 +66,8 @@ constexpr Rules get_rules(EngineVersion version) {
           .has_ordered_impacts = version >= 3,
           .has_fast_spin = version >= 3,
           .has_strict_free_rest = version >= 3,
-          .has_precise_joint_errors = version >= 3};
+          .has_precise_joint_errors = version >= 3,
+          .has_contact_iterations = version >= 3};
 }
 
 }  // namespace tickarena::physics

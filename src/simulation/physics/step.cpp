@@ -46,7 +46,8 @@ void build_contact_graph(State& state, Workspace& workspace) {
   workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
   find_departures(state, workspace);
   refine_contacts(state, workspace);
-  graph.build_groups();
+  workspace.stiffness_selector.select_factors(state, workspace);
+  graph.build_groups(workspace.stiffness_selector.get_contact_order());
 }
 
 void record_start_poses(const State& state, Workspace& workspace) {

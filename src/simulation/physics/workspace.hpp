@@ -17,6 +17,7 @@
 #include "simulation/physics/memory.hpp"
 #include "simulation/physics/seam_filter.hpp"
 #include "simulation/physics/state.hpp"
+#include "simulation/physics/stiffness_selector.hpp"
 
 namespace tickarena::physics {
 
@@ -57,6 +58,7 @@ struct Workspace {
   ContactRefresher contact_refresher;
   MechanismSelector mechanism_selector;
   MechanismSolver mechanism_solver;
+  StiffnessSelector stiffness_selector;
   JointBlockSolver joint_block_solver;
   DirectSolver direct_solver;
   BodyPartition partition;

@@ -31,24 +31,26 @@ inline void add_distant_pile(TestWorld& world) {
   }
 }
 
-/// Adds 200 planks that rock on cylinders, which use up the rows of the accurate solver.
-inline void add_distant_planks(TestWorld& world) {
-  for (int index = 0; index < 200; ++index) {
-    world.add_wall(make_ball(0.5), 2 * index, 200);
+/// Adds `count` planks that rock on cylinders, each of which uses two rows of the accurate solver.
+inline void add_distant_planks(TestWorld& world, int count) {
+  for (int index = 0; index < count; ++index) {
+    const int x = 2 * (index % 200);
+    const int y = 200 + 5 * (index / 200);
+    world.add_wall(make_ball(0.5), x, y);
     world.add_body({.shape = make_crate(0.9, 0.06),
-                    .position = to_fixed(2 * index, 200.56),
+                    .position = to_fixed(x, y + 0.56),
                     .angular_velocity = to_fixed(0.1)});
   }
 }
 
-/// Adds nothing, a pile, 700 gliders or planks, for a `crowd_kind` of 0 to 3.
+/// Adds nothing, a pile, 700 gliders, 200 planks or 600, for a `crowd_kind` of 0 to 4.
 inline void add_distant_crowd(TestWorld& world, int crowd_kind) {
   if (crowd_kind == 1) {
     add_distant_pile(world);
   } else if (crowd_kind == 2) {
     add_distant_gliders(world, 700);
-  } else if (crowd_kind == 3) {
-    add_distant_planks(world);
+  } else if (crowd_kind >= 3) {
+    add_distant_planks(world, crowd_kind == 3 ? 200 : 600);
   }
 }
 

@@ -57,7 +57,7 @@ TEST(IslandProperty, DistantPileDoesNotChangeAnExperiment) {
 }
 
 TEST(KnownError, DistantPileChangesAStepWithDozensOfImpacts) {
-  Trial trial(69);
+  Trial trial(16);
   expect_known_error(measure_pile_influence(trial), 0.005);
 }
 

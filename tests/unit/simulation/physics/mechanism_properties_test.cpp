@@ -428,6 +428,7 @@ TEST(MechanismProperty, TallStackOfSimilarMassesKeepsItsHeight) {
 }
 
 TEST(MechanismProperty, WallOfBoxesKeepsItsHeight) {
+  EXPECT_LT(measure_stack_compression(0.2, {1, 1, 1, 1, 1, 1, 7, 7}, 50), 0.02);
   run_trials(12, [](Trial& trial) {
     const int column_count = 2 + trial.draw_index("extra_column_count", 4);
     std::vector<double> densities(10 + trial.draw_index("extra_row_count", 11));
@@ -542,21 +543,17 @@ TEST(MechanismProperty, BeamOfUpToTwoHundredWeldsStaysStraight) {
   });
 }
 
-// Each of these shows an error that docs/physics.md lists, and is expected to fail.
-
-TEST(KnownError, BeamOfFourHundredWeldsSags) {
-  expect_known_error(measure_beam_sag(400, 0.2, 0.25), 0.005);
-}
-
-TEST(KnownError, SmallBodyOnLongLeversGainsEnergy) {
+/// Returns the greatest rise of the energy, as a height, of a load that a small hub holds through
+/// two redundant joints.
+double measure_lever_height_gain(double length, double density) {
   TestWorld world(kSideView);
   const BodyIndex base = world.add_wall(make_ball(0.05), 0, 5);
   const BodyIndex hub = world.add_body({.shape = make_ball(0.05)});
   const BodyIndex load = world.add_body(
-      {.shape = make_ball(0.5), .position = to_fixed(3, 0), .density = to_fixed(50)});
+      {.shape = make_ball(0.5), .position = to_fixed(length, 0), .density = to_fixed(density)});
   world.add_joint(base, hub, {.type = JointType::kWeld, .anchor_a = to_fixed(0, -5)});
   for (const JointType type : {JointType::kWeld, JointType::kRevolute}) {
-    world.add_joint(hub, load, {.type = type, .anchor_a = to_fixed(3, 0)});
+    world.add_joint(hub, load, {.type = type, .anchor_a = to_fixed(length, 0)});
   }
   double height_min = 0;
   double height_gain = 0;
@@ -567,25 +564,25 @@ TEST(KnownError, SmallBodyOnLongLeversGainsEnergy) {
     height_min = std::min(height_min, height);
     height_gain = std::max(height_gain, height - height_min);
   }
-  expect_known_error(height_gain, 0.005);
+  return height_gain;
 }
 
-TEST(KnownError, WallOfFourHundredBoxesSinks) {
-  expect_known_error(measure_stack_compression(0.2, {1, 1, 1, 1, 1, 1, 7, 7}, 50), 0.02);
+TEST(MechanismProperty, HeavyLoadOnALeverInALoopBarelySpringsBack) {
+  run_trials(20, [](Trial& trial) {
+    const double length = trial.draw_uniform("length", 1, 3);
+    const double density = trial.draw_magnitude("density", 5, 50);
+    trial.expect_below("height_gain", measure_lever_height_gain(length, density), 0.01 * length);
+  });
 }
 
-TEST(KnownError, PendulumBouncesEarly) {
-  TestWorld world(kEmptySpace);
-  const BodyIndex pivot = world.add_wall(make_ball(0.05), 0, 10);
-  world.add_wall(make_crate(0.5, 5), 1.63, 0);
-  const BodyIndex bob = world.add_body({.shape = make_ball(0.1),
-                                        .velocity = to_fixed(10, 0),
-                                        .friction = 0,
-                                        .restitution = kFixedOne});
-  world.add_joint(pivot, bob, {});
-  world.run_for(0.2);
-  const double expected_x = 10 * std::sin(2 * std::asin(0.103) - 0.2);
-  expect_known_error(std::abs(world.get_sample(bob).x - expected_x), 0.005);
+// Each of these shows an error that docs/physics.md lists, and is expected to fail.
+
+TEST(KnownError, BeamOfFourHundredWeldsSags) {
+  expect_known_error(measure_beam_sag(400, 0.2, 0.25), 0.005);
+}
+
+TEST(KnownError, SmallBodyOnLongLeversGainsEnergy) {
+  expect_known_error(measure_lever_height_gain(3, 50), 0.005);
 }
 
 }  // namespace

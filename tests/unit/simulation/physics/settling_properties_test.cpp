@@ -97,17 +97,69 @@ TEST(SettlingProperty, StruckRowOfTouchingBodiesMovesAsOne) {
   });
 }
 
-// Each of these shows an error that docs/physics.md lists, and is expected to fail.
-
-TEST(KnownError, FlushWallSinks) {
-  TestWorld world(kSideView);
-  const BodyIndex top = add_flush_wall(world, 4, 20, 0.1, 0.6);
-  world.run_for(3);
-  expect_known_error(1 - world.get_sample(top).y / 1.95, 0.02);
+TEST(SettlingProperty, StruckRowWithSmallGapsMovesAsOne) {
+  EXPECT_LT(measure_row_speed_error(0, make_crate(0.25, 0.25), 0.505, 8, 4), 0.02);
+  run_trials(400, [](Trial& trial) {
+    const double damping = trial.draw_index("damping", 3);
+    const double size = trial.draw_uniform("size", 0.2, 0.8);
+    const Shape shape = make_test_shape(kBallKind * trial.draw_index("is_ball", 2), size / 2);
+    const int body_count = 2 + trial.draw_index("extra_body_count", 11);
+    const double speed = trial.draw_uniform("speed", 2, 9);
+    // Every gap closes before the measurement.
+    const double gap = trial.draw_magnitude("gap", 0.0001, 0.2 * speed / (body_count * body_count));
+    trial.expect_below(
+        "error", measure_row_speed_error(damping, shape, size + gap, body_count, speed), 0.02);
+  });
 }
 
-TEST(KnownError, StruckRowWithSmallGapsRebounds) {
-  expect_known_error(measure_row_speed_error(0, make_crate(0.25, 0.25), 0.505, 8, 4), 0.02);
+/// Returns the part of its height that the body at `top_index` loses in 10 s.
+double measure_compression(TestWorld& world, BodyIndex top_index) {
+  const double height = world.get_sample(top_index).y;
+  world.run_for(10);
+  return std::abs(1 - world.get_sample(top_index).y / height);
+}
+
+TEST(SettlingProperty, FlushWallKeepsItsHeight) {
+  TestWorld world(kSideView);
+  EXPECT_LT(measure_compression(world, add_flush_wall(world, 4, 20, 0.1, 0.6)), 0.005);
+}
+
+/// As add_flush_wall(), but with bricks of two columns, and square boxes at the ends of every
+/// second row. `column_count` must be even.
+BodyIndex add_staggered_wall(TestWorld& world, int column_count, int row_count, double size,
+                             double friction) {
+  BodyIndex index = world.add_floor();
+  for (int row = 0; row < row_count; ++row) {
+    for (int column = 0; column < column_count;) {
+      const int width = row % 2 == 1 && (column == 0 || column == column_count - 1) ? 1 : 2;
+      index =
+          world.add_body({.shape = make_crate(width * size / 2, size / 2),
+                          .position = to_fixed((column + width / 2.0) * size, (row + 0.5) * size),
+                          .friction = to_fixed(friction)});
+      column += width;
+    }
+  }
+  return index;
+}
+
+TEST(SettlingProperty, TallWallKeepsItsHeightAndSleeps) {
+  run_trials(30, [](Trial& trial) {
+    const auto add_wall =
+        trial.draw_index("is_staggered", 2) == 1 ? add_staggered_wall : add_flush_wall;
+    const int column_count = 4 + 2 * trial.draw_index("extra_brick_count", 2);
+    const int row_count = 20 + trial.draw_index("extra_row_count", 21);
+    const double size = trial.draw_magnitude("size", 0.1, 1);
+    const double friction = trial.draw_uniform("friction", 0.3, 0.9);
+    TestWorld world(kSideView);
+    const BodyIndex top = add_wall(world, column_count, row_count, size, friction);
+    trial.expect_below("compression", measure_compression(world, top), 0.01);
+    trial.expect_below("is_awake", world.engine.has_awake_bodies() ? 1 : 0, 0.5);
+  });
+}
+
+TEST(KnownError, WallOfThousandsOfBoxesSinks) {
+  TestWorld world(kSideView);
+  expect_known_error(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.02);
 }
 
 }  // namespace

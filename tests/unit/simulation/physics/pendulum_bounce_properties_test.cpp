@@ -1,0 +1,100 @@
+#include "property_sweep.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+constexpr double kBobRadius = 0.1;
+
+struct Pendulum {
+  double length = 1;
+  /// From the negative y axis, toward positive x.
+  double angle = 0;
+  /// Toward a smaller angle.
+  double speed = 0;
+  double pivot_x = 0;
+  JointType joint_type = JointType::kDistance;
+};
+
+/// Returns the index of the elastic bob.
+BodyIndex add_pendulum(TestWorld& world, const Pendulum& pendulum) {
+  const Incline incline{pendulum.angle};
+  const bool is_hinged = pendulum.joint_type == JointType::kRevolute;
+  const BodyIndex pivot = world.add_wall(make_ball(0.05), pendulum.pivot_x, 0);
+  const BodyIndex bob = world.add_body(
+      {.shape = make_ball(kBobRadius),
+       .position = to_fixed(pendulum.pivot_x, 0) + incline.to_world(0, -pendulum.length),
+       .velocity = incline.to_world(-pendulum.speed, 0),
+       .angular_velocity = to_fixed(is_hinged ? -pendulum.speed / pendulum.length : 0),
+       .friction = 0,
+       .restitution = kFixedOne});
+  world.add_joint(pivot, bob,
+                  {.type = pendulum.joint_type,
+                   .anchor_b = incline.to_world(0, is_hinged ? pendulum.length : 0)});
+  return bob;
+}
+
+JointType draw_joint_type(Trial& trial) {
+  return trial.draw_index("is_hinged", 2) == 1 ? JointType::kRevolute : JointType::kDistance;
+}
+
+/// Returns the error of the bob's position along its arc, shortly after it has bounced off a wall
+/// at an angle of zero without gravity.
+double measure_rebound_error(const Pendulum& pendulum, bool has_second_rod = false) {
+  TestWorld world(kEmptySpace);
+  world.add_wall(make_crate(0.5, 15), -0.5 - kBobRadius, 0);
+  const BodyIndex bob = add_pendulum(world, pendulum);
+  if (has_second_rod) {
+    world.add_joint(world.add_pivot(), bob, {});
+  }
+  const double distance = pendulum.angle * pendulum.length;
+  const double duration = std::ceil(60 * distance / pendulum.speed + 1) / 60;
+  world.run_for(duration);
+  const Sample sample = world.get_sample(bob);
+  return std::abs(pendulum.length * std::atan2(sample.x, -sample.y) -
+                  (pendulum.speed * duration - distance));
+}
+
+TEST(PendulumBounceProperty, PendulumBouncesAtTheExactTime) {
+  EXPECT_LT(measure_rebound_error({.length = 10, .angle = 0.103, .speed = 10}), 0.005);
+  run_trials(100, [](Trial& trial) {
+    const double length = trial.draw_magnitude("length", 0.3, 4);
+    const Pendulum pendulum{.length = length,
+                            .angle = trial.draw_uniform("angle", 0.3, 1),
+                            .speed = trial.draw_uniform("speed", 1, std::min(10 * length, 10.0)),
+                            .joint_type = draw_joint_type(trial)};
+    trial.expect_below("error", measure_rebound_error(pendulum), 0.005);
+  });
+}
+
+TEST(PendulumBounceProperty, CradleWithGapsKeepsItsEnergy) {
+  run_trials(40, [](Trial& trial) {
+    const double length = trial.draw_magnitude("length", 0.3, 4);
+    const double angle = trial.draw_uniform("angle", 0.2, 1.5);
+    const double spacing = 2 * kBobRadius + trial.draw_magnitude("gap", 0.00001, 0.005);
+    const JointType joint_type = draw_joint_type(trial);
+    TestWorld world(kSideView);
+    std::vector bobs{
+        add_pendulum(world, {.length = length, .angle = angle, .joint_type = joint_type})};
+    for (int index = 1 + trial.draw_index("extra_bob_count", 4); index > 0; --index) {
+      bobs.push_back(add_pendulum(
+          world, {.length = length, .pivot_x = -index * spacing, .joint_type = joint_type}));
+    }
+    world.run_for(30);
+    double height = 0;
+    for (const BodyIndex bob : bobs) {
+      const Sample sample = world.get_sample(bob);
+      height += sample.y + length +
+                compute_kinetic_energy(sample, kBobRadius * kBobRadius / 2) / kGravity;
+    }
+    trial.expect_close("height", height, length * (1 - std::cos(angle)));
+  });
+}
+
+TEST(KnownError, BodyWithTwoJointsBouncesEarly) {
+  expect_known_error(
+      measure_rebound_error({.length = 10, .angle = 0.103, .speed = 10}, /*has_second_rod=*/true),
+      0.005);
+}
+
+}  // namespace
+}  // namespace tickarena::physics
