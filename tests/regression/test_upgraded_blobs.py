@@ -11,35 +11,62 @@ from release_fixture import ReleaseDataTest
 ARENA_ID, PARTITION_ID = 10001, 1
 BLOB_PATH = f"blobs/{PARTITION_ID}/0/{ARENA_ID}.scene"
 BLOB_VERSION_BYTES, BLOB_CHECKSUM_BYTES = 4, 8
+QUARANTINE_PATH = f"quarantine/{PARTITION_ID}/0/0"
+# As the snapshot in the release's data encodes it.
+ARENA_HISTORY_ID = bytes.fromhex("6724a6e584d33db4")
+
+
+def append_checksum(path, content):
+    checksum = xxhash.xxh3_64_intdigest(content, xxhash.xxh3_64_intdigest(path))
+    return content + checksum.to_bytes(BLOB_CHECKSUM_BYTES, "little")
 
 
 class LaggingMemberTest(ReleaseDataTest):
-    async def take_snapshot(self):
+    async def take_snapshot(self, arena_id):
         """Returns the id of the leader, which takes a snapshot when a read misses a blob."""
         partitions = (await self.cluster.api.fetch_json("GET", "/v1/cluster"))["partitions"]
         leader_id = next(
             entry["leader_node_id"] for entry in partitions if entry["id"] == PARTITION_ID
         )
         directory = self.cluster.get_data_directory(leader_id)
-        (directory / BLOB_PATH).unlink()
+        next(directory.glob(f"blobs/{PARTITION_ID}/*/{arena_id}.scene")).unlink()
         snapshot_path = directory / f"log/partition-{PARTITION_ID:04}"
         previous_snapshot = snapshot_path.read_bytes()
 
         async def has_snapshot():
-            await self.cluster.run_admin_command("replay", ARENA_ID)
+            await self.cluster.run_admin_command("replay", arena_id)
             return snapshot_path.read_bytes() != previous_snapshot
 
         await wait_until(has_snapshot)
         return leader_id
 
-    async def prepare_lagging_member(self):
+    async def replace_arena(self):
+        """Deletes the partition's only arena, and returns the id of a new one there."""
+        api = self.cluster.api
+        await api.fetch_bytes("DELETE", f"/v1/arenas/{ARENA_ID}?delete_experiments=true")
+        arena_ids = []
+
+        async def has_created_arena():
+            arena_ids.append(await api.create_arena("a", {}))
+            return arena_ids[-1] % 10_000 == PARTITION_ID
+
+        async def has_stored_scene():
+            paths = self.cluster.directory.glob(f"data-*/blobs/*/*/{arena_ids[-1]}.scene")
+            return len(list(paths)) == len(self.cluster.controllers)
+
+        await wait_until(has_created_arena)
+        await wait_until(has_stored_scene)
+        return arena_ids[-1]
+
+    async def prepare_lagging_member(self, deletes_arena=False):
         """Stops the cluster, and returns the directory of release 0.1.0 that needs a snapshot."""
         cluster = self.cluster
         self.install_release_data("0.1.0/data", cluster.controllers)
         for node_id in cluster.controllers:
             shutil.copytree(cluster.get_data_directory(node_id), cluster.directory / str(node_id))
         await self.start_and_wait(cluster.node_ids)
-        leader_id = await self.take_snapshot()
+        arena_id = await self.replace_arena() if deletes_arena else ARENA_ID
+        leader_id = await self.take_snapshot(arena_id)
         wiped_id, foreign_id = set(cluster.controllers) - {leader_id}
 
         # The restart drops the entries that the snapshot covers, and the wiped member receives it.
@@ -59,51 +86,87 @@ class UpgradedBlobsTest(LaggingMemberTest):
         directory = await self.prepare_lagging_member()
         expected_file = (directory / BLOB_PATH).read_bytes()
         content = expected_file[:BLOB_VERSION_BYTES] + b"the scene of another cluster"
-        checksum = xxhash.xxh3_64_intdigest(content, xxhash.xxh3_64_intdigest(BLOB_PATH))
-        foreign_file = content + checksum.to_bytes(BLOB_CHECKSUM_BYTES, "little")
+        foreign_file = append_checksum(BLOB_PATH, content)
         (directory / BLOB_PATH).write_bytes(foreign_file)
 
         await self.start_and_wait(cluster.node_ids)
         self.assertEqual((directory / BLOB_PATH).read_bytes(), expected_file)
-        quarantine_directory = directory / f"quarantine/{PARTITION_ID}/0/0"
+        quarantine_directory = directory / QUARANTINE_PATH
         self.assertEqual((quarantine_directory / f"{ARENA_ID}.scene").read_bytes(), foreign_file)
         # A file that equals the fetched one is deleted.
         self.assertFalse((quarantine_directory / f"{ARENA_ID}.history.1").exists())
 
 
 class QuarantinedIntactBlobTest(LaggingMemberTest):
-    """A known issue: no record shows that a quarantined blob is the cluster's own."""
-
-    async def asyncSetUp(self):
+    async def replay_with_damaged_peers(self, lagging_directory):
+        """Returns the final error code of a replay, or None."""
         cluster = self.cluster
-        lagging_directory = await self.prepare_lagging_member()
         intact_file = (lagging_directory / BLOB_PATH).read_bytes()
         for directory in map(cluster.get_data_directory, cluster.controllers):
             if directory != lagging_directory:
                 (directory / BLOB_PATH).write_bytes(intact_file[:-1])
         cluster.start_nodes(cluster.node_ids)
-        quarantined_path = lagging_directory / f"quarantine/{PARTITION_ID}/0/0/{ARENA_ID}.scene"
-
-        async def get_replay_error():
-            exit_code, output = await cluster.run_admin_command("replay", ARENA_ID)
-            return output["error"]["code"] if exit_code else None
+        errors = []
 
         async def has_final_result():
-            self.replay_error = await get_replay_error()
-            return not self.replay_error or (
-                self.replay_error == "corrupt_data" and quarantined_path.exists()
-            )
-
-        async def can_replay():
-            return not await get_replay_error()
+            exit_code, output = await cluster.run_admin_command("replay", ARENA_ID)
+            errors.append(output["error"]["code"] if exit_code else None)
+            return errors[-1] in (None, "corrupt_data")
 
         await wait_until(has_final_result)
-        if self.replay_error:
-            # The documented remedy.
-            (lagging_directory / BLOB_PATH).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(quarantined_path, lagging_directory / BLOB_PATH)
-            await wait_until(can_replay)
+        return errors[-1]
+
+    async def test_only_intact_copy_repairs_the_other_members(self):
+        directory = await self.prepare_lagging_member()
+        intact_file = (directory / BLOB_PATH).read_bytes()
+        self.assertIsNone(await self.replay_with_damaged_peers(directory))
+        await self.start_and_wait(self.cluster.node_ids)
+        for directory in map(self.cluster.get_data_directory, self.cluster.controllers):
+            self.assertEqual((directory / BLOB_PATH).read_bytes(), intact_file)
+
+    async def test_copy_of_another_cluster_repairs_nothing(self):
+        directory = await self.prepare_lagging_member()
+        snapshot_path = directory / f"log/partition-{PARTITION_ID:04}"
+        snapshot = snapshot_path.read_bytes()[BLOB_CHECKSUM_BYTES:]
+        self.assertIn(ARENA_HISTORY_ID, snapshot)
+        snapshot = snapshot.replace(ARENA_HISTORY_ID, ARENA_HISTORY_ID[::-1])
+        checksum = xxhash.xxh3_64_intdigest(snapshot).to_bytes(BLOB_CHECKSUM_BYTES, "little")
+        snapshot_path.write_bytes(checksum + snapshot)
+        self.assertEqual(await self.replay_with_damaged_peers(directory), "corrupt_data")
+
+        # The documented remedy, for a directory that the operator knows to be the cluster's own.
+        shutil.copy(directory / QUARANTINE_PATH / f"{ARENA_ID}.scene", directory / BLOB_PATH)
+
+        async def can_replay():
+            return (await self.cluster.run_admin_command("replay", ARENA_ID))[0] == 0
+
+        await wait_until(can_replay)
+
+
+class DeletedArenaTest(LaggingMemberTest):
+    async def test_files_of_an_arena_that_the_snapshot_lacks_leave_the_quarantine(self):
+        directory = await self.prepare_lagging_member()
+        # The release's data has only one arena per partition.
+        path = f"blobs/{PARTITION_ID}/0/20001.scene"
+        content = (directory / BLOB_PATH).read_bytes()[:-BLOB_CHECKSUM_BYTES]
+        (directory / path).write_bytes(append_checksum(path, content))
+        await self.start_and_wait(self.cluster.node_ids)
+
+        async def is_quarantine_empty():
+            return not any((directory / QUARANTINE_PATH).iterdir())
+
+        await wait_until(is_quarantine_empty)
+        self.assertFalse((directory / path).exists())
+
+
+class DeletedLastArenaTest(LaggingMemberTest):
+    """A known issue: without a common arena, the directory may be that of another cluster."""
+
+    async def asyncSetUp(self):
+        self.directory = await self.prepare_lagging_member(deletes_arena=True)
+        await self.start_and_wait(self.cluster.node_ids)
+        self.quarantined_paths = list((self.directory / QUARANTINE_PATH).iterdir())
 
     @unittest.expectedFailure
-    def test_only_intact_copy_repairs_the_other_members(self):
-        self.assertIsNone(self.replay_error)
+    def test_files_leave_the_quarantine(self):
+        self.assertEqual(self.quarantined_paths, [])

@@ -6,6 +6,7 @@
 
 #include "base/hash.hpp"
 #include "log/storage/blob_file.hpp"
+#include "log/storage/blob_quarantine.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {
@@ -121,6 +122,75 @@ TEST_F(BlobRepairerTest, BlobThatMayBeForeignIsNotServed) {
   EXPECT_FALSE(load_blob(1, "a"));
   set_sources(0, 0);
   EXPECT_EQ(load_blob(1, "a").value(), "content");
+}
+
+class FallbackCopyTest : public BlobRepairerTest {
+ protected:
+  void quarantine_blobs(bool is_fallback) {
+    bool is_finished = false;
+    stores[0]->quarantine_partition(kPartitionId, 0, [&] { is_finished = true; }, is_fallback);
+    ASSERT_TRUE(simulation.run_until([&] { return is_finished; }, 10s));
+  }
+
+  void remove_fallback_copies() {
+    bool is_removed = false;
+    stores[0]->run_operation(
+        [](FileSystem& file_system) { return remove_fallback_files(file_system, kPartitionId, 0); },
+        [&](const Result<void>& result) { is_removed = result.has_value(); });
+    ASSERT_TRUE(simulation.run_until([&] { return is_removed; }, 10s));
+  }
+
+  /// Requires the blob on all members, and returns true if one counts it as lost at any time.
+  bool is_reported_lost(const std::string& name, uint64_t generation = 0) {
+    for (uint32_t index = 0; index < 3; ++index) {
+      set_sources(index, generation, {{{(index + 1) % 3 + 1}, {(index + 2) % 3 + 1}}});
+      require_blob(index, name);
+    }
+    const auto has_lost_blob = [](BlobRepairer* repairer) {
+      return !repairer->get_lost_names(kPartitionId).empty();
+    };
+    return simulation.run_until([&] { return std::ranges::any_of(repairers, has_lost_blob); }, 2s);
+  }
+};
+
+TEST_F(FallbackCopyTest, RepairsAllMembersAfterAPowerLoss) {
+  ASSERT_TRUE(store_blob(0, "a", "content"));
+  quarantine_blobs(/*is_fallback=*/true);
+  machines[0]->cut_power();
+  start_member(0);
+  simulation.run_for(5s);
+  EXPECT_FALSE(is_reported_lost("a"));
+  EXPECT_EQ(load_blob(1, "a").value_or(""), "content");
+  EXPECT_EQ(get_missing_count(2), 0);
+}
+
+TEST_F(FallbackCopyTest, IsInvalidInAnotherGeneration) {
+  ASSERT_TRUE(store_blob(0, "a", "content"));
+  quarantine_blobs(/*is_fallback=*/true);
+  EXPECT_TRUE(is_reported_lost("a", /*generation=*/1));
+}
+
+TEST_F(FallbackCopyTest, FileOfAnEarlierQuarantineIsNeitherServedNorRemoved) {
+  ASSERT_TRUE(store_blob(0, "a", "foreign"));
+  quarantine_blobs(/*is_fallback=*/false);
+  quarantine_blobs(/*is_fallback=*/true);
+  EXPECT_TRUE(is_reported_lost("a"));
+  remove_fallback_copies();
+  EXPECT_TRUE(copy_disk(0).contains("quarantine/1/0/0/a"));
+}
+
+TEST_F(FallbackCopyTest, OnlyACopyThatDiffersOutlastsTheRemoval) {
+  for (const char* name : {"deleted", "equal", "different"}) {
+    ASSERT_TRUE(store_blob(0, name, "content"));
+  }
+  quarantine_blobs(/*is_fallback=*/true);
+  ASSERT_TRUE(store_blob(0, "equal", "content"));
+  ASSERT_TRUE(store_blob(0, "different", "other content"));
+  remove_fallback_copies();
+  DiskImage image = copy_disk(0);
+  std::erase_if(image, [](const auto& file) { return file.first.starts_with("blobs/"); });
+  ASSERT_EQ(image.size(), 1);
+  EXPECT_EQ(image.begin()->first, "quarantine/1/0/0/different");
 }
 
 TEST_F(BlobRepairerTest, DamagedOnlyCopyIsNeverReturned) {
