@@ -288,12 +288,17 @@ TEST_F(WebSocketTest, PingsDistinguishAStalledPeerFromAnIdleOne) {
     ping_for(1s);
     EXPECT_FALSE(server.transport.has_recent_stall(server.stream_id));
   }
+  // The silence begins with this message, so it lasts 2 s and counts as recent for 10 s.
+  client.transport.send(client.stream_id, "message");
+  simulation.run_for(10ms);
   client_machine.set_paused(true);
   ping_for(2s);
   client_machine.set_paused(false);
-  ping_for(9s);
-  EXPECT_TRUE(server.transport.has_recent_stall(server.stream_id));
-  ping_for(9s);
+  for (Duration elapsed = 250ms; elapsed < 10s; elapsed += 250ms) {
+    ping_for(250ms);
+    EXPECT_TRUE(server.transport.has_recent_stall(server.stream_id));
+  }
+  ping_for(500ms);
   EXPECT_FALSE(server.transport.has_recent_stall(server.stream_id));
 }
 
