@@ -69,8 +69,12 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
   }
   const pb::RecoveryResponse& response = message.recovery_response();
   // Of two survivors with equal logs, the one with the lower node id continues.
-  const bool is_outranked = response.has_forced_recovery_request() && sender_id < state_.node_id &&
-                            decode(response.last()) == state_.log.get_last();
+  const auto has_precedence = [&](NodeId node_id, const pb::LogPosition& last) {
+    return node_id != NodeId{} && node_id < state_.node_id && decode(last) == state_.log.get_last();
+  };
+  const bool is_outranked =
+      (response.planned_generation() != 0 && has_precedence(sender_id, response.last())) ||
+      has_precedence({response.forced_peer_id()}, response.best_peer_last());
   const bool is_unnecessary = response.has_leader() || has_intact_majority() || is_outranked;
   // The best survivor may be linked only to the sender.
   if (is_unnecessary || decode(response.best_peer_last()) > state_.log.get_last() ||
@@ -100,18 +104,25 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
   }
   first_round_.reset();
   record_coverage("recovery.forced");
-  Term term = state_.term;
+  return Term{compute_generation() << kGenerationShift};
+}
+
+uint64_t ForcedRecovery::compute_generation() const {
+  uint64_t known_generation = get_generation(state_.term);
+  // A survivor that is cut off may have started its planned generation. If that were the higher
+  // one, its return would end this one.
   for (const auto& [node_id, answer] : recovery_.get_answers()) {
-    term = std::max(term, answer.term);
+    known_generation = std::max({known_generation, get_generation(answer.term),
+                                 answer.planned_generation, answer.peer_planned_generation});
   }
   // The remainder keeps two voters from ever starting the same generation.
   const NodeSet voter_ids = state_.log.get_configuration().get_all_voters();
   const uint64_t rank = std::distance(voter_ids.begin(), voter_ids.lower_bound(state_.node_id));
-  uint64_t generation = std::max(get_generation(term) + 1, generation_min_);
+  uint64_t generation = std::max(known_generation + 1, generation_min_);
   while (generation % kReplicationFactorMax != rank % kReplicationFactorMax) {
     ++generation;
   }
-  return Term{generation << kGenerationShift};
+  return generation;
 }
 
 }  // namespace tickarena::raft

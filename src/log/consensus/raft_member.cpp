@@ -282,9 +282,14 @@ Instant RaftMember::poll_election() {
 Configuration RaftMember::make_first_configuration() const {
   Configuration configuration = state_.log.get_configuration();
   // An upgrade may add controller hosts. Until they vote, two lost disks of five are a majority.
+  // Beyond the replication factor, an absent host would only use up a tolerated failure.
+  const auto is_present = [&](NodeId node_id) {
+    return configuration.is_voter(node_id) || state_.context.is_alive(node_id);
+  };
   if (state_.context.get_history_id() == kUnidentifiedHistory &&
-      configuration.voter_ids.size() <
-          std::min(state_.desired_ids.size(), state_.options.replication_factor)) {
+      configuration.voter_ids.size() < state_.desired_ids.size() &&
+      (configuration.voter_ids.size() < state_.options.replication_factor ||
+       std::ranges::all_of(state_.desired_ids, is_present))) {
     configuration.is_reduced = true;
     for (const NodeId node_id : state_.desired_ids) {
       if (!configuration.is_voter(node_id)) {
@@ -476,9 +481,11 @@ void RaftMember::handle_recovery_request(NodeId sender_id, const pb::RaftMessage
   membership_position_ = std::max(membership_position_, decode(request.membership_position()));
   pb::RecoveryResponse& response =
       *durability_.add_response(sender_id, message).mutable_recovery_response();
-  recovery_.fill_response(response);
+  recovery_.fill_response(sender_id, response);
   response.set_has_leader(has_recent_leader());
-  response.set_has_forced_recovery_request(forced_recovery_.is_pending());
+  if (forced_recovery_.is_pending()) {
+    response.set_planned_generation(forced_recovery_.compute_generation());
+  }
   const RaftLog& log = state_.log;
   // Another cluster's log must not remove this cluster's members.
   if (log.get_commit_index() > LogIndex{0} && !has_unverified_origin() &&

@@ -113,7 +113,7 @@ Recovery::Answer Recovery::make_own_answer() const {
           .predates_upgrade = state_.predates_upgrade};
 }
 
-void Recovery::fill_response(pb::RecoveryResponse& response) const {
+void Recovery::fill_response(NodeId recipient_id, pb::RecoveryResponse& response) const {
   const Answer answer = make_own_answer();
   encode(answer.last, *response.mutable_last());
   encode(answer.configuration, *response.mutable_configuration());
@@ -131,6 +131,17 @@ void Recovery::fill_response(pb::RecoveryResponse& response) const {
     }
   }
   encode(best_peer_last, *response.mutable_best_peer_last());
+  for (const auto& [node_id, peer_answer] : answers_) {
+    if (node_id == recipient_id || peer_answer.planned_generation == 0) {
+      continue;
+    }
+    response.set_peer_planned_generation(
+        std::max(response.peer_planned_generation(), peer_answer.planned_generation));
+    if (response.forced_peer_id() == 0 && peer_answer.last == best_peer_last &&
+        state_.context.is_alive(node_id)) {
+      response.set_forced_peer_id(node_id.value);
+    }
+  }
 }
 
 void Recovery::add_contact(NodeId node_id) {
@@ -325,7 +336,9 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .has_foreign_data = response.has_foreign_data(),
                        .lost_position = decode(response.lost_position()),
                        .has_known_history = response.has_known_history(),
-                       .predates_upgrade = message.predates_upgrade()};
+                       .predates_upgrade = message.predates_upgrade(),
+                       .planned_generation = response.planned_generation(),
+                       .peer_planned_generation = response.peer_planned_generation()};
   if (!floor_ && find_best_answer().configuration != previous_configuration) {
     record_coverage("recovery.newer_configuration");
     expedite();

@@ -30,6 +30,8 @@ class Recovery {
     Position lost_position;
     bool has_known_history = false;
     bool predates_upgrade = false;
+    uint64_t planned_generation = 0;
+    uint64_t peer_planned_generation = 0;
   };
 
   /// `tombstone` is where this node last left the partition, if it ever did.
@@ -69,7 +71,7 @@ class Recovery {
   /// returns whether it does. Fails if too few members with a log would remain.
   Result<bool> declare_lost(const NodeSet& node_ids, bool is_dry_run);
 
-  void fill_response(pb::RecoveryResponse& response) const;
+  void fill_response(NodeId recipient_id, pb::RecoveryResponse& response) const;
   /// Adds a node to ask: one that has contacted this member knows of its partition.
   void add_contact(NodeId node_id);
   /// Returns the term to adopt if this answer has established the floor.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "checked_cluster.hpp"
 #include "log/consensus/configuration.hpp"
 
@@ -115,6 +117,84 @@ TEST(LostMajority, BetterOfTwoForcedSurvivorsWinsAlthoughItIsLinkedLater) {
   cluster.reconnect_node(kNodeB);
   EXPECT_TRUE(cluster.converge());
 }
+
+/// Nodes A and B have equal logs and no link to each other. The other three have lost their disks.
+/// The parameter delays the requests by that many seconds, because the clock orders generations.
+class UnlinkedSurvivors : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    for (const NodeId node_id : lost_ids) {
+      cluster.kill_node(node_id);
+    }
+    cluster.cut_link(kNodeA, kNodeB);
+    cluster.run_for(5s);
+    for (const NodeId node_id : lost_ids) {
+      cluster.restart_node(node_id, DiskImage{});
+    }
+    cluster.run_for(5s + GetParam() * 1s);
+  }
+
+  /// Isolates `node_id` in the event in which it starts a generation, if it does.
+  void isolate_at_generation_start(NodeId node_id) {
+    const Term term = cluster.get_status(node_id)->term;
+    const auto has_started = [&] {
+      const auto status = cluster.get_status(node_id);
+      return status && status->term > term && status->role == MemberRole::kLeader;
+    };
+    static_cast<void>(cluster.get_simulation().run_until(has_started, 3s));
+    cluster.isolate_node(node_id);
+  }
+
+  void expect_entries_to_outlast_reconnection() {
+    ASSERT_TRUE(cluster.commit_entries(20)) << cluster.describe_members();
+    const LogIndex commit_index = cluster.get_status(kNodeA)->commit_index;
+    cluster.reconnect_node(kNodeB);
+    cluster.set_blocked(kNodeA, kNodeB, false);
+    cluster.set_blocked(kNodeB, kNodeA, false);
+    ASSERT_TRUE(cluster.converge());
+    EXPECT_GE(cluster.get_status(kNodeB)->commit_index, commit_index);
+  }
+
+  const NodeList lost_ids{kNodeC, kNodeD, kNodeE};
+  CheckedCluster cluster{make_five_voters(), {.node_count = 5}};
+};
+
+TEST_P(UnlinkedSurvivors, SimultaneousRequestsStartOneGeneration) {
+  ASSERT_TRUE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  isolate_at_generation_start(kNodeB);
+  EXPECT_NE(cluster.get_status(kNodeB).value_or(PartitionStatus()).role, MemberRole::kLeader);
+  expect_entries_to_outlast_reconnection();
+}
+
+TEST_P(UnlinkedSurvivors, LaterRequestExceedsAGenerationThatNoOtherNodeHasJoined) {
+  ASSERT_TRUE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
+  isolate_at_generation_start(kNodeB);
+  ASSERT_EQ(cluster.get_status(kNodeB)->role, MemberRole::kLeader);
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  expect_entries_to_outlast_reconnection();
+}
+
+/// A known issue: the replacements join any generation, also one below a planned one.
+TEST_P(UnlinkedSurvivors, EntriesOutlastTwoSurvivorsThatAreCutOffInTurn) {
+  for (const NodeId node_id : {kNodeB, kNodeA}) {
+    ASSERT_TRUE(cluster.get_log(node_id).force_recovery(kPartition, false));
+    isolate_at_generation_start(node_id);
+  }
+  cluster.run_for(1s);
+  cluster.reconnect_node(kNodeB);
+  cluster.kill_node(kNodeA);
+  ASSERT_TRUE(cluster.commit_entries(20)) << cluster.describe_members();
+  ASSERT_TRUE(cluster.start_node(kNodeA));
+  cluster.reconnect_node(kNodeA);
+  cluster.run_for(10s);
+  const auto status = cluster.get_status(kNodeC);
+  const bool serves_entries =
+      status && status->role != MemberRole::kFailed && status->commit_index > LogIndex{20};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves_entries), "serves_entries");
+}
+
+INSTANTIATE_TEST_SUITE_P(LostMajority, UnlinkedSurvivors, testing::Range(0, 5));
 
 TEST(LostMajority, QuarantinedMemberLetsNoLaggingSurvivorStartAGeneration) {
   CheckedCluster cluster;

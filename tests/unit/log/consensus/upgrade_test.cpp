@@ -204,21 +204,24 @@ TEST(Upgrade, AbsentHostsBeyondTheReplicationFactorBecomeNoVoters) {
 }
 
 TEST(Upgrade, ThreeVotersGrowToFiveBeforeTheyServe) {
-  LogClusterOptions options{.node_count = 5};
-  options.log.replication_factor = 5;
-  LogCluster cluster(options);
-  publish_partition(cluster);
-  // An ordinary membership change would wait for the backfill.
-  cluster.get_behavior(kNodeE).is_backfilled = false;
-  for (const NodeId node_id : {kNodeA, kNodeB, kNodeC}) {
-    cluster.restart_node(node_id, make_unidentified_image(1));
+  for (const size_t replication_factor : {3, 5}) {
+    SCOPED_TRACE(replication_factor);
+    LogClusterOptions options{.node_count = 5};
+    options.log.replication_factor = replication_factor;
+    LogCluster cluster(options);
+    publish_partition(cluster);
+    // An ordinary membership change would wait for the backfill.
+    cluster.get_behavior(kNodeE).is_backfilled = false;
+    for (const NodeId node_id : {kNodeA, kNodeB, kNodeC}) {
+      cluster.restart_node(node_id, make_unidentified_image(1));
+    }
+    ASSERT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
+    cluster.restart_node(kNodeA, DiskImage{});
+    cluster.restart_node(kNodeB, DiskImage{});
+    cluster.get_behavior(kNodeE).is_backfilled = true;
+    EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
+    EXPECT_EQ(cluster.get_violations(), "");
   }
-  ASSERT_TRUE(cluster.commit_entries(1)) << cluster.describe_members();
-  cluster.restart_node(kNodeA, DiskImage{});
-  cluster.restart_node(kNodeB, DiskImage{});
-  cluster.get_behavior(kNodeE).is_backfilled = true;
-  EXPECT_TRUE(cluster.wait_until_settled()) << cluster.describe_members();
-  EXPECT_EQ(cluster.get_violations(), "");
 }
 
 /// The members share no partition with another node, so their directories stay unidentified.
