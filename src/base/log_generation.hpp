@@ -11,4 +11,10 @@ namespace tickarena {
 /// ids. So those identify something only together with their generation.
 using LogGeneration = StrongId<struct LogGenerationTag, uint64_t>;
 
+inline constexpr int kGenerationShift = 32;
+
+constexpr uint64_t get_generation(Term term) {
+  return term.value >> kGenerationShift;
+}
+
 }  // namespace tickarena

@@ -182,6 +182,7 @@ void ClusterClient::announce_leadership(PartitionId partition_id, Term term, boo
   announcement.set_partition_id(partition_id.value);
   announcement.set_term(term.value);
   announcement.set_is_leader(is_leader);
+  announcement.set_process_started_at_ns(start_time_.time_since_epoch().count());
   announcement.mutable_term_ends()->Assign(term_ends.begin(), term_ends.end());
   broadcast(message);
   if (is_leader && !map_.pending_partitions().empty()) {
@@ -276,8 +277,13 @@ void ClusterClient::leave_history() {
   }
   map_.Clear();
   neighborhoods_ = {};
-  leaders_.clear();
   term_ends_ = {};
+  rollback_detector_ = {};
+  discard_derived_state();
+}
+
+void ClusterClient::discard_derived_state() {
+  leaders_.clear();
   // That ends all subscriptions and sessions, and makes the sequencers repeat their announcements.
   for (const NodeId node_id : network_.get_connected_nodes()) {
     network_.reset_link(node_id);
@@ -628,9 +634,34 @@ void ClusterClient::send_map(NodeId node_id) {
   network_.send(node_id, Channel::kCluster, message);
 }
 
+bool ClusterClient::detect_rollback(NodeId node_id, const pb::LeaderAnnouncement& announcement) {
+  const bool holds_ticks =
+      description_.role() == pb::NODE_ROLE_SIMULATOR || description_.role() == pb::NODE_ROLE_ROUTER;
+  if (!holds_ticks || !announcement.is_leader() || !announcement.has_process_started_at_ns()) {
+    return false;
+  }
+  const PartitionId partition_id{announcement.partition_id()};
+  // The terms of a partition that is not established begin again with each attempt to create it.
+  const std::optional<Instant> start_time =
+      partition_id == kControllerPartitionId || find_partition(partition_id) != nullptr
+          ? network_.convert_peer_time(node_id, make_instant(announcement.process_started_at_ns()))
+          : std::nullopt;
+  return rollback_detector_.add_leader(partition_id, {announcement.term()},
+                                       start_time.value_or(Instant::min()),
+                                       environment_.get_time());
+}
+
 void ClusterClient::record_announcement(NodeId node_id,
                                         const pb::LeaderAnnouncement& announcement) {
   const PartitionId partition_id{announcement.partition_id()};
+  if (detect_rollback(node_id, announcement)) {
+    spdlog::warn(
+        "node_id={} leads partition_id={} in the past term={}, so the sequencers' disks were "
+        "rolled back; discarding all replicas and views",
+        node_id, partition_id, announcement.term());
+    discard_derived_state();
+    return;
+  }
   for (const pb::TermEnd& term_end : announcement.term_ends()) {
     term_ends_.add_term_end(term_end);
   }

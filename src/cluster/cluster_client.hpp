@@ -11,6 +11,7 @@
 #include "cluster/cpu_usage_window.hpp"
 #include "cluster/lateness.hpp"
 #include "cluster/neighborhood.hpp"
+#include "cluster/rollback_detector.hpp"
 #include "cluster/term_end_table.hpp"
 #include "net/peer_network.hpp"
 #include "proto/cluster.pb.h"
@@ -28,8 +29,9 @@ class ClusterObserver {
   virtual ~ClusterObserver() = default;
 
   virtual void on_map_changed() {}
-  /// The sequencers hold another cluster history than before. Nothing that was derived from the
-  /// previous one is valid, even if its ids and terms recur. Never called on a sequencer.
+  /// The sequencers hold another cluster history than before, or were rolled back. Nothing that was
+  /// derived from the previous history is valid, even if its ids and terms recur. Never called on a
+  /// sequencer.
   virtual void on_history_changed() {}
   /// ClusterClient::find_leader() changed for `partition_id`, or its leader began a new term.
   /// State that the previous leader held for this node is gone.
@@ -143,6 +145,10 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Returns false if `message` is of another history than this node, which it may change.
   bool admit_message(NodeId node_id, const pb::ClusterMessage& message);
   void leave_history();
+  /// Drops the leaders, the links and what the observers derived from the sequencers' data.
+  void discard_derived_state();
+  /// Returns true if `announcement` shows that the sequencers were rolled back.
+  [[nodiscard]] bool detect_rollback(NodeId node_id, const pb::LeaderAnnouncement& announcement);
   /// For a peer whose announcements were admitted before its history was known to differ.
   void discard_announcements(NodeId node_id);
   void send_message(NodeId node_id, pb::ClusterMessage message);
@@ -187,6 +193,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   std::array<Neighborhoods, pb::NodeRole_ARRAYSIZE> neighborhoods_;
   std::map<PartitionId, Leader> leaders_;
   TermEndTable term_ends_;
+  RollbackDetector rollback_detector_;
+  Instant start_time_ = environment_.get_time();
   /// The announcements of the partitions that this node leads.
   std::map<PartitionId, pb::ClusterMessage> own_announcements_;
   bool is_stopping_ = false;

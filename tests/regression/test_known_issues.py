@@ -6,7 +6,6 @@ import unittest
 
 import jwt
 from access_fixture import AccessTest
-from backup_fixture import BackupClusterTest
 from client import messages, payloads
 from client.view import read_header
 from client.wire import Reader
@@ -163,47 +162,3 @@ class ProtocolVersionOneGenerationTest(AccessTest):
     @unittest.expectedFailure
     def test_acknowledgement_names_no_frame_of_the_previous_generation(self):
         self.assertNotIn(self.acknowledged_tick, self.previous_generation_ticks)
-
-
-class RollbackBesideRunningSimulatorsTest(BackupClusterTest):
-    """A simulator ignores a leader whose term is below one that it has seen."""
-
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
-        cluster = self.cluster
-        arena = await self.create_arena(self.admin)
-        await self.call(self.admin, "POST", f"{arena}/settings", {"keeps_running": True})
-
-        async def wait_for_verification():
-            committed_ticks = []
-
-            async def is_verified():
-                status, description = await self.request(self.admin, "GET", arena)
-                if status != 200:
-                    return False
-                committed_ticks.append(description["tick"])
-                return description["verified_tick"] > committed_ticks[0]
-
-            await wait_until(is_verified)
-
-        await self.copy_disks()
-        for _ in range(4):
-            cluster.kill_nodes(cluster.sequencers)
-            cluster.start_nodes(cluster.sequencers)
-            await wait_for_verification()
-        self.erase_sequencers(cluster.sequencers)
-        for directory in map(cluster.get_data_directory, cluster.sequencers):
-            shutil.copytree(directory.with_suffix(".copy"), directory)
-        cluster.start_nodes(cluster.sequencers)
-        try:
-            await asyncio.wait_for(wait_for_verification(), 8)
-            self.has_resumed = True
-        except TimeoutError:
-            self.has_resumed = False
-            cluster.kill_nodes(cluster.simulators)
-            cluster.start_nodes(cluster.simulators)
-            await wait_for_verification()
-
-    @unittest.expectedFailure
-    def test_arena_resumes(self):
-        self.assertTrue(self.has_resumed)

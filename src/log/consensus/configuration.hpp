@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/log_generation.hpp"
 #include "proto/consensus.pb.h"
 
 namespace tickarena::raft {
@@ -65,11 +66,8 @@ constexpr size_t get_majority_size(size_t voter_count) {
 
 /// A forced recovery starts a new generation of terms. Logs of different generations may disagree
 /// on committed entries, so a member that sees a newer generation discards its log.
-inline constexpr int kGenerationShift = 32;
-
-constexpr uint64_t get_generation(Term term) {
-  return term.value >> kGenerationShift;
-}
+using tickarena::get_generation;
+using tickarena::kGenerationShift;
 
 [[nodiscard]] Configuration decode(const pb::LogConfiguration& message);
 [[nodiscard]] Position decode(const pb::LogPosition& message);

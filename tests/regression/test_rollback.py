@@ -1,0 +1,101 @@
+"""All sequencers return to copies of their disks, while the other nodes keep running."""
+
+import asyncio
+import shutil
+import unittest
+
+from backup_fixture import BackupClusterTest
+from client import messages, payloads
+from fixture import TIMEOUT_S, receive_error, wait_until
+
+
+class RollbackTest(BackupClusterTest):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        self.arena = await self.create_arena(self.admin)
+        self.arena_id = int(self.arena.split("/")[-1])
+        await self.call(self.admin, "POST", f"{self.arena}/settings", {"keeps_running": True})
+        await self.copy_disks()
+        await self.wait_for_verification()
+
+    async def wait_for_verification(self):
+        committed_ticks = []
+
+        async def is_verified():
+            status, description = await self.request(self.admin, "GET", self.arena)
+            if status != 200:
+                return False
+            committed_ticks.append(description["tick"])
+            return description["verified_tick"] > committed_ticks[0]
+
+        await wait_until(is_verified)
+
+    def roll_back_sequencers(self):
+        cluster = self.cluster
+        self.erase_sequencers(cluster.sequencers)
+        for directory in map(cluster.get_data_directory, cluster.sequencers):
+            shutil.copytree(directory.with_suffix(".copy"), directory)
+        cluster.start_nodes(cluster.sequencers)
+
+
+class RollbackBesideRunningSimulatorsTest(RollbackTest):
+    async def check_rollback(self, restart_count):
+        cluster = self.cluster
+        for _ in range(restart_count):
+            cluster.kill_nodes(cluster.sequencers)
+            cluster.start_nodes(cluster.sequencers)
+            await self.wait_for_verification()
+        token = cluster.sign_token(role="student", sub="ada", arena=self.arena_id)
+        session, error = await self.open_session(token)
+        self.assertIsNone(error)
+        self.assertIsNone(await self.submit_command(session, 1, payloads.encode_claim_rover()))
+        await self.wait_for_verification()
+        view = await self.open_view(token)
+        async with asyncio.timeout(TIMEOUT_S):
+            while (await view.recv())[0] != messages.FRAME:
+                pass
+
+        self.roll_back_sequencers()
+        # The view has the lost rover, so no frame of the new history may continue it.
+        self.assertEqual(await receive_error(view), "unavailable")
+        await self.wait_for_verification()
+        exit_code, output = await cluster.run_admin_command("replay", self.arena_id)
+        self.assertEqual(exit_code, 0, output)
+
+    async def test_arena_resumes_in_a_lower_term(self):
+        await self.check_rollback(restart_count=4)
+
+    async def test_arena_resumes_in_a_repeated_term(self):
+        await self.check_rollback(restart_count=0)
+
+
+class RollbackOfForcedRecoveryTest(RollbackTest):
+    """A known issue: a simulator ignores a leader of an earlier generation."""
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        cluster = self.cluster
+        survivor_id, *lost_ids = cluster.sequencers
+        self.erase_sequencers(lost_ids)
+
+        async def are_all_forced():
+            await cluster.run_log_command(survivor_id, "force-recovery", "--accept-data-loss")
+            _, partitions = await cluster.run_log_command(survivor_id, "status")
+            return all("forced recovery waits" in (entry["problem"] or "") for entry in partitions)
+
+        await wait_until(are_all_forced)
+        cluster.start_nodes(lost_ids)
+        await self.wait_for_verification()
+        self.roll_back_sequencers()
+        try:
+            await asyncio.wait_for(self.wait_for_verification(), 8)
+            self.has_resumed = True
+        except TimeoutError:
+            self.has_resumed = False
+            cluster.kill_nodes(cluster.simulators)
+            cluster.start_nodes(cluster.simulators)
+            await self.wait_for_verification()
+
+    @unittest.expectedFailure
+    def test_arena_resumes(self):
+        self.assertTrue(self.has_resumed)
