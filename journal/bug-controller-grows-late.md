@@ -14,7 +14,8 @@ ordinary ones, because hosts that have not restarted yet cannot join.
 **Failed attempt.** The mark alone had no effect: it is stored only in a configuration with learners. They are now in the same entry.
 
 **Review.** An independent review found that the first version also promoted absent hosts under a replication factor of 3, so that
-one stopped sequencer stopped the controller (`Upgrade.AbsentHostsBeyondTheReplicationFactorBecomeNoVoters`).
+one stopped sequencer stopped the controller (`Upgrade.AbsentHostsBeyondTheReplicationFactorBecomeNoVoters`). That
+correction gave up the early growth under that factor altogether, which a review of the tests found. It applies again if all hosts run.
 
 **Limit.** Before the first map, the controller's log is where the earlier release put it: on three disks.
 

@@ -38,6 +38,5 @@ from 0.1.0 copies the partition's blobs again, and is no source of them meanwhil
 own disks from before the upgrade, and the controller does not, the partition needs a forced recovery.
 
 An independent review showed two more costs of that quarantine. Files of arenas that were deleted meanwhile stay in it. And a
-blob that is damaged on both other members is reported as lost until the operator copies it back; before, it was repaired. Reading
-the quarantine automatically would serve foreign blobs again, which is worse, so the fix stays. `QuarantinedIntactBlobTest` is
-expected to fail.
+blob that is damaged on both other members is reported as lost until the operator copies it back; before, it was repaired.
+Both have [their own fix](bug-own-blobs-in-quarantine.md).

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import signal
 import unittest
 
 from backup_fixture import BackupClusterTest
@@ -18,7 +19,7 @@ class RollbackTest(BackupClusterTest):
         await self.copy_disks()
         await self.wait_for_verification()
 
-    async def wait_for_verification(self):
+    async def wait_for_verification(self, tick_count=1):
         committed_ticks = []
 
         async def is_verified():
@@ -26,7 +27,7 @@ class RollbackTest(BackupClusterTest):
             if status != 200:
                 return False
             committed_ticks.append(description["tick"])
-            return description["verified_tick"] > committed_ticks[0]
+            return description["verified_tick"] >= committed_ticks[0] + tick_count
 
         await wait_until(is_verified)
 
@@ -39,6 +40,13 @@ class RollbackTest(BackupClusterTest):
 
 
 class RollbackBesideRunningSimulatorsTest(RollbackTest):
+    async def open_live_view(self, token):
+        view = await self.open_view(token)
+        async with asyncio.timeout(TIMEOUT_S):
+            while (await view.recv())[0] != messages.FRAME:
+                pass
+        return view
+
     async def check_rollback(self, restart_count):
         cluster = self.cluster
         for _ in range(restart_count):
@@ -49,11 +57,8 @@ class RollbackBesideRunningSimulatorsTest(RollbackTest):
         session, error = await self.open_session(token)
         self.assertIsNone(error)
         self.assertIsNone(await self.submit_command(session, 1, payloads.encode_claim_rover()))
-        await self.wait_for_verification()
-        view = await self.open_view(token)
-        async with asyncio.timeout(TIMEOUT_S):
-            while (await view.recv())[0] != messages.FRAME:
-                pass
+        await self.wait_for_verification(tick_count=100)
+        view = await self.open_live_view(token)
 
         self.roll_back_sequencers()
         # The view has the lost rover, so no frame of the new history may continue it.
@@ -61,11 +66,23 @@ class RollbackBesideRunningSimulatorsTest(RollbackTest):
         await self.wait_for_verification()
         exit_code, output = await cluster.run_admin_command("replay", self.arena_id)
         self.assertEqual(exit_code, 0, output)
+        await self.open_live_view(token)
 
     async def test_arena_resumes_in_a_lower_term(self):
         await self.check_rollback(restart_count=4)
 
     async def test_arena_resumes_in_a_repeated_term(self):
+        await self.check_rollback(restart_count=0)
+
+    async def test_arena_resumes_from_copies_of_running_sequencers(self):
+        cluster = self.cluster
+        # Leadership settles meanwhile. Without a later election, no term repeats.
+        await self.wait_for_verification(tick_count=360)
+        cluster.stop_nodes(cluster.sequencers)
+        for directory in map(cluster.get_data_directory, cluster.sequencers):
+            shutil.rmtree(directory.with_suffix(".copy"))
+            shutil.copytree(directory, directory.with_suffix(".copy"))
+        cluster.signal_nodes(cluster.sequencers, signal.SIGCONT)
         await self.check_rollback(restart_count=0)
 
 

@@ -194,6 +194,14 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
   }
   if (generation > generation_) {
     start_generation(generation);
+  } else if (status.has_committed_tick() && !ring_.is_empty() && released_at_ < confirmed_at_ &&
+             status.committed_tick() < ring_.get_newest_frame().get_header().tick.value) {
+    // A confirmed leader lacks a tick from before the watch, so its later ticks continue no view.
+    spdlog::warn("arena {}: the log was rolled back to tick={}", arena_id_,
+                 status.committed_tick());
+    publish(std::make_shared<const Error>(
+        Error{ErrorCode::kUnavailable, "the cluster's data was rolled back"}));
+    start_generation(generation);
   }
   if (!may_miss_newer_generation(context_.cluster)) {
     generation_confirmation_ = GenerationConfirmation{confirmed_at_};

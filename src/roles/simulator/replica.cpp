@@ -86,6 +86,10 @@ Replica::Replica(ReplicaServices& services, const ReplicaKey& key,
 }
 
 bool Replica::renew_assignment(const pb::ReplicaAssignment& assignment) {
+  // The sequencers' disks were rolled back, so this replica may have run abandoned ticks.
+  if (assignment.committed_tick() < queue_.get_committed_tick().value) {
+    return false;
+  }
   if (is_stopped_) {
     report_divergence();
     return true;

@@ -43,6 +43,7 @@ class TickQueue {
   /// `page` must pass validate_page(). Its ticks outside find_missing_range() are ignored.
   void add_page(const std::shared_ptr<const pb::HistoryPage>& page);
 
+  [[nodiscard]] Tick get_committed_tick() const { return committed_tick_; }
   [[nodiscard]] bool has_ready_tick() const;
   /// Requires has_ready_tick().
   TickInput pop_tick();
