@@ -105,7 +105,8 @@ OpenSslPointer<BIO, BIO_free> open_text(const std::string& text) {
 Result<CertificateAndKey> generate_certificate(const std::vector<std::string>& hosts) {
   const std::string alternative_names = format_alternative_names(hosts);
   // Key identifiers let a proxy trust several such certificates, which all have the same name.
-  auto certificate = sign_certificate({"tickarena",
+  // Those of 0.1.0 have none, so their common name "tickarena" must not be used.
+  auto certificate = sign_certificate({"tickarena server",
                                        kServerValidityDayCount,
                                        {{NID_subject_alt_name, alternative_names},
                                         {NID_ext_key_usage, "serverAuth"},

@@ -1,5 +1,6 @@
 """deploy/haproxy, with Debian's HAProxy."""
 
+import contextlib
 import csv
 import http.client
 import re
@@ -68,6 +69,17 @@ class HaproxyTest(DeploymentTest):
         self.client_url, self.client_ca_file = f"https://{host}:9443", self.proxy_certificate
         self.connection_options += ["--ca-file", self.proxy_certificate]
 
+    def connect_to_proxy(self) -> http.client.HTTPSConnection:
+        context = ssl.create_default_context(cafile=self.proxy_certificate)
+        connection = http.client.HTTPSConnection(f"{self.subnet}.9", 9443, context=context)
+        self.addCleanup(connection.close)
+        return connection
+
+    def request_status(self, path: str) -> int:
+        with contextlib.closing(self.connect_to_proxy()) as connection:
+            connection.request("GET", path)
+            return connection.getresponse().status
+
     def kill_busiest_nodes(self) -> int:
         """Kills a router and a gateway, and returns the router's id."""
         counts = self.count_proxied_connections()
@@ -107,19 +119,43 @@ class HaproxyTest(DeploymentTest):
 
     def test_dead_router_is_not_retried(self) -> None:
         self.start_cluster()
-        context = ssl.create_default_context(cafile=self.proxy_certificate)
-
-        def request_status() -> int:
-            connection = http.client.HTTPSConnection(f"{self.subnet}.9", 9443, context=context)
-            self.addCleanup(connection.close)
-            connection.request("GET", "/router-201/healthz")
-            return connection.getresponse().status
-
-        wait_until("the router", lambda: request_status() == 200)
+        wait_until("the router", lambda: self.request_status("/router-201/healthz") == 200)
         self.signal_nodes([201], signal.SIGKILL)
         self.processes[201].wait()
-        self.assertEqual(request_status(), 503)
+        self.assertEqual(self.request_status("/router-201/healthz"), 503)
         self.assertEqual(self.read_statistic("wretr")["router-201"], 0)
+
+    def test_drained_gateway_does_not_get_every_request(self) -> None:
+        self.start_cluster()
+
+        def find_idle_gateways() -> list[int]:
+            counts = self.count_proxied_connections()
+            return [node_id for node_id in GATEWAYS if counts[f"gateway-{node_id}"] == 0]
+
+        def occupy_gateways() -> list[int]:
+            """Adds a request without its body. Returns the idle gateway once only one is left."""
+            if len(idle_ids := find_idle_gateways()) <= 1:
+                return idle_ids or GATEWAYS[:1]
+            self.connect_to_proxy().request("POST", "/v1/join", headers={"Content-Length": "2"})
+            return []
+
+        (gateway_id,) = wait_until("one idle gateway", occupy_gateways)
+        self.assertEqual(self.run_command("drain", gateway_id).returncode, 0)
+        wait_until("the drain", lambda: self.get_metric(gateway_id, "ready") == 0)
+        self.assertIn(200, [self.request_status("/readyz") for _ in range(2 * len(GATEWAYS))])
+
+    def test_certificate_is_trusted_beside_one_from_release_0_1_0(self) -> None:
+        old_certificate = subprocess.check_output(
+            ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]
+            + ["-noenc", "-keyout", self.directory / "old.key", "-subj", "/CN=tickarena"]
+            + ["-addext", "subjectKeyIdentifier=none", "-addext", "authorityKeyIdentifier=none"],
+            stderr=subprocess.DEVNULL,
+        )
+        ca_file = self.output_directory / "proxy/tickarena-nodes.crt"
+        ca_file.write_bytes(old_certificate + ca_file.read_bytes())
+        command = ["openssl", "verify", "-CAfile", ca_file, self.node_certificate]
+        result = subprocess.run(command, capture_output=True, text=True)
+        self.assertEqual(result.returncode, 0, result.stderr)
 
     @unittest.expectedFailure
     def test_abandoned_handshake_is_dropped(self) -> None:
