@@ -28,6 +28,19 @@ class CoverageTest(AccessTest):
         await self.join(shared_link)
         await self.join(sibling)
 
+    async def test_only_an_expired_or_revoked_token_needs_no_revocation(self):
+        await self.revoke_subject("eve")
+        for claims, needs_revocation in (
+            ({"sub": "eve"}, False),
+            ({"sub": "ada", "exp": 1}, False),
+            ({"sub": "ada", "nbf": int(time.time()) + 3600}, True),
+        ):
+            body = {"token": self.cluster.sign_token(role="teacher", **claims)}
+            status, response = await self.request(self.admin, "POST", "/v1/revocations", body)
+            self.assertEqual(status, 400)
+            expected = "revoke its subject" if needs_revocation else "needs no revocation"
+            self.assertIn(expected, response["error"]["message"])
+
     async def test_revoked_admin_loses_the_links_from_the_token_endpoint(self):
         admin = self.cluster.sign_token(role="admin", sub="eve")
         arena_id = int((await self.create_arena(self.admin)).split("/")[-1])

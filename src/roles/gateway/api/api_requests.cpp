@@ -454,7 +454,12 @@ Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
     const Result<TokenClaims> claims =
         authority.verify_token(token.is_string() ? token.get<std::string>() : "", wall_time);
     if (!claims) {
-      return make_error(ErrorCode::kInvalidArgument, "token needs no revocation: {}",
+      const bool has_ended = claims.error().code == ErrorCode::kTokenExpired ||
+                             claims.error().code == ErrorCode::kTokenRevoked;
+      return make_error(ErrorCode::kInvalidArgument, "{}: {}",
+                        has_ended ? "token needs no revocation"
+                                  : "token was not revoked, and may work later or on another node; "
+                                    "revoke its subject. This gateway cannot verify it",
                         claims.error().message);
     }
     if (claims->subject.empty() && claims->link_id != 0) {
