@@ -19,3 +19,11 @@ Local links to such a copy still end with the backup's revocation.
 The next review found that this refused the cluster's own backup, if a rollback had brought back an arena that the backup lacks.
 One arena with an entry's id and history id now proves that the backup is this cluster's (`OwnBackupTest`, which failed before).
 A cluster that was restored from an older backup has no such arena, so the merge of a newer one can still be refused.
+
+## An arena that is newer than the revocation
+
+An independent test of the operator's tools found that a merge still revoked the links of such an arena. The check compared the
+arena's creation time, but a link has the `iat` of its creator's token, which may be older or absent. The cluster does not store
+that time, so the check now ignores times (`OlderAccountTokenTest`, which failed before).
+
+**Cost:** a merge into a replacement cluster that already has new arenas needs each such revocation by hand.

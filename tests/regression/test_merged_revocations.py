@@ -29,6 +29,19 @@ class SecondMergeTest(BackupClusterTest):
         await self.check_command("restore", self.backup_directory, "--arena", second_id)
 
 
+class OlderAccountTokenTest(BackupClusterTest):
+    async def test_merge_keeps_the_link_of_an_arena_that_is_newer_than_the_revocation(self):
+        await self.create_arenas(1)
+        await self.check_command("revoke", "ada")
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        owner = self.cluster.sign_token(role="teacher", sub="ada")
+        link = await self.create_link(owner, await self.create_arena(owner), "student")
+        failure = await self.get_failure("restore", self.backup_directory, "--merge")
+        self.assertIn("subject=ada", failure)
+        await self.join(link)
+
+
 class OwnBackupTest(BackupClusterTest):
     async def test_merge_after_a_rollback_repeats_a_revocation_for_all_arenas(self):
         owner = await self.create_account("ada")

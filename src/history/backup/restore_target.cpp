@@ -73,15 +73,15 @@ Result<void> RestoreTarget::check_foreign_revocations(
       return {};
     }
   }
+  // A link has the `iat` of its creator's token, which may precede the arena's creation.
   for (const auto& [arena_id, arena] : other_arenas) {
     for (const std::string& subject : {std::string(kAdminSubject), arena->owner()}) {
-      if (const auto time = revocations.find(subject);
-          time != revocations.end() && arena->created_at_unix_s() <= time->second) {
+      if (const auto time = revocations.find(subject); time != revocations.end()) {
         return make_error(ErrorCode::kConflict,
-                          "this backup revokes subject={0}, which would end that subject's links "
+                          "this backup revokes subject={0}, which may end that subject's links "
                           "to arena_id={1}, an arena from another source; restore into an empty "
-                          "cluster, or accept that with POST /v1/revocations for that subject with "
-                          "revoked_at={2} and repeat the restore",
+                          "cluster, or accept that with POST /v1/revocations?is_restored=true "
+                          "for that subject with revoked_at={2} and repeat the restore",
                           subject, arena_id, time->second);
       }
     }
