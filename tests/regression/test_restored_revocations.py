@@ -37,6 +37,15 @@ class RestoredRevocationTest(BackupClusterTest):
         self.admin = self.cluster.sign_token(role="admin", sub="other")
         self.assertEqual(await self.list_arena_ids(), [])
 
+    async def test_restore_with_the_token_key_outlasts_a_revocation_of_admin(self):
+        revocation = {"subject": "admin", "revoked_at": int(time.time()) + 3600}
+        config_file = self.cluster.get_configuration_path(self.cluster.gateways[0])
+        arguments = "restore", self.extract_backup([revocation]), "--config", config_file
+        exit_code, summary = await self.cluster.run_command(*arguments)
+        self.assertEqual((exit_code, summary.get("arena_count")), (0, 4), summary)
+        token = self.cluster.sign_token(role="admin", sub="admin", iat=int(time.time()))
+        self.assertEqual(await self.get_error(token, "GET", "/v1/arenas"), "token_revoked")
+
     async def test_no_arena_is_restored_without_readable_revocations(self):
         await self.create_arenas(1)
         await self.call(self.admin, "POST", "/v1/revocations", {"subject": "mallory"})

@@ -21,7 +21,7 @@ Result<ApiEndpoint> select_endpoint(const ConnectionOptions& options) {
   }
   const auto config = load_selected_config(options);
   TICKARENA_RETURN_IF_ERROR(config);
-  auto endpoint = make_admin_endpoint(*config, kAdminTokenLifetime);
+  auto endpoint = make_admin_endpoint(*config, kAdminTokenLifetime, options.admin_subject);
   if (endpoint && !options.token.empty()) {
     endpoint->token = options.token;
   }

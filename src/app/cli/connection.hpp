@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/node_config.hpp"
+#include "base/node_identity.hpp"
 #include "client/native/api_client.hpp"
 
 namespace tickarena::cli {
@@ -19,6 +20,8 @@ struct ConnectionOptions {
   std::string url;
   std::string token;
   std::string trusted_certificate_file;
+  /// Of the token that is signed if `token` is empty.
+  std::string admin_subject = kAdminSubject;
 };
 
 /// Takes a missing `url` and `token` from TICKARENA_URL and TICKARENA_TOKEN, unless `options`

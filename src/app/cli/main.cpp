@@ -476,9 +476,9 @@ class CommandLine {
         .add_option("--keep-deleted-days", storage_.keep_deleted_days,
                     "Days until the copy of a deleted arena is erased")
         ->capture_default_str();
-    CLI::App& restore = add_api_command(
-        app_, "restore", "Create the arenas of a backup in an empty cluster",
-        [this](ApiClient& client) { return run_restore(client, storage_, prints_json_); });
+    CLI::App& restore =
+        add_api_command(app_, "restore", "Create the arenas of a backup in an empty cluster",
+                        [this](ApiClient& client) { return restore_backup(client); });
     restore.add_option("directory", storage_.directory, "Written by `backup`")->required();
     restore.add_flag("--merge", storage_.merges, "Accept a cluster that has other arenas");
     restore
@@ -486,6 +486,18 @@ class CommandLine {
                     "Restore only this arena, even a deleted one; may be repeated")
         ->allow_extra_args(false)
         ->delimiter(',');
+  }
+
+  /// A backup may revoke kAdminSubject until a time that this host's clock has not reached.
+  Result<void> restore_backup(ApiClient& client) {
+    Result<void> result = run_restore(client, storage_, prints_json_);
+    if (result || result.error().code != ErrorCode::kTokenRevoked || !connection_.token.empty()) {
+      return result;
+    }
+    connection_.admin_subject = "admin-restore";
+    return connect_to_cluster(connection_).and_then([&](const auto& new_client) {
+      return run_restore(*new_client, storage_, prints_json_);
+    });
   }
 
   void add_checkpoint_commands() {

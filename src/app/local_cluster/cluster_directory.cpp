@@ -304,9 +304,9 @@ Result<std::string> issue_token(const NodeConfig& config, TokenClaims claims,
   return authority->sign_token(claims);
 }
 
-Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime) {
-  const auto token =
-      issue_token(config, {.role = Role::kAdmin, .subject = kAdminSubject}, lifetime);
+Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime,
+                                        const std::string& subject) {
+  const auto token = issue_token(config, {.role = Role::kAdmin, .subject = subject}, lifetime);
   TICKARENA_RETURN_IF_ERROR(token);
   return ApiEndpoint{get_client_url(config), *token, config.client.tls_certificate_file};
 }

@@ -7,6 +7,7 @@
 #include "app/local_cluster/local_cluster.hpp"
 #include "app/local_cluster/port_reservation.hpp"
 #include "base/file_descriptor.hpp"
+#include "base/node_identity.hpp"
 #include "client/native/api_client.hpp"
 #include "cluster/token.hpp"
 #include "runtime/runtime.hpp"
@@ -41,7 +42,8 @@ Result<std::string> issue_token(const NodeConfig& config, TokenClaims claims,
                                 std::chrono::seconds lifetime);
 
 /// Returns the endpoint of the gateway `config`, with an admin token that is valid for `lifetime`.
-Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime);
+Result<ApiEndpoint> make_admin_endpoint(const NodeConfig& config, std::chrono::seconds lifetime,
+                                        const std::string& subject = kAdminSubject);
 
 /// Returns the file of a sequencer's restart markers: in $RUNTIME_DIRECTORY, which systemd sets, or
 /// else in /dev/shm.
