@@ -12,10 +12,7 @@ was committed. Imports had the same race for their whole duration, because the s
 below that of its own map or of a search in the last minute, and defers a search while such a creation is uncommitted.
 A search shows unfinished imports, and an import continues one in its partition.
 
-**Rejected.** Storing the number in the log: after a forced recovery that loses partitions, it could refuse creations for ever.
-
-**Limit.** By reading, and not reproduced: a newly elected leader does not know its predecessor's searches. If it also lacks the
-new map, it accepts the outdated creation.
+**Incomplete.** That memory of searches did not survive a failover: see bug-creation-during-growth-and-failover.md.
 
 **Test.** `Members.CreationFromAMapWithFewerPartitionsIsRefused`,
 `Members.SearchFromAMapWithMorePartitionsDoesNotMissAnUncommittedCreation`,

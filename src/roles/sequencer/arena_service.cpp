@@ -21,8 +21,6 @@ constexpr size_t kProposedBytesMax = size_t{8} << 20;
 /// Of one owner in one partition. No listing shows them, so the gateways' quota does not count
 /// them.
 constexpr size_t kUnfinishedImportCountMax = 8;
-/// For this long, a search stands in for the cluster map that this node may not have yet.
-constexpr Duration kSearchLifetime = 60s;
 
 Result<void> check_size(std::string_view parameter, ByteView value, size_t minimum,
                         size_t maximum) {
@@ -250,14 +248,13 @@ Result<void> ArenaService::check_partition_count(const pb::ArenaRequest& request
   if (partition_count == 0) {
     return {};
   }
-  const Instant now = context_.node.environment.get_time();
-  if (now >= search_expiry_time_) {
-    searched_partition_count_ = 0;
-  }
+  const uint32_t map_count = context_.node.cluster.get_map().partitions_size();
   if (!request.has_list()) {
-    const uint32_t known_count = std::max<uint32_t>(
-        searched_partition_count_, context_.node.cluster.get_map().partitions_size());
+    const uint32_t known_count = std::max(searched_partition_count_, map_count);
     if (partition_count < known_count) {
+      if (map_count < known_count) {
+        confirm_partition_count();
+      }
       return make_error(ErrorCode::kOverloaded,
                         "the cluster has grown from {} to {} partitions; repeat the request",
                         partition_count, known_count);
@@ -266,7 +263,7 @@ Result<void> ArenaService::check_partition_count(const pb::ArenaRequest& request
   }
   if (partition_count >= searched_partition_count_) {
     searched_partition_count_ = partition_count;
-    search_expiry_time_ = now + kSearchLifetime;
+    ++search_count_;
   }
   if (std::ranges::any_of(proposals_, [&](const Proposal& proposal) {
         return proposal.partition_count != 0 && proposal.partition_count < partition_count;
@@ -274,7 +271,35 @@ Result<void> ArenaService::check_partition_count(const pb::ArenaRequest& request
     return make_error(ErrorCode::kUnavailable, "partition_id={} has an uncommitted creation",
                       context_.partition_id);
   }
-  return {};
+  return store_partition_count(partition_count);
+}
+
+Result<void> ArenaService::store_partition_count(uint32_t partition_count) {
+  // No gateway's map has fewer partitions than the initial count.
+  if (partition_count <= std::max(context_.state.get_table().get_searched_partition_count(),
+                                  context_.node.cluster.get_map().initial_partition_count())) {
+    return {};
+  }
+  if (partition_count > proposed_partition_count_) {
+    pb::SequencerEntry entry;
+    context_.set_entry_header(entry);
+    entry.set_searched_partition_count(partition_count);
+    // Uses the WAL's reserve, so that full disks here do not block creations in a new partition.
+    if (context_.node.log_host.propose_deletion(context_.partition_id, entry.SerializeAsString())) {
+      proposed_partition_count_ = partition_count;
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "partition_id={} is storing partition_count={}",
+                    context_.partition_id, partition_count);
+}
+
+void ArenaService::confirm_partition_count() {
+  context_.node.cluster.confirm_controller(
+      [this, token = lifetime_.get_token(), count = search_count_](const Result<void>& confirmed) {
+        if (confirmed && !token.expired() && count == search_count_) {
+          searched_partition_count_ = 0;
+        }
+      });
 }
 
 Result<void> ArenaService::propose_change(pb::ArenaRequest& request,

@@ -42,6 +42,11 @@ class ArenaService {
   /// An idempotency key can select another partition once there are more. Refuses a creation from a
   /// map with fewer partitions, and defers a search until such a creation in progress is decided.
   Result<void> check_partition_count(const pb::ArenaRequest& request);
+  /// Succeeds once the log holds `partition_count` of a search, so that later leaders know it.
+  Result<void> store_partition_count(uint32_t partition_count);
+  /// Resets `searched_partition_count_` if the controller confirms this node's map, since a forced
+  /// recovery can lose partitions.
+  void confirm_partition_count();
   Result<void> propose_change(pb::ArenaRequest& request, const ArenaResponder& responder);
   void finish_proposal(Result<pb::ArenaResponse> response);
   void serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder);
@@ -63,9 +68,11 @@ class ArenaService {
   QuotaReservations quota_reservations_;
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
-  /// The greatest partition_count of a search. It expires, since a forced recovery can lower it.
-  uint32_t searched_partition_count_ = 0;
-  Instant search_expiry_time_;
+  /// The greatest partition_count of a search. It stands in for a map that this node may lack.
+  uint32_t searched_partition_count_ = context_.state.get_table().get_searched_partition_count();
+  /// Counts the searches that had at least `searched_partition_count_`.
+  uint64_t search_count_ = 0;
+  uint32_t proposed_partition_count_ = 0;
   Lifetime lifetime_;
 };
 

@@ -54,6 +54,7 @@ void ArenaTable::begin_entry(LogIndex index, const pb::SequencerEntry& entry) {
     log_generation_ = generation;
     id_allocator_.reserve_lost_serial_numbers();
   }
+  searched_partition_count_ = std::max(searched_partition_count_, entry.searched_partition_count());
   for (const pb::ControlRecord& record : entry.records()) {
     if (record.restore_generation() != 0) {
       restore_generation_ = std::max(LogGeneration{record.restore_generation()},
@@ -112,6 +113,7 @@ void ArenaTable::begin_snapshot() {
   recent_creations_.save_state(header);
   header.set_restore_generation(restore_generation_.value);
   header.set_log_generation(log_generation_.value);
+  header.set_searched_partition_count(searched_partition_count_);
   snapshot_writer_.emplace(arenas_, header, catalog_.share_pages());
 }
 
@@ -146,6 +148,7 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
   recent_creations_.load_state(parsed);
   restore_generation_ = {parsed.restore_generation()};
   log_generation_ = {parsed.log_generation()};
+  searched_partition_count_ = parsed.searched_partition_count();
   snapshot_writer_.reset();
   arenas_.clear();
   created_arenas_.clear();

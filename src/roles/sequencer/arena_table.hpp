@@ -62,6 +62,8 @@ class ArenaTable {
   /// Returns the generation that a leader with `term_generation` tells simulators, routers and
   /// clients. A restore reuses tick numbers, as a forced recovery does, so either raises it.
   [[nodiscard]] LogGeneration get_served_generation(LogGeneration term_generation) const;
+  /// The highest pb::SequencerEntry::searched_partition_count of an applied entry.
+  [[nodiscard]] uint32_t get_searched_partition_count() const { return searched_partition_count_; }
 
   /// Returns `preferred_id` if it belongs to this partition, which has never used it.
   ArenaId allocate_arena_id(ArenaId preferred_id);
@@ -98,6 +100,7 @@ class ArenaTable {
   LogGeneration log_generation_;
   /// 0 until a restore.
   LogGeneration restore_generation_;
+  uint32_t searched_partition_count_ = 0;
   ArenaRecords arenas_;
   ArenaCatalog catalog_;
   /// Of the arenas that are not archived.

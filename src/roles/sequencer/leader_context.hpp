@@ -23,7 +23,7 @@ namespace tickarena {
 struct NodeContext {
   Environment& environment;
   PeerNetwork& network;
-  const ClusterClient& cluster;
+  ClusterClient& cluster;
   LogHost& log_host;
   SequencerOptions options;
   SimulatorDirectory simulators;

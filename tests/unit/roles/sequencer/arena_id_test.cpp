@@ -126,5 +126,68 @@ TEST_F(Members, SearchFromAMapWithMorePartitionsDoesNotMissAnUncommittedCreation
             arena_count + 1);
 }
 
+/// A gateway has searched for a key with a map of one more partition than any member knows.
+class AddedPartition : public Members {
+ protected:
+  AddedPartition() {
+    start_members();
+    partition_count = clusters.at(node_a)->get_map().partitions_size();
+    EXPECT_TRUE(call_leader(make_key_search(partition_count + 1)).has_list());
+  }
+
+  /// Leaves the members without a controller that could confirm their map.
+  void disconnect_controller() {
+    simulation.run_for(log_options.transfer_delay + 5s);
+    const ClusterClient& cluster = *clusters.at(wait_for_leader());
+    clusters.at(cluster.find_leader(kControllerPartitionId).value())
+        ->announce_leadership(kControllerPartitionId, {cluster.get_map().term()}, false);
+    wait_until([&] { return !cluster.find_leader(kControllerPartitionId); });
+  }
+
+  void expect_outdated_creations_refused() {
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      const pb::ArenaResponse response = call_leader(make_keyed_creation(partition_count));
+      EXPECT_EQ(static_cast<ErrorCode>(response.error_code()), ErrorCode::kOverloaded);
+      simulation.run_for(61s);
+    }
+    EXPECT_TRUE(call_leader(make_keyed_creation(partition_count + 1)).has_arena());
+  }
+
+  uint32_t partition_count = 0;
+};
+
+TEST_F(AddedPartition, LeaderRefusesOutdatedCreationsWhileItsMapIsUnconfirmed) {
+  disconnect_controller();
+  expect_outdated_creations_refused();
+}
+
+TEST_F(AddedPartition, NewLeaderRefusesOutdatedCreations) {
+  get_machine(node_a).kill_process();
+  disconnect_controller();
+  expect_outdated_creations_refused();
+}
+
+TEST_F(AddedPartition, LeaderFromASnapshotRefusesOutdatedCreations) {
+  for (const NodeId node_id : {node_a, node_b, node_c}) {
+    log_hosts.at(node_id)->request_snapshot(kPartitionId);
+  }
+  simulation.run_for(10s);
+  for (const NodeId node_id : {node_a, node_b, node_c}) {
+    restart_node(node_id);
+  }
+  disconnect_controller();
+  expect_outdated_creations_refused();
+}
+
+/// A forced recovery can lose the added partition.
+TEST_F(AddedPartition, CreationIsAcceptedOnceTheControllerConfirmsFewerPartitions) {
+  get_machine(node_a).kill_process();
+  simulation.run_for(5s);
+  EXPECT_FALSE(call_leader(make_keyed_creation(partition_count)).has_arena());
+  simulation.run_for(100ms);
+  EXPECT_TRUE(call_leader(make_key_search(partition_count)).has_list());
+  EXPECT_TRUE(call_leader(make_keyed_creation(partition_count)).has_arena());
+}
+
 }  // namespace
 }  // namespace tickarena
