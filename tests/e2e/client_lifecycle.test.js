@@ -397,6 +397,30 @@ asyncio.run(main())`,
 );
 
 testPrograms(
+  "a wait ends after the frames that were queued",
+  {
+    Python: `import time, urllib.request
+# A loaded machine must not reach the timeout of the catch-up, which is 0.1 s.
+call_later = asyncio.BaseEventLoop.call_later
+asyncio.BaseEventLoop.call_later = lambda loop, delay_s, *arguments: call_later(
+    loop, 5 if delay_s == 0.1 else delay_s, *arguments)
+async def main():
+    arena = await tickarena.join_arena_async(sys.argv[1], timeout_s=60)
+    first_tick = arena.tick_info.tick
+    time.sleep(0.5)
+    request = asyncio.to_thread(urllib.request.urlopen, sys.argv[1])
+    info, _ = await asyncio.gather(arena.wait_for_tick(), request)
+    print(info.tick - first_tick)
+asyncio.run(main())`,
+  },
+  async (t, links, run) => {
+    const updates = await recordUpdates(links.spectator, 180);
+    const tickCount = await run(await serveUpdates(t, links.spectator, updates));
+    assert.ok(tickCount >= 29, `the wait covered ${tickCount} ticks of a backlog of 30`);
+  },
+);
+
+testPrograms(
   "a wait ends although fewer ticks arrive than were due",
   {
     TypeScript: `import { setTimeout } from "node:timers/promises";

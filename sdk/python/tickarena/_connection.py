@@ -20,7 +20,8 @@ from typing import Any
 from ._core import Core
 from ._http import KEY_OR_CLOCK_ERROR_CODES, TOKEN_ERROR_CODES, Link, request_join
 from ._socket import Socket
-from ._threads import CallbackFuture, CallbackThread, create_future, run_in_thread
+from ._threads import CallbackFuture, CallbackThread, run_in_thread
+from ._tick_waiters import TickWaiters
 from .types import CommandOutcome, TickarenaError, TickInfo
 
 # Covers a change of router and a change of leader.
@@ -52,7 +53,6 @@ class Connection:
 
     def __init__(self, base_url: str, join: dict[str, Any]) -> None:
         self.join = join
-        self.tick_info = TickInfo(0, "", "")
         self.participant_id = 0
         self.has_sensors = False
         #: Why a socket last failed to connect. A certificate error is never replaced.
@@ -69,7 +69,7 @@ class Connection:
         self._closure: TickarenaError | None = None
         self._commands: dict[int, Future[CommandOutcome]] = {}
         self._saved_ticks: dict[int, int] = {}
-        self._tick_waiters: list[tuple[int, Future[TickInfo]]] = []
+        self._tick_waiters = TickWaiters(self._start_timer)
         self._wall_clock_lead = time.time() - time.monotonic()
         self._sockets: dict[int, Socket] = {}
         self._timer: asyncio.TimerHandle | None = None
@@ -83,6 +83,10 @@ class Connection:
         _connections.add(self)
         if multiprocessing.parent_process():
             _start_exit_thread(os.getpid())
+
+    @property
+    def tick_info(self) -> TickInfo:
+        return self._tick_waiters.tick_info
 
     def get_status(self) -> str:
         with self._lock:
@@ -127,12 +131,10 @@ class Connection:
                 self._schedule_callback(self._dispatch_events)
 
     def wait_for_tick(self, tick_count: int) -> "Future[TickInfo]":
-        future: Future[TickInfo] = create_future()
         with self._lock:
-            target_tick = self.tick_info.tick + tick_count if self.tick_info.view_hash else 0
-            self._tick_waiters.append((target_tick, future))
+            future = self._tick_waiters.add_waiter(tick_count)
             if self._closure:
-                self._fail_tick_waiters()
+                self._tick_waiters.fail_waiters(self._closure)
         return future
 
     def wait_for_session(self, timeout_s: float) -> None:
@@ -148,7 +150,7 @@ class Connection:
             if self._closure:
                 return
             self._closure = error or TickarenaError("unavailable", "the client is closed")
-            self._fail_tick_waiters()
+            self._tick_waiters.fail_waiters(self._closure)
             self._session_event.set()
             self._schedule_callback(self._start_closing)
 
@@ -164,9 +166,12 @@ class Connection:
         with contextlib.suppress(RuntimeError):
             self._loop.call_soon_threadsafe(callback)
 
-    def _fail_tick_waiters(self) -> None:
-        while self._tick_waiters:
-            self._tick_waiters.pop(0)[1].set_exception(self._closure)
+    def _start_timer(self, delay_s: float, callback: Callable[[], None]) -> None:
+        def run_callback() -> None:
+            with self._lock:
+                callback()
+
+        self._loop.call_later(delay_s, run_callback)
 
     def _start_closing(self) -> None:
         self._loop.call_later(_CLOSE_TIMEOUT_S, self._close_event.set)
@@ -290,16 +295,8 @@ class Connection:
                 self._fail_connection(TickarenaError(event["code"], message))
 
     def _handle_tick(self, info: TickInfo) -> None:
-        if info.tick < self.tick_info.tick:
-            # A snapshot that rewinds the view counts as one further tick.
-            offset = self.tick_info.tick - info.tick + 1
-            self._tick_waiters = [(tick - offset, future) for tick, future in self._tick_waiters]
-        self.tick_info = info
         self._token_rejection_count = 0
-        due_futures = [future for tick, future in self._tick_waiters if tick <= info.tick]
-        self._tick_waiters = [waiter for waiter in self._tick_waiters if waiter[0] > info.tick]
-        for future in due_futures:
-            future.set_result(info)
+        self._tick_waiters.handle_tick(info, time.monotonic())
 
     def _resolve_command(self, command_id: int, outcome: CommandOutcome) -> None:
         self._saved_ticks.pop(command_id, None)
