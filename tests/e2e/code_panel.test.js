@@ -14,8 +14,8 @@ import { TIMEOUT_MS } from "./cluster.js";
 
 const fixture = useClusterAndBrowser();
 
-async function openCodePanel(t, kind) {
-  const links = await fixture.cluster.createArena({ kind }, "Period 3");
+async function openCodePanel(t, kind, scene = { kind }) {
+  const links = await fixture.cluster.createArena(scene, "Period 3");
   const [page] = await joinInBrowser(t, fixture.browser, [links.student]);
   await clickButton(page, "Code");
   return page;
@@ -104,6 +104,23 @@ test("errors name their line, and an endless loop can be stopped", async (t) => 
   await runProgram(page, "for (;;) console.log(1);", /Too much output/);
   await clickButton(page, "Stop");
   await waitForOutput(page, "Stopped.");
+});
+
+test("a program's ray hits the seam of a wall, and passes a slit and the wall's end", async (t) => {
+  const bodies = [0, 1.2, 2.41].map((y) => ({ type: "static", size: [1, 1.2], position: [3, y] }));
+  const page = await openCodePanel(t, undefined, { bodies, rover_starts: [{ position: [-3, 0] }] });
+  const rays = `[0.6, 1.805, -0.601].map((y) => arena.castRay({ x: 0, y }, 0, 9)?.distance ?? 9)`;
+  const output = await runProgram(page, `console.log(${rays})`);
+  assert.deepEqual(JSON.parse(output.split("\n")[0]), [2.5, 9, 9]);
+  assert.deepEqual(await page.evaluate(rays), [2.5, 9, 9]);
+});
+
+test("a ray from within two bodies hits the higher id, in a program as in the SDK", async (t) => {
+  const bodies = [1, 2].map((radius) => ({ type: "static", radius, position: [3, 0] }));
+  const page = await openCodePanel(t, undefined, { bodies, rover_starts: [{ position: [-3, 0] }] });
+  const query = "arena.castRay({ x: 3, y: 0 }, 0, 0).bodyId";
+  assert.equal(await runProgram(page, `console.log(${query})`), "2\nFinished.");
+  assert.equal(await page.evaluate(query), 2);
 });
 
 test("a program has the SDK's queries, but no token, storage or network", async (t) => {

@@ -13,6 +13,11 @@ namespace {
 /// Multiplication by a unit number is a rotation.
 using Point = std::complex<double>;
 
+/// The widest gap that the view's errors open between two touching static bodies, in meters.
+constexpr double kStaticSeamWidth = 0.004;
+/// The same for bodies that can move, whose coordinates have view::kPositionTolerance.
+constexpr double kMovingSeamWidth = 0.013;
+
 double to_meters(int32_t length) {
   return static_cast<double>(length) / view::kUnitsPerMeter;
 }
@@ -70,6 +75,17 @@ std::optional<double> intersect_polygon(Point center, Point rotation, const view
   return exit < 0 ? std::nullopt : std::optional(std::max(0.0, entry));
 }
 
+struct NearestHit {
+  double distance = 0;
+  std::optional<BodyId> body_id;
+
+  void add_hit(BodyId hit_id, std::optional<double> hit_distance) {
+    if (hit_distance && *hit_distance <= distance) {
+      *this = {*hit_distance, hit_id};
+    }
+  }
+};
+
 }  // namespace
 
 std::optional<BodyId> to_body_id(double number) {
@@ -108,8 +124,10 @@ void append_joint(const view::Joint& joint, Numbers& output) {
 
 void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output) {
   const Point to_ray_frame = std::polar(1.0, -ray.angle);
-  double nearest_distance = ray.length;
-  std::optional<BodyId> nearest_id;
+  NearestHit nearest{ray.length, std::nullopt};
+  // Of the parallel rays at a seam's width on either side.
+  NearestHit left = nearest;
+  NearestHit right = nearest;
   view.visit_bodies([&](const view::Body& body, const view::Pose& pose) {
     // Nearly all bodies fail this test, so it avoids the checks of a complex multiplication.
     const double offset_x = to_meters(pose.x) - ray.x;
@@ -117,23 +135,30 @@ void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output) {
     const Point center(offset_x * to_ray_frame.real() - offset_y * to_ray_frame.imag(),
                        offset_x * to_ray_frame.imag() + offset_y * to_ray_frame.real());
     const Point extent = to_point(get_half_extent(body));
-    const double radius_max = extent.real() + extent.imag();
+    const double seam_width =
+        body.kind == view::BodyKind::kStatic ? kStaticSeamWidth : kMovingSeamWidth;
+    const double radius_max = extent.real() + extent.imag() + seam_width;
     if (std::abs(center.imag()) > radius_max || center.real() < -radius_max ||
-        center.real() - radius_max > nearest_distance || body.id == ray.ignored_body_id) {
+        center.real() - radius_max > nearest.distance || body.id == ray.ignored_body_id) {
       return;
     }
-    const auto distance =
-        body.shape == view::ShapeKind::kCircle
-            ? intersect_circle(center, extent.real())
-            : intersect_polygon(center,
-                                std::polar(1.0, physics::to_radians(pose.angle) - ray.angle), body);
-    if (distance && *distance <= nearest_distance) {
-      nearest_distance = *distance;
-      nearest_id = body.id;
-    }
+    const Point rotation = std::polar(1.0, physics::to_radians(pose.angle) - ray.angle);
+    const auto intersect_body = [&](double ray_offset) {
+      const Point shifted_center = center - Point(0, ray_offset);
+      return body.shape == view::ShapeKind::kCircle
+                 ? intersect_circle(shifted_center, extent.real())
+                 : intersect_polygon(shifted_center, rotation, body);
+    };
+    nearest.add_hit(body.id, intersect_body(0));
+    left.add_hit(body.id, intersect_body(seam_width));
+    right.add_hit(body.id, intersect_body(-seam_width));
   });
-  if (nearest_id) {
-    append_numbers(output, nearest_id->value, nearest_distance);
+  if (left.body_id && right.body_id && left.body_id != right.body_id) {
+    const NearestHit& seam = left.distance > right.distance ? left : right;
+    nearest = seam.distance < nearest.distance || !nearest.body_id ? seam : nearest;
+  }
+  if (nearest.body_id) {
+    append_numbers(output, nearest.body_id->value, nearest.distance);
   }
 }
 

@@ -106,17 +106,20 @@ std::optional<Pose> View::find_pose(BodyId id) const {
 }
 
 void View::visit_bodies(const std::function<void(const Body&, const Pose&)>& visitor) const {
-  // Most bodies are stored in ascending order of id, as all motions are, which saves the search.
-  auto motion = state_->motions.begin();
+  std::vector<const BodyRecord*> records;
+  records.reserve(state_->bodies.size());
   for (const BodyRecord& record : state_->bodies) {
-    if (motion == state_->motions.end() || motion->id != record.body.id) {
-      if (!state_->index.find(record.body.id)->is_moving) {
-        visitor(record.body, to_pose(record.resting_pose));
-        continue;
-      }
-      motion = std::ranges::lower_bound(state_->motions, record.body.id, {}, &Motion::id);
-    }
-    visitor(record.body, to_pose(predict(*motion++)));
+    records.push_back(&record);
+  }
+  // The stored order depends on the removals since this viewer's snapshot.
+  const auto get_id = [](const BodyRecord* record) { return record->body.id; };
+  if (!std::ranges::is_sorted(records, {}, get_id)) {
+    std::ranges::sort(records, {}, get_id);
+  }
+  auto motion = state_->motions.begin();
+  for (const BodyRecord* record : records) {
+    const bool is_moving = motion != state_->motions.end() && motion->id == record->body.id;
+    visitor(record->body, to_pose(is_moving ? predict(*motion++) : record->resting_pose));
   }
 }
 

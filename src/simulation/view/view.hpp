@@ -92,7 +92,7 @@ class View {
   /// Returns null for an unknown id. The pointer is valid until the view changes.
   [[nodiscard]] const Body* find_body(BodyId id) const;
   [[nodiscard]] std::optional<Pose> find_pose(BodyId id) const;
-  /// Visits all bodies, in an order that is stable while get_structure_revision() is.
+  /// Visits all bodies, in ascending order of id.
   void visit_bodies(const std::function<void(const Body&, const Pose&)>& visitor) const;
   /// Increases whenever this object gains or loses a body or joint. Not part of the shared state.
   [[nodiscard]] uint64_t get_structure_revision() const;

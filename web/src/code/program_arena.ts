@@ -1,7 +1,6 @@
 import {
   BODY_COLUMN_COUNT,
   BodyColumn,
-  type RayHit,
   type SensorOptions,
   type SensorReading,
   TickarenaError,
@@ -15,7 +14,7 @@ import {
   type ForwardedMethod,
   type ViewCopy,
 } from "./protocol";
-import { getRayDistance } from "./ray_cast";
+import { findRayHit } from "./ray_cast";
 
 const SENSOR_RAY_COUNT_MAX = 16;
 const SENSOR_RANGE_MAX_M = 100;
@@ -133,18 +132,9 @@ export class ProgramArena extends WorldView {
   }
 
   override castRay(origin: Vector, angle: number, length: number, ignoredBodyId = 0) {
-    let hit: RayHit | undefined;
-    for (const body of this.getBodies()) {
-      const distance = getRayDistance(body, origin, angle);
-      if (
-        body.id !== ignoredBodyId &&
-        distance <= length &&
-        distance < (hit?.distance ?? Infinity)
-      ) {
-        hit = { bodyId: body.id, distance };
-      }
-    }
-    return hit;
+    const bodies = this.getBodies().filter(({ id }) => id !== ignoredBodyId);
+    const hit = findRayHit(bodies, origin, angle);
+    return hit && hit.distance <= length ? hit : undefined;
   }
 
   protected runQuery(name: string, ...values: number[]): Float64Array {

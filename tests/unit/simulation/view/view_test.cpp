@@ -219,6 +219,21 @@ TEST(ViewHash, InjectedCorruptionOfOneBodyDependsOnTheSeed) {
   EXPECT_NE(first.save_snapshot(), second.save_snapshot());
 }
 
+TEST(ViewBodies, AreVisitedInOrderOfIdWheneverTheViewerJoined) {
+  TickChanges scene{.is_reset = true};
+  for (const uint32_t id : {1, 2, 3, 4}) {
+    scene.added_bodies.push_back({{.id = {id}}});
+  }
+  View view;
+  encode(view, scene);
+  encode(view, {.tick = {1}, .removed_bodies = {BodyId{1}}});
+  for (const View& viewer : {view, View::load_snapshot(view.save_snapshot()).value()}) {
+    std::vector<uint32_t> ids;
+    viewer.visit_bodies([&](const Body& body, const Pose&) { ids.push_back(body.id.value); });
+    EXPECT_EQ(ids, (std::vector<uint32_t>{2, 3, 4}));
+  }
+}
+
 Bytes damage_bytes(Bytes bytes, Random& random) {
   const size_t offset = random.draw_below(bytes.size());
   if (random.draw_below(4) == 0) {
