@@ -8,9 +8,9 @@ const fixture = useClusterAndBrowser();
 const getEditor = (page) => page.getByRole("textbox", { name: "Program" });
 
 /** Returns the arena's id, and a function that opens a further tab of one student. */
-async function createStudent(t) {
+async function createStudent(t, bodies = []) {
   const bounds = { min: [-400, -400], max: [400, 400] };
-  const scene = { gravity: [0, 0], bounds, bodies: [], rover_starts: [{ position: [0, 0] }] };
+  const scene = { gravity: [0, 0], bounds, bodies, rover_starts: [{ position: [0, 0] }] };
   const { id, student } = await fixture.cluster.createArena(scene);
   const openPage = await createProfile(t, fixture.browser, {
     viewport: { width: 720, height: 400 },
@@ -93,6 +93,54 @@ for (const [cause, source] of Object.entries({
     assert.ok(distance < 0.1, `distance=${distance}`);
   });
 }
+
+test("the rover rests once a program that holds 16 forces has stopped", async (t) => {
+  const bodies = Array.from({ length: 16 }, (_, index) => ({ radius: 0.2, position: [index, 4] }));
+  const page = await (await createStudent(t, bodies)).openTab();
+  await clickButton(page, "Code");
+  const source = `await arena.drive({ left: 2, right: 2, durationTicks: 10 });
+    await arena.waitForTick(15);
+    for (;;) {
+      await Promise.all(Array.from({ length: 16 }, (_, index) =>
+        arena.applyForce({ bodyId: index + 1, y: 0.01, durationTicks: 120 })));
+      console.log("ready");
+      await arena.waitForTick(60);
+    }`;
+  await runProgram(page, source, "ready");
+  await clickButton(page, "Stop");
+  await waitForOutput(page, "Stopped.");
+  const distance = await measureTravel(page, 30);
+  assert.ok(distance < 0.1, `distance=${distance}`);
+});
+
+test("a pause during the braking does not release the brake", async (t) => {
+  const { id, openTab } = await createStudent(t);
+  const page = await openTab();
+  await clickButton(page, "Code");
+  await page.exposeFunction("pauseArena", () =>
+    fixture.cluster.runCommand("arena", "pause", `${id}`),
+  );
+  const source = `await arena.drive({ ${DRIVE} }); console.log("ready"); await arena.waitForTick(1e6);`;
+  await runProgram(page, source, "ready");
+  await page.evaluate(() => {
+    const [drive, waitForTick] = [arena.drive.bind(arena), arena.waitForTick.bind(arena)];
+    window.driveDurations = [];
+    arena.drive = (options) => (window.driveDurations.push(options.durationTicks), drive(options));
+    // The pause begins within the first wait for the rover's rest.
+    arena.waitForTick = async (count) => {
+      arena.waitForTick = waitForTick;
+      await window.pauseArena();
+      while (!arena.getProperties().isPaused) {
+        await waitForTick();
+      }
+      return waitForTick(count);
+    };
+  });
+  await clickButton(page, "Stop");
+  await waitForOutput(page, "Stopped.");
+  assert.equal(await page.evaluate(() => arena.getProperties().isPaused), true);
+  assert.equal(await page.evaluate(() => window.driveDurations.at(-1)), 120);
+});
 
 test("an error brakes the rover, and no brake reaches the next run", async (t) => {
   const page = await openCodePanel(t);

@@ -58,10 +58,12 @@ export class HeldCommands {
       await Promise.all(scheduled.map(([command]) => command));
       await this.cancelHolds(holds);
     }
-    // In a paused world, the brake has to stay until the next steps.
-    if (movesRover && !this.arena.getProperties()?.isPaused) {
+    if (movesRover && !this.isPaused()) {
       // The wait rejects if the arena closes.
       await this.waitForRest().catch(() => undefined);
+    }
+    // In a paused world, the brake has to stay until the next steps.
+    if (movesRover && !this.isPaused()) {
       await this.sendCancellation({ method: "drive", durationTicks: 1 });
     }
   }
@@ -84,6 +86,11 @@ export class HeldCommands {
     }
   }
 
+  private isPaused(): boolean {
+    return this.arena.getProperties()?.isPaused ?? false;
+  }
+
+  /** Also ends in a paused world, where no pose changes. */
   private async waitForRest(): Promise<void> {
     const getPose = () => JSON.stringify(this.arena.getRover());
     for (let tickCount = 0; tickCount < BRAKE_DURATION_TICKS; tickCount += REST_TICK_COUNT) {
@@ -97,6 +104,10 @@ export class HeldCommands {
 }
 
 function needsRepetition(outcome: CommandOutcome): boolean {
+  if (outcome.status === "failed") {
+    // A brake is a further hold, which fits once another has been canceled or has expired.
+    return outcome.code === "quota_exceeded";
+  }
   return outcome.status === "refused"
     ? outcome.code === "suspended" || isRetryable(new TickarenaError(outcome.code, ""))
     : outcome.status === "unresolved";
