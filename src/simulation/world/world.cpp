@@ -53,20 +53,51 @@ void steer_motor(JointId joint_id, const MotorTarget& target, physics::Engine& e
   std::ignore = engine.set_motor(joint_id, speed, joint.motor_force_max);
 }
 
-/// Applies the sum of the held forces on each body, so that only that sum is capped.
-void apply_net_forces(const FlatMap<HoldKey, Hold>& holds, physics::Engine& engine) {
-  thread_local std::vector<std::pair<BodyId, Hold>> forces;
-  forces.clear();
+using HoldEntry = std::pair<HoldKey, Hold>;
+
+/// Returns the holds of `kind`, ordered by body and then by sender. Valid until the next call.
+std::span<const HoldEntry> sort_holds_by_body(const FlatMap<HoldKey, Hold>& holds, HoldKind kind) {
+  thread_local std::vector<HoldEntry> entries;
+  entries.clear();
   for (const auto& [key, hold] : holds.get_entries()) {
-    if (key.kind == HoldKind::kForce) {
-      forces.emplace_back(key.body_id, hold);
+    if (key.kind == kind) {
+      entries.emplace_back(key, hold);
     }
   }
-  std::ranges::sort(forces, {}, &std::pair<BodyId, Hold>::first);
+  std::ranges::sort(entries, {}, [](const HoldEntry& entry) {
+    return std::pair(entry.first.body_id, entry.first.sender);
+  });
+  return entries;
+}
+
+/// Drives each rover once, at the mean of its held wheel speeds: it has one pair of wheels.
+void apply_mean_drives(const FlatMap<HoldKey, Hold>& holds, physics::Engine& engine) {
+  const std::span<const HoldEntry> drives = sort_holds_by_body(holds, HoldKind::kDrive);
+  for (const auto& [key, hold] : holds.get_entries()) {
+    const auto rover_drives = std::ranges::equal_range(
+        drives, key.body_id, {}, [](const HoldEntry& entry) { return entry.first.body_id; });
+    if (rover_drives.empty() || rover_drives.front().first != key) {
+      continue;
+    }
+    int64_t left_sum = 0;
+    int64_t right_sum = 0;
+    for (const HoldEntry& drive : rover_drives) {
+      left_sum += drive.second.vector.x;
+      right_sum += drive.second.vector.y;
+    }
+    const int64_t drive_count = std::ssize(rover_drives);
+    engine.apply_drive(*engine.find_body(key.body_id), physics::narrow(left_sum / drive_count),
+                       physics::narrow(right_sum / drive_count));
+  }
+}
+
+/// Applies the sum of the held forces on each body, so that only that sum is capped.
+void apply_net_forces(const FlatMap<HoldKey, Hold>& holds, physics::Engine& engine) {
+  const std::span<const HoldEntry> forces = sort_holds_by_body(holds, HoldKind::kForce);
   for (auto entry = forces.begin(); entry != forces.end();) {
-    const BodyId body_id = entry->first;
+    const BodyId body_id = entry->first.body_id;
     physics::NetForce sum;
-    for (; entry != forces.end() && entry->first == body_id; ++entry) {
+    for (; entry != forces.end() && entry->first.body_id == body_id; ++entry) {
       const Hold& hold = entry->second;
       sum = {sum.x + hold.vector.x, sum.y + hold.vector.y, sum.torque + hold.torque};
     }
@@ -162,17 +193,21 @@ void World::prefetch(PrefetchStage stage) const {
 
 void World::step() {
   physics::Engine& engine = state_.engine;
-  const bool has_net_forces = engine.get_version() >= 3;
+  const bool combines_holds = engine.get_version() >= 3;
   for (auto& [key, hold] : state_.holds.get_mutable_entries()) {
+    --hold.remaining_step_count;
+    if (combines_holds) {
+      continue;
+    }
     const physics::BodyIndex index = *engine.find_body(key.body_id);
     if (key.kind == HoldKind::kDrive) {
       engine.apply_drive(index, hold.vector.x, hold.vector.y);
-    } else if (!has_net_forces) {
+    } else {
       engine.apply_force(index, hold.vector, hold.torque);
     }
-    --hold.remaining_step_count;
   }
-  if (has_net_forces) {
+  if (combines_holds) {
+    apply_mean_drives(state_.holds, engine);
     apply_net_forces(state_.holds, engine);
   }
   state_.holds.erase_if([](const auto& entry) { return entry.value.remaining_step_count == 0; });

@@ -93,6 +93,33 @@ TEST(WorldProperty, ForcesOfSeveralSendersAddUpBeforeTheCap) {
   });
 }
 
+TEST(WorldProperty, DrivesOfSeveralSendersSetTheirMeanSpeed) {
+  run_trials(20, [](Trial& trial) {
+    const double speed = trial.draw_uniform("speed", 0.5, 3);
+    for (const double spread : {0.0, trial.draw_uniform("spread", 0, 3)}) {
+      CommandedWorld arena(R"({"linear_damping": 2, "angular_damping": 2, "bodies": [],
+        "rover_starts": [{"position": [0, 0]}, {"position": [0, 5]}]})");
+      const BodyId rover_id{arena.run_command(ClaimRoverCommand{}, {1}).value};
+      const BodyId other_rover_id{arena.run_command(ClaimRoverCommand{}, {2}).value};
+      const auto make_drive = [](BodyId body_id, double wheel_speed) {
+        return DriveCommand{body_id, to_fixed(wheel_speed), to_fixed(wheel_speed), 120};
+      };
+      arena.run_commands(
+          {{{1}, make_drive(rover_id, speed + 2 * spread)},
+           {{2}, make_drive(other_rover_id, -1)},
+           {CommandedWorld::kTeacherId, make_drive(rover_id, speed - spread)},
+           {CommandedWorld::kTeacherId.next(), make_drive(rover_id, speed - spread)}});
+      arena.run_for(0.5);
+      for (int tick = 0; tick < 4; ++tick) {
+        arena.run_commands({});
+        trial.expect_close("velocity_x", to_double(arena.get_state(rover_id).velocity.x), speed,
+                           0.02);
+        EXPECT_NEAR(to_double(arena.get_state(other_rover_id).velocity.x), -1, 0.02);
+      }
+    }
+  });
+}
+
 TEST(WorldProperty, SlowMotorReachesItsTargetAfterAFastMove) {
   run_trials(20, [](Trial& trial) {
     const double speed = trial.draw_magnitude("speed", 0.0002, 0.003);
