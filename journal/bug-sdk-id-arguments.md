@@ -16,3 +16,7 @@ body for such values. An explicit 0, and an optional `bodyId` that is `undefined
 `test_missing_experiment_id_does_not_delete_the_arena`.
 
 **Cost.** `createJoint()` needs both bodies, as its type always said.
+
+**Not changed.** A later test showed that `applyForce({ bodyId: ball.id })` after a failed spawn pushes the rover in untyped code.
+Refusing `undefined` would break typed programs that forward an optional id. Giving such an outcome an `id` would break those that
+test for one. The manual states the rule.
