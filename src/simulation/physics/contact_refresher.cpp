@@ -170,6 +170,7 @@ void prepare_constraints(State& state, Workspace& workspace, int substep,
   }
   workspace.mechanism_selector.classify_islands(state, workspace);
   workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
+  workspace.energy_limiter.select_islands(state, workspace);
   workspace.stiffness_selector.select_factors(state, workspace);
   graph.build_groups(workspace.stiffness_selector.get_contact_order());
   workspace.mechanism_solver.prepare_mechanisms(state, workspace);

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "simulation/physics/accuracy.hpp"
+#include "simulation/physics/energy_balance.hpp"
 #include "simulation/physics/integrator.hpp"
 #include "simulation/physics/joint_solver.hpp"
 #include "simulation/physics/joints.hpp"
@@ -47,10 +48,6 @@ constexpr Fixed kCoincidentEdgeGapMax = to_fixed(0.001 * kSubstepsPerSecond);
 constexpr Fixed kTouchingGapMax = to_fixed(0.00005 * kSubstepsPerSecond);
 /// A smaller change of its velocity moves a body by less than 1 mm within a step.
 constexpr Fixed kDeflectionSpeedMin = to_fixed(0.05);
-/// Bound on the rounding error of a velocity after the solve of a group, as a Fixed.
-constexpr int64_t kVelocityErrorMax = 64;
-/// The inverse of the relative error that the energy balance of a converged group may have.
-constexpr int64_t kEnergyToleranceInverse = 1024;
 /// A group whose impulses need a smaller factor to add no energy is solved again.
 constexpr Fixed kImpulseScaleMin = to_fixed(0.875);
 
@@ -183,14 +180,6 @@ void correct_displacements(const State& state, const Impact& impact, Workspace& 
                    workspace.solver_bodies[index].displacement);
     }
   }
-}
-
-/// Returns `twist` + `factor` * `change`, limited to `speed_max` per axis and to `spin_max`.
-Twist add_scaled(const Twist& twist, const Twist& change, int64_t factor, Fixed speed_max,
-                 Fixed spin_max) {
-  return {{clamp_magnitude(twist.linear.x + change.linear.x * factor / kFixedOne, speed_max),
-           clamp_magnitude(twist.linear.y + change.linear.y * factor / kFixedOne, speed_max)},
-          clamp_magnitude(twist.spin + change.spin * factor / kFixedOne, spin_max)};
 }
 
 /// Returns the row of `source` if it can resist an impact. A motor can resist with the impulse
@@ -847,27 +836,16 @@ void ImpactSolver::solve_group(Workspace& workspace, const Group& group) {
 
 Fixed ImpactSolver::compute_impulse_scale(const State& state, const Workspace& workspace,
                                           const Group& group) const {
-  // Impulses scaled by s add the energy s * linear_term + s^2 * quadratic_term / 2.
-  Int128 linear_term = 0;
-  Int128 quadratic_term = 0;
-  Int128 tolerance = 0;
+  EnergyBalance balance;
   for (const auto& [index, before] : group_velocities_) {
-    const Twist& after = workspace.impact_bodies[index].velocity;
-    const Twist change{after.linear - before.linear, after.spin - before.spin};
-    const Int128 mass = state.properties[index].mass;
-    linear_term += mass * (dot(change.linear, before.linear) + int64_t{change.spin} * before.spin);
-    quadratic_term +=
-        mass * (dot(change.linear, change.linear) + int64_t{change.spin} * change.spin);
-    tolerance += mass * kVelocityErrorMax *
-                 (kVelocityErrorMax + std::abs(before.linear.x) + std::abs(before.linear.y) +
-                  std::abs(before.spin));
+    balance.add_body(state.properties[index].mass, before, workspace.impact_bodies[index].velocity);
   }
   // Kinematic bodies, motors and gravity may do work.
   bool is_work_unknown = false;
   const auto exclude_work = [&](const ConstraintRow& row, int64_t velocity) {
-    linear_term -= compute_row_work(state, row, velocity);
-    is_work_unknown |=
-        std::abs(row.impulse) == kImpactValueMax && std::abs(velocity) > kVelocityErrorMax;
+    balance.linear_term -= compute_row_work(state, row, velocity);
+    is_work_unknown |= std::abs(row.impulse) == kImpactValueMax &&
+                       std::abs(velocity) > EnergyBalance::kVelocityErrorMax;
   };
   group.for_each_row([&](const ConstraintRow& row) {
     const auto get_kinematic_velocity = [&](int side) {
@@ -886,23 +864,17 @@ Fixed ImpactSolver::compute_impulse_scale(const State& state, const Workspace& w
   for (const Impact* const impact : group.impacts) {
     restitution = std::max(restitution, impact->restitution);
     for (const ConstraintRow& row : std::span(impact->normals).first(impact->point_count)) {
-      tolerance +=
+      balance.tolerance +=
           compute_row_work(state, row, gravity * impact->delay / kFixedOne / kSubstepsPerSecond);
     }
   }
-  if (is_work_unknown || quadratic_term == 0 ||
-      linear_term + quadratic_term / 2 <= tolerance + quadratic_term / kEnergyToleranceInverse) {
-    return kFixedOne;
-  }
-  return static_cast<Fixed>(
-      std::clamp<Int128>(-linear_term * (kFixedOne + restitution) / quadratic_term, 0, kFixedOne));
+  return is_work_unknown || !balance.has_gain() ? kFixedOne : balance.compute_factor(restitution);
 }
 
 void ImpactSolver::scale_impulses(Workspace& workspace, const Group& group, Fixed factor) {
   for (const auto& [index, before] : group_velocities_) {
     Twist& after = workspace.impact_bodies[index].velocity;
-    after = add_scaled(before, {after.linear - before.linear, after.spin - before.spin}, factor,
-                       kSolverSpeedMax, kSolverSpeedMax);
+    after = scale_velocity_change(before, after, factor);
   }
   group.for_each_row(
       [&](ConstraintRow& row) { row.impulse = narrow(int64_t{row.impulse} * factor / kFixedOne); });

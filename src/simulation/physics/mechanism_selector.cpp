@@ -22,13 +22,16 @@ constexpr uint32_t kColumnContactCountMax = 80;
 constexpr uint32_t kColumnExtraContactCountMax = 4;
 /// A contact with a smaller separation is closed.
 constexpr Fixed kClosedSeparationMax = to_fixed(0.0001);
+/// On a damped floor, two bodies move together below the first speed of approach, and have an
+/// impact above the second.
+constexpr Fixed kRestingPairSpeedMax = to_fixed(0.01);
+constexpr Fixed kDampedImpactSpeedMin = to_fixed(0.1);
 /// The parts of kMechanismRowBudget that islands without joints may use. The second is for those
 /// that the kernels solve almost as well.
 constexpr uint32_t kUnjointedRowBudget = 512;
 constexpr uint32_t kSimpleIslandRowBudget = 192;
 /// The contacts of an island; see is_in_small_island() and is_in_refined_island().
 constexpr uint32_t kSmallIslandContactCountMax = 64;
-constexpr uint32_t kSmallDampedIslandContactCountMax = 16;
 constexpr uint32_t kRefinedIslandContactCountMax = 512;
 /// Two masses with a greater ratio are uneven.
 constexpr int32_t kEvenMassRatioMax = 8;
@@ -89,19 +92,12 @@ bool is_coupling(const State& state, ContactGraph::Contact contact, const PairMa
   return material.immovable_mask == 0 || std::abs(gravity.x) <= std::abs(gravity.y);
 }
 
-bool is_resting(const Body& body) {
-  constexpr Fixed kRestingSpeedMax = to_fixed(0.01);
-  return std::abs(body.motion.velocity.x) + std::abs(body.motion.velocity.y) < kRestingSpeedMax;
-}
-
-/// Returns true if the centers approach quickly enough to close the contact within this step.
-bool is_impact(const State& state, ContactGraph::Contact contact, const Manifold& manifold) {
-  constexpr Fixed kApproachSpeedMin = to_fixed(0.1);
-  const Fixed speed = project(
+/// Returns the speed at which the centers approach along the normal.
+Fixed compute_approach_speed(const State& state, ContactGraph::Contact contact,
+                             const Manifold& manifold) {
+  return project(
       state.bodies[contact.index_a].motion.velocity - state.bodies[contact.index_b].motion.velocity,
       manifold.frame.normal);
-  return speed > kApproachSpeedMin &&
-         speed / kStepsPerSecond >= get_least_separation(contact, manifold);
 }
 
 /// Returns the greater index of the dynamic bodies of a constraint.
@@ -246,11 +242,12 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     const Manifold& manifold = *next_manifold++;
     part.coupling_contact_count += is_coupling(state, contact, material, manifold) ? 1 : 0;
     part.has_oblique_contact |= !is_aligned_with_gravity(state, contact, manifold);
-    if (is_damped_floor(state) && material.immovable_mask == 0) {
-      const bool is_a_resting = is_resting(state.bodies[contact.index_a]);
-      const bool is_b_resting = is_resting(state.bodies[contact.index_b]);
-      part.has_resting_pair |= is_a_resting && is_b_resting;
-      part.has_struck_body |= is_a_resting != is_b_resting && is_impact(state, contact, manifold);
+    if (is_damped_floor(state)) {
+      const Fixed speed = compute_approach_speed(state, contact, manifold);
+      part.resting_pair_count +=
+          material.immovable_mask == 0 && std::abs(speed) < kRestingPairSpeedMax ? 1 : 0;
+      part.has_struck_body |= speed > kDampedImpactSpeedMin &&
+                              speed / kStepsPerSecond >= get_least_separation(contact, manifold);
     }
     part.has_variable_geometry |= has_variable_geometry(state, contact, material);
   }
@@ -267,7 +264,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
       island.has_uneven_masses |= part.has_uneven_masses;
       island.has_difficult_joint |= part.has_difficult_joint;
       island.has_oblique_contact |= part.has_oblique_contact;
-      island.has_resting_pair |= part.has_resting_pair;
+      island.resting_pair_count += part.resting_pair_count;
       island.has_struck_body |= part.has_struck_body;
       island.has_loop |= part.has_loop;
       island.has_variable_geometry |= part.has_variable_geometry;
@@ -314,10 +311,9 @@ void MechanismSelector::classify_islands(const State& state, Workspace& workspac
   for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
     const uint32_t root = workspace.partition.find_root(index);
     const Island& island = islands_[root];
-    const bool is_small = is_damped ? island.joint_count == 0 && island.has_resting_pair &&
-                                          island.has_struck_body &&
-                                          island.contact_count <= kSmallDampedIslandContactCountMax
-                                    : island.contact_count <= kSmallIslandContactCountMax;
+    const bool is_small = island.contact_count <= kSmallIslandContactCountMax &&
+                          (!is_damped || (island.joint_count == 0 &&
+                                          island.resting_pair_count > 1 && island.has_struck_body));
     if (island.contact_count > kRefinedIslandContactCountMax ||
         (is_damped && !is_small && !island.has_difficult_joint && !island.has_variable_geometry) ||
         state.properties[index].type != BodyType::kDynamic) {

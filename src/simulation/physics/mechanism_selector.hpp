@@ -100,8 +100,9 @@ class MechanismSelector {
     bool has_variable_geometry = false;
     /// A contact is not one of horizontal or vertical edges under gravity.
     bool has_oblique_contact = false;
-    /// Set only on a damped floor: two bodies rest in contact, and a resting body has an impact.
-    bool has_resting_pair = false;
+    /// Set only on a damped floor: the contacts of two bodies that move together, of which the
+    /// kernels can solve one, and whether a body has an impact.
+    uint16_t resting_pair_count = 0;
     bool has_struck_body = false;
   };
 

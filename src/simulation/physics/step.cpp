@@ -46,6 +46,7 @@ void build_contact_graph(State& state, Workspace& workspace) {
   workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
   find_departures(state, workspace);
   refine_contacts(state, workspace);
+  workspace.energy_limiter.select_islands(state, workspace);
   workspace.stiffness_selector.select_factors(state, workspace);
   graph.build_groups(workspace.stiffness_selector.get_contact_order());
 }
@@ -96,7 +97,7 @@ void solve_constraints(State& state, Workspace& workspace) {
   mechanisms.prepare_mechanisms(state, workspace);
   workspace.joint_block_solver.select_joints(state, workspace);
   prepare_contacts(state, workspace);
-  workspace.has_impacts |= mechanisms.has_mechanisms();
+  workspace.has_impacts |= mechanisms.has_mechanisms() || workspace.energy_limiter.has_islands();
   workspace.contact_refresher.begin_step();
   record_start_poses(state, workspace);
   begin_integration(state, workspace);
@@ -117,6 +118,7 @@ void solve_constraints(State& state, Workspace& workspace) {
     workspace.joint_block_solver.solve_block(state, workspace, /*corrects_errors=*/false);
     solve_contacts(state, workspace,
                    substep == kSubstepCount - 1 ? SolverPass::kFinalRelax : SolverPass::kRelax);
+    workspace.energy_limiter.limit_energies(state, workspace);
     if (mechanisms.has_mechanisms()) {
       // The kernels may take over, so their warm start must stay that of their own impulses.
       toggle_warm_start_tracking(state, workspace);

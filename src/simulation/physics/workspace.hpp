@@ -9,6 +9,7 @@
 
 #include "simulation/physics/contact_graph.hpp"
 #include "simulation/physics/contact_refresher.hpp"
+#include "simulation/physics/energy_limiter.hpp"
 #include "simulation/physics/impact_solver.hpp"
 #include "simulation/physics/joint_block_solver.hpp"
 #include "simulation/physics/joint_graph.hpp"
@@ -59,6 +60,7 @@ struct Workspace {
   MechanismSelector mechanism_selector;
   MechanismSolver mechanism_solver;
   StiffnessSelector stiffness_selector;
+  EnergyLimiter energy_limiter;
   JointBlockSolver joint_block_solver;
   DirectSolver direct_solver;
   BodyPartition partition;
@@ -84,7 +86,8 @@ struct Workspace {
   /// The bodies of awake springs and running motors. Valid unless `joint_batch_count` is zero.
   BodySet powered_bodies;
   bool has_restitution = false;
-  /// `has_restitution` under Rules::has_impact_solver, or the step has mechanisms.
+  /// `has_restitution` under Rules::has_impact_solver, or the step has mechanisms or islands of
+  /// `energy_limiter`.
   bool has_impacts = false;
   /// Selects the vector width, and so the layout, of `joint_batches`.
   bool has_few_joints = false;

@@ -157,6 +157,67 @@ TEST(SettlingProperty, TallWallKeepsItsHeightAndSleeps) {
   });
 }
 
+TEST(SettlingProperty, ColumnThatTouchesAStaticWallKeepsItsHeight) {
+  run_trials(30, [](Trial& trial) {
+    const int row_count = 20 + trial.draw_index("extra_row_count", 61);
+    const double size = trial.draw_magnitude("size", 0.1, 0.5);
+    TestWorld world(kSideView);
+    world.add_wall(make_crate(0.5, 50), -0.5 - size / 2, 0);
+    trial.expect_below("compression",
+                       measure_compression(world, add_flush_wall(world, 1, row_count, size, 0.4)),
+                       0.01);
+  });
+}
+
+/// Slides a row without restitution into a wall on a damped floor. Returns the greatest rebound, as
+/// a part of `speed`.
+double measure_row_rebound(int shape_kind, int body_count, double gap, double speed) {
+  constexpr double kDuration = 0.5;
+  TestWorld world(kTopDown);
+  BodyIndex rear = world.add_wall(make_crate(0.5, 5), -0.95, 0);
+  for (int index = 0; index < body_count; ++index) {
+    rear = world.add_body({.shape = make_test_shape(shape_kind, 0.35),
+                           .position = to_fixed(index * (0.7 + gap), 0),
+                           .velocity = to_fixed(-speed, 0)});
+  }
+  world.run_for(kDuration);
+  return std::abs(world.get_sample(rear).velocity_x) *
+         std::exp(to_double(kTopDown.linear_damping) * kDuration) / speed;
+}
+
+TEST(SettlingProperty, RowOnADampedFloorStopsAtAWall) {
+  run_trials(100, [](Trial& trial) {
+    const int shape_kind = kBallKind * trial.draw_index("is_ball", 2);
+    const int body_count = static_cast<int>(trial.draw_magnitude("body_count", 2, 31));
+    const double speed = trial.draw_magnitude("speed", 1, 9);
+    trial.expect_below("rebound", measure_row_rebound(shape_kind, body_count, 0, speed), 0.02);
+  });
+}
+
+TEST(SettlingProperty, StruckRowThatDriftsOnADampedFloorMovesAsOne) {
+  run_trials(100, [](Trial& trial) {
+    const int body_count = static_cast<int>(trial.draw_magnitude("body_count", 2, 31));
+    const double speed = trial.draw_uniform("speed", 2, 9);
+    const double drift_speed = trial.draw_magnitude("drift_speed", 0.005, 0.5);
+    TestWorld world(kTopDown);
+    const Shape shape = make_crate(0.35, 0.35);
+    BodyIndex front = world.add_body(
+        {.shape = shape, .position = to_fixed(-0.8, 0), .velocity = to_fixed(speed, 0)});
+    for (int index = 0; index < body_count; ++index) {
+      front = world.add_body({.shape = shape,
+                              .position = to_fixed(0.7 * index, 0),
+                              .velocity = to_fixed(drift_speed, 0)});
+    }
+    world.run_for(0.5);
+    trial.expect_close("velocity_x", world.get_sample(front).velocity_x,
+                       (speed + body_count * drift_speed) / (body_count + 1) * std::exp(-1));
+  });
+}
+
+TEST(KnownError, LongRowWithSubmillimeterGapsReboundsFromAWall) {
+  expect_known_error(measure_row_rebound(0, 28, 0.0003, 8), 0.02);
+}
+
 TEST(KnownError, WallOfThousandsOfBoxesSinks) {
   TestWorld world(kSideView);
   expect_known_error(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.02);
