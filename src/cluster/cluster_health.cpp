@@ -63,10 +63,22 @@ bool has_deleted_sign_in_key_on_all_live_gateways(const pb::ClusterMap& map) {
 
 }  // namespace
 
+bool is_ready_for_handover(const pb::ClusterMap& map, const pb::NodeEntry& target,
+                           NodeId source_id) {
+  const pb::NodeRole role = target.description().role();
+  return (role != pb::NODE_ROLE_ROUTER && role != pb::NODE_ROLE_GATEWAY) ||
+         target.load().problem().empty() ||
+         std::ranges::any_of(map.nodes(), [&](const pb::NodeEntry& node) {
+           return node.description().node_id() == source_id.value &&
+                  node.load().problem() == target.load().problem();
+         });
+}
+
 size_t count_nodes_in_service(const pb::ClusterMap& map, pb::NodeRole role, NodeId excluded_id) {
   return std::ranges::count_if(map.nodes(), [&](const pb::NodeEntry& node) {
     return node.description().role() == role && node.is_alive() && !node.is_draining() &&
-           node.description().node_id() != excluded_id.value;
+           node.description().node_id() != excluded_id.value &&
+           (excluded_id == NodeId{} || is_ready_for_handover(map, node, excluded_id));
   });
 }
 

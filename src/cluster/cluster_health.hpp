@@ -9,7 +9,13 @@
 
 namespace tickarena {
 
+/// Returns false if `target` is a router or gateway that is unready for a reason that `source_id`
+/// does not share. A shared reason, such as a partition without a leader, prevents no handover.
+[[nodiscard]] bool is_ready_for_handover(const pb::ClusterMap& map, const pb::NodeEntry& target,
+                                         NodeId source_id);
+
 /// Returns the number of live nodes of `role`, other than `excluded_id`, that are not draining.
+/// With `excluded_id`, they must also be ready for a handover from it.
 [[nodiscard]] size_t count_nodes_in_service(const pb::ClusterMap& map, pb::NodeRole role,
                                             NodeId excluded_id = {});
 

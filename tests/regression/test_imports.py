@@ -1,11 +1,12 @@
 """What an import confirms, and what it keeps of its source."""
 
+import contextlib
 import json
 import signal
 import subprocess
 import tarfile
 
-from deployment import EXECUTABLE, REPOSITORY, DeploymentTest
+from deployment import EXECUTABLE, REPOSITORY, SIMULATORS, TIMEOUT_S, DeploymentTest, wait_until
 
 RELEASE_DIRECTORY = REPOSITORY / "tests/releases/0.1.0"
 
@@ -40,3 +41,28 @@ class ImportTest(DeploymentTest):
         self.assertEqual(
             self.run_json_command("experiment", "save", *arguments)["engine_version"], 1
         )
+
+
+class LiveExportTest(DeploymentTest):
+    def test_import_has_the_ticks_that_were_committed_before_the_export(self):
+        self.generate_cluster()
+        self.start_cluster()
+        arena_id = self.run_json_command("arena", "create", "Live")["id"]
+        self.run_command("arena", "keep-running", arena_id).check_returncode()
+
+        def get_arena():
+            return self.run_json_command("arena", "show", arena_id)
+
+        wait_until("a verified tick", lambda: get_arena()["verified_tick"] > 0)
+        self.signal_nodes(SIMULATORS, signal.SIGSTOP)
+        wait_until("held ticks", lambda: get_arena()["state"] != "live")
+        committed_tick = get_arena()["tick"]
+        file = self.directory / "live.experiment"
+        command = [EXECUTABLE, "arena", "export", str(arena_id), file, *self.connection_options]
+        process = self.start_process("export", command)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(0.5)
+        self.signal_nodes(SIMULATORS, signal.SIGCONT)
+        self.assertEqual(process.wait(TIMEOUT_S), 0)
+        imported = self.run_json_command("experiment", "import", file)
+        self.assertGreaterEqual(imported["last_tick"], committed_tick)

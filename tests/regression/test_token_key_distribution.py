@@ -57,6 +57,19 @@ class RotationTest(DeploymentTest):
 
 
 class TokenKeyDistributionTest(RotationTest):
+    def test_drain_does_not_count_a_node_with_an_outdated_key(self):
+        self.start_cluster()
+        self.install_keys(GATEWAYS[2:], self.new_key)
+        self.restart_nodes([ROUTERS[2], GATEWAYS[2]])
+        wait_until(
+            "two unready nodes",
+            lambda: self.run_command("status").stdout.count("shares no key") == 2,
+        )
+        for last_ready_id, other_id, unready_id in (ROUTERS, GATEWAYS):
+            self.run_command("drain", other_id).check_returncode()
+            self.assertIn("would leave 0 nodes", self.run_command("drain", last_ready_id).stderr)
+            self.run_command("drain", unready_id).check_returncode()
+
     def test_added_gateway_accepts_a_key_that_the_output_directory_lacks(self):
         self.start_cluster()
         old_token = self.get_client_options()[-1]

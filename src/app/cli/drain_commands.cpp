@@ -25,6 +25,7 @@ Result<Json> poll_until_clear(
   for (;; std::this_thread::sleep_for(kDrainPollInterval)) {
     Result<Json> response = request_json(client, "GET", target);
     if (!response && response.error().code != ErrorCode::kUnavailable &&
+        response.error().code != ErrorCode::kNoQuorum &&
         response.error().code != ErrorCode::kTimeout &&
         response.error().code != ErrorCode::kIoError) {
       return response;

@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <fstream>
+#include <thread>
 
 #include "app/cli/json_api.hpp"
 #include "app/cli/output_file.hpp"
@@ -12,6 +13,14 @@
 
 namespace tickarena::cli {
 namespace {
+
+constexpr Duration kVerificationPollInterval = 30ms;
+constexpr Duration kVerificationTimeout = 5s;
+
+bool is_running_arena(const Json& description) {
+  const std::string state = description.value("state", "");
+  return state == "live" || state == "starting" || state == "overloaded";
+}
 
 Result<pb::ExperimentHeader> read_experiment_file(const std::string& path,
                                                   const HistoryConsumer& consumer) {
@@ -88,6 +97,7 @@ Result<ExperimentSource> ExperimentSource::open(const ConnectionOptions& connect
     TICKARENA_RETURN_IF_ERROR(description);
     source.api_path_ = id->get_path();
     source.header_ = make_header(*id, *description);
+    source.is_running_arena_ = is_running_arena(*description);
   } else {
     const auto header =
         read_experiment_file(text, [](const pb::HistoryPage&) { return Result<void>(); });
@@ -96,6 +106,24 @@ Result<ExperimentSource> ExperimentSource::open(const ConnectionOptions& connect
     source.path_ = text;
   }
   return source;
+}
+
+Result<pb::ExperimentHeader> ExperimentSource::wait_for_verification() const {
+  if (!is_running_arena_) {
+    return header_;
+  }
+  const Instant deadline = std::chrono::steady_clock::now() + kVerificationTimeout;
+  while (true) {
+    std::this_thread::sleep_for(kVerificationPollInterval);
+    const Result<Json> description = request_json(*client_, "GET", api_path_);
+    TICKARENA_RETURN_IF_ERROR(description);
+    pb::ExperimentHeader header = make_header({.arena_id = {header_.arena_id()}}, *description);
+    // An action is acknowledged once it is scheduled for the tick after last_tick.
+    if (header.verified_tick() > header_.last_tick() || !is_running_arena(*description) ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return header;
+    }
+  }
 }
 
 Result<void> ExperimentSource::read_pages(Tick first_tick, Tick last_tick,

@@ -38,6 +38,10 @@ class ExperimentSource {
 
   [[nodiscard]] const pb::ExperimentHeader& get_header() const { return header_; }
 
+  /// Returns the header once a running arena has verified all that it acknowledged before open(),
+  /// or after a timeout. An import keeps only the verified ticks of an exported file.
+  [[nodiscard]] Result<pb::ExperimentHeader> wait_for_verification() const;
+
   /// Empty for a file.
   [[nodiscard]] const std::string& get_api_path() const { return api_path_; }
 
@@ -53,6 +57,7 @@ class ExperimentSource {
   std::unique_ptr<ApiClient> client_;
   std::string api_path_;
   std::string path_;
+  bool is_running_arena_ = false;
 };
 
 }  // namespace tickarena::cli

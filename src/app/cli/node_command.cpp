@@ -56,6 +56,24 @@ class SignalListener {
   std::jthread thread_;
 };
 
+/// Makes the node unready while a certificate has expired. Open links outlast the expiry, so no
+/// other check notices that a restarted node cannot rejoin.
+class CertificateObserver final : private ClusterObserver {
+ public:
+  CertificateObserver(ClusterClient& cluster, const ProcessMonitor& monitor) : monitor_(monitor) {
+    cluster.add_observer(*this);
+  }
+
+ private:
+  void add_load(pb::NodeReport& report) override {
+    if (report.load().problem().empty()) {
+      report.mutable_load()->set_problem(monitor_.find_certificate_problem());
+    }
+  }
+
+  const ProcessMonitor& monitor_;
+};
+
 void reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
   if (const Result<void> result = runtime.reload_certificates()) {
     monitor.read_certificates();
@@ -202,6 +220,8 @@ Result<void> run_node(const std::string& config_file) {
   };
   const auto node = Node::start(runtime.get_environment(), *config, std::move(*resources));
   TICKARENA_RETURN_IF_ERROR(node);
+  const auto certificate_observer =
+      std::make_unique<CertificateObserver>((*node)->get_cluster(), monitor);
   const SignalListener reload_listener(SIGHUP, [&] {
     reload_certificates(runtime, monitor);
     if (TokenAuthority* authority = (*node)->find_token_authority()) {

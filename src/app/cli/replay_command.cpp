@@ -70,11 +70,13 @@ Result<void> verify_experiment(const ExperimentSource& source, bool prints_json)
 
 Result<void> export_experiment(const ExperimentSource& source, const std::string& output_file,
                                bool prints_json) {
-  const pb::ExperimentHeader& header = source.get_header();
-  TICKARENA_RETURN_IF_ERROR(write_experiment_file(
-      output_file, header,
-      [&](const HistoryConsumer& consumer) { return read_range(source, consumer); }));
-  const uint64_t tick_count = header.last_tick() + 1 - header.first_tick();
+  const Result<pb::ExperimentHeader> header = source.wait_for_verification();
+  TICKARENA_RETURN_IF_ERROR(header);
+  TICKARENA_RETURN_IF_ERROR(
+      write_experiment_file(output_file, *header, [&](const HistoryConsumer& consumer) {
+        return source.read_pages({header->first_tick()}, {header->last_tick()}, consumer);
+      }));
+  const uint64_t tick_count = header->last_tick() + 1 - header->first_tick();
   if (prints_json) {
     fmt::print("{}\n", Json{{"file", output_file}, {"tick_count", tick_count}}.dump());
   } else {

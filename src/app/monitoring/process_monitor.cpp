@@ -23,20 +23,21 @@ constexpr uint32_t kOpenFileCountRecommended = 16'384;
 constexpr uint64_t kListenBacklogRecommended = 4'096;
 constexpr uint64_t kDiskBytesRecommended = uint64_t{10} << 30;
 constexpr std::chrono::days kCertificateLifetimeRecommended{30};
+constexpr const char* kCaFileKey = "cluster.ca_file";
+constexpr const char* kNodeCertificateKey = "node.tls_certificate_file";
 
-/// Returns the earliest expiry among the certificates of a PEM file.
-std::optional<std::chrono::sys_seconds> read_certificate_expiry(const std::string& path) {
+/// Returns the expiry times of the certificates of a PEM file.
+std::set<std::chrono::sys_seconds> read_certificate_expiries(const std::string& path) {
   const OpenSslPointer<BIO, BIO_free> file(BIO_new_file(path.c_str(), "r"));
-  std::optional<std::chrono::sys_seconds> earliest;
+  std::set<std::chrono::sys_seconds> expiries;
   while (const OpenSslPointer<X509, X509_free> certificate{
       file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr}) {
     std::tm time{};
     ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time);
-    const std::chrono::sys_seconds expiry{std::chrono::seconds(timegm(&time))};
-    earliest = std::min(earliest.value_or(expiry), expiry);
+    expiries.emplace(std::chrono::seconds(timegm(&time)));
   }
   ERR_clear_error();
-  return earliest;
+  return expiries;
 }
 
 }  // namespace
@@ -50,14 +51,27 @@ ProcessMonitor::ProcessMonitor(NodeConfig config)
 
 void ProcessMonitor::read_certificates() {
   for (const auto& [key, path] :
-       {std::pair{"cluster.ca_file", config_.cluster.ca_file},
-        {"node.tls_certificate_file", config_.tls_certificate_file},
+       {std::pair{kCaFileKey, config_.cluster.ca_file},
+        {kNodeCertificateKey, config_.tls_certificate_file},
         {"client.tls_certificate_file", config_.client.tls_certificate_file}}) {
-    if (const auto expiry = read_certificate_expiry(path)) {
+    if (auto expiries = read_certificate_expiries(path); !expiries.empty()) {
       const std::scoped_lock lock(mutex_);
-      certificate_expiries_[key] = *expiry;
+      certificate_expiries_[key] = std::move(expiries);
     }
   }
+}
+
+std::string ProcessMonitor::find_certificate_problem() const {
+  const auto now = std::chrono::floor<std::chrono::seconds>(system_clock::now());
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, expiries] : certificate_expiries_) {
+    // The CA file may keep an expired CA beside its successor.
+    if ((key == kCaFileKey && *expiries.rbegin() <= now) ||
+        (key == kNodeCertificateKey && *expiries.begin() <= now)) {
+      return fmt::format("{} has expired, so no new link opens; renew it and reload", key);
+    }
+  }
+  return {};
 }
 
 ProcessMonitor::Sample ProcessMonitor::take_sample() const {
@@ -115,9 +129,9 @@ void ProcessMonitor::report_limits() const {
     spdlog::warn("node.data_directory has available_mib={}; {} or more is recommended",
                  sample_.disk_available_bytes >> 20, kDiskBytesRecommended >> 20);
   }
-  for (const auto& [key, expiry] : certificate_expiries_) {
+  for (const auto& [key, expiries] : certificate_expiries_) {
     const auto lifetime = std::chrono::floor<std::chrono::days>(
-        expiry - std::chrono::floor<std::chrono::seconds>(system_clock::now()));
+        *expiries.begin() - std::chrono::floor<std::chrono::seconds>(system_clock::now()));
     if (lifetime < kCertificateLifetimeRecommended) {
       spdlog::warn("a certificate in {} has remaining_day_count={}; renew it", key,
                    lifetime.count());
@@ -144,11 +158,11 @@ void ProcessMonitor::write_metrics(MetricWriter& writer) const {
     writer.add_gauge({"disk_capacity_bytes", "Size of the data directory's file system."},
                      sample_.disk_capacity_bytes);
   }
-  for (const auto& [key, expiry] : certificate_expiries_) {
+  for (const auto& [key, expiries] : certificate_expiries_) {
     writer.add_gauge({"certificate_expiry_time_seconds",
                       "Unix time of the earliest expiry in a loaded certificate file.",
                       {"key", key}},
-                     Seconds(expiry.time_since_epoch()).count());
+                     Seconds(expiries.begin()->time_since_epoch()).count());
   }
 }
 

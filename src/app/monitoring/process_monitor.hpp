@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "app/monitoring/metric_writer.hpp"
@@ -18,6 +19,8 @@ class ProcessMonitor {
 
   /// Reads the certificate files. Call it whenever the node has loaded them. Thread-safe.
   void read_certificates();
+  /// Returns an empty string unless a loaded certificate for links between nodes has expired.
+  [[nodiscard]] std::string find_certificate_problem() const;
   /// Logs a warning for each limit of the host that will hurt the node.
   void report_limits() const;
   void write_metrics(MetricWriter& writer) const;
@@ -40,7 +43,7 @@ class ProcessMonitor {
   std::condition_variable_any stop_condition_;
   Sample sample_;
   /// By configuration key.
-  std::map<std::string, std::chrono::sys_seconds> certificate_expiries_;
+  std::map<std::string, std::set<std::chrono::sys_seconds>> certificate_expiries_;
   std::jthread thread_;
 };
 

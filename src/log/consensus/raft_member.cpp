@@ -608,7 +608,11 @@ std::string RaftMember::find_problem() const {
       return "no running member has a log; start one that has, or see `tickarena log "
              "force-recovery`";
     }
-    return fmt::format("recovery waits for answers from nodes [{}]", fmt::join(missing_ids, ", "));
+    return fmt::format("recovery waits for answers from nodes [{}]{}", fmt::join(missing_ids, ", "),
+                       recovery_.needs_unreachable_minority()
+                           ? "; no majority of voters has a log without them; start them, or see "
+                             "`tickarena log force-recovery`"
+                           : "");
   }
   if (!recovery_.is_complete()) {
     return fmt::format("recovery waits for the log up to index {}", recovery_.get_floor().index);

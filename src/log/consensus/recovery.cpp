@@ -68,15 +68,28 @@ bool Recovery::has_entries(NodeId node_id) const {
                                    : answer == nullptr || answer->last != Position{};
 }
 
+bool Recovery::has_log_majority_without(const NodeSet& missing_ids) const {
+  return find_best_answer().configuration.has_quorum([&](NodeId node_id) {
+    return !missing_ids.contains(node_id) && !is_lost(node_id) && has_entries(node_id);
+  });
+}
+
+bool Recovery::needs_unreachable_minority() const {
+  const NodeSet missing_ids = find_missing_voters();
+  const Answer best = find_best_answer();
+  return !missing_ids.empty() && missing_ids == find_unreachable_voters() &&
+         best.last != Position{} &&
+         2 * missing_ids.size() < best.configuration.get_members().size() &&
+         !has_log_majority_without(missing_ids);
+}
+
 Result<bool> Recovery::declare_lost(const NodeSet& node_ids, bool is_dry_run) {
   const NodeSet missing_ids = find_missing_voters();
   if (is_complete_ || missing_ids.empty() || missing_ids != find_unreachable_voters() ||
       !std::ranges::includes(node_ids, missing_ids)) {
     return false;
   }
-  if (!find_best_answer().configuration.has_quorum([&](NodeId node_id) {
-        return !missing_ids.contains(node_id) && !is_lost(node_id) && has_entries(node_id);
-      })) {
+  if (!has_log_majority_without(missing_ids)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "without nodes [{}], no majority of partition_id={} has a log; only a forced "
                       "recovery can continue it",

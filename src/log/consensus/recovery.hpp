@@ -70,6 +70,9 @@ class Recovery {
   /// Bans the current incarnations of `node_ids`, if this recovery lacks only their answers, and
   /// returns whether it does. Fails if too few members with a log would remain.
   Result<bool> declare_lost(const NodeSet& node_ids, bool is_dry_run);
+  /// Returns true if declare_lost() is refused although most members are reachable, as when release
+  /// 0.1.0 has demoted a voter.
+  [[nodiscard]] bool needs_unreachable_minority() const;
 
   void fill_response(NodeId recipient_id, pb::RecoveryResponse& response) const;
   /// Adds a node to ask: one that has contacted this member knows of its partition.
@@ -95,6 +98,7 @@ class Recovery {
   [[nodiscard]] bool is_lost(NodeId node_id) const;
   /// Returns false only if the log of `node_id` is known to be empty.
   [[nodiscard]] bool has_entries(NodeId node_id) const;
+  [[nodiscard]] bool has_log_majority_without(const NodeSet& missing_ids) const;
   /// Returns true if this member is the sole voter after a forced recovery, on a disk that may be
   /// old.
   [[nodiscard]] bool is_unverified_survivor(const Configuration& configuration) const;

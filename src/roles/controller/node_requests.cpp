@@ -19,7 +19,7 @@ Result<void> validate_drain(const pb::ClusterMap& map, const pb::NodeEntry& node
   if (node.is_alive() && !node.is_drain_requested() && other_count < required_count) {
     return make_error(ErrorCode::kConflict,
                       "draining node_id={} would leave {} nodes of its role in service, and {} are "
-                      "required; add a node first",
+                      "required; add a node first, or repair one that `tickarena status` names",
                       node_id, other_count, required_count);
   }
   return {};

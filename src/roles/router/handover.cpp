@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_health.hpp"
 #include "cluster/router_affinity.hpp"
 #include "proto/cluster.pb.h"
 
@@ -41,7 +42,8 @@ std::string find_drained_router_url(const pb::ClusterMap& map, NodeId own_id) {
   const auto found = std::ranges::find_if(map.nodes(), [&](const pb::NodeEntry& node) {
     return node.description().role() == pb::NODE_ROLE_ROUTER &&
            node.description().node_id() != own_id.value && node.is_alive() &&
-           node.is_drain_requested() && !node.load().is_stopping() && has_room(&node);
+           node.is_drain_requested() && !node.load().is_stopping() && has_room(&node) &&
+           is_ready_for_handover(map, node, own_id);
   });
   return found == map.nodes().end() ? "" : get_view_url(*found);
 }
@@ -55,7 +57,8 @@ HandoverPlan make_handover_plan(const pb::ClusterMap& map, NodeId own_id,
   double total_limit = 0;
   for (const pb::NodeEntry& node : map.nodes()) {
     if (const NodeId node_id{node.description().node_id()};
-        node_id == own_id || std::ranges::count(peer_ids, node_id) > 0) {
+        node_id == own_id ||
+        (std::ranges::count(peer_ids, node_id) > 0 && is_ready_for_handover(map, node, own_id))) {
       routers.push_back(&node);
       total_viewer_count += node.load().viewer_count();
       total_limit += get_viewer_limit(node.load());

@@ -54,7 +54,10 @@ Result<void> NodeEndpoints::inspect_redundancy(const CallPointer& call) {
 
 Result<void> NodeEndpoints::inspect_drain(const CallPointer& call) {
   return parse_node_id(call->item_id).map([&](NodeId node_id) {
-    call->respond(describe_drain(cluster_, node_id));
+    // The map may lack a drain or cancellation that another gateway has answered.
+    controller_.confirm_map([=, this](const Result<void>& confirmed) {
+      call->respond(confirmed.and_then([&] { return describe_drain(cluster_, node_id); }));
+    });
   });
 }
 

@@ -41,5 +41,29 @@ TEST(NodeRemoval, SequencerThatIsCutFromTheControllerLeaderMustStopFirst) {
   EXPECT_EQ(send_request("DELETE", "/v1/nodes/4").status, 204);
 }
 
+TEST(NodeRemoval, GatewayWithAnOutdatedMapDoesNotReportADrainAsCancelled) {
+  ClassroomCluster test{1, {.sequencer_count = 4}, 1};
+  auto& http_client = test.client_machine.emplace<HttpClient>(test.client_environment);
+  const std::string token = test.cluster.sign_token(Role::kAdmin, std::nullopt, "admin");
+  const auto send_request = [&](size_t gateway_index, const std::string& method) {
+    std::optional<HttpResponse> response;
+    http_client.send_request(
+        test.cluster.get_client_urls(NodeRole::kGateway).at(gateway_index),
+        {method, "/v1/nodes/4/drain", {{"Authorization", "Bearer " + token}}}, 20s,
+        [&](const Result<HttpResponse>& result) { response = result.value(); });
+    test.run_until([&] { return response.has_value(); });
+    return response.value();
+  };
+  ASSERT_THAT(send_request(1, "GET").body, HasSubstr(R"("state":"in_service")"));
+  test.set_blocked(test.cluster.select_nodes(NodeRole::kSequencer),
+                   {test.cluster.select_nodes(NodeRole::kGateway).at(1)});
+  ASSERT_EQ(send_request(0, "POST").status, 200);
+  EXPECT_EQ(send_request(1, "GET").status, 503);
+
+  test.simulation.get_network().heal();
+  test.simulation.run_for(10s);
+  EXPECT_THAT(send_request(1, "GET").body, HasSubstr(R"("state":"drained")"));
+}
+
 }  // namespace
 }  // namespace tickarena

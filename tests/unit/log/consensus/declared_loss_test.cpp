@@ -61,6 +61,7 @@ TEST(DeclaredLoss, IsRefusedWithoutAMajorityOfLogs) {
   cluster.run_for(3s);
   EXPECT_THAT(declare_lost(cluster, kNodeA, {kNodeC}).refusals,
               ElementsAre(HasSubstr("no majority")));
+  EXPECT_THAT(cluster.get_status(kNodeA)->problem, HasSubstr("force-recovery"));
   EXPECT_FALSE(cluster.commit_entries(1));
 }
 

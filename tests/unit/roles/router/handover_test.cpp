@@ -89,6 +89,24 @@ TEST_F(HandoverTest, DrainingRouterKeepsServingWhileNoOtherHasRoom) {
   EXPECT_EQ(viewer.redirect_url, kUrlB);
 }
 
+TEST_F(HandoverTest, UnreadyRouterGetsViewersOnlyFromOneWithTheSameProblem) {
+  const Viewers spectators = join_viewers(280);
+  const std::string problem = "partition_id=1 has no leader that the node reaches";
+  get_map_entry(kRouterB).mutable_load()->set_problem(problem);
+  report_load(kRouterA, 280);
+  report_load(kRouterB, 0);
+  simulation_.run_for(15s);
+  EXPECT_EQ(count_moved(spectators), 0);
+  router_.set_draining(true);
+  simulation_.run_for(5s);
+  EXPECT_EQ(count_moved(spectators), 0);
+
+  get_map_entry(kRouterA).mutable_load()->set_problem(problem);
+  publish_map();
+  simulation_.run_for(5s);
+  EXPECT_EQ(count_moved(spectators), 280);
+}
+
 TEST_F(HandoverTest, LargeAudienceSpreadsOntoAnEmptyRouterAndThenStays) {
   const Viewers spectators = join_viewers(280);
   const Viewers pinned = join_viewers(20, {.is_pinned = true});
