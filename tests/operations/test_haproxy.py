@@ -144,6 +144,22 @@ class HaproxyTest(DeploymentTest):
         wait_until("the drain", lambda: self.get_metric(gateway_id, "ready") == 0)
         self.assertIn(200, [self.request_status("/readyz") for _ in range(2 * len(GATEWAYS))])
 
+    def test_gateway_without_a_map_gets_requests_only_if_no_other_runs(self) -> None:
+        self.start_cluster()
+        gateway_id = GATEWAYS[-1]
+        self.signal_nodes([gateway_id], signal.SIGKILL)
+        self.processes[gateway_id].wait()
+        self.edit_config(gateway_id, ":7001", ":7999")
+        self.start_node(gateway_id)
+        wait_until(
+            "a refused health check",
+            lambda: self.read_statistic("check_code")[f"gateway-{gateway_id}"] == 503,
+        )
+        wait_until("the exclusion", lambda: self.read_statistic("check_health")["gateway-303"] == 0)
+        wait_until("status", lambda: self.run_command("status").returncode == 0)
+        self.signal_nodes(GATEWAYS[:-1], signal.SIGKILL)
+        wait_until("the reason", lambda: "knows no partition" in self.run_command("status").stderr)
+
     def test_certificate_is_trusted_beside_one_from_release_0_1_0(self) -> None:
         old_certificate = subprocess.check_output(
             ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]

@@ -13,7 +13,8 @@ std::string format_haproxy_config(const std::vector<NodeConfig>& nodes, uint16_t
     const std::string server = fmt::format("    server {}-{} {}\n", get_role_name(node.role),
                                            node.node_id, node.client.listen_address);
     if (node.role == NodeRole::kGateway) {
-      text += server;
+      text += server + fmt::format("    server backup-{} {} backup no-check\n", node.node_id,
+                                   node.client.listen_address);
     }
     if (node.role == NodeRole::kRouter) {
       router_backends +=

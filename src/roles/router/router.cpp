@@ -353,8 +353,11 @@ class Router::Implementation final : private PeerHandler, private ClusterObserve
       audience.set_is_stale(feed != nullptr && feed->is_in_state(protocol::StreamState::kStale));
     }
     const auto count_feeds = [&](protocol::StreamState state) {
-      return std::ranges::count_if(
-          feeds_, [&](const auto& feed) { return feed.second->is_in_state(state); });
+      // A valid token may name an arena in a partition that the cluster lacks.
+      return std::ranges::count_if(feeds_, [&](const auto& feed) {
+        return feed.second->is_in_state(state) &&
+               context_.cluster.find_partition(get_partition_id(feed.first)) != nullptr;
+      });
     };
     load.set_paused_arena_count(count_feeds(protocol::StreamState::kPaused));
     load.set_stale_arena_count(count_feeds(protocol::StreamState::kStale));
