@@ -16,3 +16,13 @@ So a backup that has the copy under its new id and one that has the original sti
 **Test.** `MergeOfDeletedArenaTest`, which failed before the fix.
 
 **Cost.** To get the newer backup's state, delete the older copy first.
+
+## After another restore
+
+An independent review found the duplicate again once the copy had itself been restored, because only its latest source id matched.
+Its `former_arena_ids`, at most 16, now match too (`test_copy_is_recognized_after_another_restore`, which failed before).
+
+The first attempt broke `RestoredCopiesTest`: `--arena` no longer restored an original from `deleted/` beside its copy. The match now ends
+at the latest id that the backup has in `arenas/`.
+
+**Cost:** none.

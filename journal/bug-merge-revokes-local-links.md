@@ -27,3 +27,10 @@ arena's creation time, but a link has the `iat` of its creator's token, which ma
 that time, so the check now ignores times (`OlderAccountTokenTest`, which failed before).
 
 **Cost:** a merge into a replacement cluster that already has new arenas needs each such revocation by hand.
+
+## Open: other creators
+
+An independent review found that a merge still ends the local links of a guest teacher, or of an admin with another subject, if the
+backup revokes the same subject. Only a link's token names its creators, so the cluster cannot tell which revocations end links.
+No fix was built. Two remain to try: storing each link's creators, which changes a stored format and misses existing links, or refusing
+every new foreign revocation, which needs one request by hand for each. `GuestLinkMergeTest` is expected to fail.

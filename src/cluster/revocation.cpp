@@ -24,8 +24,9 @@ bool RevocationSet::has_ended_early(const Credential& credential) const {
   const CreatorToken& creator = credential.creator_token;
   const KeyDeletionTimes::Times& times = key_deletion_times_.get_times(creator.key_hash);
   // A restored cluster may have used the key after a deletion in its backup. The latest deletion
-  // counts regardless of issued_at, which comes from another clock.
-  const auto first_time = times.lower_bound(credential.issued_at - kClockSkewMax);
+  // counts regardless of created_at, which comes from another clock.
+  const std::chrono::sys_seconds created_at = std::max(credential.issued_at, creator.used_at);
+  const auto first_time = times.lower_bound(created_at - kClockSkewMax);
   return !times.empty() &&
          (first_time == times.end() ? *times.rbegin() : *first_time) < creator.expires_at;
 }

@@ -20,6 +20,8 @@ struct TokenClaims;
 struct CreatorToken {
   uint64_t key_hash = 0;
   std::chrono::sys_seconds expires_at{};
+  /// When it created the link, or 0 if unknown. The link's `iat` is inherited and may be far older.
+  std::chrono::sys_seconds used_at{};
 };
 
 /// What an open connection keeps of its token, to notice a later revocation. Subjects are hashed,

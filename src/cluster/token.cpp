@@ -201,7 +201,8 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
     claims.arena_id = ArenaId{*arena};
   }
   if (std::max(claims.issued_at, reader.read_time("nbf")) > wall_time + kClockSkewMax) {
-    return make_error(ErrorCode::kInvalidArgument, "iat or nbf is in the future");
+    return make_error(ErrorCode::kInvalidArgument, "iat={} or nbf is in the future",
+                      claims.issued_at.time_since_epoch().count());
   }
   if (decoded.key->algorithm == kSecretKeyAlgorithm) {
     claims.grantor = reader.read_string("grantor");
@@ -215,7 +216,7 @@ Result<TokenClaims> read_claims(const SignedPayload& decoded, std::string_view t
     claims.issuer_key_hash = reader.read_integer("issuer_key").value_or(0);
     claims.origin_key_hash = reader.read_integer("origin_key").value_or(claims.key_hash);
     claims.creator_token = {reader.read_integer("creator_key").value_or(0),
-                            reader.read_time("creator_exp")};
+                            reader.read_time("creator_exp"), reader.read_time("creator_used_at")};
   } else if (claims.role == Role::kAdmin || claims.subject.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a sign-in service's token needs a subject and cannot have role=admin");
@@ -453,6 +454,7 @@ Result<std::string> TokenAuthority::sign_token(const TokenClaims& claims) const 
                                              claims.creator_token.expires_at > claims.expires_at)) {
     add_claim(payload, "creator_key", claims.creator_token.key_hash);
     add_claim(payload, "creator_exp", claims.creator_token.expires_at.time_since_epoch().count());
+    add_claim(payload, "creator_used_at", claims.creator_token.used_at.time_since_epoch().count());
   }
   if (claims.origin_key_hash != key_hash) {
     add_claim(payload, "origin_key", claims.origin_key_hash);

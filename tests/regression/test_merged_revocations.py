@@ -1,5 +1,7 @@
 """A backup's revocations end no link to an arena from another source."""
 
+import unittest
+
 from backup_fixture import BackupClusterTest
 
 
@@ -40,6 +42,41 @@ class OlderAccountTokenTest(BackupClusterTest):
         failure = await self.get_failure("restore", self.backup_directory, "--merge")
         self.assertIn("subject=ada", failure)
         await self.join(link)
+
+
+class GuestLinkMergeTest(BackupClusterTest):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        await self.create_arenas(1)
+        await self.check_command("revoke", "bob")
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        (arena_id,) = await self.create_arenas(1)
+        guest = self.cluster.sign_token(role="teacher", sub="bob", arena=arena_id)
+        link = await self.create_link(guest, f"/v1/arenas/{arena_id}", "student")
+        await self.join(link)
+        await self.cluster.run_admin_command("restore", self.backup_directory, "--merge")
+        self.join_error = await self.get_error(link["token"], "POST", "/v1/join")
+        self.assertIn(self.join_error, (None, "token_revoked"))
+
+    @unittest.expectedFailure
+    def test_merge_keeps_the_link_of_a_local_guest_teacher(self):
+        self.assertIsNone(self.join_error)
+
+
+class CopyFromOlderBackupTest(BackupClusterTest):
+    async def test_copy_from_an_entry_of_another_name_is_not_foreign(self):
+        await self.create_arena(await self.create_account("ada"))
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        await self.check_command("revoke", "ada")
+        expected = await self.call(self.admin, "GET", "/v1/revocations")
+        await self.check_command("backup", self.cluster.directory / "newer")
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        await self.check_command("restore", self.cluster.directory / "newer", "--merge")
+        self.assertEqual(await self.call(self.admin, "GET", "/v1/revocations"), expected)
 
 
 class OwnBackupTest(BackupClusterTest):

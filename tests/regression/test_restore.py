@@ -320,6 +320,54 @@ class MergeOfDeletedArenaTest(BackupClusterTest):
         self.assertEqual(len(await self.list_arena_ids()), 2)
 
 
+class MergeBesideCopyTest(GenerationTest):
+    async def test_copy_is_recognized_after_another_restore(self):
+        deleted_id, _ = await self.create_arenas(2)
+        await self.check_command("backup", self.backup_directory)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{deleted_id}")
+        first = await self.check_command("restore", self.backup_directory, "--arena", deleted_id)
+        expected_ids = await self.list_arena_ids()
+        await self.check_command("backup", self.cluster.directory / "newer")
+        await self.replace_cluster()
+        await self.check_command("restore", self.cluster.directory / "newer")
+        second = await self.check_command("restore", self.backup_directory, "--merge")
+        self.assertCountEqual(await self.list_arena_ids(), expected_ids)
+        self.assertEqual(second["changed_ids"], first["changed_ids"])
+
+    async def test_merge_that_skips_a_copy_keeps_the_generation(self):
+        deleted_id, kept_id = await self.create_arenas(2)
+        token = self.cluster.sign_token(role="student", sub="ada", arena=kept_id)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        await self.check_command("backup", self.cluster.directory / "newer")
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{deleted_id}")
+        await self.check_command("restore", self.cluster.directory / "newer", "--merge")
+        generation = await self.get_generation(token)
+        await self.check_command("restore", self.backup_directory, "--merge")
+        # A restarted router has no cached generation.
+        self.cluster.kill_nodes(self.cluster.routers)
+        self.cluster.start_nodes(self.cluster.routers)
+        await self.wait_for_cluster()
+        self.assertEqual(await self.get_generation(token), generation)
+
+    async def test_backup_of_an_arena_and_its_copy_restores_both(self):
+        original_id, _ = await self.create_arenas(2)
+        await self.check_command("backup", self.backup_directory)
+        await self.call(self.admin, "DELETE", f"/v1/arenas/{original_id}")
+        summary = await self.check_command("restore", self.backup_directory, "--arena", original_id)
+        copy_id = summary["changed_ids"][0]["new_id"]
+        await self.check_command("backup", self.cluster.directory / "newer")
+        await self.replace_cluster()
+        await self.check_command("restore", self.backup_directory)
+        await self.check_command("restore", self.cluster.directory / "newer", "--arena", copy_id)
+        await self.check_command("backup", self.cluster.directory / "both")
+        await self.replace_cluster()
+        await self.check_command("restore", self.cluster.directory / "both", "--arena", copy_id)
+        await self.check_command("restore", self.cluster.directory / "both")
+        self.assertLess({original_id, copy_id}, set(await self.list_arena_ids()))
+
+
 class MergeBesideRunningArenaTest(GenerationTest):
     """A new generation resets a view, and ends its commands in flight with `outcome_unknown`."""
 

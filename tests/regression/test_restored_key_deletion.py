@@ -1,9 +1,12 @@
 """A backup has the times at which token keys were deleted."""
 
 import asyncio
+import base64
+import json
 import secrets
 import signal
 import time
+import unittest
 
 from backup_fixture import BackupClusterTest
 from client.http_api import sign_token
@@ -77,3 +80,49 @@ class RepeatedKeyDeletionTest(KeyReloadTest):
 
     def test_link_that_the_first_deletion_ended_stays_refused(self):
         self.assertEqual(self.join_error, "unauthenticated")
+
+
+class PlannedRotationTest(KeyReloadTest):
+    """The backup has a deletion of a key in use, which is deleted after a guest's expiry."""
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        (arena_id,) = await self.create_arenas(1)
+        old_key, unix_s = secrets.token_hex(32).encode(), int(time.time())
+        claims = {"aud": CLUSTER_ID, "role": "teacher", "sub": "eve", "arena": arena_id}
+        guest = sign_token(old_key, **claims, iat=unix_s - 7200, exp=unix_s + 600)
+        await self.reload_keys(self.cluster.token_key + b"\n" + old_key, guest, None)
+        link = await self.create_link(guest, f"/v1/arenas/{arena_id}", "student")
+        payload = json.loads(base64.urlsafe_b64decode(link["token"].split(".")[1] + "=="))
+        older_payload = payload | {"creator_used_at": unix_s - 7200}
+        # The guest's token has expired by the planned deletion.
+        tokens = [
+            sign_token(self.cluster.token_key, **link_claims | {"creator_exp": unix_s})
+            for link_claims in (payload, older_payload)
+        ]
+        deleted_at = unix_s - 3600
+        subject = f"token-key-{payload['creator_key']:016x}-{deleted_at}"
+        body = {"subject": subject, "revoked_at": deleted_at}
+        await self.call(self.admin, "POST", "/v1/revocations?is_restored=true", body)
+        # Waits for the commit of every node's report of old_key.
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "other"})
+        await self.reload_keys(self.cluster.token_key, guest, "unauthenticated")
+
+        async def has_both_deletions():
+            return (
+                str(await self.call(self.admin, "GET", "/v1/revocations")).count("token-key") == 2
+            )
+
+        await wait_until(has_both_deletions)
+        # Waits until every gateway has that map.
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "other"})
+        self.newer_link_error, self.older_link_error = [
+            await self.get_error(token, "POST", "/v1/join") for token in tokens
+        ]
+
+    def test_link_from_after_the_restored_deletion_stays_valid(self):
+        self.assertIsNone(self.newer_link_error)
+
+    @unittest.expectedFailure
+    def test_link_from_before_a_deletion_whose_undo_was_lost_stays_valid(self):
+        self.assertIsNone(self.older_link_error)

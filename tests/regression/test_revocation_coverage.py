@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import re
 import time
 
 from access_fixture import AccessTest
@@ -40,6 +41,16 @@ class CoverageTest(AccessTest):
             self.assertEqual(status, 400)
             expected = "revoke its subject" if needs_revocation else "needs no revocation"
             self.assertIn(expected, response["error"]["message"])
+
+    async def test_advice_for_a_future_iat_revokes_the_token(self):
+        issued_at = int(time.time()) + 3600
+        body = {"token": self.cluster.sign_token(role="teacher", sub="ada", iat=issued_at)}
+        _, response = await self.request(self.admin, "POST", "/v1/revocations", body)
+        advice = re.search(r"revoked_at=IAT in POST (\S+),.* iat=(\d+)", str(response))
+        self.assertIsNotNone(advice, response)
+        body = {"subject": "ada", "revoked_at": int(advice[2])}
+        stored = await self.call(self.admin, "POST", advice[1], body)
+        self.assertEqual(stored["revoked_at"], issued_at)
 
     async def test_revoked_admin_loses_the_links_from_the_token_endpoint(self):
         admin = self.cluster.sign_token(role="admin", sub="eve")

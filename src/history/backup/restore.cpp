@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 
 #include "base/compression.hpp"
+#include "cluster/key_deletion_times.hpp"
 #include "history/backup/backup_directory.hpp"
 #include "history/backup/backup_plan.hpp"
 #include "history/backup/record_comparison.hpp"
@@ -99,24 +101,36 @@ Result<void> check_revocation_times(ApiClient& client, const RevocationTimes& re
                     missing->begin()->second, missing->begin()->first);
 }
 
+Result<void> send_revocations(ApiClient& client, const RevocationTimes& revocations) {
+  const auto send_body = [](ApiClient& sender, const Bytes& body) -> Result<void> {
+    TICKARENA_RETURN_IF_ERROR(
+        send_with_retries(sender, "POST", "/v1/revocations?is_restored=true", body));
+    return {};
+  };
+  std::vector<Bytes> bodies;
+  for (const auto& [subject, unix_s] : std::views::reverse(revocations)) {
+    Bytes body = nlohmann::json{{"subject", subject}, {"revoked_at", unix_s}}.dump();
+    if (subject.starts_with(kKeySubjectPrefix)) {
+      // A deletion ends valid links while its reinstatement or a later deletion is missing.
+      // Descending order stores those first.
+      TICKARENA_RETURN_IF_ERROR(send_body(client, body));
+    } else {
+      bodies.push_back(std::move(body));
+    }
+  }
+  return run_in_parallel(
+      client.get_endpoint(), bodies.size(),
+      [&](ApiClient& worker, size_t index) { return send_body(worker, bodies[index]); });
+}
+
 Result<void> restore_revocations(ApiClient& client, const RevocationTimes& revocations,
                                  const RestoreTarget& target, const Entries& entries) {
   const Result<RevocationTimes> missing = find_missing_revocations(client, revocations);
   TICKARENA_RETURN_IF_ERROR(missing);
   TICKARENA_RETURN_IF_ERROR(target.check_foreign_revocations(*missing, entries));
-  std::vector<Bytes> bodies;
-  for (const auto& [subject, unix_s] : *missing) {
-    bodies.push_back(nlohmann::json{{"subject", subject}, {"revoked_at", unix_s}}.dump());
-  }
-  const auto send_revocation = [&](ApiClient& worker, size_t index) -> Result<void> {
-    TICKARENA_RETURN_IF_ERROR(
-        send_with_retries(worker, "POST", "/v1/revocations?is_restored=true", bodies[index]));
-    return {};
-  };
-  Result<void> result =
-      run_in_parallel(client.get_endpoint(), bodies.size(), send_revocation).and_then([&] {
-        return check_revocation_times(client, revocations);
-      });
+  Result<void> result = send_revocations(client, *missing).and_then([&] {
+    return check_revocation_times(client, revocations);
+  });
   if (!result && result.error().code == ErrorCode::kTokenRevoked) {
     return make_error(ErrorCode::kTokenRevoked,
                       "the backup revokes this command's token, so no arena was restored; correct "
@@ -310,6 +324,13 @@ struct Restore {
     return is_continued;
   }
 
+  /// `mutex` must be locked.
+  void add_changed_id(const pb::ArenaRecord& record, const pb::ArenaDescription& arena) {
+    if (arena.arena_id() != record.arena_id()) {
+      summary.changed_ids[{record.arena_id()}] = {arena.arena_id()};
+    }
+  }
+
   Result<void> restore_record(ApiClient& client, const std::string& entry,
                               const pb::ArenaRecord& record, PartitionId partition_id) {
     const pb::ArenaDescription* present = target.find_arena(entry, record);
@@ -333,6 +354,7 @@ struct Restore {
     }
     if (present != nullptr && present->idempotency_key() != make_restore_key(entry, record)) {
       const std::lock_guard lock(mutex);
+      add_changed_id(record, *present);
       ++summary.skipped_arena_count;
       --entry_count;
       return {};
@@ -350,9 +372,7 @@ struct Restore {
     TICKARENA_RETURN_IF_ERROR(restored);
     const std::lock_guard lock(mutex);
     summary.experiment_count += restored->experiment_count();
-    if (restored->arena_id() != record.arena_id()) {
-      summary.changed_ids[{record.arena_id()}] = {restored->arena_id()};
-    }
+    add_changed_id(record, *restored);
     on_progress(++summary.arena_count, entry_count);
     return {};
   }
@@ -400,7 +420,7 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   all_entries->insert(all_entries->end(), entries->begin(), entries->end());
   const Result<ClusterListing> listing = list_stored_arenas(client);
   TICKARENA_RETURN_IF_ERROR(listing);
-  const RestoreTarget target(listing->arenas);
+  const RestoreTarget target(listing->arenas, *directory, *entries);
 
   Restore restore{.directory = *directory,
                   .target = target,

@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 #include <set>
+#include <utility>
 
 #include "base/hash.hpp"
 #include "base/node_identity.hpp"
-#include "history/backup/backup_directory.hpp"
 #include "history/records/blob_names.hpp"
 #include "history/records/creation_keys.hpp"
 #include "history/records/history_chunk.hpp"
@@ -23,6 +24,22 @@ std::string get_source_entry(const pb::ArenaDescription& arena) {
   return key.starts_with(kKeyPrefix) ? key.substr(0, key.find(':')).substr(kKeyPrefix.size()) : "";
 }
 
+/// Returns the ids that the restored `arena` has had, the present one first. Ids may repeat.
+std::vector<ArenaId> list_arena_ids(const pb::ArenaDescription& arena) {
+  // Earlier releases stored no former_arena_ids.
+  std::vector<ArenaId> arena_ids = {{arena.arena_id()}, get_blob_arena_id(get_source_entry(arena))};
+  for (const uint64_t arena_id : std::views::reverse(arena.former_arena_ids())) {
+    arena_ids.push_back({arena_id});
+  }
+  return arena_ids;
+}
+
+/// A forced recovery or a restore changes an entry's name, but none of the compared properties.
+bool has_properties(const pb::ArenaDescription& arena, const pb::ArenaProperties& properties) {
+  return arena.created_at_unix_s() == properties.created_at_unix_s() &&
+         arena.owner() == properties.owner() && arena.name() == properties.name();
+}
+
 }  // namespace
 
 std::string make_restore_key(const std::string& entry, pb::ArenaRecord record) {
@@ -37,11 +54,27 @@ std::string make_restore_key(const std::string& entry, pb::ArenaRecord record) {
                      get_original_creation_key(record.properties().idempotency_key()));
 }
 
-RestoreTarget::RestoreTarget(const std::vector<pb::ArenaDescription>& arenas) {
+RestoreTarget::RestoreTarget(const std::vector<pb::ArenaDescription>& arenas,
+                             const BackupDirectory& directory,
+                             const std::vector<std::string>& entries)
+    : directory_(directory) {
+  std::set<ArenaId> entry_ids;
+  for (const std::string& entry : entries) {
+    entry_ids.insert(get_blob_arena_id(entry));
+  }
   for (const pb::ArenaDescription& arena : arenas) {
     arenas_[{arena.arena_id()}] = &arena;
-    if (const std::string entry = get_source_entry(arena); !entry.empty()) {
-      restored_arenas_[entry] = &arena;
+    const std::string entry = get_source_entry(arena);
+    if (entry.empty()) {
+      continue;
+    }
+    restored_arenas_[entry] = &arena;
+    for (const ArenaId arena_id : list_arena_ids(arena)) {
+      copies_.emplace(arena_id, &arena);
+      // A backup may also have the original of this copy, which is then a separate arena.
+      if (entry_ids.contains(arena_id)) {
+        break;
+      }
     }
   }
 }
@@ -63,8 +96,8 @@ Result<void> RestoreTarget::check_foreign_revocations(
     const RevocationTimes& revocations, const std::vector<std::string>& entries) const {
   auto other_arenas = arenas_;
   for (const std::string& entry : entries) {
-    if (const auto copy = restored_arenas_.find(entry); copy != restored_arenas_.end()) {
-      other_arenas.erase({copy->second->arena_id()});
+    if (const pb::ArenaDescription* copy = find_copy(entry)) {
+      other_arenas.erase({copy->arena_id()});
     }
     if (const auto arena = arenas_.find(get_blob_arena_id(entry));
         arena != arenas_.end() &&
@@ -89,37 +122,36 @@ Result<void> RestoreTarget::check_foreign_revocations(
   return {};
 }
 
-bool RestoreTarget::has_copy_or_id(const std::string& entry) const {
-  return restored_arenas_.contains(entry) || arenas_.contains(get_blob_arena_id(entry));
-}
-
-const pb::ArenaDescription* RestoreTarget::find_arena(const std::string& entry,
-                                                      const pb::ArenaRecord& record) const {
+const pb::ArenaDescription* RestoreTarget::find_copy(const std::string& entry) const {
   if (const auto restored = restored_arenas_.find(entry); restored != restored_arenas_.end()) {
     return restored->second;
   }
-  // A forced recovery or a restore changes the entry's name, but none of these properties.
-  const auto has_properties = [&properties =
-                                   record.properties()](const pb::ArenaDescription& arena) {
-    return arena.created_at_unix_s() == properties.created_at_unix_s() &&
-           arena.owner() == properties.owner() && arena.name() == properties.name();
-  };
-  if (const auto original = arenas_.find({record.arena_id()});
-      original != arenas_.end() && has_properties(*original->second)) {
-    return original->second;
-  }
-  // A copy with a changed id may come from an entry of another name. Sequential ids repeat across
-  // clusters, so its creation key must be equal too.
-  const std::string prefix = entry.substr(0, entry.find('-') + 1);
-  for (auto copy = restored_arenas_.lower_bound(prefix);
-       copy != restored_arenas_.end() && copy->first.starts_with(prefix); ++copy) {
-    if (has_properties(*copy->second) &&
+  for (auto [copy, end] = copies_.equal_range(get_blob_arena_id(entry)); copy != end; ++copy) {
+    Result<pb::ArenaRecord> record = directory_.read_record(entry);
+    if (!record) {
+      record = directory_.read_retired_record(entry);
+    }
+    // Sequential ids repeat across clusters, so the creation key must be equal too.
+    if (record && has_properties(*copy->second, record->properties()) &&
         get_original_creation_key(copy->second->idempotency_key()) ==
-            get_original_creation_key(record.properties().idempotency_key())) {
+            get_original_creation_key(record->properties().idempotency_key())) {
       return copy->second;
     }
   }
   return nullptr;
+}
+
+bool RestoreTarget::has_copy_or_id(const std::string& entry) const {
+  return arenas_.contains(get_blob_arena_id(entry)) || find_copy(entry) != nullptr;
+}
+
+const pb::ArenaDescription* RestoreTarget::find_arena(const std::string& entry,
+                                                      const pb::ArenaRecord& record) const {
+  const auto original = arenas_.find({record.arena_id()});
+  return !restored_arenas_.contains(entry) && original != arenas_.end() &&
+                 has_properties(*original->second, record.properties())
+             ? original->second
+             : find_copy(entry);
 }
 
 bool RestoreTarget::has_other_origin(const std::vector<std::string>& entries) const {

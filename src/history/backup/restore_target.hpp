@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/ids.hpp"
+#include "history/backup/backup_directory.hpp"
 #include "history/backup/backup_manifest.hpp"
 #include "proto/partition.pb.h"
 
@@ -19,8 +20,9 @@ namespace tickarena {
 /// Relates the arenas that a cluster has before a restore to the entries of a backup.
 class RestoreTarget {
  public:
-  /// `arenas` must outlive this object.
-  explicit RestoreTarget(const std::vector<pb::ArenaDescription>& arenas);
+  /// `arenas` and `directory` must outlive this object. `entries` excludes the retired ones.
+  RestoreTarget(const std::vector<pb::ArenaDescription>& arenas, const BackupDirectory& directory,
+                const std::vector<std::string>& entries);
 
   /// Fails with kConflict if an arena was not restored from one of `entries`.
   Result<void> check_is_empty(const std::vector<std::string>& entries) const;
@@ -28,7 +30,7 @@ class RestoreTarget {
   /// an arena that is no copy of them: those of the command line's admin, or of the arena's owner.
   Result<void> check_foreign_revocations(const RevocationTimes& revocations,
                                          const std::vector<std::string>& entries) const;
-  /// True if an arena was restored from `entry`, or has its id.
+  /// True if an arena is a restored copy of that of `entry`, or has its id.
   [[nodiscard]] bool has_copy_or_id(const std::string& entry) const;
   /// Returns the arena of which `record` is an earlier, equal or later state, or null.
   [[nodiscard]] const pb::ArenaDescription* find_arena(const std::string& entry,
@@ -38,9 +40,15 @@ class RestoreTarget {
   [[nodiscard]] bool has_other_origin(const std::vector<std::string>& entries) const;
 
  private:
+  /// Returns the arena that was restored from any state of the arena of `entry`, or null.
+  [[nodiscard]] const pb::ArenaDescription* find_copy(const std::string& entry) const;
+
+  const BackupDirectory& directory_;
   std::map<ArenaId, const pb::ArenaDescription*> arenas_;
   /// By the entry from which they were restored.
   std::map<std::string, const pb::ArenaDescription*> restored_arenas_;
+  /// The same arenas, by each id from which they descend.
+  std::multimap<ArenaId, const pb::ArenaDescription*> copies_;
 };
 
 /// True if `arena` was restored from a backup that followed a forced recovery after `record`.

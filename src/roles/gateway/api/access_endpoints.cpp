@@ -69,7 +69,8 @@ Result<void> AccessEndpoints::store_link(const CallPointer& call, TokenClaims cl
   if (creator.arena_id && claims.creator_token.expires_at <= environment_.get_wall_time()) {
     // An old key is deleted once its tokens have expired, which must not end a longer link.
     // A shorter link passes creator_token on to the links that it creates.
-    claims.creator_token = {creator.origin_key_hash, creator.expires_at};
+    claims.creator_token = {creator.origin_key_hash, creator.expires_at,
+                            environment_.get_wall_time()};
   }
   claims.delegator_hashes = creator.delegator_hashes;
   if (!creator.subject.empty() && creator.subject != claims.grantor) {

@@ -457,9 +457,12 @@ Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
       const bool has_ended = claims.error().code == ErrorCode::kTokenExpired ||
                              claims.error().code == ErrorCode::kTokenRevoked;
       return make_error(ErrorCode::kInvalidArgument, "{}: {}",
-                        has_ended ? "token needs no revocation"
-                                  : "token was not revoked, and may work later or on another node; "
-                                    "revoke its subject. This gateway cannot verify it",
+                        has_ended
+                            ? "token needs no revocation"
+                            : "token was not revoked, and may work later or on another node; "
+                              "revoke its subject. If its iat is in the future, that needs "
+                              "revoked_at=IAT in POST /v1/revocations?is_restored=true, which "
+                              "locks the subject out until then. This gateway cannot verify it",
                         claims.error().message);
     }
     if (claims->subject.empty() && claims->link_id != 0) {
@@ -480,7 +483,9 @@ Result<pb::SubjectRevocation> parse_revocation_request(ByteView body,
   }
   pb::SubjectRevocation revocation;
   revocation.set_subject(*subject);
-  revocation.set_revoked_at_unix_s(revoked_at.time_since_epoch().count());
+  // A restore must accept every stored time.
+  revocation.set_revoked_at_unix_s(
+      std::min<int64_t>(revoked_at.time_since_epoch().count(), kRestoredUnixSMax));
   return revocation;
 }
 

@@ -11,6 +11,12 @@ Result<void> TokenEndpoints::create_token(const CallPointer& call) {
   Result<TokenClaims> claims = api::parse_token_request(call->request.body, wall_time);
   TICKARENA_RETURN_IF_ERROR(claims);
   claims->issued_at = authority_.get_revocations()->get_issue_time(claims->subject, wall_time);
+  if (claims->issued_at > wall_time + kClockSkewMax) {
+    return make_error(ErrorCode::kConflict,
+                      "subject={} has revoked_at={}, which is ahead of the gateway's clock, so a "
+                      "new token would be refused; correct the clock, or use another subject",
+                      claims->subject, claims->issued_at.time_since_epoch().count() - 1);
+  }
   if (claims->arena_id && claims->subject.empty()) {
     call->arena_id = *claims->arena_id;
     if (const PartitionId partition_id = get_partition_id(call->arena_id);

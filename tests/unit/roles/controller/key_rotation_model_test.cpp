@@ -107,6 +107,7 @@ class RotationModel {
 
   /// A guest's link ends exactly if the guest's token outlasts the step that deleted its key.
   [[nodiscard]] testing::AssertionResult check_guest_links() const {
+    using TimePair = std::pair<std::chrono::sys_seconds, std::chrono::sys_seconds>;
     for (const Host& host : hosts_) {
       if (!host.is_running || host.file != files_.back() || uses_sign_in_keys_) {
         continue;
@@ -114,13 +115,18 @@ class RotationModel {
       const auto revocations = host.nodes[kGatewayIndex].authority.get_revocations();
       for (const auto& [key_index, deleted_at] : deletion_times_) {
         for (const auto expires_at : {deleted_at, deleted_at + kStepDuration}) {
-          Credential link = credentials_[files_.back().front()];
-          link.creator_token = {credentials_[key_index].key_hash, expires_at};
-          if (const bool is_accepted = revocations->check_credential(link).has_value();
-              is_accepted != (expires_at == deleted_at)) {
-            return testing::AssertionFailure()
-                   << fmt::format("a link from key {} has is_accepted={} after:\n{}", key_index,
-                                  is_accepted, trace_);
+          for (const auto& [issued_at, used_at] :
+               {TimePair{}, TimePair{deleted_at, {}}, TimePair{{}, deleted_at},
+                TimePair{deleted_at + kClockSkewMax, deleted_at}}) {
+            Credential link = credentials_[files_.back().front()];
+            link.issued_at = issued_at;
+            link.creator_token = {credentials_[key_index].key_hash, expires_at, used_at};
+            if (const bool is_accepted = revocations->check_credential(link).has_value();
+                is_accepted != (expires_at == deleted_at)) {
+              return testing::AssertionFailure()
+                     << fmt::format("a link from key {} has is_accepted={} after:\n{}", key_index,
+                                    is_accepted, trace_);
+            }
           }
         }
       }
@@ -421,6 +427,7 @@ void run_rotation_models(uint32_t seed_count, bool uses_sign_in_keys) {
       ASSERT_TRUE(model.check_invariants()) << "seed=" << seed;
       model.run_random_step();
     }
+    ASSERT_TRUE(model.check_invariants()) << "seed=" << seed;
   }
 }
 
