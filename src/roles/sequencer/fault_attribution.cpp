@@ -5,6 +5,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "history/records/suspension_reason.hpp"
 
 namespace tickarena {
 namespace {
@@ -13,8 +14,6 @@ namespace {
 constexpr int kSuspensionTrialCrashCount = 3;
 /// Ends the trials of several arenas whose crashes each look like an outage to the others.
 constexpr int kSuspensionCrashCount = 6 * limits::kReplicaCount;
-/// Stored records have no other mark of this kind of suspension.
-constexpr std::string_view kCrashReasonSuffix = "repeatedly crashed simulators";
 
 }  // namespace
 

@@ -150,7 +150,8 @@ bool LiveArena::is_trial_due(Instant now) const {
 }
 
 bool LiveArena::is_waiting_for_capacity() const {
-  return !arena_.is_awake() && !context_.node.simulators.has_capacity();
+  // A suspended arena was admitted when it woke.
+  return !arena_.is_awake() && !arena_.is_suspended() && !context_.node.simulators.has_capacity();
 }
 
 bool LiveArena::is_unused() const {

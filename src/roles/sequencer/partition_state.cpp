@@ -20,6 +20,8 @@ constexpr int kCheckpointCountMax = 2;
 constexpr uint64_t kKeptCheckpointInterval = 8;
 /// A further fence replaces the oldest one.
 constexpr int kFenceCountMax = 8;
+/// This many verified ticks separate two losses of a replica majority into unrelated outages.
+constexpr uint64_t kSuspensionResetTickCount = 10 * kTicksPerSecond;
 
 void change_replicas(pb::ArenaRecord& arena, const pb::ReplicaChange& change) {
   auto& replicas = *arena.mutable_replicas();
@@ -47,6 +49,9 @@ void change_replicas(pb::ArenaRecord& arena, const pb::ReplicaChange& change) {
     *arena.add_fences() = fence;
   }
   if (change.has_lost_majority()) {
+    if (get_verified_tick(arena).value >= arena.suspect_tick() + kSuspensionResetTickCount) {
+      arena.clear_suspension_count();
+    }
     arena.set_suspect_tick(get_committed_tick(arena).value);
   }
   if (change.ends_suspension()) {

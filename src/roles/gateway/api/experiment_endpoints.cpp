@@ -71,6 +71,10 @@ std::vector<ForkKey> list_fork_keys(const ApiCall& call, const pb::ExperimentHea
 }  // namespace
 
 void ExperimentEndpoints::wait_for_verification(const CallPointer& call, Tick tick, Task on_ready) {
+  if (const Result<void> checked = check_suspended_tick(call->arena, tick); !checked) {
+    call->respond(tl::unexpected(checked.error()));
+    return;
+  }
   if (call->arena.state() == pb::ARENA_STATE_SUSPENDED ||
       tick.value <= call->arena.verified_tick() ||
       tick.value > call->arena.committed_tick() + kAwaitedTickCountMax) {

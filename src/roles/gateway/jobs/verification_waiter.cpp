@@ -1,5 +1,7 @@
 #include "roles/gateway/jobs/verification_waiter.hpp"
 
+#include "history/records/suspension_reason.hpp"
+
 namespace tickarena {
 namespace {
 
@@ -15,6 +17,17 @@ Tick get_current_tick(const pb::ArenaDescription& arena) {
   }
   // An action is acknowledged once it is scheduled for the next tick.
   return {arena.committed_tick() + 1};
+}
+
+Result<void> check_suspended_tick(const pb::ArenaDescription& arena, Tick tick) {
+  if (arena.state() == pb::ARENA_STATE_SUSPENDED && !arena.is_imported() &&
+      arena.suspension_reason().ends_with(kCrashReasonSuffix) &&
+      arena.verified_tick() < tick.value && tick.value <= arena.committed_tick()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "tick={} is not verified until the suspended arena resumes; verified_tick={}",
+                      tick, arena.verified_tick());
+  }
+  return {};
 }
 
 VerificationWaiter::VerificationWaiter(Environment& environment, ArenaRequester& requester)
@@ -62,6 +75,8 @@ void VerificationWaiter::check_tick(const Wait& wait) {
           wait.callback(make_error(ErrorCode::kUnavailable,
                                    "no two simulators have verified tick={} of arena_id={} yet",
                                    wait.tick, wait.arena_id));
+        } else if (verified_tick && wait.is_required) {
+          wait.callback(check_suspended_tick(response->arena(), wait.tick).map([&] { return *verified_tick; }));
         } else {
           wait.callback(verified_tick);
         }

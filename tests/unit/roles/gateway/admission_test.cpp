@@ -117,7 +117,8 @@ TEST_F(Admission, RestoreOfAClientKeyWaitsUntilCreationsSearchItsPartition) {
                     serialize_arena_record(record))
         .status;
   };
-  std::vector<std::string> refused_keys;
+  std::vector<std::string> keys;
+  int refused_count = 0;
   for (int index = 0; index < 10; ++index) {
     const std::string client_key = fmt::format("request-{}", index);
     const std::string key = "restore-1:" + client_key;
@@ -127,15 +128,14 @@ TEST_F(Admission, RestoreOfAClientKeyWaitsUntilCreationsSearchItsPartition) {
     const bool selects_second_partition = hash_bytes(client_key, kSecondPartition.value) >=
                                           hash_bytes(client_key, kFirstPartition.value);
     EXPECT_EQ(restore_arena(key, kFirstPartition), selects_second_partition ? 503 : 200) << key;
-    if (selects_second_partition) {
-      refused_keys.push_back(key);
-    }
+    refused_count += selects_second_partition ? 1 : 0;
+    keys.push_back(key);
   }
-  ASSERT_THAT(refused_keys.size(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
+  ASSERT_THAT(refused_count, testing::AllOf(testing::Gt(0), testing::Lt(10)));
   sequencer.initial_partition_count = 1;
   sequencer.publish_map();
   simulation.run_for(100ms);
-  for (const std::string& key : refused_keys) {
+  for (const std::string& key : keys) {
     EXPECT_EQ(restore_arena(key, kFirstPartition), 200) << key;
   }
 }

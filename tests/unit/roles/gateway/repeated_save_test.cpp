@@ -39,5 +39,24 @@ TEST_F(RepeatedSave, DoesNotMatchASaveFromAClockThatWasAhead) {
   EXPECT_FALSE(counts_as_retry(1h));
 }
 
+TEST_F(RepeatedSave, CommittedTickIsUnavailableOnlyDuringASuspensionThatIsRetried) {
+  pb::ArenaDescription& description = sequencer.arenas.at(kArena);
+  description.set_first_tick(1);
+  description.set_verified_tick(300);
+  description.set_committed_tick(305);
+  description.set_state(pb::ARENA_STATE_SUSPENDED);
+  const auto save_experiment = [&](uint64_t last_tick) {
+    return call_api(sign_token(Role::kAdmin, std::nullopt, "admin"), "POST",
+                    "/v1/arenas/10001/experiments",
+                    fmt::format(R"({{"name": "Trial", "last_tick": {}}})", last_tick))
+        .status;
+  };
+  description.set_suspension_reason("its ticks after 300 repeatedly crashed simulators");
+  EXPECT_EQ(save_experiment(305), 503);
+  EXPECT_EQ(save_experiment(306), 400);
+  description.set_suspension_reason("its scene does not load");
+  EXPECT_EQ(save_experiment(305), 400);
+}
+
 }  // namespace
 }  // namespace tickarena

@@ -454,6 +454,46 @@ TEST_F(FatalCommand, TrialsOfASuspendedArenaCrashOneSimulatorAtGrowingIntervals)
   EXPECT_EQ(crash_count, 4);  // After 4, 8, 16 and 32 s.
 }
 
+TEST_F(FatalCommand, SuspendedArenaResumesWhileAdmissionIsClosed) {
+  struct LoadInjector : ClusterObserver {
+    void add_load(pb::NodeReport& report) override {
+      report.mutable_load()->set_main_loop_utilization(0.9F);
+    }
+  };
+  start_cluster();
+  watch_arena();
+  const NodeId leader_id = wait_for_leader();
+  clusters.at(leader_id)->add_observer(get_machine(leader_id).emplace<LoadInjector>());
+  get_gateway().submit_command(open_session({}), 1, "fatal");
+  crash_replicas_until_suspension();
+  fatal_payload.clear();
+  restart_crashed_simulators();
+  EXPECT_TRUE(
+      simulation.run_until([&] { return get_status().state() == pb::ARENA_STATE_LIVE; }, 6s));
+}
+
+TEST_F(FatalCommand, TrialDelayIsResetOnlyByTenSecondsOfVerifiedTicks) {
+  start_cluster();
+  watch_arena();
+  uint32_t sequence = 0;
+  for (const auto& [live_duration, expected_delay] :
+       {std::pair{1s, 4s}, std::pair{2s, 8s}, std::pair{11s, 4s}}) {
+    simulation.run_for(live_duration);
+    fatal_payload = fmt::format("fatal {}", ++sequence);
+    restart_crashed_simulators();
+    get_gateway().submit_command(
+        open_session({.epoch = sequence, .first_unresolved_sequence = sequence}), sequence,
+        fatal_payload);
+    get_gateway().statuses.clear();
+    crash_replicas_until_suspension();
+    const Instant suspended_at = simulation.get_time();
+    fatal_payload.clear();
+    restart_crashed_simulators();
+    wait_until([&] { return get_status().state() == pb::ARENA_STATE_LIVE; }, 30s);
+    EXPECT_NEAR((simulation.get_time() - suspended_at) / 1ms, expected_delay / 1ms, 1000);
+  }
+}
+
 TEST_F(FatalCommand, TwoArenasThatCrashTheirReplicasAreBothSuspended) {
   start_cluster();
   const ArenaId first_arena_id = arena_id;
