@@ -90,24 +90,28 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
   }
   // A new responder may bring a link to a better survivor, or complete an ordinary recovery whose
   // election would race with the generation. The cluster map also opens links.
+  // A minority serves nothing, and its generation would only end a majority that is cut off.
   const Instant now = state_.context.get_time();
   if (responders_.emplace(sender_id, message.crash_vector_hash()).second ||
-      state_.desired_ids.empty()) {
+      state_.desired_ids.empty() || !reaches_new_majority()) {
     start_time_ = now + 2 * state_.get_idle_interval();
   }
-  // A minority serves nothing, and its generation would only end a majority that is cut off.
-  if (now < start_time_ || !reaches_new_majority() ||
+  if (now < start_time_ ||
       std::ranges::any_of(
           recovery_.find_missing_voters(),
           [&](NodeId node_id) { return state_.context.is_alive(node_id); })) {
     return std::nullopt;
   }
+  const Term term{compute_generation() << kGenerationShift};
   first_round_.reset();
   record_coverage("recovery.forced");
-  return Term{compute_generation() << kGenerationShift};
+  return term;
 }
 
 uint64_t ForcedRecovery::compute_generation() const {
+  if (!reaches_new_majority()) {
+    return 0;
+  }
   uint64_t known_generation = get_generation(state_.term);
   // A survivor that is cut off may have started its planned generation. If that were the higher
   // one, its return would end this one.

@@ -34,7 +34,8 @@ class ForcedRecovery {
   /// Returns the node whose answer has cancelled the request, until the next of the two calls
   /// above.
   [[nodiscard]] std::optional<NodeId> get_cancelling_node_id() const { return cancelling_node_id_; }
-  /// Returns the generation that the pending request would start now.
+  /// Returns the generation that the pending request would start now, or 0 while it reaches no
+  /// majority: no other survivor yields to it then.
   [[nodiscard]] uint64_t compute_generation() const;
   /// Returns the first term of the new generation if the recovery answer `message` starts it.
   std::optional<Term> decide_request(NodeId sender_id, const pb::RaftMessage& message);

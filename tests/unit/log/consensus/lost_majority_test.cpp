@@ -175,6 +175,36 @@ TEST_P(UnlinkedSurvivors, LaterRequestExceedsAGenerationThatNoOtherNodeHasJoined
   expect_entries_to_outlast_reconnection();
 }
 
+TEST_P(UnlinkedSurvivors, RequestWithoutAMajorityDoesNotCancelOneWithAMajority) {
+  cluster.cut_link(kNodeA, kNodeD);
+  cluster.cut_link(kNodeA, kNodeE);
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
+  ASSERT_TRUE(cluster.commit_entries(20)) << cluster.describe_members();
+  const LogIndex commit_index = cluster.get_status(kNodeB)->commit_index;
+  cluster.reconnect_node(kNodeA);
+  ASSERT_TRUE(cluster.converge()) << cluster.describe_members();
+  EXPECT_GE(cluster.get_status(kNodeA)->commit_index, commit_index);
+}
+
+TEST_P(UnlinkedSurvivors, RequestThatGainsItsMajorityLaterExceedsAnIsolatedGeneration) {
+  cluster.cut_link(kNodeA, kNodeD);
+  cluster.cut_link(kNodeA, kNodeE);
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  cluster.run_for(8s);
+  ASSERT_TRUE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
+  isolate_at_generation_start(kNodeB);
+  ASSERT_EQ(cluster.get_status(kNodeB)->role, MemberRole::kLeader);
+  for (const NodeId node_id : {kNodeD, kNodeE}) {
+    cluster.set_blocked(kNodeA, node_id, false);
+    cluster.set_blocked(node_id, kNodeA, false);
+  }
+  expect_entries_to_outlast_reconnection();
+}
+
 /// A known issue: the replacements join any generation, also one below a planned one.
 TEST_P(UnlinkedSurvivors, EntriesOutlastTwoSurvivorsThatAreCutOffInTurn) {
   for (const NodeId node_id : {kNodeB, kNodeA}) {
