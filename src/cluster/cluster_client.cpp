@@ -77,6 +77,10 @@ std::optional<NodeId> ClusterClient::find_leader(PartitionId partition_id) const
   return leader == leaders_.end() ? std::nullopt : leader->second.node_id;
 }
 
+Instant ClusterClient::get_leader_start_time(PartitionId partition_id) const {
+  return get_process_start_time(find_leader(partition_id).value_or(NodeId{}));
+}
+
 bool ClusterClient::is_reached_by_sequencer(NodeId node_id) const {
   return std::ranges::any_of(responsive_nodes_, [&](const auto& entry) {
     return std::ranges::count(entry.second.node_ids(), node_id.value) > 0;
@@ -634,6 +638,21 @@ void ClusterClient::send_map(NodeId node_id) {
   network_.send(node_id, Channel::kCluster, message);
 }
 
+void ClusterClient::record_process_start(NodeId node_id, const pb::LeaderAnnouncement& announcement) {
+  ProcessStart& start = process_starts_[node_id];
+  const int64_t peer_time_ns = announcement.process_started_at_ns();
+  if (!announcement.has_process_started_at_ns()) {
+    start = {};
+  } else if (start.peer_time_ns != peer_time_ns || !start.local_time) {
+    start = {peer_time_ns, network_.convert_peer_time(node_id, make_instant(peer_time_ns))};
+  }
+}
+
+Instant ClusterClient::get_process_start_time(NodeId node_id) const {
+  const auto start = process_starts_.find(node_id);
+  return start == process_starts_.end() ? Instant::min() : start->second.local_time.value_or(Instant::min());
+}
+
 bool ClusterClient::detect_rollback(NodeId node_id, const pb::LeaderAnnouncement& announcement) {
   const bool holds_ticks =
       description_.role() == pb::NODE_ROLE_SIMULATOR || description_.role() == pb::NODE_ROLE_ROUTER;
@@ -642,18 +661,18 @@ bool ClusterClient::detect_rollback(NodeId node_id, const pb::LeaderAnnouncement
   }
   const PartitionId partition_id{announcement.partition_id()};
   // The terms of a partition that is not established begin again with each attempt to create it.
-  const std::optional<Instant> start_time =
+  const Instant start_time =
       partition_id == kControllerPartitionId || find_partition(partition_id) != nullptr
-          ? network_.convert_peer_time(node_id, make_instant(announcement.process_started_at_ns()))
-          : std::nullopt;
+          ? get_process_start_time(node_id) : Instant::min();
   return rollback_detector_.add_leader(partition_id, {announcement.term()},
-                                       start_time.value_or(Instant::min()),
+                                       start_time,
                                        environment_.get_time());
 }
 
 void ClusterClient::record_announcement(NodeId node_id,
                                         const pb::LeaderAnnouncement& announcement) {
   const PartitionId partition_id{announcement.partition_id()};
+  record_process_start(node_id, announcement);
   if (detect_rollback(node_id, announcement)) {
     spdlog::warn(
         "node_id={} leads partition_id={} in the past term={}, so the sequencers' disks were "

@@ -78,6 +78,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   /// Returns the connected node that announced leadership of `partition_id` in the highest known
   /// term and has not resigned.
   [[nodiscard]] std::optional<NodeId> find_leader(PartitionId partition_id) const;
+  /// Returns a lower bound, on the local clock, of the start of the leader's process.
+  [[nodiscard]] Instant get_leader_start_time(PartitionId partition_id) const;
   /// Returns true if `node_id` is this node or has an open link to it.
   [[nodiscard]] bool is_linked(NodeId node_id) const {
     return node_id.value == description_.node_id() || network_.is_connected(node_id);
@@ -131,6 +133,13 @@ class ClusterClient final : private PeerHandler, private Poller {
     bool operator==(const Leader&) const = default;
   };
 
+  struct ProcessStart {
+    int64_t peer_time_ns = 0;
+    /// Converted only once, because a later conversion adds the time for which the peer's clock
+    /// was suspended.
+    std::optional<Instant> local_time;
+  };
+
   struct PendingRequest {
     Instant deadline;
     NodeRequestCallback callback;
@@ -147,6 +156,9 @@ class ClusterClient final : private PeerHandler, private Poller {
   void leave_history();
   /// Drops the leaders, the links and what the observers derived from the sequencers' data.
   void discard_derived_state();
+  void record_process_start(NodeId node_id, const pb::LeaderAnnouncement& announcement);
+  /// On the local clock; Instant::min() if it is unknown.
+  [[nodiscard]] Instant get_process_start_time(NodeId node_id) const;
   /// Returns true if `announcement` shows that the sequencers were rolled back.
   [[nodiscard]] bool detect_rollback(NodeId node_id, const pb::LeaderAnnouncement& announcement);
   /// For a peer whose announcements were admitted before its history was known to differ.
@@ -192,6 +204,8 @@ class ClusterClient final : private PeerHandler, private Poller {
   uint64_t map_confirmation_count_ = 0;
   std::array<Neighborhoods, pb::NodeRole_ARRAYSIZE> neighborhoods_;
   std::map<PartitionId, Leader> leaders_;
+  /// Of each node that has sent an announcement.
+  std::map<NodeId, ProcessStart> process_starts_;
   TermEndTable term_ends_;
   RollbackDetector rollback_detector_;
   Instant start_time_ = environment_.get_time();

@@ -7,6 +7,8 @@ import unittest
 
 from backup_fixture import BackupClusterTest
 from client import messages, payloads
+from client.view import read_header
+from client.wire import Reader
 from fixture import TIMEOUT_S, receive_error, wait_until
 
 
@@ -47,17 +49,22 @@ class RollbackBesideRunningSimulatorsTest(RollbackTest):
                 pass
         return view
 
+    async def claim_rover(self):
+        """Returns the student's token, 100 ticks after the claim."""
+        token = self.cluster.sign_token(role="student", sub="ada", arena=self.arena_id)
+        session, error = await self.open_session(token)
+        self.assertIsNone(error)
+        self.assertIsNone(await self.submit_command(session, 1, payloads.encode_claim_rover()))
+        await self.wait_for_verification(tick_count=100)
+        return token
+
     async def check_rollback(self, restart_count):
         cluster = self.cluster
         for _ in range(restart_count):
             cluster.kill_nodes(cluster.sequencers)
             cluster.start_nodes(cluster.sequencers)
             await self.wait_for_verification()
-        token = cluster.sign_token(role="student", sub="ada", arena=self.arena_id)
-        session, error = await self.open_session(token)
-        self.assertIsNone(error)
-        self.assertIsNone(await self.submit_command(session, 1, payloads.encode_claim_rover()))
-        await self.wait_for_verification(tick_count=100)
+        token = await self.claim_rover()
         view = await self.open_live_view(token)
 
         self.roll_back_sequencers()
@@ -74,7 +81,7 @@ class RollbackBesideRunningSimulatorsTest(RollbackTest):
     async def test_arena_resumes_in_a_repeated_term(self):
         await self.check_rollback(restart_count=0)
 
-    async def test_arena_resumes_from_copies_of_running_sequencers(self):
+    async def copy_running_sequencers(self):
         cluster = self.cluster
         # Leadership settles meanwhile. Without a later election, no term repeats.
         await self.wait_for_verification(tick_count=360)
@@ -83,7 +90,35 @@ class RollbackBesideRunningSimulatorsTest(RollbackTest):
             shutil.rmtree(directory.with_suffix(".copy"))
             shutil.copytree(directory, directory.with_suffix(".copy"))
         cluster.signal_nodes(cluster.sequencers, signal.SIGCONT)
+
+    async def test_arena_resumes_from_copies_of_running_sequencers(self):
+        await self.copy_running_sequencers()
         await self.check_rollback(restart_count=0)
+
+    async def test_router_that_returns_after_its_old_tick_continues_no_view(self):
+        cluster = self.cluster
+        await self.copy_running_sequencers()
+        view = await self.open_live_view(await self.claim_rover())
+        cluster.partition_nodes(cluster.routers)
+        old_tick = (await self.call(self.admin, "GET", self.arena))["tick"]
+        self.roll_back_sequencers()
+
+        async def has_passed_old_tick():
+            status, description = await self.request(self.admin, "GET", self.arena)
+            return status == 200 and description["verified_tick"] > old_tick
+
+        await wait_until(has_passed_old_tick)
+        cluster.heal_faults()
+        async with asyncio.timeout(TIMEOUT_S):
+            async for message in view:
+                # A router that returns over 2 s later sends a snapshot.
+                if message[0] in (messages.CONNECTION_ERROR, messages.SNAPSHOT):
+                    break
+                if message[0] == messages.FRAME:
+                    reader = Reader(message[1:])
+                    reader.read_svarint()
+                    self.assertLessEqual(read_header(reader).tick, old_tick)
+        await self.open_live_view(cluster.sign_token(role="student", sub="bo", arena=self.arena_id))
 
 
 class RollbackOfForcedRecoveryTest(RollbackTest):

@@ -56,6 +56,8 @@ class SimulatedMachine {
   /// Adds a further `delay` to every task of TaskQueue::kBackground.
   void set_background_task_delay(Duration delay) { background_task_delay_ = delay; }
   void set_wall_clock_offset(std::chrono::seconds offset) { wall_clock_offset_ = offset; }
+  /// A negative `offset` at the end of a pause models a suspended virtual machine.
+  void shift_monotonic_clock(Duration offset) { clock_offset_ += offset; }
   /// Polls the process soon. Needed after calling into a core from outside the process.
   void request_poll();
 

@@ -155,6 +155,12 @@ void ArenaFeed::start_generation(LogGeneration generation) {
   }
 }
 
+void ArenaFeed::close_abandoned_stream() {
+  publish(std::make_shared<const Error>(
+      Error{ErrorCode::kUnavailable, "the cluster's data was rolled back"}));
+  start_generation(generation_);
+}
+
 void ArenaFeed::discard_frames() {
   ++stream_version_;
   verifier_ = {};
@@ -199,12 +205,15 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
     // A confirmed leader lacks a tick from before the watch, so its later ticks continue no view.
     spdlog::warn("arena {}: the log was rolled back to tick={}", arena_id_,
                  status.committed_tick());
-    publish(std::make_shared<const Error>(
-        Error{ErrorCode::kUnavailable, "the cluster's data was rolled back"}));
-    start_generation(generation);
+    close_abandoned_stream();
+  }
+  if (status.has_committed_tick()) {
+    committed_tick_ = {status.committed_tick()};
+    leader_started_at_ = context_.cluster.get_leader_start_time(get_partition_id(arena_id_));
   }
   if (!may_miss_newer_generation(context_.cluster)) {
-    generation_confirmation_ = GenerationConfirmation{confirmed_at_};
+    generation_confirmation_ = GenerationConfirmation{
+        confirmed_at_, status.has_committed_tick() ? std::optional(committed_tick_) : std::nullopt};
     publish(*generation_confirmation_);
   }
   if (status.replica_set_version() < replica_set_version_) {
@@ -242,14 +251,30 @@ void ArenaFeed::handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Inst
       frame.has_closed_at_ns()
           ? context_.network.convert_peer_time(node_id, make_instant(frame.closed_at_ns()))
           : std::nullopt;
+  if (is_abandoned(frame.frame(), closed_at)) {
+    return;
+  }
   // First, so that a client holds the reading of a tick when it gets the frame.
   if (!awaits_revocations(now)) {
     match_readings(frame);
   }
   verifier_.add_frame(replica_id, frame.frame(), closed_at, now);
-  if (verifier_.has_matched_frames()) {
+  if (verifier_.has_conflict()) {
+    spdlog::warn("arena {}: two sources have replaced the frame of tick={}", arena_id_,
+                 verifier_.get_released_tick());
+    close_abandoned_stream();
+    send_watch();
+  } else if (verifier_.has_matched_frames()) {
     advance(now);
   }
+}
+
+bool ArenaFeed::is_abandoned(ByteView frame, std::optional<Instant> closed_at) const {
+  if (!closed_at || *closed_at >= leader_started_at_) {
+    return false;
+  }
+  const Result<view::FrameHeader> header = view::parse_frame_header(frame);
+  return header && header->tick > committed_tick_;
 }
 
 void ArenaFeed::match_readings(const pb::ReplicaFrame& frame) {
@@ -297,7 +322,8 @@ void ArenaFeed::advance(Instant now) {
     published_state_ = state;
     publish(state);
   }
-  subscriptions_.subscribe(verifier_.get_next_tick(), now);
+  // The repeated frame shows whether a source has the history of the released ones.
+  subscriptions_.subscribe(verifier_.get_released_tick(), now);
   subscriptions_.send_sensors(sensors_);
   if (leader_id_) {
     sensors_.request_participants(arena_id_, *leader_id_, context_.outbox, now);

@@ -91,7 +91,12 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
  private:
   /// Discards all that stems from the previous generation, whose newest ticks may be abandoned.
   void start_generation(LogGeneration generation);
+  /// Closes the views and discards the frames after a rollback within a generation.
+  void close_abandoned_stream();
   void discard_frames();
+  /// Returns true if the tick of `frame` closed before the leader started, and the leader lacks it.
+  /// Its source has yet to detect a rollback.
+  [[nodiscard]] bool is_abandoned(ByteView frame, std::optional<Instant> closed_at) const;
   void mark_revocations_outdated();
   /// Ends the stream with the error that `status` describes.
   void fail_watch(const pb::WatchedArena& status);
@@ -121,6 +126,9 @@ class ArenaFeed : public std::enable_shared_from_this<ArenaFeed> {
   Instant closed_at_;
   boost::container::small_vector<size_t, 4> loop_indices_;
   std::optional<NodeId> leader_id_;
+  /// From the newest status, and of the process that sent it.
+  Tick committed_tick_;
+  Instant leader_started_at_ = Instant::min();
   pb::ArenaState arena_state_ = pb::ARENA_STATE_STARTING;
   uint64_t replica_set_version_ = 0;
   std::vector<CountedReplica> logged_replicas_;

@@ -57,6 +57,8 @@ struct Viewer
   std::chrono::sys_seconds token_expires_at{};
   Credential credential;
   Instant subscribed_at{};
+  /// What the viewer held at `subscribed_at`.
+  std::pair<LogGeneration, Tick> resume_position;
   /// Set while the viewer gets nothing, because the leader has yet to say whether its link is
   /// valid.
   bool awaits_link_check = false;
@@ -92,7 +94,7 @@ struct Audience {
   bool are_revocations_requested = false;
   /// Of `generation`.
   std::optional<GenerationConfirmation> generation_confirmation;
-  /// The viewers that resumed in a higher generation than `generation`.
+  /// The viewers whose `resume_position` was ahead of the stream.
   std::set<StreamId> tick_check_stream_ids;
   ViewerPresence presence;
   bool has_had_student = false;

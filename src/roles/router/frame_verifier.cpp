@@ -33,10 +33,14 @@ void FrameVerifier::set_replicas(const std::vector<CountedReplica>& replicas) {
 void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
                               std::optional<Instant> closed_at, Instant now) {
   const Result<view::FrameHeader> header = view::parse_frame_header(frame);
-  if (!header || header->tick < next_tick_ || !is_counted(replica_id, header->tick)) {
+  if (!header || !is_counted(replica_id, header->tick)) {
     return;
   }
   const Tick tick = header->tick;
+  const bool is_released = tick < next_tick_;
+  if (is_released && (tick != released_header_.tick || *header == released_header_)) {
+    return;
+  }
   const auto position =
       std::ranges::lower_bound(matched_frames_, tick, {}, &VerifiedFrame::get_tick);
   if (position != matched_frames_.end() && (*position)->get_tick() == tick) {
@@ -47,6 +51,10 @@ void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
     record_coverage("router.frame_mismatch");
   }
   if (match == nullptr) {
+    return;
+  }
+  if (is_released) {
+    has_conflict_ = true;
     return;
   }
   // Both times are lower bounds, so the later one is too.
@@ -73,6 +81,7 @@ SharedFrame FrameVerifier::take_frame(Instant now) {
   SharedFrame frame = std::move(matched_frames_.front());
   matched_frames_.erase(matched_frames_.begin());
   next_tick_ = frame->get_tick().next();
+  released_header_ = frame->get_header();
   votes_.remove_votes([this](const auto& vote) { return vote.tick < next_tick_; });
   return frame;
 }

@@ -83,12 +83,17 @@ class FrameVerifier {
   /// unmatched for kGapTimeout after a later one matched.
   [[nodiscard]] SharedFrame take_frame(Instant now);
 
-  /// Returns the tick after the newest released one; 0 before the first.
-  [[nodiscard]] Tick get_next_tick() const { return next_tick_; }
+  /// Returns the newest released tick; 0 before the first.
+  [[nodiscard]] Tick get_released_tick() const { return released_header_.tick; }
+  /// Returns true if two replicas agree on another frame for the newest released tick. Their later
+  /// frames do not continue the released ones.
+  [[nodiscard]] bool has_conflict() const { return has_conflict_; }
   [[nodiscard]] bool is_counted(ReplicaId replica_id, Tick tick) const;
 
  private:
   Tick next_tick_;
+  view::FrameHeader released_header_;
+  bool has_conflict_ = false;
   /// The steady state fits in the inline storage, so a frame touches no other cache line.
   boost::container::small_vector<CountedReplica, 3> replicas_;
   /// The unmatched frames, each with its `closed_at`.

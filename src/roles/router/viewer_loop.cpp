@@ -212,19 +212,21 @@ void ViewerLoop::confirm_generation(Audience& audience,
 
 Result<void> ViewerLoop::check_abandoned_tick(const Viewer& viewer) {
   Audience& audience = *viewer.audience;
-  if (viewer.generation <= audience.generation) {
+  const auto& [generation, tick] = viewer.resume_position;
+  const std::optional<GenerationConfirmation>& confirmation = audience.generation_confirmation;
+  const bool is_committed = confirmation && tick <= confirmation->committed_tick.value_or(tick);
+  if (generation < audience.generation || (generation == audience.generation && is_committed)) {
     return {};
   }
-  if (!audience.generation_confirmation ||
-      audience.generation_confirmation->confirmed_at < viewer.subscribed_at) {
-    // The viewer may have got a newer generation from another router.
+  if (!confirmation || confirmation->confirmed_at < viewer.subscribed_at) {
+    // The viewer may have got a newer generation or tick from another router.
     request_revocations(audience);
     return {};
   }
   return make_error(ErrorCode::kConflict,
-                    "a rollback abandoned tick={}, and a view cannot return to an earlier log "
-                    "generation; join again",
-                    viewer.next_tick.value - 1);
+                    "a rollback abandoned tick={}, and a view cannot return to an earlier tick "
+                    "or log generation; join again",
+                    tick);
 }
 
 void ViewerLoop::schedule_catch_up(Viewer& viewer) {
@@ -472,10 +474,13 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
     viewer.generation = subscribe.resume_generation;
     viewer.next_tick = subscribe.resume_tick->next();
     viewer.resume_view_hash = subscribe.resume_view_hash;
+    viewer.resume_position = {subscribe.resume_generation, *subscribe.resume_tick};
   } else {
     viewer.snapshot_reason = protocol::SnapshotReason::kJoin;
   }
-  if (viewer.generation > audience.generation) {
+  // In protocol version 1, the tick may be of any generation.
+  if (viewer.can_rewind && std::pair(viewer.generation, viewer.next_tick) >
+      std::pair(audience.generation, audience.ring.get_end_tick())) {
     audience.tick_check_stream_ids.insert(viewer.stream_id);
     TICKARENA_RETURN_IF_ERROR(check_abandoned_tick(viewer));
   }

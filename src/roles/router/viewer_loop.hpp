@@ -109,7 +109,7 @@ class ViewerLoop final : private HttpHandler,
   /// Has the leader repeat the arena's revocations and generation.
   void request_revocations(Audience& audience);
   void confirm_generation(Audience& audience, const GenerationConfirmation& confirmation);
-  /// Fails if `viewer` holds a tick of a generation that a rollback abandoned.
+  /// Fails if `viewer` resumed from a tick that a rollback abandoned.
   Result<void> check_abandoned_tick(const Viewer& viewer);
   void measure_lateness(Instant now);
   void schedule_catch_up(Viewer& viewer);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/limits.hpp"
 #include "router_fixture.hpp"
 
@@ -60,6 +62,106 @@ TEST_F(NewLogGeneration, RouterInAnOlderGenerationSendsItsViewerOn) {
   simulation_.run_for(1s);
   EXPECT_FALSE(later_viewer.header);
   EXPECT_EQ(later_viewer.error_code, ErrorCode::kConflict);
+}
+
+class RollbackWithinGeneration : public RouterFixture {
+ protected:
+  RollbackWithinGeneration() { start_router(kRouterA); }
+
+  /// Gives the frame of `tick` the state hash of another history.
+  void replace_frame(Tick tick) {
+    Bytes& frame = stream_.frames.at(tick.value);
+    view::FrameHeader header = view::parse_frame_header(frame).value();
+    ++header.state_hash;
+    Bytes prefix;
+    ByteWriter writer(prefix);
+    view::write_frame_header(header, writer);
+    frame.replace(0, prefix.size(), prefix);
+  }
+
+  /// Returns true if a view continues with the frames of three replicas of another history, whose
+  /// oldest frame is `oldest_tick_offset` ticks after the view's.
+  bool continues_view_in_other_history(uint64_t oldest_tick_offset) {
+    const RecordingViewer& viewer = join_viewer();
+    is_ticking_ = false;
+    simulation_.run_for(50ms);
+    const uint64_t frame_count = viewer.frame_count;
+    replace_frame(viewer.header->tick);
+    for (const NodeId node_id : {kSimulatorA, kSimulatorB, kSimulatorC}) {
+      simulators_.at(node_id)->replica_id = replace_replica(node_id, node_id);
+      simulators_.at(node_id)->subscriptions.clear();
+    }
+    // A replica retains 128 frames.
+    for (uint64_t count = 0; count < 127 + oldest_tick_offset; ++count) {
+      stream_.add_tick(simulation_.get_time());
+    }
+    simulation_.run_for(1s);
+    return viewer.frame_count > frame_count;
+  }
+};
+
+TEST_F(RollbackWithinGeneration, ReplicasOfAnotherHistoryContinueNoView) {
+  EXPECT_FALSE(continues_view_in_other_history(0));
+  is_ticking_ = true;
+  join_viewer();
+}
+
+/// A known issue: without a common tick, these replicas look like those of an arena that wakes.
+TEST_F(RollbackWithinGeneration, ReplicasThatBeginAtTheNextTickContinueNoView) {
+  const bool is_continued = continues_view_in_other_history(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_continued), "is_continued");
+}
+
+TEST_F(RollbackWithinGeneration, ViewerGetsNoAbandonedTickFromReplicasThatMissedTheRollback) {
+  simulation_.run_for(3s);
+  is_ticking_ = false;
+  simulation_.run_for(1s);
+  status_.set_committed_tick(1);
+  // The announcement of a leader whose process has just started.
+  NodeLinks& links = sequencers_.at(kLeaderId)->links;
+  pb::ClusterMessage message;
+  pb::LeaderAnnouncement& announcement = *message.mutable_announcement();
+  announcement.set_partition_id(get_partition_id(kArenaId).value);
+  announcement.set_term(100);
+  announcement.set_is_leader(true);
+  announcement.set_process_started_at_ns(to_nanoseconds(links.environment.get_time()));
+  links.network.send(kRouterA, Channel::kCluster, message);
+  links.network.flush();
+  simulation_.run_for(100ms);
+
+  const RecordingViewer& viewer = connect_viewer();
+  simulation_.run_for(1s);
+  EXPECT_FALSE(viewer.header);
+  is_ticking_ = true;
+  EXPECT_TRUE(wait_until_live(viewer));
+}
+
+TEST_F(RollbackWithinGeneration, OnlyAViewerBeyondTheCommittedTickMustJoinAgain) {
+  sequencers_.at(kLeaderId)->links.cluster.announce_leadership(kControllerPartitionId, {1}, true);
+  view::FrameHeader header = *join_viewer().header;
+  is_ticking_ = false;
+  header.tick.value += 5;
+  status_.set_committed_tick(header.tick.value);
+  const RecordingViewer& valid_viewer = connect_viewer({.resume_from = header});
+  header.tick = header.tick.next();
+  const RecordingViewer& abandoned_viewer = connect_viewer({.resume_from = header});
+  simulation_.run_for(500ms);
+  EXPECT_EQ(valid_viewer.error_code, std::nullopt);
+  EXPECT_EQ(abandoned_viewer.error_code, ErrorCode::kConflict);
+}
+
+TEST_F(RollbackWithinGeneration, LeaderWhoseClockWasSuspendedClosesNoView) {
+  sequencers_.at(kLeaderId)->links.cluster.announce_leadership(kControllerPartitionId, {1}, true);
+  const RecordingViewer& viewer = join_viewer();
+  SimulatedMachine& machine = *machines_.at(kLeaderId);
+  machine.set_paused(true);
+  simulation_.run_for(20s);
+  machine.shift_monotonic_clock(-20s);
+  machine.set_paused(false);
+  sequencers_.at(kLeaderId)->links.network.reset_link(kRouterA);
+  simulation_.run_for(2s);
+  EXPECT_EQ(viewer.error_code, std::nullopt);
+  EXPECT_TRUE(wait_until_live(viewer));
 }
 
 class VersionOneViewer : public RouterFixture {
