@@ -14,7 +14,7 @@
   rollback, and routers and simulators then drop all views and replicas, as a restart would. A replica is also rebuilt, and a view
   closed, if the leader's committed tick is below one that it had before. A client that resumes has its view hash compared.
 - **What remains.** A rollback to before a forced recovery looks like the restart of an abandoned majority, which must be ignored
-  (`RollbackOfForcedRecoveryTest`, expected to fail). With higher terms, a node that is cut off until the arena has passed its
-  old tick has no evidence; that was not run. The documents still say to stop every node.
+  (`RollbackOfForcedRecoveryTest`, expected to fail). Routers needed
+  [further checks](bug-router-after-rollback.md). The documents still say to stop every node.
 - **Tests.** `RollbackBesideRunningSimulatorsTest`, `RollbackDetectorTest.*`.
 - **Cost.** One field in announcements.

@@ -638,7 +638,8 @@ void ClusterClient::send_map(NodeId node_id) {
   network_.send(node_id, Channel::kCluster, message);
 }
 
-void ClusterClient::record_process_start(NodeId node_id, const pb::LeaderAnnouncement& announcement) {
+void ClusterClient::record_process_start(NodeId node_id,
+                                         const pb::LeaderAnnouncement& announcement) {
   ProcessStart& start = process_starts_[node_id];
   const int64_t peer_time_ns = announcement.process_started_at_ns();
   if (!announcement.has_process_started_at_ns()) {
@@ -650,7 +651,8 @@ void ClusterClient::record_process_start(NodeId node_id, const pb::LeaderAnnounc
 
 Instant ClusterClient::get_process_start_time(NodeId node_id) const {
   const auto start = process_starts_.find(node_id);
-  return start == process_starts_.end() ? Instant::min() : start->second.local_time.value_or(Instant::min());
+  return start == process_starts_.end() ? Instant::min()
+                                        : start->second.local_time.value_or(Instant::min());
 }
 
 bool ClusterClient::detect_rollback(NodeId node_id, const pb::LeaderAnnouncement& announcement) {
@@ -663,9 +665,9 @@ bool ClusterClient::detect_rollback(NodeId node_id, const pb::LeaderAnnouncement
   // The terms of a partition that is not established begin again with each attempt to create it.
   const Instant start_time =
       partition_id == kControllerPartitionId || find_partition(partition_id) != nullptr
-          ? get_process_start_time(node_id) : Instant::min();
-  return rollback_detector_.add_leader(partition_id, {announcement.term()},
-                                       start_time,
+          ? get_process_start_time(node_id)
+          : Instant::min();
+  return rollback_detector_.add_leader(partition_id, {announcement.term()}, start_time,
                                        environment_.get_time());
 }
 

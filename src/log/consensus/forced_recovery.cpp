@@ -96,10 +96,9 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
       state_.desired_ids.empty() || !reaches_new_majority()) {
     start_time_ = now + 2 * state_.get_idle_interval();
   }
-  if (now < start_time_ ||
-      std::ranges::any_of(
-          recovery_.find_missing_voters(),
-          [&](NodeId node_id) { return state_.context.is_alive(node_id); })) {
+  if (now < start_time_ || std::ranges::any_of(
+                               recovery_.find_missing_voters(),
+                               [&](NodeId node_id) { return state_.context.is_alive(node_id); })) {
     return std::nullopt;
   }
   const Term term{compute_generation() << kGenerationShift};

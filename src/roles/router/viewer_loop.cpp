@@ -480,7 +480,7 @@ Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscr
   }
   // In protocol version 1, the tick may be of any generation.
   if (viewer.can_rewind && std::pair(viewer.generation, viewer.next_tick) >
-      std::pair(audience.generation, audience.ring.get_end_tick())) {
+                               std::pair(audience.generation, audience.ring.get_end_tick())) {
     audience.tick_check_stream_ids.insert(viewer.stream_id);
     TICKARENA_RETURN_IF_ERROR(check_abandoned_tick(viewer));
   }

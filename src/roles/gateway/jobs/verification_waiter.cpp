@@ -76,7 +76,9 @@ void VerificationWaiter::check_tick(const Wait& wait) {
                                    "no two simulators have verified tick={} of arena_id={} yet",
                                    wait.tick, wait.arena_id));
         } else if (verified_tick && wait.is_required) {
-          wait.callback(check_suspended_tick(response->arena(), wait.tick).map([&] { return *verified_tick; }));
+          wait.callback(check_suspended_tick(response->arena(), wait.tick).map([&] {
+            return *verified_tick;
+          }));
         } else {
           wait.callback(verified_tick);
         }

@@ -9,7 +9,8 @@ namespace tickarena {
 
 /// Returns the tick whose verification shows every action that `arena` has acknowledged.
 [[nodiscard]] Tick get_current_tick(const pb::ArenaDescription& arena);
-/// Fails with kUnavailable if `tick` is committed, and a retry of the suspended `arena` may verify it.
+/// Fails with kUnavailable if `tick` is committed, and a retry of the suspended `arena` may verify
+/// it.
 [[nodiscard]] Result<void> check_suspended_tick(const pb::ArenaDescription& arena, Tick tick);
 
 /// Waits until a tick of an arena is verified. A gateway must replay no other tick, because it may

@@ -184,8 +184,11 @@ TEST_P(UnlinkedSurvivors, RequestWithoutAMajorityDoesNotCancelOneWithAMajority) 
   ASSERT_TRUE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
   ASSERT_TRUE(cluster.commit_entries(20)) << cluster.describe_members();
   const LogIndex commit_index = cluster.get_status(kNodeB)->commit_index;
-  cluster.reconnect_node(kNodeA);
-  ASSERT_TRUE(cluster.converge()) << cluster.describe_members();
+  for (const NodeId node_id : {kNodeB, kNodeD, kNodeE}) {
+    cluster.set_blocked(kNodeA, node_id, false);
+    cluster.set_blocked(node_id, kNodeA, false);
+  }
+  ASSERT_TRUE(cluster.converge());
   EXPECT_GE(cluster.get_status(kNodeA)->commit_index, commit_index);
 }
 
@@ -225,6 +228,23 @@ TEST_P(UnlinkedSurvivors, EntriesOutlastTwoSurvivorsThatAreCutOffInTurn) {
 }
 
 INSTANTIATE_TEST_SUITE_P(LostMajority, UnlinkedSurvivors, testing::Range(0, 5));
+
+/// A known issue: the voters change only once all desired ones are ready.
+TEST(LostMinority, OneSpareReplacesOneOfTwoDeadVoters) {
+  CheckedCluster cluster(make_five_voters(), {.node_count = 6});
+  const NodeId spare_id{6};
+  cluster.kill_node(kNodeD);
+  cluster.kill_node(kNodeE);
+  cluster.set_desired_voters({kNodeA, kNodeB, kNodeC, kNodeD, spare_id});
+  const auto is_spare_voter = [&] {
+    cluster.run_for(30s);
+    return std::ranges::count(cluster.get_status(kNodeA)->voter_ids, spare_id) != 0;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_spare_voter()), "is_spare_voter");
+  EXPECT_TRUE(cluster.commit_entries(1));
+  ASSERT_TRUE(cluster.start_node(kNodeD));
+  EXPECT_TRUE(is_spare_voter());
+}
 
 TEST(LostMajority, QuarantinedMemberLetsNoLaggingSurvivorStartAGeneration) {
   CheckedCluster cluster;
