@@ -507,11 +507,15 @@ std::string ClusterClient::describe_controller_outage() const {
   if (missing_ids.empty()) {
     return "the controller has no leader; see `tickarena log status`";
   }
+  // Only a sequencer knows which members vote and have a log, and so whether declare-lost suffices.
   return fmt::format(
       "the controller has no leader, and sequencers [{}] are unreachable; start them, or see "
-      "`tickarena log {}`",
+      "{}`tickarena log force-recovery`",
       fmt::join(missing_ids, ", "),
-      2 * missing_ids.size() < controllers_.size() ? "declare-lost" : "force-recovery");
+      2 * missing_ids.size() < controllers_.size()
+          ? "`tickarena log declare-lost` or, if `tickarena log status` says that no majority of "
+            "voters has a log, "
+          : "");
 }
 
 std::string ClusterClient::find_problem() const {
