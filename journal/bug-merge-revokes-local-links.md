@@ -28,9 +28,13 @@ that time, so the check now ignores times (`OlderAccountTokenTest`, which failed
 
 **Cost:** a merge into a replacement cluster that already has new arenas needs each such revocation by hand.
 
-## Open: other creators
+## Other creators
 
 An independent review found that a merge still ends the local links of a guest teacher, or of an admin with another subject, if the
 backup revokes the same subject. Only a link's token names its creators, so the cluster cannot tell which revocations end links.
-No fix was built. Two remain to try: storing each link's creators, which changes a stored format and misses existing links, or refusing
-every new foreign revocation, which needs one request by hand for each. `GuestLinkMergeTest` is expected to fail.
+The check now refuses every new foreign revocation while the cluster has an arena from another source, and lists them all. That
+includes key deletions, since clusters can share a key. `GuestLinkMergeTest` failed before. Storing each link's creators was
+rejected: it changes a stored format and misses existing links.
+
+Cost: such a merge needs one request for each new revocation, even one that ends no link. So does a cluster's own backup
+after a rollback that leaves no arena in common, because nothing else identifies a backup's cluster.

@@ -1,6 +1,6 @@
 """A backup's revocations end no link to an arena from another source."""
 
-import unittest
+import re
 
 from backup_fixture import BackupClusterTest
 
@@ -45,23 +45,34 @@ class OlderAccountTokenTest(BackupClusterTest):
 
 
 class GuestLinkMergeTest(BackupClusterTest):
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
-        await self.create_arenas(1)
-        await self.check_command("revoke", "bob")
+    async def test_merge_keeps_links_of_any_creator_until_the_operator_accepts(self):
+        (merged_id,) = await self.create_arenas(1)
+        for subject in "bob", "operator":
+            await self.check_command("revoke", subject)
         await self.check_command("backup", self.backup_directory)
         await self.replace_cluster()
         (arena_id,) = await self.create_arenas(1)
         guest = self.cluster.sign_token(role="teacher", sub="bob", arena=arena_id)
-        link = await self.create_link(guest, f"/v1/arenas/{arena_id}", "student")
-        await self.join(link)
-        await self.cluster.run_admin_command("restore", self.backup_directory, "--merge")
-        self.join_error = await self.get_error(link["token"], "POST", "/v1/join")
-        self.assertIn(self.join_error, (None, "token_revoked"))
+        operator = self.cluster.sign_token(role="admin", sub="operator")
+        links = [
+            await self.create_link(creator, f"/v1/arenas/{arena_id}", "student")
+            for creator in (guest, operator)
+        ]
+        for options in ["--merge"], ["--arena", merged_id]:
+            failure = await self.get_failure("restore", self.backup_directory, *options)
+            self.assertCountEqual(await self.list_arena_ids(), [arena_id])
+            for link in links:
+                await self.join(link)
 
-    @unittest.expectedFailure
-    def test_merge_keeps_the_link_of_a_local_guest_teacher(self):
-        self.assertIsNone(self.join_error)
+        revocations = re.findall(r"subject=(\w+) revoked_at=(\d+)", failure)
+        self.assertEqual([subject for subject, _ in revocations], ["operator", "bob"])
+        for subject, revoked_at in revocations:
+            body = {"subject": subject, "revoked_at": int(revoked_at)}
+            await self.call(self.admin, "POST", "/v1/revocations?is_restored=true", body)
+        await self.check_command("restore", self.backup_directory, "--merge")
+        self.assertCountEqual(await self.list_arena_ids(), [arena_id, merged_id])
+        error = await self.get_error(operator, "GET", f"/v1/arenas/{merged_id}")
+        self.assertEqual(error, "token_revoked")
 
 
 class CopyFromOlderBackupTest(BackupClusterTest):

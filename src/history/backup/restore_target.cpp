@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/hash.hpp"
-#include "base/node_identity.hpp"
 #include "history/records/blob_names.hpp"
 #include "history/records/creation_keys.hpp"
 #include "history/records/history_chunk.hpp"
@@ -106,20 +105,21 @@ Result<void> RestoreTarget::check_foreign_revocations(
       return {};
     }
   }
-  // A link has the `iat` of its creator's token, which may precede the arena's creation.
-  for (const auto& [arena_id, arena] : other_arenas) {
-    for (const std::string& subject : {std::string(kAdminSubject), arena->owner()}) {
-      if (const auto time = revocations.find(subject); time != revocations.end()) {
-        return make_error(ErrorCode::kConflict,
-                          "this backup revokes subject={0}, which may end that subject's links "
-                          "to arena_id={1}, an arena from another source; restore into an empty "
-                          "cluster, or accept that with POST /v1/revocations?is_restored=true "
-                          "for that subject with revoked_at={2} and repeat the restore",
-                          subject, arena_id, time->second);
-      }
-    }
+  if (other_arenas.empty() || revocations.empty()) {
+    return {};
   }
-  return {};
+  // Only a link's token has its creators and their `iat`, so any revocation may end it. Descending
+  // order lists the reinstatement of a key before its deletion.
+  std::string parameters;
+  for (const auto& [subject, unix_s] : std::views::reverse(revocations)) {
+    parameters += fmt::format("\n  subject={} revoked_at={}", subject, unix_s);
+  }
+  return make_error(ErrorCode::kConflict,
+                    "this backup's revocations may end links to arena_id={}, an arena from another "
+                    "source, so nothing was changed; restore into an empty cluster, or accept them "
+                    "with POST /v1/revocations?is_restored=true, in this order, and repeat the "
+                    "restore:{}",
+                    other_arenas.begin()->first, parameters);
 }
 
 const pb::ArenaDescription* RestoreTarget::find_copy(const std::string& entry) const {

@@ -26,8 +26,8 @@ class RestoreTarget {
 
   /// Fails with kConflict if an arena was not restored from one of `entries`.
   Result<void> check_is_empty(const std::vector<std::string>& entries) const;
-  /// Fails with kConflict if `entries` may be another cluster's, and `revocations` may end links to
-  /// an arena that is no copy of them: those of the command line's admin, or of the arena's owner.
+  /// Fails with kConflict if `entries` may be another cluster's, `revocations` is not empty, and
+  /// the cluster has an arena that is no copy of an entry, whose links they may end.
   Result<void> check_foreign_revocations(const RevocationTimes& revocations,
                                          const std::vector<std::string>& entries) const;
   /// True if an arena is a restored copy of that of `entry`, or has its id.
