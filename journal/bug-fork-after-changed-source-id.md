@@ -17,3 +17,5 @@ request made of it.
 
 **Cost:** A stored field in restored arenas. A fork of one with a key does one more search per former id, and needs those
 partitions' leaders.
+
+**Undone.** The search [returned wrong forks](bug-fork-of-reused-experiment-id.md), so this bug is open. Restores still use the field.

@@ -2,7 +2,6 @@
 
 #include "base/hash.hpp"
 #include "cluster/sequencer_load.hpp"
-#include "history/records/creation_keys.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 
 namespace tickarena {
@@ -25,12 +24,6 @@ std::vector<PartitionId> list_partitions_by_key(const pb::ClusterMap& map, std::
     }
   }
   return partition_ids;
-}
-
-/// After a merge of another cluster's backup, an unrelated arena can have a copy's former id.
-bool has_same_origin(const pb::ArenaDescription& arena, const pb::ArenaDescription& copy) {
-  return arena.owner() == copy.owner() && get_original_creation_key(arena.idempotency_key()) ==
-                                              get_original_creation_key(copy.idempotency_key());
 }
 
 }  // namespace
@@ -91,52 +84,17 @@ void ArenaCreator::find_arena(const CallPointer& call, const std::string& key,
   find_created_arena(requester_, std::move(query), std::move(callback));
 }
 
-void ArenaCreator::check_repeated_fork(const CallPointer& call, std::vector<ForkKey> keys,
+void ArenaCreator::check_repeated_fork(const CallPointer& call, const std::string& key,
                                        Task on_new_key) {
-  if (keys.empty()) {
-    on_new_key();
-    return;
-  }
-  const ForkKey key = std::move(keys.back());
-  keys.pop_back();
-  find_arena(call, key.idempotency_key,
-             [this, call, source_id = key.source_id, keys = std::move(keys),
-              on_new_key = std::move(on_new_key)](const auto& found) {
-               const auto check_next_key = [=, this] {
-                 check_repeated_fork(call, keys, on_new_key);
-               };
-               if (!found) {
-                 call->respond(tl::unexpected(found.error()));
-               } else if (*found) {
-                 check_fork_source(call, source_id, **found, check_next_key);
-               } else {
-                 check_next_key();
-               }
-             });
-}
-
-void ArenaCreator::check_fork_source(const CallPointer& call, ArenaId source_id,
-                                     const pb::ArenaDescription& fork, Task on_other_source) {
-  if (source_id == call->arena_id ||
-      cluster_.find_partition(get_partition_id(source_id)) == nullptr) {
-    call->respond(api::make_arena_response(201, fork));
-    return;
-  }
-  pb::ArenaRequest request;
-  request.mutable_inspect()->set_arena_id(source_id.value);
-  // Leaves an archived arena unloaded.
-  request.mutable_inspect()->set_is_for_deletion(true);
-  requester_.send_request(get_partition_id(source_id), std::move(request),
-                          [call, fork, on_other_source = std::move(on_other_source)](
-                              const Result<pb::ArenaResponse>& source) {
-                            if (!source && source.error().code != ErrorCode::kNotFound) {
-                              call->respond(tl::unexpected(source.error()));
-                            } else if (source && has_same_origin(source->arena(), call->arena)) {
-                              on_other_source();
-                            } else {
-                              call->respond(api::make_arena_response(201, fork));
-                            }
-                          });
+  find_arena(call, key, [call, on_new_key = std::move(on_new_key)](const auto& found) {
+    if (!found) {
+      call->respond(tl::unexpected(found.error()));
+    } else if (*found) {
+      call->respond(api::make_arena_response(201, **found));
+    } else {
+      on_new_key();
+    }
+  });
 }
 
 Result<void> ArenaCreator::send_creation(const CallPointer& call, PartitionId partition_id,

@@ -12,12 +12,6 @@ namespace tickarena {
 [[nodiscard]] uint32_t compute_partition_count_max(const pb::ClusterMap& map, std::string_view key,
                                                    PartitionId partition_id);
 
-/// The idempotency key that a fork request has if its source is the arena `source_id`.
-struct ForkKey {
-  ArenaId source_id;
-  std::string idempotency_key;
-};
-
 /// Places new arenas on partitions, within their owners' quota.
 class ArenaCreator {
  public:
@@ -37,16 +31,12 @@ class ArenaCreator {
   /// Responds with the new arena, or with that of the same idempotency key, unless it returns an
   /// error.
   Result<void> submit_creation(const CallPointer& call, pb::CreateArenaRequest creation);
-  /// Responds with the caller's fork of ApiCall::arena under one of `keys`, or with an error. If
-  /// there is none, calls `on_new_key`. Searches from the last key to the first.
-  void check_repeated_fork(const CallPointer& call, std::vector<ForkKey> keys, Task on_new_key);
+  /// Responds with the caller's arena of the idempotency key `key`, or with an error. If there is
+  /// none, calls `on_new_key`.
+  void check_repeated_fork(const CallPointer& call, const std::string& key, Task on_new_key);
 
  private:
   void find_arena(const CallPointer& call, const std::string& key, CreationCallback callback);
-  /// Responds with `fork`, or with an error. Calls `on_other_source` instead if the arena
-  /// `source_id` exists beside ApiCall::arena, its restored copy.
-  void check_fork_source(const CallPointer& call, ArenaId source_id,
-                         const pb::ArenaDescription& fork, Task on_other_source);
   /// For `partition_count`, see pb::ArenaRequest.
   Result<void> send_creation(const CallPointer& call, PartitionId partition_id,
                              pb::CreateArenaRequest creation, uint32_t partition_count = 0);

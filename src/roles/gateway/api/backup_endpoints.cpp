@@ -15,7 +15,7 @@
 namespace tickarena {
 namespace {
 
-/// Each costs a fork with an idempotency key one search. A further id replaces the oldest.
+/// A further id replaces the oldest.
 constexpr int kFormerArenaIdCountMax = 16;
 
 struct RestoredRecord {

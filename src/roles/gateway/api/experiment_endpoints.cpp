@@ -44,28 +44,11 @@ Result<void> check_page_version(const Bytes& bytes, physics::EngineVersion versi
   return check_engine_upgrades(page, version_max);
 }
 
-/// Identifies the arena or experiment. Restored copies of one arena differ only in their ids.
-uint64_t hash_fork_source(const ApiCall& call, ArenaId source_id) {
-  return hash_bytes(fmt::format("{} {} {}", source_id, call.item_id,
+/// Identifies the arena or experiment. A restored copy reuses the ticks and experiment ids that
+/// follow its backup, so only its arena id distinguishes it from its original.
+uint64_t hash_fork_source(const ApiCall& call) {
+  return hash_bytes(fmt::format("{} {} {}", call.arena_id, call.item_id,
                                 get_original_creation_key(call.arena.idempotency_key())));
-}
-
-/// Returns the request's key for each id that its source has had, the present one last. Empty if
-/// the request is invalid or has no idempotency_key.
-std::vector<ForkKey> list_fork_keys(const ApiCall& call, const pb::ExperimentHeader& header) {
-  std::vector<uint64_t> source_ids(call.arena.former_arena_ids().begin(),
-                                   call.arena.former_arena_ids().end());
-  std::erase(source_ids, call.arena_id.value);
-  source_ids.push_back(call.arena_id.value);
-  std::vector<ForkKey> keys;
-  for (const uint64_t source_id : source_ids) {
-    if (const Result<api::ForkRequest> fork =
-            api::parse_fork_request(call.request.body, header, hash_fork_source(call, {source_id}));
-        fork && !fork->idempotency_key.empty()) {
-      keys.push_back({{source_id}, fork->idempotency_key});
-    }
-  }
-  return keys;
 }
 
 }  // namespace
@@ -284,8 +267,8 @@ Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
   };
   pb::ExperimentHeader endless_header = make_header(call->arena);
   endless_header.set_verified_tick(kOpenEnd);
-  const Result<api::ForkRequest> requested = api::parse_fork_request(
-      call->request.body, endless_header, hash_fork_source(*call, call->arena_id));
+  const Result<api::ForkRequest> requested =
+      api::parse_fork_request(call->request.body, endless_header, hash_fork_source(*call));
   const Tick tick = requested && !call->has_item ? requested->tick : Tick{};
   const auto wait_and_fork = [=, this] {
     wait_for_verification(call, tick.value == kOpenEnd ? get_current_tick(call->arena) : tick,
@@ -294,7 +277,7 @@ Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
   // A repetition must not depend on the simulators.
   if (requested && !requested->idempotency_key.empty() &&
       tick.value > call->arena.verified_tick()) {
-    creator_.check_repeated_fork(call, list_fork_keys(*call, endless_header), wait_and_fork);
+    creator_.check_repeated_fork(call, requested->idempotency_key, wait_and_fork);
   } else {
     wait_and_fork();
   }
@@ -303,13 +286,13 @@ Result<void> ExperimentEndpoints::fork_arena(const CallPointer& call) {
 
 void ExperimentEndpoints::submit_fork(const CallPointer& call, const pb::ExperimentHeader& header) {
   const Result<api::ForkRequest> fork =
-      api::parse_fork_request(call->request.body, header, hash_fork_source(*call, call->arena_id));
+      api::parse_fork_request(call->request.body, header, hash_fork_source(*call));
   if (!fork) {
     call->respond(tl::unexpected(fork.error()));
     return;
   }
   if (!fork->idempotency_key.empty()) {
-    creator_.check_repeated_fork(call, list_fork_keys(*call, header),
+    creator_.check_repeated_fork(call, fork->idempotency_key,
                                  [=, this] { create_fork(call, *fork); });
   } else if (call->quota_result) {
     create_fork(call, *fork);
