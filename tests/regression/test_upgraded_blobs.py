@@ -79,6 +79,24 @@ class LaggingMemberTest(ReleaseDataTest):
         shutil.move(cluster.directory / str(foreign_id), directory)
         return directory
 
+    async def replay_with_damaged_peers(self, lagging_directory):
+        """Returns the final error code of a replay, or None."""
+        cluster = self.cluster
+        intact_file = (lagging_directory / BLOB_PATH).read_bytes()
+        for directory in map(cluster.get_data_directory, cluster.controllers):
+            if directory != lagging_directory:
+                (directory / BLOB_PATH).write_bytes(intact_file[:-1])
+        cluster.start_nodes(cluster.node_ids)
+        errors = []
+
+        async def has_final_result():
+            exit_code, output = await cluster.run_admin_command("replay", ARENA_ID)
+            errors.append(output["error"]["code"] if exit_code else None)
+            return errors[-1] in (None, "corrupt_data")
+
+        await wait_until(has_final_result)
+        return errors[-1]
+
 
 class UpgradedBlobsTest(LaggingMemberTest):
     async def test_member_that_needs_a_snapshot_replaces_its_blobs(self):
@@ -98,24 +116,6 @@ class UpgradedBlobsTest(LaggingMemberTest):
 
 
 class QuarantinedIntactBlobTest(LaggingMemberTest):
-    async def replay_with_damaged_peers(self, lagging_directory):
-        """Returns the final error code of a replay, or None."""
-        cluster = self.cluster
-        intact_file = (lagging_directory / BLOB_PATH).read_bytes()
-        for directory in map(cluster.get_data_directory, cluster.controllers):
-            if directory != lagging_directory:
-                (directory / BLOB_PATH).write_bytes(intact_file[:-1])
-        cluster.start_nodes(cluster.node_ids)
-        errors = []
-
-        async def has_final_result():
-            exit_code, output = await cluster.run_admin_command("replay", ARENA_ID)
-            errors.append(output["error"]["code"] if exit_code else None)
-            return errors[-1] in (None, "corrupt_data")
-
-        await wait_until(has_final_result)
-        return errors[-1]
-
     async def test_only_intact_copy_repairs_the_other_members(self):
         directory = await self.prepare_lagging_member()
         intact_file = (directory / BLOB_PATH).read_bytes()
@@ -141,6 +141,23 @@ class QuarantinedIntactBlobTest(LaggingMemberTest):
             return (await self.cluster.run_admin_command("replay", ARENA_ID))[0] == 0
 
         await wait_until(can_replay)
+
+
+class DivergedCloneTest(LaggingMemberTest):
+    """A known issue: a clone of the cluster shares its arenas' history ids."""
+
+    async def asyncSetUp(self):
+        directory = await self.prepare_lagging_member()
+        content = (directory / BLOB_PATH).read_bytes()[:BLOB_VERSION_BYTES] + b"a diverged scene"
+        self.diverged_file = append_checksum(BLOB_PATH, content)
+        (directory / BLOB_PATH).write_bytes(self.diverged_file)
+        await self.replay_with_damaged_peers(directory)
+        paths = self.cluster.directory.glob(f"data-*/{BLOB_PATH}")
+        self.stored_files = [path.read_bytes() for path in paths]
+
+    @unittest.expectedFailure
+    def test_diverged_blob_stays_in_quarantine(self):
+        self.assertNotIn(self.diverged_file, self.stored_files)
 
 
 class DeletedArenaTest(LaggingMemberTest):
