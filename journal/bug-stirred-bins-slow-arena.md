@@ -12,6 +12,7 @@ Every pile of up to 32 contacts was also factorized.
 
 **Test.** `WorkBudget.SmallAndLargeIslandsShareTheBudgetsForImpacts` counts the work of 30 stirred bins. Their worst step uses 1.29
 budgets for impacts and 1.82 for new contacts; with the respective half of the fix undone, 2.04 and 2.12. The second saving is small
-because that budget lasts for a step, so large islands can use it before small ones need all of it.
+because that budget lasts for a step, so large islands can use it before small ones need all of it. Since the changes of
+bug-stiff-contact-regressions.md, the test bounds the mean for new contacts instead of the maximum.
 
 **Cost.** Changes engine version 3. Such bins still cost up to 14 times as much as without exact impacts per island.

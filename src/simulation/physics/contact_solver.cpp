@@ -690,6 +690,7 @@ bool solve_impact_batches(State& state, Workspace& workspace, int substep) {
       for_each_batch(workspace, BatchSeparationUpdater{is_newly_prepared}, workspace);
     }
   }
+  solver.finish_substep(state, workspace);
   return has_impact;
 }
 

@@ -6,6 +6,23 @@
 #include "simulation/physics/workspace.hpp"
 
 namespace tickarena::physics {
+namespace {
+
+bool is_moving_kinematic_body(const State& state, BodyIndex index) {
+  const auto& motion = state.bodies[index].motion;
+  return state.properties[index].type == BodyType::kKinematic &&
+         (motion.velocity != Vector2{} || motion.spin != 0);
+}
+
+bool can_do_work(const State& state, const Joint& joint) {
+  const JointDefinition& definition = joint.definition;
+  return definition.type == JointType::kSpring ||
+         (definition.motor_force_max != 0 && definition.motor_speed != 0) ||
+         is_moving_kinematic_body(state, joint.body_indices[0]) ||
+         is_moving_kinematic_body(state, joint.body_indices[1]);
+}
+
+}  // namespace
 
 EnergyLimiter::EnergyLimiter() {
   members_.reserve(kBodyCountMax);
@@ -17,33 +34,36 @@ void EnergyLimiter::select_islands(const State& state, Workspace& workspace) {
   if (!selector.has_refined_contacts()) {
     return;
   }
-  BodySet bodies;
-  BodySet excluded_roots;
-  for (const ContactGraph::Contact contact : workspace.graph.get_contacts()) {
-    if (!selector.is_in_refined_island(contact)) {
-      continue;
+  BodyPartition& partition = workspace.partition;
+  BodySet contact_roots;
+  BodySet powered_roots;
+  const auto add_constraint = [&](BodyIndex index_a, BodyIndex index_b, BodySet& roots) {
+    if (const BodyIndex index = selector.is_in_refined_island(index_a) ? index_a : index_b;
+        selector.is_in_refined_island(index)) {
+      roots.insert(partition.find_root(index));
     }
-    const uint32_t root = workspace.partition.find_root(
-        selector.is_in_refined_island(contact.index_a) ? contact.index_a : contact.index_b);
-    for (const BodyIndex index : {contact.index_a, contact.index_b}) {
-      const BodyProperties& properties = state.properties[index];
-      const auto& motion = state.bodies[index].motion;
-      const bool is_dynamic = properties.type == BodyType::kDynamic;
-      if (is_dynamic) {
-        bodies.insert(index);
-      }
-      if (is_dynamic ? properties.joint_count != 0
-                     : motion.velocity != Vector2{} || motion.spin != 0) {
-        excluded_roots.insert(root);
-      }
+  };
+  for (const ContactGraph::Contact contact : workspace.graph.get_contacts()) {
+    add_constraint(contact.index_a, contact.index_b, contact_roots);
+    if (is_moving_kinematic_body(state, contact.index_a) ||
+        is_moving_kinematic_body(state, contact.index_b)) {
+      add_constraint(contact.index_a, contact.index_b, powered_roots);
     }
   }
-  bodies.for_each([&](BodyIndex index) {
-    if (const uint32_t root = workspace.partition.find_root(index);
-        !excluded_roots.contains(root)) {
-      members_.push_back({static_cast<uint16_t>(index), static_cast<uint16_t>(root)});
+  state.awake_joints.for_each([&](uint32_t joint_index) {
+    if (const Joint& joint = state.joints[joint_index]; can_do_work(state, joint)) {
+      add_constraint(joint.body_indices[0], joint.body_indices[1], powered_roots);
     }
   });
+  for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
+    if (!selector.is_in_refined_island(index)) {
+      continue;
+    }
+    if (const uint32_t root = partition.find_root(index);
+        contact_roots.contains(root) && !powered_roots.contains(root)) {
+      members_.push_back({static_cast<uint16_t>(index), static_cast<uint16_t>(root)});
+    }
+  }
 }
 
 void EnergyLimiter::limit_energies(const State& state, Workspace& workspace) {

@@ -9,19 +9,20 @@ namespace tickarena::physics {
 
 struct Workspace;
 
-/// Keeps the kernels' contacts from adding kinetic energy to an island. The push-out of a deep
-/// overlap can wedge a body out at a speed that the relaxation cannot take back.
+/// Keeps the kernels from adding kinetic energy to an island. The push-out of a deep
+/// overlap can wedge a body out at a speed that the relaxation cannot take back, and a taut chain
+/// is unstable.
 class EnergyLimiter {
  public:
   EnergyLimiter();
 
-  /// Selects the refined islands that have a contact, but no joint or moving kinematic body.
-  /// Follows MechanismSelector::classify_islands().
+  /// Selects the refined islands that have a contact, but no spring, running motor or moving
+  /// kinematic body. Follows MechanismSelector::classify_islands().
   void select_islands(const State& state, Workspace& workspace);
   [[nodiscard]] bool has_islands() const { return !members_.empty(); }
 
   /// Follows the relaxation, and needs Workspace::impact_bodies. Scales the velocity changes that
-  /// the contacts of an island have caused in this substep, which conserves its momentum.
+  /// the constraints of an island have caused in this substep, which conserves its momentum.
   void limit_energies(const State& state, Workspace& workspace);
 
  private:

@@ -653,8 +653,7 @@ void ImpactSolver::collect_pushed_bodies(const State& state, Workspace& workspac
   }
   const std::span<const ContactGraph::Contact> contacts = workspace.graph.get_contacts();
   examined_contacts_.assign(contacts.size(), false);
-  for (size_t count = 0;
-       count != impacts_.size() && !pushing_bodies.is_empty() && budget_ > kImpactBudget / 2;) {
+  for (size_t count = 0; count != impacts_.size() && !pushing_bodies.is_empty() && has_budget();) {
     budget_ -= count == 0 ? 0 : search_cost_;
     count = impacts_.size();
     for (const uint32_t index : workspace.mechanism_selector.get_small_island_contacts()) {
@@ -944,7 +943,8 @@ void ImpactSolver::apply_delay_work(const State& state, Workspace& workspace, co
     Int128 specific_work =
         dot(acceleration.linear, shift.linear) + int64_t{acceleration.spin} * shift.spin;
     if (const std::optional<Vector2> arm = find_pendulum_arm(state, index)) {
-      // The joint returns the center from the tangent to the circle.
+      // finish_substep() returns the center from the tangent to the circle.
+      bounced_pendulums_.insert(index);
       const auto compute_return_work = [&](Vector2 displacement) {
         const int64_t square = dot(displacement, displacement) / kSubstepsPerSecond;
         return -Int128{dot(acceleration.linear, *arm)} * square /
@@ -1055,6 +1055,34 @@ void ImpactSolver::finish_round(const State& state, Workspace& workspace, bool h
   }
   initial_velocities_.clear();
   impacts_.clear();
+}
+
+void ImpactSolver::finish_substep(const State& state, Workspace& workspace) {
+  bounced_pendulums_.for_each([&](BodyIndex index) {
+    bounced_pendulums_.erase(index);
+    const Vector2 arm = find_pendulum_arm(state, index).value_or(Vector2{});
+    // In Q1.30. The series are accurate within this bound.
+    constexpr int32_t kAngleMax = kUnitOne / 4;
+    const auto angle = static_cast<int32_t>(
+        std::clamp<Int128>(Int128{dot(rotate_quarter_turn(arm), delay_displacements_[index])} *
+                               kSubstepDuration / (dot(arm, arm) + 1),
+                           -kAngleMax, kAngleMax));
+    const int32_t square = multiply(angle, angle, kUnitFractionBits);
+    const int32_t cosine_change = multiply(square, square, kUnitFractionBits) / 24 - square / 2;
+    const int32_t sine = angle - multiply(angle, square, kUnitFractionBits) / 6;
+    const Fixed spin_max = state.bounds[index].traits.spin_max;
+    Twist& velocity = workspace.impact_bodies[index].velocity;
+    const Twist change{scale(velocity.linear, cosine_change) +
+                       scale(rotate_quarter_turn(velocity.linear), sine)};
+    velocity = add_scaled(velocity, change, kFixedOne, kSpeedMax, spin_max);
+    SolverBody& body = workspace.solver_bodies[index];
+    body.velocity = add_scaled(body.velocity, change, kFixedOne, kSolverSpeedMax, kSolverSpeedMax);
+    const Twist offset{scale(arm, cosine_change) + scale(rotate_quarter_turn(arm), sine - angle)};
+    const int32_t substep_count = substep_ + 2;
+    body.displacement =
+        add_scaled(body.displacement, offset, int64_t{kSubstepsPerSecond} * kFixedOne,
+                   substep_count * kSpeedMax, substep_count * spin_max);
+  });
 }
 
 bool ImpactSolver::solve_round(const State& state, Workspace& workspace) {

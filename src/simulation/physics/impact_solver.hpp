@@ -81,6 +81,10 @@ class ImpactSolver {
   /// Changes the velocities and displacements in `workspace`. Returns false if the round is empty.
   bool solve_round(const State& state, Workspace& workspace);
 
+  /// Follows the last round. Turns each pendulum that has bounced from the tangent of its path,
+  /// along which the rounds have displaced it, onto its circle.
+  void finish_substep(const State& state, Workspace& workspace);
+
   /// Once this is false, the remaining impacts of the substep should stay inelastic.
   [[nodiscard]] bool has_budget() const { return budget_ > 0; }
   /// Returns how much of their budgets the scopes of all substeps have used in this step.
@@ -198,6 +202,7 @@ class ImpactSolver {
   /// Likewise, the sum of the displacements that the impacts of this substep have caused.
   std::vector<Vector2> delay_displacements_ = std::vector<Vector2>(kBodyCountMax);
   BodySet delayed_bodies_;
+  BodySet bounced_pendulums_;
   int substep_ = 0;
   ImpactScope scope_ = ImpactScope::kAllIslands;
   /// Every impact of the scope is worth solving exactly.

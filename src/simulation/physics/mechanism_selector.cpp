@@ -26,6 +26,7 @@ constexpr Fixed kClosedSeparationMax = to_fixed(0.0001);
 /// impact above the second.
 constexpr Fixed kRestingPairSpeedMax = to_fixed(0.01);
 constexpr Fixed kDampedImpactSpeedMin = to_fixed(0.1);
+constexpr Fixed kTouchingSeparationMax = to_fixed(0.002);
 /// The parts of kMechanismRowBudget that islands without joints may use. The second is for those
 /// that the kernels solve almost as well.
 constexpr uint32_t kUnjointedRowBudget = 512;
@@ -208,6 +209,25 @@ MechanismSelector::MechanismSelector() {
   constraints_.reserve(kMechanismRowBudget);
 }
 
+void MechanismSelector::measure_damped_contact(const State& state, ContactGraph::Contact contact,
+                                               const Manifold& manifold, Island& island) {
+  const Fixed speed = compute_approach_speed(state, contact, manifold);
+  const Fixed separation = get_least_separation(contact, manifold);
+  const bool is_impact = speed > kDampedImpactSpeedMin && speed / kStepsPerSecond >= separation;
+  island.has_impact |= is_impact;
+  if (get_material(state, contact).immovable_mask != 0) {
+    return;
+  }
+  const auto is_resting = [&](BodyIndex index) {
+    const Vector2 velocity = state.bodies[index].motion.velocity;
+    return std::abs(velocity.x) + std::abs(velocity.y) < kRestingPairSpeedMax;
+  };
+  island.has_resting_pair |= is_resting(contact.index_a) && is_resting(contact.index_b);
+  island.has_struck_body |= is_impact && is_resting(contact.index_a) != is_resting(contact.index_b);
+  island.touching_pair_count +=
+      std::abs(speed) < kRestingPairSpeedMax && separation < kTouchingSeparationMax ? 1 : 0;
+}
+
 void MechanismSelector::measure_islands(const State& state, Workspace& workspace) {
   BodyPartition& partition = workspace.partition;
   const BodySet loop_bodies = find_loop_bodies(state, partition);
@@ -243,11 +263,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     part.coupling_contact_count += is_coupling(state, contact, material, manifold) ? 1 : 0;
     part.has_oblique_contact |= !is_aligned_with_gravity(state, contact, manifold);
     if (is_damped_floor(state)) {
-      const Fixed speed = compute_approach_speed(state, contact, manifold);
-      part.resting_pair_count +=
-          material.immovable_mask == 0 && std::abs(speed) < kRestingPairSpeedMax ? 1 : 0;
-      part.has_struck_body |= speed > kDampedImpactSpeedMin &&
-                              speed / kStepsPerSecond >= get_least_separation(contact, manifold);
+      measure_damped_contact(state, contact, manifold, part);
     }
     part.has_variable_geometry |= has_variable_geometry(state, contact, material);
   }
@@ -264,7 +280,9 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
       island.has_uneven_masses |= part.has_uneven_masses;
       island.has_difficult_joint |= part.has_difficult_joint;
       island.has_oblique_contact |= part.has_oblique_contact;
-      island.resting_pair_count += part.resting_pair_count;
+      island.touching_pair_count += part.touching_pair_count;
+      island.has_impact |= part.has_impact;
+      island.has_resting_pair |= part.has_resting_pair;
       island.has_struck_body |= part.has_struck_body;
       island.has_loop |= part.has_loop;
       island.has_variable_geometry |= part.has_variable_geometry;
@@ -312,8 +330,7 @@ void MechanismSelector::classify_islands(const State& state, Workspace& workspac
     const uint32_t root = workspace.partition.find_root(index);
     const Island& island = islands_[root];
     const bool is_small = island.contact_count <= kSmallIslandContactCountMax &&
-                          (!is_damped || (island.joint_count == 0 &&
-                                          island.resting_pair_count > 1 && island.has_struck_body));
+                          (!is_damped || (island.joint_count == 0 && island.has_group_impact()));
     if (island.contact_count > kRefinedIslandContactCountMax ||
         (is_damped && !is_small && !island.has_difficult_joint && !island.has_variable_geometry) ||
         state.properties[index].type != BodyType::kDynamic) {

@@ -80,6 +80,10 @@ class MechanismSelector {
       return coupling_contact_count >= body_count;
     }
 
+    [[nodiscard]] bool has_group_impact() const {
+      return (has_resting_pair && has_struck_body) || (touching_pair_count > 1 && has_impact);
+    }
+
     uint32_t row_count = 0;
     uint16_t body_count = 1;
     uint16_t contact_count = 0;
@@ -100,12 +104,16 @@ class MechanismSelector {
     bool has_variable_geometry = false;
     /// A contact is not one of horizontal or vertical edges under gravity.
     bool has_oblique_contact = false;
-    /// Set only on a damped floor: the contacts of two bodies that move together, of which the
-    /// kernels can solve one, and whether a body has an impact.
-    uint16_t resting_pair_count = 0;
+    /// Set only on a damped floor: two bodies rest in contact, and a resting body has an impact.
+    bool has_resting_pair = false;
     bool has_struck_body = false;
+    /// Likewise, whether any body has an impact, and the pairs that touch and move together.
+    bool has_impact = false;
+    uint16_t touching_pair_count = 0;
   };
 
+  static void measure_damped_contact(const State& state, ContactGraph::Contact contact,
+                                     const Manifold& manifold, Island& island);
   /// Fills Workspace::partition, `islands_` and `roots_`.
   void measure_islands(const State& state, Workspace& workspace);
   /// Sets Island::has_uneven_masses for the islands without joints in which any two bodies are

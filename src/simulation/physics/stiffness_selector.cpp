@@ -40,13 +40,17 @@ void StiffnessSelector::measure_islands(const State& state, Workspace& workspace
         workspace.partition.find_root(material.share_a == 0 ? contact.index_b : contact.index_a);
     Island& island = islands_[contact_roots_[index]];
     ++island.contact_count;
+    island.has_kinematic_body |=
+        material.immovable_mask != 0 &&
+        state.properties[material.share_a == 0 ? contact.index_a : contact.index_b].type ==
+            BodyType::kKinematic;
     island.is_coupled |= material.immovable_mask == 0;
   }
   roots_.clear();
   for (const BodyIndex index : bodies) {
     Island& island = islands_[index];
     island.is_coupled &= island.contact_count > 1;
-    if (island.is_coupled) {
+    if (island.is_coupled && !island.has_kinematic_body) {
       roots_.push_back(index);
     }
   }

@@ -50,6 +50,8 @@ class StiffnessSelector {
     uint32_t contact_count = 0;
     /// It has several contacts, of which one is between two dynamic bodies.
     bool is_coupled = false;
+    /// Such a body has unlimited force, so stiff contacts would eject the bodies that it jams.
+    bool has_kinematic_body = false;
     Stiffness stiffness;
   };
 

@@ -13,6 +13,7 @@ struct Pendulum {
   double speed = 0;
   double pivot_x = 0;
   JointType joint_type = JointType::kDistance;
+  double density = 5;
 };
 
 /// Returns the index of the elastic bob.
@@ -25,6 +26,7 @@ BodyIndex add_pendulum(TestWorld& world, const Pendulum& pendulum) {
        .position = to_fixed(pendulum.pivot_x, 0) + incline.to_world(0, -pendulum.length),
        .velocity = incline.to_world(-pendulum.speed, 0),
        .angular_velocity = to_fixed(is_hinged ? -pendulum.speed / pendulum.length : 0),
+       .density = to_fixed(pendulum.density),
        .friction = 0,
        .restitution = kFixedOne});
   world.add_joint(pivot, bob,
@@ -38,10 +40,15 @@ JointType draw_joint_type(Trial& trial) {
 }
 
 /// Returns the error of the bob's position along its arc, shortly after it has bounced off a wall
-/// at an angle of zero without gravity.
-double measure_rebound_error(const Pendulum& pendulum, bool has_second_rod = false) {
+/// at an angle of zero without gravity. `wall_angle` is that between its path and the normal.
+double measure_rebound_error(const Pendulum& pendulum, double wall_angle = 0,
+                             bool has_second_rod = false) {
   TestWorld world(kEmptySpace);
-  world.add_wall(make_crate(0.5, 15), -0.5 - kBobRadius, 0);
+  world.add_body({.type = BodyType::kStatic,
+                  .shape = make_crate(0.5, 15),
+                  .position = to_fixed(0, -pendulum.length) +
+                              Incline{wall_angle}.to_world(-0.5 - kBobRadius, 0),
+                  .angle = convert_to_angle(wall_angle)});
   const BodyIndex bob = add_pendulum(world, pendulum);
   if (has_second_rod) {
     world.add_joint(world.add_pivot(), bob, {});
@@ -63,7 +70,22 @@ TEST(PendulumBounceProperty, PendulumBouncesAtTheExactTime) {
                             .speed = trial.draw_uniform("speed", 1, std::min(10 * length, 10.0)),
                             .joint_type = draw_joint_type(trial)};
     trial.expect_below("error", measure_rebound_error(pendulum), 0.005);
+    const double wall_angle = trial.draw_uniform("wall_angle", 0, 0.55);
+    trial.expect_below("oblique_error", measure_rebound_error(pendulum, wall_angle), 0.005);
   });
+}
+
+/// Returns the height to which the energy of all `bobs` would lift the first.
+double compute_energy_height(const TestWorld& world, std::span<const BodyIndex> bobs,
+                             double length) {
+  double height = 0;
+  for (const BodyIndex bob : bobs) {
+    const Sample sample = world.get_sample(bob);
+    height += get_mass(world, bob) / get_mass(world, bobs[0]) *
+              (sample.y + length +
+               compute_kinetic_energy(sample, kBobRadius * kBobRadius / 2) / kGravity);
+  }
+  return height;
 }
 
 TEST(PendulumBounceProperty, CradleWithGapsKeepsItsEnergy) {
@@ -80,20 +102,36 @@ TEST(PendulumBounceProperty, CradleWithGapsKeepsItsEnergy) {
           world, {.length = length, .pivot_x = -index * spacing, .joint_type = joint_type}));
     }
     world.run_for(30);
-    double height = 0;
-    for (const BodyIndex bob : bobs) {
-      const Sample sample = world.get_sample(bob);
-      height += sample.y + length +
-                compute_kinetic_energy(sample, kBobRadius * kBobRadius / 2) / kGravity;
+    trial.expect_close("height", compute_energy_height(world, bobs, length),
+                       length * (1 - std::cos(angle)));
+  });
+}
+
+TEST(PendulumBounceProperty, CradleOfUnevenMassesKeepsItsEnergy) {
+  run_trials(30, [](Trial& trial) {
+    const double length = trial.draw_magnitude("length", 0.5, 1);
+    const double angle = trial.draw_uniform("angle", 0.6, 1.2);
+    const double density = trial.draw_magnitude("density", 25, 100);
+    const JointType joint_type = draw_joint_type(trial);
+    TestWorld world(kSideView);
+    std::array<BodyIndex, 5> bobs{};
+    for (int index = 0; index < 5; ++index) {
+      bobs[index] = add_pendulum(world, {.length = length,
+                                         .angle = index == 0 ? angle : 0,
+                                         .pivot_x = -0.21 * index,
+                                         .joint_type = joint_type,
+                                         .density = index % 4 == 0 ? density : 5});
     }
-    trial.expect_close("height", height, length * (1 - std::cos(angle)));
+    world.run_for(30);
+    trial.expect_close("height", compute_energy_height(world, bobs, length),
+                       length * (1 - std::cos(angle)));
   });
 }
 
 TEST(KnownError, BodyWithTwoJointsBouncesEarly) {
-  expect_known_error(
-      measure_rebound_error({.length = 10, .angle = 0.103, .speed = 10}, /*has_second_rod=*/true),
-      0.005);
+  expect_known_error(measure_rebound_error({.length = 10, .angle = 0.103, .speed = 10}, 0,
+                                           /*has_second_rod=*/true),
+                     0.005);
 }
 
 }  // namespace
