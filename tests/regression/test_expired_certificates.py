@@ -50,3 +50,12 @@ class ExpiredCertificateTest(DeploymentTest):
             self.run_command("wait").check_returncode()
         self.reload_file(ca_file, ca_file.read_bytes() + self.reissue_certificate(ca_file, -60))
         self.run_command("wait").check_returncode()
+
+    def test_expired_copy_of_the_ca_after_a_valid_certificate_is_ignored(self) -> None:
+        self.generate_cluster()
+        self.start_cluster()
+        config_file = self.config_files[SEQUENCERS[0]]
+        path = config_file.with_suffix(".crt")
+        expired_ca = self.reissue_certificate(config_file.with_name("ca.crt"), -60)
+        self.reload_file(path, path.read_bytes() + expired_ca)
+        self.run_command("wait", "--timeout-s", 20).check_returncode()

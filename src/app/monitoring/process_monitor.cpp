@@ -26,15 +26,15 @@ constexpr std::chrono::days kCertificateLifetimeRecommended{30};
 constexpr const char* kCaFileKey = "cluster.ca_file";
 constexpr const char* kNodeCertificateKey = "node.tls_certificate_file";
 
-/// Returns the expiry times of the certificates of a PEM file.
-std::set<std::chrono::sys_seconds> read_certificate_expiries(const std::string& path) {
+/// Returns the expiry times of the certificates of a PEM file, in file order.
+std::vector<std::chrono::sys_seconds> read_certificate_expiries(const std::string& path) {
   const OpenSslPointer<BIO, BIO_free> file(BIO_new_file(path.c_str(), "r"));
-  std::set<std::chrono::sys_seconds> expiries;
+  std::vector<std::chrono::sys_seconds> expiries;
   while (const OpenSslPointer<X509, X509_free> certificate{
       file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr}) {
     std::tm time{};
     ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time);
-    expiries.emplace(std::chrono::seconds(timegm(&time)));
+    expiries.emplace_back(std::chrono::seconds(timegm(&time)));
   }
   ERR_clear_error();
   return expiries;
@@ -54,9 +54,12 @@ void ProcessMonitor::read_certificates() {
        {std::pair{kCaFileKey, config_.cluster.ca_file},
         {kNodeCertificateKey, config_.tls_certificate_file},
         {"client.tls_certificate_file", config_.client.tls_certificate_file}}) {
-    if (auto expiries = read_certificate_expiries(path); !expiries.empty()) {
+    if (const auto expiries = read_certificate_expiries(path); !expiries.empty()) {
       const std::scoped_lock lock(mutex_);
-      certificate_expiries_[key] = std::move(expiries);
+      certificate_expiries_[key] = std::set(expiries.begin(), expiries.end());
+      if (std::string_view(key) == kNodeCertificateKey) {
+        leaf_certificate_expiry_ = expiries.front();
+      }
     }
   }
 }
@@ -65,9 +68,9 @@ std::string ProcessMonitor::find_certificate_problem() const {
   const auto now = std::chrono::floor<std::chrono::seconds>(system_clock::now());
   const std::scoped_lock lock(mutex_);
   for (const auto& [key, expiries] : certificate_expiries_) {
-    // The CA file may keep an expired CA beside its successor.
+    // Either file may keep an expired CA beside its successor.
     if ((key == kCaFileKey && *expiries.rbegin() <= now) ||
-        (key == kNodeCertificateKey && *expiries.begin() <= now)) {
+        (key == kNodeCertificateKey && leaf_certificate_expiry_ <= now)) {
       return fmt::format("{} has expired, so no new link opens; renew it and reload", key);
     }
   }

@@ -44,6 +44,8 @@ class ProcessMonitor {
   Sample sample_;
   /// By configuration key.
   std::map<std::string, std::set<std::chrono::sys_seconds>> certificate_expiries_;
+  /// The expiry of the first certificate in node.tls_certificate_file.
+  std::chrono::sys_seconds leaf_certificate_expiry_;
   std::jthread thread_;
 };
 
