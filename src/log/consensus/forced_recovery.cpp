@@ -59,7 +59,8 @@ bool ForcedRecovery::reaches_new_majority() const {
     return answer != recovery_.get_answers().end() && answer->second.round >= *first_round_ &&
            !answer->second.has_foreign_data && state_.context.is_alive(node_id);
   });
-  return responder_count + 1 >= get_majority_size(state_.desired_ids.size());
+  return !state_.desired_ids.empty() &&
+         responder_count + 1 >= get_majority_size(state_.desired_ids.size());
 }
 
 std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
@@ -93,7 +94,7 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
   // A minority serves nothing, and its generation would only end a majority that is cut off.
   const Instant now = state_.context.get_time();
   if (responders_.emplace(sender_id, message.crash_vector_hash()).second ||
-      state_.desired_ids.empty() || !reaches_new_majority()) {
+      !reaches_new_majority()) {
     start_time_ = now + 2 * state_.get_idle_interval();
   }
   if (now < start_time_ || std::ranges::any_of(

@@ -192,6 +192,19 @@ TEST_P(UnlinkedSurvivors, RequestWithoutAMajorityDoesNotCancelOneWithAMajority) 
   EXPECT_GE(cluster.get_status(kNodeA)->commit_index, commit_index);
 }
 
+TEST_P(UnlinkedSurvivors, RequestWithoutDesiredVotersDoesNotCancelAnother) {
+  cluster.set_desired_voters({});
+  cluster.cut_link(kNodeA, kNodeD);
+  cluster.cut_link(kNodeA, kNodeE);
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.get_log(kNodeB).force_recovery(kPartition, false));
+  cluster.run_for(3s);
+  cluster.set_desired_voters({kNodeA, kNodeB, kNodeC, kNodeD, kNodeE});
+  EXPECT_TRUE(cluster.commit_entries(20)) << cluster.describe_members();
+}
+
 TEST_P(UnlinkedSurvivors, RequestThatGainsItsMajorityLaterExceedsAnIsolatedGeneration) {
   cluster.cut_link(kNodeA, kNodeD);
   cluster.cut_link(kNodeA, kNodeE);
