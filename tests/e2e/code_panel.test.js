@@ -115,6 +115,20 @@ test("a program's ray hits the seam of a wall, and passes a slit and the wall's 
   assert.deepEqual(await page.evaluate(rays), [2.5, 9, 9]);
 });
 
+test("a ray passes between distant near misses, and hits a narrow slit off center", async (t) => {
+  const bodies = [
+    ...[0.51, 4, 5.024].map((y) => ({ size: [1, 1], position: [3, y] })),
+    ...[-4, -5.024].map((y) => ({ radius: 0.5, position: [3, y] })),
+    { size: [1, 1], position: [8, -0.51] },
+  ];
+  const scene = { gravity: [0, 0], bodies, rover_starts: [{ position: [-3, 0] }] };
+  const page = await openCodePanel(t, undefined, scene);
+  const rays = `[0, 4.502, -4.502].map((y) => arena.castRay({ x: 0, y }, 0, 9)?.distance ?? 9)`;
+  const output = await runProgram(page, `console.log(${rays})`);
+  assert.deepEqual(JSON.parse(output.split("\n")[0]), [9, 2.5, 3]);
+  assert.deepEqual(await page.evaluate(rays), [9, 2.5, 3]);
+});
+
 test("a ray from within two bodies hits the higher id, in a program as in the SDK", async (t) => {
   const bodies = [1, 2].map((radius) => ({ type: "static", radius, position: [3, 0] }));
   const page = await openCodePanel(t, undefined, { bodies, rover_starts: [{ position: [-3, 0] }] });

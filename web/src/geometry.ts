@@ -23,10 +23,16 @@ export function getMidpoint(first: Vector, second: Vector): Vector {
   return { x: (first.x + second.x) / 2, y: (first.y + second.y) / 2 };
 }
 
+/** Returns the point of the segment from `start` to `end` that is closest to `point`. */
+export function getClosestPoint(point: Vector, start: Vector, end: Vector): Vector {
+  const [x, y] = [end.x - start.x, end.y - start.y];
+  const projection = ((point.x - start.x) * x + (point.y - start.y) * y) / (x * x + y * y || 1);
+  const fraction = Math.max(0, Math.min(1, projection));
+  return { x: start.x + fraction * x, y: start.y + fraction * y };
+}
+
 export function getSegmentDistance(point: Vector, start: Vector, end: Vector): number {
-  const angle = Math.atan2(end.y - start.y, end.x - start.x);
-  const { x, y } = toLocalPoint({ ...start, angle }, point);
-  return Math.hypot(Math.max(0, -x, x - getDistance(start, end)), y);
+  return getDistance(point, getClosestPoint(point, start, end));
 }
 
 /** `offset` is the index of the first number of a body's row in a body table. */

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <complex>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "simulation/formats/units.hpp"
 
@@ -17,6 +19,8 @@ using Point = std::complex<double>;
 constexpr double kStaticSeamWidth = 0.004;
 /// The same for bodies that can move, whose coordinates have view::kPositionTolerance.
 constexpr double kMovingSeamWidth = 0.013;
+/// A slit is closed if it is narrower than the sum of its two bodies' seam widths.
+constexpr double kSlitWidthMax = 2 * kMovingSeamWidth;
 
 double to_meters(int32_t length) {
   return static_cast<double>(length) / view::kUnitsPerMeter;
@@ -46,7 +50,56 @@ view::Vector get_half_extent(const view::Body& body) {
   return extent;
 }
 
-// The two functions below intersect the positive x axis with a shape at `center`.
+/// A body in the frame of a ray, which is the positive x axis. A circle has one vertex.
+struct Outline {
+  BodyId body_id;
+  std::vector<Point> vertices;
+  double radius = 0;
+  double seam_width = 0;
+  double x_min = INFINITY;
+  double x_max = -INFINITY;
+  double y_min = INFINITY;
+  double y_max = -INFINITY;
+};
+
+Outline make_outline(const view::Body& body, Point center, Point rotation) {
+  Outline outline;
+  outline.body_id = body.id;
+  outline.seam_width = body.kind == view::BodyKind::kStatic ? kStaticSeamWidth : kMovingSeamWidth;
+  const auto [x, y] = body.half_extent;
+  if (body.shape == view::ShapeKind::kCircle) {
+    outline.vertices.push_back(center);
+    outline.radius = to_meters(x);
+  } else {
+    const std::vector<view::Vector> box = {{x, y}, {-x, y}, {-x, -y}, {x, -y}};
+    for (const view::Vector& vertex : body.shape == view::ShapeKind::kBox ? box : body.vertices) {
+      outline.vertices.push_back(center + rotation * to_point(vertex));
+    }
+  }
+  for (const Point vertex : outline.vertices) {
+    outline.x_min = std::min(outline.x_min, vertex.real() - outline.radius);
+    outline.x_max = std::max(outline.x_max, vertex.real() + outline.radius);
+    outline.y_min = std::min(outline.y_min, vertex.imag() - outline.radius);
+    outline.y_max = std::max(outline.y_max, vertex.imag() + outline.radius);
+  }
+  return outline;
+}
+
+/// Returns where a segment crosses the x axis.
+std::optional<double> find_crossing(Point start, Point end) {
+  if ((start.imag() > 0) == (end.imag() > 0)) {
+    return std::nullopt;
+  }
+  return std::lerp(start.real(), end.real(), start.imag() / (start.imag() - end.imag()));
+}
+
+Point find_closest_point(Point point, Point start, Point end) {
+  const Point edge = end - start;
+  return start == end ? start
+                      : start + edge * std::clamp(((point - start) / edge).real(), 0.0, 1.0);
+}
+
+// The three functions below intersect the positive x axis with a shape.
 
 std::optional<double> intersect_circle(Point center, double radius) {
   const double half_chord_squared = radius * radius - center.imag() * center.imag();
@@ -56,23 +109,35 @@ std::optional<double> intersect_circle(Point center, double radius) {
   return std::max(0.0, center.real() - std::sqrt(half_chord_squared));
 }
 
-std::optional<double> intersect_polygon(Point center, Point rotation, const view::Body& body) {
-  const auto [x, y] = body.half_extent;
-  const std::vector<view::Vector> box = {{x, y}, {-x, y}, {-x, -y}, {x, -y}};
-  const auto& vertices = body.shape == view::ShapeKind::kBox ? box : body.vertices;
+std::optional<double> intersect_polygon(const std::vector<Point>& vertices) {
   double entry = INFINITY;
   double exit = -INFINITY;
   for (size_t index = 0; index < vertices.size(); ++index) {
-    const Point start = center + rotation * to_point(vertices[index]);
-    const Point end = center + rotation * to_point(vertices[(index + 1) % vertices.size()]);
-    if ((start.imag() > 0) != (end.imag() > 0)) {
-      const double crossing =
-          std::lerp(start.real(), end.real(), start.imag() / (start.imag() - end.imag()));
-      entry = std::min(entry, crossing);
-      exit = std::max(exit, crossing);
+    if (const auto crossing =
+            find_crossing(vertices[index], vertices[(index + 1) % vertices.size()])) {
+      entry = std::min(entry, *crossing);
+      exit = std::max(exit, *crossing);
     }
   }
   return exit < 0 ? std::nullopt : std::optional(std::max(0.0, entry));
+}
+
+/// A slit is closed by the shortest segments from the vertices of `source` to the edges of
+/// `target`. Returns infinity for a miss.
+double intersect_slit(const Outline& source, const Outline& target) {
+  const double length_max = source.radius + source.seam_width + target.radius + target.seam_width;
+  double distance = INFINITY;
+  for (const Point vertex : source.vertices) {
+    Point start = target.vertices.back();
+    for (const Point end : target.vertices) {
+      const Point closest = find_closest_point(vertex, std::exchange(start, end), end);
+      const auto crossing = find_crossing(vertex, closest);
+      if (crossing && *crossing >= 0 && std::abs(closest - vertex) < length_max) {
+        distance = std::min(distance, *crossing);
+      }
+    }
+  }
+  return distance;
 }
 
 struct NearestHit {
@@ -85,6 +150,29 @@ struct NearestHit {
     }
   }
 };
+
+/// Returns the first closed slit before `direct_hit`, or else that hit. A slit has the id of
+/// `direct_hit` if that body bounds it, and otherwise the higher id. `outlines` ascend by id.
+NearestHit find_slit_hit(const std::vector<Outline>& outlines, const NearestHit& direct_hit) {
+  NearestHit nearest = direct_hit;
+  for (auto first = outlines.begin(); first != outlines.end(); ++first) {
+    if (first->x_min - kSlitWidthMax > nearest.distance) {
+      continue;
+    }
+    for (auto second = first + 1; second != outlines.end(); ++second) {
+      if (std::max(first->x_min - second->x_max, second->x_min - first->x_max) > kSlitWidthMax) {
+        continue;
+      }
+      const double distance =
+          std::min(intersect_slit(*first, *second), intersect_slit(*second, *first));
+      if (distance < nearest.distance) {
+        nearest = {distance,
+                   first->body_id == direct_hit.body_id ? first->body_id : second->body_id};
+      }
+    }
+  }
+  return nearest;
+}
 
 }  // namespace
 
@@ -125,9 +213,7 @@ void append_joint(const view::Joint& joint, Numbers& output) {
 void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output) {
   const Point to_ray_frame = std::polar(1.0, -ray.angle);
   NearestHit nearest{ray.length, std::nullopt};
-  // Of the parallel rays at a seam's width on either side.
-  NearestHit left = nearest;
-  NearestHit right = nearest;
+  std::vector<Outline> outlines;
   view.visit_bodies([&](const view::Body& body, const view::Pose& pose) {
     // Nearly all bodies fail this test, so it avoids the checks of a complex multiplication.
     const double offset_x = to_meters(pose.x) - ray.x;
@@ -135,27 +221,22 @@ void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output) {
     const Point center(offset_x * to_ray_frame.real() - offset_y * to_ray_frame.imag(),
                        offset_x * to_ray_frame.imag() + offset_y * to_ray_frame.real());
     const Point extent = to_point(get_half_extent(body));
-    const double seam_width =
-        body.kind == view::BodyKind::kStatic ? kStaticSeamWidth : kMovingSeamWidth;
-    const double radius_max = extent.real() + extent.imag() + seam_width;
+    const double radius_max = extent.real() + extent.imag() + kSlitWidthMax;
     if (std::abs(center.imag()) > radius_max || center.real() < -radius_max ||
         center.real() - radius_max > nearest.distance || body.id == ray.ignored_body_id) {
       return;
     }
     const Point rotation = std::polar(1.0, physics::to_radians(pose.angle) - ray.angle);
-    const auto intersect_body = [&](double ray_offset) {
-      const Point shifted_center = center - Point(0, ray_offset);
-      return body.shape == view::ShapeKind::kCircle
-                 ? intersect_circle(shifted_center, extent.real())
-                 : intersect_polygon(shifted_center, rotation, body);
-    };
-    nearest.add_hit(body.id, intersect_body(0));
-    left.add_hit(body.id, intersect_body(seam_width));
-    right.add_hit(body.id, intersect_body(-seam_width));
+    Outline outline = make_outline(body, center, rotation);
+    if (outline.y_min < kSlitWidthMax && outline.y_max > -kSlitWidthMax) {
+      nearest.add_hit(body.id, body.shape == view::ShapeKind::kCircle
+                                   ? intersect_circle(center, outline.radius)
+                                   : intersect_polygon(outline.vertices));
+      outlines.push_back(std::move(outline));
+    }
   });
-  if (left.body_id && right.body_id && left.body_id != right.body_id) {
-    const NearestHit& seam = left.distance > right.distance ? left : right;
-    nearest = seam.distance < nearest.distance || !nearest.body_id ? seam : nearest;
+  if (nearest.distance > 0) {
+    nearest = find_slit_hit(outlines, nearest);
   }
   if (nearest.body_id) {
     append_numbers(output, nearest.body_id->value, nearest.distance);

@@ -33,8 +33,8 @@ struct Ray {
 };
 
 /// Appends the id of the nearest body that `ray` hits and its distance, or nothing. A ray that
-/// starts inside a body hits it at distance 0. A ray also ends where it has grazed a body on each
-/// side, because the view's rounding opens a gap between touching bodies. A tie goes to the higher
+/// starts inside a body hits it at distance 0. A ray also ends in a narrow slit between two
+/// bodies, because the view's rounding opens one between touching bodies. A tie goes to the higher
 /// id.
 void append_ray_hit(const view::View& view, const Ray& ray, Numbers& output);
 

@@ -21,16 +21,21 @@ struct SplitWall {
   double angle = 0;
   double gap = 0;
   view::BodyKind kind = view::BodyKind::kStatic;
+  /// Moves the second body along the ray.
+  double second_offset_x = 0;
+  /// A circle has a radius of 0.5.
+  view::ShapeKind shape = view::ShapeKind::kBox;
 
   [[nodiscard]] Numbers cast_ray(double offset_y = 0, double length = 100) const {
     const std::complex<double> rotation = std::polar(1.0, angle);
     view::TickChanges changes{.is_reset = true};
     for (const uint32_t id : {1, 2}) {
-      const auto center = rotation * std::complex(3.0, y + (id - 1.5) * (box_height + gap));
+      const auto center = rotation * std::complex(3.0 + (id - 1) * second_offset_x,
+                                                  y + (id - 1.5) * (box_height + gap));
       changes.added_bodies.push_back(
           {{.id = {id},
             .kind = kind,
-            .shape = view::ShapeKind::kBox,
+            .shape = shape,
             .half_extent = {to_view_length(0.5), to_view_length(box_height / 2)}},
            {to_view_length(center.real()), to_view_length(center.imag()),
             static_cast<uint32_t>(angle / std::numbers::pi * 0x1p31)}});
@@ -66,6 +71,31 @@ TEST(ViewRay, HitsMovingBodiesThatTheirPositionErrorsSeparate) {
   const SplitWall wall{.gap = 0.008, .kind = view::BodyKind::kDynamic};
   for (const double offset_y : {-0.0035, 0.0, 0.0035}) {
     EXPECT_THAT(wall.cast_ray(offset_y), match_wall_hit());
+  }
+}
+
+TEST(ViewRay, PassesBetweenDistantNearMisses) {
+  for (const auto shape : {view::ShapeKind::kBox, view::ShapeKind::kCircle}) {
+    for (const double offset_x : {1.1, 6.0}) {
+      const SplitWall wall{.gap = 0.02,
+                           .kind = view::BodyKind::kDynamic,
+                           .second_offset_x = offset_x,
+                           .shape = shape};
+      EXPECT_THAT(wall.cast_ray(), testing::IsEmpty());
+    }
+  }
+}
+
+TEST(ViewRay, HitsANarrowSlitAtAnyOffset) {
+  for (const auto shape : {view::ShapeKind::kBox, view::ShapeKind::kCircle}) {
+    const auto is_hit = testing::ElementsAre(2, shape == view::ShapeKind::kBox ? 2.5 : 3.0);
+    for (const double fraction : {-0.45, 0.0, 0.45}) {
+      for (const SplitWall& wall :
+           {SplitWall{.gap = 0.006, .shape = shape},
+            SplitWall{.gap = 0.024, .kind = view::BodyKind::kDynamic, .shape = shape}}) {
+        EXPECT_THAT(wall.cast_ray(fraction * wall.gap), is_hit) << "gap=" << wall.gap;
+      }
+    }
   }
 }
 
