@@ -32,10 +32,8 @@ const PUSH_STIFFNESS_PER_S2 = 10;
 const PUSH_DAMPING_PER_S = 4;
 const PUSH_ACCELERATION_MAX = 50;
 const PUSH_FORCE_MAX_N = 20_000;
-/** A push assumes the default density, unless the body is known to be lighter. */
+/** Views carry no masses, so a push assumes the default density. */
 const ASSUMED_DENSITY = 5;
-/** Views carry no masses. A push waits this long for those from a server. */
-const MASS_TIMEOUT_MS = 1000;
 
 /** Pushes, spawns, links and removes by pointer. */
 export class PointerTools implements GestureHandler {
@@ -44,9 +42,6 @@ export class PointerTools implements GestureHandler {
   /** The body that is being pushed, or the first body of a link with its anchor. */
   private selection?: { bodyId: number; anchor: Vector };
   private pushTimer?: ReturnType<typeof setInterval>;
-  /** By body id. */
-  private masses = new Map<number, number>();
-  private isFetchingMasses = false;
 
   constructor(
     private readonly arena: Arena,
@@ -62,11 +57,7 @@ export class PointerTools implements GestureHandler {
     const jointKindSelect = getElement("joint-kind");
     jointKindSelect.onchange = () => jointKindSelect.blur();
     this.selectTool(this.tool);
-    arena.on("tick", ({ isSnapshot }) => {
-      // After a restore, an id can name another body.
-      if (isSnapshot && !this.selection) {
-        this.masses.clear();
-      }
+    arena.on("tick", () => {
       if (this.tool === "link" && this.selection && !arena.getBody(this.selection.bodyId)) {
         this.clearSelection();
         showToast("The first object is gone. Click two objects to link them.");
@@ -143,22 +134,9 @@ export class PointerTools implements GestureHandler {
     return hit && this.arena.getBody(hit.bodyId);
   }
 
-  private async fetchMasses(): Promise<void> {
-    this.isFetchingMasses = true;
-    const details = await this.arena.fetchDetails().catch(() => undefined);
-    this.isFetchingMasses = false;
-    if (details) {
-      this.masses = new Map(details.bodies.map(({ id, mass }) => [id, mass]));
-    }
-  }
-
   private startPush(initialBody: Body): void {
     this.selection = { bodyId: initialBody.id, anchor: { x: 0, y: 0 } };
     let previous = { body: initialBody, tick: this.arena.tickInfo.tick };
-    if (!this.masses.has(initialBody.id) && !this.isFetchingMasses) {
-      void this.fetchMasses();
-    }
-    const massDeadline = performance.now() + MASS_TIMEOUT_MS;
     this.pushTimer = setInterval(() => {
       const body = this.arena.getBody(initialBody.id);
       const gravity = this.arena.getProperties()?.gravity;
@@ -174,11 +152,7 @@ export class PointerTools implements GestureHandler {
           gravity[axis],
       );
       previous = { body, tick };
-      const knownMass = this.masses.get(body.id);
-      if (knownMass === undefined && this.isFetchingMasses && performance.now() < massDeadline) {
-        return;
-      }
-      const mass = Math.min(knownMass || Infinity, ASSUMED_DENSITY * body.width * body.height);
+      const mass = ASSUMED_DENSITY * body.width * body.height;
       const forceMax = Math.min(PUSH_FORCE_MAX_N, mass * PUSH_ACCELERATION_MAX);
       const factor = Math.min(mass, forceMax / Math.hypot(x, y));
       const force = { bodyId: body.id, x: x * factor, y: y * factor, durationTicks: 8 };
