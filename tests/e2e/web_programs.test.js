@@ -113,6 +113,27 @@ test("the rover rests once a program that holds 16 forces has stopped", async (t
   assert.ok(distance < 0.1, `distance=${distance}`);
 });
 
+test("Stop and Run work in a paused world in which an earlier run holds 16 forces", async (t) => {
+  const bodies = Array.from({ length: 16 }, (_, index) => ({ radius: 0.2, position: [index, 4] }));
+  const { id, openTab } = await createStudent(t, bodies);
+  const page = await openTab();
+  await clickButton(page, "Code");
+  await fixture.cluster.runCommand("arena", "pause", `${id}`);
+  await runProgram(
+    page,
+    "for (let bodyId = 1; bodyId <= 16; bodyId++) await arena.applyForce({ bodyId, y: 0.01 });",
+  );
+  const source = `for (;;) {
+      const command = arena.drive({ left: 1, right: 1, tick: arena.tickInfo.tick + 60 });
+      console.log("ready");
+      await command;
+    }`;
+  await runProgram(page, source, "ready");
+  await clickButton(page, "Stop");
+  await waitForOutput(page, "Stopped.");
+  assert.match(await runProgram(page, `console.log("next run")`), /next run/);
+});
+
 test("a pause during the braking does not release the brake", async (t) => {
   const { id, openTab } = await createStudent(t);
   const page = await openTab();

@@ -70,20 +70,32 @@ export class HeldCommands {
 
   private async cancelHolds(holds: Hold[]): Promise<void> {
     const distinctHolds = new Map(holds.map((hold) => [getHoldKey(hold), hold]));
-    await Promise.all([...distinctHolds.values()].map((hold) => this.sendCancellation(hold)));
+    const cancellations = [...distinctHolds.values()];
+    const outcomes = await Promise.all(cancellations.map((hold) => this.sendCancellation(hold)));
+    // In a paused world, only the cancellations above can have freed a hold for a brake.
+    const remaining = cancellations.filter((_, index) => exceedsQuota(outcomes[index]));
+    await Promise.all(remaining.map((hold) => this.sendCancellation(hold)));
   }
 
-  /** Sends a zero drive or force, and repeats it after a temporary refusal or an unknown outcome. */
-  private async sendCancellation({ method, ...options }: Hold): Promise<void> {
+  /**
+   * Sends a zero drive or force, and repeats it after a temporary refusal or an unknown outcome.
+   * Returns the last outcome, or nothing if the arena has closed.
+   */
+  private async sendCancellation({
+    method,
+    ...options
+  }: Hold): Promise<CommandOutcome | undefined> {
     while (this.arena.status !== "closed") {
       const outcome = await (method === "drive"
         ? this.arena.drive({ left: 0, right: 0, durationTicks: BRAKE_DURATION_TICKS, ...options })
         : this.arena.applyForce(options));
-      if (!needsRepetition(outcome)) {
-        return;
+      // A brake is a further hold, which fits once another has expired. None expires in a pause.
+      if (exceedsQuota(outcome) ? this.isPaused() : !needsRepetition(outcome)) {
+        return outcome;
       }
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
     }
+    return undefined;
   }
 
   private isPaused(): boolean {
@@ -103,11 +115,11 @@ export class HeldCommands {
   }
 }
 
+function exceedsQuota(outcome?: CommandOutcome): boolean {
+  return outcome?.status === "failed" && outcome.code === "quota_exceeded";
+}
+
 function needsRepetition(outcome: CommandOutcome): boolean {
-  if (outcome.status === "failed") {
-    // A brake is a further hold, which fits once another has been canceled or has expired.
-    return outcome.code === "quota_exceeded";
-  }
   return outcome.status === "refused"
     ? outcome.code === "suspended" || isRetryable(new TickarenaError(outcome.code, ""))
     : outcome.status === "unresolved";
