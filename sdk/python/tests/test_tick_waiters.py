@@ -1,6 +1,10 @@
+import threading
 import unittest
 from collections.abc import Callable
+from unittest import mock
 
+from tickarena import Arena
+from tickarena._connection import Connection
 from tickarena._tick_waiters import TickWaiters
 from tickarena.types import TickInfo
 
@@ -60,6 +64,16 @@ class TickWaitersTest(unittest.TestCase):
         future = self.waiters.add_waiter(1)
         self.deliver_ticks(109, 109, 1 / 60)
         self.assertEqual(future.result(0).tick, 109)
+
+    def test_timeout_during_a_catch_up_fails_only_a_wait_whose_ticks_are_missing(self) -> None:
+        arena, connection = Arena.__new__(Arena), Connection.__new__(Connection)
+        vars(connection).update(_lock=threading.RLock(), _closure=None, _tick_waiters=self.waiters)
+        vars(arena).update(_connection=connection)
+        futures = [self.waiters.add_waiter(1), self.waiters.add_waiter(2)]
+        self.deliver_ticks(101, 101, 60)
+        with mock.patch.object(self.waiters, "add_waiter", side_effect=futures):
+            self.assertEqual(arena.wait_for_tick(1, timeout_s=0).tick, 101)
+            self.assertRaises(TimeoutError, arena.wait_for_tick, 2, timeout_s=0)
 
     def test_wait_ends_if_no_further_tick_arrives(self) -> None:
         future, later_future = self.waiters.add_waiter(1), self.waiters.add_waiter(2)

@@ -137,6 +137,10 @@ class Connection:
                 self._tick_waiters.fail_waiters(self._closure)
         return future
 
+    def skip_catch_up(self, future: "Future[TickInfo]") -> None:
+        with self._lock:
+            self._tick_waiters.skip_catch_up(future)
+
     def wait_for_session(self, timeout_s: float) -> None:
         """Blocks until `participant_id` is known. Raises TickarenaError once closed."""
         if self.join["role"] != "spectator" and not self._session_event.wait(timeout_s):

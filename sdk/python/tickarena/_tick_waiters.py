@@ -43,6 +43,13 @@ class TickWaiters:
         self._waiters.append(waiter)
         return waiter.future
 
+    def skip_catch_up(self, future: "Future[TickInfo]") -> None:
+        """Resolves `future` if its own ticks have arrived."""
+        for waiter in self._waiters:
+            if waiter.future is future and waiter.catch_up_tick is not None:
+                waiter.catch_up_tick = 0
+        self._resolve_waiters()
+
     def fail_waiters(self, error: Exception) -> None:
         while self._waiters:
             self._waiters.pop(0).future.set_exception(error)

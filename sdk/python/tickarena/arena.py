@@ -25,7 +25,12 @@ class Arena(Participant["Future[CommandOutcome]"]):
 
     def wait_for_tick(self, tick_count: int = 1, timeout_s: float | None = None) -> TickInfo:
         """Blocks until the view has advanced. Raises TickarenaError once the client is closed."""
-        return self._connection.wait_for_tick(tick_count).result(timeout_s)
+        future = self._connection.wait_for_tick(tick_count)
+        try:
+            return future.result(timeout_s)
+        except TimeoutError:
+            self._connection.skip_catch_up(future)
+        return future.result(0)
 
     def wait_for_reading(
         self, tick_count: int = 1, timeout_s: float | None = None
