@@ -6,3 +6,5 @@
 - **Fix.** The page fetches the masses when it does not know that of the pushed body, and uses it if it is lower.
 - **Test.** "a push is in proportion to the mass of a light body" in tests/e2e/web.test.js.
 - **Cost:** Such a push makes one request for `/objects`, and waits up to 1 s for it. Without an answer, it assumes the density as before.
+
+**Undone.** The request for masses delayed pushes (bug-client-fix-regressions.md), so the bug is open.

@@ -9,3 +9,5 @@
 - **Test.** `ViewRay.*`, and "a program's ray hits the seam of a wall" in tests/e2e/code_panel.test.js.
 - **Cost:** Three intersections per nearby body. A real slit under 8 mm, or 26 mm between bodies that can move, stops the ray.
   Sensors stay exact.
+
+bug-client-fix-regressions.md narrows the fix to real slits.
