@@ -16,11 +16,11 @@
 - **Cost.** One more file lookup per start of a partition, and per failed fetch or report of a missing blob. A directory from a
   copy of the same cluster can supply a blob that the reachable peers lack, as it can in format version 2.
 
-## Open cases
+## The automatic repair is undone
 
-A later independent review found two more. No fix was attempted.
+It [accepted a diverged clone's blob](bug-diverged-clone-fallback.md). The cleanup stays. The intact blob again needs a manual copy
+(`QuarantinedIntactBlobTest`, expected to fail; `ManualRepairTest`).
 
-- **A member without a snapshot has no fallback,** with directories that the 0.1.0 binary has just written. By reading, it has applied
-  no WAL entry when the states are compared. A test on partition 2 of the stored release data, which has no snapshot, did not show it.
-- **A diverged clone's blob is a fallback** (`DivergedCloneTest`, expected to fail, which rewrites the file). The reviewer's real clone
-  was refused before any fallback. A common arena proves only a common prefix of the logs.
+The repair had also missed a member without a snapshot, as a later independent review found with directories that the 0.1.0 binary
+had just written. By reading, that member has applied no WAL entry when the states are compared. It writes no marker, so it gets no
+cleanup either. A test on partition 2 of the stored release data, which has no snapshot, did not show it.

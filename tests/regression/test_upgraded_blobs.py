@@ -116,13 +116,39 @@ class UpgradedBlobsTest(LaggingMemberTest):
 
 
 class QuarantinedIntactBlobTest(LaggingMemberTest):
-    async def test_only_intact_copy_repairs_the_other_members(self):
+    """A known issue: the log has no digest that could verify a quarantined blob."""
+
+    async def asyncSetUp(self):
+        directory = await self.prepare_lagging_member()
+        self.replay_error = await self.replay_with_damaged_peers(directory)
+
+    @unittest.expectedFailure
+    def test_only_intact_copy_repairs_the_other_members(self):
+        self.assertIsNone(self.replay_error)
+
+
+class ManualRepairTest(LaggingMemberTest):
+    async def copy_blob_from_quarantine(self, directory):
+        """The documented remedy, for a directory that is known to be the cluster's own."""
+        shutil.copy(directory / QUARANTINE_PATH / f"{ARENA_ID}.scene", directory / BLOB_PATH)
+
+        async def can_replay():
+            return (await self.cluster.run_admin_command("replay", ARENA_ID))[0] == 0
+
+        await wait_until(can_replay)
+
+    async def test_manual_copy_repairs_the_other_members(self):
         directory = await self.prepare_lagging_member()
         intact_file = (directory / BLOB_PATH).read_bytes()
-        self.assertIsNone(await self.replay_with_damaged_peers(directory))
-        await self.start_and_wait(self.cluster.node_ids)
-        for directory in map(self.cluster.get_data_directory, self.cluster.controllers):
-            self.assertEqual((directory / BLOB_PATH).read_bytes(), intact_file)
+        self.assertEqual(await self.replay_with_damaged_peers(directory), "corrupt_data")
+        await self.copy_blob_from_quarantine(directory)
+
+        async def are_all_members_repaired():
+            directories = map(self.cluster.get_data_directory, self.cluster.controllers)
+            paths = [directory / BLOB_PATH for directory in directories]
+            return all(path.exists() and path.read_bytes() == intact_file for path in paths)
+
+        await wait_until(are_all_members_repaired)
 
     async def test_copy_of_another_cluster_repairs_nothing(self):
         directory = await self.prepare_lagging_member()
@@ -133,31 +159,22 @@ class QuarantinedIntactBlobTest(LaggingMemberTest):
         checksum = xxhash.xxh3_64_intdigest(snapshot).to_bytes(BLOB_CHECKSUM_BYTES, "little")
         snapshot_path.write_bytes(checksum + snapshot)
         self.assertEqual(await self.replay_with_damaged_peers(directory), "corrupt_data")
-
-        # The documented remedy, for a directory that the operator knows to be the cluster's own.
-        shutil.copy(directory / QUARANTINE_PATH / f"{ARENA_ID}.scene", directory / BLOB_PATH)
-
-        async def can_replay():
-            return (await self.cluster.run_admin_command("replay", ARENA_ID))[0] == 0
-
-        await wait_until(can_replay)
+        await self.copy_blob_from_quarantine(directory)
 
 
 class DivergedCloneTest(LaggingMemberTest):
-    """A known issue: a clone of the cluster shares its arenas' history ids."""
+    """A clone of the cluster shares its arenas' history ids."""
 
-    async def asyncSetUp(self):
+    async def test_diverged_blob_stays_in_quarantine(self):
         directory = await self.prepare_lagging_member()
         content = (directory / BLOB_PATH).read_bytes()[:BLOB_VERSION_BYTES] + b"a diverged scene"
-        self.diverged_file = append_checksum(BLOB_PATH, content)
-        (directory / BLOB_PATH).write_bytes(self.diverged_file)
+        diverged_file = append_checksum(BLOB_PATH, content)
+        (directory / BLOB_PATH).write_bytes(diverged_file)
         await self.replay_with_damaged_peers(directory)
         paths = self.cluster.directory.glob(f"data-*/{BLOB_PATH}")
-        self.stored_files = [path.read_bytes() for path in paths]
-
-    @unittest.expectedFailure
-    def test_diverged_blob_stays_in_quarantine(self):
-        self.assertNotIn(self.diverged_file, self.stored_files)
+        self.assertNotIn(diverged_file, [path.read_bytes() for path in paths])
+        quarantined_path = directory / QUARANTINE_PATH / f"{ARENA_ID}.scene"
+        self.assertEqual(quarantined_path.read_bytes(), diverged_file)
 
 
 class DeletedArenaTest(LaggingMemberTest):

@@ -182,17 +182,6 @@ void BlobRepairer::read_local_file(const BlobKey& key, std::function<void(Result
       });
 }
 
-void BlobRepairer::read_fallback(const BlobKey& key, std::function<void(Bytes)> on_read) {
-  const BlobSources& sources = partitions_[key.partition_id].sources;
-  store_.run_operation(
-      [key, generation = sources.generation](FileSystem& file_system) {
-        return generation ? read_fallback_file(file_system, key, *generation).value_or("") : "";
-      },
-      [&sources, generation = sources.generation, on_read = std::move(on_read)](Bytes file) {
-        on_read(sources.generation == generation ? std::move(file) : Bytes());
-      });
-}
-
 void BlobRepairer::read_blob(const BlobKey& key, std::function<void(Result<Bytes>)> on_read) {
   auto decode = [key, on_read = std::move(on_read)](const Result<Bytes>& file) {
     on_read(file.and_then([&](const Bytes& bytes) { return decode_blob_file(key, bytes); })
@@ -237,12 +226,8 @@ void BlobRepairer::answer_query(const BlobQuery& query, const BlobExchange::Resp
     pb::BlobResponse response;
     if (file) {
       response.set_file(std::move(*file));
-    } else if (shares_generation && needs_copy(key)) {
-      // With a fallback copy the blob is not missing here, so the peer must not count it as lost.
-      read_fallback(key, [this, key, respond](const Bytes& fallback) {
-        respond(fallback.empty() ? describe_absence(key) : pb::BlobResponse());
-      });
-      return;
+    } else if (shares_generation) {
+      response = describe_absence(key);
     }
     respond(std::move(response));
   };
@@ -351,22 +336,8 @@ void BlobRepairer::check_quarantine(const BlobKey& key) {
           return;
         }
         fetch_file(key, inheritance.generation,
-                   std::bind_front(&BlobRepairer::check_fallback, this, key));
+                   std::bind_front(&BlobRepairer::finish_fetch, this, key));
       });
-}
-
-void BlobRepairer::check_fallback(const BlobKey& key, FetchResult result) {
-  const auto is_unknown = [](const auto& answer) {
-    return answer.second == pb::BLOB_ABSENCE_UNKNOWN;
-  };
-  if (!result.file.empty() || std::ranges::all_of(result.absences, is_unknown)) {
-    finish_fetch(key, std::move(result));
-    return;
-  }
-  read_fallback(key, [this, key, result = std::move(result)](Bytes file) mutable {
-    result.file = std::move(file);
-    finish_fetch(key, std::move(result));
-  });
 }
 
 void BlobRepairer::finish_fetch(const BlobKey& key, FetchResult result) {

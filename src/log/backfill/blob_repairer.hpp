@@ -136,8 +136,6 @@ class BlobRepairer final : private Poller {
   void record_read_error(const BlobKey& key, const Error& error);
 
   void read_local_file(const BlobKey& key, std::function<void(Result<Bytes>)> on_read);
-  /// Produces the fallback copy of `key` (see blob_quarantine.hpp), or no bytes.
-  void read_fallback(const BlobKey& key, std::function<void(Bytes)> on_read);
   void answer_query(const BlobQuery& query, const BlobExchange::Responder& respond);
   [[nodiscard]] pb::BlobResponse describe_absence(const BlobKey& key) const;
   void fetch_file(const BlobKey& key, std::optional<uint64_t> inherited_generation,
@@ -146,7 +144,6 @@ class BlobRepairer final : private Poller {
   /// The steps of one attempt, which ends with finish_attempt().
   void check_local_file(const BlobKey& key);
   void check_quarantine(const BlobKey& key);
-  void check_fallback(const BlobKey& key, FetchResult result);
   void finish_fetch(const BlobKey& key, FetchResult result);
   void store_copy(const BlobKey& key, Bytes file);
   void finish_attempt(const BlobKey& key);

@@ -132,12 +132,6 @@ Result<Bytes> read_quarantined_file(FileSystem& file_system, const BlobKey& key,
   return file;
 }
 
-Result<Bytes> read_fallback_file(FileSystem& file_system, const BlobKey& key, uint64_t generation) {
-  TICKARENA_RETURN_IF_ERROR(file_system.open_file(
-      get_fallback_marker_path(key.partition_id, generation), OpenMode::kExisting));
-  return read_quarantined_file(file_system, key, generation);
-}
-
 Result<void> remove_fallback_files(FileSystem& file_system, PartitionId partition_id,
                                    uint64_t generation) {
   if (const auto marker = file_system.open_file(get_fallback_marker_path(partition_id, generation),

@@ -11,17 +11,15 @@
 /// referred to when the generation ended.
 ///
 /// A member that needs a snapshot at an upgrade from release 0.1.0 quarantines the blobs of its
-/// current generation. If they are verified to be of the same log, they are fallback copies: valid
-/// where no peer supplies the blob. All functions block.
+/// current generation. If its log shares a prefix with the leader's, they are fallback copies: kept
+/// for a manual repair until the member holds all blobs. They are never served, because the logs
+/// may have diverged after that prefix. All functions block.
 namespace tickarena {
 
 /// Moves all blobs of the partition into the quarantine of `generation`, durably. With
 /// `is_fallback` they become fallback copies, unless that quarantine holds other files already.
 Result<void> quarantine_blob_files(FileSystem& file_system, PartitionId partition_id,
                                    uint64_t generation, bool is_fallback);
-
-/// As read_quarantined_file(), but fails unless the file is a fallback copy.
-Result<Bytes> read_fallback_file(FileSystem& file_system, const BlobKey& key, uint64_t generation);
 
 /// Deletes the fallback copies of a member that holds all its blobs. A copy that differs from the
 /// member's file stays, as an ordinary quarantined file.

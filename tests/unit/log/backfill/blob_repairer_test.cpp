@@ -153,15 +153,16 @@ class FallbackCopyTest : public BlobRepairerTest {
   }
 };
 
-TEST_F(FallbackCopyTest, RepairsAllMembersAfterAPowerLoss) {
+TEST_F(FallbackCopyTest, OutlastsAPowerLossAndIsNotServed) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
   quarantine_blobs(/*is_fallback=*/true);
   machines[0]->cut_power();
   start_member(0);
   simulation.run_for(5s);
-  EXPECT_FALSE(is_reported_lost("a"));
-  EXPECT_EQ(load_blob(1, "a").value_or(""), "content");
-  EXPECT_EQ(get_missing_count(2), 0);
+  EXPECT_TRUE(is_reported_lost("a"));
+  EXPECT_FALSE(load_blob(0, "a"));
+  EXPECT_FALSE(load_blob(1, "a"));
+  EXPECT_TRUE(copy_disk(0).contains("quarantine/1/0/0/a"));
 }
 
 TEST_F(FallbackCopyTest, IsInvalidInAnotherGeneration) {
