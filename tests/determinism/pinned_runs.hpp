@@ -37,15 +37,15 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 14, 10, 300, 0x62df9947ad024074, {2, 2}},
     PinnedRun{CommandStream::Profile::kHeap, 15, 60, 200, 0x6f0821af73d1d8f3, {1, 2}},
     PinnedRun{CommandStream::Profile::kExtreme, 16, 40, 100, 0x283c0d8e83748609, {1, 2}},
-    PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0x77e4aba1956b6515, {3, 3}},
-    PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0x9419955bdcfc832c, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0x4fdc9802a98a622b, {3, 3}},
+    PinnedRun{CommandStream::Profile::kHeap, 17, 300, 600, 0x90f10bb5bba4b316, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 18, 150, 900, 0x651c17478eac6d60, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 19, 60, 600, 0xdb4e07edeb4b5eff, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 20, 100, 120, 0x58e5e349da313aa9, {3, 3}},
-    PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0xb8103048a5f05157, {3, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0x2a1f1b5eda35206a, {3, 3}},
+    PinnedRun{CommandStream::Profile::kFloor, 21, 80, 200, 0x85145c62ac94337d, {3, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 22, 20, 100, 0x3b46e30432961678, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 23, 10, 200, 0xf0333c67094fce31, {3, 3}},
     PinnedRun{CommandStream::Profile::kHeap, 24, 40, 120, 0x31c1a24b83ddf052, {2, 3}},
-    PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0xb40c4a33440d8518, {1, 3}},
+    PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0x3e9c4818ceb98a52, {1, 3}},
 };
 
 /// `verify-short` skips longer runs, which take minutes without optimization.

@@ -124,6 +124,7 @@ Fixed compute_spin_max(const State& state, BodyIndex index, Fixed outer_radius) 
 
 /// Makes the next step delete the pairs of body `index`.
 void vacate_index(State& state, BodyIndex index) {
+  state.soft_bodies.erase(index);
   if (state.properties[index].pair_count != 0) {
     state.vacated_indices.insert(index);
     state.has_obsolete_pairs = true;

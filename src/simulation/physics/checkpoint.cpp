@@ -16,6 +16,9 @@ namespace {
 constexpr int32_t kBoxReachMax = 40 * 64;
 /// Each coordinate of a pair's bodies differs by at most this much.
 constexpr Fixed kPairOffsetMax = to_fixed(450);
+/// Membership of State::unpaired_bodies and State::soft_bodies.
+constexpr uint8_t kUnpairedFlag = 1;
+constexpr uint8_t kSoftFlag = 2;
 
 template <typename... Integers>
 void write_fields(ByteWriter& writer, Integers... values) {
@@ -77,7 +80,8 @@ void write_body_variables(ByteWriter& writer, const State& state, BodyIndex inde
                static_cast<uint8_t>(activity.rest_step_count), static_cast<int16_t>(box.min_x),
                static_cast<int16_t>(box.min_y), static_cast<int16_t>(box.max_x),
                static_cast<int16_t>(box.max_y), state.properties[index].next_in_island,
-               static_cast<uint8_t>(state.unpaired_bodies.contains(index)));
+               static_cast<uint8_t>((state.unpaired_bodies.contains(index) ? kUnpairedFlag : 0) |
+                                    (state.soft_bodies.contains(index) ? kSoftFlag : 0)));
   if (get_rules(state.version).has_exact_rest) {
     write_fields(writer, activity.strict_rest_step_count, activity.negligible_speed);
   }
@@ -99,8 +103,12 @@ Result<void> read_body_variables(ByteReader& reader, State& state, BodyIndex ind
   const Box box = state.bounds[index].box = {reader.read<int16_t>(), reader.read<int16_t>(),
                                              reader.read<int16_t>(), reader.read<int16_t>()};
   state.properties[index].next_in_island = reader.read<uint16_t>();
-  if (reader.read<uint8_t>() != 0) {
+  const auto flags = reader.read<uint8_t>();
+  if ((flags & kUnpairedFlag) != 0) {
     state.unpaired_bodies.insert(index);
+  }
+  if ((flags & kSoftFlag) != 0 && get_rules(state.version).has_contact_iterations) {
+    state.soft_bodies.insert(index);
   }
   if (get_rules(state.version).has_exact_rest) {
     read_fields(reader, activity.strict_rest_step_count, activity.negligible_speed);

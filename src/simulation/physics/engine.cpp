@@ -4,6 +4,7 @@
 #include "simulation/physics/memory.hpp"
 #include "simulation/physics/state.hpp"
 #include "simulation/physics/state_hash.hpp"
+#include "simulation/physics/stiffness_selector.hpp"
 
 namespace tickarena::physics {
 
@@ -26,6 +27,10 @@ EngineVersion Engine::get_version() const {
 
 void Engine::upgrade_to(EngineVersion version) {
   TICKARENA_ASSERT(version >= state_->version && validate_engine_version(version).has_value());
+  if (get_rules(version).has_contact_iterations &&
+      !get_rules(state_->version).has_contact_iterations) {
+    select_soft_bodies(*state_);
+  }
   state_->version = version;
   for (const auto& entry : state_->body_ids.get_entries()) {
     upgrade_body(*state_, entry.index, get_body_definition(entry.index).shape);

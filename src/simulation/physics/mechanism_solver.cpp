@@ -101,14 +101,16 @@ void limit_kinetic_energy(const State& state, Workspace& workspace, const Mechan
 }
 
 /// Contacts make a mechanism change solvers. Each time, closing the joints that the kernels have
-/// stretched would add energy.
-bool has_contact_and_open_joint(const MechanismView& view) {
+/// stretched would add energy. A wide gap outlasts the contacts.
+bool has_open_joint(const MechanismView& view) {
   constexpr Fixed kClosedJointErrorMax = to_fixed(0.0001);
-  return std::ranges::any_of(view.rows, &MechanismRow::is_contact) &&
-         std::ranges::any_of(view.rows, [](const MechanismRow& row) {
-           return row.source.kind == RowKind::kRigid &&
-                  std::abs(row.source.error) > kClosedJointErrorMax;
-         });
+  constexpr Fixed kContactFreeJointErrorMax = to_fixed(0.002);
+  const Fixed error_max = std::ranges::any_of(view.rows, &MechanismRow::is_contact)
+                              ? kClosedJointErrorMax
+                              : kContactFreeJointErrorMax;
+  return std::ranges::any_of(view.rows, [&](const MechanismRow& row) {
+    return row.source.kind == RowKind::kRigid && std::abs(row.source.error) > error_max;
+  });
 }
 
 /// Returns true for two turning polygons, or for a turning polygon and a ball.
@@ -417,7 +419,7 @@ void MechanismSolver::store_velocities(const State& state, Workspace& workspace)
         workspace.solver_bodies[body.index].velocity = body.final_velocity;
       }
     }
-    if (!mechanism.is_exact || has_contact_and_open_joint(view)) {
+    if (!mechanism.is_exact || has_open_joint(view)) {
       limit_kinetic_energy(state, workspace, view);
     }
   }

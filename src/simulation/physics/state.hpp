@@ -257,6 +257,9 @@ struct alignas(64) State {
   BodySet unpaired_bodies;
   /// Indices whose pairs belong to a removed or relocated body. The next step deletes those pairs.
   BodySet vacated_indices;
+  /// Bodies that lay in a pile at the upgrade to Rules::has_contact_iterations, and have been slow
+  /// since. Their overlaps are those of soft contacts, so stiff ones would lift the pile.
+  BodySet soft_bodies;
   /// Derived.
   BitSet<kJointCountMax> awake_joints;
 };

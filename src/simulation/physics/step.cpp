@@ -48,6 +48,7 @@ void build_contact_graph(State& state, Workspace& workspace) {
   refine_contacts(state, workspace);
   workspace.energy_limiter.select_islands(state, workspace);
   workspace.stiffness_selector.select_factors(state, workspace);
+  workspace.stiffness_selector.limit_warm_start(state, graph);
   graph.build_groups(workspace.stiffness_selector.get_contact_order());
 }
 
@@ -147,6 +148,7 @@ void Engine::step() {
   }
   Workspace& workspace = get_thread_workspace();
   list_awake_bodies(state);
+  update_soft_bodies(state);
   refit_boxes(state);
   state.tree.rebuild_if_degraded(BoxTree::Usage::kStep);
   build_contact_graph(state, workspace);

@@ -19,7 +19,44 @@ bool has_jointed_body(const State& state, ContactGraph::Contact contact) {
   return is_jointed(contact.index_a) || is_jointed(contact.index_b);
 }
 
+bool has_soft_overlap(const State& state, ContactGraph::Contact contact) {
+  const auto is_undisturbed = [&](BodyIndex index) {
+    return state.soft_bodies.contains(index) || state.properties[index].type == BodyType::kStatic;
+  };
+  return is_undisturbed(contact.index_a) && is_undisturbed(contact.index_b);
+}
+
 }  // namespace
+
+void select_soft_bodies(State& state) {
+  if (state.settings.gravity == Vector2{}) {
+    return;
+  }
+  state.sleeping_bodies.for_each([&](BodyIndex index) {
+    if (state.properties[index].next_in_island != index) {
+      state.soft_bodies.insert(index);
+    }
+  });
+  for (const PairList& list : state.pair_lists) {
+    for (const Pair& pair : list.pairs) {
+      if (std::ranges::max(pair.normal_impulses) > 0 && state.awake_bodies.contains(pair.index_a) &&
+          state.awake_bodies.contains(pair.index_b)) {
+        state.soft_bodies.insert(pair.index_a);
+        state.soft_bodies.insert(pair.index_b);
+      }
+    }
+  }
+}
+
+void update_soft_bodies(State& state) {
+  constexpr int64_t kSoftBodySpeedMax = to_fixed(1);
+  state.soft_bodies.for_each([&](BodyIndex index) {
+    if (const Vector2 velocity = state.bodies[index].motion.velocity;
+        dot(velocity, velocity) > kSoftBodySpeedMax * kSoftBodySpeedMax) {
+      state.soft_bodies.erase(index);
+    }
+  });
+}
 
 StiffnessSelector::StiffnessSelector() {
   roots_.reserve(kBodyCountMax);
@@ -99,16 +136,41 @@ void StiffnessSelector::select_factors(const State& state, Workspace& workspace)
   if (get_rules(state.version).has_contact_iterations) {
     measure_islands(state, workspace);
     divide_budget(state);
+    const bool has_soft_bodies = !state.soft_bodies.is_empty();
     const bool has_joints = !state.awake_joints.is_empty();
     for (uint32_t index = 0; index < contact_count; ++index) {
       contacts_[index] = has_joints && has_jointed_body(state, contacts[index])
                              ? Stiffness{}
                              : islands_[contact_roots_[index]].stiffness;
+      if (has_soft_bodies && has_soft_overlap(state, contacts[index])) {
+        contacts_[index].compliance = kUnitOne;
+      }
     }
   } else {
     std::fill_n(contacts_.begin(), contact_count, Stiffness{});
   }
   sort_contacts(contact_count);
+}
+
+void StiffnessSelector::limit_warm_start(State& state, const ContactGraph& graph) const {
+  // The weight of 384 times the pair's reduced mass at 10 m/s^2.
+  constexpr int64_t kWarmStartImpulseMax = to_q<kImpulseFractionBits>(16);
+  if (!get_rules(state.version).has_contact_iterations) {
+    return;
+  }
+  const std::span<const ContactGraph::Contact> contacts = graph.get_contacts();
+  for (uint32_t index = 0; index < contacts.size(); ++index) {
+    if (!islands_[contact_roots_[index]].has_kinematic_body) {
+      continue;
+    }
+    Pair& pair = state.pair_lists[contacts[index].pair_kind].pairs[contacts[index].pair_index];
+    auto& [first_impulse, second_impulse] = pair.normal_impulses;
+    if (const int32_t load = first_impulse + second_impulse; load > kWarmStartImpulseMax) {
+      for (int32_t* const impulse : {&first_impulse, &second_impulse, &pair.tangent_impulse}) {
+        *impulse = narrow(*impulse * kWarmStartImpulseMax / load);
+      }
+    }
+  }
 }
 
 }  // namespace tickarena::physics

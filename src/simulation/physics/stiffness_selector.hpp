@@ -15,6 +15,11 @@ inline constexpr int32_t kStiffnessFactorMax = 16;
 /// The sum of the stiffness factors of a step's coupled contacts, unless there are more of those.
 inline constexpr int64_t kStiffnessBudget = 32'768;
 
+/// Fills State::soft_bodies with the bodies of all piles under gravity.
+void select_soft_bodies(State& state);
+/// Removes the bodies that exceed 1 m/s from State::soft_bodies.
+void update_soft_bodies(State& state);
+
 /// Selects the factor by which each contact is stiffer than the kernels' softest. A contact is
 /// stable only with that many iterations per pass, so the factors share a budget.
 ///
@@ -26,6 +31,10 @@ class StiffnessSelector {
 
   /// Follows MechanismSelector::classify_islands(), and precedes ContactGraph::build_groups().
   void select_factors(const State& state, Workspace& workspace);
+
+  /// Follows the first select_factors() of a step. Limits the warm start in the islands that touch
+  /// a kinematic body: the impulses of a jam would eject a body as soon as one of them is missing.
+  void limit_warm_start(State& state, const ContactGraph& graph) const;
 
   /// Returns the Q1.30 inverse of the contact's factor.
   [[nodiscard]] int32_t get_compliance(uint32_t contact_index) const {

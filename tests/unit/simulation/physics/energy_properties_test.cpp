@@ -92,10 +92,91 @@ TEST(EnergyProperty, TautBridgeDoesNotThrowItsLoad) {
   });
 }
 
-TEST(EnergyProperty, KinematicPaddleSeldomEjectsABody) {
+/// Releases a horizontal chain with a ball toward a wall. Returns the greatest rise of the energy
+/// in J/kg.
+double measure_wrecking_ball_gain(Trial& trial) {
+  const int link_count = 4 + trial.draw_index("extra_link_count", 9);
+  const int column_count = 2 + trial.draw_index("extra_column_count", 5);
+  const int row_count = 4 + trial.draw_index("extra_row_count", 5);
+  const double size = trial.draw_uniform("size", 0.3, 0.5);
+  const double height = 0.5 * link_count + 1.1;
+  TestWorld world(kSideView);
+  world.add_floor();
+  std::vector<std::pair<BodyIndex, double>> gyration_squares;
+  BodyIndex previous = world.add_wall(make_ball(0.05), -0.4, height);
+  for (int index = 0; index <= link_count; ++index) {
+    const bool is_ball = index == link_count;
+    const double half_length = is_ball ? 0.4 : 0.25;
+    const BodyIndex body =
+        world.add_body({.shape = is_ball ? make_ball(half_length) : make_crate(half_length, 0.05),
+                        .position = to_fixed(-0.4 - 0.5 * index - half_length, height),
+                        .density = to_fixed(is_ball ? trial.draw_uniform("density", 50, 100) : 5)});
+    world.add_joint(std::exchange(previous, body), body,
+                    {.type = JointType::kRevolute,
+                     .anchor_a = to_fixed(index == 0 ? 0 : -0.25, 0),
+                     .anchor_b = to_fixed(half_length, 0)});
+    gyration_squares.emplace_back(body, is_ball ? 0.4 * 0.4 / 2 : (0.25 * 0.25 + 0.05 * 0.05) / 3);
+  }
+  for (int row = 0; row < row_count; ++row) {
+    for (int column = 0; column < column_count; ++column) {
+      gyration_squares.emplace_back(
+          world.add_body({.shape = make_crate(size / 2, size / 2),
+                          .position = to_fixed((column + 0.5) * size, (row + 0.5) * size)}),
+          size * size / 6);
+    }
+  }
+  double energy_min = kGravity * height;
+  double gain = 0;
+  for (int step = 0; step < 240; ++step) {
+    world.engine.step();
+    double energy = 0;
+    double mass = 0;
+    for (const auto& [index, gyration_square] : gyration_squares) {
+      const Sample sample = world.get_sample(index);
+      energy += get_mass(world, index) *
+                (compute_kinetic_energy(sample, gyration_square) + kGravity * sample.y);
+      mass += get_mass(world, index);
+    }
+    energy_min = std::min(energy_min, energy / mass);
+    gain = std::max(gain, energy / mass - energy_min);
+  }
+  return gain;
+}
+
+TEST(EnergyProperty, WreckingBallOnAChainGainsLittleEnergy) {
+  run_trials(
+      40, [](Trial& trial) { trial.expect_below("gain", measure_wrecking_ball_gain(trial), 1); });
+}
+
+TEST(KnownError, WreckingBallOnAChainRegainsEnergy) {
+  double gain = 0;
+  run_trials(40, [&](Trial& trial) { gain = std::max(gain, measure_wrecking_ball_gain(trial)); });
+  expect_known_error(gain, 0.1);
+}
+
+TEST(EnergyProperty, StruckUnevenPairMovesAsOneOnADampedFloor) {
+  for (const auto& [speed, gap] : {std::pair(5.0, 0.005), std::pair(3.0, 0.0)}) {
+    TestWorld world(kTopDown);
+    const auto add_crate = [&](double x, double velocity_x, double density) {
+      return world.add_body({.shape = make_crate(0.35, 0.35),
+                             .position = to_fixed(x, 0),
+                             .velocity = to_fixed(velocity_x, 0),
+                             .density = to_fixed(density)});
+    };
+    add_crate(-0.8, speed, 50);
+    add_crate(0, 0, 5);
+    const BodyIndex front = add_crate(0.7 + gap, 0, 50);
+    world.run_for(0.5);
+    const double expected_speed = speed * 50 / 105 / std::numbers::e;
+    EXPECT_NEAR(world.get_sample(front).velocity_x, expected_speed, 0.02 * expected_speed);
+  }
+}
+
+/// Returns the fraction of `seed_count` stirred bins in which a body exceeds 25 m/s.
+double measure_ejection_rate(uint64_t seed_count) {
   int trial_count = 0;
   int ejection_count = 0;
-  run_trials(40, [&](Trial& trial) {
+  run_trials(seed_count, [&](Trial& trial) {
     const double radius = trial.draw_uniform("radius", 0.75, 1.5);
     const double half_width = radius + 0.8;
     const int shape_kind = kBallKind * trial.draw_index("is_ball", 2);
@@ -119,8 +200,65 @@ TEST(EnergyProperty, KinematicPaddleSeldomEjectsABody) {
     ++trial_count;
     ejection_count += measure_speed_max(world) > 25 ? 1 : 0;
   });
-  RecordProperty("ejection_count", ejection_count);
-  EXPECT_LE(ejection_count, trial_count / 4);
+  return static_cast<double>(ejection_count) / trial_count;
+}
+
+TEST(EnergyProperty, KinematicPaddleSeldomEjectsABody) {
+  EXPECT_LE(measure_ejection_rate(120), 0.06);
+}
+
+TEST(KnownError, KinematicPaddleEjectsAJammedBody) {
+  expect_known_error(measure_ejection_rate(45), 0.001);
+}
+
+/// Returns a wall of 4 by 12 boxes that ran for `seconds` in version 2, after its upgrade.
+TestWorld make_upgraded_wall(double seconds) {
+  TestWorld world(kSideView, 2);
+  world.add_floor();
+  for (int row = 0; row < 12; ++row) {
+    for (int column = 0; column < 4; ++column) {
+      world.add_body(
+          {.shape = make_crate(0.25, 0.25), .position = to_fixed(0.5 * column, 0.25 + 0.5 * row)});
+    }
+  }
+  world.run_for(seconds);
+  world.engine.upgrade_to(3);
+  return world;
+}
+
+TEST(EnergyProperty, UpgradedWallDoesNotRise) {
+  for (const bool is_awake : {false, true}) {
+    TestWorld world = make_upgraded_wall(is_awake ? 0.75 : 20);
+    const BodyIndex top = world.engine.get_body_index_limit() - 1;
+    const Sample start = world.get_sample(top);
+    ASSERT_EQ(start.is_awake, is_awake);
+    world.engine.apply_force(top, {to_force(0.01), 0}, 0);
+    Engine loaded = Engine::load(save_engine(world.engine)).value();
+    double rise = 0;
+    for (int step = 0; step < 120; ++step) {
+      world.engine.step();
+      loaded.step();
+      ASSERT_EQ(loaded.compute_hash(), world.engine.compute_hash());
+      rise = std::max(rise, world.get_sample(top).y - start.y);
+    }
+    EXPECT_LT(rise, 0.002) << "is_awake=" << is_awake;
+  }
+}
+
+TEST(EnergyProperty, UpgradedWallMatchesItsCheckpointsWhileItIsDismantled) {
+  TestWorld world = make_upgraded_wall(20);
+  for (BodyIndex index = 1; index < 20; ++index) {
+    world.engine.remove_body(index);
+    if (index % 2 == 0) {
+      world.add_wall(make_ball(0.1), 20 + index, 1);
+    }
+    Engine loaded = Engine::load(save_engine(world.engine)).value();
+    for (int step = 0; step < 5; ++step) {
+      ASSERT_EQ(loaded.compute_hash(), world.engine.compute_hash());
+      world.engine.step();
+      loaded.step();
+    }
+  }
 }
 
 TEST(EnergyProperty, ElasticGlidersAtAWallKeepTheirEnergyBelowTheSpeedLimit) {

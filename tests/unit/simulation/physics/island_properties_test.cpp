@@ -54,6 +54,8 @@ TEST(IslandProperty, DistantPileDoesNotChangeAnExperiment) {
     changed_count += measure_pile_influence(trial) != 0 ? 1 : 0;
   });
   EXPECT_LE(changed_count, trial_count / 25);
+  Trial trial(69);
+  trial.expect_below("influence", measure_pile_influence(trial), 0.005);
 }
 
 TEST(KnownError, DistantPileChangesAStepWithDozensOfImpacts) {

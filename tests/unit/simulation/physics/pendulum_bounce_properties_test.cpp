@@ -75,6 +75,19 @@ TEST(PendulumBounceProperty, PendulumBouncesAtTheExactTime) {
   });
 }
 
+TEST(PendulumBounceProperty, LongPendulumBouncesObliquelyAtTheExactTime) {
+  TestWorld world(kEmptySpace);
+  const BodyIndex pivot = world.add_wall(make_ball(0.05), 0, 10);
+  world.add_wall(make_crate(0.5, 5), 1.63, 0);
+  const BodyIndex bob = world.add_body({.shape = make_ball(kBobRadius),
+                                        .velocity = to_fixed(10, 0),
+                                        .friction = 0,
+                                        .restitution = kFixedOne});
+  world.add_joint(pivot, bob, {});
+  world.run_for(0.2);
+  EXPECT_NEAR(world.get_sample(bob).x, 10 * std::sin(2 * std::asin(0.103) - 0.2), 0.005);
+}
+
 /// Returns the height to which the energy of all `bobs` would lift the first.
 double compute_energy_height(const TestWorld& world, std::span<const BodyIndex> bobs,
                              double length) {

@@ -34,17 +34,20 @@ TEST(WorkBudget, SmallAndLargeIslandsShareTheBudgetsForImpacts) {
   }
   const Workspace& workspace = get_thread_workspace();
   int64_t impact_work_max = 0;
+  int64_t refresh_work_max = 0;
   int64_t refresh_work = 0;
   for (int step = 0; step < kStepCount; ++step) {
     world.engine.step();
     impact_work_max = std::max(impact_work_max, workspace.impact_solver.get_spent_budget());
+    refresh_work_max = std::max(refresh_work_max, workspace.contact_refresher.get_spent_budget());
     refresh_work += workspace.contact_refresher.get_spent_budget();
   }
   EXPECT_GT(impact_work_max, kImpactBudgetPerStep);
   // Large islands have a quarter in reserve, and the last round of a scope is completed.
   EXPECT_LT(impact_work_max, 3 * kImpactBudgetPerStep / 2);
   // This budget lasts for a step, so large islands can use it before small ones need all of it.
-  // So only the mean is bounded.
+  EXPECT_GT(refresh_work_max, kRefreshBudgetPerStep);
+  EXPECT_LT(refresh_work_max, 2 * kRefreshBudgetPerStep);
   EXPECT_GT(refresh_work / kStepCount, kRefreshBudgetPerStep / 2);
   EXPECT_LT(refresh_work / kStepCount, 5 * kRefreshBudgetPerStep / 4);
 }
