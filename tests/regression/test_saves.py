@@ -1,7 +1,10 @@
 """A save, or a read of the log, covers the requested ticks or fails."""
 
+import signal
+import unittest
+
 from backup_fixture import BackupClusterTest
-from fixture import REPOSITORY
+from fixture import REPOSITORY, wait_until
 
 
 class SaveTest(BackupClusterTest):
@@ -62,8 +65,21 @@ class SaveTest(BackupClusterTest):
         await self.pause_arena(arena_id)
         self.cluster.stop_nodes(self.cluster.simulators)
         path = self.cluster.directory / "whole.experiment"
-        await self.check_command("experiment", "export", arena_id, path)
+        tick = (await self.call(self.admin, "GET", arena))["tick"]
+        arguments = "experiment", "export", arena_id, path
+        exit_code, output = await self.cluster.run_admin_command(*arguments)
+        self.assertEqual(exit_code, 1, output)
+        self.assertEqual(output["error"]["code"], "unavailable")
+        self.assertIn("may lack acknowledged commands", output["error"]["message"])
         self.assertGreater(path.stat().st_size, 0)
+        self.cluster.signal_nodes(self.cluster.simulators, signal.SIGCONT)
+
+        async def is_exported():
+            return (await self.cluster.run_admin_command(*arguments))[0] == 0
+
+        await wait_until(is_exported)
+        imported = await self.check_command("experiment", "import", path)
+        self.assertGreater(imported["last_tick"], tick)
 
     async def test_import_finds_its_restored_arena(self):
         path = REPOSITORY / "tests/releases/0.1.0/lesson.experiment"
@@ -72,3 +88,21 @@ class SaveTest(BackupClusterTest):
         await self.replace_cluster()
         await self.check_command("restore", self.backup_directory)
         self.assertEqual(await self.check_command("experiment", "import", path), imported)
+
+
+class UnverifiedDownloadTest(BackupClusterTest):
+    """A known issue: `GET /file` does not report the timeout of its wait for verification."""
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        (arena_id,) = await self.create_arenas(1)
+        arena = f"/v1/arenas/{arena_id}"
+        await self.call(self.admin, "POST", f"{arena}/settings", {"keeps_running": True})
+        await self.pause_arena(arena_id)
+        self.cluster.stop_nodes(self.cluster.simulators)
+        self.error = await self.get_error(self.admin, "GET", f"{arena}/file")
+        self.assertIn(self.error, (None, "unavailable"))
+
+    @unittest.expectedFailure
+    def test_download_reports_unverified_ticks(self):
+        self.assertEqual(self.error, "unavailable")

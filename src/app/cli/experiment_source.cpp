@@ -108,9 +108,9 @@ Result<ExperimentSource> ExperimentSource::open(const ConnectionOptions& connect
   return source;
 }
 
-Result<pb::ExperimentHeader> ExperimentSource::wait_for_verification() const {
+Result<ExperimentSource::VerificationResult> ExperimentSource::wait_for_verification() const {
   if (!is_running_arena_) {
-    return header_;
+    return VerificationResult{.header = header_};
   }
   const Instant deadline = std::chrono::steady_clock::now() + kVerificationTimeout;
   while (true) {
@@ -119,9 +119,11 @@ Result<pb::ExperimentHeader> ExperimentSource::wait_for_verification() const {
     TICKARENA_RETURN_IF_ERROR(description);
     pb::ExperimentHeader header = make_header({.arena_id = {header_.arena_id()}}, *description);
     // An action is acknowledged once it is scheduled for the tick after last_tick.
-    if (header.verified_tick() > header_.last_tick() || !is_running_arena(*description) ||
-        std::chrono::steady_clock::now() >= deadline) {
-      return header;
+    if (header.verified_tick() > header_.last_tick() || !is_running_arena(*description)) {
+      return VerificationResult{.header = std::move(header)};
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return VerificationResult{.header = std::move(header), .has_timed_out = true};
     }
   }
 }

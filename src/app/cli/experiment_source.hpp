@@ -31,6 +31,12 @@ Result<void> write_experiment_file(const std::string& path, const pb::Experiment
 /// A range of ticks to replay: an arena's whole history, a saved experiment, or a file.
 class ExperimentSource {
  public:
+  struct VerificationResult {
+    pb::ExperimentHeader header;
+    /// An acknowledged command may follow the header's verified_tick.
+    bool has_timed_out = false;
+  };
+
   /// `text` is a HistoryId or else a path. A file needs no cluster, and its checksums are verified
   /// here.
   static Result<ExperimentSource> open(const ConnectionOptions& connection,
@@ -40,7 +46,7 @@ class ExperimentSource {
 
   /// Returns the header once a running arena has verified all that it acknowledged before open(),
   /// or after a timeout. An import keeps only the verified ticks of an exported file.
-  [[nodiscard]] Result<pb::ExperimentHeader> wait_for_verification() const;
+  [[nodiscard]] Result<VerificationResult> wait_for_verification() const;
 
   /// Empty for a file.
   [[nodiscard]] const std::string& get_api_path() const { return api_path_; }

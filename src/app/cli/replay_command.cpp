@@ -70,13 +70,23 @@ Result<void> verify_experiment(const ExperimentSource& source, bool prints_json)
 
 Result<void> export_experiment(const ExperimentSource& source, const std::string& output_file,
                                bool prints_json) {
-  const Result<pb::ExperimentHeader> header = source.wait_for_verification();
-  TICKARENA_RETURN_IF_ERROR(header);
+  const auto verification = source.wait_for_verification();
+  TICKARENA_RETURN_IF_ERROR(verification);
+  const pb::ExperimentHeader& header = verification->header;
+  // The file is also written after a timeout, since the log must be exportable without simulators.
   TICKARENA_RETURN_IF_ERROR(
-      write_experiment_file(output_file, *header, [&](const HistoryConsumer& consumer) {
-        return source.read_pages({header->first_tick()}, {header->last_tick()}, consumer);
+      write_experiment_file(output_file, header, [&](const HistoryConsumer& consumer) {
+        return source.read_pages({header.first_tick()}, {header.last_tick()}, consumer);
       }));
-  const uint64_t tick_count = header->last_tick() + 1 - header->first_tick();
+  if (verification->has_timed_out) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no two simulators have verified tick={} of arena_id={} yet; {} was written, "
+                      "but its import ends at verified_tick={} and may lack acknowledged commands; "
+                      "repeat the export once the arena is live",
+                      source.get_header().last_tick() + 1, header.arena_id(), output_file,
+                      header.verified_tick());
+  }
+  const uint64_t tick_count = header.last_tick() + 1 - header.first_tick();
   if (prints_json) {
     fmt::print("{}\n", Json{{"file", output_file}, {"tick_count", tick_count}}.dump());
   } else {
