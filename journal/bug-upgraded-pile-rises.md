@@ -10,7 +10,7 @@ bug-moving-row-rebounds.md.
 **Fix.** The upgrade puts the bodies of piles under gravity, asleep or awake, in `State::soft_bodies`. Contacts among them, and
 with static bodies, keep their compliance. A body leaves the set when it exceeds 1 m/s or is relocated. That pile rises by under 1
 mm, and one of 3,000 bodies by 6 mm instead of 52 cm. Of 136 random walls and piles, 7 instead of 46 have a body that moves by
-over 1 cm. The worst collapses, as without the fix; these seven were not examined.
+over 1 cm. The worst collapses, as without the fix; see bug-upgraded-tower-rises.md.
 
 **Failed attempt.** Also keeping the single iteration of version 2 left 25 of the 136.
 

@@ -234,7 +234,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
   const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
   for (const BodyIndex index : bodies) {
     partition.set_parent(index, index);
-    islands_[index] = {};
+    islands_[index] = {.is_soft = state.soft_bodies.contains(index)};
   }
   // Each constraint is first counted at one of its bodies.
   state.awake_joints.for_each([&](uint32_t joint_index) {
@@ -272,6 +272,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     if (const uint32_t root = partition.find_root(index); root != index) {
       Island& island = islands_[root];
       ++island.body_count;
+      island.is_soft &= part.is_soft;
       island.row_count += part.row_count;
       island.contact_count += part.contact_count;
       island.coupling_contact_count += part.coupling_contact_count;
@@ -290,8 +291,11 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
   }
   roots_.clear();
   for (const BodyIndex index : bodies) {
-    if (const uint32_t row_count = islands_[index].row_count;
-        row_count != 0 && row_count <= DirectSolver::kRowCountMax &&
+    const Island& island = islands_[index];
+    // MechanismSolver would remove the overlaps of a soft stack, and so lift it.
+    const bool is_soft_stack =
+        island.is_soft && island.joint_count == 0 && island.contact_count > kEvenContactCountMax;
+    if (island.row_count != 0 && island.row_count <= DirectSolver::kRowCountMax && !is_soft_stack &&
         partition.find_root(index) == index) {
       roots_.push_back(index);
     }

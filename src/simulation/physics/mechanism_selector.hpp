@@ -100,6 +100,8 @@ class MechanismSelector {
     bool has_difficult_joint = false;
     bool has_uneven_masses = false;
     bool has_loop = false;
+    /// All of its bodies are in State::soft_bodies.
+    bool is_soft = false;
     /// The normal or the arms of a contact may change within a step.
     bool has_variable_geometry = false;
     /// A contact is not one of horizontal or vertical edges under gravity.
@@ -125,7 +127,7 @@ class MechanismSelector {
   void exclude_branches(const State& state, BodyPartition& partition);
 
   std::vector<Island> islands_ = std::vector<Island>(kBodyCountMax);
-  /// Of the islands that have a constraint and fit a DirectSolver.
+  /// Of the islands that have a constraint and fit a DirectSolver, except soft stacks.
   std::vector<uint16_t> roots_;
   std::vector<Constraint> constraints_;
   BodySet small_island_bodies_;

@@ -245,6 +245,58 @@ TEST(EnergyProperty, UpgradedWallDoesNotRise) {
   }
 }
 
+/// Returns the greatest displacement of a box of separate towers that rested in version 2, in the
+/// 5 s after the upgrade. A negligible force wakes them or, with `is_loaded`, a small new box.
+double measure_upgraded_tower_displacement(int tower_count, int row_count, double size,
+                                           bool is_loaded) {
+  TestWorld world(kSideView, 2);
+  world.add_floor();
+  std::vector<std::pair<BodyIndex, Sample>> boxes;
+  for (int row = 0; row < row_count; ++row) {
+    for (int column = 0; column < tower_count; ++column) {
+      boxes.emplace_back(
+          world.add_body({.shape = make_crate(size / 2, size / 2),
+                          .position = to_fixed((size + 0.02) * column, size * (row + 0.5))}),
+          Sample{});
+    }
+  }
+  world.run_for(20);
+  world.engine.upgrade_to(3);
+  for (auto& [index, start] : boxes) {
+    start = world.get_sample(index);
+    EXPECT_FALSE(start.is_awake);
+  }
+  const auto& [top_index, top_start] = boxes.back();
+  if (is_loaded) {
+    world.add_body({.shape = make_crate(size / 4, size / 4),
+                    .position = to_fixed(top_start.x, top_start.y + 0.75 * size)});
+  } else {
+    world.engine.apply_force(top_index, {to_force(0.01), 0}, 0);
+  }
+  world.run_for(5);
+  double displacement = 0;
+  for (const auto& [index, start] : boxes) {
+    const Sample end = world.get_sample(index);
+    displacement = std::max(displacement, std::hypot(end.x - start.x, end.y - start.y));
+  }
+  return displacement;
+}
+
+TEST(EnergyProperty, UpgradedTowersDoNotMove) {
+  run_trials(20, [](Trial& trial) {
+    const int tower_count = 1 + trial.draw_index("extra_tower_count", 4);
+    const int row_count = 8 + trial.draw_index("extra_row_count", 13);
+    const double size = trial.draw_uniform("size", 0.2, 1);
+    trial.expect_below("displacement",
+                       measure_upgraded_tower_displacement(tower_count, row_count, size, false),
+                       0.005);
+  });
+}
+
+TEST(KnownError, UpgradedTowerRisesUnderANewBody) {
+  expect_known_error(measure_upgraded_tower_displacement(1, 30, 1, true), 0.005);
+}
+
 TEST(EnergyProperty, UpgradedWallMatchesItsCheckpointsWhileItIsDismantled) {
   TestWorld world = make_upgraded_wall(20);
   for (BodyIndex index = 1; index < 20; ++index) {
