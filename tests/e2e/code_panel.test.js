@@ -129,6 +129,31 @@ test("a ray passes between distant near misses, and hits a narrow slit off cente
   assert.deepEqual(await page.evaluate(rays), [9, 2.5, 3]);
 });
 
+test("a ray that grazes a body has the sensor's range, in a program as in the SDK", async (t) => {
+  const angles = [0, 1, 2, 3].map((index) => (index * Math.PI) / 2);
+  const rays = `${JSON.stringify(angles)}.map((angle) => arena.measureRange(angle, 9).toFixed(3))`;
+  for (const side of [-0.5, 0.5]) {
+    const bodies = [
+      { type: "static", size: [1, 1], position: [3, side] },
+      { type: "static", size: [1, 1], position: [-side, 3] },
+      { type: "static", size: [1, 1], position: [-3, -side] },
+      { type: "static", radius: 0.5, position: [side, -3] },
+    ];
+    const scene = { gravity: [0, 0], bodies, rover_starts: [{ position: [0, 0] }] };
+    const page = await openCodePanel(t, undefined, scene);
+    const expected = await page.evaluate(async (angles) => {
+      arena.enableSensors({ angles, rangeMax: 9 });
+      return (await arena.waitForReading()).ranges.map(({ distance }) => distance.toFixed(3));
+    }, angles);
+    assert.deepEqual(expected, ["2.500", "2.500", "2.500", "3.000"]);
+    const output = await runProgram(page, `console.log(${rays})`);
+    assert.deepEqual(
+      { program: JSON.parse(output.split("\n")[0]), sdk: await page.evaluate(rays) },
+      { program: expected, sdk: expected },
+    );
+  }
+});
+
 test("a ray from within two bodies hits the higher id, in a program as in the SDK", async (t) => {
   const bodies = [1, 2].map((radius) => ({ type: "static", radius, position: [3, 0] }));
   const page = await openCodePanel(t, undefined, { bodies, rover_starts: [{ position: [-3, 0] }] });

@@ -21,6 +21,8 @@ constexpr double kStaticSeamWidth = 0.004;
 constexpr double kMovingSeamWidth = 0.013;
 /// A slit is closed if it is narrower than the sum of its two bodies' seam widths.
 constexpr double kSlitWidthMax = 2 * kMovingSeamWidth;
+/// A ray hits a body that it misses by at most this, as a sensor's ray does.
+constexpr double kRayMargin = 0.00005;
 
 double to_meters(int32_t length) {
   return static_cast<double>(length) / view::kUnitsPerMeter;
@@ -102,21 +104,28 @@ Point find_closest_point(Point point, Point start, Point end) {
 // The three functions below intersect the positive x axis with a shape.
 
 std::optional<double> intersect_circle(Point center, double radius) {
-  const double half_chord_squared = radius * radius - center.imag() * center.imag();
-  if (half_chord_squared < 0 || center.real() + std::sqrt(half_chord_squared) < 0) {
+  const double half_chord =
+      std::sqrt(std::max(0.0, radius * radius - center.imag() * center.imag()));
+  if (std::abs(center.imag()) > radius + kRayMargin || center.real() + half_chord < 0) {
     return std::nullopt;
   }
-  return std::max(0.0, center.real() - std::sqrt(half_chord_squared));
+  return std::max(0.0, center.real() - half_chord);
 }
 
 std::optional<double> intersect_polygon(const std::vector<Point>& vertices) {
   double entry = INFINITY;
   double exit = -INFINITY;
+  const auto add_point = [&](double x) {
+    entry = std::min(entry, x);
+    exit = std::max(exit, x);
+  };
   for (size_t index = 0; index < vertices.size(); ++index) {
-    if (const auto crossing =
-            find_crossing(vertices[index], vertices[(index + 1) % vertices.size()])) {
-      entry = std::min(entry, *crossing);
-      exit = std::max(exit, *crossing);
+    const Point vertex = vertices[index];
+    if (std::abs(vertex.imag()) <= kRayMargin) {
+      add_point(vertex.real());
+    }
+    if (const auto crossing = find_crossing(vertex, vertices[(index + 1) % vertices.size()])) {
+      add_point(*crossing);
     }
   }
   return exit < 0 ? std::nullopt : std::optional(std::max(0.0, entry));

@@ -5,11 +5,14 @@ import { getClosestPoint, getDistance, toLocalPoint, toWorldPoint } from "../geo
 const STATIC_SEAM_WIDTH = 0.004;
 const MOVING_SEAM_WIDTH = 0.013;
 const SLIT_WIDTH_MAX = 2 * MOVING_SEAM_WIDTH;
+const RAY_MARGIN = 0.00005;
 
 /** A body in the frame of a ray, which is the positive x axis. A circle has one vertex. */
 interface Outline {
   bodyId: number;
   vertices: Vector[];
+  /** 0 unless the body is a circle. */
+  radius: number;
   /** The seam width, plus the radius of a circle. */
   margin: number;
   min: Vector;
@@ -28,28 +31,29 @@ function getVertices({ shape, vertices, width, height }: Body): Vector[] {
       ];
 }
 
-/** Returns the distance along a ray to `body`: 0 from inside it, and Infinity for a miss. */
-function getRayDistance(body: Body, origin: Vector, angle: number): number {
-  const { x, y } = toLocalPoint(body, origin);
-  const [directionX, directionY] = [Math.cos(angle - body.angle), Math.sin(angle - body.angle)];
-  if (body.shape === "circle") {
-    const middle = -(x * directionX + y * directionY);
-    const halfChord = Math.sqrt((body.width / 2) ** 2 - (x * x + y * y - middle ** 2));
-    return middle + halfChord >= 0 ? Math.max(0, middle - halfChord) : Infinity;
-  }
-  let [entry, exit] = [0, Infinity];
-  getVertices(body).forEach((start, index, vertices) => {
-    const end = vertices[(index + 1) % vertices.length];
-    const [normalX, normalY] = [end.y - start.y, start.x - end.x];
-    const depth = normalX * (start.x - x) + normalY * (start.y - y);
-    const rate = normalX * directionX + normalY * directionY;
-    if (rate < 0) {
-      entry = Math.max(entry, depth / rate);
-    } else if (rate > 0 || depth < 0) {
-      exit = Math.min(exit, depth / Math.abs(rate));
+/** Returns where a segment crosses the x axis. */
+function findCrossing(start: Vector, end: Vector): number | undefined {
+  return start.y > 0 !== end.y > 0
+    ? start.x + ((end.x - start.x) * start.y) / (start.y - end.y)
+    : undefined;
+}
+
+/** Returns the distance along the ray to a body: 0 from inside it, and Infinity for a miss. */
+function getRayDistance({ vertices, radius }: Outline): number {
+  let [entry, exit] = [Infinity, -Infinity];
+  const addPoint = (x: number) => ([entry, exit] = [Math.min(entry, x), Math.max(exit, x)]);
+  vertices.forEach((vertex, index) => {
+    if (Math.abs(vertex.y) <= radius + RAY_MARGIN) {
+      const halfChord = Math.sqrt(Math.max(0, radius ** 2 - vertex.y ** 2));
+      addPoint(vertex.x - halfChord);
+      addPoint(vertex.x + halfChord);
+    }
+    const crossing = findCrossing(vertex, vertices[(index + 1) % vertices.length]);
+    if (crossing !== undefined) {
+      addPoint(crossing);
     }
   });
-  return entry <= exit ? entry : Infinity;
+  return exit >= 0 ? Math.max(0, entry) : Infinity;
 }
 
 function makeOutline(body: Body, origin: Vector, angle: number): Outline {
@@ -61,6 +65,7 @@ function makeOutline(body: Body, origin: Vector, angle: number): Outline {
   return {
     bodyId: body.id,
     vertices,
+    radius,
     margin: radius + (body.kind === "static" ? STATIC_SEAM_WIDTH : MOVING_SEAM_WIDTH),
     min: { x: Math.min(...xValues) - radius, y: Math.min(...yValues) - radius },
     max: { x: Math.max(...xValues) + radius, y: Math.max(...yValues) + radius },
@@ -73,9 +78,8 @@ function getSlitDistance(source: Outline, target: Outline): number {
   for (const vertex of source.vertices) {
     target.vertices.forEach((start, index, vertices) => {
       const closest = getClosestPoint(vertex, start, vertices[(index + 1) % vertices.length]);
-      const crossesAxis = vertex.y > 0 !== closest.y > 0;
-      if (crossesAxis && getDistance(vertex, closest) < source.margin + target.margin) {
-        const crossing = vertex.x + ((closest.x - vertex.x) * vertex.y) / (vertex.y - closest.y);
+      const crossing = findCrossing(vertex, closest);
+      if (crossing !== undefined && getDistance(vertex, closest) < source.margin + target.margin) {
         distance = crossing >= 0 ? Math.min(distance, crossing) : distance;
       }
     });
@@ -86,18 +90,17 @@ function getSlitDistance(source: Outline, target: Outline): number {
 /** Returns the nearest hit. A ray also ends in a narrow slit. `bodies` ascend by id. */
 export function findRayHit(bodies: Body[], origin: Vector, angle: number): RayHit | undefined {
   let hit = { bodyId: 0, distance: Infinity };
-  for (const body of bodies) {
-    const distance = getRayDistance(body, origin, angle);
+  const allOutlines = bodies.map((body) => makeOutline(body, origin, angle));
+  for (const outline of allOutlines) {
+    const distance = getRayDistance(outline);
     if (distance <= hit.distance && distance < Infinity) {
-      hit = { bodyId: body.id, distance };
+      hit = { bodyId: outline.bodyId, distance };
     }
   }
   const directHitId = hit.bodyId;
-  const outlines = bodies
-    .map((body) => makeOutline(body, origin, angle))
-    .filter(
-      ({ min, max }) => Math.max(min.y, -max.y, min.x - hit.distance, -max.x) < SLIT_WIDTH_MAX,
-    );
+  const outlines = allOutlines.filter(
+    ({ min, max }) => Math.max(min.y, -max.y, min.x - hit.distance, -max.x) < SLIT_WIDTH_MAX,
+  );
   outlines.forEach((first, index) => {
     for (const second of outlines.slice(index + 1)) {
       if (Math.max(first.min.x - second.max.x, second.min.x - first.max.x) > SLIT_WIDTH_MAX) {

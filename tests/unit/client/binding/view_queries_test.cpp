@@ -99,6 +99,23 @@ TEST(ViewRay, HitsANarrowSlitAtAnyOffset) {
   }
 }
 
+TEST(ViewRay, HitsABodyThatItGrazesOnEitherSide) {
+  for (const auto shape : {view::ShapeKind::kBox, view::ShapeKind::kCircle}) {
+    const auto is_distance = testing::DoubleNear(shape == view::ShapeKind::kBox ? 2.5 : 3.0, 1e-6);
+    for (const double quarter_turn_count : {0, 1, 2, 3}) {
+      const SplitWall wall{.angle = quarter_turn_count * std::numbers::pi / 2, .shape = shape};
+      // The sensor also hits a body that it misses by 0.04 mm.
+      for (const double offset_y : {1.0, 1.00004}) {
+        SCOPED_TRACE(testing::Message() << "angle=" << wall.angle << " offset_y=" << offset_y);
+        EXPECT_THAT(wall.cast_ray(-offset_y), testing::ElementsAre(1, is_distance));
+        EXPECT_THAT(wall.cast_ray(offset_y), testing::ElementsAre(2, is_distance));
+      }
+      EXPECT_THAT(wall.cast_ray(-1.0001), testing::IsEmpty());
+      EXPECT_THAT(wall.cast_ray(1.0001), testing::IsEmpty());
+    }
+  }
+}
+
 TEST(ViewRay, PassesASlitAndTheEndOfAWall) {
   EXPECT_THAT(SplitWall{.gap = 0.01}.cast_ray(), testing::IsEmpty());
   EXPECT_THAT(SplitWall{}.cast_ray(1.0001), testing::IsEmpty());
