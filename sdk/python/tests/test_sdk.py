@@ -1,11 +1,14 @@
 """Run by tests/e2e/python.test.js, which starts a cluster and passes an empty arena's links."""
 
+import contextlib
 import json
 import math
 import os
+import signal
 import threading
 import time
 import unittest
+from unittest import mock
 
 from tickarena import TickarenaError, join_arena, join_arena_async
 
@@ -46,6 +49,36 @@ class BlockingTest(unittest.TestCase):
         self.assertIn((arm.id, "", 2.5), details.bodies)
         self.assertAlmostEqual(arena.get_joint_angle(details.joints[-1]), -0.5, delta=0.02)
         self.assertEqual(arena.return_rover(arm.id).result().code, "invalid")
+
+    def record_query_ticks(self, arena, query):
+        """Returns the tick of each native query of `query()`, and lets ticks arrive after each."""
+        connection, ticks = arena._connection, []
+        run_query = connection.run_query
+
+        def run_delayed_query(*arguments):
+            ticks.append(arena.tick_info.tick)
+            numbers = run_query(*arguments)
+            with contextlib.suppress(TimeoutError):
+                connection.wait_for_tick(1).result(0.2)
+            return numbers
+
+        with mock.patch.object(connection, "run_query", run_delayed_query):
+            query()
+        return ticks
+
+    def test_composite_query_reads_one_tick(self):
+        arena = self.join("student")
+        polygon = arena.spawn_body("polygon", -6, -6, vertices=((-1, -1), (1, 0), (0, 1))).result()
+        self.addCleanup(lambda: arena.remove_body(polygon.id).result())
+        joint = mock.Mock(body_a=arena.get_rover().id, body_b=polygon.id, zero_angle=0)
+        for name, query in (
+            ("get_bodies", arena.get_bodies),
+            ("get_joint_angle", lambda: arena.get_joint_angle(joint)),
+            ("measure_range", arena.measure_range),
+        ):
+            with self.subTest(name):
+                ticks = self.record_query_ticks(arena, query)
+                self.assertEqual(len(set(ticks)), 1, ticks)
 
     def test_value_that_is_no_id_names_no_object(self):
         arena = self.join("student")
@@ -121,3 +154,25 @@ class AsyncTest(unittest.IsolatedAsyncioTestCase):
             self.assertGreater((await arena.wait_for_tick()).tick, outcome.tick)
             self.assertTrue(arena.get_properties().is_paused)
             self.assertEqual((await arena.set_paused(False)).status, "applied")
+
+
+class SignalHandlerTest(unittest.TestCase):
+    """A known issue: the interrupted query holds the lock that the connection's thread needs."""
+
+    def setUp(self):
+        arena = self.enterContext(join_arena(LINKS["student"], timeout_s=TIMEOUT_S))
+        self.outcomes = []
+
+        def stop_rover(*_):
+            with contextlib.suppress(TimeoutError):
+                self.outcomes.append(arena.drive(0, 0).result(2))
+
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, stop_rover))
+        with mock.patch.object(arena._connection._core, "call_for_numbers") as run_query:
+            run_query.side_effect = lambda *_: signal.raise_signal(signal.SIGUSR1)
+            arena.get_rover()
+        run_query.assert_called_once()
+
+    @unittest.expectedFailure
+    def test_handler_that_interrupts_a_query_gets_the_outcome_of_its_command(self):
+        self.assertEqual([outcome.status for outcome in self.outcomes], ["applied"])

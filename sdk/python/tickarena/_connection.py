@@ -101,6 +101,10 @@ class Connection:
     def get_identity_link(self) -> Link:
         return self._identity_link
 
+    def get_lock(self) -> contextlib.AbstractContextManager[object]:
+        """The connection's thread applies no frame while another thread holds this lock."""
+        return self._lock
+
     def run_query(self, name: str, *values: float) -> Sequence[float]:
         with self._lock:
             return self._core.call_for_numbers(name, *values)

@@ -4,6 +4,7 @@ import time
 from abc import abstractmethod
 from collections.abc import Sequence
 from concurrent.futures import Future
+from contextlib import AbstractContextManager
 from typing import Generic, TypeVar
 
 from ._connection import Connection
@@ -80,8 +81,10 @@ class Participant(WorldView, Generic[_Outcome]):
 
     def measure_range(self, angle: float = 0, range_max: float = 100) -> float:
         """Returns the distance from the rover's center to a body at `angle` from its heading."""
-        rover = self.get_rover()
-        hit = rover and self.cast_ray((rover.x, rover.y), rover.angle + angle, range_max, rover.id)
+        with self._lock_view():
+            if not (rover := self.get_rover()):
+                return range_max
+            hit = self.cast_ray((rover.x, rover.y), rover.angle + angle, range_max, rover.id)
         return hit.distance if hit else range_max
 
     def fetch_details(self) -> ObjectDetails:
@@ -200,6 +203,9 @@ class Participant(WorldView, Generic[_Outcome]):
         `body_quota` and `joint_quota`.
         """
         return self._send_command("set_permissions", **fields)
+
+    def _lock_view(self) -> AbstractContextManager[object]:
+        return self._connection.get_lock()
 
     def _run_query(self, name: str, *values: float) -> Sequence[float]:
         return self._connection.run_query(name, *values)

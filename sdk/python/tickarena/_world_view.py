@@ -3,6 +3,7 @@
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import get_args
 
 from .types import (
@@ -24,6 +25,7 @@ _SHAPES = get_args(Shape)
 _JOINT_KINDS = get_args(JointKind)
 # The layouts are those of src/client/binding/view_queries.hpp.
 _BODY_COLUMN_COUNT = 9
+_BODY_SHAPE_COLUMN = 2
 _JOINT_COLUMN_COUNT = 9
 
 
@@ -63,11 +65,14 @@ class WorldView(ABC):
         return _read_body(row) if row else None
 
     def get_bodies(self) -> list[Body]:
-        rows = split_rows(self._run_query("get_bodies"), _BODY_COLUMN_COUNT)
-        return [
-            body.shape == "polygon" and self.get_body(body.id) or body
-            for body in map(_read_body, rows)
-        ]
+        polygon = _SHAPES.index("polygon")
+        with self._lock_view():
+            # Only a polygon has more than its row of the table.
+            rows = [
+                row[_BODY_SHAPE_COLUMN] == polygon and self._run_query("get_body", row[0]) or row
+                for row in split_rows(self._run_query("get_bodies"), _BODY_COLUMN_COUNT)
+            ]
+        return [_read_body(row) for row in rows]
 
     def get_joints(self) -> list[Joint]:
         rows = split_rows(self._run_query("get_joints"), _JOINT_COLUMN_COUNT)
@@ -75,7 +80,8 @@ class WorldView(ABC):
 
     def get_joint_angle(self, joint: JointDetails) -> float | None:
         """Returns the angle in [-pi, pi] of a joint of fetch_details(); None if a body is gone."""
-        first, second = self.get_body(joint.body_a), self.get_body(joint.body_b)
+        with self._lock_view():
+            first, second = self.get_body(joint.body_a), self.get_body(joint.body_b)
         if not first or not second:
             return None
         return math.remainder(second.angle - first.angle - joint.zero_angle, math.tau)
@@ -85,6 +91,10 @@ class WorldView(ABC):
     ) -> RayHit | None:
         hit = self._run_query("cast_ray", *origin, angle, length, convert_body_id(ignored_body_id))
         return RayHit(int(hit[0]), hit[1]) if hit else None
+
+    def _lock_view(self) -> AbstractContextManager[object]:
+        """Returns a context within which all queries read the same tick."""
+        return nullcontext()
 
     @abstractmethod
     def _run_query(self, name: str, *values: float) -> Sequence[float]:
