@@ -8,3 +8,6 @@
 - **Cost:** Such a push makes one request for `/objects`, and waits up to 1 s for it. Without an answer, it assumes the density as before.
 
 **Undone.** The request for masses delayed pushes (bug-client-fix-regressions.md), so the bug is open.
+
+**Rejected, by reasoning.** Pushing at once and lowering the force when the masses arrive: the body is still flung until then, each
+new body costs a request, and a light handle that is linked to a heavy body would pull it with a tenth of the force.

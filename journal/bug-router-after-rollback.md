@@ -15,7 +15,7 @@
   would replace frames that hold command results.
 - **What remains.** If the replicas' oldest frame is exactly the router's next one, nothing is compared
   (`ReplicasThatBeginAtTheNextTickContinueNoView`, expected to fail). A later return gives a snapshot. Clients of protocol version 1
-  still wait for their tick. By reading, a node that first hears of a leader after its clock's suspension can still discard its views.
+  still wait for their tick (`ProtocolVersionOneRollbackTest`, expected to fail; it passes with version 2). By reading, a node that first hears of a leader after its clock's suspension can still discard its views.
 - **Tests.** `RollbackWithinGeneration.*`, `test_router_that_returns_after_its_old_tick_continues_no_view`.
 - **Cost:** one more frame per renewed subscription, and a watch request if a viewer resumes beyond the last reported tick. A client
   with an abandoned tick must join again.

@@ -1,11 +1,13 @@
 """Open bugs. Each scenario runs in asyncSetUp(), where an exception is not an expected failure."""
 
 import asyncio
+import contextlib
 import shutil
 import unittest
 
 import jwt
 from access_fixture import AccessTest
+from backup_fixture import BackupClusterTest
 from client import messages, payloads
 from client.view import read_header
 from client.wire import Reader
@@ -20,10 +22,14 @@ async def receive_message(socket, *message_types):
     return message
 
 
-async def receive_frame_tick(socket):
+async def receive_frame_header(socket):
     reader = Reader((await receive_message(socket, messages.FRAME))[1:])
     reader.read_svarint()
-    return read_header(reader).tick
+    return read_header(reader)
+
+
+async def receive_frame_tick(socket):
+    return (await receive_frame_header(socket)).tick
 
 
 class IsolatedGatewayMapTest(AccessTest):
@@ -162,3 +168,44 @@ class ProtocolVersionOneGenerationTest(AccessTest):
     @unittest.expectedFailure
     def test_acknowledgement_names_no_frame_of_the_previous_generation(self):
         self.assertNotIn(self.acknowledged_tick, self.previous_generation_ticks)
+
+
+class ProtocolVersionOneRollbackTest(BackupClusterTest):
+    """A view cannot go back in ticks, so a client that holds an abandoned one must join again."""
+
+    ABANDONED_TICK_COUNT = 600
+
+    async def resume_view(self, token, header):
+        """Returns the name of the final error, or None once the view continues."""
+        subscribe = messages.encode_subscribe(header.tick + 1, header.view_hash, token, version=1)
+        async with asyncio.timeout(2 * TIMEOUT_S):
+            while True:
+                view = await self.connect(self.cluster.routers[0], "/v1/view")
+                await view.send(subscribe)
+                # The router closes a connection whose tick does not arrive within 3 s.
+                with contextlib.suppress(*messages.TRANSPORT_ERRORS):
+                    message = await receive_message(
+                        view, messages.SNAPSHOT, messages.FRAME, messages.CONNECTION_ERROR
+                    )
+                    if message[0] != messages.CONNECTION_ERROR:
+                        return None
+                    if (error := messages.ERROR_NAMES[message[1]]) not in messages.RETRYABLE_ERRORS:
+                        return error
+                await view.close()
+                await asyncio.sleep(0.1)
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        (arena_id,) = await self.create_arenas(1)
+        token = self.cluster.sign_token(role="student", sub="ada", arena=arena_id)
+        await self.copy_disks()
+        view = await self.open_view(token)
+        while (header := await receive_frame_header(view)).tick < self.ABANDONED_TICK_COUNT:
+            pass
+        await view.close()
+        await self.roll_back_disks()
+        self.error = await self.resume_view(token, header)
+
+    @unittest.expectedFailure
+    def test_view_of_an_abandoned_tick_ends_with_conflict(self):
+        self.assertEqual(self.error, "conflict")
