@@ -73,6 +73,8 @@ void PartitionBackfill::poll() {
   // A lagging member keeps what it fetched for a rejected or interrupted snapshot: a file that came
   // from its quarantine may be the only copy.
   auditor_->continue_audit(!staged_state_ && status->is_current);
+  // A deletion notice cancels repairs without an attempt, so no callback may follow.
+  continue_preparation();
   if (is_complete()) {
     stop_inheriting();
     // The other blobs of an arena whose record is lost have not been fetched.

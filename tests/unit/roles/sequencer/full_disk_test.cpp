@@ -144,6 +144,32 @@ TEST_F(FullDisk, MissedDeletionFreesSpaceForABackfillAndKeepsOtherArenas) {
   wait_until([&] { return are_members_healthy(); });
 }
 
+TEST_F(FullDisk, SnapshotIsInstalledAfterItsOnlyUnwritableBlobIsDeleted) {
+  // The WAL has room throughout, and the live arena adds no blob.
+  log_options.segment_bytes = 16 << 20;
+  options.segment_tick_count = options.checkpoint_interval_ticks = 10'000;
+  start_members();
+  simulation.run_for(5s);
+  get_machine(node_c).kill_process();
+  arena_id = {create_arena("deleted").arena().arena_id()};
+  simulation.run_for(10s);
+  get_machine(node_c).get_disk().set_full(true);
+  start_node(node_c);
+  simulation.run_for(5s);
+  ASSERT_TRUE(branches.contains("blob.write_failed"));
+  ASSERT_FALSE(branches.contains("log.snapshot_received"));
+
+  ASSERT_EQ(delete_arena().error_message(), "");
+  simulation.run_for(1s);
+  set_disks_full(false);
+  simulation.run_for(10s);
+  EXPECT_TRUE(are_members_healthy());
+  EXPECT_EQ(count_arena_files(node_c), 0);
+  const LogIndex commit_index = log_hosts[node_a]->get_status(kPartitionId).value().commit_index;
+  simulation.run_for(1s);
+  EXPECT_GE(log_hosts[node_c]->get_status(kPartitionId).value().applied_index, commit_index);
+}
+
 TEST_F(FullDisk, BackfillReportsItsWriteError) {
   log_options.segment_bytes = 16 << 20;
   start_members();
