@@ -26,6 +26,8 @@ constexpr Duration kQueueTimeout = 2s;
 /// An open that needs a further one is closed with kOverloaded.
 constexpr size_t kSearchesPerArenaMax = 64;
 constexpr size_t kSearchesPerParticipantMax = 2;
+/// A further record replaces the one whose search finished first.
+constexpr size_t kSearchRecordCountMax = 2 * kSearchesPerArenaMax;
 
 }  // namespace
 
@@ -77,6 +79,14 @@ void ArenaSessions::attach(SessionConnection& connection, ParticipantId particip
 
 void ArenaSessions::resolve_from_history(SessionConnection& connection,
                                          const pb::SessionRecord& session) {
+  const SessionKey key{connection.participant_id, connection.session_id};
+  if (const auto entry = search_records_.find(key); entry != search_records_.end() &&
+                                                    entry->second->has_query_of(connection) &&
+                                                    entry->second->outcomes) {
+    record_coverage("sequencer.outcome_search_reused");
+    answer_open(connection, *entry->second->outcomes);
+    return;
+  }
   const size_t own_search_count = searching_participants_.count(connection.participant_id);
   if (own_search_count >= kSearchesPerParticipantMax ||
       searching_participants_.size() >= kSearchesPerArenaMax) {
@@ -93,35 +103,68 @@ void ArenaSessions::resolve_from_history(SessionConnection& connection,
                            .first_sequence = connection.first_unresolved_sequence,
                            .first_tick = connection.opened_tick,
                            .last_tick = get_saved_tick_max(session)};
-  search_outcomes(
-      context_.blobs, arena_, query,
-      [this, token = lifetime_.get_token(), query,
-       epoch = connection.epoch](const Result<std::vector<pb::SavedCommand>>& outcomes) {
-        if (token.expired()) {
-          return;
-        }
-        searching_participants_.extract(query.participant_id);
-        SessionConnection* waiting =
-            find_connection({query.participant_id, query.session_id}, epoch);
-        if (waiting == nullptr || waiting->is_open) {
-          return;
-        }
-        if (outcomes && outcomes->size() > kSearchedOutcomeCountMax) {
-          context_.node.connections.close(
-              *waiting,
-              {ErrorCode::kLimitExceeded,
-               fmt::format("more than {} saved commands follow first_unresolved_sequence={}",
-                           kSearchedOutcomeCountMax, query.first_sequence)});
-        } else if (outcomes) {
-          confirm_connection(*waiting, *outcomes);
-        } else if (outcomes.error().code == ErrorCode::kOutcomeUnknown) {
-          context_.node.connections.close(*waiting, outcomes.error());
-        } else {
-          context_.node.connections.close(*waiting,
-                                          {ErrorCode::kUnavailable, outcomes.error().message});
-        }
-        context_.node.flush();
-      });
+  search_outcomes(context_.blobs, arena_, query,
+                  [this, token = lifetime_.get_token(), key, epoch = connection.epoch,
+                   record = add_search_record(connection)](Outcomes outcomes) {
+                    if (!token.expired()) {
+                      finish_search(key, epoch, record, std::move(outcomes));
+                    }
+                  });
+}
+
+std::shared_ptr<ArenaSessions::SearchRecord> ArenaSessions::add_search_record(
+    const SessionConnection& connection) {
+  const SessionKey key{connection.participant_id, connection.session_id};
+  if (search_records_.size() >= kSearchRecordCountMax && !search_records_.contains(key)) {
+    search_records_.erase(std::ranges::min_element(
+        search_records_, {}, [](const auto& entry) { return entry.second->finished_at; }));
+  }
+  std::shared_ptr<SearchRecord>& record = search_records_[key];
+  if (record == nullptr || !record->has_query_of(connection)) {
+    record = std::make_shared<SearchRecord>();
+    record->first_sequence = connection.first_unresolved_sequence;
+    record->opened_tick = connection.opened_tick;
+  }
+  record->finished_at = kNever;
+  return record;
+}
+
+void ArenaSessions::finish_search(SessionKey key, uint32_t epoch,
+                                  const std::shared_ptr<SearchRecord>& record, Outcomes outcomes) {
+  searching_participants_.extract(key.first);
+  record->finished_at = context_.node.environment.get_time();
+  if (outcomes && outcomes->size() > kSearchedOutcomeCountMax) {
+    outcomes = make_error(ErrorCode::kLimitExceeded,
+                          "more than {} saved commands follow first_unresolved_sequence={}",
+                          kSearchedOutcomeCountMax, record->first_sequence);
+    record->outcomes = outcomes;
+  } else if (outcomes || outcomes.error().code == ErrorCode::kOutcomeUnknown) {
+    record->outcomes = outcomes;
+  } else {
+    outcomes.error().code = ErrorCode::kUnavailable;
+  }
+
+  const auto waiting = connections_.find(key);
+  if (waiting == connections_.end() || waiting->second->is_open ||
+      !record->has_query_of(*waiting->second)) {
+    return;
+  }
+  const auto latest = search_records_.find(key);
+  const bool is_current = latest != search_records_.end() && latest->second == record;
+  if (is_current && record->outcomes) {
+    answer_open(*waiting->second, *record->outcomes);
+  } else if (waiting->second->epoch == epoch) {
+    answer_open(*waiting->second, outcomes);
+  }
+  context_.node.flush();
+}
+
+void ArenaSessions::answer_open(SessionConnection& connection, const Outcomes& outcomes) {
+  if (outcomes) {
+    confirm_connection(connection, *outcomes);
+  } else {
+    context_.node.connections.close(connection, outcomes.error());
+  }
 }
 
 void ArenaSessions::confirm_connection(SessionConnection& connection,
@@ -381,6 +424,7 @@ void ArenaSessions::refuse_queued_command(const QueuedCommand& command, const Er
 
 void ArenaSessions::acknowledge_command(const pb::ProposedCommand& command, Tick tick,
                                         uint32_t index, Duration commit_latency) {
+  search_records_.erase(SessionKey{{command.participant_id()}, {command.session_id()}});
   SessionConnection* sender = find_sender(command);
   if (sender == nullptr) {
     return;

@@ -2,6 +2,8 @@
 
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -51,7 +53,9 @@ class ArenaSessions {
   [[nodiscard]] Result<void> check_link_capacity(uint64_t link_id) const;
   /// No session's teacher command is saved for a later tick.
   [[nodiscard]] Tick get_controls_tick() const { return controls_tick_; }
-  [[nodiscard]] bool is_unused() const { return connections_.empty() && queue_.empty(); }
+  [[nodiscard]] bool is_unused() const {
+    return connections_.empty() && queue_.empty() && searching_participants_.empty();
+  }
 
  private:
   using SessionKey = std::pair<ParticipantId, SessionId>;
@@ -66,10 +70,34 @@ class ArenaSessions {
     Instant received_at;
   };
 
+  using Outcomes = Result<std::vector<pb::SavedCommand>>;
+
+  /// What a session's latest outcome search asks and finds. A search can outlast its epoch, so it
+  /// answers every epoch with the same query until a further command of the session is saved.
+  struct SearchRecord {
+    [[nodiscard]] bool has_query_of(const SessionConnection& connection) const {
+      return first_sequence == connection.first_unresolved_sequence &&
+             opened_tick == connection.opened_tick;
+    }
+
+    uint64_t first_sequence = 0;
+    Tick opened_tick;
+    /// Never kUnavailable: the next epoch repeats a search whose read has failed.
+    std::optional<Outcomes> outcomes;
+    Instant finished_at = kNever;
+  };
+
   /// Returns null unless the session is connected in `epoch`.
   [[nodiscard]] SessionConnection* find_connection(SessionKey key, uint32_t epoch) const;
   [[nodiscard]] SessionConnection* find_sender(const pb::ProposedCommand& command) const;
   void resolve_from_history(SessionConnection& connection, const pb::SessionRecord& session);
+  /// Returns the session's record for the query of `connection`, which may replace another record.
+  std::shared_ptr<SearchRecord> add_search_record(const SessionConnection& connection);
+  /// `epoch` is the one that started the search.
+  void finish_search(SessionKey key, uint32_t epoch, const std::shared_ptr<SearchRecord>& record,
+                     Outcomes outcomes);
+  /// Confirms or closes `connection`.
+  void answer_open(SessionConnection& connection, const Outcomes& outcomes);
   void confirm_connection(SessionConnection& connection,
                           const std::vector<pb::SavedCommand>& outcomes);
   Result<void> admit_command(const SessionConnection& connection, const pb::SubmitCommand& command,
@@ -88,6 +116,7 @@ class ArenaSessions {
   boost::container::flat_map<Tick, int> scheduled_counts_;
   /// One element per outcome search in progress.
   std::multiset<ParticipantId> searching_participants_;
+  boost::container::flat_map<SessionKey, std::shared_ptr<SearchRecord>> search_records_;
   Tick controls_tick_;
   Lifetime lifetime_;
 };

@@ -205,6 +205,107 @@ TEST_F(Sessions, FloodOfOutcomeSearchesLeavesHistoryReadableForOthers) {
             get_acknowledged_commands(handle));
 }
 
+/// Session 7 has saved commands in about 10 segments and was evicted from the replicated state.
+class SlowOutcomeSearch : public SequencerFixture {
+ protected:
+  static constexpr uint64_t kLastSequence = 150;
+
+  void SetUp() override {
+    options.segment_tick_count = 20;
+    options.hibernation_delay_ticks = options.moving_hibernation_delay_ticks = kTicksPerSecond;
+    start_cluster();
+    const auto& handle = open_session({});
+    submit_commands(handle, 1, kLastSequence);
+    get_gateway().close_session(handle);
+    saved_commands = get_acknowledged_commands(handle);
+    ASSERT_THAT(saved_commands, SizeIs(kLastSequence));
+    for (uint64_t index = 0; index < kSessionCountMax; ++index) {
+      get_gateway().close_session(open_session({.session_id = 100 + index}));
+    }
+    get_machine(handle.leader_id).set_compute_delay(1s);
+  }
+
+  /// Opens the next epoch and abandons it unless it is confirmed within `timeout`.
+  const FakeGateway::Handle& attempt_open(uint64_t first_sequence, Duration timeout) {
+    pb::OpenSession request;
+    request.set_arena_id(arena_id.value);
+    request.set_subject("ada");
+    request.set_session_id(7);
+    request.set_epoch(++epoch);
+    request.set_first_unresolved_sequence(first_sequence);
+    const auto& handle = get_gateway().open_session(wait_for_leader(), request);
+    simulation.run_for(timeout);
+    if (!handle.opened) {
+      get_gateway().close_session(handle);
+    }
+    return handle;
+  }
+
+  /// Repeats the open for up to 120 s, with a client's timeout.
+  const FakeGateway::Handle& reopen_session(uint64_t first_sequence) {
+    for (int attempt_count = 1;; ++attempt_count) {
+      if (const auto& handle = attempt_open(first_sequence, 2s);
+          handle.opened || attempt_count == 60) {
+        return handle;
+      }
+    }
+  }
+
+  void save_next_command(const FakeGateway::Handle& handle) {
+    ASSERT_TRUE(handle.opened);
+    submit_commands(handle, kLastSequence + 1, kLastSequence + 1);
+    saved_commands.push_back(get_acknowledged_commands(handle).at(0));
+  }
+
+  std::vector<ExportedCommand> saved_commands;
+  uint32_t epoch = 1;
+};
+
+TEST_F(SlowOutcomeSearch, AnswersALaterEpoch) {
+  ASSERT_FALSE(attempt_open(1, 2s).opened);
+  const auto& handle = reopen_session(1);
+  ASSERT_TRUE(handle.opened);
+  EXPECT_EQ(get_resolved_commands(handle), saved_commands);
+}
+
+TEST_F(SlowOutcomeSearch, AnswersAnEpochThatOpensAfterItsEnd) {
+  watch_arena();
+  ASSERT_FALSE(attempt_open(1, 2s).opened);
+  simulation.run_for(60s);
+  const auto& handle = attempt_open(1, 500ms);
+  ASSERT_TRUE(handle.opened);
+  EXPECT_EQ(get_resolved_commands(handle), saved_commands);
+}
+
+TEST_F(SlowOutcomeSearch, KeepsItsArenaAwakeBetweenEpochs) {
+  ASSERT_FALSE(attempt_open(1, 1s).opened);
+  simulation.run_for(7s);
+  EXPECT_FALSE(branches.contains("sequencer.hibernation"));
+  wait_until([&] { return branches.contains("sequencer.hibernation"); }, 60s);
+}
+
+TEST_F(SlowOutcomeSearch, AnswersNoEpochWithAnotherFirstSequence) {
+  ASSERT_FALSE(attempt_open(50, 2s).opened);
+  const auto& handle = reopen_session(1);
+  ASSERT_TRUE(handle.opened);
+  EXPECT_EQ(get_resolved_commands(handle), saved_commands);
+}
+
+TEST_F(SlowOutcomeSearch, AnswersNoEpochAfterACommandWasSavedDuringIt) {
+  ASSERT_FALSE(attempt_open(1, 1s).opened);
+  save_next_command(attempt_open(0, 500ms));
+  const auto& handle = attempt_open(1, 60s);
+  ASSERT_TRUE(handle.opened);
+  EXPECT_EQ(get_resolved_commands(handle), saved_commands);
+}
+
+TEST_F(SlowOutcomeSearch, AnswersNoEpochAfterACommandWasSavedSinceItsEnd) {
+  save_next_command(reopen_session(1));
+  const auto& handle = reopen_session(1);
+  ASSERT_TRUE(handle.opened);
+  EXPECT_EQ(get_resolved_commands(handle), saved_commands);
+}
+
 TEST_F(Sessions, OpenThatWouldListTooManyOutcomesIsRefused) {
   start_cluster();
   const auto& handle = open_session({});
