@@ -340,3 +340,45 @@ test("the code panel opens with its layout after a first attempt during an outag
   );
   assert.equal(await runProgram(page, "console.log(1);"), "1\nFinished.");
 });
+
+test("the error of a function that a program did not await is reported", async (t) => {
+  const page = await openCodePanel(t);
+  for (let index = 0; index < 10; index++) {
+    // The next view is queued during the computation.
+    const source = `async function main() {
+        await arena.waitForTick(2);
+        for (const end = Date.now() + 60; Date.now() < end; );
+        throw new Error("run ${index}");
+      }
+      main();`;
+    assert.match(await runProgram(page, source), new RegExp(`Error: run ${index}$`));
+  }
+});
+
+test("close() in a program leaves its other and later clients open", async (t) => {
+  const source = `const [first, second] = [await joinArena(), await joinArena()];
+    first.close();
+    await second.waitForTick();
+    second.close();
+    console.log(second.status, (await (await joinArena()).drive({ left: 0, right: 0 })).status);`;
+  assert.match(
+    await runProgram(await openCodePanel(t), source),
+    /^closed (applied|saved)\nFinished/,
+  );
+});
+
+test("close() in a program refuses its commands and rejects its waits", async (t) => {
+  const source = `const waits = [arena.waitForTick(1e6)];
+    arena.on("close", () => console.log("close"));
+    arena.close();
+    arena.on("tick", () => console.log("tick"));
+    waits.push(arena.waitForTick());
+    const codes = Promise.all(waits.map((wait) => wait.catch(({ code }) => code)));
+    const { status, code } = await arena.drive({ left: 1, right: 1 });
+    console.log(arena.status, status, code, ...(status === "refused" ? await codes : []));
+    if (status !== "refused") throw new Error();`;
+  assert.equal(
+    await runProgram(await openCodePanel(t), source),
+    "close\nclosed refused unavailable unavailable unavailable\nFinished.",
+  );
+});

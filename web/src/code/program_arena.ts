@@ -18,6 +18,8 @@ import { findRayHit } from "./ray_cast";
 
 const SENSOR_RAY_COUNT_MAX = 16;
 const SENSOR_RANGE_MAX_M = 100;
+const CLOSURE = { code: "unavailable", message: "the client is closed" } as const;
+const NON_COMMAND_METHODS = ["fetchDetails", "enableSensors", "disableSensors", "resync"];
 
 /** Arena.enableSensors() throws synchronously, so the worker cannot leave this check to the page. */
 function checkSensorOptions({ angles = [], rangeMax = 10 }: SensorOptions = {}): void {
@@ -39,6 +41,9 @@ export class ProgramArena extends WorldView {
   private sensorParameters?: string;
   /** The program has read "stale" for a view that was live on the page. */
   private hasViewExpired = false;
+  /** The results of joinArena() that are still open. All of them are this object. */
+  private clientCount = 0;
+  private isClosed = false;
 
   constructor(
     private view: ViewCopy,
@@ -51,6 +56,9 @@ export class ProgramArena extends WorldView {
     }
     for (const method of FORWARDED_METHODS) {
       const forward = (...parameters: unknown[]) => {
+        if (this.isClosed && !NON_COMMAND_METHODS.includes(method)) {
+          return Promise.resolve({ status: "refused", ...CLOSURE });
+        }
         if (method === "enableSensors") {
           checkSensorOptions(parameters[0] as SensorOptions | undefined);
           this.sensorParameters = JSON.stringify(parameters);
@@ -82,18 +90,37 @@ export class ProgramArena extends WorldView {
 
   on(name: string, callback: (value: unknown) => void): () => void {
     const listener = { name, callback };
-    this.listeners.add(listener);
+    if (!this.isClosed) {
+      this.listeners.add(listener);
+    }
     return () => void this.listeners.delete(listener);
   }
 
-  /** The page stays connected. */
+  addClient(): this {
+    this.clientCount += 1;
+    this.isClosed = false;
+    return this;
+  }
+
+  /** Takes effect with the last client. The page stays connected. */
   close(): void {
-    this.listeners.clear();
+    this.clientCount = Math.max(0, this.clientCount - 1);
+    if (this.clientCount === 0) {
+      const closeListeners = [...this.listeners].filter(({ name }) => name === "close");
+      this.isClosed = true;
+      this.listeners.clear();
+      closeListeners.forEach(({ callback }) => callback(undefined));
+    }
   }
 
   waitForTick(tickCount = 1): Promise<TickInfo> {
     let [previousTick, remainingCount] = [this.view.fields.tickInfo.tick, tickCount];
-    return new Promise((resolve) => {
+    return new Promise((resolve, reject) => {
+      const rejectWait = () => reject(new TickarenaError(CLOSURE.code, CLOSURE.message));
+      if (this.isClosed) {
+        return rejectWait();
+      }
+      const removeCloseListener = this.on("close", rejectWait);
       const removeListener = this.on("tick", () => {
         const { tick } = this.view.fields.tickInfo;
         // The snapshot of a new log generation may go back, and counts as one tick.
@@ -101,6 +128,7 @@ export class ProgramArena extends WorldView {
         previousTick = tick;
         if (remainingCount <= 0) {
           removeListener();
+          removeCloseListener();
           resolve(this.view.fields.tickInfo);
         }
       });
@@ -142,6 +170,9 @@ export class ProgramArena extends WorldView {
   }
 
   private getStatus(): ArenaFields["status"] {
+    if (this.isClosed) {
+      return "closed";
+    }
     const { fields, liveUntil } = this.view;
     this.hasViewExpired ||= fields.status === "live" && Date.now() >= liveUntil;
     return this.hasViewExpired ? "stale" : fields.status;

@@ -78,7 +78,6 @@ function callPage(method: ForwardedMethod, parameters: unknown[]): Promise<unkno
   return new Promise((resolve, reject) =>
     pendingCalls.set(callId, ({ value, error }) => {
       if (error !== undefined) {
-        setTimeout(() => undefined, REJECTION_DELAY_MS);
         return reject(Object.assign(callError, { message: error }));
       }
       warnAboutOutcome(method, value as CommandOutcome | undefined, lineNumber);
@@ -145,7 +144,8 @@ async function runProgram(view: ViewCopy): Promise<void> {
     error: createPrinter("error"),
   });
   // With joinArena() and `process`, a program for Node.js runs unchanged.
-  Object.assign(self, { arena, joinArena: () => Promise.resolve(arena), process: { argv: [] } });
+  const joinArena = () => Promise.resolve(arena?.addClient());
+  Object.assign(self, { arena, joinArena, process: { argv: [] } });
   Object.assign(self, { BODY_COLUMN_COUNT, BodyColumn, TICKS_PER_SECOND });
   Object.assign(crypto, { randomUUID: generateUuid });
   trackTimers();
@@ -186,7 +186,8 @@ function handleMessage({ data: message }: MessageEvent<PageMessage>): void {
   } else if (message.type === "result") {
     handleResult(message);
   } else if (hasReturned && !arena?.hasListeners && pendingCalls.size + timerIds.size === 0) {
-    sendMessage({ type: "exit" });
+    // The view is not acknowledged, so no further one follows.
+    setTimeout(() => sendMessage({ type: "exit" }), REJECTION_DELAY_MS);
   } else {
     handleView(message.view);
   }
