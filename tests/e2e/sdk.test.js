@@ -313,3 +313,49 @@ test("commands apply exactly once while every server is killed", async (t) => {
     assert.ok(isSnapshot ? tick >= ticks[index].tick : tick === ticks[index].tick + 1);
   });
 });
+
+test("a replay of an arena has the command that was just applied", async (t) => {
+  const links = await cluster.createArena({ kind: "empty" });
+  const teacher = await join(t, links.teacher);
+  for (let index = 0; index < 15; index++) {
+    const { tick } = await teacher.setSpawnLocked(false);
+    const { lastTick } = await loadReplay(links.teacher);
+    assert.ok(lastTick >= tick, `lastTick=${lastTick} tick=${tick}`);
+  }
+});
+
+test("commands without other options can be scheduled too", async (t) => {
+  const teacher = await join(t, (await cluster.createArena({ kind: "empty" })).teacher);
+  await teacher.waitForTick(2);
+  const options = { tick: 1 };
+  const outcomes = await Promise.all([
+    teacher.claimRover(options),
+    teacher.stepOnce(options),
+    teacher.resetWorld(options),
+    teacher.setSpawnLocked(false, options),
+    teacher.removeParticipant(999, false, options),
+  ]);
+  assert.deepEqual(
+    outcomes.map(({ code }) => code),
+    Array(5).fill("tick_closed"),
+  );
+});
+
+test("a value in place of a command's options is refused", async (t) => {
+  const teacher = await join(t, (await cluster.createArena({ kind: "empty" })).teacher);
+  await teacher.claimRover();
+  const outcomes = await Promise.all([
+    teacher.drive(2, 2),
+    teacher.applyForce(100, 0),
+    teacher.returnRover(999),
+    teacher.setMotor(1, 2),
+    teacher.setPermissions(true),
+  ]);
+  assert.deepEqual(
+    outcomes.map(({ code }) => code),
+    Array(5).fill("invalid_argument"),
+  );
+  // A callback of map() also gets an index.
+  const { id } = await teacher.spawnBody({ ...BALL, x: 3, y: 3 });
+  assert.equal((await [id].map(teacher.removeBody, teacher)[0]).status, "applied");
+});

@@ -10,7 +10,7 @@ import time
 import unittest
 from unittest import mock
 
-from tickarena import TickarenaError, join_arena, join_arena_async
+from tickarena import TickarenaError, join_arena, join_arena_async, load_replay
 
 LINKS = json.loads(os.environ["TICKARENA_LINKS"])
 TIMEOUT_S = 60
@@ -121,6 +121,24 @@ class BlockingTest(unittest.TestCase):
         self.assertEqual(arena.wait_for_reading(timeout_s=TIMEOUT_S).ranges, ())
         arena.disable_sensors()
         self.assertIsNone(arena.get_reading())
+
+    def test_commands_without_other_fields_can_be_scheduled_too(self):
+        arena = self.join("teacher")
+        arena.wait_for_tick(2)
+        futures = [
+            arena.claim_rover(tick=1),
+            arena.step_once(tick=1),
+            arena.reset_world(tick=1),
+            arena.set_spawn_locked(False, tick=1),
+            arena.remove_participant(999, tick=1),
+        ]
+        self.assertEqual([future.result().code for future in futures], ["tick_closed"] * 5)
+
+    def test_replay_has_the_command_that_was_just_applied(self):
+        arena = self.join("teacher")
+        for _ in range(15):
+            outcome = arena.set_spawn_locked(False).result()
+            self.assertGreaterEqual(load_replay(LINKS["teacher"]).last_tick, outcome.tick)
 
     def test_identity_token_keeps_the_rover(self):
         first = self.join("student")

@@ -120,8 +120,8 @@ class Participant(WorldView, Generic[_Outcome]):
         velocities = (velocity_x, velocity_y, angular_velocity)
         return SensorReading(int(tick), int(rover_id), x, y, angle, *velocities, ranges)
 
-    def claim_rover(self) -> _Outcome:
-        return self._send_command("claim_rover")
+    def claim_rover(self, tick: int = 0) -> _Outcome:
+        return self._send_command("claim_rover", tick=tick)
 
     def drive(
         self,
@@ -182,18 +182,20 @@ class Participant(WorldView, Generic[_Outcome]):
     def set_paused(self, is_paused: bool, tick: int = 0) -> _Outcome:
         return self._send_command("set_paused", is_paused=is_paused, tick=tick)
 
-    def step_once(self) -> _Outcome:
-        return self._send_command("single_step")
+    def step_once(self, tick: int = 0) -> _Outcome:
+        return self._send_command("single_step", tick=tick)
 
-    def reset_world(self) -> _Outcome:
-        return self._send_command("reset")
+    def reset_world(self, tick: int = 0) -> _Outcome:
+        return self._send_command("reset", tick=tick)
 
-    def set_spawn_locked(self, is_locked: bool) -> _Outcome:
-        return self._send_command("set_spawn_locked", is_locked=is_locked)
+    def set_spawn_locked(self, is_locked: bool, tick: int = 0) -> _Outcome:
+        return self._send_command("set_spawn_locked", is_locked=is_locked, tick=tick)
 
-    def remove_participant(self, participant_id: int, is_blocked: bool = True) -> _Outcome:
+    def remove_participant(
+        self, participant_id: int, is_blocked: bool = True, tick: int = 0
+    ) -> _Outcome:
         return self._send_command(
-            "remove_participant", participant_id=participant_id, is_blocked=is_blocked
+            "remove_participant", participant_id=participant_id, is_blocked=is_blocked, tick=tick
         )
 
     def set_permissions(self, **fields: int) -> _Outcome:

@@ -1,6 +1,7 @@
 """Re-runs a history locally, with the same stepper as on the servers."""
 
 import codecs
+import time
 from array import array
 from collections.abc import Iterable, Sequence
 from os import PathLike
@@ -8,9 +9,12 @@ from os import PathLike
 from ._core import Core
 from ._http import parse_link, retry_transfer, send_request
 from ._world_view import WorldView, convert_body_id
-from .api import Api, Experiment, get_source_path
+from .api import Api, ArenaDetails, Experiment, get_source_path
 from .types import Measurement, TickarenaError
 
+_VERIFICATION_TIMEOUT_S = 5
+_VERIFICATION_POLL_INTERVAL_S = 0.03
+_RUNNING_STATES = ("starting", "live", "overloaded")
 # The independent positions of src/client/binding.
 _VIEW_CURSOR, _VERIFICATION_CURSOR, _MEASUREMENT_CURSOR = range(3)
 # The numeric fields of a measurement, in the order of src/simulation/world/measurement.hpp.
@@ -135,7 +139,7 @@ def load_replay(link: str, experiment: int | str | None = None, from_tick: int =
     arena_id = parsed_link.require_arena_id()
     selector = parsed_link.experiment_id if experiment is None else experiment
     if selector is None:
-        details = retry_transfer(lambda: api.get_arena(arena_id))
+        details = _wait_for_verification(api, arena_id)
         saved, last_tick = None, details.verified_tick
         if from_tick < details.first_tick:
             from_tick = 0
@@ -173,6 +177,20 @@ def write_csv(output_file: str | PathLike[str], rows: Iterable[Measurement]) -> 
     with open(output_file, "wb") as stream:
         # The byte order mark makes spreadsheets read UTF-8.
         stream.write(content if content.isascii() else codecs.BOM_UTF8 + content)
+
+
+def _wait_for_verification(api: Api, arena_id: int) -> ArenaDetails:
+    """`verified_tick` trails the ticks that clients have seen. After the timeout it still may."""
+    details = retry_transfer(lambda: api.get_arena(arena_id))
+    target_tick, deadline = details.tick, time.monotonic() + _VERIFICATION_TIMEOUT_S
+    while (
+        details.verified_tick < target_tick
+        and details.state in _RUNNING_STATES
+        and time.monotonic() < deadline
+    ):
+        time.sleep(_VERIFICATION_POLL_INTERVAL_S)
+        details = retry_transfer(lambda: api.get_arena(arena_id))
+    return details
 
 
 def _find_experiment(experiments: list[Experiment], selector: int | str) -> Experiment:

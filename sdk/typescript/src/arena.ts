@@ -233,16 +233,16 @@ export class Arena extends WorldView {
   }
 
   /** Creates this participant's rover unless it exists. */
-  claimRover() {
-    return this.sendCommand("claim_rover");
+  claimRover(options?: types.CommandOptions) {
+    return this.sendCommand("claim_rover", { ...options });
   }
 
   drive(options: types.DriveOptions) {
-    return this.sendCommand("drive", { durationTicks: DEFAULT_DURATION_TICKS, ...options });
+    return this.sendCommand("drive", options, { durationTicks: DEFAULT_DURATION_TICKS });
   }
 
   applyForce(options: types.ForceOptions) {
-    return this.sendCommand("force", { durationTicks: DEFAULT_DURATION_TICKS, ...options });
+    return this.sendCommand("force", options, { durationTicks: DEFAULT_DURATION_TICKS });
   }
 
   spawnBody(options: types.SpawnOptions) {
@@ -268,7 +268,7 @@ export class Arena extends WorldView {
 
   /** Runs the motor of a revolute or prismatic joint at a speed, or moves it to a target. */
   setMotor(jointId: number, options: types.MotorOptions) {
-    return this.sendCommand("set_motor", { jointId, ...options });
+    return this.sendCommand("set_motor", options, { jointId });
   }
 
   // The commands below need the teacher role.
@@ -278,38 +278,42 @@ export class Arena extends WorldView {
   }
 
   /** Steps a paused world once. */
-  stepOnce() {
-    return this.sendCommand("single_step");
+  stepOnce(options?: types.CommandOptions) {
+    return this.sendCommand("single_step", { ...options });
   }
 
   /** Restores the scene. All bodies, rovers included, get new ids. */
-  resetWorld() {
-    return this.sendCommand("reset");
+  resetWorld(options?: types.CommandOptions) {
+    return this.sendCommand("reset", { ...options });
   }
 
-  setSpawnLocked(isLocked: boolean) {
-    return this.sendCommand("set_spawn_locked", { isLocked });
+  setSpawnLocked(isLocked: boolean, options?: types.CommandOptions) {
+    return this.sendCommand("set_spawn_locked", { isLocked, ...options });
   }
 
   /** Removes a participant's rover, bodies and joints. `isBlocked` fails their later commands. */
-  removeParticipant(participantId: number, isBlocked = true) {
-    return this.sendCommand("remove_participant", { participantId, isBlocked });
+  removeParticipant(participantId: number, isBlocked = true, options?: types.CommandOptions) {
+    return this.sendCommand("remove_participant", { participantId, isBlocked, ...options });
   }
 
   setPermissions(permissions: types.Permissions) {
-    return this.sendCommand("set_permissions", { ...permissions });
+    return this.sendCommand("set_permissions", permissions);
   }
 
   protected runQuery(name: string, ...values: number[]): Float64Array {
     return this.connection.runQuery(name, ...values);
   }
 
-  private sendCommand(name: string, options: object = {}): Promise<CommandOutcome> {
+  private sendCommand(name: string, options: unknown = {}, defaults = {}): Promise<CommandOutcome> {
     if (this.closure) {
       const { code, message } = this.getClosureError();
       return Promise.resolve({ status: "refused", code, message });
     }
-    const { tick = 0, ...fields } = options as types.CommandOptions;
+    if (typeof options !== "object") {
+      const message = `options must be an object of named fields, not a ${typeof options}`;
+      return Promise.resolve({ status: "refused", code: "invalid_argument", message });
+    }
+    const { tick = 0, ...fields }: types.CommandOptions = { ...defaults, ...options };
     const id = this.connection.submitCommand(formatCommand(name, fields), tick);
     return new Promise((resolve) => this.commands.set(id, { resolve }));
   }

@@ -1,8 +1,12 @@
-import { Api, type Experiment, getSourcePath } from "./api.js";
+import { Api, type ArenaDetails, type Experiment, getSourcePath } from "./api.js";
 import { parseLink, requireArenaId, retryTransfer, sendRequest } from "./http.js";
 import { Replay } from "./replay.js";
 import { TickarenaError } from "./types.js";
 import { WasmInstance } from "./wasm.js";
+
+const VERIFICATION_TIMEOUT_MS = 5000;
+const VERIFICATION_POLL_INTERVAL_MS = 30;
+const RUNNING_STATES: ArenaDetails["state"][] = ["starting", "live", "overloaded"];
 
 export interface ReplayOptions {
   /**
@@ -28,7 +32,7 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
     selector === undefined
       ? undefined
       : findExperiment(await retryTransfer(() => api.listExperiments(arenaId)), selector);
-  const source = experiment ?? (await retryTransfer(() => api.getArena(arenaId)));
+  const source = experiment ?? (await waitForVerification(api, arenaId));
   const lastTick = "lastTick" in source ? source.lastTick : source.verifiedTick;
 
   const wasm = await WasmInstance.create();
@@ -61,6 +65,22 @@ export async function loadReplay(link: string, options: ReplayOptions = {}): Pro
     }
   }
   return new Replay(wasm, handle, firstTick, loadedTick, experiment);
+}
+
+/** `verifiedTick` trails the ticks that clients have seen. After the timeout it may still do so. */
+async function waitForVerification(api: Api, arenaId: number): Promise<ArenaDetails> {
+  const fetchDetails = () => retryTransfer(() => api.getArena(arenaId));
+  let details = await fetchDetails();
+  const [targetTick, deadline] = [details.tick, performance.now() + VERIFICATION_TIMEOUT_MS];
+  while (
+    details.verifiedTick < targetTick &&
+    RUNNING_STATES.includes(details.state) &&
+    performance.now() < deadline
+  ) {
+    await new Promise((resolve) => setTimeout(resolve, VERIFICATION_POLL_INTERVAL_MS));
+    details = await fetchDetails();
+  }
+  return details;
 }
 
 function findExperiment(experiments: Experiment[], selector: number | string): Experiment {
