@@ -24,3 +24,7 @@ It [accepted a diverged clone's blob](bug-diverged-clone-fallback.md). The clean
 The repair had also missed a member without a snapshot, as a later independent review found with directories that the 0.1.0 binary
 had just written. By reading, that member has applied no WAL entry when the states are compared. It writes no marker, so it gets no
 cleanup either. A test on partition 2 of the stored release data, which has no snapshot, did not show it.
+
+## The cleanup is undone
+
+It [deleted the only copy](bug-quarantine-deletes-only-copy.md) of a diverged clone's files.

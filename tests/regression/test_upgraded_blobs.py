@@ -176,25 +176,22 @@ class DivergedCloneTest(LaggingMemberTest):
         quarantined_path = directory / QUARANTINE_PATH / f"{ARENA_ID}.scene"
         self.assertEqual(quarantined_path.read_bytes(), diverged_file)
 
-
-class DeletedArenaTest(LaggingMemberTest):
-    async def test_files_of_an_arena_that_the_snapshot_lacks_leave_the_quarantine(self):
+    async def test_files_of_an_arena_that_only_the_clone_has_stay_in_quarantine(self):
         directory = await self.prepare_lagging_member()
-        # The release's data has only one arena per partition.
         path = f"blobs/{PARTITION_ID}/0/20001.scene"
         content = (directory / BLOB_PATH).read_bytes()[:-BLOB_CHECKSUM_BYTES]
-        (directory / path).write_bytes(append_checksum(path, content))
-        await self.start_and_wait(self.cluster.node_ids)
-
-        async def is_quarantine_empty():
-            return not any((directory / QUARANTINE_PATH).iterdir())
-
-        await wait_until(is_quarantine_empty)
+        only_copy = append_checksum(path, content)
+        (directory / path).write_bytes(only_copy)
+        # The second start shows any deletion that follows the member's recovery.
+        for _ in range(2):
+            self.cluster.kill_nodes(self.cluster.node_ids)
+            await self.start_and_wait(self.cluster.node_ids)
         self.assertFalse((directory / path).exists())
+        self.assertEqual((directory / QUARANTINE_PATH / "20001.scene").read_bytes(), only_copy)
 
 
 class DeletedLastArenaTest(LaggingMemberTest):
-    """A known issue: without a common arena, the directory may be that of another cluster."""
+    """A known issue: a deleted arena's files cannot be told from those of another cluster."""
 
     async def asyncSetUp(self):
         self.directory = await self.prepare_lagging_member(deletes_arena=True)

@@ -8,24 +8,12 @@
 namespace tickarena {
 namespace {
 
-/// An empty file in the directory of a generation whose files are fallback copies.
-constexpr std::string_view kFallbackMarkerName = "fallback";
-
 std::string get_quarantine_root(PartitionId partition_id) {
   return fmt::format("quarantine/{}", partition_id);
 }
 
-std::string get_generation_directory(PartitionId partition_id, uint64_t generation) {
-  return fmt::format("{}/{}", get_quarantine_root(partition_id), generation);
-}
-
-std::string get_fallback_marker_path(PartitionId partition_id, uint64_t generation) {
-  return fmt::format("{}/{}", get_generation_directory(partition_id, generation),
-                     kFallbackMarkerName);
-}
-
 std::string get_quarantine_directory(const BlobKey& key, uint64_t generation) {
-  return fmt::format("{}/{}", get_generation_directory(key.partition_id, generation), key.shard);
+  return fmt::format("{}/{}/{}", get_quarantine_root(key.partition_id), generation, key.shard);
 }
 
 std::string get_quarantine_path(const BlobKey& key, uint64_t generation) {
@@ -36,57 +24,35 @@ std::string get_marker_path(const BlobKey& key, uint64_t generation) {
   return get_quarantine_path(key, generation) + ".missing";
 }
 
-Result<std::vector<uint64_t>> list_numbered_entries(FileSystem& file_system,
-                                                    const std::string& directory) {
-  const auto names = file_system.list_directory(directory);
-  TICKARENA_RETURN_IF_ERROR(names);
-  std::vector<uint64_t> numbers;
-  for (const std::string& name : *names) {
-    if (uint64_t number = 0;
-        std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc()) {
-      numbers.push_back(number);
-    }
-  }
-  return numbers;
-}
-
 std::vector<uint64_t> list_generations(FileSystem& file_system, PartitionId partition_id) {
-  return list_numbered_entries(file_system, get_quarantine_root(partition_id))
-      .value_or(std::vector<uint64_t>());
-}
-
-Result<void> update_fallback_marker(FileSystem& file_system, PartitionId partition_id,
-                                    uint64_t generation, bool is_fallback) {
-  const std::string directory = get_generation_directory(partition_id, generation);
-  const std::string path = get_fallback_marker_path(partition_id, generation);
-  const auto names = file_system.list_directory(directory);
-  TICKARENA_RETURN_IF_ERROR(names);
-  // The files of an earlier quarantine may be of another cluster.
-  if (is_fallback && names->empty()) {
-    TICKARENA_RETURN_IF_ERROR(file_system.open_file(path, OpenMode::kCreate));
-  } else if (std::ranges::count(*names, kFallbackMarkerName) == 0) {
-    return {};
-  } else if (!is_fallback) {
-    TICKARENA_RETURN_IF_ERROR(file_system.remove_file(path));
-  }
-  return file_system.sync_directory(directory);
-}
-
-Result<void> remove_fallback_shard(FileSystem& file_system, BlobKey key, uint64_t generation) {
-  const std::string directory = get_quarantine_directory(key, generation);
-  const auto names = file_system.list_directory(directory);
-  TICKARENA_RETURN_IF_ERROR(names);
-  for (const std::string& name : *names) {
-    key.name = name;
-    if (const Result<Bytes> file = read_blob_file(file_system, key)) {
-      remove_quarantined_duplicates(file_system, key, *file);
-    } else if (file.error().code == ErrorCode::kNotFound) {
-      TICKARENA_RETURN_IF_ERROR(file_system.remove_file(get_quarantine_path(key, generation)));
-    } else {
-      return tl::unexpected(file.error());
+  std::vector<uint64_t> generations;
+  for (const std::string& name : file_system.list_directory(get_quarantine_root(partition_id))
+                                     .value_or(std::vector<std::string>())) {
+    if (uint64_t generation = 0;
+        std::from_chars(name.data(), name.data() + name.size(), generation).ec == std::errc()) {
+      generations.push_back(generation);
     }
   }
-  return file_system.sync_directory(directory);
+  return generations;
+}
+
+/// Renames the quarantined file of `key`, unless the blob that replaces it is identical.
+/// `quarantined_names` is the sorted content of its directory.
+Result<void> preserve_earlier_copy(FileSystem& file_system, const BlobKey& key, uint64_t generation,
+                                   const std::vector<std::string>& quarantined_names) {
+  const std::string path = get_quarantine_path(key, generation);
+  const Result<Bytes> earlier_file = read_file(file_system, path);
+  const Result<Bytes> file = read_blob_file(file_system, key);
+  if (earlier_file && file && *earlier_file == *file) {
+    return {};
+  }
+  BlobKey unused_key = key;
+  for (int number = 1; std::ranges::binary_search(quarantined_names, unused_key.name); ++number) {
+    unused_key.name = fmt::format("{}.earlier-{}", key.name, number);
+  }
+  TICKARENA_RETURN_IF_ERROR(
+      file_system.rename_file(path, get_quarantine_path(unused_key, generation)));
+  return file_system.sync_directory(get_quarantine_directory(key, generation));
 }
 
 Result<void> quarantine_shard(FileSystem& file_system, BlobKey key, uint64_t generation) {
@@ -100,8 +66,14 @@ Result<void> quarantine_shard(FileSystem& file_system, BlobKey key, uint64_t gen
   const std::string temporary_path = fmt::format("{}/{}", directory, kTemporarySuffix);
   TICKARENA_RETURN_IF_ERROR(file_system.open_file(temporary_path, OpenMode::kCreate));
   TICKARENA_RETURN_IF_ERROR(file_system.remove_file(temporary_path));
+  const auto quarantined_names = file_system.list_directory(directory);
+  TICKARENA_RETURN_IF_ERROR(quarantined_names);
   for (const std::string& name : *names) {
     key.name = name;
+    if (std::ranges::binary_search(*quarantined_names, name)) {
+      TICKARENA_RETURN_IF_ERROR(
+          preserve_earlier_copy(file_system, key, generation, *quarantined_names));
+    }
     TICKARENA_RETURN_IF_ERROR(file_system.rename_file(
         fmt::format("{}/{}", get_blob_directory(key), name), get_quarantine_path(key, generation)));
   }
@@ -112,9 +84,7 @@ Result<void> quarantine_shard(FileSystem& file_system, BlobKey key, uint64_t gen
 }  // namespace
 
 Result<void> quarantine_blob_files(FileSystem& file_system, PartitionId partition_id,
-                                   uint64_t generation, bool is_fallback) {
-  TICKARENA_RETURN_IF_ERROR(
-      update_fallback_marker(file_system, partition_id, generation, is_fallback));
+                                   uint64_t generation) {
   const auto shards = list_blob_shards(file_system, partition_id);
   TICKARENA_RETURN_IF_ERROR(shards);
   for (const auto& shard : *shards) {
@@ -130,24 +100,6 @@ Result<Bytes> read_quarantined_file(FileSystem& file_system, const BlobKey& key,
   TICKARENA_RETURN_IF_ERROR(file);
   TICKARENA_RETURN_IF_ERROR(decode_blob_file(key, *file));
   return file;
-}
-
-Result<void> remove_fallback_files(FileSystem& file_system, PartitionId partition_id,
-                                   uint64_t generation) {
-  if (const auto marker = file_system.open_file(get_fallback_marker_path(partition_id, generation),
-                                                OpenMode::kExisting);
-      !marker) {
-    return marker.error().code == ErrorCode::kNotFound ? Result<void>()
-                                                       : tl::unexpected(marker.error());
-  }
-  const auto shards =
-      list_numbered_entries(file_system, get_generation_directory(partition_id, generation));
-  TICKARENA_RETURN_IF_ERROR(shards);
-  for (const uint64_t shard : *shards) {
-    TICKARENA_RETURN_IF_ERROR(
-        remove_fallback_shard(file_system, {partition_id, shard}, generation));
-  }
-  return update_fallback_marker(file_system, partition_id, generation, /*is_fallback=*/false);
 }
 
 Result<void> write_inheritance_marker(FileSystem& file_system, const BlobKey& key,

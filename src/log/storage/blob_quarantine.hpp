@@ -11,19 +11,13 @@
 /// referred to when the generation ended.
 ///
 /// A member that needs a snapshot at an upgrade from release 0.1.0 quarantines the blobs of its
-/// current generation. If its log shares a prefix with the leader's, they are fallback copies: kept
-/// for a manual repair until the member holds all blobs. They are never served, because the logs
-/// may have diverged after that prefix. All functions block.
+/// current generation. They may be the only copies of another cluster's or a diverged clone's
+/// blobs, so a file is deleted only if the member has an identical one. All functions block.
 namespace tickarena {
 
-/// Moves all blobs of the partition into the quarantine of `generation`, durably. With
-/// `is_fallback` they become fallback copies, unless that quarantine holds other files already.
+/// Moves all blobs of the partition into the quarantine of `generation`, durably. A different
+/// file that an earlier call left under a blob's name becomes <name>.earlier-<number>.
 Result<void> quarantine_blob_files(FileSystem& file_system, PartitionId partition_id,
-                                   uint64_t generation, bool is_fallback);
-
-/// Deletes the fallback copies of a member that holds all its blobs. A copy that differs from the
-/// member's file stays, as an ordinary quarantined file.
-Result<void> remove_fallback_files(FileSystem& file_system, PartitionId partition_id,
                                    uint64_t generation);
 
 /// Returns the whole verified file.

@@ -81,10 +81,10 @@ void BlobStore::remove_partition(PartitionId partition_id) {
 }
 
 void BlobStore::quarantine_partition(PartitionId partition_id, uint64_t generation,
-                                     const Task& on_quarantined, bool is_fallback) {
+                                     const Task& on_quarantined) {
   run_operation(
       [=](FileSystem& file_system) {
-        return quarantine_blob_files(file_system, partition_id, generation, is_fallback);
+        return quarantine_blob_files(file_system, partition_id, generation);
       },
       [=, this](const Result<void>& result) {
         if (result) {
@@ -93,9 +93,8 @@ void BlobStore::quarantine_partition(PartitionId partition_id, uint64_t generati
           return;
         }
         log_write_failure(result.error());
-        retries_.emplace_back([=, this] {
-          quarantine_partition(partition_id, generation, on_quarantined, is_fallback);
-        });
+        retries_.emplace_back(
+            [=, this] { quarantine_partition(partition_id, generation, on_quarantined); });
         retry_time_ = environment_.get_time() + kQuarantineRetryDelay;
       });
 }

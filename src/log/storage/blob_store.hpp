@@ -31,7 +31,7 @@ class BlobStore final : private Poller {
   void remove_partition(PartitionId partition_id);
   /// Repeats quarantine_blob_files() until it succeeds.
   void quarantine_partition(PartitionId partition_id, uint64_t generation,
-                            const Task& on_quarantined, bool is_fallback = false);
+                            const Task& on_quarantined);
 
   [[nodiscard]] const std::optional<Error>& get_last_write_error() const {
     return last_write_error_;

@@ -1,35 +1,10 @@
 #include "roles/sequencer/partition_backfill.hpp"
 
-#include <algorithm>
 #include <utility>
 
 #include "log/consensus/configuration.hpp"
-#include "log/storage/blob_quarantine.hpp"
 
 namespace tickarena {
-namespace {
-
-std::set<uint64_t> collect_history_ids(const ArenaTable& state) {
-  std::set<uint64_t> history_ids;
-  for (const auto& [arena_id, arena] : state.get_arenas()) {
-    history_ids.insert(arena.properties().history_id());
-  }
-  state.get_catalog().visit_arenas({}, {}, [&](const pb::ArchivedArena& arena) {
-    history_ids.insert(arena.description().history_id());
-    return true;
-  });
-  return history_ids;
-}
-
-/// Each creation or restore of an arena logs a random history id, so two states that share one have
-/// applied the same entry.
-bool have_common_arena(const ArenaTable& state, const ArenaTable& other_state) {
-  const std::set<uint64_t> history_ids = collect_history_ids(state);
-  return std::ranges::any_of(collect_history_ids(other_state),
-                             [&](uint64_t history_id) { return history_ids.contains(history_id); });
-}
-
-}  // namespace
 
 PartitionBackfill::PartitionBackfill(NodeContext& node, const ArenaTable& state,
                                      PartitionBlobs& blobs, BlobStore& store,
@@ -77,10 +52,6 @@ void PartitionBackfill::poll() {
   continue_preparation();
   if (is_complete()) {
     stop_inheriting();
-    // The other blobs of an arena whose record is lost have not been fetched.
-    if (status->is_current && blobs_.get_lost_names().empty()) {
-      remove_fallback_copies();
-    }
   }
 }
 
@@ -148,32 +119,13 @@ void PartitionBackfill::quarantine_blobs() {
     return;
   }
   quarantine_ = Verification::kRunning;
-  store_.quarantine_partition(
-      partition_id_, generation_.value_or(0),
-      [this, token = lifetime_.get_token()] {
-        if (!token.expired()) {
-          quarantine_ = Verification::kComplete;
-          auditor_.reset();
-        }
-      },
-      have_common_arena(state_, *staged_state_));
-}
-
-void PartitionBackfill::remove_fallback_copies() {
-  if (fallback_removal_ != Verification::kDue) {
-    return;
-  }
-  fallback_removal_ = Verification::kRunning;
-  store_.run_operation(
-      [partition_id = partition_id_,
-       generation = generation_.value_or(0)](FileSystem& file_system) {
-        return remove_fallback_files(file_system, partition_id, generation);
-      },
-      [this, token = lifetime_.get_token()](const Result<void>& result) {
-        if (!token.expired()) {
-          fallback_removal_ = result ? Verification::kComplete : Verification::kDue;
-        }
-      });
+  store_.quarantine_partition(partition_id_, generation_.value_or(0),
+                              [this, token = lifetime_.get_token()] {
+                                if (!token.expired()) {
+                                  quarantine_ = Verification::kComplete;
+                                  auditor_.reset();
+                                }
+                              });
 }
 
 void PartitionBackfill::start_verification() {

@@ -49,9 +49,8 @@ class PartitionBackfill final : private RepairObserver {
   void stop_inheriting();
   [[nodiscard]] bool may_have_foreign_blobs(const PartitionStatus& status) const;
   /// For a log that a snapshot replaces without a comparison: another cluster's blobs have the same
-  /// names, so all are fetched again. They become fallback copies if the two states share an arena.
+  /// names, so all are fetched again.
   void quarantine_blobs();
-  void remove_fallback_copies();
   void start_verification();
   void start_audit(const ArenaTable& state);
   void continue_preparation();
@@ -81,8 +80,6 @@ class PartitionBackfill final : private RepairObserver {
   Task on_inherited_;
   /// The progress of quarantine_blobs().
   Verification quarantine_ = Verification::kDue;
-  /// The progress of remove_fallback_copies().
-  Verification fallback_removal_ = Verification::kDue;
   Lifetime lifetime_;
 };
 

@@ -6,7 +6,6 @@
 
 #include "base/hash.hpp"
 #include "log/storage/blob_file.hpp"
-#include "log/storage/blob_quarantine.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {
@@ -126,18 +125,10 @@ TEST_F(BlobRepairerTest, BlobThatMayBeForeignIsNotServed) {
 
 class FallbackCopyTest : public BlobRepairerTest {
  protected:
-  void quarantine_blobs(bool is_fallback) {
+  void quarantine_blobs() {
     bool is_finished = false;
-    stores[0]->quarantine_partition(kPartitionId, 0, [&] { is_finished = true; }, is_fallback);
+    stores[0]->quarantine_partition(kPartitionId, 0, [&] { is_finished = true; });
     ASSERT_TRUE(simulation.run_until([&] { return is_finished; }, 10s));
-  }
-
-  void remove_fallback_copies() {
-    bool is_removed = false;
-    stores[0]->run_operation(
-        [](FileSystem& file_system) { return remove_fallback_files(file_system, kPartitionId, 0); },
-        [&](const Result<void>& result) { is_removed = result.has_value(); });
-    ASSERT_TRUE(simulation.run_until([&] { return is_removed; }, 10s));
   }
 
   /// Requires the blob on all members, and returns true if one counts it as lost at any time.
@@ -155,7 +146,7 @@ class FallbackCopyTest : public BlobRepairerTest {
 
 TEST_F(FallbackCopyTest, OutlastsAPowerLossAndIsNotServed) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
-  quarantine_blobs(/*is_fallback=*/true);
+  quarantine_blobs();
   machines[0]->cut_power();
   start_member(0);
   simulation.run_for(5s);
@@ -167,31 +158,30 @@ TEST_F(FallbackCopyTest, OutlastsAPowerLossAndIsNotServed) {
 
 TEST_F(FallbackCopyTest, IsInvalidInAnotherGeneration) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
-  quarantine_blobs(/*is_fallback=*/true);
+  quarantine_blobs();
   EXPECT_TRUE(is_reported_lost("a", /*generation=*/1));
 }
 
 TEST_F(FallbackCopyTest, FileOfAnEarlierQuarantineIsNeitherServedNorRemoved) {
   ASSERT_TRUE(store_blob(0, "a", "foreign"));
-  quarantine_blobs(/*is_fallback=*/false);
-  quarantine_blobs(/*is_fallback=*/true);
+  quarantine_blobs();
+  quarantine_blobs();
   EXPECT_TRUE(is_reported_lost("a"));
-  remove_fallback_copies();
   EXPECT_TRUE(copy_disk(0).contains("quarantine/1/0/0/a"));
 }
 
-TEST_F(FallbackCopyTest, OnlyACopyThatDiffersOutlastsTheRemoval) {
-  for (const char* name : {"deleted", "equal", "different"}) {
-    ASSERT_TRUE(store_blob(0, name, "content"));
+TEST_F(FallbackCopyTest, LaterQuarantineOverwritesOnlyAnIdenticalFile) {
+  std::vector<Bytes> files;
+  for (const char* content : {"first", "second", "second", "third"}) {
+    ASSERT_TRUE(store_blob(0, "a", content));
+    files.push_back(copy_disk(0).at("blobs/1/0/a"));
+    quarantine_blobs();
   }
-  quarantine_blobs(/*is_fallback=*/true);
-  ASSERT_TRUE(store_blob(0, "equal", "content"));
-  ASSERT_TRUE(store_blob(0, "different", "other content"));
-  remove_fallback_copies();
-  DiskImage image = copy_disk(0);
-  std::erase_if(image, [](const auto& file) { return file.first.starts_with("blobs/"); });
-  ASSERT_EQ(image.size(), 1);
-  EXPECT_EQ(image.begin()->first, "quarantine/1/0/0/different");
+  machines[0]->cut_power();
+  const DiskImage expected_image = {{"quarantine/1/0/0/a", files[3]},
+                                    {"quarantine/1/0/0/a.earlier-1", files[0]},
+                                    {"quarantine/1/0/0/a.earlier-2", files[1]}};
+  EXPECT_EQ(copy_disk(0), expected_image);
 }
 
 TEST_F(BlobRepairerTest, DamagedOnlyCopyIsNeverReturned) {
