@@ -2,7 +2,6 @@
 
 import asyncio
 import signal
-import subprocess
 import tempfile
 import unittest
 from pathlib import Path
@@ -11,6 +10,7 @@ from client import messages
 from client.http_api import send_request
 from fixture import BINARY, TIMEOUT_S, wait_until
 from harness.cluster import CLIENT_PORT, Cluster
+from small_disks import fill_disks, free_disks, mount_small_disks
 
 
 class HealthCommandsTest(unittest.IsolatedAsyncioTestCase):
@@ -49,25 +49,19 @@ class HealthCommandsTest(unittest.IsolatedAsyncioTestCase):
     async def test_status_of_an_arena_fails_while_full_disks_hold_its_ticks(self):
         cluster = self.cluster
         directories = list(map(cluster.get_data_directory, cluster.sequencers))
-        for directory in directories:
-            directory.mkdir()
-            subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", directory])
-            self.addCleanup(subprocess.check_call, ["umount", "--lazy", directory])
+        mount_small_disks(self, directories)
         cluster.start_nodes(cluster.node_ids)
         await self.wait_for_output(["wait", "--timeout-s", 3], 0)
         arena = await cluster.api.fetch_json("POST", "/v1/arenas", {"name": "a", "scene": {}})
         await self.wait_for_output(["arena", "keep-running", arena["id"]], 0)
         arguments = "status", arena["id"]
         await self.wait_for_output(arguments, 0, "'state': 'live'")
-        for directory in directories:
-            command = ["dd", "if=/dev/zero", f"of={directory}/filler", "bs=1M"]
-            subprocess.run(command, capture_output=True)
+        fill_disks(directories)
         await self.wait_for_output(arguments, 1, "'state': 'paused'", "the disk is full")
         description = await cluster.api.fetch_json("GET", f"/v1/arenas/{arena['id']}")
         self.assertEqual(description["state"], "paused")
         await self.wait_for_paused_view(arena["id"])
-        for directory in directories:
-            (directory / "filler").unlink()
+        free_disks(directories)
         await self.wait_for_output(arguments, 0, "'state': 'live'")
 
 

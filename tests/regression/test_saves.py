@@ -1,7 +1,6 @@
 """A save, or a read of the log, covers the requested ticks or fails."""
 
 import signal
-import unittest
 
 from backup_fixture import BackupClusterTest
 from fixture import REPOSITORY, wait_until
@@ -91,18 +90,25 @@ class SaveTest(BackupClusterTest):
 
 
 class UnverifiedDownloadTest(BackupClusterTest):
-    """A known issue: `GET /file` does not report the timeout of its wait for verification."""
-
-    async def asyncSetUp(self):
-        await super().asyncSetUp()
+    async def test_download_reports_unverified_ticks(self):
         (arena_id,) = await self.create_arenas(1)
         arena = f"/v1/arenas/{arena_id}"
         await self.call(self.admin, "POST", f"{arena}/settings", {"keeps_running": True})
         await self.pause_arena(arena_id)
+        await self.call(self.admin, "POST", f"{arena}/experiments", {"name": "Trial"})
         self.cluster.stop_nodes(self.cluster.simulators)
-        self.error = await self.get_error(self.admin, "GET", f"{arena}/file")
-        self.assertIn(self.error, (None, "unavailable"))
+        action = {"action": "set_permissions", "body_quota": 7}
+        await self.call(self.admin, "POST", f"{arena}/actions", action)
+        self.assertEqual(await self.get_error(self.admin, "GET", f"{arena}/file"), "unavailable")
+        # These need no simulator.
+        await self.call(self.admin, "GET", f"{arena}/experiments/1/file")
+        await self.call(self.admin, "GET", f"{arena}/history")
+        await self.check_command("backup", self.backup_directory)
 
-    @unittest.expectedFailure
-    def test_download_reports_unverified_ticks(self):
-        self.assertEqual(self.error, "unavailable")
+        self.cluster.signal_nodes(self.cluster.simulators, signal.SIGCONT)
+        path = self.cluster.directory / "whole.experiment"
+        path.write_bytes(await self.cluster.api.fetch_bytes("GET", f"{arena}/file"))
+        imported = await self.check_command("experiment", "import", path)
+        fork = await self.check_command("arena", "fork", imported["arena_id"])
+        controls = await self.call(self.admin, "GET", f"/v1/arenas/{fork['id']}/controls")
+        self.assertEqual(controls["body_quota"], 7)

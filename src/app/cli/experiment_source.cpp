@@ -17,9 +17,10 @@ namespace {
 constexpr Duration kVerificationPollInterval = 30ms;
 constexpr Duration kVerificationTimeout = 5s;
 
+/// True also while full disks hold the arena's ticks, since they hold the newest hashes too.
 bool is_running_arena(const Json& description) {
   const std::string state = description.value("state", "");
-  return state == "live" || state == "starting" || state == "overloaded";
+  return state == "live" || state == "starting" || state == "overloaded" || state == "paused";
 }
 
 Result<pb::ExperimentHeader> read_experiment_file(const std::string& path,

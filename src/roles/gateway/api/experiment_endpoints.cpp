@@ -222,8 +222,8 @@ Result<void> ExperimentEndpoints::export_file(const CallPointer& call) {
     send_file(call);
     return {};
   }
-  // A timeout is no error, since the history must be exportable without simulators.
-  verification_waiter_.wait_for_tick(
+  // An import omits the ticks that have no hash. /history serves them without simulators.
+  verification_waiter_.require_tick(
       call->arena_id, tick, [this, call](const Result<Tick>& verified_tick) {
         if (!verified_tick) {
           call->respond(tl::unexpected(verified_tick.error()));
