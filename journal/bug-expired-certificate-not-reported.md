@@ -7,7 +7,7 @@
 **Cause.** Open links outlast their certificates, and only a metric showed the expiry.
 
 **Fix.** A node reports a problem once its certificate, or every certificate in its CA file, has expired. An expired issuer
-beside a valid CA in that file is not detected; `CertificateExpiring` fires for it.
+beside a valid CA in that file needed [a second fix](bug-expired-ca-beside-successor.md).
 
 **Test.** `test_expired_certificates.py`.
 

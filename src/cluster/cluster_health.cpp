@@ -68,6 +68,7 @@ bool is_ready_for_handover(const pb::ClusterMap& map, const pb::NodeEntry& targe
   const pb::NodeRole role = target.description().role();
   return (role != pb::NODE_ROLE_ROUTER && role != pb::NODE_ROLE_GATEWAY) ||
          target.load().problem().empty() ||
+         target.load().problem().ends_with(kExpiredCertificateSuffix) ||
          std::ranges::any_of(map.nodes(), [&](const pb::NodeEntry& node) {
            return node.description().node_id() == source_id.value &&
                   node.load().problem() == target.load().problem();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -9,8 +10,13 @@
 
 namespace tickarena {
 
+/// Ends NodeLoad.problem of a node whose only problem is an expired certificate.
+inline constexpr std::string_view kExpiredCertificateSuffix =
+    "has expired, so no new link opens; renew it and reload";
+
 /// Returns false if `target` is a router or gateway that is unready for a reason that `source_id`
 /// does not share. A shared reason, such as a partition without a leader, prevents no handover.
+/// Neither does an expired certificate, because the target still serves over its open links.
 [[nodiscard]] bool is_ready_for_handover(const pb::ClusterMap& map, const pb::NodeEntry& target,
                                          NodeId source_id);
 

@@ -147,6 +147,10 @@ Result<void> Runtime::reload_certificates() {
   return implementation_->get_tls_context().load_files();
 }
 
+CertificateExpiry Runtime::get_node_certificate_expiry() const {
+  return implementation_->get_tls_context().get_node_certificate_expiry();
+}
+
 Result<void> Runtime::resolve_host(const std::string& host) {
   TICKARENA_RETURN_IF_ERROR(implementation_->get_resolver().resolve_blocking(host));
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -17,6 +18,13 @@ struct MutualTlsOptions {
   std::string private_key_file;
   /// If not empty, `certificate_file` must have this common name and be valid under `ca_file`.
   std::string expected_name;
+};
+
+/// When the files of MutualTlsOptions stop forming a valid chain. Never, without `expected_name`.
+struct CertificateExpiry {
+  std::chrono::sys_seconds time = std::chrono::sys_seconds::max();
+  /// The certificate that expires then is from `ca_file`, not from `certificate_file`.
+  bool is_in_ca_file = false;
 };
 
 /// Paths of PEM files, for streams with StreamOptions::uses_tls.
@@ -77,6 +85,8 @@ class Runtime {
   /// Reads the files of RuntimeOptions::tls again, for later handshakes. Open streams are not
   /// affected, and a failure changes nothing. Thread-safe.
   Result<void> reload_certificates();
+  /// Thread-safe.
+  [[nodiscard]] CertificateExpiry get_node_certificate_expiry() const;
   /// Blocks until `host` is resolved, so that later connections to it wait for no name server.
   Result<void> resolve_host(const std::string& host);
   /// Makes SIGINT and SIGTERM call stop().

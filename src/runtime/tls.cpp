@@ -62,20 +62,21 @@ Result<void> load_certificate(SSL_CTX* context, const std::string& certificate_f
   return {};
 }
 
-/// Applies the checks of the node's peers to its own certificate, to fail early and clearly.
-Result<void> verify_own_certificate(SSL_CTX* context, const MutualTlsOptions& options) {
+/// Verifies the node's own certificate at `time`, and returns the first expiry in its chain.
+Result<CertificateExpiry> verify_own_chain(SSL_CTX* context, const MutualTlsOptions& options,
+                                           std::chrono::sys_seconds time) {
   X509* certificate = SSL_CTX_get0_certificate(context);
-  if (const std::string name = get_common_name(certificate); name != options.expected_name) {
-    return make_error(ErrorCode::kInvalidArgument, "certificate_file={} names {:?}; expected {:?}",
-                      options.certificate_file, name, options.expected_name);
-  }
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  CertificateExpiry expiry;
   for (const int purpose : {X509_PURPOSE_SSL_SERVER, X509_PURPOSE_SSL_CLIENT}) {
     const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
-    if (X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context), certificate, chain) !=
-            1 ||
-        X509_STORE_CTX_set_purpose(verifier.get(), purpose) != 1 ||
+    const bool is_initialized = X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
+                                                    certificate, chain) == 1;
+    if (is_initialized) {
+      X509_STORE_CTX_set_time(verifier.get(), 0, time.time_since_epoch().count());
+    }
+    if (!is_initialized || X509_STORE_CTX_set_purpose(verifier.get(), purpose) != 1 ||
         X509_verify_cert(verifier.get()) != 1) {
       ERR_clear_error();
       return make_error(ErrorCode::kInvalidArgument,
@@ -83,8 +84,38 @@ Result<void> verify_own_certificate(SSL_CTX* context, const MutualTlsOptions& op
                         options.certificate_file, options.ca_file,
                         X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
     }
+    const STACK_OF(X509)* verified_chain = X509_STORE_CTX_get0_chain(verifier.get());
+    for (int index = 0; index < sk_X509_num(verified_chain); ++index) {
+      if (const auto end = get_expiry_time(sk_X509_value(verified_chain, index));
+          end < expiry.time) {
+        expiry = {.time = end,
+                  .is_in_ca_file = index >= X509_STORE_CTX_get_num_untrusted(verifier.get())};
+      }
+    }
   }
-  return {};
+  return expiry;
+}
+
+/// Applies the checks of the node's peers to its own certificate, to fail early and clearly.
+/// Returns the time from which they fail.
+Result<CertificateExpiry> verify_own_certificate(SSL_CTX* context,
+                                                 const MutualTlsOptions& options) {
+  if (context == nullptr || options.expected_name.empty()) {
+    return CertificateExpiry{};
+  }
+  if (const std::string name = get_common_name(SSL_CTX_get0_certificate(context));
+      name != options.expected_name) {
+    return make_error(ErrorCode::kInvalidArgument, "certificate_file={} names {:?}; expected {:?}",
+                      options.certificate_file, name, options.expected_name);
+  }
+  Result<CertificateExpiry> expiry = verify_own_chain(
+      context, options, std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+  TICKARENA_RETURN_IF_ERROR(expiry);
+  // The files may hold the renewal of an issuer, which replaces it in the chain once it expires.
+  while (const auto later_expiry = verify_own_chain(context, options, expiry->time + 1s)) {
+    expiry = later_expiry;
+  }
+  return expiry;
 }
 
 Result<Context> load_server_context(const TlsOptions& options) {
@@ -130,9 +161,6 @@ Result<Context> load_mutual_context(const MutualTlsOptions& options) {
   }
   TICKARENA_RETURN_IF_ERROR(
       load_certificate(context.get(), options.certificate_file, options.private_key_file));
-  if (!options.expected_name.empty()) {
-    TICKARENA_RETURN_IF_ERROR(verify_own_certificate(context.get(), options));
-  }
   return context;
 }
 
@@ -266,6 +294,12 @@ void TlsSession::close(Bytes& output) {
   ERR_clear_error();
 }
 
+std::chrono::sys_seconds get_expiry_time(const X509* certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&time)));
+}
+
 void set_expected_server(SSL* connection, const std::string& host) {
   SSL_set_connect_state(connection);
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(connection), host.c_str()) != 1) {
@@ -310,11 +344,19 @@ Result<void> TlsContext::load_files() {
   TICKARENA_RETURN_IF_ERROR(client_context);
   Result<Context> mutual_context = load_mutual_context(options_.mutual);
   TICKARENA_RETURN_IF_ERROR(mutual_context);
+  const auto expiry = verify_own_certificate(mutual_context->get(), options_.mutual);
+  TICKARENA_RETURN_IF_ERROR(expiry);
   const std::scoped_lock lock(mutex_);
   server_context_.swap(*server_context);
   client_context_.swap(*client_context);
   mutual_context_.swap(*mutual_context);
+  node_certificate_expiry_ = *expiry;
   return {};
+}
+
+CertificateExpiry TlsContext::get_node_certificate_expiry() const {
+  const std::scoped_lock lock(mutex_);
+  return node_certificate_expiry_;
 }
 
 SSL* TlsContext::make_connection(const Context& context) const {

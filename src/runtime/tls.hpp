@@ -63,6 +63,8 @@ class TlsSession {
   Bytes* output_ = nullptr;
 };
 
+[[nodiscard]] std::chrono::sys_seconds get_expiry_time(const X509* certificate);
+
 /// Makes `connection` a client that accepts only a certificate that names `host`.
 void set_expected_server(SSL* connection, const std::string& host);
 
@@ -81,6 +83,7 @@ class TlsContext {
   [[nodiscard]] bool has_node_certificate() const {
     return !options_.mutual.certificate_file.empty();
   }
+  [[nodiscard]] CertificateExpiry get_node_certificate_expiry() const;
   /// Requires can_accept().
   [[nodiscard]] std::unique_ptr<TlsSession> make_server_session() const;
   /// The handshake fails unless the server's certificate is trusted and names `host`.
@@ -102,11 +105,12 @@ class TlsContext {
   [[nodiscard]] SSL* make_connection(const Context& context) const;
 
   const TlsOptions options_;
-  /// Guards the pointers. A connection holds its own reference to its context.
+  /// Guards the pointers and the expiry. A connection holds its own reference to its context.
   mutable std::mutex mutex_;
   Context server_context_;
   Context client_context_;
   Context mutual_context_;
+  CertificateExpiry node_certificate_expiry_;
   mutable TaskPool handshake_pool_;
   mutable TaskPool public_handshake_pool_;
 };

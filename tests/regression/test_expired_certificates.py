@@ -2,32 +2,45 @@
 
 import datetime
 import signal
+import subprocess
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
-from deployment import SEQUENCERS, DeploymentTest, wait_until
+from deployment import ROUTERS, SEQUENCERS, DeploymentTest, wait_until
 
 
 class ExpiredCertificateTest(DeploymentTest):
-    def reissue_certificate(self, path: Path, lifetime_s: int) -> bytes:
+    def create_root_certificate(self) -> bytes:
+        return subprocess.check_output(
+            ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]
+            + ["-noenc", "-keyout", self.output_directory / "root.key", "-subj", "/CN=root"],
+            stderr=subprocess.DEVNULL,
+        )
+
+    def reissue_certificate(self, path: Path, lifetime_s: int, root: bytes = b"") -> bytes:
+        """The cluster's CA signs, or else `root`, a result of create_root_certificate()."""
         original = x509.load_pem_x509_certificate(path.read_bytes())
         now = datetime.datetime.utcnow()
         builder = x509.CertificateBuilder(
-            original.issuer,
+            x509.load_pem_x509_certificate(root).subject if root else original.issuer,
             original.subject,
             original.public_key(),
             original.serial_number,
             now - datetime.timedelta(days=1),
             now + datetime.timedelta(seconds=lifetime_s),
-            list(original.extensions),
+            [
+                extension
+                for extension in original.extensions
+                if not (root and isinstance(extension.value, x509.AuthorityKeyIdentifier))
+            ],
         )
-        key_text = (self.output_directory / "ca.key").read_bytes()
+        key_text = (self.output_directory / ("root.key" if root else "ca.key")).read_bytes()
         key = serialization.load_pem_private_key(key_text, None)
         return builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
-    def reload_file(self, path: Path, content: bytes) -> None:
-        node_id, line = SEQUENCERS[0], "reloaded the certificates"
+    def reload_file(self, path: Path, content: bytes, node_id: int = SEQUENCERS[0]) -> None:
+        line = "reloaded the certificates"
         line_count = self.read_log(node_id).count(line)
         path.write_bytes(content)
         self.signal_nodes([node_id], signal.SIGHUP)
@@ -59,3 +72,51 @@ class ExpiredCertificateTest(DeploymentTest):
         expired_ca = self.reissue_certificate(config_file.with_name("ca.crt"), -60)
         self.reload_file(path, path.read_bytes() + expired_ca)
         self.run_command("wait", "--timeout-s", 20).check_returncode()
+
+    def test_expired_issuer_beside_an_unused_successor_is_reported(self) -> None:
+        self.generate_cluster()
+        self.start_cluster()
+        ca_file = self.config_files[SEQUENCERS[0]].with_name("ca.crt")
+        successor = self.create_root_certificate()
+        self.reload_file(ca_file, self.reissue_certificate(ca_file, 8) + successor)
+        problem = "cluster.ca_file has expired"
+        wait_until(problem, lambda: problem in self.run_command("status").stdout)
+        self.assertIn(problem, self.run_command("wait", "--timeout-s", 1).stderr)
+
+    def test_expired_intermediate_is_reported(self) -> None:
+        self.generate_cluster()
+        self.start_cluster()
+        path = self.config_files[SEQUENCERS[0]].with_suffix(".crt")
+        ca_file = path.with_name("ca.crt")
+        # A new root signs the cluster's CA, and is the only one that the node trusts.
+        root = self.create_root_certificate()
+        intermediate = self.reissue_certificate(ca_file, 8, root)
+        ca_file.write_bytes(root)
+        self.reload_file(path, path.read_bytes() + intermediate)
+        problem = "node.tls_certificate_file has expired"
+        wait_until(problem, lambda: problem in self.run_command("status").stdout)
+
+    def test_issuer_that_expires_beside_its_renewal_is_ignored(self) -> None:
+        self.generate_cluster()
+        self.start_cluster()
+        ca_file = self.config_files[SEQUENCERS[0]].with_name("ca.crt")
+        expiring_ca = self.reissue_certificate(ca_file, 3)
+        self.reload_file(ca_file, expiring_ca + ca_file.read_bytes())
+        expiry = x509.load_pem_x509_certificate(expiring_ca).not_valid_after
+        wait_until("the expiry", lambda: datetime.datetime.utcnow() > expiry)
+        self.run_command("wait", "--timeout-s", 20).check_returncode()
+
+    def test_router_with_an_expired_certificate_gets_viewers(self) -> None:
+        self.generate_cluster()
+        source_id, target_id, unused_id = ROUTERS
+        del self.config_files[unused_id]
+        self.start_cluster()
+        path = self.config_files[target_id].with_suffix(".crt")
+        self.reload_file(path, self.reissue_certificate(path, 8), target_id)
+        self.run_command("drain", target_id).check_returncode()
+        self.start_class(duration_s=600)
+        wait_until("viewers", lambda: self.get_metric(source_id, "viewers") == 66)
+        self.run_command("drain", target_id, "--undo").check_returncode()
+        wait_until("the expiry", lambda: "has expired" in self.run_command("status").stdout)
+        self.run_command("drain", source_id).check_returncode()
+        wait_until("the handover", lambda: self.get_metric(target_id, "viewers") == 66)

@@ -14,6 +14,7 @@
 #include "base/address.hpp"
 #include "base/config_file.hpp"
 #include "base/text_file.hpp"
+#include "cluster/cluster_health.hpp"
 #include "runtime/heap/heap.hpp"
 #include "runtime/process_usage.hpp"
 #include "runtime/runtime.hpp"
@@ -60,18 +61,22 @@ class SignalListener {
 /// other check notices that a restarted node cannot rejoin.
 class CertificateObserver final : private ClusterObserver {
  public:
-  CertificateObserver(ClusterClient& cluster, const ProcessMonitor& monitor) : monitor_(monitor) {
+  CertificateObserver(ClusterClient& cluster, const Runtime& runtime) : runtime_(runtime) {
     cluster.add_observer(*this);
   }
 
  private:
   void add_load(pb::NodeReport& report) override {
-    if (report.load().problem().empty()) {
-      report.mutable_load()->set_problem(monitor_.find_certificate_problem());
+    const CertificateExpiry expiry = runtime_.get_node_certificate_expiry();
+    if (report.load().problem().empty() &&
+        expiry.time <= std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now())) {
+      const char* subject = expiry.is_in_ca_file ? "the node's issuer in cluster.ca_file"
+                                                 : "node.tls_certificate_file";
+      report.mutable_load()->set_problem(fmt::format("{} {}", subject, kExpiredCertificateSuffix));
     }
   }
 
-  const ProcessMonitor& monitor_;
+  const Runtime& runtime_;
 };
 
 void reload_certificates(Runtime& runtime, ProcessMonitor& monitor) {
@@ -221,7 +226,7 @@ Result<void> run_node(const std::string& config_file) {
   const auto node = Node::start(runtime.get_environment(), *config, std::move(*resources));
   TICKARENA_RETURN_IF_ERROR(node);
   const auto certificate_observer =
-      std::make_unique<CertificateObserver>((*node)->get_cluster(), monitor);
+      std::make_unique<CertificateObserver>((*node)->get_cluster(), runtime);
   const SignalListener reload_listener(SIGHUP, [&] {
     reload_certificates(runtime, monitor);
     if (TokenAuthority* authority = (*node)->find_token_authority()) {

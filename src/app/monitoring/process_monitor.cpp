@@ -9,6 +9,7 @@
 
 #include "runtime/openssl_support.hpp"
 #include "runtime/process_usage.hpp"
+#include "runtime/tls.hpp"
 
 namespace tickarena {
 namespace {
@@ -23,8 +24,6 @@ constexpr uint32_t kOpenFileCountRecommended = 16'384;
 constexpr uint64_t kListenBacklogRecommended = 4'096;
 constexpr uint64_t kDiskBytesRecommended = uint64_t{10} << 30;
 constexpr std::chrono::days kCertificateLifetimeRecommended{30};
-constexpr const char* kCaFileKey = "cluster.ca_file";
-constexpr const char* kNodeCertificateKey = "node.tls_certificate_file";
 
 /// Returns the expiry times of the certificates of a PEM file, in file order.
 std::vector<std::chrono::sys_seconds> read_certificate_expiries(const std::string& path) {
@@ -32,9 +31,7 @@ std::vector<std::chrono::sys_seconds> read_certificate_expiries(const std::strin
   std::vector<std::chrono::sys_seconds> expiries;
   while (const OpenSslPointer<X509, X509_free> certificate{
       file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr}) {
-    std::tm time{};
-    ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time);
-    expiries.emplace_back(std::chrono::seconds(timegm(&time)));
+    expiries.push_back(get_expiry_time(certificate.get()));
   }
   ERR_clear_error();
   return expiries;
@@ -51,30 +48,14 @@ ProcessMonitor::ProcessMonitor(NodeConfig config)
 
 void ProcessMonitor::read_certificates() {
   for (const auto& [key, path] :
-       {std::pair{kCaFileKey, config_.cluster.ca_file},
-        {kNodeCertificateKey, config_.tls_certificate_file},
+       {std::pair{"cluster.ca_file", config_.cluster.ca_file},
+        {"node.tls_certificate_file", config_.tls_certificate_file},
         {"client.tls_certificate_file", config_.client.tls_certificate_file}}) {
     if (const auto expiries = read_certificate_expiries(path); !expiries.empty()) {
       const std::scoped_lock lock(mutex_);
       certificate_expiries_[key] = std::set(expiries.begin(), expiries.end());
-      if (std::string_view(key) == kNodeCertificateKey) {
-        leaf_certificate_expiry_ = expiries.front();
-      }
     }
   }
-}
-
-std::string ProcessMonitor::find_certificate_problem() const {
-  const auto now = std::chrono::floor<std::chrono::seconds>(system_clock::now());
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [key, expiries] : certificate_expiries_) {
-    // Either file may keep an expired CA beside its successor.
-    if ((key == kCaFileKey && *expiries.rbegin() <= now) ||
-        (key == kNodeCertificateKey && leaf_certificate_expiry_ <= now)) {
-      return fmt::format("{} has expired, so no new link opens; renew it and reload", key);
-    }
-  }
-  return {};
 }
 
 ProcessMonitor::Sample ProcessMonitor::take_sample() const {

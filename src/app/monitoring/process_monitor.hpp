@@ -19,8 +19,6 @@ class ProcessMonitor {
 
   /// Reads the certificate files. Call it whenever the node has loaded them. Thread-safe.
   void read_certificates();
-  /// Returns an empty string unless a loaded certificate for links between nodes has expired.
-  [[nodiscard]] std::string find_certificate_problem() const;
   /// Logs a warning for each limit of the host that will hurt the node.
   void report_limits() const;
   void write_metrics(MetricWriter& writer) const;
@@ -44,8 +42,6 @@ class ProcessMonitor {
   Sample sample_;
   /// By configuration key.
   std::map<std::string, std::set<std::chrono::sys_seconds>> certificate_expiries_;
-  /// The expiry of the first certificate in node.tls_certificate_file.
-  std::chrono::sys_seconds leaf_certificate_expiry_;
   std::jthread thread_;
 };
 
