@@ -1,4 +1,4 @@
-# HAProxy connects to frozen gateways as backups (open)
+# HAProxy connects to frozen gateways as backups
 
 **Found by.** An independent review.
 
@@ -7,8 +7,9 @@ Before 552f873, all were answered at once.
 
 **Cause.** The `backup` servers have `no-check`.
 
-**Fix.** None was attempted. A candidate: let them track servers that are checked with `/healthz`.
+**Fix.** They track the servers of a second backend, `liveness`, which are checked with `/healthz`.
 
-**Test.** None yet.
+**Test.** `test_frozen_gateway_gets_no_requests_as_a_backup`.
 
-Cost: none; nothing changed.
+**Cost:** a second health check per gateway and second. An installed haproxy.cfg needs the new backend. A gateway that has just
+frozen still gets requests until two checks have failed.

@@ -160,6 +160,29 @@ class HaproxyTest(DeploymentTest):
         self.signal_nodes(GATEWAYS[:-1], signal.SIGKILL)
         wait_until("the reason", lambda: "knows no partition" in self.run_command("status").stderr)
 
+    def test_frozen_gateway_gets_no_requests_as_a_backup(self) -> None:
+        """Without sequencers, no gateway has a map, so none passes the check."""
+        frozen_ids = GATEWAYS[:-1]
+        for node_id in GATEWAYS:
+            self.start_node(node_id)
+        wait_until("the proxy", lambda: self.request_status("/healthz") == 200)
+        wait_until(
+            "three refused health checks",
+            lambda: list(self.read_statistic("check_code").values()).count(503) == len(GATEWAYS),
+        )
+        self.signal_nodes(frozen_ids, signal.SIGSTOP)
+
+        def count_selections() -> int:
+            counts = self.read_statistic("lbtot")
+            return sum(counts[f"backup-{node_id}"] for node_id in frozen_ids)
+
+        def has_excluded_frozen_backups() -> bool:
+            initial_count = count_selections()
+            statuses = {self.request_status("/healthz") for _ in GATEWAYS}
+            return statuses == {200} and count_selections() == initial_count
+
+        wait_until("the exclusion", has_excluded_frozen_backups)
+
     def test_certificate_is_trusted_beside_one_from_release_0_1_0(self) -> None:
         old_certificate = subprocess.check_output(
             ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]
