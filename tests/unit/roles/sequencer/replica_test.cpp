@@ -454,6 +454,32 @@ TEST_F(FatalCommand, TrialsOfASuspendedArenaCrashOneSimulatorAtGrowingIntervals)
   EXPECT_EQ(crash_count, 4);  // After 4, 8, 16 and 32 s.
 }
 
+/// A known issue: the log has no time of the suspension, so each leader starts the delay anew.
+TEST_F(FatalCommand, LeaderChangeDoesNotRestartTheTrialDelay) {
+  start_cluster();
+  watch_arena();
+  get_gateway().submit_command(open_session({}), 1, "fatal");
+  crash_replicas_until_suspension();
+  crash_count = 0;
+  wait_until(
+      [&] {
+        restart_crashed_simulators();
+        return crash_count == 2;
+      },
+      20s);
+  fatal_payload.clear();
+  restart_crashed_simulators();
+
+  // The third trial is due after 16 s.
+  simulation.run_for(12s);
+  get_machine(wait_for_leader()).kill_process();
+  simulation.run_for(10s);
+  const bool is_suspended = inspect_arena().state() == pb::ARENA_STATE_SUSPENDED;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_suspended), "is_suspended");
+  simulation.run_for(10s);
+  EXPECT_NE(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
+}
+
 TEST_F(FatalCommand, SuspendedArenaResumesWhileAdmissionIsClosed) {
   struct LoadInjector : ClusterObserver {
     void add_load(pb::NodeReport& report) override {
