@@ -1,10 +1,11 @@
-# Open: one spare replaces neither of two dead voters
+# One spare replaces neither of two dead voters
 
 - **Found by** a tester's reading of the code, and shown on the simulated network.
 - **Symptom.** With two of five voters dead, the only spare is still no voter after 30 s. The partition serves, but tolerates no
   further failure. The spare is promoted once the remaining dead voter returns.
-- **Cause.** `plan_configuration()` swaps voters only if all desired ones are ready.
-- **Fix.** None was attempted. A candidate: swap if the new voters and a majority are ready, and the leaving ones are out of service.
-  It changes the rule for membership changes, and its safety has not been shown.
-- **Test.** `LostMinority.OneSpareReplacesOneOfTwoDeadVoters`, expected to fail.
+- **Cause.** `plan_configuration()` swapped voters only if all desired ones were ready.
+- **Fix.** It also swaps if the number of voters stays, the leaving ones are out of service, and the new ones and a majority are ready.
+  The log's safety comes from joint consensus: the Spin model changes voters without any condition of readiness. Each new voter holds
+  all blobs, and the former ones stay learners until every voter is backfilled. A drain of a running voter waits as before.
+- **Tests.** `LostMinority.OneSpareReplacesOneOfTwoDeadVoters`, `MembershipPlanner.ReplacesOnlyAFailedVoterWhileADesiredOneIsNotReady`.
 - **Cost:** none.

@@ -51,6 +51,17 @@ std::optional<Configuration> plan_restoration(const Configuration& current,
   return joint;
 }
 
+/// Returns true if `desired_ids` only replaces voters that are out of service, each by a ready
+/// node, and has a ready majority. Such a change need not wait for a remaining voter that is down.
+bool can_replace_failed_voters(const NodeSet& voter_ids, const NodeSet& desired_ids,
+                               const MemberConditions& conditions) {
+  return desired_ids.size() == voter_ids.size() &&
+         intersect(subtract(voter_ids, desired_ids), conditions.in_service_ids).empty() &&
+         std::ranges::includes(conditions.ready_ids, subtract(desired_ids, voter_ids)) &&
+         intersect(desired_ids, conditions.ready_ids).size() >=
+             get_majority_size(desired_ids.size());
+}
+
 }  // namespace
 
 std::optional<Configuration> plan_configuration(const Configuration& current,
@@ -72,7 +83,8 @@ std::optional<Configuration> plan_configuration(const Configuration& current,
   if (current.is_reduced) {
     return plan_restoration(current, desired_ids, conditions.in_service_ids);
   }
-  if (desired_ids != voter_ids && std::ranges::includes(conditions.ready_ids, desired_ids)) {
+  if (desired_ids != voter_ids && (std::ranges::includes(conditions.ready_ids, desired_ids) ||
+                                   can_replace_failed_voters(voter_ids, desired_ids, conditions))) {
     record_coverage("membership.voters_changed");
     return make_joint(current, desired_ids);
   }

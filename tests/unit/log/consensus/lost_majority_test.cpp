@@ -6,6 +6,7 @@
 namespace tickarena {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -242,21 +243,66 @@ TEST_P(UnlinkedSurvivors, EntriesOutlastTwoSurvivorsThatAreCutOffInTurn) {
 
 INSTANTIATE_TEST_SUITE_P(LostMajority, UnlinkedSurvivors, testing::Range(0, 5));
 
-/// A known issue: the voters change only once all desired ones are ready.
 TEST(LostMinority, OneSpareReplacesOneOfTwoDeadVoters) {
   CheckedCluster cluster(make_five_voters(), {.node_count = 6});
   const NodeId spare_id{6};
   cluster.kill_node(kNodeD);
   cluster.kill_node(kNodeE);
   cluster.set_desired_voters({kNodeA, kNodeB, kNodeC, kNodeD, spare_id});
-  const auto is_spare_voter = [&] {
-    cluster.run_for(30s);
-    return std::ranges::count(cluster.get_status(kNodeA)->voter_ids, spare_id) != 0;
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_spare_voter()), "is_spare_voter");
+  cluster.run_for(30s);
+  ASSERT_THAT(cluster.get_status(kNodeA)->voter_ids,
+              ElementsAre(kNodeA, kNodeB, kNodeC, kNodeD, spare_id));
+  cluster.kill_node(kNodeC);
   EXPECT_TRUE(cluster.commit_entries(1));
-  ASSERT_TRUE(cluster.start_node(kNodeD));
-  EXPECT_TRUE(is_spare_voter());
+
+  // The three that return are a majority of the former voters, and two have missed the change.
+  for (const NodeId node_id : {kNodeA, kNodeB, spare_id}) {
+    cluster.isolate_node(node_id);
+  }
+  for (const NodeId node_id : {kNodeC, kNodeD, kNodeE}) {
+    ASSERT_TRUE(cluster.start_node(node_id));
+  }
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.find_leaders(), IsEmpty());
+  for (const NodeId node_id : {kNodeA, kNodeB, spare_id}) {
+    cluster.reconnect_node(node_id);
+  }
+  EXPECT_TRUE(cluster.converge());
+  EXPECT_FALSE(cluster.get_status(kNodeE));
+}
+
+/// A known issue: a member announces the id of its empty disk before that id is durable.
+TEST(LostMinority, MemberThatCrashedBeforeItsFirstWriteDoesNotCountAsWiped) {
+  for (const bool has_early_crash : {false, true}) {
+    SCOPED_TRACE(has_early_crash);
+    LogCluster cluster;
+    cluster.run_for(1s);
+    // Without the answer of kNodeC, which needs a sync, kNodeB does not recover.
+    cluster.get_machine(kNodeC).set_disk_hung(true);
+    cluster.get_machine(kNodeB).set_disk_hung(has_early_crash);
+    cluster.create_partition({kNodeA, kNodeB, kNodeC});
+    cluster.run_for(100ms);
+    cluster.get_machine(kNodeB).cut_power();
+    cluster.get_machine(kNodeB).set_disk_hung(false);
+    ASSERT_TRUE(cluster.start_node(kNodeB));
+    cluster.run_for(500ms);
+    cluster.set_blocked(kNodeC, kNodeB, true);
+    cluster.get_machine(kNodeC).set_disk_hung(false);
+    ASSERT_TRUE(cluster.commit_entries(3)) << cluster.describe_members();
+
+    cluster.kill_node(kNodeB);
+    cluster.set_blocked(kNodeC, kNodeB, false);
+    cluster.restart_node(kNodeC, DiskImage{});
+    ASSERT_TRUE(cluster.start_node(kNodeB));
+    const bool is_settled = cluster.wait_until_settled();
+    if (has_early_crash) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_settled), "is_settled");
+      EXPECT_THAT(cluster.get_status(kNodeB)->problem, HasSubstr("have lost their logs"));
+      ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
+    }
+    EXPECT_TRUE(cluster.wait_until_settled() && cluster.commit_entries(1));
+    EXPECT_EQ(cluster.get_violations(), "");
+  }
 }
 
 TEST(LostMajority, QuarantinedMemberLetsNoLaggingSurvivorStartAGeneration) {

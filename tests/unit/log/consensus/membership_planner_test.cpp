@@ -44,6 +44,22 @@ TEST(MembershipPlanner, ReplacesVotersThroughLearnersAndAJointConfiguration) {
   EXPECT_EQ(steps, expected_steps);
 }
 
+TEST(MembershipPlanner, ReplacesOnlyAFailedVoterWhileADesiredOneIsNotReady) {
+  const Configuration current{make_nodes({1, 2, 3, 4, 5}), {}, make_nodes({6})};
+  const NodeSet desired_ids = make_nodes({1, 2, 3, 4, 6});
+  const NodeSet running_ids = make_nodes({1, 2, 3, 6});
+  EXPECT_EQ(plan_configuration(current, desired_ids, make_ready(running_ids)),
+            (Configuration{desired_ids, current.voter_ids}));
+  EXPECT_EQ(plan_configuration(current, desired_ids, make_ready(make_nodes({1, 2, 3, 5, 6}))),
+            std::nullopt);
+  for (const NodeSet& ready_ids : {make_nodes({1, 2, 3}), make_nodes({1, 6})}) {
+    EXPECT_EQ(plan_configuration(current, desired_ids, {running_ids, ready_ids}), std::nullopt);
+  }
+  for (const NodeSet& resized_ids : {make_nodes({1, 2, 3, 4}), current.get_members()}) {
+    EXPECT_EQ(plan_configuration(current, resized_ids, make_ready(running_ids)), std::nullopt);
+  }
+}
+
 TEST(MembershipPlanner, KeepsAFormerVoterUntilAllVotersAreBackfilled) {
   const NodeSet voter_ids = make_nodes({1, 2, 4});
   EXPECT_EQ(plan_configuration({voter_ids, {}, make_nodes({3})}, voter_ids,
