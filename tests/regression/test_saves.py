@@ -37,6 +37,18 @@ class SaveTest(BackupClusterTest):
         error = await self.get_error(self.admin, "POST", f"{arena}/experiments", {"name": "Trial"})
         self.assertEqual(error, "unavailable")
 
+    async def test_command_line_fork_needs_the_last_action_or_a_tick(self):
+        (arena_id,) = await self.create_arenas(1)
+        arena = f"/v1/arenas/{arena_id}"
+        await self.call(self.admin, "POST", f"{arena}/settings", {"keeps_running": True})
+        await self.pause_arena(arena_id)
+        self.cluster.stop_nodes(self.cluster.simulators)
+        exit_code, output = await self.cluster.run_admin_command("arena", "fork", arena_id)
+        self.assertEqual(exit_code, 1, output)
+        self.assertEqual(output["error"]["code"], "unavailable")
+        tick = (await self.call(self.admin, "GET", arena))["verified_tick"]
+        await self.check_command("arena", "fork", arena_id, "--tick", tick)
+
     async def test_default_fork_and_export_have_the_last_action(self):
         (arena_id,) = await self.create_arenas(1)
         arena = f"/v1/arenas/{arena_id}"

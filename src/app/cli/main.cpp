@@ -253,7 +253,7 @@ class CommandLine {
           });
         });
     fork.add_option("name", fork_.name, "Name of the new arena; default: that of the source");
-    fork.add_option("--tick", fork_.tick, "Default: the last verified tick");
+    fork.add_option("--tick", fork_.tick, "Default: the last tick, once it is verified");
     add_ttl_option(fork);
     add_arena_command(arena, "keep-running", "Keep an arena running while it has no clients",
                       [this](auto& client) {

@@ -97,13 +97,20 @@ Result<void> export_experiment(const ExperimentSource& source, const std::string
 
 Result<void> fork_arena(ApiClient& client, const ExperimentSource& source,
                         const ForkOptions& options, uint32_t ttl_s, bool prints_json) {
+  if (!source.get_api_path().empty()) {
+    // The gateway's defaults wait for all acknowledged actions, and keep any stored name.
+    Json body = Json::object();
+    if (!options.name.empty()) {
+      body["name"] = options.name;
+    }
+    if (options.tick) {
+      body["tick"] = *options.tick;
+    }
+    return submit_creation(client, body, ttl_s, prints_json, source.get_api_path() + "/fork");
+  }
   const pb::ExperimentHeader& header = source.get_header();
   const uint64_t tick = options.tick.value_or(header.verified_tick());
   const std::string& name = options.name.empty() ? header.name() : options.name;
-  if (!source.get_api_path().empty()) {
-    return submit_creation(client, {{"name", name}, {"tick", tick}}, ttl_s, prints_json,
-                           source.get_api_path() + "/fork");
-  }
   TICKARENA_RETURN_IF_ERROR(check_fork_tick(header, {tick}));
   Replayer replayer;
   TICKARENA_RETURN_IF_ERROR(source.replay_ticks({tick}, replayer));
