@@ -107,6 +107,42 @@ test("the links of `up` can be revoked, and the confirmation names who is affect
   await waitForText(page, "revoked this link");
 });
 
+test("the confirmation of Revoke names those who joined through an expired link", async (t) => {
+  const { api } = fixture.cluster;
+  const links = await fixture.cluster.createArena({ kind: "empty" });
+  const createChild = (url, role) => new Api(parseLink(url)).createLink(links.id, role);
+  const parent = await api.createLink(links.id, "teacher");
+  const expired = await createChild(parent.url, "teacher");
+  const child = await createChild(expired.url, "student");
+  for (const [url, name] of [
+    [child.url, "Ada"],
+    [links.student, "Bo"],
+  ]) {
+    const student = await joinArena(url, { name, timeoutMs: TIMEOUT_MS });
+    t.after(() => student.close());
+  }
+  await waitUntil(async () => {
+    const { participants } = await api.getRoster(links.id);
+    return participants.filter(({ status }) => status === "live").length === 2;
+  });
+  const [page] = await joinInBrowser(t, fixture.browser, [links.teacher]);
+  // The list omits an expired link.
+  const listing = await (
+    await fetch(`${api.endpoint.baseUrl}/v1/arenas/${links.id}/links`, {
+      headers: { Authorization: `Bearer ${api.endpoint.token}` },
+    })
+  ).json();
+  const json = { links: listing.links.filter(({ id }) => id !== expired.id) };
+  await page.route(/links$/, (route) => route.fulfill({ json }));
+  const row = page.locator("#link-list li").filter({ hasText: `Teacher link ${parent.id}` });
+  const [dialog] = await Promise.all([page.waitForEvent("dialog"), clickButton(row, "Revoke")]);
+  assert.match(
+    dialog.message(),
+    new RegExp(`may also revoke Student link ${child.id}\\b.*Ada`, "s"),
+  );
+  assert.doesNotMatch(dialog.message(), /Bo\b/);
+});
+
 test("every control is on screen and uncovered on a small or landscape phone", async (t) => {
   const [page, { id }] = await joinAs(t, "student", { hasTouch: true, isMobile: true });
   await fixture.cluster.runCommand("arena", "pause", `${id}`);

@@ -13,15 +13,30 @@ function getLinkName({ id, role }: LinkRecord): string {
 /** Names the other links and the people that the revocation of `link` affects. */
 async function describeRevocation(api: Api, arenaId: number, link: LinkRecord): Promise<string> {
   const [links, roster] = await Promise.all([api.listLinks(arenaId), api.getRoster(arenaId)]);
-  const revokedLinks = [link];
-  const isAffected = (linkId?: number | null) => revokedLinks.some(({ id }) => id === linkId);
-  // A link follows its parent in the list.
-  links.forEach(
-    (other) => !other.isRevoked && isAffected(other.parentId) && revokedLinks.push(other),
+  const hasLink = (list: LinkRecord[], id?: number | null) => list.some((other) => other.id === id);
+  const addDescendants = (roots: LinkRecord[]) => {
+    const result = [...roots];
+    // A link follows its parent in the list.
+    links.forEach(
+      (other) => !other.isRevoked && hasLink(result, other.parentId) && result.push(other),
+    );
+    return result;
+  };
+  const listPeople = (list: LinkRecord[]) =>
+    roster.participants
+      .filter(
+        ({ linkId, status }) => hasLink(list, linkId) && (status === "live" || status === "stale"),
+      )
+      .map(({ name, role }) => name || `a ${role}`);
+  const revokedLinks = addDescendants([link]);
+  const people = listPeople(revokedLinks);
+  // The list omits expired links, of which any newer one may descend from a teacher's `link`.
+  const hasUnknownAncestry = ({ isRevoked, parentId }: LinkRecord) =>
+    !isRevoked && (parentId ?? 0) > link.id && !hasLink(links, parentId);
+  const possibleLinks = addDescendants(
+    link.role === "teacher" ? links.filter(hasUnknownAncestry) : [],
   );
-  const people = roster.participants
-    .filter(({ linkId, status }) => isAffected(linkId) && (status === "live" || status === "stale"))
-    .map(({ name, role }) => name || `a ${role}`);
+  const possiblePeople = listPeople(possibleLinks);
   const childNames = revokedLinks.slice(1).map(getLinkName);
   return [
     `Revoke ${getLinkName(link)}? Nobody who joined with it can return.`,
@@ -29,7 +44,11 @@ async function describeRevocation(api: Api, arenaId: number, link: LinkRecord): 
       `This also revokes the links made with it: ${formatNames(childNames)}.`,
     people.length > 0 && `Disconnected now: ${formatNames(people)}.`,
     revokedLinks.some(({ role }) => role === "spectator") && "Its spectators are disconnected.",
-    isAffected(readTokenClaims(api.endpoint.token).linkId) && "You will be disconnected too.",
+    possibleLinks.length > 0 &&
+      `Through an expired link, it may also revoke ${formatNames(possibleLinks.map(getLinkName))}.`,
+    possiblePeople.length > 0 && `That would disconnect ${formatNames(possiblePeople)}.`,
+    hasLink(revokedLinks, readTokenClaims(api.endpoint.token).linkId) &&
+      "You will be disconnected too.",
   ]
     .filter(Boolean)
     .join("\n\n");
