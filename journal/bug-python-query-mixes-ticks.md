@@ -5,6 +5,8 @@
 **How it showed.** 200 boxes and 200 polygons with equal x moved at 10 m/s. In 10 of 300 calls, `get_bodies()` returned
 positions up to 0.67 m apart.
 
+A later test got 0 from `measure_range()`, its own new rover, 6 times in 7 resets of a busy loop.
+
 **Cause.** `get_bodies()` queries each polygon again for its vertices, and the connection's lock is released between
 the queries. `get_joint_angle()` and `measure_range()` also combine two queries.
 

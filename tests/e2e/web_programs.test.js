@@ -382,3 +382,13 @@ test("close() in a program refuses its commands and rejects its waits", async (t
     "close\nclosed refused unavailable unavailable unavailable\nFinished.",
   );
 });
+
+test("a line of output that is cut off says so", async (t) => {
+  const source = `const text = "1".repeat(2000);
+    console.log(text); console.log(text + "1"); console.log(text, 1);`;
+  const lines = (await runProgram(await openCodePanel(t), source)).split("\n");
+  assert.deepEqual(
+    lines.map((line) => line.replace(/^1+/, "")),
+    ["", "… (cut off)", "… (cut off)", "Finished."],
+  );
+});

@@ -1,5 +1,6 @@
 """Run by tests/e2e/python.test.js, which starts a cluster and passes an empty arena's links."""
 
+import asyncio
 import contextlib
 import json
 import math
@@ -172,6 +173,14 @@ class AsyncTest(unittest.IsolatedAsyncioTestCase):
             self.assertGreater((await arena.wait_for_tick()).tick, outcome.tick)
             self.assertTrue(arena.get_properties().is_paused)
             self.assertEqual((await arena.set_paused(False)).status, "applied")
+
+    async def test_command_that_raises_outside_the_event_loop_is_not_sent(self):
+        async with await join_arena_async(LINKS["student"], timeout_s=TIMEOUT_S) as arena:
+            with self.assertRaises(RuntimeError):
+                await asyncio.to_thread(arena.spawn_body, "circle", -8, -3, radius=0.1)
+            await arena.drive(0, 0)
+            bodies = [body for body in arena.get_bodies() if body.owner_id == arena.participant_id]
+            self.assertEqual([body.kind for body in bodies], ["rover"])
 
 
 class SignalHandlerTest(unittest.TestCase):

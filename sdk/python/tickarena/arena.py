@@ -71,6 +71,11 @@ class AsyncArena(Participant["asyncio.Future[CommandOutcome]"]):
             await self.wait_for_tick()
         return reading
 
+    def _send_command(self, name: str, /, **fields: object) -> "asyncio.Future[CommandOutcome]":
+        # In a thread without an event loop, this raises before the command is sent.
+        asyncio.get_event_loop()
+        return super()._send_command(name, **fields)
+
     def _wrap_future(self, future: "Future[CommandOutcome]") -> "asyncio.Future[CommandOutcome]":
         loop = asyncio.get_event_loop()
         outcome: asyncio.Future[CommandOutcome] = loop.create_future()

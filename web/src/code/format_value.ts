@@ -1,3 +1,11 @@
+const TRUNCATION_SUFFIX = "… (cut off)";
+
+export function truncateText(text: string, lengthMax: number): string {
+  return text.length > lengthMax
+    ? text.slice(0, lengthMax - TRUNCATION_SUFFIX.length) + TRUNCATION_SUFFIX
+    : text;
+}
+
 /** Formats a value for the output. Data looks like JSON, but keeps the values that JSON lacks. */
 export function formatValue(value: unknown, lengthMax: number): string {
   // Each value takes at least one character, so further ones would be cut off.
@@ -38,7 +46,7 @@ export function formatValue(value: unknown, lengthMax: number): string {
     return `{${formatItems(Object.entries(item), (entry) => entry.map(formatChild).join(":"))}}`;
   };
   try {
-    return (typeof value === "string" ? value : formatNested(value, [])).slice(0, lengthMax);
+    return truncateText(typeof value === "string" ? value : formatNested(value, []), lengthMax);
   } catch {
     return "[an object that cannot be printed]";
   }

@@ -2,7 +2,7 @@
 // program_frame.html, which deny it storage and network access.
 
 import { BODY_COLUMN_COUNT, BodyColumn, type CommandOutcome, TICKS_PER_SECOND } from "tickarena";
-import { formatValue } from "./format_value";
+import { formatValue, truncateText } from "./format_value";
 import { ProgramArena } from "./program_arena";
 import { compileProgram, findLineNumber } from "./program_source";
 import type { ForwardedMethod, OutputLine, PageMessage, ViewCopy, WorkerMessage } from "./protocol";
@@ -41,7 +41,10 @@ function printLine(line: OutputLine): void {
   output.lineCount = second === output.second ? output.lineCount + 1 : 1;
   output.second = second;
   if (output.lineCount <= LINES_PER_SECOND_MAX) {
-    sendMessage({ type: "output", line: { ...line, text: line.text.slice(0, LINE_LENGTH_MAX) } });
+    sendMessage({
+      type: "output",
+      line: { ...line, text: truncateText(line.text, LINE_LENGTH_MAX) },
+    });
   } else if (output.lineCount === LINES_PER_SECOND_MAX + 1) {
     sendMessage({
       type: "output",
