@@ -10,7 +10,9 @@ namespace tickarena::world {
 /// Applies the commands of one tick: the rules of ownership, permissions and quotas.
 class CommandExecutor {
  public:
-  CommandExecutor(WorldState& state, TickEvents& events) : state_(state), events_(events) {}
+  /// `is_step_requested` is true if an earlier command of the tick requested a single step.
+  CommandExecutor(WorldState& state, TickEvents& events, bool is_step_requested)
+      : state_(state), events_(events), is_step_requested_(is_step_requested) {}
 
   /// Applies `command` and records its result in the events.
   void execute_command(const TickCommand& command);
@@ -66,7 +68,7 @@ class CommandExecutor {
   TickEvents& events_;
   ParticipantId sender_;
   bool is_teacher_ = false;
-  bool is_step_requested_ = false;
+  bool is_step_requested_;
 };
 
 }  // namespace tickarena::world

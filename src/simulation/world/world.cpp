@@ -151,12 +151,12 @@ void World::apply_commands(std::span<const TickCommand> commands, size_t end_ind
     const bool has_upgrade = !commands.empty() && apply_upgrade(commands.back());
     open_tick_ = OpenTick{.upgrade_count = has_upgrade ? 1U : 0U, .is_step_requested = false};
   }
-  CommandExecutor executor(state_, events_);
+  CommandExecutor executor(state_, events_, open_tick_->is_step_requested);
   end_index = std::min(end_index, commands.size() - open_tick_->upgrade_count);
   for (const TickCommand& command : commands.first(end_index).subspan(events_.command_count)) {
     executor.execute_command(command);
   }
-  open_tick_->is_step_requested |= executor.is_step_requested();
+  open_tick_->is_step_requested = executor.is_step_requested();
 }
 
 bool World::apply_upgrade(const TickCommand& command) {

@@ -226,6 +226,20 @@ TEST(WorldProperty, CheckpointOfASingleStepGivesTheSameMeasurement) {
   EXPECT_EQ(measure_body(World::load(checkpoint).value(), 0), measure_body(arena.world, 0));
 }
 
+TEST(WorldProperty, SecondStepIsDeclinedInATickThatRunsInParts) {
+  CommandedWorld arena(R"({"bodies": [{"radius": 1, "velocity": [1, 0]}]})");
+  arena.run_command(SetPausedCommand{true});
+  const Bytes payload = encode_command(SingleStepCommand{});
+  const std::vector<TickCommand> commands(2, {CommandedWorld::kTeacherId, true, payload});
+  arena.world.apply_commands(commands, 1);
+  arena.world.run_tick(commands);
+  const TickEvents& events = arena.world.get_events();
+  EXPECT_TRUE(events.has_stepped);
+  ASSERT_EQ(events.results.size(), 1);
+  EXPECT_EQ(events.results[0].index, 1);
+  EXPECT_EQ(events.results[0].status, CommandStatus::kTooFrequent);
+}
+
 TEST(WorldProperty, ResetKeepsEveryRoverOfACrowdedStart) {
   CommandedWorld arena(R"({"kind": "empty", "rover_starts": [{"position": [0, 0]}],
                            "rover_area": {"min": [-0.1, -0.1], "max": [0.1, 0.1]}})");
