@@ -619,6 +619,27 @@ testPrograms(
 );
 
 testPrograms(
+  "a join fails with the code of its failed claim",
+  {
+    TypeScript: `print(await join({ name: "Ada" }).then(
+        (arena) => (arena.close(), arena.participantId),
+        (error) => error.code,
+      ));`,
+    Python: `
+try:
+    print(join(name="Ada").participant_id)
+except tickarena.TickarenaError as error:
+    print(error.code)`,
+  },
+  async (t, links, run) => {
+    const participantId = await run(links.student);
+    const teacher = await joinForTest(t, links.teacher);
+    assert.equal((await teacher.removeParticipant(participantId)).status, "applied");
+    assert.equal(await run(links.student), "participant_blocked");
+  },
+);
+
+testPrograms(
   "close() of an asyncio client returns while a command is unresolved",
   {
     Python: `

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { joinArena } from "tickarena";
 import {
   clickButton,
   createProfile,
@@ -8,6 +9,7 @@ import {
   waitForStatus,
   waitForText,
 } from "./browser.js";
+import { TIMEOUT_MS } from "./cluster.js";
 
 const fixture = useClusterAndBrowser();
 const getParticipantId = (page) => page.evaluate(() => arena.participantId);
@@ -38,6 +40,19 @@ test("an altered link opens, and a name keeps its rover until the teacher remove
   assert.equal(await getParticipantId(await enterName(page, "Ada")), 2);
   await openInEmptyTab(`${student.slice(0, -9)}…`);
   await waitForText(page, "This link is not valid");
+});
+
+test("a student whose claim fails enters the arena without a rover", async (t) => {
+  const [page, links] = await openBlankPage(t);
+  await page.goto(`${links.student}&name=Ada`);
+  await waitForStatus(page, "Live");
+  const teacher = await joinArena(links.teacher, { timeoutMs: TIMEOUT_MS });
+  t.after(() => teacher.close());
+  assert.equal((await teacher.removeParticipant(1)).status, "applied");
+  await page.reload();
+  await waitForStatus(page, "Live");
+  assert.equal(await getParticipantId(page), 1);
+  assert.equal(await page.evaluate(() => arena.getRover()), undefined);
 });
 
 test("without site data, a bad name is corrected and the join waits for the servers", async (t) => {

@@ -53,11 +53,13 @@ async function joinWhenAvailable(link: PageLink, identity: Identity): Promise<Ar
     RESPONSE_TIMEOUT_MS,
     "Waiting for the servers. This page keeps trying.",
   );
+  let claimsRover: boolean | undefined;
   try {
     for (;;) {
       try {
         return await joinArena(link.url, {
           ...identity,
+          claimsRover,
           storesIdentity: link.role === "student",
           timeoutMs: JOIN_TIMEOUT_MS,
           onStatus: (status) => {
@@ -72,6 +74,9 @@ async function joinWhenAvailable(link: PageLink, identity: Identity): Promise<Ar
         if (identity.identityToken && code === "unauthenticated") {
           // The cluster's key was replaced. The link may be signed with a key that is still valid.
           identity = { name: identity.name };
+        } else if (code === "arena_full" || code === "participant_blocked") {
+          // The student can still watch, and steering repeats the claim.
+          claimsRover = false;
         } else if (!isRetryable(error)) {
           throw error;
         }

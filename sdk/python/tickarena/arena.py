@@ -158,6 +158,10 @@ def _open_connection(
             outcome = connection.submit_command("claim_rover", 0).result(
                 deadline - time.monotonic()
             )
+            if outcome.status == "failed":
+                connection.close()
+                message = f"participant_id={connection.participant_id} got no rover"
+                raise TickarenaError(outcome.code, f"{message} at tick={outcome.tick}")
             if not _is_inconclusive(outcome) or connection.run_query("get_body", 0):
                 break
             connection.wait_for_tick(30).result(deadline - time.monotonic())

@@ -1,7 +1,7 @@
 import { Arena } from "./arena.js";
 import { isRetryable, type Link, parseLink, requestJoin, retryRequest } from "./http.js";
 import { joinWithStoredIdentity } from "./identity.js";
-import { type ArenaStatus, type CommandOutcome, TickarenaError } from "./types.js";
+import { type ArenaStatus, type CommandOutcome, type ErrorCode, TickarenaError } from "./types.js";
 import { WasmInstance } from "./wasm.js";
 
 const JOIN_REQUEST_TIMEOUT_MS = 10_000;
@@ -28,8 +28,8 @@ export interface JoinOptions {
 
 /**
  * Joins the arena of a share link. Resolves when the view holds its first tick and the rover has
- * been claimed; if the arena denied the rover, getRover() returns undefined. Rejects with a
- * TickarenaError.
+ * been claimed. Rejects with a TickarenaError, whose code is "arena_full" or "participant_blocked"
+ * if the claim failed.
  */
 export async function joinArena(link: string, options: JoinOptions = {}): Promise<Arena> {
   const parsedLink = parseLink(link);
@@ -73,7 +73,15 @@ async function waitUntilReady(arena: Arena, claimsRover: boolean): Promise<void>
   await arena.waitForTick();
   await arena.waitForSession();
   // Claiming is idempotent, so it is simply repeated after a failover or a suspension.
-  while (claimsRover && isInconclusive(await arena.claimRover()) && !arena.getRover()) {
+  while (claimsRover) {
+    const outcome = await arena.claimRover();
+    if (outcome.status === "failed") {
+      const message = `participantId=${arena.participantId} got no rover at tick=${outcome.tick}`;
+      throw new TickarenaError(outcome.code as ErrorCode, `${message}: ${outcome.code}`);
+    }
+    if (!isInconclusive(outcome) || arena.getRover()) {
+      break;
+    }
     await arena.waitForTick(30);
   }
   await arena.waitForSession();

@@ -220,6 +220,8 @@ export type ErrorCode =
   | "io_error"
   | "timeout"
   | "bad_certificate"
+  | "arena_full"
+  | "participant_blocked"
   | "conflict";
 
 /** Why the world could not carry out a saved command. */
