@@ -155,15 +155,26 @@ const pb::ArenaDescription* RestoreTarget::find_arena(const std::string& entry,
 }
 
 bool RestoreTarget::has_other_origin(const std::vector<std::string>& entries) const {
-  const auto has_kept_id = [&](const std::string& entry) {
+  bool has_copy_with_random_id = false;
+  for (const std::string& entry : entries) {
     const auto arena = arenas_.find(get_blob_arena_id(entry));
-    return arena != arenas_.end() &&
-           (get_source_entry(*arena->second) == entry ||
-            BackupDirectory::is_entry_of_any_generation(entry, *arena->second));
-  };
-  const bool has_origin =
-      !restored_arenas_.empty() || (!arenas_.empty() && is_sequential_id(arenas_.begin()->first));
-  return has_origin && std::ranges::none_of(entries, has_kept_id);
+    if (arena == arenas_.end()) {
+      continue;
+    }
+    const bool is_copy = get_source_entry(*arena->second) == entry;
+    if (BackupDirectory::is_entry_of_any_generation(entry, *arena->second) ||
+        (is_copy && is_sequential_id(arena->first))) {
+      return false;
+    }
+    has_copy_with_random_id |= is_copy;
+  }
+  // Every cluster keeps a random id, so such a copy says nothing about the other arenas' origin.
+  const std::set<std::string> names(entries.begin(), entries.end());
+  return std::ranges::any_of(arenas_, [&](const auto& arena) {
+    const std::string entry = get_source_entry(*arena.second);
+    return entry.empty() ? is_sequential_id(arena.first)
+                         : !has_copy_with_random_id || !names.contains(entry);
+  });
 }
 
 bool is_copy_of_later_generation(const pb::ArenaDescription& arena, const std::string& entry,
@@ -183,7 +194,11 @@ std::optional<bool> is_older_copy(const pb::ArenaDescription& arena, const std::
   }
   uint64_t restored_revision = 0;
   std::from_chars(key.data() + colon_index + 1, key.data() + key.size(), restored_revision);
-  return restored_revision <= get_revision(record) && key != make_restore_key(entry, record);
+  // A rollback keeps the entry's name, so a higher revision may be of another history.
+  if (restored_revision > get_revision(record)) {
+    return std::nullopt;
+  }
+  return key != make_restore_key(entry, record);
 }
 
 }  // namespace tickarena

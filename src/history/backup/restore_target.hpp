@@ -57,7 +57,8 @@ class RestoreTarget {
                                                const pb::ArenaRecord& record);
 
 /// True if `arena`, which find_arena() returned, was restored from a state that precedes `record`.
-/// Returns nothing if its key has no digest of `entry`, so that only its content can tell.
+/// Returns nothing if its key has no digest of `entry` or has a higher revision, so that only its
+/// content can tell.
 [[nodiscard]] std::optional<bool> is_older_copy(const pb::ArenaDescription& arena,
                                                 const std::string& entry,
                                                 const pb::ArenaRecord& record);

@@ -1,0 +1,69 @@
+"""What a restore concludes from the arenas that an earlier restore has left in the cluster."""
+
+from backup_fixture import BackupClusterTest
+
+SEQUENTIAL_ID = 10001
+
+
+class SecondRestoreTest(BackupClusterTest):
+    async def test_copy_with_a_random_id_does_not_prove_the_backups_origin(self):
+        await self.check_command("restore", self.extract_first_release("release"))
+        (random_id,) = await self.create_arenas(1)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+
+        async def restore_both_arenas():
+            arguments = "restore", self.backup_directory, "--arena"
+            await self.check_command(*arguments, random_id)
+            summary = await self.check_command(*arguments, SEQUENTIAL_ID)
+            return [change["old_id"] for change in summary["changed_ids"]]
+
+        self.assertEqual(await restore_both_arenas(), [])
+
+        await self.replace_cluster()
+        await self.create_arenas(1)
+        local_directory = self.cluster.directory / "local"
+        await self.check_command("backup", local_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", local_directory)
+        self.assertEqual(await restore_both_arenas(), [SEQUENTIAL_ID])
+        local_token = self.cluster.sign_token(role="teacher", sub="ada", arena=SEQUENTIAL_ID)
+        self.assertEqual(await self.get_error(local_token, "POST", "/v1/join"), "not_found")
+
+    async def test_copy_from_after_a_rollback_does_not_hide_the_lost_changes(self):
+        (arena_id,) = await self.create_arenas(1)
+        arena = f"/v1/arenas/{arena_id}"
+        link = await self.create_link(self.admin, arena, "teacher")
+        common_directory = self.cluster.directory / "common"
+        await self.check_command("backup", common_directory)
+        await self.copy_disks()
+        await self.call(self.admin, "DELETE", f"{arena}/links/{link['id']}")
+        await self.check_command("backup", self.backup_directory)
+        await self.roll_back_disks()
+        # The copy gets a higher revision than the backup from before the rollback.
+        for _ in range(3):
+            await self.create_link(self.admin, arena, "student")
+        await self.pause_arena(arena_id)
+        newer_directory = self.cluster.directory / "newer"
+        await self.check_command("backup", newer_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", newer_directory)
+        failure = await self.get_failure("restore", self.backup_directory, "--merge")
+        self.assertIn(f"arena_id={arena_id} from an older backup or another history", failure)
+        summary = await self.check_command("restore", common_directory, "--merge")
+        self.assertEqual(summary["skipped_arena_count"], 1)
+
+    async def test_unfinished_copy_of_another_generation_releases_its_id(self):
+        (arena_id,) = await self.create_arenas(1)
+        link = await self.create_link(self.admin, f"/v1/arenas/{arena_id}", "student")
+        earlier_directory = self.cluster.directory / "earlier"
+        await self.check_command("backup", earlier_directory)
+        await self.replace_cluster()
+        await self.check_command("restore", earlier_directory)
+        await self.check_command("backup", self.backup_directory)
+        (self.find_entry(arena_id) / f"{arena_id}.scene").write_text("damaged content")
+        await self.replace_cluster()
+        self.assertIn("wrong checksum", await self.get_failure("restore", self.backup_directory))
+        summary = await self.check_command("restore", earlier_directory, "--arena", arena_id)
+        self.assertEqual(summary["changed_ids"], [])
+        await self.join(link)
