@@ -28,11 +28,19 @@ pb::ExperimentHeader make_header(const pb::ArenaDescription& arena) {
   pb::ExperimentHeader header;
   header.set_name(arena.name());
   header.set_arena_id(arena.arena_id());
-  header.set_engine_version(arena.engine_version());
+  header.set_engine_version(get_engine_version(arena, {arena.committed_tick()}));
   header.set_first_tick(arena.first_tick());
   header.set_last_tick(arena.committed_tick());
   header.set_verified_tick(arena.verified_tick());
   return header;
+}
+
+/// Extends `arena` to the verified tick of its later description `newer`.
+void extend_verified_ticks(pb::ArenaDescription& arena, const pb::ArenaDescription& newer) {
+  arena.set_verified_tick(newer.verified_tick());
+  arena.set_committed_tick(std::max(arena.committed_tick(), newer.verified_tick()));
+  arena.set_engine_version(newer.engine_version());
+  *arena.mutable_engine_upgrades() = newer.engine_upgrades();
 }
 
 /// A reader that lacks an engine version would report the change to it as a hash mismatch.
@@ -66,12 +74,12 @@ void ExperimentEndpoints::wait_for_verification(const CallPointer& call, Tick ti
   }
   verification_waiter_.require_tick(
       call->arena_id, tick,
-      [call, on_ready = std::move(on_ready)](const Result<Tick>& verified_tick) {
-        if (!verified_tick) {
-          call->respond(tl::unexpected(verified_tick.error()));
+      [call, on_ready = std::move(on_ready)](const Result<pb::ArenaDescription>& arena) {
+        if (!arena) {
+          call->respond(tl::unexpected(arena.error()));
           return;
         }
-        call->arena.set_verified_tick(verified_tick->value);
+        extend_verified_ticks(call->arena, *arena);
         on_ready();
       });
 }
@@ -223,17 +231,15 @@ Result<void> ExperimentEndpoints::export_file(const CallPointer& call) {
     return {};
   }
   // An import omits the ticks that have no hash. /history serves them without simulators.
-  verification_waiter_.require_tick(
-      call->arena_id, tick, [this, call](const Result<Tick>& verified_tick) {
-        if (!verified_tick) {
-          call->respond(tl::unexpected(verified_tick.error()));
-          return;
-        }
-        call->arena.set_verified_tick(verified_tick->value);
-        call->arena.set_committed_tick(
-            std::max(call->arena.committed_tick(), verified_tick->value));
-        send_file(call);
-      });
+  verification_waiter_.require_tick(call->arena_id, tick,
+                                    [this, call](const Result<pb::ArenaDescription>& arena) {
+                                      if (!arena) {
+                                        call->respond(tl::unexpected(arena.error()));
+                                        return;
+                                      }
+                                      extend_verified_ticks(call->arena, *arena);
+                                      send_file(call);
+                                    });
   return {};
 }
 

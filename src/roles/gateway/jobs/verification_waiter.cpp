@@ -38,11 +38,15 @@ VerificationWaiter::VerificationWaiter(Environment& environment, ArenaRequester&
 void VerificationWaiter::wait_for_tick(ArenaId arena_id, Tick tick, Callback callback) {
   check_tick({.arena_id = arena_id,
               .tick = tick,
-              .callback = std::move(callback),
+              .callback =
+                  [callback = std::move(callback)](const Result<pb::ArenaDescription>& arena) {
+                    callback(
+                        arena.map([](const auto& value) { return Tick{value.verified_tick()}; }));
+                  },
               .deadline = environment_.get_time() + kVerificationTimeout});
 }
 
-void VerificationWaiter::require_tick(ArenaId arena_id, Tick tick, Callback callback) {
+void VerificationWaiter::require_tick(ArenaId arena_id, Tick tick, ArenaCallback callback) {
   check_tick({.arena_id = arena_id,
               .tick = tick,
               .callback = std::move(callback),
@@ -77,10 +81,10 @@ void VerificationWaiter::check_tick(const Wait& wait) {
                                    wait.tick, wait.arena_id));
         } else if (verified_tick && wait.is_required) {
           wait.callback(check_suspended_tick(response->arena(), wait.tick).map([&] {
-            return *verified_tick;
+            return response->arena();
           }));
         } else {
-          wait.callback(verified_tick);
+          wait.callback(response.map([](const auto& inspected) { return inspected.arena(); }));
         }
       });
 }

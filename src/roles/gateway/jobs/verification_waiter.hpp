@@ -19,18 +19,20 @@ class VerificationWaiter final : private Poller {
  public:
   /// Gets the newest verified tick, which is lower than the awaited one after a timeout.
   using Callback = std::function<void(Result<Tick>)>;
+  /// Gets the description that ended the wait.
+  using ArenaCallback = std::function<void(const Result<pb::ArenaDescription>&)>;
 
   VerificationWaiter(Environment& environment, ArenaRequester& requester);
 
   void wait_for_tick(ArenaId arena_id, Tick tick, Callback callback);
   /// As wait_for_tick(), but a timeout is kUnavailable unless the arena has stopped ticking.
-  void require_tick(ArenaId arena_id, Tick tick, Callback callback);
+  void require_tick(ArenaId arena_id, Tick tick, ArenaCallback callback);
 
  private:
   struct Wait {
     ArenaId arena_id;
     Tick tick;
-    Callback callback;
+    ArenaCallback callback;
     Instant deadline;
     Instant next_check_time;
     bool is_required = false;

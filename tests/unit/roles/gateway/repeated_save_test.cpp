@@ -1,4 +1,7 @@
+#include <sstream>
+
 #include "gateway_fixture.hpp"
+#include "history/experiment/experiment_file.hpp"
 
 namespace tickarena {
 namespace {
@@ -56,6 +59,68 @@ TEST_F(RepeatedSave, CommittedTickIsUnavailableOnlyDuringASuspensionThatIsRetrie
   EXPECT_EQ(save_experiment(306), 400);
   description.set_suspension_reason("its scene does not load");
   EXPECT_EQ(save_experiment(305), 400);
+}
+
+/// The arena changes from engine version 2 to 3 at tick 301, while a request waits for that tick.
+class UpgradeDuringWait : public GatewayFixture {
+ protected:
+  UpgradeDuringWait() {
+    description_.set_first_tick(1);
+    description_.set_committed_tick(300);
+    description_.set_verified_tick(300);
+    description_.set_engine_version(2);
+    description_.set_state(pb::ARENA_STATE_LIVE);
+    sequencer.answer_request = [this](const pb::ArenaRequest& request) {
+      pb::ArenaResponse response;
+      response.set_request_id(request.request_id());
+      if (request.has_inspect()) {
+        *response.mutable_arena() = description_;
+        upgrade_arena();
+      } else if (request.has_save_experiment()) {
+        *response.mutable_experiment() = request.save_experiment().experiment();
+      } else if (request.has_export_history()) {
+        pb::HistoryPage page;
+        page.set_first_tick(1);
+        page.set_scene("scene");
+        page.set_tick_count(301);
+        page.mutable_state_hashes()->Resize(301, 0);
+        response.set_history(page.SerializeAsString());
+      }
+      return response;
+    };
+  }
+
+  const std::string token = sign_token(Role::kAdmin, std::nullopt, "admin");
+
+ private:
+  void upgrade_arena() {
+    description_.set_committed_tick(301);
+    description_.set_verified_tick(301);
+    description_.set_engine_version(3);
+    description_.clear_engine_upgrades();
+    pb::EngineUpgrade& upgrade = *description_.add_engine_upgrades();
+    upgrade.set_tick(301);
+    upgrade.set_previous_version(2);
+  }
+
+  pb::ArenaDescription description_ = sequencer.arenas.at(kArena);
+};
+
+TEST_F(UpgradeDuringWait, SaveReportsTheVersionOfItsLastTick) {
+  const ApiResponse response =
+      call_api(token, "POST", "/v1/arenas/10001/experiments", R"({"name": "Trial"})");
+  ASSERT_EQ(response.status, 201) << response.json;
+  EXPECT_EQ(response.json.at("last_tick"), 301);
+  EXPECT_EQ(response.json.at("engine_version"), 3);
+}
+
+TEST_F(UpgradeDuringWait, FileHasTheVersionOfItsLastTick) {
+  const ApiResponse response = call_api(token, "GET", "/v1/arenas/10001/file");
+  ASSERT_EQ(response.status, 200) << response.json;
+  std::istringstream file(response.raw.body);
+  const pb::ExperimentHeader header = ExperimentFileReader(file, "file").read_header().value();
+  EXPECT_EQ(header.last_tick(), 301);
+  EXPECT_EQ(header.engine_version(), 3);
 }
 
 }  // namespace
