@@ -36,7 +36,7 @@ Result<ParticipantId> open_session(pb::ArenaRecord& arena, ParticipantIndex& par
 
 /// Returns the address that record_outcome() writes next, for prefetching only.
 [[nodiscard]] const uint64_t* find_next_outcome(const pb::SessionRecord& session);
-/// Records a saved command, whose `sequence` must exceed the session's last_sequence.
+/// Records a saved command, whose `sequence` must exceed those that were recorded before.
 void record_outcome(pb::SessionRecord& session, uint64_t sequence, Tick tick, uint32_t index);
 
 /// Returns the saved commands from `first_sequence` on, in ascending order, or nothing if some of

@@ -393,6 +393,7 @@ void ArenaSessions::take_commands(Tick tick, ProposedCommands& commands) {
     if (queued->target_tick > tick) {
       command.set_target_tick(queued->target_tick.value);
     }
+    command.set_targets_closing_tick(queued->target_tick == tick);
     command.set_participant_id(queued->session_key.first.value);
     command.set_session_id(queued->session_key.second.value);
     command.set_is_teacher(queued->is_teacher);

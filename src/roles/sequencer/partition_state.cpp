@@ -291,9 +291,7 @@ void PartitionState::apply_update(pb::ArenaRecord& arena, const pb::ArenaUpdate&
     closing_tick_.Swap(arena.mutable_scheduled_ticks(0));
     arena.mutable_scheduled_ticks()->DeleteSubrange(0, 1);
   }
-  for (const pb::ProposedCommand* command : commands) {
-    save_command(arena, *command, observer);
-  }
+  save_commands(arena, commands, observer);
   upgrade_engine(arena, update.engine_version(), closing_tick_);
   append_tick(tail, closing_tick_);
   arena.set_command_count(arena.command_count() + closing_tick_.commands_size());
@@ -302,34 +300,50 @@ void PartitionState::apply_update(pb::ArenaRecord& arena, const pb::ArenaUpdate&
   }
 }
 
-void PartitionState::save_command(pb::ArenaRecord& arena, const pb::ProposedCommand& command,
-                                  StateObserver* observer) {
+void PartitionState::save_commands(pb::ArenaRecord& arena,
+                                   std::span<const pb::ProposedCommand* const> commands,
+                                   StateObserver* observer) {
   const ArenaId arena_id{arena.arena_id()};
-  pb::SessionRecord* session =
-      find_session(arena, {command.participant_id()}, {command.session_id()});
-  if (session == nullptr || session->epoch() != command.epoch() ||
-      command.sequence() <= session->last_sequence()) {
-    record_coverage("sequencer.command_fenced");
-    if (observer != nullptr) {
-      observer->on_command_fenced(arena_id, command);
-    }
-    return;
-  }
   // Scheduled commands come first in their tick, so their indexes are known when they are saved.
-  pb::LoggedTick& tick = command.target_tick() > closing_tick_.tick()
-                             ? get_scheduled_tick(arena, command.target_tick())
-                             : closing_tick_;
-  const auto index = static_cast<uint32_t>(tick.commands_size());
-  record_outcome(*session, command.sequence(), {tick.tick()}, index);
-  if (observer != nullptr) {
-    observer->on_command_saved(arena_id, command, {tick.tick()}, index);
+  // Those for the closing tick get their elements before any unscheduled command is appended.
+  int reserved_index = closing_tick_.commands_size();
+  accepted_commands_.clear();
+  for (const pb::ProposedCommand* command : commands) {
+    pb::SessionRecord* session =
+        find_session(arena, {command->participant_id()}, {command->session_id()});
+    if (session == nullptr || session->epoch() != command->epoch() ||
+        command->sequence() <= session->last_sequence()) {
+      record_coverage("sequencer.command_fenced");
+      if (observer != nullptr) {
+        observer->on_command_fenced(arena_id, *command);
+      }
+      continue;
+    }
+    session->set_last_sequence(command->sequence());
+    accepted_commands_.emplace_back(command, session);
+    if (command->targets_closing_tick()) {
+      closing_tick_.add_commands();
+    }
   }
-  pb::LoggedCommand& logged = *tick.add_commands();
-  logged.set_participant_id(command.participant_id());
-  logged.set_is_teacher(command.is_teacher());
-  logged.set_session_id(command.session_id());
-  logged.set_sequence(command.sequence());
-  logged.set_data(command.data());
+
+  for (const auto& [command, session] : accepted_commands_) {
+    pb::LoggedTick& tick = command->target_tick() > closing_tick_.tick()
+                               ? get_scheduled_tick(arena, command->target_tick())
+                               : closing_tick_;
+    const bool is_reserved = command->targets_closing_tick();
+    const auto index = static_cast<uint32_t>(is_reserved ? reserved_index++ : tick.commands_size());
+    record_outcome(*session, command->sequence(), {tick.tick()}, index);
+    if (observer != nullptr) {
+      observer->on_command_saved(arena_id, *command, {tick.tick()}, index);
+    }
+    pb::LoggedCommand& logged =
+        is_reserved ? *tick.mutable_commands(static_cast<int>(index)) : *tick.add_commands();
+    logged.set_participant_id(command->participant_id());
+    logged.set_is_teacher(command->is_teacher());
+    logged.set_session_id(command->session_id());
+    logged.set_sequence(command->sequence());
+    logged.set_data(command->data());
+  }
 }
 
 void PartitionState::write_segment(pb::ArenaRecord& arena) {

@@ -90,8 +90,9 @@ class PartitionState {
 
   void apply_update(pb::ArenaRecord& arena, const pb::ArenaUpdate& update,
                     std::span<const pb::ProposedCommand* const> commands, StateObserver* observer);
-  void save_command(pb::ArenaRecord& arena, const pb::ProposedCommand& command,
-                    StateObserver* observer);
+  /// Adds the commands that are not fenced to `closing_tick_` or to their scheduled ticks.
+  void save_commands(pb::ArenaRecord& arena, std::span<const pb::ProposedCommand* const> commands,
+                     StateObserver* observer);
   void write_segment(pb::ArenaRecord& arena);
 
   PartitionBlobs& blobs_;
@@ -99,6 +100,8 @@ class PartitionState {
   ArenaLifecycle lifecycle_{table_, blobs_};
   /// The tick that apply_update() is building. A member, so that its memory is reused.
   pb::LoggedTick closing_tick_;
+  /// The commands that save_commands() has not fenced. A member, so that its memory is reused.
+  std::vector<std::pair<const pb::ProposedCommand*, pb::SessionRecord*>> accepted_commands_;
   EntryPrefetcher prefetcher_;
 };
 

@@ -386,6 +386,37 @@ TEST_F(Sessions, ScheduledCommandSurvivesItsLeaderAndPrecedesTheOthersOfItsTick)
   EXPECT_THAT(export_commands(), ElementsAre(acknowledged[1], acknowledged[0], acknowledged[2]));
 }
 
+TEST_F(Sessions, CommandForTheNextTickPrecedesTheUnscheduledOnesOfThatTick) {
+  start_cluster();
+  watch_arena();
+  const auto& handle = open_session({});
+  const auto& other_handle = open_session({.subject = "grace"});
+  const uint64_t tick = inspect_arena().committed_tick() + 30;
+  get_gateway().submit_command(handle, 1, "early", tick);
+  // An outcome arrives at the start of the next tick, so a command sent then gets that tick.
+  uint64_t sequence = 10;
+  do {
+    get_gateway().submit_command(other_handle, ++sequence);
+    while (!other_handle.outcomes.contains(sequence)) {
+      simulation.run_for(100us);
+    }
+  } while (other_handle.outcomes.at(sequence).tick() < tick - 1);
+  ASSERT_EQ(other_handle.outcomes.at(sequence).tick(), tick - 1);
+  get_gateway().submit_command(handle, 2, "unscheduled");
+  get_gateway().submit_command(handle, 3, "next", tick);
+  get_gateway().submit_command(handle, 4, "unscheduled");
+  get_gateway().submit_command(handle, 5, "next", tick);
+  wait_until([&] { return handle.outcomes.size() == 5; });
+
+  const std::vector<ExportedCommand> expected_commands{
+      {1, tick, 0}, {2, tick, 3}, {3, tick, 1}, {4, tick, 4}, {5, tick, 2}};
+  EXPECT_EQ(get_acknowledged_commands(handle), expected_commands);
+  simulation.run_for(1s);
+  EXPECT_THAT(export_commands(), testing::IsSupersetOf(expected_commands));
+  EXPECT_EQ(get_resolved_commands(open_session({.epoch = 2, .first_unresolved_sequence = 1})),
+            expected_commands);
+}
+
 TEST_F(Sessions, TargetTickAcceptsItsLimitOfCommandsThatArriveTogether) {
   start_cluster();
   watch_arena();
