@@ -3,6 +3,7 @@
 import shutil
 
 from backup_fixture import BackupClusterTest, read_files
+from fixture import wait_until
 
 
 class RolledBackArenaTest(BackupClusterTest):
@@ -55,6 +56,41 @@ class OverwrittenBackupCopyTest(BackupClusterTest):
         experiment_counts.append(await count_restored_experiments())
         self.assertEqual(experiment_counts, [1, 1])
         self.assertEqual(list(copy_directory.glob(f"arenas/{arena_id}-*")), [])
+
+
+class MixedHistoriesTest(BackupClusterTest):
+    async def test_restore_refuses_a_blob_of_the_other_history(self):
+        (arena_id,) = await self.create_arenas(1)
+        await self.copy_disks()
+        name = f"{arena_id}.start.10"
+
+        async def has_verified_first_tick():
+            return (await self.cluster.api.get_arena(arena_id))["verified_tick"] >= 10
+
+        async def save_experiment(body_quota):
+            action = {"action": "set_permissions", "body_quota": body_quota}
+            await self.call(self.admin, "POST", f"/v1/arenas/{arena_id}/actions", action)
+            await wait_until(has_verified_first_tick)
+            await self.check_command("experiment", "save", arena_id, "Trial", "--first-tick", 10)
+            await self.check_command("backup", self.backup_directory)
+            return (self.find_entry(arena_id) / name).read_bytes()
+
+        earlier_file = await save_experiment(body_quota=3)
+        shutil.rmtree(self.backup_directory)
+        await self.roll_back_disks()
+        self.assertNotEqual(await save_experiment(body_quota=7), earlier_file)
+        # As after an interrupted copy of one backup over the other.
+        (self.find_entry(arena_id) / name).write_bytes(earlier_file)
+        await self.create_link(self.admin, f"/v1/arenas/{arena_id}", "student")
+        await self.check_command("backup", self.backup_directory)
+        mixed_directory = shutil.copytree(self.backup_directory, self.cluster.directory / "mixed")
+        await self.check_command("backup", self.backup_directory, "--verify")
+
+        await self.replace_cluster()
+        self.assertIn(name, await self.get_failure("restore", mixed_directory))
+        self.assertEqual(await self.list_arena_ids(), [])
+        await self.check_command("restore", self.backup_directory)
+        await self.check_command("replay", f"{arena_id}:1")
 
 
 class OutdatedManifestTest(BackupClusterTest):

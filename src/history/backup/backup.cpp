@@ -4,6 +4,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/hash.hpp"
 #include "history/backup/backup_directory.hpp"
 #include "history/backup/backup_plan.hpp"
 #include "history/records/arena_blobs.hpp"
@@ -47,6 +48,7 @@ class ArenaCopier {
         return std::move(*arena);
       }
       add_current_names(*arena);
+      digests_ = arena->blob_digests();
     }
     for (int attempt = 1;; ++attempt) {
       arena = download_data("").and_then(parse_arena_record);
@@ -65,6 +67,7 @@ class ArenaCopier {
       }
     }
     discard_sessions(*arena);
+    add_digests(*arena);
     TICKARENA_RETURN_IF_ERROR(directory_.commit_record(entry_, *arena));
     return std::move(*arena);
   }
@@ -94,6 +97,14 @@ class ArenaCopier {
     }
   }
 
+  void add_digests(pb::ArenaRecord& arena) const {
+    for (const std::string& name : list_arena_blobs(arena)) {
+      if (const auto digest = digests_.find(name); digest != digests_.end()) {
+        (*arena.mutable_blob_digests())[name] = digest->second;
+      }
+    }
+  }
+
   /// A complete backup has no entry without a record.
   Result<void> retire_files() {
     const bool has_files = !directory_.list_blobs(entry_).value_or(Names()).empty();
@@ -116,12 +127,12 @@ class ArenaCopier {
     std::ranges::reverse(names);
     for (const std::string& name : names) {
       if (current_names_.contains(name) && std::ranges::binary_search(*stored_names, name) &&
-          (!verifies_ || directory_.read_blob(entry_, name))) {
+          (!verifies_ || directory_.read_blob(entry_, name, digests_))) {
         continue;
       }
       const Result<Bytes> frame = download_data(name);
       if (!frame && frame.error().code == ErrorCode::kCorruptData &&
-          directory_.read_blob(entry_, name)) {
+          directory_.read_blob(entry_, name, digests_)) {
         continue;
       }
       if (!frame && drops_checkpoints && is_recomputable_blob(name)) {
@@ -131,6 +142,7 @@ class ArenaCopier {
       TICKARENA_RETURN_IF_ERROR(frame);
       TICKARENA_RETURN_IF_ERROR(directory_.write_blob(entry_, name, *frame));
       current_names_.insert(name);
+      digests_[name] = hash_bytes(*frame);
     }
     return {};
   }
@@ -146,6 +158,8 @@ class ArenaCopier {
   pb::LineagePosition position_;
   /// The files that are known to be of that history. An interrupted backup may have left others.
   std::set<std::string> current_names_;
+  /// Those of the stored record and of the downloaded blobs.
+  BlobDigests digests_;
   uint64_t copied_bytes_ = 0;
 };
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/compression.hpp"
+#include "base/hash.hpp"
 #include "history/records/arena_blobs.hpp"
 #include "history/records/blob_names.hpp"
 #include "history/records/history_chunk.hpp"
@@ -290,7 +291,7 @@ Result<void> BackupDirectory::verify_retired_entries() {
     }
     TICKARENA_RETURN_IF_ERROR(record);
     for (const std::string& name : list_arena_blobs(*record)) {
-      TICKARENA_RETURN_IF_ERROR(read_blob(entry, name));
+      TICKARENA_RETURN_IF_ERROR(read_blob(entry, name, record->blob_digests()));
     }
   }
   return {};
@@ -329,8 +330,16 @@ Result<std::vector<std::string>> BackupDirectory::list_blobs(const std::string& 
       });
 }
 
-Result<Bytes> BackupDirectory::read_blob(const std::string& entry, const std::string& name) const {
-  return read_entry_blob(*file_system_, get_directory(entry), entry, name);
+Result<Bytes> BackupDirectory::read_blob(const std::string& entry, const std::string& name,
+                                         const BlobDigests& digests) const {
+  Result<Bytes> frame = read_entry_blob(*file_system_, get_directory(entry), entry, name);
+  if (const auto digest = digests.find(name);
+      frame && digest != digests.end() && digest->second != hash_bytes(*frame)) {
+    return make_error(ErrorCode::kCorruptData,
+                      "{}/{} differs from the digest in its record, so this copy mixes two backups",
+                      get_directory(entry), name);
+  }
+  return frame;
 }
 
 Result<void> BackupDirectory::write_blob(const std::string& entry, const std::string& name,

@@ -13,6 +13,9 @@
 
 namespace tickarena {
 
+/// See ArenaRecord.blob_digests.
+using BlobDigests = google::protobuf::Map<std::string, uint64_t>;
+
 /// The files of a backup (docs/backup.md), locked against other processes. Each arena has a
 /// directory, named by get_entry_name(), with its record and its blobs. Thread-safe for distinct
 /// entries.
@@ -55,7 +58,9 @@ class BackupDirectory {
   Result<void> commit_record(const std::string& entry, const pb::ArenaRecord& arena) const;
 
   Result<std::vector<std::string>> list_blobs(const std::string& entry) const;
-  Result<Bytes> read_blob(const std::string& entry, const std::string& name) const;
+  /// Fails with kCorruptData also if `digests` has another value for `name`.
+  Result<Bytes> read_blob(const std::string& entry, const std::string& name,
+                          const BlobDigests& digests = {}) const;
   Result<void> write_blob(const std::string& entry, const std::string& name, ByteView frame) const;
 
   Result<RevocationTimes> read_revocations() const;

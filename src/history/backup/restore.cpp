@@ -267,8 +267,9 @@ struct Restore {
 
   void drop_damaged_checkpoints(const std::string& entry, pb::ArenaRecord& arena) {
     for (const std::string& name : list_arena_blobs(arena)) {
-      if (const Result<Bytes> frame =
-              is_recomputable_blob(name) ? directory.read_blob(entry, name) : Bytes();
+      if (const Result<Bytes> frame = is_recomputable_blob(name)
+                                          ? directory.read_blob(entry, name, arena.blob_digests())
+                                          : Bytes();
           !frame) {
         drop_checkpoint(name, arena);
         add_error({frame.error().code, frame.error().message + "; its arena needs no such file"});
@@ -293,7 +294,7 @@ struct Restore {
       const std::string name = rename_blob(restored->next_blob_name(), old_id);
       const Result<Bytes> frame = participant_frames.contains(name)
                                       ? participant_frames.at(name)
-                                      : directory.read_blob(entry, name);
+                                      : directory.read_blob(entry, name, arena.blob_digests());
       TICKARENA_RETURN_IF_ERROR(frame);
       restored = post_data(client,
                            fmt::format("/v1/restore/blob?arena_id={}&name={}", restored->arena_id(),
