@@ -103,10 +103,18 @@ Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
     wait_for_verification(call, {requested ? requested->last_tick() : 0}, submit);
     return {};
   }
+  check_repeated_save(call, *requested, [=, this] {
+    wait_for_verification(call, get_current_tick(call->arena), submit);
+  });
+  return {};
+}
+
+void ExperimentEndpoints::check_repeated_save(const CallPointer& call,
+                                              const pb::Experiment& requested, const Task& on_new) {
   const int64_t unix_s = environment_.get_wall_time().time_since_epoch().count();
   requester_.send_request(
       get_partition_id(call->arena_id), make_list_request(call->arena_id),
-      [=, this](const Result<pb::ArenaResponse>& response) {
+      [=](const Result<pb::ArenaResponse>& response) {
         if (!response) {
           call->respond(tl::unexpected(response.error()));
           return;
@@ -115,18 +123,17 @@ Result<void> ExperimentEndpoints::save_experiment(const CallPointer& call) {
           // The clock that dated `saved` may have been ahead.
           const bool is_recent =
               std::abs(saved.created_at_unix_s() - unix_s) <= kSaveRetryWindow.count();
-          const bool has_same_end = requested->last_tick() == kOpenEnd
+          const bool has_same_end = requested.last_tick() == kOpenEnd
                                         ? !saved.has_explicit_end() && is_recent
-                                        : saved.last_tick() == requested->last_tick();
-          if (saved.name() == requested->name() && saved.first_tick() == requested->first_tick() &&
+                                        : saved.last_tick() == requested.last_tick();
+          if (saved.name() == requested.name() && saved.first_tick() == requested.first_tick() &&
               has_same_end) {
             call->respond(api::make_experiment_response(201, call->arena, saved));
             return;
           }
         }
-        wait_for_verification(call, get_current_tick(call->arena), submit);
+        on_new();
       });
-  return {};
 }
 
 void ExperimentEndpoints::submit_experiment(const CallPointer& call, bool has_explicit_end) {
@@ -147,13 +154,23 @@ void ExperimentEndpoints::submit_experiment(const CallPointer& call, bool has_ex
     request.mutable_save_experiment()->set_arena_id(call->arena_id.value);
     *request.mutable_save_experiment()->mutable_experiment() = experiment;
     request.mutable_save_experiment()->set_start_frame(std::move(*start_frame));
-    requester_.send_request(get_partition_id(call->arena_id), std::move(request),
-                            [call](const Result<pb::ArenaResponse>& response) {
-                              call->respond(response.map([&](const pb::ArenaResponse& saved) {
-                                return api::make_experiment_response(201, call->arena,
-                                                                     saved.experiment());
-                              }));
-                            });
+    requester_.send_request(
+        get_partition_id(call->arena_id), std::move(request),
+        [this, call, experiment](const Result<pb::ArenaResponse>& response) {
+          if (response) {
+            call->respond(api::make_experiment_response(201, call->arena, response->experiment()));
+          } else if (response.error().code == ErrorCode::kConflict &&
+                     !experiment.has_explicit_end()) {
+            // Another copy of this request may have been saved meanwhile, with another last tick.
+            pb::Experiment requested = experiment;
+            requested.set_last_tick(kOpenEnd);
+            check_repeated_save(call, requested, [call, error = response.error()] {
+              call->respond(tl::unexpected(error));
+            });
+          } else {
+            call->respond(tl::unexpected(response.error()));
+          }
+        });
   };
   if (experiment->first_tick() == 1) {
     submit(Bytes());

@@ -32,6 +32,9 @@ class ExperimentEndpoints {
   /// A client sees a tick before the log has its hash. Responds with the error, or calls `on_ready`
   /// once the call's arena has verified `tick`, or will not do so soon.
   void wait_for_verification(const CallPointer& call, Tick tick, Task on_ready);
+  /// Responds with the experiment that `requested` repeats, or else calls `on_new`.
+  void check_repeated_save(const CallPointer& call, const pb::Experiment& requested,
+                           const Task& on_new);
   void submit_experiment(const CallPointer& call, bool has_explicit_end);
   void send_file(const CallPointer& call);
   void submit_fork(const CallPointer& call, const pb::ExperimentHeader& header);

@@ -42,6 +42,41 @@ TEST_F(RepeatedSave, DoesNotMatchASaveFromAClockThatWasAhead) {
   EXPECT_FALSE(counts_as_retry(1h));
 }
 
+TEST_F(RepeatedSave, ReturnsASaveThatOvertookItUnlessThatHasAnExplicitEnd) {
+  pb::ArenaDescription description = sequencer.arenas.at(kArena);
+  description.set_first_tick(1);
+  description.set_committed_tick(300);
+  description.set_verified_tick(300);
+  description.set_state(pb::ARENA_STATE_HIBERNATED);
+  pb::ExperimentList list;
+  bool has_explicit_end = false;
+  sequencer.answer_request = [&](const pb::ArenaRequest& request) {
+    pb::ArenaResponse response;
+    response.set_request_id(request.request_id());
+    if (request.has_list_experiments()) {
+      *response.mutable_experiment_list() = list;
+    } else if (request.has_save_experiment()) {
+      pb::Experiment& saved = *list.add_experiments() = request.save_experiment().experiment();
+      saved.set_last_tick(290);
+      saved.set_has_explicit_end(has_explicit_end);
+      response.set_error_code(static_cast<uint32_t>(ErrorCode::kConflict));
+    } else {
+      *response.mutable_arena() = description;
+    }
+    return response;
+  };
+  const auto save_experiment = [&] {
+    list.Clear();
+    return call_api(sign_token(Role::kAdmin, std::nullopt, "admin"), "POST",
+                    "/v1/arenas/10001/experiments", R"({"name": "Trial"})");
+  };
+  const ApiResponse response = save_experiment();
+  ASSERT_EQ(response.status, 201);
+  EXPECT_EQ(response.json.at("last_tick"), 290);
+  has_explicit_end = true;
+  EXPECT_EQ(save_experiment().status, 409);
+}
+
 TEST_F(RepeatedSave, CommittedTickIsUnavailableOnlyDuringASuspensionThatIsRetried) {
   pb::ArenaDescription& description = sequencer.arenas.at(kArena);
   description.set_first_tick(1);
