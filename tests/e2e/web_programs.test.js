@@ -392,3 +392,36 @@ test("a line of output that is cut off says so", async (t) => {
     ["", "… (cut off)", "… (cut off)", "Finished."],
   );
 });
+
+test("close() in a program affects only its own client", async (t) => {
+  const source = `const [first, second] = [await joinArena(), await joinArena()];
+    let tickCount = 0;
+    const removeListener = first.on("tick", () => tickCount++);
+    first.close();
+    await second.waitForTick(2);
+    removeListener();
+    first.close();
+    const isRefused = async (client) => (await client.drive({})).status === "refused";
+    console.log(tickCount, await isRefused(first), await isRefused(second));
+    second.close();
+    console.log(await isRefused(arena));
+    await joinArena();
+    console.log(first.status);`;
+  assert.equal(
+    await runProgram(await openCodePanel(t), source),
+    "0 true false\nfalse\nclosed\nFinished.",
+  );
+});
+
+test("a joined client's listener keeps its program running, with the shared sensors", async (t) => {
+  const source = `const client = await joinArena();
+    arena.enableSensors({ angles: [0] });
+    arena.close();
+    client.on("tick", () => {
+      if (client.getReading()) {
+        console.log(client.getReading().ranges.length);
+        client.close();
+      }
+    });`;
+  assert.equal(await runProgram(await openCodePanel(t), source), "1\nFinished.");
+});

@@ -34,24 +34,28 @@ function checkSensorOptions({ angles = [], rangeMax = 10 }: SensorOptions = {}):
   }
 }
 
+/** What the clients of a program have in common, because the page has one connection. */
+interface SharedState {
+  view: ViewCopy;
+  listeners: Set<{ client: ProgramArena; name: string; callback: (value: unknown) => void }>;
+  /** As in ViewCopy; undefined while the sensors are disabled. */
+  sensorParameters?: string;
+  /** The program has read "stale" for a view that was live on the page. */
+  hasViewExpired: boolean;
+}
+
 /** The SDK's Arena as a program sees it: queries read a copy of the view, and the page sends commands. */
 export class ProgramArena extends WorldView {
-  private readonly listeners = new Set<{ name: string; callback: (value: unknown) => void }>();
-  /** As in ViewCopy; undefined while the sensors are disabled. */
-  private sensorParameters?: string;
-  /** The program has read "stale" for a view that was live on the page. */
-  private hasViewExpired = false;
-  /** The results of joinArena() that are still open. All of them are this object. */
-  private clientCount = 0;
   private isClosed = false;
 
   constructor(
-    private view: ViewCopy,
-    callPage: (method: ForwardedMethod, parameters: unknown[]) => Promise<unknown>,
+    view: ViewCopy,
+    private readonly callPage: (method: ForwardedMethod, parameters: unknown[]) => Promise<unknown>,
+    private readonly shared: SharedState = { view, listeners: new Set(), hasViewExpired: false },
   ) {
     super();
     for (const name of Object.keys(view.fields) as (keyof ArenaFields)[]) {
-      const get = () => (name === "status" ? this.getStatus() : this.view.fields[name]);
+      const get = () => (name === "status" ? this.getStatus() : this.shared.view.fields[name]);
       Object.defineProperty(this, name, { get, enumerable: true });
     }
     for (const method of FORWARDED_METHODS) {
@@ -61,9 +65,9 @@ export class ProgramArena extends WorldView {
         }
         if (method === "enableSensors") {
           checkSensorOptions(parameters[0] as SensorOptions | undefined);
-          this.sensorParameters = JSON.stringify(parameters);
+          this.shared.sensorParameters = JSON.stringify(parameters);
         } else if (method === "disableSensors") {
-          this.sensorParameters = undefined;
+          this.shared.sensorParameters = undefined;
         }
         return callPage(method, parameters);
       };
@@ -71,15 +75,20 @@ export class ProgramArena extends WorldView {
     }
   }
 
+  /** Of any client of the program. */
   get hasListeners(): boolean {
-    return this.listeners.size > 0;
+    return this.shared.listeners.size > 0;
   }
 
+  /** Notifies all clients of the program. */
   setView(view: ViewCopy): void {
-    const [previous, { status, tickInfo }] = [this.view.fields, view.fields];
-    const hasNewStatus = status !== previous.status || this.hasViewExpired;
-    [this.view, this.hasViewExpired] = [view, false];
-    for (const { name, callback } of [...this.listeners]) {
+    const [previous, { status, tickInfo }] = [this.shared.view.fields, view.fields];
+    const hasNewStatus = status !== previous.status || this.shared.hasViewExpired;
+    [this.shared.view, this.shared.hasViewExpired] = [view, false];
+    for (const { client, name, callback } of [...this.shared.listeners]) {
+      if (client.isClosed) {
+        continue;
+      }
       if (name === "tick" && tickInfo.tick !== previous.tickInfo.tick) {
         callback(tickInfo);
       } else if (name === "status" && hasNewStatus) {
@@ -89,32 +98,28 @@ export class ProgramArena extends WorldView {
   }
 
   on(name: string, callback: (value: unknown) => void): () => void {
-    const listener = { name, callback };
+    const listener = { client: this, name, callback };
     if (!this.isClosed) {
-      this.listeners.add(listener);
+      this.shared.listeners.add(listener);
     }
-    return () => void this.listeners.delete(listener);
+    return () => void this.shared.listeners.delete(listener);
   }
 
-  addClient(): this {
-    this.clientCount += 1;
-    this.isClosed = false;
-    return this;
+  /** Returns a client that shares the view and the sensors, and closes independently. */
+  createClient(): ProgramArena {
+    return new ProgramArena(this.shared.view, this.callPage, this.shared);
   }
 
-  /** Takes effect with the last client. The page stays connected. */
+  /** The page stays connected. */
   close(): void {
-    this.clientCount = Math.max(0, this.clientCount - 1);
-    if (this.clientCount === 0) {
-      const closeListeners = [...this.listeners].filter(({ name }) => name === "close");
-      this.isClosed = true;
-      this.listeners.clear();
-      closeListeners.forEach(({ callback }) => callback(undefined));
-    }
+    const ownListeners = [...this.shared.listeners].filter(({ client }) => client === this);
+    this.isClosed = true;
+    ownListeners.forEach((listener) => this.shared.listeners.delete(listener));
+    ownListeners.forEach(({ name, callback }) => name === "close" && callback(undefined));
   }
 
   waitForTick(tickCount = 1): Promise<TickInfo> {
-    let [previousTick, remainingCount] = [this.view.fields.tickInfo.tick, tickCount];
+    let [previousTick, remainingCount] = [this.shared.view.fields.tickInfo.tick, tickCount];
     return new Promise((resolve, reject) => {
       const rejectWait = () => reject(new TickarenaError(CLOSURE.code, CLOSURE.message));
       if (this.isClosed) {
@@ -122,14 +127,14 @@ export class ProgramArena extends WorldView {
       }
       const removeCloseListener = this.on("close", rejectWait);
       const removeListener = this.on("tick", () => {
-        const { tick } = this.view.fields.tickInfo;
+        const { tick } = this.shared.view.fields.tickInfo;
         // The snapshot of a new log generation may go back, and counts as one tick.
         remainingCount -= Math.max(1, tick - previousTick);
         previousTick = tick;
         if (remainingCount <= 0) {
           removeListener();
           removeCloseListener();
-          resolve(this.view.fields.tickInfo);
+          resolve(this.shared.view.fields.tickInfo);
         }
       });
     });
@@ -140,12 +145,14 @@ export class ProgramArena extends WorldView {
   }
 
   getReading(): SensorReading | undefined {
-    const { reading, sensorParameters } = this.view;
-    return sensorParameters && sensorParameters === this.sensorParameters ? reading : undefined;
+    const { reading, sensorParameters } = this.shared.view;
+    return sensorParameters && sensorParameters === this.shared.sensorParameters
+      ? reading
+      : undefined;
   }
 
   async waitForReading(tickCount = 1): Promise<SensorReading> {
-    if (!this.sensorParameters) {
+    if (!this.shared.sensorParameters) {
       throw new Error("waitForReading() needs enableSensors()");
     }
     await this.waitForTick(tickCount);
@@ -166,16 +173,16 @@ export class ProgramArena extends WorldView {
   }
 
   protected runQuery(name: string, ...values: number[]): Float64Array {
-    return this.view.queries[[name, ...values].join(" ")] ?? this.findBodyRow(values[0]);
+    return this.shared.view.queries[[name, ...values].join(" ")] ?? this.findBodyRow(values[0]);
   }
 
   private getStatus(): ArenaFields["status"] {
     if (this.isClosed) {
       return "closed";
     }
-    const { fields, liveUntil } = this.view;
-    this.hasViewExpired ||= fields.status === "live" && Date.now() >= liveUntil;
-    return this.hasViewExpired ? "stale" : fields.status;
+    const { fields, liveUntil } = this.shared.view;
+    this.shared.hasViewExpired ||= fields.status === "live" && Date.now() >= liveUntil;
+    return this.shared.hasViewExpired ? "stale" : fields.status;
   }
 
   private findBodyRow(bodyId: number): Float64Array {

@@ -147,7 +147,7 @@ async function runProgram(view: ViewCopy): Promise<void> {
     error: createPrinter("error"),
   });
   // With joinArena() and `process`, a program for Node.js runs unchanged.
-  const joinArena = () => Promise.resolve(arena?.addClient());
+  const joinArena = () => Promise.resolve(arena?.createClient());
   Object.assign(self, { arena, joinArena, process: { argv: [] } });
   Object.assign(self, { BODY_COLUMN_COUNT, BodyColumn, TICKS_PER_SECOND });
   Object.assign(crypto, { randomUUID: generateUuid });
