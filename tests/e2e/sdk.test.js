@@ -359,3 +359,33 @@ test("a value in place of a command's options is refused", async (t) => {
   const { id } = await teacher.spawnBody({ ...BALL, x: 3, y: 3 });
   assert.equal((await [id].map(teacher.removeBody, teacher)[0]).status, "applied");
 });
+
+test("a tick in place of optional options, or one that is no number, is refused", async (t) => {
+  const teacher = await join(t, (await cluster.createArena({ kind: "empty" })).teacher);
+  const spawnBall = async (x) => (await teacher.spawnBody({ ...BALL, x, y: 3 })).id;
+  const bodyIds = [await spawnBall(1), await spawnBall(3)];
+  const tick = teacher.tickInfo.tick + 90;
+  const outcomes = await Promise.all([
+    teacher.removeBody(bodyIds[0], tick),
+    teacher.removeJoint(1, tick),
+    teacher.claimRover(tick),
+    teacher.setPaused(true, tick),
+    teacher.stepOnce(tick),
+    teacher.setSpawnLocked(true, tick),
+    teacher.removeParticipant(999, false, tick),
+    teacher.resetWorld(tick),
+  ]);
+  assert.deepEqual(
+    outcomes.map(({ code }) => code),
+    Array(8).fill("invalid_argument"),
+  );
+  for (const value of [null, String(tick), BigInt(tick)]) {
+    assert.equal((await teacher.resetWorld({ tick: value })).code, "invalid_argument");
+  }
+  // The index from map(), and the result of `isScheduled && { tick }`, are no ticks.
+  const commands = [...bodyIds.map(teacher.removeBody, teacher), teacher.setPaused(false, false)];
+  assert.deepEqual(
+    (await Promise.all(commands)).map(({ status }) => status),
+    Array(3).fill("applied"),
+  );
+});

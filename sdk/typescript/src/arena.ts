@@ -234,7 +234,7 @@ export class Arena extends WorldView {
 
   /** Creates this participant's rover unless it exists. */
   claimRover(options?: types.CommandOptions) {
-    return this.sendCommand("claim_rover", { ...options });
+    return this.sendCommand("claim_rover", options || {});
   }
 
   drive(options: types.DriveOptions) {
@@ -253,12 +253,12 @@ export class Arena extends WorldView {
     return this.sendCommand("joint", options);
   }
 
-  removeBody(bodyId: number, options?: types.CommandOptions) {
-    return this.sendCommand("remove_body", { bodyId, ...options });
+  removeBody(bodyId: number, options?: types.CommandOptions, ids?: Iterable<number>) {
+    return this.sendCommand("remove_body", selectOptions(options, ids), { bodyId });
   }
 
-  removeJoint(jointId: number, options?: types.CommandOptions) {
-    return this.sendCommand("remove_joint", { jointId, ...options });
+  removeJoint(jointId: number, options?: types.CommandOptions, ids?: Iterable<number>) {
+    return this.sendCommand("remove_joint", selectOptions(options, ids), { jointId });
   }
 
   /** Puts the rover at its start, at rest and without joints. A teacher may name any rover. */
@@ -274,26 +274,26 @@ export class Arena extends WorldView {
   // The commands below need the teacher role.
 
   setPaused(isPaused: boolean, options?: types.CommandOptions) {
-    return this.sendCommand("set_paused", { isPaused, ...options });
+    return this.sendCommand("set_paused", options || {}, { isPaused });
   }
 
   /** Steps a paused world once. */
   stepOnce(options?: types.CommandOptions) {
-    return this.sendCommand("single_step", { ...options });
+    return this.sendCommand("single_step", options || {});
   }
 
   /** Restores the scene. All bodies, rovers included, get new ids. */
   resetWorld(options?: types.CommandOptions) {
-    return this.sendCommand("reset", { ...options });
+    return this.sendCommand("reset", options || {});
   }
 
   setSpawnLocked(isLocked: boolean, options?: types.CommandOptions) {
-    return this.sendCommand("set_spawn_locked", { isLocked, ...options });
+    return this.sendCommand("set_spawn_locked", options || {}, { isLocked });
   }
 
   /** Removes a participant's rover, bodies and joints. `isBlocked` fails their later commands. */
   removeParticipant(participantId: number, isBlocked = true, options?: types.CommandOptions) {
-    return this.sendCommand("remove_participant", { participantId, isBlocked, ...options });
+    return this.sendCommand("remove_participant", options || {}, { participantId, isBlocked });
   }
 
   setPermissions(permissions: types.Permissions) {
@@ -314,6 +314,10 @@ export class Arena extends WorldView {
       return Promise.resolve({ status: "refused", code: "invalid_argument", message });
     }
     const { tick = 0, ...fields }: types.CommandOptions = { ...defaults, ...options };
+    if (typeof tick !== "number") {
+      const message = `tick must be a number, not ${tick === null ? "null" : `a ${typeof tick}`}`;
+      return Promise.resolve({ status: "refused", code: "invalid_argument", message });
+    }
     const id = this.connection.submitCommand(formatCommand(name, fields), tick);
     return new Promise((resolve) => this.commands.set(id, { resolve }));
   }
@@ -472,6 +476,11 @@ export class Arena extends WorldView {
       this.resolveCommand(id, tick ? { status: "saved", tick } : { status: "unresolved" });
     }
   }
+}
+
+/** As a callback of `ids.map()` or `ids.forEach()`, a command gets an index in place of `options`. */
+function selectOptions(options?: types.CommandOptions, ids?: Iterable<number>) {
+  return (!ids && options) || {};
 }
 
 function getAppliedOutcome({
