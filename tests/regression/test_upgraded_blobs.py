@@ -2,16 +2,17 @@
 
 import shutil
 import unittest
+from itertools import filterfalse
 
 import xxhash
 from fixture import wait_until
-from release_fixture import ReleaseDataTest
+from release_fixture import ABSENT_NODE_PATTERN, ReleaseDataTest
 
 # A snapshot covers this arena's creation, so no entry writes its scene again.
 ARENA_ID, PARTITION_ID = 10001, 1
 BLOB_PATH = f"blobs/{PARTITION_ID}/0/{ARENA_ID}.scene"
 BLOB_VERSION_BYTES, BLOB_CHECKSUM_BYTES = 4, 8
-QUARANTINE_PATH = f"quarantine/{PARTITION_ID}/0/0"
+QUARANTINE_PATH = f"quarantine/{PARTITION_ID}/unverified/0"
 # As the snapshot in the release's data encodes it.
 ARENA_HISTORY_ID = bytes.fromhex("6724a6e584d33db4")
 
@@ -94,7 +95,13 @@ class LaggingMemberTest(ReleaseDataTest):
             errors.append(output["error"]["code"] if exit_code else None)
             return errors[-1] in (None, "corrupt_data")
 
+        async def has_isolated_blob():
+            return (lagging_directory / QUARANTINE_PATH / f"{ARENA_ID}.scene").exists()
+
         await wait_until(has_final_result)
+        if errors[-1]:
+            # The member installs the snapshot only after the blob counts as lost.
+            await wait_until(has_isolated_blob)
         return errors[-1]
 
 
@@ -113,6 +120,69 @@ class UpgradedBlobsTest(LaggingMemberTest):
         self.assertEqual((quarantine_directory / f"{ARENA_ID}.scene").read_bytes(), foreign_file)
         # A file that equals the fetched one is deleted.
         self.assertFalse((quarantine_directory / f"{ARENA_ID}.history.1").exists())
+
+
+class ForcedRecoveryTest(LaggingMemberTest):
+    """The survivor's copy of a blob is damaged, and a quarantine has another cluster's."""
+
+    def install_foreign_blob(self, directory):
+        content = (directory / BLOB_PATH).read_bytes()[:BLOB_VERSION_BYTES] + b"a foreign scene"
+        self.foreign_file = append_checksum(BLOB_PATH, content)
+        (directory / BLOB_PATH).write_bytes(self.foreign_file)
+
+    async def force_recovery(self, survivor_id, node_ids):
+        """Starts `node_ids`, of which only the survivor has a log."""
+        cluster = self.cluster
+        for node_id in set(cluster.sequencers) & set(node_ids) - {survivor_id}:
+            shutil.rmtree(cluster.get_data_directory(node_id), ignore_errors=True)
+        path = cluster.get_data_directory(survivor_id) / BLOB_PATH
+        path.write_bytes(path.read_bytes()[:-1])
+        cluster.start_nodes(node_ids)
+
+        async def has_forced_recovery():
+            arguments = "force-recovery", "--accept-data-loss"
+            return (await cluster.run_log_command(survivor_id, *arguments))[0] == 0
+
+        async def is_ready():
+            return (await cluster.run_admin_command("status"))[0] == 0
+
+        await wait_until(has_forced_recovery)
+        await wait_until(is_ready)
+
+    async def check_blob_is_lost(self):
+        def read_files(pattern):
+            return [path.read_bytes() for path in self.cluster.directory.glob(pattern)]
+
+        async def is_lost_or_restored():
+            exit_code, status = await self.cluster.run_admin_command("status")
+            if exit_code != 0:
+                return False
+            problems = list(filterfalse(ABSENT_NODE_PATTERN.fullmatch, status["problems"]))
+            if problems:
+                return all(f"no member has the blob {ARENA_ID}.scene" in text for text in problems)
+            return self.foreign_file in read_files(f"data-*/{BLOB_PATH}")
+
+        await wait_until(is_lost_or_restored)
+        self.assertNotIn(self.foreign_file, read_files(f"data-*/{BLOB_PATH}"))
+        self.assertIn(self.foreign_file, read_files(f"data-*/{QUARANTINE_PATH}/{ARENA_ID}.scene"))
+
+    async def test_blob_of_a_log_that_a_snapshot_replaced_is_not_restored(self):
+        cluster = self.cluster
+        directory = await self.prepare_lagging_member()
+        self.install_foreign_blob(directory)
+        await self.start_and_wait(cluster.node_ids)
+        cluster.kill_nodes(cluster.node_ids)
+        await self.force_recovery(int(directory.name.removeprefix("data-")), cluster.node_ids)
+        await self.check_blob_is_lost()
+
+    async def test_blob_of_a_log_that_the_recovery_abandoned_is_not_restored(self):
+        cluster = self.cluster
+        survivor_id, _, foreign_id = cluster.controllers
+        self.install_release_data("0.1.0/data", cluster.controllers)
+        self.install_foreign_blob(cluster.get_data_directory(foreign_id))
+        await self.force_recovery(survivor_id, set(cluster.node_ids) - {foreign_id})
+        cluster.start_nodes([foreign_id])
+        await self.check_blob_is_lost()
 
 
 class QuarantinedIntactBlobTest(LaggingMemberTest):

@@ -232,7 +232,8 @@ void BlobRepairer::answer_query(const BlobQuery& query, const BlobExchange::Resp
     respond(std::move(response));
   };
   const auto try_quarantine = [this, query, send_file](Result<Bytes> file) {
-    if (file || !query.inherited_generation) {
+    if (file || !query.inherited_generation ||
+        partitions_[query.key.partition_id].sources.may_have_foreign_quarantine) {
       send_file(std::move(file));
       return;
     }

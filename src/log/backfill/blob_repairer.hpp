@@ -38,6 +38,8 @@ struct BlobSources {
   std::optional<std::vector<NodeId>> voter_ids;
   /// True if the local blobs may be of another cluster, and are therefore not served.
   bool may_have_foreign_blobs = false;
+  /// The same for the quarantined blobs.
+  bool may_have_foreign_quarantine = false;
 };
 
 /// No count includes lost blobs.

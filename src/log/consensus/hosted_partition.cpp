@@ -578,6 +578,7 @@ void HostedPartition::remove_member() {
   // No backfill may read a banned incarnation's data, so its quarantine has no valid generation.
   const uint64_t generation =
       is_banned ? uint64_t{UINT32_MAX} + file_.removal_count : get_generation(member_->get_term());
+  const bool has_unverified_origin = member_->get_status().has_unverified_origin;
   member_.reset();
   staged_.reset();
   needs_commit_record_ = is_log_oversized_ = has_log_conflict_ = false;
@@ -598,7 +599,7 @@ void HostedPartition::remove_member() {
     return;
   }
   is_quarantining_ = true;
-  provider_->abandon_state_machine(partition_id_, generation, [this] {
+  provider_->abandon_state_machine(partition_id_, generation, has_unverified_origin, [this] {
     is_quarantining_ = false;
     mark_dirty();
   });

@@ -1,7 +1,7 @@
 #include "log/storage/blob_quarantine.hpp"
 
-#include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "log/storage/whole_file.hpp"
 
@@ -10,6 +10,10 @@ namespace {
 
 std::string get_quarantine_root(PartitionId partition_id) {
   return fmt::format("quarantine/{}", partition_id);
+}
+
+std::string get_unverified_directory(const BlobKey& key) {
+  return fmt::format("{}/unverified/{}", get_quarantine_root(key.partition_id), key.shard);
 }
 
 std::string get_quarantine_directory(const BlobKey& key, uint64_t generation) {
@@ -24,61 +28,75 @@ std::string get_marker_path(const BlobKey& key, uint64_t generation) {
   return get_quarantine_path(key, generation) + ".missing";
 }
 
-std::vector<uint64_t> list_generations(FileSystem& file_system, PartitionId partition_id) {
-  std::vector<uint64_t> generations;
-  for (const std::string& name : file_system.list_directory(get_quarantine_root(partition_id))
-                                     .value_or(std::vector<std::string>())) {
-    if (uint64_t generation = 0;
-        std::from_chars(name.data(), name.data() + name.size(), generation).ec == std::errc()) {
-      generations.push_back(generation);
+/// Returns the generations or shards in `directory`.
+Result<std::vector<uint64_t>> list_numbers(FileSystem& file_system, const std::string& directory) {
+  const auto names = file_system.list_directory(directory);
+  TICKARENA_RETURN_IF_ERROR(names);
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : *names) {
+    if (uint64_t number = 0;
+        std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc()) {
+      numbers.push_back(number);
     }
   }
-  return generations;
+  return numbers;
 }
 
-/// Renames the quarantined file of `key`, unless the blob that replaces it is identical.
-/// `quarantined_names` is the sorted content of its directory.
-Result<void> preserve_earlier_copy(FileSystem& file_system, const BlobKey& key, uint64_t generation,
-                                   const std::vector<std::string>& quarantined_names) {
-  const std::string path = get_quarantine_path(key, generation);
+std::vector<uint64_t> list_generations(FileSystem& file_system, PartitionId partition_id) {
+  return list_numbers(file_system, get_quarantine_root(partition_id))
+      .value_or(std::vector<uint64_t>());
+}
+
+/// Renames the file `name` in `directory`, unless its replacement at `source_path` is identical.
+/// `used_names` is the content of `directory`, and receives the new name.
+Result<void> preserve_earlier_copy(FileSystem& file_system, const std::string& source_path,
+                                   const std::string& directory, const std::string& name,
+                                   std::set<std::string>& used_names) {
+  const std::string path = fmt::format("{}/{}", directory, name);
   const Result<Bytes> earlier_file = read_file(file_system, path);
-  const Result<Bytes> file = read_blob_file(file_system, key);
+  const Result<Bytes> file = read_file(file_system, source_path);
   if (earlier_file && file && *earlier_file == *file) {
     return {};
   }
-  BlobKey unused_key = key;
-  for (int number = 1; std::ranges::binary_search(quarantined_names, unused_key.name); ++number) {
-    unused_key.name = fmt::format("{}.earlier-{}", key.name, number);
+  std::string unused_name = name;
+  for (int number = 1; !used_names.insert(unused_name).second; ++number) {
+    unused_name = fmt::format("{}.earlier-{}", name, number);
   }
   TICKARENA_RETURN_IF_ERROR(
-      file_system.rename_file(path, get_quarantine_path(unused_key, generation)));
-  return file_system.sync_directory(get_quarantine_directory(key, generation));
+      file_system.rename_file(path, fmt::format("{}/{}", directory, unused_name)));
+  return file_system.sync_directory(directory);
 }
 
-Result<void> quarantine_shard(FileSystem& file_system, BlobKey key, uint64_t generation) {
-  const auto names = sync_blob_files(file_system, key.partition_id, key.shard);
-  TICKARENA_RETURN_IF_ERROR(names);
-  if (names->empty()) {
+/// Moves the files `names` from `source_directory` into the quarantine `directory`, durably.
+Result<void> move_files(FileSystem& file_system, const std::string& source_directory,
+                        const std::vector<std::string>& names, const std::string& directory) {
+  if (names.empty()) {
     return {};
   }
   // Only the creation of a file creates directories.
-  const std::string directory = get_quarantine_directory(key, generation);
   const std::string temporary_path = fmt::format("{}/{}", directory, kTemporarySuffix);
   TICKARENA_RETURN_IF_ERROR(file_system.open_file(temporary_path, OpenMode::kCreate));
   TICKARENA_RETURN_IF_ERROR(file_system.remove_file(temporary_path));
   const auto quarantined_names = file_system.list_directory(directory);
   TICKARENA_RETURN_IF_ERROR(quarantined_names);
-  for (const std::string& name : *names) {
-    key.name = name;
-    if (std::ranges::binary_search(*quarantined_names, name)) {
+  std::set<std::string> used_names(quarantined_names->begin(), quarantined_names->end());
+  for (const std::string& name : names) {
+    const std::string source_path = fmt::format("{}/{}", source_directory, name);
+    if (!used_names.insert(name).second) {
       TICKARENA_RETURN_IF_ERROR(
-          preserve_earlier_copy(file_system, key, generation, *quarantined_names));
+          preserve_earlier_copy(file_system, source_path, directory, name, used_names));
     }
-    TICKARENA_RETURN_IF_ERROR(file_system.rename_file(
-        fmt::format("{}/{}", get_blob_directory(key), name), get_quarantine_path(key, generation)));
+    TICKARENA_RETURN_IF_ERROR(
+        file_system.rename_file(source_path, fmt::format("{}/{}", directory, name)));
   }
   TICKARENA_RETURN_IF_ERROR(file_system.sync_directory(directory));
-  return file_system.sync_directory(get_blob_directory(key));
+  return file_system.sync_directory(source_directory);
+}
+
+void remove_duplicate(FileSystem& file_system, const std::string& path, ByteView file) {
+  if (const Result<Bytes> copy = read_file(file_system, path); copy && *copy == file) {
+    static_cast<void>(file_system.remove_file(path));
+  }
 }
 
 }  // namespace
@@ -88,8 +106,30 @@ Result<void> quarantine_blob_files(FileSystem& file_system, PartitionId partitio
   const auto shards = list_blob_shards(file_system, partition_id);
   TICKARENA_RETURN_IF_ERROR(shards);
   for (const auto& shard : *shards) {
-    TICKARENA_RETURN_IF_ERROR(
-        quarantine_shard(file_system, {partition_id, shard.second}, generation));
+    const BlobKey key{partition_id, shard.second};
+    const auto names = sync_blob_files(file_system, partition_id, key.shard);
+    TICKARENA_RETURN_IF_ERROR(names);
+    TICKARENA_RETURN_IF_ERROR(move_files(file_system, get_blob_directory(key), *names,
+                                         get_quarantine_directory(key, generation)));
+  }
+  return {};
+}
+
+Result<void> isolate_quarantined_files(FileSystem& file_system, PartitionId partition_id) {
+  const std::string root = get_quarantine_root(partition_id);
+  const auto generations = list_numbers(file_system, root);
+  TICKARENA_RETURN_IF_ERROR(generations);
+  for (const uint64_t generation : *generations) {
+    const auto shards = list_numbers(file_system, fmt::format("{}/{}", root, generation));
+    TICKARENA_RETURN_IF_ERROR(shards);
+    for (const uint64_t shard : *shards) {
+      const BlobKey key{partition_id, shard};
+      const std::string directory = get_quarantine_directory(key, generation);
+      const auto names = file_system.list_directory(directory);
+      TICKARENA_RETURN_IF_ERROR(names);
+      TICKARENA_RETURN_IF_ERROR(
+          move_files(file_system, directory, *names, get_unverified_directory(key)));
+    }
   }
   return {};
 }
@@ -122,11 +162,10 @@ void remove_quarantined_duplicates(FileSystem& file_system, const BlobKey& key, 
   for (const uint64_t generation : list_generations(file_system, key.partition_id)) {
     // A failure only leaves a file that is not needed.
     static_cast<void>(file_system.remove_file(get_marker_path(key, generation)));
-    const std::string path = get_quarantine_path(key, generation);
-    if (const Result<Bytes> copy = read_file(file_system, path); copy && *copy == file) {
-      static_cast<void>(file_system.remove_file(path));
-    }
+    remove_duplicate(file_system, get_quarantine_path(key, generation), file);
   }
+  remove_duplicate(file_system, fmt::format("{}/{}", get_unverified_directory(key), key.name),
+                   file);
 }
 
 }  // namespace tickarena

@@ -102,6 +102,7 @@ void PartitionBackfill::update_sources(const PartitionStatus& status) {
   }
   BlobSources sources{.generation = generation, .peer_ids = {member_ids.begin(), member_ids.end()}};
   sources.may_have_foreign_blobs = may_have_foreign_blobs(status);
+  sources.may_have_foreign_quarantine = status.has_unverified_origin;
   // The peers may have deleted the blobs of a staged state, and a recovering member may not know
   // the voters.
   if (!staged_state_ && status.role != MemberRole::kRecovering && !status.voter_ids.empty()) {
@@ -126,6 +127,19 @@ void PartitionBackfill::quarantine_blobs() {
                                   auditor_.reset();
                                 }
                               });
+}
+
+void PartitionBackfill::isolate_quarantine() {
+  if (isolation_ != Verification::kDue) {
+    return;
+  }
+  isolation_ = Verification::kRunning;
+  store_.isolate_quarantine(partition_id_, [this, token = lifetime_.get_token()] {
+    if (!token.expired()) {
+      isolation_ = Verification::kComplete;
+      continue_preparation();
+    }
+  });
 }
 
 void PartitionBackfill::start_verification() {
@@ -169,6 +183,11 @@ void PartitionBackfill::continue_preparation() {
   }
   const RepairCounts& counts = repairer_.get_counts(partition_id_);
   const bool holds_all_blobs = auditor_->is_complete() && counts.required_count == 0;
+  if (holds_all_blobs && quarantine_ != Verification::kDue &&
+      isolation_ != Verification::kComplete) {
+    isolate_quarantine();
+    return;
+  }
   if (holds_all_blobs ||
       (counts.required_count > 0 && counts.required_count == counts.unavailable_count)) {
     std::exchange(on_prepared_, nullptr)(holds_all_blobs);

@@ -51,6 +51,9 @@ class PartitionBackfill final : private RepairObserver {
   /// For a log that a snapshot replaces without a comparison: another cluster's blobs have the same
   /// names, so all are fetched again.
   void quarantine_blobs();
+  /// Until the snapshot replaces the log, a forced recovery can continue that log, whose blobs the
+  /// quarantine holds. Afterwards they must never be restored.
+  void isolate_quarantine();
   void start_verification();
   void start_audit(const ArenaTable& state);
   void continue_preparation();
@@ -80,6 +83,8 @@ class PartitionBackfill final : private RepairObserver {
   Task on_inherited_;
   /// The progress of quarantine_blobs().
   Verification quarantine_ = Verification::kDue;
+  /// The progress of isolate_quarantine().
+  Verification isolation_ = Verification::kDue;
   Lifetime lifetime_;
 };
 

@@ -77,9 +77,13 @@ class Sequencer::Implementation final : private StateMachineProvider,
   }
 
   void abandon_state_machine(PartitionId partition_id, uint64_t generation,
-                             const Task& on_quarantined) override {
+                             bool has_unverified_origin, const Task& on_quarantined) override {
     partitions_.erase(partition_id);
-    blob_store_.quarantine_partition(partition_id, generation, on_quarantined);
+    if (has_unverified_origin) {
+      blob_store_.isolate_partition(partition_id, generation, on_quarantined);
+    } else {
+      blob_store_.quarantine_partition(partition_id, generation, on_quarantined);
+    }
   }
 
   Instant poll() override {

@@ -184,6 +184,25 @@ TEST_F(FallbackCopyTest, LaterQuarantineOverwritesOnlyAnIdenticalFile) {
   EXPECT_EQ(copy_disk(0), expected_image);
 }
 
+TEST_F(FallbackCopyTest, IsolationKeepsEveryDifferentFile) {
+  std::vector<Bytes> files;
+  for (const char* content : {"first", "second", "third"}) {
+    ASSERT_TRUE(store_blob(0, "a", content));
+    files.push_back(copy_disk(0).at("blobs/1/0/a"));
+    quarantine_blobs();
+    if (files.size() != 2) {
+      bool is_isolated = false;
+      stores[0]->isolate_quarantine(kPartitionId, [&] { is_isolated = true; });
+      ASSERT_TRUE(simulation.run_until([&] { return is_isolated; }, 10s));
+    }
+  }
+  machines[0]->cut_power();
+  const DiskImage expected_image = {{"quarantine/1/unverified/0/a", files[2]},
+                                    {"quarantine/1/unverified/0/a.earlier-1", files[1]},
+                                    {"quarantine/1/unverified/0/a.earlier-1.earlier-1", files[0]}};
+  EXPECT_EQ(copy_disk(0), expected_image);
+}
+
 TEST_F(BlobRepairerTest, DamagedOnlyCopyIsNeverReturned) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
   ASSERT_TRUE(machines[0]->get_disk().flip_random_bit(simulation.get_random()));
