@@ -33,3 +33,23 @@ class OutageAdviceTest(BackupClusterTest):
 
         await wait_until(is_recovery_accepted)
         await self.wait_for_cluster()
+
+    async def test_arena_status_does_not_call_a_reachable_majority_sufficient(self):
+        cluster = self.cluster
+        body = {"name": "a", "scene": {}}
+        arena_id = (await self.call(self.admin, "POST", "/v1/arenas", body))["id"]
+        await self.check_command("wait")
+        cluster.power_off_nodes(cluster.sequencers)
+        cluster.start_nodes(cluster.sequencers[:2])
+        first_id, second_id = sorted(cluster.sequencers[:2])
+
+        async def reaches_majority_without_leader():
+            self.status = str(await cluster.run_admin_command("status", arena_id))
+            return any(
+                f"reaches {ids}" in self.status
+                for ids in (f"[{first_id},{second_id}]", f"[{second_id},{first_id}]")
+            )
+
+        await wait_until(reaches_majority_without_leader)
+        self.assertIn("a recovery can need every member; see `tickarena log status`", self.status)
+        self.assertNotIn("are needed", self.status)

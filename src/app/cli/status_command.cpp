@@ -59,9 +59,14 @@ Result<Json> fetch_cluster(ApiClient& client) {
 std::string describe_partition_problem(const Json& partition) {
   const Json& members = partition.at("member_node_ids");
   if (partition.at("leader_node_id").is_null()) {
-    return fmt::format("no leader: of members {} the gateway reaches {}, and {} are needed",
-                       members.dump(), partition.at("reachable_node_ids").dump(),
-                       members.size() / 2 + 1);
+    const Json& reachable_ids = partition.at("reachable_node_ids");
+    const size_t majority = members.size() / 2 + 1;
+    // Only a sequencer knows why a reachable majority elects no leader.
+    return fmt::format("no leader: of members {} the gateway reaches {}{}", members.dump(),
+                       reachable_ids.dump(),
+                       reachable_ids.size() < majority
+                           ? fmt::format(", and {} are needed", majority)
+                           : "; a recovery can need every member; see `tickarena log status`");
   }
   if (partition.at("healthy_node_ids").size() < members.size()) {
     return fmt::format("reduced redundancy: of members {} only {} are healthy", members.dump(),
@@ -108,8 +113,13 @@ std::string describe_arena_state(const Json& arena) {
     return fmt::format("ticks are held, because no two replicas have verified a tick after {}",
                        arena.at("verified_tick").dump());
   }
-  return state == "suspended" ? "ticks are stopped, because they repeatedly crashed simulators"
-                              : "";
+  if (state != "suspended") {
+    return {};
+  }
+  // Gateways of earlier releases report no reason.
+  const std::string reason = arena.value("suspension_reason", "");
+  return reason.empty() ? "ticks are stopped"
+                        : fmt::format("ticks are stopped, because {}", reason);
 }
 
 /// Returns the leader's description. The leader also reports "live" while its log fails
