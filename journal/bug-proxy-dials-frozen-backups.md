@@ -9,7 +9,10 @@ Before 552f873, all were answered at once.
 
 **Fix.** They track the servers of a second backend, `liveness`, which are checked with `/healthz`.
 
-**Test.** `test_frozen_gateway_gets_no_requests_as_a_backup`.
+**Failed attempt.** With the default of two failed checks, a stall of all gateways for 6 s made HAProxy refuse 62 of 89 requests,
+as an independent review showed. With eight, it refuses none.
 
-**Cost:** a second health check per gateway and second. An installed haproxy.cfg needs the new backend. A gateway that has just
-frozen still gets requests until two checks have failed.
+**Tests.** `test_frozen_gateway_gets_no_requests_as_a_backup` and `test_backups_remain_while_all_gateways_stall_briefly`.
+
+**Cost:** a second health check per gateway and second. An installed haproxy.cfg needs the new backend. A frozen gateway remains a
+backup for about 16 s. If all stall for longer, HAProxy answers 503 itself.

@@ -183,6 +183,21 @@ class HaproxyTest(DeploymentTest):
 
         wait_until("the exclusion", has_excluded_frozen_backups)
 
+    def test_backups_remain_while_all_gateways_stall_briefly(self) -> None:
+        def list_health(prefix: str) -> list[int]:
+            """A server is excluded at 0, and has more than 1 after a successful check."""
+            health = self.read_statistic("check_health")
+            return [health[f"{prefix}-{node_id}"] for node_id in GATEWAYS]
+
+        self.start_cluster()
+        wait_until("the proxy", lambda: self.request_status("/healthz") == 200)
+        wait_until("the checks", lambda: min(list_health("gateway") + list_health("liveness")) > 1)
+        self.signal_nodes(GATEWAYS, signal.SIGSTOP)
+        wait_until("the exclusion", lambda: max(list_health("gateway")) == 0)
+        # The checks of the two backends are up to one period of 2 s apart.
+        time.sleep(3)
+        self.assertGreater(min(list_health("liveness")), 0)
+
     def test_certificate_is_trusted_beside_one_from_release_0_1_0(self) -> None:
         old_certificate = subprocess.check_output(
             ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"]

@@ -8,7 +8,9 @@ std::string format_haproxy_config(const std::vector<NodeConfig>& nodes, uint16_t
   std::string text(kHaproxyExample.substr(0, kHaproxyExample.find("    server ")));
   constexpr std::string_view kExampleBind = "bind :443";
   text.replace(text.find(kExampleBind), kExampleBind.size(), fmt::format("bind :{}", port));
-  std::string liveness_backend = "\nbackend liveness\n    option httpchk GET /healthz\n";
+  std::string liveness_backend =
+      "\nbackend liveness\n    option httpchk GET /healthz\n"
+      "    # Gateways that are only slow remain backups.\n    default-server fall 8\n";
   std::string router_backends;
   for (const NodeConfig& node : nodes) {
     const std::string server = fmt::format("    server {}-{} {}\n", get_role_name(node.role),
