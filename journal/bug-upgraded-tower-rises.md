@@ -7,13 +7,16 @@ version 2, the same force moved them by under 1 mm.
 
 **Cause.** A column goes to `MechanismSolver`, which ignores `State::soft_bodies` and removes the overlaps of version 2.
 
-**Fix.** An island without joints stays with the kernels if it has over five contacts and all its bodies are soft. In the sweep,
-none instead of 40 scenes moves by over 5 mm. The 136 scenes of the earlier fix were not repeated.
+**Fix.** An island without joints stays with the kernels if it has over five soft bodies. The 136 scenes of the earlier fix were
+not repeated.
 
-**Test.** `EnergyProperty.UpgradedTowersDoNotMove` failed before in 14 of 20 trials.
+**Failed attempt.** Requiring that all its bodies are soft left none instead of 40 scenes moving by over 5 mm. But an independent
+review showed that each touch by another body then lifted and dropped the tower: one touch toppled 2 of 20. Now it topples none.
 
-**Still open.** A new body on such a tower returns it to `MechanismSolver`: one of 30 boxes rises by 6 cm
-(`KnownError.UpgradedTowerRisesUnderANewBody`). Keeping that island with the kernels was rejected without a trial: a new heavy
-load would sink into it, as in version 2.
+**Tests.** `EnergyProperty.UpgradedTowersDoNotMove` failed before in 14 of 20 trials, and `UpgradedTowerDoesNotRiseUnderANewBody`
+with 6 cm.
 
-**Cost:** changes engine version 3, only for arenas that were upgraded. Such a tower stays as soft as in 0.2.0.
+**Still open.** Such a tower stays as soft as in 0.2.0 (`KnownError.UpgradedTowerYieldsUnderAHeavyBody`). Three touches topple 1
+of those 20 towers, against 4 in 0.2.0. Without the fix none toppled, but they rose by up to 16 cm.
+
+**Cost:** that softness. It changes engine version 3, only for arenas that were upgraded.

@@ -234,7 +234,8 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
   const auto bodies = std::span(state.moved_bodies).first(state.moved_body_count);
   for (const BodyIndex index : bodies) {
     partition.set_parent(index, index);
-    islands_[index] = {.is_soft = state.soft_bodies.contains(index)};
+    islands_[index] = {.soft_body_count =
+                           state.soft_bodies.contains(index) ? uint16_t{1} : uint16_t{0}};
   }
   // Each constraint is first counted at one of its bodies.
   state.awake_joints.for_each([&](uint32_t joint_index) {
@@ -272,7 +273,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     if (const uint32_t root = partition.find_root(index); root != index) {
       Island& island = islands_[root];
       ++island.body_count;
-      island.is_soft &= part.is_soft;
+      island.soft_body_count += part.soft_body_count;
       island.row_count += part.row_count;
       island.contact_count += part.contact_count;
       island.coupling_contact_count += part.coupling_contact_count;
@@ -294,7 +295,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
     const Island& island = islands_[index];
     // MechanismSolver would remove the overlaps of a soft stack, and so lift it.
     const bool is_soft_stack =
-        island.is_soft && island.joint_count == 0 && island.contact_count > kEvenContactCountMax;
+        island.joint_count == 0 && island.soft_body_count > kEvenContactCountMax;
     if (island.row_count != 0 && island.row_count <= DirectSolver::kRowCountMax && !is_soft_stack &&
         partition.find_root(index) == index) {
       roots_.push_back(index);

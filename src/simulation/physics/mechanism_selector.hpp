@@ -86,6 +86,8 @@ class MechanismSelector {
 
     uint32_t row_count = 0;
     uint16_t body_count = 1;
+    /// The bodies in State::soft_bodies.
+    uint16_t soft_body_count = 0;
     uint16_t contact_count = 0;
     /// The closed contacts, other than those that rest a body on one that is not dynamic.
     uint16_t coupling_contact_count = 0;
@@ -100,8 +102,6 @@ class MechanismSelector {
     bool has_difficult_joint = false;
     bool has_uneven_masses = false;
     bool has_loop = false;
-    /// All of its bodies are in State::soft_bodies.
-    bool is_soft = false;
     /// The normal or the arms of a contact may change within a step.
     bool has_variable_geometry = false;
     /// A contact is not one of horizontal or vertical edges under gravity.

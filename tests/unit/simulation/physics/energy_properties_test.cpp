@@ -246,9 +246,9 @@ TEST(EnergyProperty, UpgradedWallDoesNotRise) {
 }
 
 /// Returns the greatest displacement of a box of separate towers that rested in version 2, in the
-/// 5 s after the upgrade. A negligible force wakes them or, with `is_loaded`, a small new box.
+/// 5 s after the upgrade. A negligible force wakes them or, with `load_density`, a new box.
 double measure_upgraded_tower_displacement(int tower_count, int row_count, double size,
-                                           bool is_loaded) {
+                                           std::optional<double> load_density = {}) {
   TestWorld world(kSideView, 2);
   world.add_floor();
   std::vector<std::pair<BodyIndex, Sample>> boxes;
@@ -267,9 +267,10 @@ double measure_upgraded_tower_displacement(int tower_count, int row_count, doubl
     EXPECT_FALSE(start.is_awake);
   }
   const auto& [top_index, top_start] = boxes.back();
-  if (is_loaded) {
+  if (load_density) {
     world.add_body({.shape = make_crate(size / 4, size / 4),
-                    .position = to_fixed(top_start.x, top_start.y + 0.75 * size)});
+                    .position = to_fixed(top_start.x, top_start.y + 0.75 * size),
+                    .density = to_fixed(*load_density)});
   } else {
     world.engine.apply_force(top_index, {to_force(0.01), 0}, 0);
   }
@@ -288,13 +289,16 @@ TEST(EnergyProperty, UpgradedTowersDoNotMove) {
     const int row_count = 8 + trial.draw_index("extra_row_count", 13);
     const double size = trial.draw_uniform("size", 0.2, 1);
     trial.expect_below("displacement",
-                       measure_upgraded_tower_displacement(tower_count, row_count, size, false),
-                       0.005);
+                       measure_upgraded_tower_displacement(tower_count, row_count, size), 0.005);
   });
 }
 
-TEST(KnownError, UpgradedTowerRisesUnderANewBody) {
-  expect_known_error(measure_upgraded_tower_displacement(1, 30, 1, true), 0.005);
+TEST(EnergyProperty, UpgradedTowerDoesNotRiseUnderANewBody) {
+  EXPECT_LT(measure_upgraded_tower_displacement(1, 30, 1, 1), 0.005);
+}
+
+TEST(KnownError, UpgradedTowerYieldsUnderAHeavyBody) {
+  expect_known_error(measure_upgraded_tower_displacement(1, 10, 1, 200), 0.005);
 }
 
 TEST(EnergyProperty, UpgradedWallMatchesItsCheckpointsWhileItIsDismantled) {
