@@ -3,6 +3,7 @@
 import datetime
 import signal
 import subprocess
+import unittest
 from pathlib import Path
 
 from cryptography import x509
@@ -18,7 +19,9 @@ class ExpiredCertificateTest(DeploymentTest):
             stderr=subprocess.DEVNULL,
         )
 
-    def reissue_certificate(self, path: Path, lifetime_s: int, root: bytes = b"") -> bytes:
+    def reissue_certificate(
+        self, path: Path, lifetime_s: int, root: bytes = b"", start_s: int = -86_400
+    ) -> bytes:
         """The cluster's CA signs, or else `root`, a result of create_root_certificate()."""
         original = x509.load_pem_x509_certificate(path.read_bytes())
         now = datetime.datetime.utcnow()
@@ -27,7 +30,7 @@ class ExpiredCertificateTest(DeploymentTest):
             original.subject,
             original.public_key(),
             original.serial_number,
-            now - datetime.timedelta(days=1),
+            now + datetime.timedelta(seconds=start_s),
             now + datetime.timedelta(seconds=lifetime_s),
             [
                 extension
@@ -105,6 +108,18 @@ class ExpiredCertificateTest(DeploymentTest):
         expiry = x509.load_pem_x509_certificate(expiring_ca).not_valid_after
         wait_until("the expiry", lambda: datetime.datetime.utcnow() > expiry)
         self.run_command("wait", "--timeout-s", 20).check_returncode()
+
+    @unittest.expectedFailure
+    def test_renewal_that_starts_after_a_gap_ends_the_problem(self) -> None:
+        self.generate_cluster()
+        self.start_cluster()
+        ca_file = self.config_files[SEQUENCERS[0]].with_name("ca.crt")
+        expiring_ca = self.reissue_certificate(ca_file, 12)
+        renewal = self.reissue_certificate(ca_file, 3600, start_s=18)
+        self.reload_file(ca_file, expiring_ca + renewal)
+        start = x509.load_pem_x509_certificate(renewal).not_valid_before
+        wait_until("the renewal", lambda: datetime.datetime.utcnow() > start)
+        self.assertNotIn("has expired", self.run_command("wait", "--timeout-s", 5).stderr)
 
     def test_router_with_an_expired_certificate_gets_viewers(self) -> None:
         self.generate_cluster()
