@@ -81,6 +81,27 @@ class BlockingTest(unittest.TestCase):
                 ticks = self.record_query_ticks(arena, query)
                 self.assertEqual(len(set(ticks)), 1, ticks)
 
+    def test_query_yields_to_the_waiting_connection_thread(self):
+        arena = self.join("student")
+        connection = arena._connection
+        # After the join's catch-up timer, that thread takes the lock only to call the core.
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(0.2), connection._loop).result()
+        call = self.enterContext(
+            mock.patch.object(connection._core, "call", wraps=connection._core.call)
+        )
+        for query in [arena.measure_range, arena.get_rover, lambda: arena.status] * 10:
+            with connection.get_lock():
+                deadline = time.monotonic() + TIMEOUT_S
+                while not connection._is_lock_requested:
+                    self.assertLess(time.monotonic(), deadline)
+                    time.sleep(0.001)
+                # A nested query must not yield.
+                query()
+                call.reset_mock()
+            query()
+            with connection._lock:
+                call.assert_called()
+
     def test_value_that_is_no_id_names_no_object(self):
         arena = self.join("student")
         for body_id in None, math.nan, True, False, arena.get_rover().id + 0.5:

@@ -12,7 +12,7 @@ import threading
 import time
 import weakref
 from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from functools import cache, partial
 from typing import Any
@@ -29,6 +29,7 @@ _CLOSE_TIMEOUT_S = 5
 # One URL may lead to several gateways, of which one has a wrong key or clock.
 _TOKEN_REJECTION_COUNT_MAX = 16
 _POLL_INTERVAL_MAX_MS = 1000.0
+_LOCK_POLL_INTERVAL_S = 0.0001
 # A larger gain of the wall clock on the monotonic clock means that the machine slept.
 _CLOCK_JUMP_MIN_S = 0.05
 _EXIT_THREAD_NAME = "tickarena-exit"
@@ -61,6 +62,9 @@ class Connection:
         self._lock = threading.RLock()
         self._stop_condition = threading.Condition(self._lock)
         self._is_stopped = False
+        # Set while the connection's thread waits for the lock.
+        self._is_lock_requested = False
+        self._process_id = os.getpid()
         # Consecutive joins that refused the token while no router answered.
         self._token_rejection_count = 0
         token, urls = _get_credentials(join)
@@ -89,7 +93,7 @@ class Connection:
         return self._tick_waiters.tick_info
 
     def get_status(self) -> str:
-        with self._lock:
+        with self.get_lock():
             if self._closure:
                 return "closed"
             status = self._core.run_query("get_status", self._get_time_ms()).decode()
@@ -102,11 +106,21 @@ class Connection:
         return self._identity_link
 
     def get_lock(self) -> contextlib.AbstractContextManager[object]:
-        """The connection's thread applies no frame while another thread holds this lock."""
+        """The connection's thread applies no frame while another thread holds this lock.
+
+        An RLock is unfair, so a loop of queries would starve that thread. If it is waiting, this
+        returns only once it has the lock. Polling holds nothing that a signal handler could need.
+        """
+        while (
+            self._is_lock_requested
+            and not self._lock._is_owned()  # type: ignore[attr-defined]
+            and os.getpid() == self._process_id
+        ):
+            time.sleep(_LOCK_POLL_INTERVAL_S)
         return self._lock
 
     def run_query(self, name: str, *values: float) -> Sequence[float]:
-        with self._lock:
+        with self.get_lock():
             return self._core.call_for_numbers(name, *values)
 
     def submit_command(self, text: str, tick: int) -> "Future[CommandOutcome]":
@@ -169,6 +183,14 @@ class Connection:
                 self._stop_condition.wait_for(lambda: self._is_stopped, 2 * _CLOSE_TIMEOUT_S)
         self._callback_thread.wait_until_stopped(_CLOSE_TIMEOUT_S)
 
+    @contextlib.contextmanager
+    def _lock_with_priority(self) -> Iterator[None]:
+        """Takes the lock ahead of the callers of get_lock(). Only for the connection's thread."""
+        self._is_lock_requested = True
+        with self._lock:
+            self._is_lock_requested = False
+            yield
+
     def _schedule_callback(self, callback: Callable[[], None]) -> None:
         # The event loop may have been closed during a signal handler.
         with contextlib.suppress(RuntimeError):
@@ -176,7 +198,7 @@ class Connection:
 
     def _start_timer(self, delay_s: float, callback: Callable[[], None]) -> None:
         def run_callback() -> None:
-            with self._lock:
+            with self._lock_with_priority():
                 callback()
 
         self._loop.call_later(delay_s, run_callback)
@@ -192,7 +214,7 @@ class Connection:
     def _run_thread(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
             runner.run(self._run_until_closed())
-        with self._lock:
+        with self._lock_with_priority():
             self._is_stopped = True
             self._stop_condition.notify_all()
 
@@ -222,7 +244,7 @@ class Connection:
                     return
                 gateway_urls = join["gateway_urls"]
                 self._token_rejection_count = 0
-                with self._lock:
+                with self._lock_with_priority():
                     self._core.call("set_credentials", *_get_credentials(join))
                 self._dispatch_events()
                 break
@@ -246,7 +268,7 @@ class Connection:
 
     def _dispatch_events(self, now_ms: float | None = None) -> None:
         """Polls the core and handles its events."""
-        with self._lock:
+        with self._lock_with_priority():
             if self._close_event.is_set():
                 return
             now_ms = now_ms or self._get_time_ms()
@@ -319,7 +341,7 @@ class Connection:
             self._resolve_command(command_id, outcome)
 
     def _report_socket_event(self, socket: Socket, name: str, values: tuple[object, ...]) -> None:
-        with self._lock:
+        with self._lock_with_priority():
             if socket.error and not (
                 self.socket_error and self.socket_error.code == "bad_certificate"
             ):
