@@ -294,7 +294,7 @@ TEST(EnergyProperty, UpgradedTowersDoNotMove) {
 }
 
 TEST(EnergyProperty, UpgradedTowerDoesNotRiseUnderANewBody) {
-  EXPECT_LT(measure_upgraded_tower_displacement(1, 30, 1, 1), 0.005);
+  EXPECT_LT(measure_upgraded_tower_displacement(1, 30, 1, 5), 0.005);
 }
 
 TEST(KnownError, UpgradedTowerYieldsUnderAHeavyBody) {
