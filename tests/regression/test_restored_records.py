@@ -6,7 +6,7 @@ import time
 import xxhash
 from backup_fixture import BackupClusterTest
 from client import messages
-from client.wire import encode_varint
+from client.wire import Reader, encode_varint
 from fixture import CONNECTION_ERROR
 
 # Field numbers of ArenaRecord, ArenaProperties, ParticipantRecord and ArenaDescription.
@@ -14,7 +14,7 @@ PROPERTIES, PARTICIPANTS, FIRST_TICK, START_DIGEST, CHANGE_COUNT = 2, 6, 18, 19,
 KEEPS_RUNNING = 29
 IDEMPOTENCY_KEY = 3
 SUBJECT, NAME = 1, 30
-NEXT_BLOB_NAME = 23
+HISTORY_ID, NEXT_BLOB_NAME = 20, 23
 # Of ArenaRecord, ArenaAccess and ShareLink.
 ACCESS, LINKS, LINK_ID, EXPIRES_AT, PARTICIPANT_LIMIT = 30, 1, 1, 4, 5
 
@@ -31,6 +31,16 @@ def encode_field(number, value):
 
 def encode_fixed64_field(number, value):
     return encode_varint(number << 3 | 1) + value.to_bytes(8, "little")
+
+
+def read_fixed64_field(message, number):
+    reader = Reader(message)
+    while (tag := reader.read_varint()) != number << 3 | 1:
+        if tag & 7 == 0:
+            reader.read_varint()
+        else:
+            reader.read_fixed(reader.read_varint() if tag & 7 == 2 else {1: 8, 5: 4}[tag & 7])
+    return reader.read_u64()
 
 
 def call_zstd(function_name, source, *arguments):
@@ -133,6 +143,31 @@ class LinkWithoutNonceTest(RecordTest):
         await self.expect_revoked(
             self.cluster.sign_token(**claims, grantor="ada", sub="guest", exp=expiry_time + 1)
         )
+
+
+class ReplacedRestoreTest(RecordTest):
+    async def test_late_blob_of_a_replaced_restore_is_refused(self):
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        entry = self.find_entry(self.arena_id)
+        serial_number, partition_id = divmod(self.arena_id, 10_000)
+        query = f"partition_id={partition_id}&serial_number={serial_number + 10_000}"
+        await self.call(self.admin, "POST", f"/v1/restore/reservation?{query}")
+        path = entry / f"{self.arena_id}.scene"
+        targets = []
+        for revision in (1, 2):
+            key = encode_field(IDEMPOTENCY_KEY, f"restore-{entry.name}:{revision}".encode())
+            record = self.read_record() + encode_field(PROPERTIES, key)
+            target = f"/v1/restore/record?partition_id={partition_id}"
+            description = await self.call(self.admin, "POST", target, record)
+            self.assertIn(encode_field(NEXT_BLOB_NAME, path.name.encode()), description)
+            history_id = read_fixed64_field(description, HISTORY_ID)
+            query = f"arena_id={self.arena_id}&name={path.name}&history_id={history_id}"
+            targets.append(f"/v1/restore/blob?{query}")
+        errors = [
+            await self.get_error(self.admin, "POST", target, read_frame(path)) for target in targets
+        ]
+        self.assertEqual(errors, ["conflict", None])
 
 
 class TrialCopyWithoutRevisionTest(RecordTest):

@@ -296,10 +296,11 @@ struct Restore {
                                       ? participant_frames.at(name)
                                       : directory.read_blob(entry, name, arena.blob_digests());
       TICKARENA_RETURN_IF_ERROR(frame);
-      restored = post_data(client,
-                           fmt::format("/v1/restore/blob?arena_id={}&name={}", restored->arena_id(),
-                                       restored->next_blob_name()),
-                           *frame);
+      restored = post_data(
+          client,
+          fmt::format("/v1/restore/blob?arena_id={}&name={}&history_id={}", restored->arena_id(),
+                      restored->next_blob_name(), restored->history_id()),
+          *frame);
     }
     if (restored && restored->idempotency_key() != key) {
       return make_error(ErrorCode::kConflict, "another restore has replaced arena_id={}", old_id);

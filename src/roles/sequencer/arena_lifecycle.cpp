@@ -133,6 +133,9 @@ Result<pb::ArenaDescription> ArenaLifecycle::add_uploaded_blob(pb::UploadBlobReq
   if (arena == nullptr) {
     return make_arena_not_found_error(arena_id);
   }
+  if (upload.history_id() != 0 && upload.history_id() != arena->properties().history_id()) {
+    return make_error(ErrorCode::kConflict, "another restore has replaced arena_id={}", arena_id);
+  }
   if (arena->missing_blob_count() != 0 && upload.name() == get_next_blob_name(*arena)) {
     if (arena->missing_participant_count() != 0) {
       return add_uploaded_participants(*arena, upload.frame()).map([&] {

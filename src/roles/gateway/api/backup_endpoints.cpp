@@ -193,13 +193,17 @@ Result<void> BackupEndpoints::restore_record(const CallPointer& call) {
 Result<void> BackupEndpoints::restore_blob(const CallPointer& call) {
   const auto query = parse_blob_query(call->request);
   TICKARENA_RETURN_IF_ERROR(query);
+  const Result<uint64_t> history_id =
+      api::parse_query_integer(call->request, "history_id", 0, UINT64_MAX);
+  TICKARENA_RETURN_IF_ERROR(history_id);
   run_in_background<pb::ArenaRequest>(
       environment_,
-      [query = *query, frame = std::move(call->request.body)] {
+      [query = *query, history_id = *history_id, frame = std::move(call->request.body)] {
         return validate_restored_blob(query.second, frame).map([&] {
           pb::ArenaRequest request;
           request.mutable_upload_blob()->set_arena_id(query.first.value);
           request.mutable_upload_blob()->set_name(query.second);
+          request.mutable_upload_blob()->set_history_id(history_id);
           request.mutable_upload_blob()->set_frame(frame);
           return request;
         });
