@@ -1,7 +1,7 @@
 # Concurrent restores mixed the blobs of two histories
 
-- **Found by** an independent review of the fix in bug-unfinished-restore-holds-id.md, which extended this bug to backups of
-  different generations.
+- **Found by** an independent review of the attempt in bug-unfinished-restore-holds-id.md. Without that attempt, it needs backups
+  from before and after a rollback of all disks.
 - **Symptom.** One restore replaced another's unfinished arena, and that one's delayed segment was stored in the new arena. The later
   restore exited with 0, its experiment replayed the other lesson, and the arena made no more ticks.
 - **Cause.** An upload named only the arena id and the blob.

@@ -6,7 +6,6 @@
 #include "base/compression.hpp"
 #include "base/coverage.hpp"
 #include "base/hash.hpp"
-#include "history/records/creation_keys.hpp"
 #include "history/records/experiment_records.hpp"
 #include "history/records/history_chunk.hpp"
 
@@ -17,13 +16,6 @@ namespace {
 std::string_view get_restore_source(const pb::ArenaRecord& arena) {
   const std::string_view key = arena.properties().idempotency_key();
   return key.substr(0, key.find(':'));
-}
-
-/// A restore or forced recovery changes an arena's backup entry, but not its creation key.
-bool have_same_source(const pb::ArenaRecord& arena, const pb::ArenaRecord& other_arena) {
-  return get_restore_source(arena) == get_restore_source(other_arena) ||
-         get_original_creation_key(arena.properties().idempotency_key()) ==
-             get_original_creation_key(other_arena.properties().idempotency_key());
 }
 
 /// See ArchivedArena.next_trim_tick.
@@ -115,7 +107,8 @@ pb::ArenaDescription ArenaLifecycle::restore_arena(pb::ArenaRecord& arena) {
   // An interrupted restore of an earlier backup must not keep the arena from its id.
   pb::ArenaRecord* previous = table_.find_arena_to_change({arena.arena_id()});
   if (table_.get_entry_version() >= 2 && previous != nullptr &&
-      previous->missing_blob_count() != 0 && have_same_source(*previous, arena)) {
+      previous->missing_blob_count() != 0 &&
+      get_restore_source(*previous) == get_restore_source(arena)) {
     delete_arena(*previous);
   } else {
     arena.set_arena_id(table_.allocate_arena_id({arena.arena_id()}).value);
