@@ -21,6 +21,18 @@ async function openBlankPage(t) {
   return [await openPage("about:blank"), await fixture.cluster.createArena({ kind: "empty" })];
 }
 
+async function denySiteData(page) {
+  await page.addInitScript(() => {
+    for (const name of ["localStorage", "sessionStorage"]) {
+      Object.defineProperty(window, name, {
+        get() {
+          throw new DOMException("Access is denied", "SecurityError");
+        },
+      });
+    }
+  });
+}
+
 test("an altered link opens, and a name keeps its rover until the teacher removes it", async (t) => {
   const [page, { id, student }] = await openBlankPage(t);
   const openInEmptyTab = async (link) => {
@@ -57,15 +69,7 @@ test("a student whose claim fails enters the arena without a rover", async (t) =
 
 test("without site data, a bad name is corrected and the join waits for the servers", async (t) => {
   const [page, { student }] = await openBlankPage(t);
-  await page.addInitScript(() => {
-    for (const name of ["localStorage", "sessionStorage"]) {
-      Object.defineProperty(window, name, {
-        get() {
-          throw new DOMException("Access is denied", "SecurityError");
-        },
-      });
-    }
-  });
+  await denySiteData(page);
   await page.goto(`${student}&name=${"x".repeat(200)}`);
   await waitForText(page, "That name is empty, too long");
   await page.route(/wasm|v1/, (route) => route.abort());
@@ -75,6 +79,29 @@ test("without site data, a bad name is corrected and the join waits for the serv
   await page.unrouteAll();
   await waitForStatus(page, "Live");
 });
+
+test(
+  "without site data, a student whose claim fails is one participant",
+  { todo: "The second join lacks the identity of the first" },
+  async (t) => {
+    const [page] = await openBlankPage(t);
+    const bounds = { min: [-60, -60], max: [60, 60] };
+    const links = await fixture.cluster.createArena({ bounds });
+    const teacher = await joinArena(links.teacher, { timeoutMs: TIMEOUT_MS });
+    t.after(() => teacher.close());
+    await teacher.setPaused(true);
+    const joinStudents = async () => {
+      for (let count = 0; count < 40; count++) {
+        (await joinArena(links.student, { timeoutMs: TIMEOUT_MS })).close();
+      }
+    };
+    await Promise.all(Array.from({ length: 25 }, joinStudents));
+    await denySiteData(page);
+    await page.goto(`${links.student}&name=Ada`);
+    await waitForStatus(page, /Live|Paused/);
+    assert.equal(await getParticipantId(page), teacher.participantId + 1001);
+  },
+);
 
 test("the page explains a router's overloaded, suspended and full answers", async (t) => {
   const [page, { student }] = await openBlankPage(t);
