@@ -10,8 +10,13 @@ HTTP API answered 503. By reading: it also failed for a source with a blank name
 
 **Fix.** It sends only the options that were given.
 
-**Not changed.** `experiment csv` and `checkpoint save` of an arena end at its verified tick, which their output states. The
-fork of a file with a blank name needs a new name.
+**Not bugs.**
+
+- `experiment csv` and `checkpoint save` of an arena end at its verified tick, which their output states. That is their
+  documented default in 0.2.0 and 0.3.0: in `docs/experiments.md` and `--help` for the first, and in `--help` for the second.
+  `docs/storage.md` named no default, and now does.
+- `arena fork FILE` fails for a file with a blank name. The error names the cause, "name must have a visible character", and
+  `arena fork FILE NAME` succeeds. The changelog lists blank names as refused.
 
 **Test.** `test_command_line_fork_needs_the_last_action_or_a_tick`.
 

@@ -9,7 +9,7 @@ that label.
 **Cause.** After waiting for the verification, the gateway updated only the ticks of its description of the arena.
 
 **Fix.** It also takes the engine version and its upgrades from the description that ended the wait. A file's header has the
-version of its last tick. An import still takes its label from the header, so a file that is already mislabelled stays so.
+version of its last tick. An import [corrects](bug-import-trusts-header-engine-version.md) a file that is already mislabelled.
 
 **Test.** `UpgradeDuringWait.*` in `tests/unit/roles/gateway/repeated_save_test.cpp`.
 

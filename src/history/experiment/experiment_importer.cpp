@@ -69,6 +69,9 @@ void ExperimentImporter::observe_tick(const world::World& world) {
 }
 
 void ExperimentImporter::attach_observations(pb::UploadBlobRequest& segment) {
+  if (segment.next_segment_first_tick() == 0) {
+    segment.set_engine_version(engine_version_);
+  }
   const uint64_t end_tick =
       segment.next_segment_first_tick() != 0 ? segment.next_segment_first_tick() : UINT64_MAX;
   for (; !upgrades_.empty() && upgrades_.front().tick() < end_tick; upgrades_.pop_front()) {

@@ -113,6 +113,9 @@ void record_uploaded_blob(pb::ArenaRecord& arena, const pb::UploadBlobRequest& u
   arena.set_command_count(arena.command_count() + upload.command_count());
   arena.set_uploaded_state_hash(upload.state_hash());
   arena.mutable_engine_upgrades()->MergeFrom(upload.engine_upgrades());
+  if (upload.engine_version() != 0) {
+    arena.mutable_properties()->set_engine_version(upload.engine_version());
+  }
   if (upload.checkpoint_tick() != 0) {
     arena.add_kept_checkpoints()->set_tick(upload.checkpoint_tick());
   }

@@ -161,6 +161,12 @@ TEST_F(ExperimentFile, ImportYieldsAValidArenaWithAllItsBlobs) {
   EXPECT_FALSE(parse_restored_record(serialize_arena_record(arena.record)));
 }
 
+TEST_F(ExperimentFile, ImportHasTheEngineVersionOfItsReplay) {
+  header.set_engine_version(physics::kOldestEngineVersion);
+  EXPECT_EQ(import_file(write_file()).value().record.properties().engine_version(),
+            physics::kEngineVersion);
+}
+
 TEST_F(ExperimentFile, ImportKeepsACheckpointPerIntervalOfWork) {
   ImportedArena arena = import_file(write_file(), {.checkpoint_interval_work = 1}).value();
   EXPECT_THAT(list_arena_blobs(arena.record),
