@@ -2,6 +2,7 @@
 
 import ctypes
 import time
+import unittest
 
 import xxhash
 from backup_fixture import BackupClusterTest
@@ -168,6 +169,58 @@ class ReplacedRestoreTest(RecordTest):
             await self.get_error(self.admin, "POST", target, read_frame(path)) for target in targets
         ]
         self.assertEqual(errors, ["conflict", None])
+
+    async def upload_unfinished_copy(self, *, has_same_scene, has_digests=True):
+        """Makes a backup, and leaves a copy in an empty cluster that has stored only a scene."""
+        # Each command is applied in a later tick than the previous one.
+        for _ in range(4):
+            await self.pause_arena(self.arena_id)
+        ticks = "--first-tick", 2, "--last-tick", 4
+        await self.check_command("experiment", "save", self.arena_id, "Trial", *ticks)
+        await self.check_command("backup", self.backup_directory)
+        await self.replace_cluster()
+        entry = self.find_entry(self.arena_id)
+        path = entry / f"{self.arena_id}.scene"
+        if not has_digests:
+            # A digest under an unused name equals an absent one.
+            record = self.read_record()
+            self.assertEqual(record.count(path.name.encode()), 1)
+            self.write_record(record.replace(path.name.encode(), path.name.upper().encode()))
+        serial_number, partition_id = divmod(self.arena_id, 10_000)
+        query = f"partition_id={partition_id}&serial_number={serial_number + 10_000}"
+        await self.call(self.admin, "POST", f"/v1/restore/reservation?{query}")
+        key = encode_field(IDEMPOTENCY_KEY, f"restore-{entry.name}:1".encode())
+        record = self.read_record() + encode_field(PROPERTIES, key)
+        target = f"/v1/restore/record?partition_id={partition_id}"
+        description = await self.call(self.admin, "POST", target, record)
+        history_id = read_fixed64_field(description, HISTORY_ID)
+        query = f"arena_id={self.arena_id}&name={path.name}&history_id={history_id}"
+        frame = read_frame(path) if has_same_scene else call_zstd("ZSTD_compress", b"other", 1)
+        description = await self.call(self.admin, "POST", f"/v1/restore/blob?{query}", frame)
+        next_name = f"{self.arena_id}.start.2"
+        self.assertIn(encode_field(NEXT_BLOB_NAME, next_name.encode()), description)
+
+    async def check_changed_ids(self, expected_ids):
+        summary = await self.check_command("restore", self.backup_directory)
+        self.assertEqual([change["old_id"] for change in summary["changed_ids"]], expected_ids)
+
+    async def test_blob_name_is_not_reused_for_other_content(self):
+        await self.upload_unfinished_copy(has_same_scene=False)
+        await self.check_changed_ids([self.arena_id])
+
+    @unittest.expectedFailure
+    async def test_blob_name_of_a_deleted_copy_is_not_reused_for_other_content(self):
+        await self.upload_unfinished_copy(has_same_scene=False)
+        await self.call(self.admin, "DELETE", f"{self.arena}?delete_experiments=true")
+        await self.check_changed_ids([self.arena_id])
+
+    async def test_id_is_kept_if_the_stored_blobs_match(self):
+        await self.upload_unfinished_copy(has_same_scene=True)
+        await self.check_changed_ids([])
+
+    async def test_id_is_kept_if_the_stored_blobs_match_files_without_digests(self):
+        await self.upload_unfinished_copy(has_same_scene=True, has_digests=False)
+        await self.check_changed_ids([])
 
 
 class TrialCopyWithoutRevisionTest(RecordTest):

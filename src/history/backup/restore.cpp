@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/compression.hpp"
+#include "base/hash.hpp"
 #include "cluster/key_deletion_times.hpp"
 #include "history/backup/backup_directory.hpp"
 #include "history/backup/backup_plan.hpp"
@@ -277,12 +278,25 @@ struct Restore {
     }
   }
 
+  /// Releases 0.1.0 and 0.2.0 stored none. The upload reports a blob that cannot be read.
+  void add_missing_digests(const std::string& entry, pb::ArenaRecord& arena) const {
+    for (const std::string& name : list_arena_blobs(arena)) {
+      if (arena.blob_digests().contains(name)) {
+        continue;
+      }
+      if (const Result<Bytes> frame = directory.read_blob(entry, name)) {
+        (*arena.mutable_blob_digests())[name] = hash_bytes(*frame);
+      }
+    }
+  }
+
   Result<pb::ArenaDescription> upload_arena(ApiClient& client, const std::string& entry,
                                             pb::ArenaRecord arena, PartitionId partition_id) {
     const ArenaId old_id{arena.arena_id()};
     const std::string key = make_restore_key(entry, arena);
     arena.mutable_properties()->set_idempotency_key(key);
     drop_damaged_checkpoints(entry, arena);
+    add_missing_digests(entry, arena);
     const std::map<std::string, Bytes> participant_frames = extract_participants(arena);
     if (is_sequential_id(old_id) && !keeps_sequential_ids) {
       arena.clear_arena_id();

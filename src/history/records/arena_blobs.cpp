@@ -1,6 +1,7 @@
 #include "history/records/arena_blobs.hpp"
 
 #include <algorithm>
+#include <charconv>
 #include <set>
 
 namespace tickarena {
@@ -92,6 +93,31 @@ std::vector<std::string> list_arena_blobs(const pb::ArenaRecord& arena) {
   std::vector<std::string> names = list_all_blobs(arena);
   names.resize(names.size() - arena.missing_blob_count());
   return names;
+}
+
+bool is_obsolete_blob(std::string_view name, const pb::ArenaRecord& arena) {
+  const ArenaId arena_id{arena.arena_id()};
+  // The scene's name has no tick.
+  Tick tick{1};
+  std::from_chars(name.data() + name.rfind('.') + 1, name.data() + name.size(), tick.value);
+  if (name == get_start_name(arena_id, tick)) {
+    return tick < Tick{arena.first_tick()} &&
+           !std::ranges::binary_search(get_start_ticks(arena), tick);
+  }
+  if (name == get_segment_name(arena_id, tick)) {
+    return tick < Tick{arena.tail().first_tick()} &&
+           std::ranges::count(arena.segment_first_ticks(), tick.value) == 0;
+  }
+  bool has_later_checkpoint = false;
+  for (const auto* checkpoints : {&arena.kept_checkpoints(), &arena.checkpoints()}) {
+    for (const pb::CheckpointRecord& checkpoint : *checkpoints) {
+      if (checkpoint.tick() == tick.value) {
+        return false;
+      }
+      has_later_checkpoint |= checkpoint.tick() > tick.value;
+    }
+  }
+  return has_later_checkpoint;
 }
 
 std::string get_next_blob_name(const pb::ArenaRecord& arena) {

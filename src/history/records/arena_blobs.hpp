@@ -42,6 +42,10 @@ void retire_start_tick(pb::ArenaRecord& arena, Tick first_tick);
 
 /// Returns the blobs that `arena` refers to, without those that a restore has yet to upload.
 [[nodiscard]] std::vector<std::string> list_arena_blobs(const pb::ArenaRecord& arena);
+
+/// Returns true if `arena` does not have the start blob, segment or checkpoint `name`, and has
+/// advanced too far to ever write it.
+[[nodiscard]] bool is_obsolete_blob(std::string_view name, const pb::ArenaRecord& arena);
 /// Returns the blob that a restore must upload next, or an empty string.
 [[nodiscard]] std::string get_next_blob_name(const pb::ArenaRecord& arena);
 

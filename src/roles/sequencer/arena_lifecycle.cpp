@@ -18,6 +18,25 @@ std::string_view get_restore_source(const pb::ArenaRecord& arena) {
   return key.substr(0, key.find(':'));
 }
 
+/// A member that misses the replacement of `previous` and installs a snapshot keeps its files, so
+/// no name may get other content. Returns false if one could; otherwise replaces the backup's
+/// digests in `arena` with those of all blobs that were uploaded under this id.
+bool inherit_uploaded_digests(const pb::ArenaRecord& previous, pb::ArenaRecord& arena) {
+  auto digests = previous.blob_digests();
+  for (const std::string& name : list_arena_blobs(previous)) {
+    digests.insert({name, 0});
+  }
+  for (const auto& [name, digest] : digests) {
+    const auto expected = arena.blob_digests().find(name);
+    if (expected != arena.blob_digests().end() ? expected->second != digest
+                                               : !is_obsolete_blob(name, arena)) {
+      return false;
+    }
+  }
+  arena.mutable_blob_digests()->swap(digests);
+  return true;
+}
+
 /// See ArchivedArena.next_trim_tick.
 Tick find_next_trim_tick(const pb::ArenaRecord& arena) {
   for (const pb::CheckpointRecord& checkpoint : arena.kept_checkpoints()) {
@@ -108,9 +127,11 @@ pb::ArenaDescription ArenaLifecycle::restore_arena(pb::ArenaRecord& arena) {
   pb::ArenaRecord* previous = table_.find_arena_to_change({arena.arena_id()});
   if (table_.get_entry_version() >= 2 && previous != nullptr &&
       previous->missing_blob_count() != 0 &&
-      get_restore_source(*previous) == get_restore_source(arena)) {
+      get_restore_source(*previous) == get_restore_source(arena) &&
+      inherit_uploaded_digests(*previous, arena)) {
     delete_arena(*previous);
   } else {
+    arena.clear_blob_digests();
     arena.set_arena_id(table_.allocate_arena_id({arena.arena_id()}).value);
   }
   prepare_restored_record(arena);
@@ -141,6 +162,9 @@ Result<pb::ArenaDescription> ArenaLifecycle::add_uploaded_blob(pb::UploadBlobReq
                         "and other ticks; it is deleted after a day",
                         arena_id);
     }
+    if (upload.history_id() != 0) {
+      (*arena->mutable_blob_digests())[upload.name()] = hash_bytes(upload.frame());
+    }
     blobs_.write_frame(upload.name(), std::move(*upload.mutable_frame()));
     if (upload.checkpoint_tick() != 0) {
       blobs_.write_frame(get_checkpoint_name(arena_id, {upload.checkpoint_tick()}),
@@ -149,6 +173,7 @@ Result<pb::ArenaDescription> ArenaLifecycle::add_uploaded_blob(pb::UploadBlobReq
     record_uploaded_blob(*arena, upload);
     arena->set_change_count(arena->change_count() + 1);
     if (arena->missing_blob_count() == 0) {
+      arena->clear_blob_digests();
       table_.mark_id_used(arena_id);
     }
   }

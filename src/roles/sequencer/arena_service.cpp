@@ -94,7 +94,6 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
     // Nested unknown fields could exceed Protobuf's recursion limit once they are in an entry.
     record.mutable_restored_record()->DiscardUnknownFields();
     record.mutable_restored_record()->clear_lineage_position();
-    record.mutable_restored_record()->clear_blob_digests();
     pb::ArenaProperties& properties = *record.mutable_restored_record()->mutable_properties();
     properties.set_history_id(node.environment.generate_random());
     properties.set_segment_tick_count(node.options.segment_tick_count);

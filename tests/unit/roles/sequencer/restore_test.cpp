@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "base/compression.hpp"
+#include "base/hash.hpp"
+#include "history/records/arena_blobs.hpp"
 #include "member_fixture.hpp"
 #include "proto/partition.pb.h"
 #include "sequencer_fixture.hpp"
@@ -74,6 +76,76 @@ TEST_F(Restore, ReservationMovesLiveArenasIntoAHigherGeneration) {
   get_gateway().set_watched(wait_for_leader(), arena_id, true);
   wait_until([&] { return !get_gateway().statuses.empty(); });
   EXPECT_EQ(get_status().log_generation(), generation);
+}
+
+class UnfinishedRestore : public SequencerFixture {
+ protected:
+  static constexpr ArenaId kBackupArenaId{50'001};
+
+  /// Returns a record of one backup entry, with one segment of 100 ticks for each first tick.
+  static pb::ArenaRecord make_record(const std::vector<uint64_t>& segment_first_ticks,
+                                     uint64_t checkpoint_tick) {
+    pb::ArenaRecord record;
+    record.set_arena_id(kBackupArenaId.value);
+    record.set_first_tick(segment_first_ticks.front());
+    record.mutable_segment_first_ticks()->Assign(segment_first_ticks.begin(),
+                                                 segment_first_ticks.end());
+    record.mutable_tail()->set_first_tick(segment_first_ticks.back() + 100);
+    record.add_checkpoints()->set_tick(checkpoint_tick);
+    record.add_checkpoints()->set_tick(checkpoint_tick + 10);
+    return record;
+  }
+
+  /// Uploads all blobs but the last. The segment at tick 1 has `content`. Returns the arena's id.
+  ArenaId upload_copy(pb::ArenaRecord record, const std::string& content) {
+    const auto make_frame = [&](const std::string& name) {
+      return compress_blob(name.ends_with(".history.1") ? content : name);
+    };
+    record.mutable_properties()->set_idempotency_key(fmt::format("restore-1:{}", ++copy_count_));
+    for (const std::string& name : list_arena_blobs(record)) {
+      (*record.mutable_blob_digests())[name] = hash_bytes(make_frame(name));
+    }
+    pb::ArenaRequest request;
+    request.mutable_restore()->set_record(record.SerializeAsString());
+    pb::ArenaDescription restored = call_leader(request).arena();
+    for (size_t index = 1; index < record.blob_digests().size(); ++index) {
+      pb::UploadBlobRequest& upload = *request.mutable_upload_blob();
+      upload.set_arena_id(restored.arena_id());
+      upload.set_history_id(restored.history_id());
+      upload.set_name(restored.next_blob_name());
+      upload.set_frame(make_frame(restored.next_blob_name()));
+      restored = call_leader(request).arena();
+    }
+    EXPECT_NE(restored.next_blob_name(), "");
+    return {restored.arena_id()};
+  }
+
+ private:
+  int copy_count_ = 0;
+};
+
+TEST_F(UnfinishedRestore, IsNotReplacedByARecordWithAnotherSegmentOfTheSameName) {
+  start_cluster();
+  ASSERT_EQ(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
+  EXPECT_NE(upload_copy(make_record({1}, 50), "second"), kBackupArenaId);
+}
+
+TEST_F(UnfinishedRestore, IsNotReplacedByARecordThatCanStillWriteOneOfItsBlobs) {
+  start_cluster();
+  ASSERT_EQ(upload_copy(make_record({1, 101}, 50), "first"), kBackupArenaId);
+  EXPECT_NE(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
+  EXPECT_NE(upload_copy(make_record({1, 101}, 20), "first"), kBackupArenaId);
+}
+
+TEST_F(UnfinishedRestore, IsReplacedByLaterRecordsWhichInheritItsDigests) {
+  start_cluster();
+  ASSERT_EQ(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
+  EXPECT_EQ(upload_copy(make_record({1, 101}, 150), "first"), kBackupArenaId);
+  EXPECT_EQ(upload_copy(make_record({101, 201}, 250), "first"), kBackupArenaId);
+  pb::ArenaRecord other_history = make_record({1, 101, 201}, 250);
+  other_history.set_first_tick(101);
+  EXPECT_NE(upload_copy(other_history, "second"), kBackupArenaId);
+  EXPECT_EQ(upload_copy(other_history, "first"), kBackupArenaId);
 }
 
 using RestoreKnownError = Members;
