@@ -9,8 +9,9 @@
   replaces it only if it has the same digest for each name, or has advanced too far to ever write that name. Otherwise it gets a new
   id. The command computes the digests that a backup of 0.1.0 or 0.2.0 lacks.
 - **Rejected.** Comparing only the names that both records have: an older record later cuts a segment of the same name itself.
-- **Still open,** from reading the code. The deletion or expiry of an unfinished copy frees its id and forgets the digests. Marking
-  the id as used would end the links of every arena whose restore is repeated after more than a day.
+- **Still open.** The deletion or expiry of an unfinished copy frees its id and forgets the digests. With `arena delete` between
+  the restores, the symptom is the same. Marking the id as used was not tried: it would end the links of every arena whose restore
+  is repeated after a deletion or after more than a day.
 - **Test.** `UnfinishedRestore.*` and `test_blob_name_is_not_reused_for_other_content`, which failed before the fix.
   `test_blob_name_of_a_deleted_copy_is_not_reused_for_other_content` is expected to fail.
 - **Cost.** A restored record's log entry has its digests, and blobs without one are read twice. The id also changes within one
