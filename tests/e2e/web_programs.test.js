@@ -413,6 +413,21 @@ test("close() in a program affects only its own client", async (t) => {
   );
 });
 
+test("a client of a program never reads the rays of another client's sensors", async (t) => {
+  const source = `const [first, second] = [await joinArena(), await joinArena()];
+    first.enableSensors({ angles: [0] });
+    second.enableSensors({ angles: [1, 2, 3] });
+    console.log((await second.waitForReading()).ranges.length, first.getReading());
+    console.log(await first.waitForReading().catch((error) => error.code));
+    first.close();
+    first.disableSensors();
+    console.log((await second.waitForReading()).ranges.length);`;
+  assert.equal(
+    await runProgram(await openCodePanel(t), source),
+    "3 undefined\nconflict\n3\nFinished.",
+  );
+});
+
 test("a joined client's listener keeps its program running, with the shared sensors", async (t) => {
   const source = `const client = await joinArena();
     arena.enableSensors({ angles: [0] });

@@ -47,6 +47,8 @@ interface SharedState {
 /** The SDK's Arena as a program sees it: queries read a copy of the view, and the page sends commands. */
 export class ProgramArena extends WorldView {
   private isClosed = false;
+  /** Of this client's last enableSensors(), unless it has disabled the sensors since. */
+  private sensorParameters?: string;
 
   constructor(
     view: ViewCopy,
@@ -63,11 +65,14 @@ export class ProgramArena extends WorldView {
         if (this.isClosed && !NON_COMMAND_METHODS.includes(method)) {
           return Promise.resolve({ status: "refused", ...CLOSURE });
         }
+        if (this.isClosed && (method === "enableSensors" || method === "disableSensors")) {
+          return Promise.resolve();
+        }
         if (method === "enableSensors") {
           checkSensorOptions(parameters[0] as SensorOptions | undefined);
-          this.shared.sensorParameters = JSON.stringify(parameters);
+          this.shared.sensorParameters = this.sensorParameters = JSON.stringify(parameters);
         } else if (method === "disableSensors") {
-          this.shared.sensorParameters = undefined;
+          this.shared.sensorParameters = this.sensorParameters = undefined;
         }
         return callPage(method, parameters);
       };
@@ -146,7 +151,9 @@ export class ProgramArena extends WorldView {
 
   getReading(): SensorReading | undefined {
     const { reading, sensorParameters } = this.shared.view;
-    return sensorParameters && sensorParameters === this.shared.sensorParameters
+    return sensorParameters &&
+      sensorParameters === this.shared.sensorParameters &&
+      !this.hasReplacedSensors()
       ? reading
       : undefined;
   }
@@ -154,6 +161,11 @@ export class ProgramArena extends WorldView {
   async waitForReading(tickCount = 1): Promise<SensorReading> {
     if (!this.shared.sensorParameters) {
       throw new Error("waitForReading() needs enableSensors()");
+    }
+    if (this.hasReplacedSensors()) {
+      const message =
+        "another client of this program has changed the sensors; call enableSensors() again";
+      throw new TickarenaError("conflict", message);
     }
     await this.waitForTick(tickCount);
     return this.getReading() ?? this.waitForReading();
@@ -174,6 +186,10 @@ export class ProgramArena extends WorldView {
 
   protected runQuery(name: string, ...values: number[]): Float64Array {
     return this.shared.view.queries[[name, ...values].join(" ")] ?? this.findBodyRow(values[0]);
+  }
+
+  private hasReplacedSensors(): boolean {
+    return !!this.sensorParameters && this.sensorParameters !== this.shared.sensorParameters;
   }
 
   private getStatus(): ArenaFields["status"] {
