@@ -15,4 +15,5 @@ as an independent review showed. With eight, it refuses none.
 **Tests.** `test_frozen_gateway_gets_no_requests_as_a_backup` and `test_backups_remain_while_all_gateways_stall_briefly`.
 
 **Cost:** a second health check per gateway and second. An installed haproxy.cfg needs the new backend. A frozen gateway remains a
-backup for about 16 s. If all stall for longer, HAProxy answers 503 itself.
+backup for about 16 s. If all stall for longer, HAProxy answers 503 at once; before that, a request gets 503 after four connection
+timeouts of 2 s.

@@ -62,6 +62,28 @@ async function expectSpawnedBody(t, links, run) {
   await waitUntil(() => spectator.getBodies().some(({ shape }) => shape === "circle"));
 }
 
+test(
+  "Python: the view stays live while an asyncio task computes between sleeps of 0 s",
+  { todo: "Each iteration of the event loop restarts the other thread's wait for the GIL" },
+  async () => {
+    const { student } = await cluster.createArena({ kind: "empty" });
+    const source = `
+import time
+async def main():
+    async with await tickarena.join_arena_async(sys.argv[1], timeout_s=60) as arena:
+        await arena.wait_for_tick(30)
+        statuses, deadline = set(), time.monotonic() + 6
+        while time.monotonic() < deadline:
+            for _ in range(20):
+                sum(range(100_000))
+                await asyncio.sleep(0)
+            statuses.add(arena.status)
+        print(sorted(statuses))
+asyncio.run(main())`;
+    assert.deepEqual(await runProgram("Python", source, student), ["live"]);
+  },
+);
+
 testPrograms(
   "close() delivers an earlier command",
   {
