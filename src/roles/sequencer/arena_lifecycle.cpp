@@ -20,12 +20,10 @@ std::string_view get_restore_source(const pb::ArenaRecord& arena) {
 
 /// A member that misses the replacement of `previous` and installs a snapshot keeps its files, so
 /// no name may get other content. Returns false if one could; otherwise replaces the backup's
-/// digests in `arena` with those of all blobs that were uploaded under this id.
+/// digests in `arena` with those of the blobs that were uploaded under this id. An upload without
+/// a history_id has no digest, so that stored entries apply as they did.
 bool inherit_uploaded_digests(const pb::ArenaRecord& previous, pb::ArenaRecord& arena) {
   auto digests = previous.blob_digests();
-  for (const std::string& name : list_arena_blobs(previous)) {
-    digests.insert({name, 0});
-  }
   for (const auto& [name, digest] : digests) {
     const auto expected = arena.blob_digests().find(name);
     if (expected != arena.blob_digests().end() ? expected->second != digest

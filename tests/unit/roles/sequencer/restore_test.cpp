@@ -97,7 +97,9 @@ class UnfinishedRestore : public SequencerFixture {
   }
 
   /// Uploads all blobs but the last. The segment at tick 1 has `content`. Returns the arena's id.
-  ArenaId upload_copy(pb::ArenaRecord record, const std::string& content) {
+  /// Without `has_history_id`, the uploads are those of an earlier release.
+  ArenaId upload_copy(pb::ArenaRecord record, const std::string& content,
+                      bool has_history_id = true) {
     const auto make_frame = [&](const std::string& name) {
       return compress_blob(name.ends_with(".history.1") ? content : name);
     };
@@ -111,7 +113,7 @@ class UnfinishedRestore : public SequencerFixture {
     for (size_t index = 1; index < record.blob_digests().size(); ++index) {
       pb::UploadBlobRequest& upload = *request.mutable_upload_blob();
       upload.set_arena_id(restored.arena_id());
-      upload.set_history_id(restored.history_id());
+      upload.set_history_id(has_history_id ? restored.history_id() : 0);
       upload.set_name(restored.next_blob_name());
       upload.set_frame(make_frame(restored.next_blob_name()));
       restored = call_leader(request).arena();
@@ -135,6 +137,23 @@ TEST_F(UnfinishedRestore, IsNotReplacedByARecordThatCanStillWriteOneOfItsBlobs) 
   ASSERT_EQ(upload_copy(make_record({1, 101}, 50), "first"), kBackupArenaId);
   EXPECT_NE(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
   EXPECT_NE(upload_copy(make_record({1, 101}, 20), "first"), kBackupArenaId);
+}
+
+TEST_F(UnfinishedRestore, OfAnEarlierReleaseIsReplaced) {
+  start_cluster();
+  ASSERT_EQ(upload_copy(make_record({1}, 50), "first", /*has_history_id=*/false), kBackupArenaId);
+  EXPECT_EQ(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
+}
+
+TEST_F(UnfinishedRestore, KnownErrorIsNotReplacedOnceOneOfItsExperimentsIsDeleted) {
+  start_cluster();
+  pb::ArenaRecord record = make_record({1}, 50);
+  pb::Experiment& experiment = *record.add_experiments();
+  experiment.set_first_tick(20);
+  experiment.set_last_tick(30);
+  ASSERT_EQ(upload_copy(record, "first"), kBackupArenaId);
+  const ArenaId new_id = upload_copy(make_record({1}, 50), "first");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(new_id, kBackupArenaId), "new_id");
 }
 
 TEST_F(UnfinishedRestore, IsReplacedByLaterRecordsWhichInheritItsDigests) {
