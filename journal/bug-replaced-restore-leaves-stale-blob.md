@@ -12,11 +12,22 @@
   of a restore that 0.2.0 had begun, and undid a stored replacement when the log of an earlier build was applied again
   (`UnfinishedRestore.OfAnEarlierReleaseIsReplaced`).
 - **Rejected.** Comparing only the names that both records have: an older record later cuts a segment of the same name itself.
-- **Still open.** The deletion or expiry of an unfinished copy frees its id and forgets the digests. With `arena delete` between
-  the restores, the symptom is the same. Marking the id as used was not tried: it would end the links of every arena whose restore
-  is repeated after a deletion or after more than a day.
 - **Test.** `UnfinishedRestore.*` and `test_blob_name_is_not_reused_for_other_content`, which failed before the fix.
-  `test_blob_name_of_a_deleted_copy_is_not_reused_for_other_content` is expected to fail.
 - **Cost.** A restored record's log entry has its digests, and blobs without one are read twice. The id also changes within one
   history if the unfinished copy stored a blob that the record may yet write: it is from a newer backup, or has the start of an
   experiment that was deleted since. The latter is a known issue, and has an expected failure. Uploads by 0.1.0 or 0.2.0 are not checked.
+
+## A deleted or expired copy
+
+- **Symptom.** The same, with `arena delete` or the copy's expiry between the restores.
+- **Cause.** Both freed the id and forgot the digests.
+- **Fix.** The partition's state keeps them (`DeletedRestores`). A record gets the id only if it passes the same comparison, and then
+  inherits them. Beyond 16,384 digests per partition, the id is marked as used instead. A flag in the deletion's entry selects
+  this, so stored entries apply as they did.
+- **Rejected.** Always marking the id as used would end the links of every arena whose restore is repeated after more than a day.
+  Deleting the files when a snapshot arrives would keep every id, but a restarted member's state can be older than its files, so it
+  cannot tell which are stale.
+- **Test.** `test_blob_name_of_a_deleted_copy_is_not_reused_for_other_content`, which failed before the fix;
+  `UnfinishedRestore.DigestsOutlast*` and `DeletedRestores.*`.
+- **Cost.** About 45 bytes of snapshot per digest, until the id is restored. Deleting an unfinished copy no longer frees its id for
+  a backup that could write other content under one of its blob names, such as an older one.

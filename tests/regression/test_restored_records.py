@@ -2,7 +2,6 @@
 
 import ctypes
 import time
-import unittest
 
 import xxhash
 from backup_fixture import BackupClusterTest
@@ -208,11 +207,15 @@ class ReplacedRestoreTest(RecordTest):
         await self.upload_unfinished_copy(has_same_scene=False)
         await self.check_changed_ids([self.arena_id])
 
-    @unittest.expectedFailure
     async def test_blob_name_of_a_deleted_copy_is_not_reused_for_other_content(self):
         await self.upload_unfinished_copy(has_same_scene=False)
         await self.call(self.admin, "DELETE", f"{self.arena}?delete_experiments=true")
         await self.check_changed_ids([self.arena_id])
+
+    async def test_id_is_kept_if_the_blobs_of_a_deleted_copy_match(self):
+        await self.upload_unfinished_copy(has_same_scene=True)
+        await self.call(self.admin, "DELETE", f"{self.arena}?delete_experiments=true")
+        await self.check_changed_ids([])
 
     async def test_id_is_kept_if_the_stored_blobs_match(self):
         await self.upload_unfinished_copy(has_same_scene=True)

@@ -156,6 +156,7 @@ void ArenaArchiver::sweep_resident_arena(const pb::ArenaRecord& arena, Instant n
   archival.set_revision(get_revision(arena));
   archival.set_unix_s(std::max(get_local_unix_s(), majority_unix_s_max_));
   archival.set_is_expired(is_expired(arena));
+  archival.set_retains_blob_digests(archival.is_expired());
 }
 
 void ArenaArchiver::sweep_archived_arenas() {

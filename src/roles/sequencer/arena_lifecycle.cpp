@@ -18,12 +18,11 @@ std::string_view get_restore_source(const pb::ArenaRecord& arena) {
   return key.substr(0, key.find(':'));
 }
 
-/// A member that misses the replacement of `previous` and installs a snapshot keeps its files, so
+/// A member that misses the removal of an earlier copy and installs a snapshot keeps its files, so
 /// no name may get other content. Returns false if one could; otherwise replaces the backup's
-/// digests in `arena` with those of the blobs that were uploaded under this id. An upload without
+/// digests in `arena` with the `digests` of the blobs uploaded under this id. An upload without
 /// a history_id has no digest, so that stored entries apply as they did.
-bool inherit_uploaded_digests(const pb::ArenaRecord& previous, pb::ArenaRecord& arena) {
-  auto digests = previous.blob_digests();
+bool inherit_uploaded_digests(DeletedRestores::Digests digests, pb::ArenaRecord& arena) {
   for (const auto& [name, digest] : digests) {
     const auto expected = arena.blob_digests().find(name);
     if (expected != arena.blob_digests().end() ? expected->second != digest
@@ -121,16 +120,25 @@ pb::ArenaDescription ArenaLifecycle::restore_arena(pb::ArenaRecord& arena) {
   if (std::optional<pb::ArenaDescription> existing = table_.find_creation(arena.properties())) {
     return std::move(*existing);
   }
+  const ArenaId preferred_id{arena.arena_id()};
+  DeletedRestores& deleted_restores = table_.get_deleted_restores();
   // An interrupted restore of an earlier backup must not keep the arena from its id.
-  pb::ArenaRecord* previous = table_.find_arena_to_change({arena.arena_id()});
+  pb::ArenaRecord* previous = table_.find_arena_to_change(preferred_id);
   if (table_.get_entry_version() >= 2 && previous != nullptr &&
       previous->missing_blob_count() != 0 &&
       get_restore_source(*previous) == get_restore_source(arena) &&
-      inherit_uploaded_digests(*previous, arena)) {
-    delete_arena(*previous);
+      inherit_uploaded_digests(previous->blob_digests(), arena)) {
+    delete_arena(*previous, /*retains_blob_digests=*/false);
   } else {
-    arena.clear_blob_digests();
-    arena.set_arena_id(table_.allocate_arena_id({arena.arena_id()}).value);
+    const bool can_reuse_id =
+        inherit_uploaded_digests(deleted_restores.get_digests(preferred_id), arena);
+    const ArenaId arena_id = table_.allocate_arena_id(can_reuse_id ? preferred_id : ArenaId{});
+    if (arena_id == preferred_id) {
+      deleted_restores.erase_digests(arena_id);
+    } else {
+      arena.clear_blob_digests();
+      arena.set_arena_id(arena_id.value);
+    }
   }
   prepare_restored_record(arena);
   return summarize_arena(table_.insert_arena(std::move(arena)));
@@ -178,7 +186,10 @@ Result<pb::ArenaDescription> ArenaLifecycle::add_uploaded_blob(pb::UploadBlobReq
   return summarize_arena(*arena);
 }
 
-void ArenaLifecycle::delete_arena(pb::ArenaRecord& arena) {
+void ArenaLifecycle::delete_arena(pb::ArenaRecord& arena, bool retains_blob_digests) {
+  if (retains_blob_digests) {
+    table_.retain_blob_digests(arena);
+  }
   for (const std::string& name : list_arena_blobs(arena)) {
     blobs_.remove(name);
   }
@@ -207,7 +218,7 @@ void ArenaLifecycle::archive_arena(ArenaId arena_id, const pb::ArenaArchival& ar
   }
   if (archival.is_expired()) {
     record_coverage("sequencer.arena_expired");
-    delete_arena(*arena);
+    delete_arena(*arena, archival.retains_blob_digests());
     return;
   }
   // Until its first archival, an arena has the time of the one host that created it.

@@ -18,7 +18,7 @@ class ArenaLifecycle {
   /// gets the arena of the first one even if that is deleted.
   pb::ArenaDescription apply_creation(pb::ControlRecord& record);
   Result<pb::ArenaDescription> add_uploaded_blob(pb::UploadBlobRequest& upload);
-  void delete_arena(pb::ArenaRecord& arena);
+  void delete_arena(pb::ArenaRecord& arena, bool retains_blob_digests);
   /// Does without the arena's record, which may be lost or too large for a full disk's WAL.
   void delete_archived_arena(ArenaId arena_id);
   void archive_arena(ArenaId arena_id, const pb::ArenaArchival& archival);

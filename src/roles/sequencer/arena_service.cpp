@@ -121,6 +121,7 @@ Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::Contr
     record.set_deleted_experiment_id(request.delete_experiment().experiment_id());
   } else {
     record.mutable_deletion()->set_deletes_archived_arena(true);
+    record.mutable_deletion()->set_retains_blob_digests(true);
     record.mutable_deletion()->set_deletes_experiments(request.deletion().deletes_experiments());
   }
   return {};

@@ -83,6 +83,16 @@ ArenaId ArenaTable::allocate_arena_id(ArenaId preferred_id) {
   return preferred_id;
 }
 
+void ArenaTable::retain_blob_digests(const pb::ArenaRecord& arena) {
+  const ArenaId arena_id{arena.arena_id()};
+  if (has_used_id(arena_id) || arena.blob_digests().empty()) {
+    return;
+  }
+  if (!deleted_restores_.add_digests(arena_id, arena.blob_digests())) {
+    mark_id_used(arena_id);
+  }
+}
+
 pb::ArenaRecord& ArenaTable::insert_arena(pb::ArenaRecord arena) {
   const ArenaId arena_id{arena.arena_id()};
   if (snapshot_writer_) {
@@ -111,6 +121,7 @@ void ArenaTable::begin_snapshot() {
   id_allocator_.save_state(header);
   lineage_.save_state(header);
   recent_creations_.save_state(header);
+  deleted_restores_.save_state(header);
   header.set_restore_generation(restore_generation_.value);
   header.set_log_generation(log_generation_.value);
   header.set_searched_partition_count(searched_partition_count_);
@@ -146,6 +157,7 @@ Result<void> ArenaTable::load_snapshot(ByteView snapshot) {
   id_allocator_.load_state(parsed);
   lineage_.load_state(parsed);
   recent_creations_.load_state(parsed);
+  deleted_restores_.load_state(parsed);
   restore_generation_ = {parsed.restore_generation()};
   log_generation_ = {parsed.log_generation()};
   searched_partition_count_ = parsed.searched_partition_count();

@@ -12,6 +12,7 @@
 #include "history/records/participant_index.hpp"
 #include "roles/sequencer/arena_catalog.hpp"
 #include "roles/sequencer/arena_id_allocator.hpp"
+#include "roles/sequencer/deleted_restores.hpp"
 #include "roles/sequencer/log_lineage.hpp"
 #include "roles/sequencer/recent_creations.hpp"
 #include "roles/sequencer/snapshot_writer.hpp"
@@ -42,6 +43,7 @@ class ArenaTable {
 
   [[nodiscard]] ArenaCatalog& get_catalog() { return catalog_; }
   [[nodiscard]] RecentCreations& get_recent_creations() { return recent_creations_; }
+  [[nodiscard]] DeletedRestores& get_deleted_restores() { return deleted_restores_; }
   [[nodiscard]] ParticipantIndex& get_participant_index(ArenaId arena_id) {
     return participant_indexes_[arena_id];
   }
@@ -70,6 +72,9 @@ class ArenaTable {
   [[nodiscard]] bool has_used_id(ArenaId arena_id) const { return id_allocator_.is_used(arena_id); }
   /// Follows the last blob of a restored arena. Until then, its deletion frees its id.
   void mark_id_used(ArenaId arena_id) { id_allocator_.mark_used(arena_id); }
+  /// Precedes the deletion of `arena`. If that frees its id, adds its digests to DeletedRestores,
+  /// or marks the id as used if they exceed the limit.
+  void retain_blob_digests(const pb::ArenaRecord& arena);
   /// Keeps the ids through `last_number` for arenas that prefer them.
   void reserve_serial_numbers(uint64_t last_number) {
     id_allocator_.reserve_serial_numbers(last_number);
@@ -97,6 +102,7 @@ class ArenaTable {
   ArenaIdAllocator id_allocator_{partition_id_};
   LogLineage lineage_;
   RecentCreations recent_creations_;
+  DeletedRestores deleted_restores_;
   LogGeneration log_generation_;
   /// 0 until a restore.
   LogGeneration restore_generation_;

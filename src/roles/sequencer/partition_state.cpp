@@ -238,7 +238,7 @@ void PartitionState::apply_deletion(pb::ArenaRecord* arena, const pb::ControlRec
     observer->on_arena_deleting(arena_id, arena);
   }
   if (arena != nullptr) {
-    lifecycle_.delete_arena(*arena);
+    lifecycle_.delete_arena(*arena, record.deletion().retains_blob_digests());
   } else if (archived) {
     lifecycle_.delete_archived_arena(arena_id);
   }

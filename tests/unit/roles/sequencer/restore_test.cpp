@@ -8,6 +8,7 @@
 #include "history/records/arena_blobs.hpp"
 #include "member_fixture.hpp"
 #include "proto/partition.pb.h"
+#include "roles/sequencer/arena_table.hpp"
 #include "sequencer_fixture.hpp"
 #include "simulation/formats/engine_version.hpp"
 
@@ -122,6 +123,12 @@ class UnfinishedRestore : public SequencerFixture {
     return {restored.arena_id()};
   }
 
+  void delete_copy() {
+    pb::ArenaRequest request;
+    request.mutable_deletion()->set_arena_id(kBackupArenaId.value);
+    EXPECT_EQ(call_leader(request).error_message(), "");
+  }
+
  private:
   int copy_count_ = 0;
 };
@@ -165,6 +172,58 @@ TEST_F(UnfinishedRestore, IsReplacedByLaterRecordsWhichInheritItsDigests) {
   other_history.set_first_tick(101);
   EXPECT_NE(upload_copy(other_history, "second"), kBackupArenaId);
   EXPECT_EQ(upload_copy(other_history, "first"), kBackupArenaId);
+}
+
+TEST_F(UnfinishedRestore, DigestsOutlastEachDeletion) {
+  start_cluster();
+  ASSERT_EQ(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
+  delete_copy();
+  ASSERT_NE(upload_copy(make_record({1}, 50), "second"), kBackupArenaId);
+  ASSERT_EQ(upload_copy(make_record({101, 201}, 250), "first"), kBackupArenaId);
+  delete_copy();
+  pb::ArenaRecord other_history = make_record({1, 101, 201}, 250);
+  other_history.set_first_tick(101);
+  EXPECT_NE(upload_copy(other_history, "second"), kBackupArenaId);
+  EXPECT_EQ(upload_copy(other_history, "first"), kBackupArenaId);
+}
+
+TEST_F(UnfinishedRestore, DigestsOutlastItsExpiry) {
+  options.archival_delay = 5s;
+  start_cluster();
+  // The record's used_at_unix_s is 0, so it expires after archival_delay.
+  ASSERT_EQ(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
+  wait_until([&] { return branches.contains("sequencer.arena_expired"); }, 30s);
+  ASSERT_NE(upload_copy(make_record({1}, 50), "second"), kBackupArenaId);
+  EXPECT_EQ(upload_copy(make_record({1}, 50), "first"), kBackupArenaId);
+}
+
+TEST(DeletedRestores, SurviveASnapshotAndIdsBeyondTheLimitCountAsUsed) {
+  constexpr ArenaId kFirstId{50'001};
+  constexpr ArenaId kSecondId{60'001};
+  ArenaTable table(get_partition_id(kFirstId));
+  const auto retain_digests = [&](ArenaId deleted_id, size_t digest_count) {
+    pb::ArenaRecord record;
+    record.set_arena_id(deleted_id.value);
+    for (uint64_t tick = 1; tick <= digest_count; ++tick) {
+      (*record.mutable_blob_digests())[get_segment_name(deleted_id, {tick})] = tick;
+    }
+    table.retain_blob_digests(record);
+  };
+  retain_digests(kFirstId, DeletedRestores::kDigestCountMax);
+  retain_digests(kSecondId, 1);
+
+  table.begin_snapshot();
+  const std::vector<Bytes> pieces = table.continue_snapshot().value();
+  Bytes snapshot;
+  for (const Bytes& piece : pieces) {
+    snapshot += piece;
+  }
+  ArenaTable loaded(get_partition_id(kFirstId));
+  ASSERT_TRUE(loaded.load_snapshot(snapshot));
+  EXPECT_EQ(loaded.get_deleted_restores().get_digests(kFirstId).size(),
+            DeletedRestores::kDigestCountMax);
+  EXPECT_FALSE(loaded.has_used_id(kFirstId));
+  EXPECT_TRUE(loaded.has_used_id(kSecondId));
 }
 
 using RestoreKnownError = Members;
