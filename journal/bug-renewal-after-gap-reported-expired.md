@@ -1,4 +1,4 @@
-# A CA's late renewal is reported as expired (open)
+# A CA's late renewal is reported as expired
 
 **Found by** an independent review of the fix in bug-expired-ca-beside-successor.md, which caused it.
 
@@ -7,8 +7,9 @@ said "has expired" and `wait` failed, although a restarted sequencer rejoined.
 
 **Cause.** `verify_own_certificate()` computes one expiry time when the files are loaded, and stops at the first gap.
 
-**Fix.** None was attempted. The earlier fix stays, because a missed expiry was worse than this false alarm.
+**Fix.** Once that time has passed, each report verifies the loaded chain at the current time. The result is not stored, so it
+also follows a clock that is set back into the gap.
 
-**Test.** `test_renewal_that_starts_after_a_gap_ends_the_problem`, expected to fail.
+**Test.** `test_renewal_that_starts_after_a_gap_ends_the_problem` and `test_gap_and_expiry_of_the_renewal_are_reported`. Both failed before.
 
-**Cost:** none.
+**Cost:** up to three chain verifications per report, four times a second, from the first expiry until the next reload.

@@ -355,8 +355,16 @@ Result<void> TlsContext::load_files() {
 }
 
 CertificateExpiry TlsContext::get_node_certificate_expiry() const {
-  const std::scoped_lock lock(mutex_);
-  return node_certificate_expiry_;
+  std::unique_lock lock(mutex_);
+  const CertificateExpiry expiry = node_certificate_expiry_;
+  if (std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) < expiry.time) {
+    return expiry;
+  }
+  SSL_CTX_up_ref(mutual_context_.get());
+  const Context context(mutual_context_.get());
+  lock.unlock();
+  // The loaded files may hold a renewal whose validity began after `expiry.time`.
+  return verify_own_certificate(context.get(), options_.mutual).value_or(expiry);
 }
 
 SSL* TlsContext::make_connection(const Context& context) const {

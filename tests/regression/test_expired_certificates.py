@@ -3,7 +3,6 @@
 import datetime
 import signal
 import subprocess
-import unittest
 from pathlib import Path
 
 from cryptography import x509
@@ -109,7 +108,6 @@ class ExpiredCertificateTest(DeploymentTest):
         wait_until("the expiry", lambda: datetime.datetime.utcnow() > expiry)
         self.run_command("wait", "--timeout-s", 20).check_returncode()
 
-    @unittest.expectedFailure
     def test_renewal_that_starts_after_a_gap_ends_the_problem(self) -> None:
         self.generate_cluster()
         self.start_cluster()
@@ -120,6 +118,20 @@ class ExpiredCertificateTest(DeploymentTest):
         start = x509.load_pem_x509_certificate(renewal).not_valid_before
         wait_until("the renewal", lambda: datetime.datetime.utcnow() > start)
         self.assertNotIn("has expired", self.run_command("wait", "--timeout-s", 5).stderr)
+        self.run_command("wait", "--timeout-s", 20).check_returncode()
+
+    def test_gap_and_expiry_of_the_renewal_are_reported(self) -> None:
+        self.generate_cluster()
+        self.start_cluster()
+        ca_file = self.config_files[SEQUENCERS[0]].with_name("ca.crt")
+        renewal = self.reissue_certificate(ca_file, 28, start_s=18)
+        self.reload_file(ca_file, self.reissue_certificate(ca_file, 8) + renewal)
+        problem = "cluster.ca_file has expired"
+        wait_until("the gap", lambda: problem in self.run_command("status").stdout)
+        self.run_command("wait", "--timeout-s", 20).check_returncode()
+        start = x509.load_pem_x509_certificate(renewal).not_valid_before
+        self.assertGreaterEqual(datetime.datetime.utcnow(), start)
+        wait_until("the renewal's expiry", lambda: problem in self.run_command("status").stdout)
 
     def test_router_with_an_expired_certificate_gets_viewers(self) -> None:
         self.generate_cluster()
