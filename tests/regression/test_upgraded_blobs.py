@@ -13,6 +13,7 @@ ARENA_ID, PARTITION_ID = 10001, 1
 BLOB_PATH = f"blobs/{PARTITION_ID}/0/{ARENA_ID}.scene"
 BLOB_VERSION_BYTES, BLOB_CHECKSUM_BYTES = 4, 8
 QUARANTINE_PATH = f"quarantine/{PARTITION_ID}/unverified/0"
+MANIFEST_PATH = f"quarantine/{PARTITION_ID}/isolation-manifest"
 # As the snapshot in the release's data encodes it.
 ARENA_HISTORY_ID = bytes.fromhex("6724a6e584d33db4")
 
@@ -80,6 +81,23 @@ class LaggingMemberTest(ReleaseDataTest):
         shutil.move(cluster.directory / str(foreign_id), directory)
         return directory
 
+    async def force_member(self, survivor_id, node_ids):
+        """Starts `node_ids`, of which only the survivor has a log."""
+        cluster = self.cluster
+        for node_id in set(cluster.sequencers) & set(node_ids) - {survivor_id}:
+            shutil.rmtree(cluster.get_data_directory(node_id), ignore_errors=True)
+        cluster.start_nodes(node_ids)
+
+        async def has_forced_recovery():
+            arguments = "force-recovery", "--accept-data-loss"
+            return (await cluster.run_log_command(survivor_id, *arguments))[0] == 0
+
+        async def is_ready():
+            return (await cluster.run_admin_command("status"))[0] == 0
+
+        await wait_until(has_forced_recovery)
+        await wait_until(is_ready)
+
     async def replay_with_damaged_peers(self, lagging_directory):
         """Returns the final error code of a replay, or None."""
         cluster = self.cluster
@@ -131,23 +149,9 @@ class ForcedRecoveryTest(LaggingMemberTest):
         (directory / BLOB_PATH).write_bytes(self.foreign_file)
 
     async def force_recovery(self, survivor_id, node_ids):
-        """Starts `node_ids`, of which only the survivor has a log."""
-        cluster = self.cluster
-        for node_id in set(cluster.sequencers) & set(node_ids) - {survivor_id}:
-            shutil.rmtree(cluster.get_data_directory(node_id), ignore_errors=True)
-        path = cluster.get_data_directory(survivor_id) / BLOB_PATH
+        path = self.cluster.get_data_directory(survivor_id) / BLOB_PATH
         path.write_bytes(path.read_bytes()[:-1])
-        cluster.start_nodes(node_ids)
-
-        async def has_forced_recovery():
-            arguments = "force-recovery", "--accept-data-loss"
-            return (await cluster.run_log_command(survivor_id, *arguments))[0] == 0
-
-        async def is_ready():
-            return (await cluster.run_admin_command("status"))[0] == 0
-
-        await wait_until(has_forced_recovery)
-        await wait_until(is_ready)
+        await self.force_member(survivor_id, node_ids)
 
     async def check_blob_is_lost(self):
         def read_files(pattern):
@@ -183,6 +187,91 @@ class ForcedRecoveryTest(LaggingMemberTest):
         await self.force_recovery(survivor_id, set(cluster.node_ids) - {foreign_id})
         cluster.start_nodes([foreign_id])
         await self.check_blob_is_lost()
+
+
+class InterruptedSnapshotTest(LaggingMemberTest):
+    """A member is killed between the isolation of its files and the save of the snapshot."""
+
+    async def interrupt_snapshot(self):
+        cluster, directory = self.cluster, self.directory
+        cluster.start_nodes([self.member_id])
+
+        async def has_opened_log():
+            return (await cluster.run_log_command(self.member_id, "status"))[0] == 0
+
+        await wait_until(has_opened_log)
+        # A directory at the path of the temporary file makes every save fail.
+        temporary_path = directory / f"log/partition-{PARTITION_ID:04}.tmp"
+        temporary_path.mkdir()
+        log_path = cluster.directory / f"node-{self.member_id}.log"
+        message = f"Partition {PARTITION_ID} cannot write its snapshot"
+        failure_count = log_path.read_text().count(message)
+        cluster.start_nodes(set(cluster.node_ids) - {self.member_id})
+
+        async def has_failed_save():
+            return log_path.read_text().count(message) > failure_count
+
+        await wait_until(has_failed_save)
+        cluster.kill_nodes(cluster.node_ids)
+        temporary_path.rmdir()
+        self.assertTrue((directory / QUARANTINE_PATH / f"{ARENA_ID}.scene").exists())
+        self.assertFalse((directory / BLOB_PATH).exists())
+
+    async def asyncSetUp(self):
+        self.directory = await self.prepare_lagging_member(deletes_arena=True)
+        self.member_id = int(self.directory.name.removeprefix("data-"))
+        await self.interrupt_snapshot()
+
+    async def is_manifest_removed(self):
+        return not (self.directory / MANIFEST_PATH).exists()
+
+    async def check_forced_member_replays(self):
+        await self.force_member(self.member_id, self.cluster.node_ids)
+        errors = []
+
+        async def has_final_result():
+            exit_code, output = await self.cluster.run_admin_command("replay", ARENA_ID)
+            errors.append(output["error"]["code"] if exit_code else None)
+            return errors[-1] in (None, "corrupt_data", "not_found")
+
+        await wait_until(has_final_result)
+        self.assertIsNone(errors[-1])
+
+    async def test_forced_member_has_the_blobs_of_its_log(self):
+        await self.check_forced_member_replays()
+
+    async def test_forced_member_has_them_after_a_second_interruption(self):
+        await self.interrupt_snapshot()
+        await self.check_forced_member_replays()
+
+    async def test_manifest_of_another_log_restores_nothing(self):
+        manifest_path = self.directory / MANIFEST_PATH
+        manifest_path.write_text(manifest_path.read_text().replace("snapshot=", "snapshot=1"))
+        self.cluster.start_nodes([self.member_id])
+        await wait_until(self.is_manifest_removed)
+        self.assertFalse((self.directory / BLOB_PATH).exists())
+
+    async def test_isolated_file_with_another_checksum_is_not_restored(self):
+        path = self.directory / QUARANTINE_PATH / f"{ARENA_ID}.history.1"
+        segment_path = f"blobs/{PARTITION_ID}/0/{path.name}"
+        content = path.read_bytes()[:BLOB_VERSION_BYTES] + b"a foreign segment"
+        path.write_bytes(append_checksum(segment_path, content))
+        self.cluster.start_nodes([self.member_id])
+
+        # The manifest is sorted by name, so the scene follows the segment.
+        async def has_scene():
+            return (self.directory / BLOB_PATH).exists()
+
+        await wait_until(has_scene)
+        self.assertFalse((self.directory / segment_path).exists())
+
+    async def test_completed_snapshot_leaves_the_files_isolated(self):
+        await self.start_and_wait(self.cluster.node_ids)
+        await wait_until(self.is_manifest_removed)
+        self.assertEqual(
+            list(self.directory.rglob(f"{ARENA_ID}.scene*")),
+            [self.directory / QUARANTINE_PATH / f"{ARENA_ID}.scene"],
+        )
 
 
 class QuarantinedIntactBlobTest(LaggingMemberTest):

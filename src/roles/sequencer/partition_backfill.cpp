@@ -1,10 +1,23 @@
 #include "roles/sequencer/partition_backfill.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "log/consensus/configuration.hpp"
+#include "roles/sequencer/isolation_manifest.hpp"
 
 namespace tickarena {
+namespace {
+
+/// A failure only leaves blobs isolated, so the operation is not repeated.
+void log_manifest_failure(const Result<void>& result) {
+  if (!result) {
+    spdlog::warn("An operation on an isolation manifest failed: {}", result.error().message);
+  }
+}
+
+}  // namespace
 
 PartitionBackfill::PartitionBackfill(NodeContext& node, const ArenaTable& state,
                                      PartitionBlobs& blobs, BlobStore& store,
@@ -24,6 +37,7 @@ void PartitionBackfill::poll() {
     return;
   }
   update_sources(*status);
+  resolve_isolation(*status);
   if (staged_state_ && may_have_foreign_blobs(*status)) {
     quarantine_blobs();
     return;
@@ -134,12 +148,36 @@ void PartitionBackfill::isolate_quarantine() {
     return;
   }
   isolation_ = Verification::kRunning;
+  if (const auto status = node_.log_host.get_status(partition_id_)) {
+    manifest_snapshot_index_ = status->snapshot_index;
+    store_.run_operation(
+        [status = *status, generation = generation_.value_or(0)](FileSystem& file_system) {
+          return write_isolation_manifest(file_system, status, generation);
+        },
+        log_manifest_failure);
+  }
   store_.isolate_quarantine(partition_id_, [this, token = lifetime_.get_token()] {
     if (!token.expired()) {
       isolation_ = Verification::kComplete;
       continue_preparation();
     }
   });
+}
+
+void PartitionBackfill::resolve_isolation(const PartitionStatus& status) {
+  if (!std::exchange(has_checked_manifest_, true) && status.has_unverified_origin) {
+    store_.run_operation(
+        [status](FileSystem& file_system) { return revert_isolation(file_system, status); },
+        log_manifest_failure);
+  }
+  if (manifest_snapshot_index_ && manifest_snapshot_index_ != status.snapshot_index) {
+    manifest_snapshot_index_.reset();
+    store_.run_operation(
+        [partition_id = partition_id_](FileSystem& file_system) {
+          return remove_isolation_manifest(file_system, partition_id);
+        },
+        log_manifest_failure);
+  }
 }
 
 void PartitionBackfill::start_verification() {

@@ -54,6 +54,9 @@ class PartitionBackfill final : private RepairObserver {
   /// Until the snapshot replaces the log, a forced recovery can continue that log, whose blobs the
   /// quarantine holds. Afterwards they must never be restored.
   void isolate_quarantine();
+  /// Reverts an isolation whose snapshot the previous process did not save, and removes the
+  /// manifest of one whose snapshot is saved.
+  void resolve_isolation(const PartitionStatus& status);
   void start_verification();
   void start_audit(const ArenaTable& state);
   void continue_preparation();
@@ -85,6 +88,9 @@ class PartitionBackfill final : private RepairObserver {
   Verification quarantine_ = Verification::kDue;
   /// The progress of isolate_quarantine().
   Verification isolation_ = Verification::kDue;
+  bool has_checked_manifest_ = false;
+  /// The log's snapshot index in the isolation manifest that this object has written.
+  std::optional<LogIndex> manifest_snapshot_index_;
   Lifetime lifetime_;
 };
 
