@@ -56,6 +56,10 @@ class RepeatedKeyDeletionTest(KeyReloadTest):
 
         await wait_until(has_deletion_time)
 
+    async def restore_and_delete_key(self, token):
+        await self.delete_old_key(token)
+        await self.check_command("restore", self.backup_directory)
+
     async def asyncSetUp(self):
         await super().asyncSetUp()
         (arena_id,) = await self.create_arenas(1)
@@ -73,8 +77,7 @@ class RepeatedKeyDeletionTest(KeyReloadTest):
         (self.cluster.directory / "token.key").write_bytes(both_keys)
         await self.replace_cluster()
         await asyncio.sleep(expiry + 1 - time.time())
-        await self.delete_old_key(old_token)
-        await self.check_command("restore", self.backup_directory)
+        await self.restore_and_delete_key(old_token)
         self.join_error = await self.get_error(link["token"], "POST", "/v1/join")
         self.assertIn(self.join_error, (None, "unauthenticated"))
 
@@ -82,8 +85,27 @@ class RepeatedKeyDeletionTest(KeyReloadTest):
         self.assertEqual(self.join_error, "unauthenticated")
 
 
+class KeyDeletionAfterRestoreTest(RepeatedKeyDeletionTest):
+    """Every node has the deleted key during the restore, which must not count as an undo."""
+
+    async def restore_and_delete_key(self, token):
+        await self.check_command("restore", self.backup_directory)
+        await self.delete_old_key(token)
+
+        async def has_both_deletions():
+            revocations = await self.call(self.admin, "GET", "/v1/revocations")
+            return str(revocations).count("token-key-") >= 2
+
+        await wait_until(has_both_deletions)
+        # Waits until every gateway has that map.
+        await self.call(self.admin, "POST", "/v1/revocations", {"subject": "other"})
+
+
 class PlannedRotationTest(KeyReloadTest):
     """The backup has a deletion of a key in use, which is deleted after a guest's expiry."""
+
+    async def restore_deletion(self, body):
+        await self.call(self.admin, "POST", "/v1/revocations?is_restored=true", body)
 
     async def asyncSetUp(self):
         await super().asyncSetUp()
@@ -103,7 +125,7 @@ class PlannedRotationTest(KeyReloadTest):
         deleted_at = unix_s - 3600
         subject = f"token-key-{payload['creator_key']:016x}-{deleted_at}"
         body = {"subject": subject, "revoked_at": deleted_at}
-        await self.call(self.admin, "POST", "/v1/revocations?is_restored=true", body)
+        await self.restore_deletion(body)
         # Waits for the commit of every node's report of old_key.
         await self.call(self.admin, "POST", "/v1/revocations", {"subject": "other"})
         await self.reload_keys(self.cluster.token_key, guest, "unauthenticated")
@@ -124,5 +146,16 @@ class PlannedRotationTest(KeyReloadTest):
         self.assertIsNone(self.newer_link_error)
 
     @unittest.expectedFailure
+    def test_link_from_before_a_deletion_whose_undo_was_lost_stays_valid(self):
+        self.assertIsNone(self.older_link_error)
+
+
+class RepeatedUndoTest(PlannedRotationTest):
+    """The operator records the lost undo again, as docs/backup.md describes."""
+
+    async def restore_deletion(self, body):
+        await super().restore_deletion(body)
+        await super().restore_deletion(body | {"subject": f"{body['subject']}-reinstated"})
+
     def test_link_from_before_a_deletion_whose_undo_was_lost_stays_valid(self):
         self.assertIsNone(self.older_link_error)
