@@ -1,11 +1,13 @@
 """A cluster of `tickarena node` processes on loopback, linked through the relay."""
 
 import asyncio
+import errno
 import json
 import os
 import secrets
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -18,6 +20,17 @@ CLUSTER_ID = "independent"
 # Each run has its own loopback addresses, so fixed ports do not collide.
 RELAY_PORT, PEER_PORT, CLIENT_PORT = 7101, 7102, 7103
 EXIT_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
+
+
+def reserve_subnet():
+    """Returns a loopback /24 subnet, and the socket that reserves it until it is closed."""
+    while True:
+        subnet = f"127.{100 + secrets.randbelow(100)}.{secrets.randbelow(256)}"
+        try:
+            return subnet, socket.create_server((f"{subnet}.254", RELAY_PORT))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
 
 
 class ExistingCluster:
@@ -57,7 +70,7 @@ class Cluster(ExistingCluster):
         self.simulators = list(range(11, 14 + spare_count))
         self.routers, self.gateways = [21, 22], [31, 32]
         self.minority_size = member_count // 2
-        self.subnet = f"127.{100 + secrets.randbelow(100)}.{secrets.randbelow(256)}"
+        self.subnet, self.subnet_socket = reserve_subnet()
         self.token_key = secrets.token_hex(32).encode()
         self.processes, self.delays, self.unexpected_exits = {}, {}, []
         gateway_urls = [f"http://{self.subnet}.{id}:{CLIENT_PORT}" for id in self.gateways]
@@ -84,6 +97,7 @@ class Cluster(ExistingCluster):
         self.relay.kill()
         self.relay.wait()
         shutil.rmtree(self.runtime_root)
+        self.subnet_socket.close()
 
     def sign_token(self, **claims):
         return sign_token(self.token_key, **{"aud": CLUSTER_ID, **claims})
