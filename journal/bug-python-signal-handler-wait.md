@@ -7,9 +7,13 @@ In a loop of only `measure_range()`, 79-81% of signals arrived under the lock be
 
 **Cause.** The interrupted call holds the lock that the connection's thread needs. Only `close()` releases it while it waits.
 
-**Open.** No fix was built. Releasing the lock in every wait is not enough: an interrupted `submit_command()` would lose its outcome,
-and an interrupted query would mix ticks.
+**Fix.** If the calling thread holds that lock, `result()`, `exception()` and `wait_for_tick()` raise an error that names the cause. With a
+timeout it is still a `TimeoutError`, and otherwise a `RuntimeError`. The command is sent once the handler ends or calls `close()`.
 
-**Test.** `SignalHandlerTest` in sdk/python/tests/test_sdk.py is expected to fail.
+**Rejected.** Releasing the lock in every wait: an interrupted `submit_command()` would lose its outcome, and an interrupted query would
+mix ticks.
 
-**Cost:** none.
+**Test.** `SignalHandlerTest` in sdk/python/tests/test_sdk.py. As an expected failure it required the outcome within the handler. It now
+requires the error there, and the outcome afterwards.
+
+**Cost.** Such a handler still gets an outcome only after `close()`. `concurrent.futures.wait()` bypasses the check, and blocks.

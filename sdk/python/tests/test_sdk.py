@@ -205,22 +205,51 @@ class AsyncTest(unittest.IsolatedAsyncioTestCase):
 
 
 class SignalHandlerTest(unittest.TestCase):
-    """A known issue: the interrupted query holds the lock that the connection's thread needs."""
+    """An interrupted query holds the lock that the connection's thread needs."""
 
     def setUp(self):
-        arena = self.enterContext(join_arena(LINKS["student"], timeout_s=TIMEOUT_S))
-        self.outcomes = []
+        self.arena = self.enterContext(join_arena(LINKS["student"], timeout_s=TIMEOUT_S))
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.getsignal(signal.SIGUSR1))
+        # Turns a hang into a failure.
+        previous_handler = signal.signal(signal.SIGALRM, lambda *_: self.fail("the wait hangs"))
+        self.addCleanup(signal.signal, signal.SIGALRM, previous_handler)
+        self.addCleanup(signal.alarm, 0)
+        signal.alarm(TIMEOUT_S)
 
-        def stop_rover(*_):
-            with contextlib.suppress(TimeoutError):
-                self.outcomes.append(arena.drive(0, 0).result(2))
-
-        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, stop_rover))
-        with mock.patch.object(arena._connection._core, "call_for_numbers") as run_query:
+    def interrupt_query(self, handler):
+        signal.signal(signal.SIGUSR1, lambda *_: handler())
+        with mock.patch.object(self.arena._connection._core, "call_for_numbers") as run_query:
             run_query.side_effect = lambda *_: signal.raise_signal(signal.SIGUSR1)
-            arena.get_rover()
+            self.arena.get_rover()
         run_query.assert_called_once()
 
-    @unittest.expectedFailure
-    def test_handler_that_interrupts_a_query_gets_the_outcome_of_its_command(self):
-        self.assertEqual([outcome.status for outcome in self.outcomes], ["applied"])
+    def test_wait_without_a_timeout_raises_and_the_command_is_sent(self):
+        futures = []
+
+        def stop_rover():
+            futures.append(self.arena.drive(0, 0))
+            futures[0].result()
+
+        for handler in (stop_rover, self.arena.wait_for_tick):
+            with self.assertRaisesRegex(RuntimeError, "signal handler"):
+                self.interrupt_query(handler)
+        self.assertEqual(futures[0].result(TIMEOUT_S).status, "applied")
+        self.arena.wait_for_tick()
+
+    def test_wait_with_a_timeout_names_the_cause(self):
+        for handler in (
+            lambda: self.arena.drive(0, 0).result(2),
+            lambda: self.arena.drive(0, 0).exception(2),
+            lambda: self.arena.wait_for_tick(timeout_s=2),
+        ):
+            with self.assertRaisesRegex(TimeoutError, "signal handler"):
+                self.interrupt_query(handler)
+
+    def test_handler_gets_an_outcome_after_close(self):
+        def stop_rover():
+            future = self.arena.drive(0, 0)
+            self.arena.close()
+            self.assertIn(future.result().status, ("applied", "saved"))
+            self.assertRaises(TickarenaError, self.arena.wait_for_tick)
+
+        self.interrupt_query(stop_rover)

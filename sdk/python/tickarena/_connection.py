@@ -119,12 +119,21 @@ class Connection:
             time.sleep(_LOCK_POLL_INTERVAL_S)
         return self._lock
 
+    def check_wait(self, timeout_s: float | None) -> None:
+        """Raises if this thread holds the lock, because no outcome or tick can arrive then."""
+        if self._lock._is_owned():  # type: ignore[attr-defined]
+            error_type = RuntimeError if timeout_s is None else TimeoutError
+            raise error_type(
+                "cannot wait in a signal handler that interrupted a call of the same client; "
+                "its commands are sent once the handler ends or calls close()"
+            )
+
     def run_query(self, name: str, *values: float) -> Sequence[float]:
         with self.get_lock():
             return self._core.call_for_numbers(name, *values)
 
     def submit_command(self, text: str, tick: int) -> "Future[CommandOutcome]":
-        future: Future[CommandOutcome] = CallbackFuture(self._callback_thread)
+        future: Future[CommandOutcome] = CallbackFuture(self._callback_thread, self.check_wait)
         with self._lock:
             if error := self._closure:
                 future.set_result(CommandOutcome("refused", code=error.code, message=error.message))

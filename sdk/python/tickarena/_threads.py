@@ -62,12 +62,26 @@ class CallbackThread:
 
 
 class CallbackFuture(Future[_Value]):
-    """Cannot be cancelled. The callbacks that wait for it run on `thread`."""
+    """Cannot be cancelled. The callbacks that wait for it run on `thread`.
 
-    def __init__(self, thread: CallbackThread) -> None:
+    `check_wait` gets the timeout of each call that would block, and may raise.
+    """
+
+    def __init__(self, thread: CallbackThread, check_wait: Callable[[float | None], None]) -> None:
         super().__init__()
         self._callback_thread = thread
+        self._check_wait = check_wait
         self.set_running_or_notify_cancel()
+
+    def result(self, timeout: float | None = None) -> _Value:
+        if not self.done():
+            self._check_wait(timeout)
+        return super().result(timeout)
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        if not self.done():
+            self._check_wait(timeout)
+        return super().exception(timeout)
 
     def add_done_callback(self, fn: Callable[["Future[_Value]"], object]) -> None:
         # For a future that is done, the base class calls `fn` and logs its exception.

@@ -26,6 +26,8 @@ class Arena(Participant["Future[CommandOutcome]"]):
     def wait_for_tick(self, tick_count: int = 1, timeout_s: float | None = None) -> TickInfo:
         """Blocks until the view has advanced. Raises TickarenaError once the client is closed."""
         future = self._connection.wait_for_tick(tick_count)
+        if not future.done():
+            self._connection.check_wait(timeout_s)
         try:
             return future.result(timeout_s)
         except TimeoutError:
