@@ -80,28 +80,24 @@ test("without site data, a bad name is corrected and the join waits for the serv
   await waitForStatus(page, "Live");
 });
 
-test(
-  "without site data, a student whose claim fails is one participant",
-  { todo: "The second join lacks the identity of the first" },
-  async (t) => {
-    const [page] = await openBlankPage(t);
-    const bounds = { min: [-60, -60], max: [60, 60] };
-    const links = await fixture.cluster.createArena({ bounds });
-    const teacher = await joinArena(links.teacher, { timeoutMs: TIMEOUT_MS });
-    t.after(() => teacher.close());
-    await teacher.setPaused(true);
-    const joinStudents = async () => {
-      for (let count = 0; count < 40; count++) {
-        (await joinArena(links.student, { timeoutMs: TIMEOUT_MS })).close();
-      }
-    };
-    await Promise.all(Array.from({ length: 25 }, joinStudents));
-    await denySiteData(page);
-    await page.goto(`${links.student}&name=Ada`);
-    await waitForStatus(page, /Live|Paused/);
-    assert.equal(await getParticipantId(page), teacher.participantId + 1001);
-  },
-);
+test("without site data, a student whose claim fails is one participant", async (t) => {
+  const [page] = await openBlankPage(t);
+  const bounds = { min: [-60, -60], max: [60, 60] };
+  const links = await fixture.cluster.createArena({ bounds });
+  const teacher = await joinArena(links.teacher, { timeoutMs: TIMEOUT_MS });
+  t.after(() => teacher.close());
+  await teacher.setPaused(true);
+  const joinStudents = async () => {
+    for (let count = 0; count < 40; count++) {
+      (await joinArena(links.student, { timeoutMs: TIMEOUT_MS })).close();
+    }
+  };
+  await Promise.all(Array.from({ length: 25 }, joinStudents));
+  await denySiteData(page);
+  await page.goto(`${links.student}&name=Ada`);
+  await waitForStatus(page, /Live|Paused/);
+  assert.equal(await getParticipantId(page), teacher.participantId + 1001);
+});
 
 test("the page explains a router's overloaded, suspended and full answers", async (t) => {
   const [page, { student }] = await openBlankPage(t);

@@ -85,16 +85,33 @@ export function trackUpload(blob: Blob, onUpload: (fraction: number) => void): R
   return { body: blob };
 }
 
+/** Holds identities while the page is open, if the browser blocks site data or its quota is used. */
+const unsavedIdentities = new Map<string, string>();
+
+function readIdentity(key: string): string | null {
+  try {
+    return unsavedIdentities.get(key) ?? localStorage.getItem(`tickarena-identity:${key}`);
+  } catch {
+    return null;
+  }
+}
+
 export function loadIdentity(key: string): Promise<string | null> {
-  return Promise.resolve(localStorage.getItem(`tickarena-identity:${key}`));
+  return Promise.resolve(readIdentity(key));
 }
 
 /** Stores `token` unless `key` has one, and returns the stored token. */
 export function createIdentity(key: string, token: string): Promise<string | null> {
-  const storedToken = localStorage.getItem(`tickarena-identity:${key}`) ?? token;
+  const storedToken = readIdentity(key) ?? token;
   return storeIdentity(key, storedToken).then(() => storedToken);
 }
 
 export function storeIdentity(key: string, token: string): Promise<void> {
-  return Promise.resolve(localStorage.setItem(`tickarena-identity:${key}`, token));
+  try {
+    localStorage.setItem(`tickarena-identity:${key}`, token);
+    unsavedIdentities.delete(key);
+  } catch {
+    unsavedIdentities.set(key, token);
+  }
+  return Promise.resolve();
 }
