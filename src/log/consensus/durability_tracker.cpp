@@ -43,6 +43,7 @@ void DurabilityTracker::begin_write(pb::WalRecord& record, bool is_recovered) {
 
 void DurabilityTracker::finish_write() {
   is_writing_ = false;
+  has_finished_write_ = true;
   durable_term_ = *written_term_;
   state_.log.finish_write();
   if (state_.marker || has_written_recovery_) {

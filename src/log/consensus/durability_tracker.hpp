@@ -15,6 +15,8 @@ class DurabilityTracker {
       : state_(state), written_crash_vector_hash_(state.crash_vector.get_hash()) {}
 
   [[nodiscard]] Term get_durable_term() const { return durable_term_; }
+  /// Returns true once the state in which the member started is durable.
+  [[nodiscard]] bool has_finished_write() const { return has_finished_write_; }
   [[nodiscard]] bool needs_write(bool is_recovered) const;
   /// At most one write is in progress; finish_write() follows once `record` is durable.
   void begin_write(pb::WalRecord& record, bool is_recovered);
@@ -41,6 +43,7 @@ class DurabilityTracker {
   bool has_written_recovery_ = false;
   Term durable_term_;
   bool is_writing_ = false;
+  bool has_finished_write_ = false;
   /// Waiting for the write in progress, and made since it began.
   std::vector<Response> writing_responses_;
   std::vector<Response> new_responses_;

@@ -54,7 +54,10 @@ Instant RaftMember::poll_role() {
     return decision.must_resign ? now : decision.deadline;
   }
   if (!recovery_.has_floor()) {
-    return recovery_.send_requests();
+    // A request announces the disk id. If a crash lost that id, the next start would draw another,
+    // and an empty member would count as wiped. The end of the write causes another poll.
+    const bool is_empty = state_.log.get_last() == Position{} && !state_.was_recovered;
+    return is_empty && !durability_.has_finished_write() ? kNever : recovery_.send_requests();
   }
   if (follower_.get_leader_id()) {
     return leader_deadline;

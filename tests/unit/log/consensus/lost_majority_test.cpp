@@ -271,35 +271,31 @@ TEST(LostMinority, OneSpareReplacesOneOfTwoDeadVoters) {
   EXPECT_FALSE(cluster.get_status(kNodeE));
 }
 
-/// A known issue: a member announces the id of its empty disk before that id is durable.
 TEST(LostMinority, MemberThatCrashedBeforeItsFirstWriteDoesNotCountAsWiped) {
   for (const bool has_early_crash : {false, true}) {
     SCOPED_TRACE(has_early_crash);
     LogCluster cluster;
     cluster.run_for(1s);
-    // Without the answer of kNodeC, which needs a sync, kNodeB does not recover.
-    cluster.get_machine(kNodeC).set_disk_hung(true);
+    cluster.set_blocked(kNodeC, kNodeB, true);
     cluster.get_machine(kNodeB).set_disk_hung(has_early_crash);
     cluster.create_partition({kNodeA, kNodeB, kNodeC});
     cluster.run_for(100ms);
     cluster.get_machine(kNodeB).cut_power();
+    // Without the answer of kNodeC, which needs a sync, kNodeB does not recover.
+    cluster.get_machine(kNodeC).set_disk_hung(true);
+    cluster.set_blocked(kNodeC, kNodeB, false);
     cluster.get_machine(kNodeB).set_disk_hung(false);
     ASSERT_TRUE(cluster.start_node(kNodeB));
     cluster.run_for(500ms);
     cluster.set_blocked(kNodeC, kNodeB, true);
     cluster.get_machine(kNodeC).set_disk_hung(false);
     ASSERT_TRUE(cluster.commit_entries(3)) << cluster.describe_members();
+    ASSERT_EQ(cluster.get_status(kNodeB)->role, MemberRole::kRecovering);
 
     cluster.kill_node(kNodeB);
     cluster.set_blocked(kNodeC, kNodeB, false);
     cluster.restart_node(kNodeC, DiskImage{});
     ASSERT_TRUE(cluster.start_node(kNodeB));
-    const bool is_settled = cluster.wait_until_settled();
-    if (has_early_crash) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_settled), "is_settled");
-      EXPECT_THAT(cluster.get_status(kNodeB)->problem, HasSubstr("have lost their logs"));
-      ASSERT_TRUE(cluster.get_log(kNodeA).force_recovery(kPartition, false));
-    }
     EXPECT_TRUE(cluster.wait_until_settled() && cluster.commit_entries(1));
     EXPECT_EQ(cluster.get_violations(), "");
   }
