@@ -9,9 +9,7 @@
 | The save of a viewed tick got 400, and 201 five seconds later | The gateway took every suspension for permanent | A committed tick gets 503 during a suspension that is retried |
 
 - **Rejected.** Resetting the count with each passed trial: an arena that crashes all simulators but one passes each.
-- **Not changed.** A new leader measures the trial's delay from its own start, as the expected failure
-  `LeaderChangeDoesNotRestartTheTrialDelay` shows. A fix needs a wall-clock time in the log. Starting with the shortest delay
-  instead would let each leader change, and each client that opens the arena, crash a simulator.
+- **Fixed separately:** [a leader change restarted the delay](bug-leader-change-restarts-trial-delay.md).
 - **Tests.** `FatalCommand.SuspendedArenaResumesWhileAdmissionIsClosed`, `TrialDelayIsResetOnlyByTenSecondsOfVerifiedTicks`,
   `RepeatedSave.CommittedTickIsUnavailableOnlyDuringASuspensionThatIsRetried`.
 - **Cost:** a suspended arena resumes on a full cluster. The unverified ticks of an arena that really crashes get 503 for good, with

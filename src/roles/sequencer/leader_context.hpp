@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/environment.hpp"
@@ -44,6 +45,10 @@ struct NodeContext {
   }
 };
 
+/// When this member applied each arena's latest suspension. Not replicated, so it lacks the
+/// suspensions that a loaded snapshot covers.
+using SuspensionTimes = std::map<ArenaId, Instant>;
+
 /// What the parts of a partition leader share. It lives for one term.
 struct LeaderContext {
   NodeContext& node;
@@ -51,6 +56,7 @@ struct LeaderContext {
   Term term;
   const PartitionState& state;
   PartitionBlobs& blobs;
+  const SuspensionTimes& suspension_times;
   /// Proposed at the next tick deadline. Each arena and connection adds a bounded number.
   google::protobuf::RepeatedPtrField<pb::ControlRecord> pending_records;
   /// The tick deadline of the entry that is being applied.
@@ -62,6 +68,12 @@ struct LeaderContext {
 
   [[nodiscard]] LogGeneration get_generation() const {
     return state.get_table().get_served_generation({raft::get_generation(term)});
+  }
+
+  /// Returns the current time if `suspension_times` lacks `arena_id`.
+  [[nodiscard]] Instant get_suspension_time(ArenaId arena_id) const {
+    const auto entry = suspension_times.find(arena_id);
+    return entry != suspension_times.end() ? entry->second : node.environment.get_time();
   }
 
   void set_entry_header(pb::SequencerEntry& entry) const {

@@ -72,7 +72,7 @@ LiveArena::LiveArena(LeaderContext& context, const pb::ArenaRecord& arena)
       deadline_count_(mix_bits(arena.arena_id()) % kSupervisionInterval),
       has_started_(arena.is_awake()),
       published_state_(get_state()),
-      stopped_at_(context.node.environment.get_time()) {}
+      stopped_at_(context.get_suspension_time({arena.arena_id()})) {}
 
 void LiveArena::add_update(pb::SequencerEntry& entry, Instant now) {
   if (pending_change_ == PendingChange::kStop) {

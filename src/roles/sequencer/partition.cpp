@@ -49,6 +49,7 @@ void Partition::apply_entry(const CommittedEntry& entry) {
       parsed.ParseFromArray(entry.payload.data(), static_cast<int>(entry.payload.size())));
   blobs_->set_applied_index(entry.index);
   state_.begin_entry(entry.index, parsed);
+  record_suspension_times(parsed);
   if (leader_ == nullptr) {
     state_.apply_entry(parsed, nullptr);
     return;
@@ -57,6 +58,17 @@ void Partition::apply_entry(const CommittedEntry& entry) {
   state_.apply_entry(parsed, leader_.get());
   send_deletion_notices(entry, parsed);
   leader_->finish_entry();
+}
+
+void Partition::record_suspension_times(const pb::SequencerEntry& parsed) {
+  for (const pb::ControlRecord& record : parsed.records()) {
+    if (record.has_suspension()) {
+      suspension_times_[{record.arena_id()}] = node_.environment.get_time();
+    } else if (record.has_deletion() || record.has_archival() ||
+               record.replica_change().ends_suspension()) {
+      suspension_times_.erase(ArenaId{record.arena_id()});
+    }
+  }
 }
 
 void Partition::send_deletion_notices(const CommittedEntry& entry,
@@ -101,7 +113,8 @@ void Partition::send_deletion_notice(ArenaId arena_id, LogIndex index,
 }
 
 void Partition::on_leadership_gained(Term term) {
-  leader_ = std::make_unique<PartitionLeader>(node_, partition_id_, term, state_, *blobs_);
+  leader_ = std::make_unique<PartitionLeader>(node_, partition_id_, term, state_, *blobs_,
+                                              suspension_times_);
   std::vector<pb::TermEnd> term_ends;
   for (const EntryDigest& digest : node_.log_host.find_term_ends(partition_id_)) {
     pb::TermEnd& term_end = term_ends.emplace_back();
@@ -179,6 +192,7 @@ Result<void> Partition::load_snapshot(ByteView snapshot) {
   snapshot_lifetime_ = {};
   blobs_->reset();
   backfill_.audit_current_state();
+  suspension_times_.clear();
   return state_.load_snapshot(snapshot);
 }
 

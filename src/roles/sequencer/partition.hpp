@@ -53,6 +53,7 @@ class Partition final : public StateMachine {
   [[nodiscard]] PartitionBlobs& get_blobs() { return *blobs_; }
 
  private:
+  void record_suspension_times(const pb::SequencerEntry& parsed);
   /// Follows the application of `parsed`. A member whose WAL is full cannot append it.
   void send_deletion_notices(const CommittedEntry& entry, const pb::SequencerEntry& parsed) const;
   /// Sends nothing if the state, which has applied `index`, has the arena.
@@ -66,6 +67,7 @@ class Partition final : public StateMachine {
   PartitionId partition_id_;
   std::shared_ptr<PartitionBlobs> blobs_;
   PartitionState state_;
+  SuspensionTimes suspension_times_;
   std::unique_ptr<PartitionLeader> leader_;
   PartitionBackfill backfill_;
   DeletionPoller deletion_poller_;

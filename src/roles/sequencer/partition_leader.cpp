@@ -22,8 +22,9 @@ constexpr size_t kEntryRecordBytesMax = 256 << 10;
 }  // namespace
 
 PartitionLeader::PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
-                                 const PartitionState& state, PartitionBlobs& blobs)
-    : context_{node, partition_id, term, state, blobs},
+                                 const PartitionState& state, PartitionBlobs& blobs,
+                                 const SuspensionTimes& suspension_times)
+    : context_{node, partition_id, term, state, blobs, suspension_times},
       deadline_(node.environment.get_time()),
       load_measured_at_(deadline_) {
   for (const auto& [arena_id, arena] : state.get_arenas()) {

@@ -20,7 +20,8 @@ namespace tickarena {
 class PartitionLeader final : public StateObserver {
  public:
   PartitionLeader(NodeContext& node, PartitionId partition_id, Term term,
-                  const PartitionState& state, PartitionBlobs& blobs);
+                  const PartitionState& state, PartitionBlobs& blobs,
+                  const SuspensionTimes& suspension_times);
 
   /// Closes the partition's connections and fails its requests. Destruction must follow.
   void resign();

@@ -454,7 +454,6 @@ TEST_F(FatalCommand, TrialsOfASuspendedArenaCrashOneSimulatorAtGrowingIntervals)
   EXPECT_EQ(crash_count, 4);  // After 4, 8, 16 and 32 s.
 }
 
-/// A known issue: the log has no time of the suspension, so each leader starts the delay anew.
 TEST_F(FatalCommand, LeaderChangeDoesNotRestartTheTrialDelay) {
   start_cluster();
   watch_arena();
@@ -473,10 +472,9 @@ TEST_F(FatalCommand, LeaderChangeDoesNotRestartTheTrialDelay) {
   // The third trial is due after 16 s.
   simulation.run_for(12s);
   get_machine(wait_for_leader()).kill_process();
-  simulation.run_for(10s);
-  const bool is_suspended = inspect_arena().state() == pb::ARENA_STATE_SUSPENDED;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_suspended), "is_suspended");
-  simulation.run_for(10s);
+  simulation.run_for(2s);
+  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
+  simulation.run_for(8s);
   EXPECT_NE(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
 }
 
