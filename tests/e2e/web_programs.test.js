@@ -440,3 +440,14 @@ test("a joined client's listener keeps its program running, with the shared sens
     });`;
   assert.equal(await runProgram(await openCodePanel(t), source), "1\nFinished.");
 });
+
+test("a program that changes the result of a query changes no later result", async (t) => {
+  const source = `arena.enableSensors({ angles: [0, 1, 2], rangeMax: 5 });
+    (await arena.waitForReading()).ranges.pop();
+    arena.getReading().ranges[0].distance = 1;
+    console.log(arena.getReading().ranges.map(({ distance }) => distance).join());
+    const { x } = arena.getBodies()[0];
+    arena.getBodyTable()[BodyColumn.x] += 100;
+    console.log(arena.getBodies()[0].x - x);`;
+  assert.equal(await runProgram(await openCodePanel(t), source), "5,5,5\n0\nFinished.");
+});

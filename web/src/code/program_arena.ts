@@ -154,7 +154,7 @@ export class ProgramArena extends WorldView {
     return sensorParameters &&
       sensorParameters === this.shared.sensorParameters &&
       !this.hasReplacedSensors()
-      ? reading
+      ? structuredClone(reading)
       : undefined;
   }
 
@@ -185,7 +185,8 @@ export class ProgramArena extends WorldView {
   }
 
   protected runQuery(name: string, ...values: number[]): Float64Array {
-    return this.shared.view.queries[[name, ...values].join(" ")] ?? this.findBodyRow(values[0]);
+    const numbers = this.shared.view.queries[[name, ...values].join(" ")];
+    return (numbers ?? this.findBodyRow(values[0])).slice();
   }
 
   private hasReplacedSensors(): boolean {
@@ -202,7 +203,7 @@ export class ProgramArena extends WorldView {
   }
 
   private findBodyRow(bodyId: number): Float64Array {
-    const table = this.getBodyTable();
+    const table = this.shared.view.queries.get_bodies;
     let offset = 0;
     while (offset < table.length && table[offset + BodyColumn.id] !== bodyId) {
       offset += BODY_COLUMN_COUNT;
