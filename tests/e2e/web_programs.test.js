@@ -451,3 +451,23 @@ test("a program that changes the result of a query changes no later result", asy
     console.log(arena.getBodies()[0].x - x);`;
   assert.equal(await runProgram(await openCodePanel(t), source), "5,5,5\n0\nFinished.");
 });
+
+test("disableSensors() in a program affects only its own client", async (t) => {
+  const source = `const other = await joinArena();
+    const countRays = (client) =>
+      client.waitForReading(10).then(({ ranges }) => ranges.length, ({ code }) => code);
+    for (const angles of [[0], [1, 2, 3]]) {
+      arena.enableSensors({ angles });
+      other.enableSensors({ angles: [1, 2, 3] });
+      arena.disableSensors();
+      console.log(await countRays(other), arena.getReading(), await countRays(arena));
+    }
+    arena.enableSensors({ angles: [0] });
+    console.log(await countRays(arena));
+    arena.disableSensors();
+    console.log(await countRays(other));`;
+  assert.equal(
+    await runProgram(await openCodePanel(t), source),
+    `${"3 undefined invalid_argument\n".repeat(2)}1\nconflict\nFinished.`,
+  );
+});

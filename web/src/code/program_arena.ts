@@ -40,6 +40,8 @@ interface SharedState {
   listeners: Set<{ client: ProgramArena; name: string; callback: (value: unknown) => void }>;
   /** As in ViewCopy; undefined while the sensors are disabled. */
   sensorParameters?: string;
+  /** The open clients that have enabled the sensors with `sensorParameters`. */
+  sensorClients: Set<ProgramArena>;
   /** The program has read "stale" for a view that was live on the page. */
   hasViewExpired: boolean;
 }
@@ -49,11 +51,18 @@ export class ProgramArena extends WorldView {
   private isClosed = false;
   /** Of this client's last enableSensors(), unless it has disabled the sensors since. */
   private sensorParameters?: string;
+  /** A client that has neither enabled nor disabled the sensors reads those of the program. */
+  private hasDisabledSensors = false;
 
   constructor(
     view: ViewCopy,
     private readonly callPage: (method: ForwardedMethod, parameters: unknown[]) => Promise<unknown>,
-    private readonly shared: SharedState = { view, listeners: new Set(), hasViewExpired: false },
+    private readonly shared: SharedState = {
+      view,
+      listeners: new Set(),
+      sensorClients: new Set(),
+      hasViewExpired: false,
+    },
   ) {
     super();
     for (const name of Object.keys(view.fields) as (keyof ArenaFields)[]) {
@@ -70,9 +79,9 @@ export class ProgramArena extends WorldView {
         }
         if (method === "enableSensors") {
           checkSensorOptions(parameters[0] as SensorOptions | undefined);
-          this.shared.sensorParameters = this.sensorParameters = JSON.stringify(parameters);
-        } else if (method === "disableSensors") {
-          this.shared.sensorParameters = this.sensorParameters = undefined;
+          this.acquireSensors(JSON.stringify(parameters));
+        } else if (method === "disableSensors" && !this.releaseSensors()) {
+          return Promise.resolve();
         }
         return callPage(method, parameters);
       };
@@ -119,6 +128,7 @@ export class ProgramArena extends WorldView {
   close(): void {
     const ownListeners = [...this.shared.listeners].filter(({ client }) => client === this);
     this.isClosed = true;
+    this.shared.sensorClients.delete(this);
     ownListeners.forEach((listener) => this.shared.listeners.delete(listener));
     ownListeners.forEach(({ name, callback }) => name === "close" && callback(undefined));
   }
@@ -153,19 +163,20 @@ export class ProgramArena extends WorldView {
     const { reading, sensorParameters } = this.shared.view;
     return sensorParameters &&
       sensorParameters === this.shared.sensorParameters &&
+      !this.hasDisabledSensors &&
       !this.hasReplacedSensors()
       ? structuredClone(reading)
       : undefined;
   }
 
   async waitForReading(tickCount = 1): Promise<SensorReading> {
-    if (!this.shared.sensorParameters) {
-      throw new Error("waitForReading() needs enableSensors()");
-    }
     if (this.hasReplacedSensors()) {
       const message =
         "another client of this program has changed the sensors; call enableSensors() again";
       throw new TickarenaError("conflict", message);
+    }
+    if (!this.shared.sensorParameters || this.hasDisabledSensors) {
+      throw new TickarenaError("invalid_argument", "waitForReading() needs enableSensors()");
     }
     await this.waitForTick(tickCount);
     return this.getReading() ?? this.waitForReading();
@@ -187,6 +198,27 @@ export class ProgramArena extends WorldView {
   protected runQuery(name: string, ...values: number[]): Float64Array {
     const numbers = this.shared.view.queries[[name, ...values].join(" ")];
     return (numbers ?? this.findBodyRow(values[0])).slice();
+  }
+
+  private acquireSensors(sensorParameters: string): void {
+    if (sensorParameters !== this.shared.sensorParameters) {
+      this.shared.sensorClients.clear();
+    }
+    this.shared.sensorClients.add(this);
+    this.shared.sensorParameters = this.sensorParameters = sensorParameters;
+    this.hasDisabledSensors = false;
+  }
+
+  /** Returns false if another client still needs the page's sensors. */
+  private releaseSensors(): boolean {
+    this.sensorParameters = undefined;
+    this.hasDisabledSensors = true;
+    this.shared.sensorClients.delete(this);
+    if (this.shared.sensorClients.size > 0) {
+      return false;
+    }
+    this.shared.sensorParameters = undefined;
+    return true;
   }
 
   private hasReplacedSensors(): boolean {
