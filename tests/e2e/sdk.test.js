@@ -389,3 +389,25 @@ test("a tick in place of optional options, or one that is no number, is refused"
     Array(3).fill("applied"),
   );
 });
+
+test("a command reads the inherited fields that it knows, and no others", async (t) => {
+  const arena = await join(t, (await cluster.createArena({ kind: "empty" })).student);
+  const createVector = (x, y) => Object.create({ x, y, length: Math.hypot(x, y) });
+  const velocity = createVector(0, 5);
+  const ball = await arena.spawnBody(
+    Object.create({ ...BALL, x: 4, y: 4, velocity, width: 0.5, speed: 5, tick() {} }),
+  );
+  assert.equal(ball.status, "applied");
+  await arena.waitForTick(5);
+  assert.notEqual(arena.getBody(ball.id).y, 4);
+
+  const vertices = [createVector(-1, -1), createVector(1, 0), createVector(0, 1)];
+  const polygon = await arena.spawnBody({ shape: "polygon", x: -4, y: 6, vertices });
+  const anchorA = createVector(0.5, 0);
+  await arena.createJoint(Object.create({ bodyA: polygon.id, bodyB: ball.id, anchorA }));
+  assert.deepEqual(arena.getJoints()[0].anchorA, { x: 0.5, y: 0 });
+
+  assertRefused(await arena.drive(Object.create({ left: 99 })), "invalid_argument");
+  assertRefused(await arena.claimRover(Object.create({ tick: 1 })), "tick_closed");
+  assertRefused(await arena.drive({ left: 1, rigth: 1 }), "invalid_argument", /rigth/);
+});

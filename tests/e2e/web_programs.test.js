@@ -471,3 +471,16 @@ test("disableSensors() in a program affects only its own client", async (t) => {
     `${"3 undefined invalid_argument\n".repeat(2)}1\nconflict\nFinished.`,
   );
 });
+
+test("a program's options and vectors may have getters", async (t) => {
+  const source = `class Velocity { get x() { return 0; } get y() { return 5; } get length() { return 5; } }
+    class Wheels { get left() { return 3; } get right() { return 3; } tick() {} }
+    class Sensors { get angles() { return [0, 1]; } }
+    const ball = { shape: "circle", radius: 0.5, x: 0, y: 3, velocity: new Velocity() };
+    const { id } = await arena.spawnBody(ball);
+    await arena.drive(new Wheels());
+    arena.enableSensors(new Sensors());
+    const { x, ranges } = await arena.waitForReading(15);
+    console.log(arena.getBody(id).y > 3.1, x > 0.05, ranges.length);`;
+  assert.equal(await runProgram(await openCodePanel(t), source), "true true 2\nFinished.");
+});

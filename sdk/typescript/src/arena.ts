@@ -1,4 +1,5 @@
 import { scheduleTask } from "#platform";
+import { copyCommandOptions } from "./command_options.js";
 import { formatCommand } from "./command_text.js";
 import { Connection, type CoreEvent } from "./connection.js";
 import {
@@ -313,7 +314,8 @@ export class Arena extends WorldView {
       const message = `options must be an object of named fields, not a ${typeof options}`;
       return Promise.resolve({ status: "refused", code: "invalid_argument", message });
     }
-    const { tick = 0, ...fields }: types.CommandOptions = { ...defaults, ...options };
+    const ownOptions = copyCommandOptions(options, name) as object | null;
+    const { tick = 0, ...fields }: types.CommandOptions = { ...defaults, ...ownOptions };
     if (typeof tick !== "number") {
       const message = `tick must be a number, not ${tick === null ? "null" : `a ${typeof tick}`}`;
       return Promise.resolve({ status: "refused", code: "invalid_argument", message });

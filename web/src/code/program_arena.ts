@@ -8,6 +8,7 @@ import {
   type Vector,
   WorldView,
 } from "tickarena";
+import { copyCommandOptions } from "../../../sdk/typescript/src/command_options";
 import {
   type ArenaFields,
   FORWARDED_METHODS,
@@ -20,6 +21,25 @@ const SENSOR_RAY_COUNT_MAX = 16;
 const SENSOR_RANGE_MAX_M = 100;
 const CLOSURE = { code: "unavailable", message: "the client is closed" } as const;
 const NON_COMMAND_METHODS = ["fetchDetails", "enableSensors", "disableSensors", "resync"];
+/** Of the methods that have options other than `tick`. */
+const COMMAND_NAMES: Partial<Record<ForwardedMethod, string>> = {
+  drive: "drive",
+  applyForce: "force",
+  spawnBody: "spawn",
+  createJoint: "joint",
+  returnRover: "return_rover",
+  setMotor: "set_motor",
+  setPermissions: "set_permissions",
+};
+
+/** postMessage() would drop inherited fields, such as class getters. */
+function copyParameters(method: ForwardedMethod, parameters: unknown[]): unknown[] {
+  if (method === "enableSensors") {
+    const [{ angles, rangeMax } = {}] = parameters as [SensorOptions?];
+    return [{ angles, rangeMax }];
+  }
+  return parameters.map((parameter) => copyCommandOptions(parameter, COMMAND_NAMES[method]));
+}
 
 /** Arena.enableSensors() throws synchronously, so the worker cannot leave this check to the page. */
 function checkSensorOptions({ angles = [], rangeMax = 10 }: SensorOptions = {}): void {
@@ -70,13 +90,14 @@ export class ProgramArena extends WorldView {
       Object.defineProperty(this, name, { get, enumerable: true });
     }
     for (const method of FORWARDED_METHODS) {
-      const forward = (...parameters: unknown[]) => {
+      const forward = (...values: unknown[]) => {
         if (this.isClosed && !NON_COMMAND_METHODS.includes(method)) {
           return Promise.resolve({ status: "refused", ...CLOSURE });
         }
         if (this.isClosed && (method === "enableSensors" || method === "disableSensors")) {
           return Promise.resolve();
         }
+        const parameters = copyParameters(method, values);
         if (method === "enableSensors") {
           checkSensorOptions(parameters[0] as SensorOptions | undefined);
           this.acquireSensors(JSON.stringify(parameters));
