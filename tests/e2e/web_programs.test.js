@@ -208,7 +208,10 @@ test("the output keeps the values that JSON lacks, and a program can catch error
     ),
     "denied\nFinished.",
   );
-  assert.equal(await runProgram(page, "// first\narena.fetchDetails();"), "Line 2: Error: denied");
+  assert.equal(
+    await runProgram(page, "// first\narena.fetchDetails();"),
+    "Line 2: TickarenaError: denied",
+  );
 });
 
 const COMPUTE = "for (const end = Date.now() + 1000; Date.now() < end; );";
@@ -483,4 +486,27 @@ test("a program's options and vectors may have getters", async (t) => {
     const { x, ranges } = await arena.waitForReading(15);
     console.log(arena.getBody(id).y > 3.1, x > 0.05, ranges.length);`;
   assert.equal(await runProgram(await openCodePanel(t), source), "true true 2\nFinished.");
+});
+
+test("a program gets the status closed, and the SDK's constants and error class", async (t) => {
+  const source = `import { BODY_KINDS, JOINT_KINDS, SHAPES, TickarenaError } from "tickarena";
+    console.log(BODY_KINDS[0], JOINT_KINDS[0], SHAPES[0]);
+    arena.on("close", () => console.log("close"));
+    arena.on("status", (status) => console.log(status));
+    arena.close();
+    arena.close();
+    console.log(await arena.waitForTick().catch((error) => error instanceof TickarenaError));`;
+  assert.equal(
+    await runProgram(await openCodePanel(t), source),
+    "static distance circle\nclosed\nclose\ntrue\nFinished.",
+  );
+});
+
+test("a failed request of a program has its error code and line number", async (t) => {
+  const page = await openCodePanel(t);
+  const json = { error: { code: "not_found", message: "no such arena" } };
+  await page.route("**/objects", (route) => route.fulfill({ status: 404, json }));
+  const source = `console.log(await arena.fetchDetails().catch((error) => error.code));
+    await arena.fetchDetails();`;
+  assert.match(await runProgram(page, source), /^not_found\nLine 2.*no such arena/s);
 });

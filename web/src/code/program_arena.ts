@@ -151,6 +151,7 @@ export class ProgramArena extends WorldView {
     this.isClosed = true;
     this.shared.sensorClients.delete(this);
     ownListeners.forEach((listener) => this.shared.listeners.delete(listener));
+    ownListeners.forEach(({ name, callback }) => name === "status" && callback("closed"));
     ownListeners.forEach(({ name, callback }) => name === "close" && callback(undefined));
   }
 

@@ -1,4 +1,4 @@
-import type { Arena, CommandOutcome } from "tickarena";
+import type { Arena, CommandOutcome, TickarenaError } from "tickarena";
 import { HeldCommands } from "./held_commands";
 import { ProgramSandbox } from "./program_sandbox";
 import {
@@ -153,7 +153,8 @@ export class ProgramRun {
       const value = await result;
       this.results.push({ type: "result", callId, value });
     } catch (error) {
-      this.results.push({ type: "result", callId, error: (error as Error).message });
+      const { message, code } = error as Partial<TickarenaError>;
+      this.results.push({ type: "result", callId, error: message, code });
     }
     this.sendView();
   }

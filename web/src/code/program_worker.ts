@@ -1,7 +1,16 @@
 // Runs a student's program. It gets no token, and inherits the opaque origin and the policy of
 // program_frame.html, which deny it storage and network access.
 
-import { BODY_COLUMN_COUNT, BodyColumn, type CommandOutcome, TICKS_PER_SECOND } from "tickarena";
+import {
+  BODY_COLUMN_COUNT,
+  BODY_KINDS,
+  BodyColumn,
+  type CommandOutcome,
+  JOINT_KINDS,
+  SHAPES,
+  TickarenaError,
+  TICKS_PER_SECOND,
+} from "tickarena";
 import { formatValue, truncateText } from "./format_value";
 import { ProgramArena } from "./program_arena";
 import { compileProgram, findLineNumber } from "./program_source";
@@ -79,9 +88,10 @@ function callPage(method: ForwardedMethod, parameters: unknown[]): Promise<unkno
   const lineNumber = findLineNumber(callError);
   sendMessage({ type: "call", callId, method, parameters });
   return new Promise((resolve, reject) =>
-    pendingCalls.set(callId, ({ value, error }) => {
+    pendingCalls.set(callId, ({ value, error, code }) => {
       if (error !== undefined) {
-        return reject(Object.assign(callError, { message: error }));
+        const failure = code ? new TickarenaError(code, error) : new Error(error);
+        return reject(Object.assign(failure, { stack: callError.stack }));
       }
       warnAboutOutcome(method, value as CommandOutcome | undefined, lineNumber);
       resolve(value);
@@ -150,6 +160,7 @@ async function runProgram(view: ViewCopy): Promise<void> {
   const joinArena = () => Promise.resolve(arena?.createClient());
   Object.assign(self, { arena, joinArena, process: { argv: [] } });
   Object.assign(self, { BODY_COLUMN_COUNT, BodyColumn, TICKS_PER_SECOND });
+  Object.assign(self, { BODY_KINDS, JOINT_KINDS, SHAPES, TickarenaError });
   Object.assign(crypto, { randomUUID: generateUuid });
   trackTimers();
   listStoresAsEmpty();

@@ -1,6 +1,6 @@
 // The messages between the page and the worker that runs a student's program.
 
-import type { Arena, SensorReading } from "tickarena";
+import type { Arena, ErrorCode, SensorReading } from "tickarena";
 
 /** The methods of the page's Arena that a program may call. None of them returns a token. */
 export const FORWARDED_METHODS = [
@@ -54,7 +54,7 @@ export interface OutputLine {
 export type PageMessage =
   | { type: "start"; source: string }
   | { type: "view"; view: ViewCopy }
-  | { type: "result"; callId: number; value?: unknown; error?: string };
+  | { type: "result"; callId: number; value?: unknown; error?: string; code?: ErrorCode };
 
 export type WorkerMessage =
   | { type: "viewReceived"; isOutdated: boolean }
