@@ -162,6 +162,25 @@ class BlockingTest(unittest.TestCase):
             outcome = arena.set_spawn_locked(False).result()
             self.assertGreaterEqual(load_replay(LINKS["teacher"]).last_tick, outcome.tick)
 
+    def test_interrupted_seek_reports_the_tick_of_the_view(self):
+        self.join("teacher").wait_for_tick(20)
+        replay, expected = load_replay(LINKS["teacher"]), load_replay(LINKS["teacher"])
+        call = replay._core.call
+        interrupt_ticks = {replay.first_tick + 10}
+
+        def call_with_interrupt(name, *values):
+            result = call(name, *values)
+            if name == "advance_cursor" and result in interrupt_ticks:
+                interrupt_ticks.clear()
+                raise KeyboardInterrupt
+            return result
+
+        replay.seek(replay.first_tick + 3)
+        with mock.patch.object(replay._core, "call", call_with_interrupt):
+            self.assertRaises(KeyboardInterrupt, replay.seek, replay.last_tick)
+        expected.seek(replay.tick)
+        self.assertEqual((replay.time, replay.state_hash), (expected.time, expected.state_hash))
+
     def test_identity_token_keeps_the_rover(self):
         first = self.join("student")
         second = self.join("student", identity_token=first.identity_token)

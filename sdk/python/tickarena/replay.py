@@ -66,9 +66,15 @@ class Replay(WorldView):
         return self._read_body_name(_VIEW_CURSOR, body_id)
 
     def seek(self, tick: int) -> None:
+        """After an exception the view may have moved, and `self.tick` names its tick."""
         self._check_tick("tick", tick, self.first_tick)
-        self._move_cursor(_VIEW_CURSOR, tick)
-        self.tick = tick
+        try:
+            self._move_cursor(_VIEW_CURSOR, tick)
+            self.tick = tick
+        except BaseException:
+            # One move toward the previous tick ends at a verified tick, and returns it.
+            self.tick = int(self._core.call("advance_cursor", _VIEW_CURSOR, self.tick))
+            raise
 
     def verify(self) -> None:
         """Re-runs every tick."""
