@@ -102,6 +102,24 @@ class BlockingTest(unittest.TestCase):
             with connection._lock:
                 call.assert_called()
 
+    def test_command_yields_to_the_waiting_connection_thread(self):
+        arena = self.join("student")
+        connection = arena._connection
+        # After the join's catch-up timer, that thread takes the lock only to poll the core.
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(0.2), connection._loop).result()
+        call = self.enterContext(
+            mock.patch.object(connection._core, "call", wraps=connection._core.call)
+        )
+        for send_request in [lambda: arena.drive(0, 0), arena.disable_sensors] * 10:
+            with connection.get_lock():
+                deadline = time.monotonic() + TIMEOUT_S
+                while not connection._is_lock_requested:
+                    self.assertLess(time.monotonic(), deadline)
+                    time.sleep(0.001)
+                call.reset_mock()
+            send_request()
+            call.assert_any_call("poll", mock.ANY)
+
     def test_value_that_is_no_id_names_no_object(self):
         arena = self.join("student")
         for body_id in None, math.nan, True, False, arena.get_rover().id + 0.5:

@@ -108,7 +108,7 @@ class Connection:
     def get_lock(self) -> contextlib.AbstractContextManager[object]:
         """The connection's thread applies no frame while another thread holds this lock.
 
-        An RLock is unfair, so a loop of queries would starve that thread. If it is waiting, this
+        An RLock is unfair, so a loop of calls would starve that thread. If it is waiting, this
         returns only once it has the lock. Polling holds nothing that a signal handler could need.
         """
         while (
@@ -134,7 +134,7 @@ class Connection:
 
     def submit_command(self, text: str, tick: int) -> "Future[CommandOutcome]":
         future: Future[CommandOutcome] = CallbackFuture(self._callback_thread, self.check_wait)
-        with self._lock:
+        with self.get_lock():
             if error := self._closure:
                 future.set_result(CommandOutcome("refused", code=error.code, message=error.message))
             else:
@@ -147,7 +147,7 @@ class Connection:
 
     def set_sensors(self, angles: Sequence[float] | None, range_max: float = 0) -> None:
         """Disables the sensors if `angles` is None."""
-        with self._lock:
+        with self.get_lock():
             if angles is None:
                 self._core.call("disable_sensors")
             else:
