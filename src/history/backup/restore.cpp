@@ -191,7 +191,7 @@ bool is_arena_error(ErrorCode code) {
 /// The progress of a restore, shared by its threads.
 struct Restore {
   const BackupDirectory& directory;
-  RestoreTarget& target;
+  const RestoreTarget& target;
   const ProgressObserver& on_progress;
   /// If the operator selected arenas, it requires only those, at any revision.
   BackupManifest manifest;
@@ -340,21 +340,6 @@ struct Restore {
     return is_continued;
   }
 
-  /// Lets `entry` be restored beside indirect copies that lack its content. restore_entry()
-  /// reports any failure to read or compare the record. Not thread-safe.
-  void exclude_outdated_copies(ApiClient& client, const std::string& entry) {
-    const Result<pb::ArenaRecord> record = directory.read_record(entry);
-    if (!record) {
-      return;
-    }
-    while (const pb::ArenaDescription* copy = target.find_arena(entry, *record)) {
-      if (has_content(client, *copy, entry, *record).value_or(true) ||
-          !target.exclude_indirect_copy(entry, *copy)) {
-        return;
-      }
-    }
-  }
-
   /// `mutex` must be locked.
   void add_changed_id(const pb::ArenaRecord& record, const pb::ArenaDescription& arena) {
     if (arena.arena_id() != record.arena_id()) {
@@ -451,7 +436,7 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   all_entries->insert(all_entries->end(), entries->begin(), entries->end());
   const Result<ClusterListing> listing = list_stored_arenas(client);
   TICKARENA_RETURN_IF_ERROR(listing);
-  RestoreTarget target(listing->arenas, *directory, *entries);
+  const RestoreTarget target(listing->arenas, *directory, *entries);
 
   Restore restore{.directory = *directory,
                   .target = target,
@@ -480,12 +465,6 @@ Result<RestoreSummary> restore_cluster(ApiClient& client, const std::string& pat
   // First, so that a revoked token never opens a restored arena.
   TICKARENA_RETURN_IF_ERROR(
       restore_revocations(client, restore.manifest.revocations, target, *all_entries));
-  // Precedes the decision on a reservation, which an arena without a copy may need.
-  if (!options.arena_ids.empty()) {
-    for (const std::string& entry : *entries) {
-      restore.exclude_outdated_copies(client, entry);
-    }
-  }
   // A reservation interrupts the running arenas, so the return of deleted ones does without it.
   const auto is_lost = [&](const std::string& entry) {
     return !target.has_copy_or_id(entry) &&

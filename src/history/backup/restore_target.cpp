@@ -155,18 +155,6 @@ const pb::ArenaDescription* RestoreTarget::find_arena(const std::string& entry,
              : find_copy(entry);
 }
 
-bool RestoreTarget::exclude_indirect_copy(const std::string& entry,
-                                          const pb::ArenaDescription& copy) {
-  const ArenaId arena_id = get_blob_arena_id(entry);
-  if (arena_id.value == copy.arena_id() || arena_id == get_blob_arena_id(get_source_entry(copy))) {
-    return false;
-  }
-  const auto is_match = [&](const auto& match) {
-    return match.first == arena_id && match.second == &copy;
-  };
-  return std::erase_if(copies_, is_match) != 0;
-}
-
 bool RestoreTarget::has_other_origin(const std::vector<std::string>& entries) const {
   bool has_copy_with_random_id = false;
   for (const std::string& entry : entries) {

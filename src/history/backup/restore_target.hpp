@@ -38,9 +38,6 @@ class RestoreTarget {
   /// True if the cluster descends from another one than the backup with `entries` does. The tokens
   /// of its deleted and lost arenas may then name the backup's sequential ids.
   [[nodiscard]] bool has_other_origin(const std::vector<std::string>& entries) const;
-  /// Stops relating `copy` to the arena of `entry`, if only its former_arena_ids do so. Returns
-  /// false, and changes nothing, if `copy` or the source of its latest restore has the entry's id.
-  bool exclude_indirect_copy(const std::string& entry, const pb::ArenaDescription& copy);
 
  private:
   /// Returns the arena that was restored from any state of the arena of `entry`, or null.
