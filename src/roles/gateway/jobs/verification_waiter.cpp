@@ -12,8 +12,12 @@ constexpr Duration kVerificationTimeout = 5s;
 }  // namespace
 
 Tick get_current_tick(const pb::ArenaDescription& arena) {
-  if (arena.state() == pb::ARENA_STATE_SUSPENDED || arena.state() == pb::ARENA_STATE_HIBERNATED) {
+  if (arena.state() == pb::ARENA_STATE_SUSPENDED) {
     return {arena.verified_tick()};
+  }
+  if (arena.state() == pb::ARENA_STATE_HIBERNATED) {
+    // Exceeds verified_tick in a restored arena that a lost blob keeps from waking.
+    return {arena.committed_tick()};
   }
   // An action is acknowledged once it is scheduled for the next tick.
   return {arena.committed_tick() + 1};

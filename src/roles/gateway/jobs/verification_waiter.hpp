@@ -25,7 +25,8 @@ class VerificationWaiter final : private Poller {
   VerificationWaiter(Environment& environment, ArenaRequester& requester);
 
   void wait_for_tick(ArenaId arena_id, Tick tick, Callback callback);
-  /// As wait_for_tick(), but a timeout is kUnavailable unless the arena has stopped ticking.
+  /// As wait_for_tick(), but a timeout is kUnavailable unless the arena is suspended, or
+  /// hibernates with all its ticks verified.
   void require_tick(ArenaId arena_id, Tick tick, ArenaCallback callback);
 
  private:

@@ -1,0 +1,19 @@
+#include "roles/gateway/jobs/verification_waiter.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tickarena {
+namespace {
+
+TEST(CurrentTick, IncludesUnverifiedTicksUnlessTheArenaIsSuspended) {
+  pb::ArenaDescription arena;
+  arena.set_verified_tick(91);
+  arena.set_committed_tick(99);
+  arena.set_state(pb::ARENA_STATE_HIBERNATED);
+  EXPECT_EQ(get_current_tick(arena), Tick{99});
+  arena.set_state(pb::ARENA_STATE_SUSPENDED);
+  EXPECT_EQ(get_current_tick(arena), Tick{91});
+}
+
+}  // namespace
+}  // namespace tickarena
