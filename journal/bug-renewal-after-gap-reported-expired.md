@@ -11,5 +11,6 @@ said "has expired" and `wait` failed, although a restarted sequencer rejoined.
 also follows a clock that is set back into the gap.
 
 **Test.** `test_renewal_that_starts_after_a_gap_ends_the_problem` and `test_gap_and_expiry_of_the_renewal_are_reported`. Both failed before.
+The first one raced with the node's next report, for which `wait` prints the old problem. It now checks after a successful `wait`.
 
 **Cost:** up to three chain verifications per report, four times a second, from the first expiry until the next reload.

@@ -357,12 +357,16 @@ Result<void> TlsContext::load_files() {
 CertificateExpiry TlsContext::get_node_certificate_expiry() const {
   std::unique_lock lock(mutex_);
   const CertificateExpiry expiry = node_certificate_expiry_;
-  if (std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) < expiry.time) {
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  if (now < expiry.time) {
     return expiry;
   }
   SSL_CTX_up_ref(mutual_context_.get());
   const Context context(mutual_context_.get());
   lock.unlock();
+  if (const auto end = get_expiry_time(SSL_CTX_get0_certificate(context.get())); end <= now) {
+    return {.time = end};
+  }
   // The loaded files may hold a renewal whose validity began after `expiry.time`.
   return verify_own_certificate(context.get(), options_.mutual).value_or(expiry);
 }

@@ -117,8 +117,8 @@ class ExpiredCertificateTest(DeploymentTest):
         self.reload_file(ca_file, expiring_ca + renewal)
         start = x509.load_pem_x509_certificate(renewal).not_valid_before
         wait_until("the renewal", lambda: datetime.datetime.utcnow() > start)
-        self.assertNotIn("has expired", self.run_command("wait", "--timeout-s", 5).stderr)
         self.run_command("wait", "--timeout-s", 20).check_returncode()
+        self.assertNotIn("has expired", self.run_command("wait", "--timeout-s", 5).stderr)
 
     def test_gap_and_expiry_of_the_renewal_are_reported(self) -> None:
         self.generate_cluster()
@@ -132,6 +132,17 @@ class ExpiredCertificateTest(DeploymentTest):
         start = x509.load_pem_x509_certificate(renewal).not_valid_before
         self.assertGreaterEqual(datetime.datetime.utcnow(), start)
         wait_until("the renewal's expiry", lambda: problem in self.run_command("status").stdout)
+
+    def test_expiry_of_the_node_certificate_after_a_gap_names_its_file(self) -> None:
+        self.generate_cluster()
+        self.start_cluster()
+        path = self.config_files[SEQUENCERS[0]].with_suffix(".crt")
+        ca_file = path.with_name("ca.crt")
+        renewal = self.reissue_certificate(ca_file, 3600, start_s=10)
+        path.write_bytes(self.reissue_certificate(path, 12))
+        self.reload_file(ca_file, self.reissue_certificate(ca_file, 8) + renewal)
+        problem = "node.tls_certificate_file has expired"
+        wait_until(problem, lambda: problem in self.run_command("status").stdout)
 
     def test_router_with_an_expired_certificate_gets_viewers(self) -> None:
         self.generate_cluster()
