@@ -144,82 +144,30 @@ test("a student spawns, links, pushes and removes by pointer", async (t) => {
   await page.mouse.up();
 });
 
-/** Presses the pointer at the origin and holds it at x=2. */
-async function startDrag(page) {
-  await page.mouse.move(...(await toPagePoint(page, { x: 0, y: 0 })));
-  await page.mouse.down();
-  await page.mouse.move(...(await toPagePoint(page, { x: 2, y: 0 })));
-}
-
-const LIGHT_CRATE_SCENE = {
-  bodies: [{ size: [1, 1], position: [0, 0], density: 0.5 }],
-  rover_starts: [{ position: [-4, -4] }],
-};
-
-/** In a paused arena, waits for a push toward x=2 whose stiffness is 10/s² for `mass`. */
-async function waitForPushWithMass(page, mass) {
-  await page.waitForFunction(() => arena.getProperties().isPaused);
-  await page.evaluate(() => {
-    const applyForce = arena.applyForce.bind(arena);
-    arena.applyForce = (force) => applyForce((window.lastForce = force));
-  });
-  await page.waitForFunction((expectedMass) => {
-    const force = window.lastForce;
-    const expectedForce = force && 10 * expectedMass * (2 - arena.getBody(force.bodyId).x);
-    return force && Math.abs(force.x - expectedForce) <= 0.2 * Math.abs(expectedForce) + 0.5;
-  }, mass);
-}
-
-// Whether a body settles also depends on the machine's delay, so these tests check the gain.
-for (const [name, isLinked, expectedMass] of [
-  ["a push is in proportion to the mass of a light body", false, 0.5],
-  ["a push of a light handle counts the linked bodies", true, 2.5],
-]) {
-  test(name, async (t) => {
+test(
+  "a pushed light body settles at the pointer",
+  { todo: "The Push tool assumes a density of 5, because views carry no masses" },
+  async (t) => {
     const links = await cluster.createArena({
-      ...LIGHT_CRATE_SCENE,
-      bodies: [
-        { ...LIGHT_CRATE_SCENE.bodies[0], name: "handle" },
-        { size: [1, 1], position: [-2, 0], density: 2, name: "load" },
-      ],
-      joints: isLinked ? [{ type: "distance", body_a: "handle", body_b: "load" }] : [],
+      bodies: [{ size: [1, 1], position: [0, 0], density: 0.5 }],
+      rover_starts: [{ position: [-4, -4] }],
     });
     const [page] = await joinPages(t, [links.student]);
-    await cluster.runCommand("arena", "pause", `${links.id}`);
-    await startDrag(page);
-    await waitForPushWithMass(page, expectedMass);
-  });
-}
-
-test("a push finds the mass of a spawned light body", async (t) => {
-  const { rover_starts } = LIGHT_CRATE_SCENE;
-  const links = await cluster.createArena({ kind: "empty", rover_starts });
-  const [page] = await joinPages(t, [links.student]);
-  await page.evaluate(() =>
-    arena.spawnBody({ shape: "box", width: 1, height: 1, x: 0, y: 0, density: 0.5 }),
-  );
-  await Promise.all([page.waitForRequest(/objects$/), startDrag(page)]);
-  await cluster.runCommand("arena", "pause", `${links.id}`);
-  await waitForPushWithMass(page, 0.5);
-});
-
-test("a push does not wait for masses", async (t) => {
-  const [page] = await joinPages(t, [(await cluster.createArena(LIGHT_CRATE_SCENE)).student]);
-  let requestCount = 0;
-  await page.route(/objects$/, () => requestCount++);
-  await Promise.all([page.waitForRequest(/objects$/), startDrag(page)]);
-  await page.evaluate(() => {
-    const applyForce = arena.applyForce.bind(arena);
-    window.forceCount = 0;
-    arena.applyForce = (force) => {
-      window.forceCount++;
-      return applyForce(force);
-    };
-  });
-  await page.waitForFunction(() => window.forceCount >= 3);
-  await page.mouse.up();
-  assert.equal(requestCount, 1);
-});
+    await page.mouse.move(...(await toPagePoint(page, { x: 0, y: 0 })));
+    await page.mouse.down();
+    await page.mouse.move(...(await toPagePoint(page, { x: 2, y: 0 })));
+    const errorMax = await page.evaluate(async () => {
+      const { tick } = await arena.waitForTick(180);
+      let error = 0;
+      do {
+        error = Math.max(error, Math.abs(arena.getBody(1).x - 2));
+      } while ((await arena.waitForTick()).tick < tick + 60);
+      return error;
+    });
+    await page.mouse.up();
+    assert.ok(errorMax < 0.2, `errorMax=${errorMax}`);
+  },
+);
 
 test("a spectator pans and zooms, and has no tools", async (t) => {
   const [page] = await joinPages(t, [cluster.links.spectator]);

@@ -9,7 +9,6 @@ import {
   toWorldPoint,
 } from "./geometry";
 import { reportOutcome } from "./messages";
-import { getAssumedMass, PushMasses } from "./push_masses";
 import type { Camera } from "./render/camera";
 import type { Highlight } from "./render/renderer";
 
@@ -33,10 +32,8 @@ const PUSH_STIFFNESS_PER_S2 = 10;
 const PUSH_DAMPING_PER_S = 4;
 const PUSH_ACCELERATION_MAX = 50;
 const PUSH_FORCE_MAX_N = 20_000;
-/** A body may be light if its acceleration exceeds that of each recent push by these margins. */
-const LIGHT_ACCELERATION_RATIO = 1.5;
-const LIGHT_ACCELERATION_MARGIN_M_PER_S2 = 3;
-const RECENT_PUSH_COUNT = 4;
+/** Views carry no masses, so a push assumes the default density. */
+const ASSUMED_DENSITY = 5;
 
 /** Pushes, spawns, links and removes by pointer. */
 export class PointerTools implements GestureHandler {
@@ -45,13 +42,11 @@ export class PointerTools implements GestureHandler {
   /** The body that is being pushed, or the first body of a link with its anchor. */
   private selection?: { bodyId: number; anchor: Vector };
   private pushTimer?: ReturnType<typeof setInterval>;
-  private readonly masses: PushMasses;
 
   constructor(
     private readonly arena: Arena,
     private readonly camera: Camera,
   ) {
-    this.masses = new PushMasses(arena);
     document.querySelectorAll<HTMLElement>("#tools [data-tool]").forEach((button, index) => {
       const selectTool = () => this.selectTool(button.dataset.tool as Tool);
       button.onclick = selectTool;
@@ -141,13 +136,7 @@ export class PointerTools implements GestureHandler {
 
   private startPush(initialBody: Body): void {
     this.selection = { bodyId: initialBody.id, anchor: { x: 0, y: 0 } };
-    if (initialBody.ownerId === 0) {
-      // One response covers the scene. A spawned body needs its own, so only a light one gets it.
-      void this.masses.fetchMasses(initialBody.id);
-    }
     let previous = { body: initialBody, tick: this.arena.tickInfo.tick };
-    let previousVelocity: Vector | undefined;
-    let recentAccelerations: number[] = [];
     this.pushTimer = setInterval(() => {
       const body = this.arena.getBody(initialBody.id);
       const gravity = this.arena.getProperties()?.gravity;
@@ -156,31 +145,16 @@ export class PointerTools implements GestureHandler {
       }
       const { tick } = this.arena.tickInfo;
       const elapsedSeconds = Math.max(1, tick - previous.tick) / TICKS_PER_SECOND;
-      const velocity = {
-        x: (body.x - previous.body.x) / elapsedSeconds,
-        y: (body.y - previous.body.y) / elapsedSeconds,
-      };
-      if (tick > previous.tick) {
-        const acceleration = getDistance(velocity, previousVelocity ?? velocity) / elapsedSeconds;
-        const expectedMax = LIGHT_ACCELERATION_RATIO * Math.max(0, ...recentAccelerations);
-        if (acceleration > expectedMax + LIGHT_ACCELERATION_MARGIN_M_PER_S2) {
-          void this.masses.fetchMasses(body.id);
-        }
-        previousVelocity = velocity;
-      }
       const [x, y] = (["x", "y"] as const).map(
         (axis) =>
           PUSH_STIFFNESS_PER_S2 * (this.pointer[axis] - body[axis]) -
-          PUSH_DAMPING_PER_S * velocity[axis] -
+          (PUSH_DAMPING_PER_S * (body[axis] - previous.body[axis])) / elapsedSeconds -
           gravity[axis],
       );
       previous = { body, tick };
-      const mass = this.masses.getMass(body);
-      // The limit lets a light body brake as hard as it was pushed before its mass was known.
-      const forceMax = Math.min(PUSH_FORCE_MAX_N, getAssumedMass(body) * PUSH_ACCELERATION_MAX);
+      const mass = ASSUMED_DENSITY * body.width * body.height;
+      const forceMax = Math.min(PUSH_FORCE_MAX_N, mass * PUSH_ACCELERATION_MAX);
       const factor = Math.min(mass, forceMax / Math.hypot(x, y));
-      recentAccelerations.push((Math.hypot(x, y) * factor) / mass);
-      recentAccelerations = recentAccelerations.slice(-RECENT_PUSH_COUNT);
       const force = { bodyId: body.id, x: x * factor, y: y * factor, durationTicks: 8 };
       reportOutcome(this.arena.applyForce(force));
     }, PUSH_INTERVAL_MS);

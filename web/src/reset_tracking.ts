@@ -17,110 +17,32 @@ function readSignatures(replay: Replay, bodies: Body[]): Signatures {
   );
 }
 
-interface TickState {
-  bodies: Body[];
-  signatures: Signatures;
-  /** The unowned bodies whose signature has a name or a position. */
-  identifiableIds: number[];
-}
-
-/** Moves the replay's view to `tick`. */
-function readState(replay: Replay, tick: number): TickState {
-  replay.seek(tick);
-  const bodies = replay.getBodies();
-  const identifiableIds = bodies
-    .filter(
-      ({ id, kind, ownerId }) => ownerId === 0 && (kind === "static" || replay.getBodyName(id)),
-    )
-    .map(({ id }) => id);
-  return { bodies, signatures: readSignatures(replay, bodies), identifiableIds };
-}
-
-/** By id offset, the number of bodies that support it. */
-type MatchCounts = Map<number, number>;
-
-/** Returns the offset with the highest count, or undefined for a tie. */
-function findBestOffset(counts: MatchCounts): number | undefined {
-  const [first, second] = [...counts].sort((left, right) => right[1] - left[1]);
-  return first && first[1] !== second?.[1] ? first[0] : undefined;
-}
-
-/** Omits the offsets that pair two bodies with different signatures. */
-function countSignatureMatches(earlier: Signatures, later: Signatures): MatchCounts {
-  const earlierId = Math.min(...earlier.keys());
-  const entries = [...earlier];
-  const counts: MatchCounts = new Map();
-  for (const laterId of later.keys()) {
-    const offset = laterId - earlierId;
-    if (entries.every(([id, signature]) => (later.get(id + offset) ?? signature) === signature)) {
-      counts.set(offset, entries.filter(([id]) => later.has(id + offset)).length);
-    }
-  }
-  return counts;
-}
-
-/** Pairs each unowned body with the only equal body of `later` that has its position, x or y. */
-function countPositionMatches(earlier: TickState, later: TickState): MatchCounts {
-  const listKeys = ({ signatures }: TickState, { id, x, y }: Body) =>
-    signatures.has(id)
-      ? [`${x},${y}`, `${x},`, `,${y}`].map((position) => `${signatures.get(id)} ${position}`)
-      : [];
-  const laterIds = new Map<string, number | undefined>();
-  for (const body of later.bodies) {
-    for (const key of listKeys(later, body)) {
-      laterIds.set(key, laterIds.has(key) ? undefined : body.id);
-    }
-  }
-  const counts: MatchCounts = new Map();
-  for (const body of earlier.bodies) {
-    const laterId = listKeys(earlier, body)
-      .map((key) => laterIds.get(key))
-      .find(Boolean);
-    if (laterId) {
-      counts.set(laterId - body.id, (counts.get(laterId - body.id) ?? 0) + 1);
-    }
-  }
-  return counts;
-}
-
 /**
- * Returns the number that the reset between `earlier` and `later` added to the ids of the scene's
- * bodies, which are consecutive, or undefined if that is ambiguous. `earlier` lacks removed bodies
- * and, in a fork, has further ones. `initial` is the replay's first state.
+ * Returns the number that a reset added to the ids of the scene's bodies, which are consecutive, or
+ * undefined if that is ambiguous. `earlier` lacks removed bodies and, in a fork, has further ones.
  */
-function findIdOffset(
-  initial: TickState,
-  earlier: TickState,
-  later: TickState,
-): number | undefined {
-  const [earlierId, laterId] = [earlier, later].map((state) =>
-    Math.min(...state.signatures.keys()),
-  );
-  const sceneSize = later.signatures.size;
-  if (earlierId <= sceneSize) {
+function findIdOffset(earlier: Signatures, later: Signatures): number | undefined {
+  const [earlierId, laterId] = [earlier, later].map((bodies) => Math.min(...bodies.keys()));
+  if (earlierId <= later.size) {
     // Until the first reset, the scene's ids begin at 1.
     return laterId - 1;
   }
-  const candidates = countSignatureMatches(earlier.signatures, later.signatures);
-  const offset = findBestOffset(candidates);
-  if (!initial.signatures.has(earlierId)) {
-    // A reset within the replay has removed any further bodies of a fork.
-    return offset;
-  }
-  if (offset) {
-    const isUniqueMatch = candidates.size === 1 && candidates.get(offset) === sceneSize;
-    if (isUniqueMatch || earlier.identifiableIds.some((id) => later.signatures.has(id + offset))) {
-      return offset;
+  let best: { offset?: number; matchCount: number } = { matchCount: 0 };
+  const entries = [...earlier];
+  for (
+    let sceneIndex = 0;
+    sceneIndex < later.size && best.matchCount <= later.size - sceneIndex;
+    sceneIndex++
+  ) {
+    const offset = laterId + sceneIndex - earlierId;
+    if (entries.every(([id, signature]) => (later.get(id + offset) ?? signature) === signature)) {
+      const matchCount = entries.filter(([id]) => later.has(id + offset)).length;
+      if (matchCount >= best.matchCount) {
+        best = { offset: matchCount > best.matchCount ? offset : undefined, matchCount };
+      }
     }
   }
-  // A fork's further bodies may equal removed ones, so only positions tell the candidates apart.
-  const positionOffset = findBestOffset(countPositionMatches(initial, later));
-  if (!positionOffset || positionOffset === offset) {
-    return positionOffset;
-  }
-  // One body, or a moving row of them, may be at another's position by chance.
-  const restingCount = countPositionMatches(earlier, later).get(positionOffset) ?? 0;
-  return candidates.has(positionOffset) && restingCount > 1 ? positionOffset : undefined;
+  return best.offset;
 }
 
 /**
@@ -129,12 +51,15 @@ function findIdOffset(
  */
 function findIdAcrossReset(replay: Replay, bodyId: number, tick: number, direction: number) {
   const shownTick = replay.tick;
-  const earlierTick = Math.min(tick, tick + direction);
-  const [initial, earlier, later] = [replay.firstTick, earlierTick, earlierTick + 1].map(
-    (stateTick) => readState(replay, stateTick),
-  );
+  const states = [tick, tick + direction]
+    .sort((first, second) => first - second)
+    .map((stateTick) => {
+      replay.seek(stateTick);
+      const bodies = replay.getBodies();
+      return { bodies, signatures: readSignatures(replay, bodies) };
+    });
   replay.seek(shownTick);
-  const [source, target] = direction > 0 ? [earlier, later] : [later, earlier];
+  const [source, target] = direction > 0 ? states : [states[1], states[0]];
   const sourceBodies = new Map(source.bodies.map((body) => [body.id, body]));
   const body = sourceBodies.get(bodyId);
   if (!body || target.bodies.some(({ id }) => sourceBodies.has(id))) {
@@ -144,7 +69,7 @@ function findIdAcrossReset(replay: Replay, bodyId: number, tick: number, directi
     const isSameRover = ({ kind, ownerId }: Body) => kind === "rover" && ownerId === body.ownerId;
     return isSameRover(body) ? target.bodies.find(isSameRover)?.id : undefined;
   }
-  const offset = findIdOffset(initial, earlier, later);
+  const offset = findIdOffset(states[0].signatures, states[1].signatures);
   const targetId = offset && bodyId + direction * offset;
   return targetId && target.signatures.get(targetId) === source.signatures.get(bodyId)
     ? targetId
