@@ -8,12 +8,13 @@ save, fork or export succeeded without the last acknowledged commands.
 **Cause.** Only a new leader and the end of a restore woke an arena with unverified ticks, and neither sees
 archived records. The gateway assumed that all ticks of a hibernated arena are verified.
 
-**Fix.** The inspection that precedes every API request for an arena wakes it if it has unverified ticks,
-unless it is suspended, is being deleted or needs a lost blob. The gateway waits for a hibernated arena's
-committed tick, so an arena that cannot wake answers `unavailable`. Waking on every load was rejected without
-being built: retention loads arenas in bulk. Hibernation waits for verification, forks start without ticks and
-imports are suspended, so a restore is the only source of such a record.
+**Fix.** The gateway waits for a hibernated arena's committed tick, and then answers `unavailable` with the advice to open
+the arena. Hibernation waits for verification, forks start without ticks and imports are suspended, so a restore is the only
+source of such a record.
 
-**Test.** `UnverifiedArchival.*`, `CurrentTick.IncludesUnverifiedTicksUnlessTheArenaIsSuspended`.
+**Undone.** d18765e7 also woke such an arena when it was inspected. That worked, but broke the promise that inspection and export
+wake no arena.
 
-**Cost.** A read makes such an arena tick once for as long as an arena whose class has left.
+**Test.** `CurrentTick.IncludesUnverifiedTicksUnlessTheArenaIsSuspended`, which failed before.
+
+**Cost.** Such an arena must be opened once before it is saved, forked or exported up to its end. Until then, reads of its state take 5 s.

@@ -6,7 +6,6 @@
 #include "base/assert.hpp"
 #include "base/limits.hpp"
 #include "history/records/access_records.hpp"
-#include "history/records/history_chunk.hpp"
 #include "log/consensus/configuration.hpp"
 #include "roles/sequencer/lost_blobs.hpp"
 
@@ -201,11 +200,8 @@ void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
 }
 
 ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas,
-                           ArenaArchiver& archiver, WakeCallback wake_arena)
-    : context_(context),
-      live_arenas_(live_arenas),
-      archiver_(archiver),
-      wake_arena_(std::move(wake_arena)) {}
+                           ArenaArchiver& archiver)
+    : context_(context), live_arenas_(live_arenas), archiver_(archiver) {}
 
 void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
   if (request.has_quota_reservation()) {
@@ -417,12 +413,7 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
                                     : live->second.get_sessions().check_link_capacity(
                                           joined_link_id);
                        })
-                       .map([&] {
-                         if (!inspect.is_for_deletion()) {
-                           wake_if_unverified(*arena);
-                         }
-                         return inspect_arena(*arena);
-                       }));
+                       .map([&] { return inspect_arena(*arena); }));
   } else if (request.has_roster_arena_id()) {
     roster_service_.request_roster(arena_id, responder);
   } else if (request.has_offline_students()) {
@@ -437,14 +428,6 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
     responder.send(std::move(response));
   } else {
     export_history(request.export_history(), responder);
-  }
-}
-
-void ArenaService::wake_if_unverified(const pb::ArenaRecord& arena) {
-  if (!arena.is_awake() && !arena.is_suspended() &&
-      get_verified_tick(arena) < get_committed_tick(arena) &&
-      check_can_wake(context_.state, context_.blobs, {arena.arena_id()})) {
-    wake_arena_(arena);
   }
 }
 

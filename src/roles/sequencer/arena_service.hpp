@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <optional>
 
 #include "proto/arena.pb.h"
@@ -17,11 +16,7 @@ namespace tickarena {
 /// for exporting history. Reads are linearizable.
 class ArenaService {
  public:
-  /// Adds the arena to the LiveArenas unless it is there.
-  using WakeCallback = std::function<void(const pb::ArenaRecord&)>;
-
-  ArenaService(LeaderContext& context, const LiveArenas& live_arenas, ArenaArchiver& archiver,
-               WakeCallback wake_arena);
+  ArenaService(LeaderContext& context, const LiveArenas& live_arenas, ArenaArchiver& archiver);
 
   /// Takes large fields out of `request`.
   void handle_request(pb::ArenaRequest& request, const ArenaResponder& responder);
@@ -55,9 +50,6 @@ class ArenaService {
   Result<void> propose_change(pb::ArenaRequest& request, const ArenaResponder& responder);
   void finish_proposal(Result<pb::ArenaResponse> response);
   void serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder);
-  /// Releases 0.1.0 and 0.2.0 archive a restored arena with its unverified ticks. The inspection
-  /// that precedes a save, fork or export wakes it. A load does not, since retention loads in bulk.
-  void wake_if_unverified(const pb::ArenaRecord& arena);
   [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request,
                                               bool includes_unfinished_imports) const;
   [[nodiscard]] pb::ArenaResponse inspect_arena(const pb::ArenaRecord& arena) const;
@@ -72,7 +64,6 @@ class ArenaService {
   LeaderContext& context_;
   const LiveArenas& live_arenas_;
   ArenaArchiver& archiver_;
-  WakeCallback wake_arena_;
   RosterService roster_service_{context_, live_arenas_};
   QuotaReservations quota_reservations_;
   std::deque<Proposal> proposals_;

@@ -16,7 +16,7 @@ Tick get_current_tick(const pb::ArenaDescription& arena) {
     return {arena.verified_tick()};
   }
   if (arena.state() == pb::ARENA_STATE_HIBERNATED) {
-    // Exceeds verified_tick in a restored arena that a lost blob keeps from waking.
+    // Exceeds verified_tick in an arena that release 0.1.0 or 0.2.0 restored and archived.
     return {arena.committed_tick()};
   }
   // An action is acknowledged once it is scheduled for the next tick.
@@ -80,9 +80,10 @@ void VerificationWaiter::check_tick(const Wait& wait) {
           waits_.emplace_back(wait).next_check_time = now + kVerificationInterval;
         } else if (verified_tick && *verified_tick < wait.tick && wait.is_required &&
                    get_current_tick(response->arena()) > *verified_tick) {
+          const bool is_hibernated = response->arena().state() == pb::ARENA_STATE_HIBERNATED;
           wait.callback(make_error(ErrorCode::kUnavailable,
-                                   "no two simulators have verified tick={} of arena_id={} yet",
-                                   wait.tick, wait.arena_id));
+                                   "no two simulators have verified tick={} of arena_id={} yet{}",
+                                   wait.tick, wait.arena_id, is_hibernated ? "; it is hibernated, so open it once" : ""));
         } else if (verified_tick && wait.is_required) {
           wait.callback(check_suspended_tick(response->arena(), wait.tick).map([&] {
             return response->arena();

@@ -3,7 +3,6 @@
 #include "arena_fixture.hpp"
 #include "base/hash.hpp"
 #include "history/records/arena_blobs.hpp"
-#include "history/records/suspension_reason.hpp"
 #include "log/consensus/log_store.hpp"
 #include "log/storage/wal_block.hpp"
 #include "log/storage/whole_file.hpp"
@@ -226,99 +225,6 @@ TEST_F(Archival, HistoryRetentionBoundsTheFilesAndKeepsExperiments) {
   delete_experiment(experiment.experiment_id());
   simulation.run_for(1s);
   EXPECT_EQ(count_files({1}, ".scene"), 0);
-}
-
-class UnverifiedArchival : public Archival {
- protected:
-  /// Archives the arena with unverified ticks, as releases 0.1.0 and 0.2.0 do after a restore.
-  /// Returns its committed tick.
-  uint64_t archive_unverified_arena(bool is_suspended) {
-    start_cluster();
-    const auto& handle = open_session({});
-    simulation.run_for(30s);
-    for (const auto& [node_id, simulator] : simulators) {
-      simulator->is_silent = true;
-    }
-    submit_commands(handle, 1, 1);
-    get_gateway().close_session(handle);
-    simulation.run_for(250ms);
-    const pb::ArenaDescription arena = inspect_arena();
-    EXPECT_LT(arena.verified_tick(), get_acknowledged_commands(handle).at(0).tick);
-
-    pb::SequencerEntry entry;
-    entry.set_format_version(kPartitionFormatVersion);
-    pb::ControlRecord& stop_record = *entry.add_records();
-    stop_record.set_arena_id(arena_id.value);
-    if (is_suspended) {
-      stop_record.mutable_suspension()->set_reason(std::string(kCrashReasonSuffix));
-    } else {
-      stop_record.mutable_hibernation();
-    }
-    pb::ControlRecord& archival_record = *entry.add_records();
-    archival_record.set_arena_id(arena_id.value);
-    archival_record.mutable_archival()->set_revision(arena.revision() + 1);
-    // The leader does not expect this entry, so only its successor may apply it.
-    const NodeId leader_id = wait_for_leader();
-    const LogIndex index =
-        log_hosts[leader_id]->propose(kPartitionId, entry.SerializeAsString()).value();
-    wait_until([&] {
-      return std::ranges::all_of(kSequencerIds, [&](NodeId node_id) {
-        return log_hosts[node_id]->get_status(kPartitionId).value().last_index >= index;
-      });
-    });
-    get_machine(leader_id).kill_process();
-    start_node(leader_id);
-    // The leadership returns meanwhile. A new leader would wake a loaded arena.
-    simulation.run_for(30s);
-    EXPECT_TRUE(is_archived());
-    for (const auto& [node_id, simulator] : simulators) {
-      simulator->is_silent = false;
-      simulator->is_idle = true;
-    }
-    return arena.committed_tick();
-  }
-
-  pb::ArenaDescription get_listed_arena() {
-    pb::ArenaRequest request;
-    request.mutable_list();
-    return call_leader(request).list().arenas().at(0);
-  }
-};
-
-TEST_F(UnverifiedArchival, InspectionWakesTheArenaOnce) {
-  const uint64_t committed_tick = archive_unverified_arena(/*is_suspended=*/false);
-  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_STARTING);
-  simulation.run_for(20s);
-  EXPECT_TRUE(is_archived());
-  const pb::ArenaDescription arena = inspect_arena();
-  EXPECT_EQ(arena.state(), pb::ARENA_STATE_HIBERNATED);
-  EXPECT_GT(arena.verified_tick(), committed_tick);
-  EXPECT_EQ(arena.verified_tick(), arena.committed_tick());
-}
-
-TEST_F(UnverifiedArchival, TrimAndListingDoNotWakeTheArena) {
-  const uint64_t committed_tick = archive_unverified_arena(/*is_suspended=*/false);
-  options.history_retention_ticks = 600;
-  options.archival_delay = 60s;
-  for (const NodeId node_id : kSequencerIds) {
-    get_machine(node_id).kill_process();
-    start_node(node_id);
-  }
-  simulation.run_for(15s);
-  ASSERT_FALSE(is_archived());
-  EXPECT_GT(get_listed_arena().first_tick(), 1);
-  EXPECT_EQ(get_listed_arena().committed_tick(), committed_tick);
-  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_STARTING);
-}
-
-TEST_F(UnverifiedArchival, InspectionDoesNotRetryASuspendedArena) {
-  const uint64_t committed_tick = archive_unverified_arena(/*is_suspended=*/true);
-  const NodeId leader_id = wait_for_leader();
-  EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
-  simulation.run_for(15s);
-  ASSERT_EQ(wait_for_leader(), leader_id);
-  EXPECT_EQ(get_listed_arena().state(), pb::ARENA_STATE_SUSPENDED);
-  EXPECT_EQ(get_listed_arena().committed_tick(), committed_tick);
 }
 
 TEST_F(Archival, OutcomeInTrimmedHistoryIsUnknownAndARecentOneIsResolved) {
