@@ -203,6 +203,7 @@ test("a replay names the first tick whose logged hash differs", async (t) => {
   await assert.rejects(replay.verify(), expected);
   await assert.rejects(replay.measure([1]), expected);
   assert.throws(() => replay.seek(tick), expected);
+  assertNear(replay.time, replay.tick / 60);
 });
 
 test("an experiment replays from its checkpoint, exports, imports and forks", async (t) => {

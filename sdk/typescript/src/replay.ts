@@ -95,7 +95,13 @@ export class Replay extends WorldView {
   /** Moves the view toward `tick` for at most about `timeoutMs`, and returns whether it arrived. */
   seek(tick: number, timeoutMs = Infinity): boolean {
     this.checkTick("tick", tick);
-    this.viewTick = this.advanceCursor(Cursor.view, tick, performance.now() + timeoutMs);
+    try {
+      this.viewTick = this.advanceCursor(Cursor.view, tick, performance.now() + timeoutMs);
+    } catch (error) {
+      // One move toward the previous tick ends at a verified tick, and returns it.
+      this.viewTick = this.wasm.exports.advance_cursor(this.handle, Cursor.view, this.viewTick);
+      throw error;
+    }
     return this.viewTick === tick;
   }
 
