@@ -7,6 +7,7 @@
   A member that has restarted or loaded a snapshot since then still counts from a later time.
 - **Rejected.** A wall-clock time in the log changes the stored records, and makes trials depend on clock offsets. Starting with the
   shortest delay would let each leader change, and each client that opens the arena, crash a simulator.
-- **Test.** `FatalCommand.LeaderChangeDoesNotRestartTheTrialDelay`, which also checks that the trial is not early.
+- **Test.** `TrialDelay.LeaderChangeDoesNotRestartTheTrialDelay`, which also checks that the trial is not early.
+  `RestartOfAllMembersDoesNotRestartTheTrialDelay` is expected to fail.
 - **Cost:** an unused arena whose delay has passed gets its trial as soon as a client opens it. If it really crashes, a short visit
   then costs one simulator restart, at most once per delay.

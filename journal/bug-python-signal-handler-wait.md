@@ -13,7 +13,7 @@ timeout it is still a `TimeoutError`, and otherwise a `RuntimeError`. The comman
 **Rejected.** Releasing the lock in every wait: an interrupted `submit_command()` would lose its outcome, and an interrupted query would
 mix ticks.
 
-**Test.** `SignalHandlerTest` in sdk/python/tests/test_sdk.py. As an expected failure it required the outcome within the handler. It now
-requires the error there, and the outcome afterwards.
+**Test.** `SignalHandlerTest` in sdk/python/tests/test_sdk.py. It requires the error within the handler, and the outcome afterwards.
+Its test of an outcome within the handler is still expected to fail.
 
 **Cost.** Such a handler still gets an outcome only after `close()`. `concurrent.futures.wait()` bypasses the check, and blocks.

@@ -510,3 +510,13 @@ test("a failed request of a program has its error code and line number", async (
     await arena.fetchDetails();`;
   assert.match(await runProgram(page, source), /^not_found\nLine 2.*no such arena/s);
 });
+
+test(
+  "a program imports a name under an alias",
+  { todo: "The code panel ignores import statements" },
+  async (t) => {
+    const source = `import { SHAPES as shapes } from "tickarena";
+    console.log(shapes[0]);`;
+    assert.equal(await runProgram(await openCodePanel(t), source), "circle\nFinished.");
+  },
+);

@@ -282,6 +282,12 @@ class SignalHandlerTest(unittest.TestCase):
             with self.assertRaisesRegex(TimeoutError, "signal handler"):
                 self.interrupt_query(handler)
 
+    @unittest.expectedFailure
+    def test_handler_that_interrupts_a_query_gets_the_outcome_of_its_command(self):
+        self.interrupt_query(
+            lambda: self.assertEqual(self.arena.drive(0, 0).result(2).status, "applied")
+        )
+
     def test_handler_gets_an_outcome_after_close(self):
         def stop_rover():
             future = self.arena.drive(0, 0)

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "arena_fixture.hpp"
 #include "roles/sequencer/live_arena.hpp"
 #include "sequencer_fixture.hpp"
 
@@ -454,27 +455,49 @@ TEST_F(FatalCommand, TrialsOfASuspendedArenaCrashOneSimulatorAtGrowingIntervals)
   EXPECT_EQ(crash_count, 4);  // After 4, 8, 16 and 32 s.
 }
 
-TEST_F(FatalCommand, LeaderChangeDoesNotRestartTheTrialDelay) {
-  start_cluster();
-  watch_arena();
-  get_gateway().submit_command(open_session({}), 1, "fatal");
-  crash_replicas_until_suspension();
-  crash_count = 0;
-  wait_until(
-      [&] {
-        restart_crashed_simulators();
-        return crash_count == 2;
-      },
-      20s);
-  fatal_payload.clear();
-  restart_crashed_simulators();
+class TrialDelay : public FatalCommand {
+ protected:
+  /// Returns 4 s before a trial that will succeed.
+  void approach_third_trial() {
+    start_cluster();
+    watch_arena();
+    get_gateway().submit_command(open_session({}), 1, "fatal");
+    crash_replicas_until_suspension();
+    crash_count = 0;
+    wait_until(
+        [&] {
+          restart_crashed_simulators();
+          return crash_count == 2;
+        },
+        20s);
+    fatal_payload.clear();
+    restart_crashed_simulators();
 
-  // The third trial is due after 16 s.
-  simulation.run_for(12s);
+    // The third trial is due after 16 s.
+    simulation.run_for(12s);
+  }
+};
+
+TEST_F(TrialDelay, LeaderChangeDoesNotRestartTheTrialDelay) {
+  approach_third_trial();
   get_machine(wait_for_leader()).kill_process();
   simulation.run_for(2s);
   EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
   simulation.run_for(8s);
+  EXPECT_NE(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
+}
+
+/// A known issue: the log has no time of the suspension.
+TEST_F(TrialDelay, RestartOfAllMembersDoesNotRestartTheTrialDelay) {
+  approach_third_trial();
+  for (const NodeId node_id : kSequencerIds) {
+    get_machine(node_id).kill_process();
+    start_node(node_id);
+  }
+  simulation.run_for(10s);
+  const bool is_suspended = inspect_arena().state() == pb::ARENA_STATE_SUSPENDED;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_suspended), "is_suspended");
+  simulation.run_for(10s);
   EXPECT_NE(inspect_arena().state(), pb::ARENA_STATE_SUSPENDED);
 }
 
