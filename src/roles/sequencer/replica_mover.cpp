@@ -41,7 +41,14 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
   if (now < next_move_time_ || (!is_drain && now < next_balance_time_)) {
     return;
   }
-  if (!is_drain) {
+  const auto is_unreachable = [&](const MonitoredReplica& replica) {
+    return simulators.is_unreachable(replica.node_id);
+  };
+  const bool is_for_routers = !is_drain && std::ranges::count_if(replicas, is_unreachable) > 1;
+  if (is_for_routers) {
+    next_balance_time_ = now + kBalanceInterval;
+    source = std::ranges::find_if(replicas, is_unreachable);
+  } else if (!is_drain) {
     next_balance_time_ = now + kBalanceInterval;
     source = replicas.begin() + static_cast<ptrdiff_t>(++balance_round_ % replicas.size());
     if (now - replicas.back().added_at < kSettlingDelay ||
@@ -59,9 +66,9 @@ void ReplicaMover::start_move(ReplicaSetPlan& plan, Instant now) {
   const SimulatorDirectory::Request request{
       .arena_id = arena_id_, .tick_cost = plan.tick_cost, .occupied_node_ids = other_ids};
   const std::optional<NodeId> target_id =
-      is_drain ? simulators.find_simulator(request, now)
-               : simulators.draw_move_target(request, source->node_id, now);
-  if (target_id) {
+      is_drain || is_for_routers ? simulators.find_simulator(request, now)
+                                 : simulators.draw_move_target(request, source->node_id, now);
+  if (target_id && (!is_for_routers || !simulators.is_unreachable(*target_id))) {
     record_coverage(is_drain ? "sequencer.move_for_drain" : "sequencer.move_for_balance");
     plan.add_record(node_, *target_id).set_predecessor_id(source->replica_id.value);
     move_slot_ = std::move(slot);

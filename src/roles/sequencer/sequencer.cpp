@@ -105,7 +105,7 @@ class Sequencer::Implementation final : private StateMachineProvider,
   }
 
   void on_map_changed() override {
-    node_.simulators.update();
+    node_.simulators.update(node_.environment.get_time());
     visit_leaders([](PartitionLeader& leader) { leader.synchronize_simulators(); });
   }
 

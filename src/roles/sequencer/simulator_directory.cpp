@@ -10,6 +10,7 @@
 #include "base/limits.hpp"
 #include "cluster/sequencer_load.hpp"
 #include "cluster/simulator_load.hpp"
+#include "roles/sequencer/replica_monitor.hpp"
 
 namespace tickarena {
 namespace {
@@ -24,6 +25,8 @@ constexpr double kPlacementCoreCountMin = 0.008;
 constexpr double kDistancePenalty = 0.15;
 /// The weight of a report in the moving average.
 constexpr double kReportWeight = 0.25;
+/// Exceeds the time in which a router opens its link or tunnel to a simulator.
+constexpr Duration kRouterLinkTimeout = 3s;
 
 /// Bounds the rebuilds that one sequencer's moves cause; a further move waits.
 constexpr long kMoveCountMax = 32;
@@ -38,7 +41,7 @@ constexpr double kTargetUtilizationMax = 0.7;
 
 }  // namespace
 
-void SimulatorDirectory::update() {
+void SimulatorDirectory::update(Instant now) {
   std::map<NodeId, Simulator> simulators;
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
     if (node.description().role() == pb::NODE_ROLE_SIMULATOR) {
@@ -60,6 +63,43 @@ void SimulatorDirectory::update() {
   const pb::NodeEntry* sequencer = cluster_.find_node(network_.get_node_id());
   has_capacity_ = check_simulator_capacity(cluster_.get_map()) &&
                   (sequencer == nullptr || check_sequencer_capacity(*sequencer));
+  update_reachability(now);
+}
+
+void SimulatorDirectory::update_reachability(Instant now) {
+  size_t router_count = 0;
+  std::map<NodeId, size_t> unlinked_router_counts;
+  for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
+    if (node.description().role() == pb::NODE_ROLE_ROUTER && node.is_alive()) {
+      ++router_count;
+      for (const uint32_t node_id : node.load().unlinked_node_ids()) {
+        ++unlinked_router_counts[{node_id}];
+      }
+    }
+  }
+  unreachable_ids_.clear();
+  int linked_count = 0;
+  for (auto& [node_id, simulator] : simulators_) {
+    const auto count = unlinked_router_counts.find(node_id);
+    if (count == unlinked_router_counts.end() || count->second < router_count) {
+      simulator.unlinked_at.reset();
+      linked_count += cluster_.find_node(node_id)->is_alive() ? 1 : 0;
+    } else if (!simulator.unlinked_at) {
+      simulator.unlinked_at = now;
+    } else if (now - *simulator.unlinked_at >= kRouterLinkTimeout) {
+      unreachable_ids_.insert(node_id);
+    }
+  }
+  // With fewer linked simulators, no placement delivers frames.
+  if (linked_count < kReplicaQuorumSize) {
+    unreachable_ids_.clear();
+  }
+}
+
+bool SimulatorDirectory::prevents_frames(const Simulator& simulator, const Request& request) const {
+  return is_unreachable(simulator.node_id) &&
+         std::ranges::any_of(request.occupied_node_ids,
+                             [&](NodeId node_id) { return is_unreachable(node_id); });
 }
 
 std::vector<NodeId> SimulatorDirectory::get_node_ids() const {
@@ -99,7 +139,7 @@ double SimulatorDirectory::get_distance_penalty(const Simulator& simulator,
 
 std::optional<NodeId> SimulatorDirectory::find_simulator(const Request& request, Instant now) {
   std::optional<NodeId> best_node_id;
-  std::tuple<bool, bool, bool, double> best_rank;
+  std::tuple<bool, bool, bool, bool, double> best_rank;
   for (const auto& [node_id, simulator] : simulators_) {
     const bool is_last_resort = is_excluded(simulator, now);
     if ((is_last_resort && !request.allows_excluded) || !is_available(simulator, request)) {
@@ -113,7 +153,7 @@ std::optional<NodeId> SimulatorDirectory::find_simulator(const Request& request,
                                    get_replica_core_count(request.tick_cost) +
                                    random_.draw_fraction() * kPlacementCoreCountMin / 4;
     const std::tuple rank(
-        is_last_resort, node_id == request.avoided_node_id,
+        is_last_resort, node_id == request.avoided_node_id, prevents_frames(simulator, request),
         shares_zone(simulator, request.occupied_node_ids),
         used_core_count / simulator.core_count + get_distance_penalty(simulator, request.arena_id));
     if (!best_node_id || rank < best_rank) {
@@ -169,6 +209,7 @@ std::optional<NodeId> SimulatorDirectory::draw_move_target(const Request& reques
   uint64_t candidate_count = 0;
   for (const auto& [node_id, simulator] : simulators_) {
     if (node_id != source_id && is_available(simulator, request) && !is_excluded(simulator, now) &&
+        !prevents_frames(simulator, request) &&
         (!stays_near || get_distance_penalty(simulator, request.arena_id) == 0) &&
         random_.draw_below(++candidate_count) == 0) {
       target = &simulator;

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,11 +36,16 @@ class SimulatorDirectory {
       : network_(network), cluster_(cluster), random_(seed) {}
 
   /// Reads the cluster's current map.
-  void update();
+  void update(Instant now);
   [[nodiscard]] std::vector<NodeId> get_node_ids() const;
   /// Returns false while further arenas must not wake.
   [[nodiscard]] bool has_capacity() const { return has_capacity_; }
   [[nodiscard]] bool is_draining(NodeId node_id) const { return cluster_.is_draining(node_id); }
+  /// Returns true if the maps show that no router reaches `node_id`, while routers reach two other
+  /// simulators. An arena with two replicas on such nodes delivers no frames.
+  [[nodiscard]] bool is_unreachable(NodeId node_id) const {
+    return unreachable_ids_.contains(node_id);
+  }
 
   /// Returns the least loaded connected simulator that satisfies `request`.
   [[nodiscard]] std::optional<NodeId> find_simulator(const Request& request, Instant now);
@@ -69,8 +75,13 @@ class SimulatorDirectory {
     int divergence_count = 0;
     /// When divergence_count returns to 0.
     Instant divergence_expires_at{};
+    /// Since when every live router has reported that it has no link to this node.
+    std::optional<Instant> unlinked_at;
   };
 
+  void update_reachability(Instant now);
+  /// Returns true if `simulator` and one of `request.occupied_node_ids` are both unreachable.
+  [[nodiscard]] bool prevents_frames(const Simulator& simulator, const Request& request) const;
   [[nodiscard]] bool is_available(const Simulator& simulator, const Request& request) const;
   [[nodiscard]] bool is_excluded(const Simulator& simulator, Instant now) const;
   [[nodiscard]] bool shares_zone(const Simulator& simulator,
@@ -84,6 +95,7 @@ class SimulatorDirectory {
   const ClusterClient& cluster_;
   Random random_;
   std::map<NodeId, Simulator> simulators_;
+  std::set<NodeId> unreachable_ids_;
   bool has_capacity_ = true;
   MoveSlot move_slots_ = std::make_shared<bool>();
 };

@@ -115,5 +115,50 @@ TEST_F(LinkFault, PausedNodesGetNoTunnelAndKeepTheirReplicas) {
   EXPECT_EQ(event_counts_["sequencer.replica_disconnected"], 0);
 }
 
+/// Some simulators reach only one sequencer, and the routers reach neither them nor that sequencer.
+class UnreachableReplicas : public LinkFault {
+ protected:
+  void cut_simulators(int count) {
+    const Nodes simulators(simulators_.begin(), simulators_.begin() + count);
+    Nodes majority = select_nodes(NodeRole::kSequencer);
+    const Nodes follower{majority[majority[0] == leader_[0] ? 1 : 0]};
+    std::erase(majority, follower[0]);
+    for (const auto& [first_nodes, second_nodes] :
+         {std::pair(routers_, simulators), std::pair(routers_, follower),
+          std::pair(simulators, majority)}) {
+      test_.set_blocked(first_nodes, second_nodes);
+      test_.set_blocked(second_nodes, first_nodes);
+    }
+    test_.simulation.run_for(15s);
+  }
+
+  /// Expects the views to have resumed, and no later move to interrupt them.
+  void expect_frames() {
+    EXPECT_TRUE(test_.are_all_students_live());
+    EXPECT_LE(test_.measure_gap_ms(15s), 500);
+    test_.simulation.get_network().heal();
+    EXPECT_LE(test_.measure_gap_ms(5s), 500);
+  }
+};
+
+TEST_F(UnreachableReplicas, ViewsResumeWithTwoOfFiveSimulatorsCut) {
+  cut_simulators(2);
+  expect_frames();
+}
+
+TEST_F(UnreachableReplicas, ViewsResumeWithThreeOfFiveSimulatorsCut) {
+  cut_simulators(3);
+  expect_frames();
+}
+
+TEST_F(UnreachableReplicas, CommandsAreSavedWithAllSimulatorsCut) {
+  cut_simulators(5);
+  for (const RecordingStudent* student : test_.students) {
+    EXPECT_GT(student->acknowledgement_times.back(), test_.simulation.get_time() - 1s);
+  }
+  test_.simulation.get_network().heal();
+  test_.run_until([&] { return test_.are_all_students_live(); });
+}
+
 }  // namespace
 }  // namespace tickarena
