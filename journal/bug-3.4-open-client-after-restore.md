@@ -11,7 +11,7 @@ sessions, and reassigns its replicas. Terms do not change. Starting every new pa
 rejected, because clients of protocol 1 could then never resume a view.
 
 **Test.** `test_each_restore_begins_a_higher_generation`, `test_arena_that_runs_during_a_merge_continues`,
-`Restore.ReservationMovesLiveArenasIntoAHigherGenerationOnce`.
+`Restore.ReservationMovesLiveArenasIntoAHigherGeneration`.
 
 **Cost.** Arenas that run during a merge rebuild their replicas once. The order of two restores depends on the leaders'
 clocks.

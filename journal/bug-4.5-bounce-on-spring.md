@@ -12,11 +12,12 @@ substep.
 
 **Test.** `MechanismProperty.BounceOnASprungPlatformAddsNoEnergy` and `PendulumKeepsItsEnergyOverManyBouncesOffAWall`.
 
-**Cost.** Engine version 3. Any jointed body bounces up to 1/240 s early: 6 cm of position at 10 m/s in
-`KnownError.PendulumBouncesEarly`.
+**Cost.** Engine version 3. Any jointed body bounces up to 1/240 s early: 6 cm of position at 10 m/s for a
+pendulum.
 
 **Sliders** on a static rail without a motor now bounce at the exact time, because their paths are straight
 (`SlidersOnARailBounceAtTheExactTime`, which was off by up to 12 cm; `ElasticSliderOnASlopingRailKeepsItsEnergy` guards
 the energy). The failed attempt for other joints is in bug-4.8-joints-lose-energy.md.
 
-bug-pendulum-bounces-early.md fixed the early bounce for pendulums.
+bug-pendulum-bounces-early.md fixed the early bounce for pendulums (`PendulumBounceProperty.PendulumBouncesAtTheExactTime`).
+`KnownError.BodyWithTwoJointsBouncesEarly` shows what remains.

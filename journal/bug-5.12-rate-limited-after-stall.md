@@ -21,7 +21,7 @@ that follows one and exceeds the bucket ends the epoch, and the next epoch admit
 gateway when the refusal came back; later commands could be saved meanwhile, ahead of the resent ones. A second one
 covered only 2 s after the stall, and a review showed refusals on a link that recovered more slowly.
 
-**Test.** `CommandSessionTest.StalledEpochTakesNoFurtherCommandsAlthoughItsConnectionStays`,
+**Test.** `CommandSessionTest.StalledEpochTakesOnlyTheCommandsThatFitIntoABurst`,
 `RateLimiter.BacklogOfAStalledSenderIsAdmittedInTheSameEpoch`, `WebSocketTest.PingsDistinguishAStalledPeerFromAnIdleOne`,
 tests/regression/test_stalled_sender.py.
 

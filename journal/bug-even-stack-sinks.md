@@ -13,10 +13,11 @@ as its rows last. bug-flush-wall-collapses.md narrowed that to columns.
 
 **Test.** `TallStackOfSimilarMassesKeepsItsHeight` (14 of 20 seeds failed before) and `WallOfBoxesKeepsItsHeight` (10 of 12).
 
-**Still open.** Larger piles stay soft (`KnownError.WallOfFourHundredBoxesSinks`: 3.2%). Pyramids and staggered walls sink
+**Still open.** Larger piles stay soft (a wall of 400 boxes: 3.2%). Pyramids and staggered walls sink
 as before, by 0.1 to 2.6% in my runs, probably because their redundant contacts exhaust the solver's budget.
 
 **Cost.** Changes engine version 3. Until it sleeps, a pile of 4 to 15 bodies takes 0.16 instead of 0.02 ms per step, and
 a wall up to 2 ms.
 
-bug-soft-walls.md fixed the soft walls, and replaced their expected failure.
+bug-soft-walls.md fixed the soft walls, and replaced their expected failure with
+`SettlingProperty.TallWallKeepsItsHeightAndSleeps` and `KnownError.WallOfThousandsOfBoxesSinks`.

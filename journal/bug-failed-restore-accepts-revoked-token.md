@@ -16,8 +16,8 @@ Storing any time for every request: one given in milliseconds would lock its sub
 
 **Not changed.** A restore still sends eight revocations at a time. That delays the arenas, but opens none.
 
-**Test.** `test_restored_revocations.py`; all four failed before the fix. It replaces
-`test_revocation_beyond_the_gateways_clock_is_reported`, which required the arenas to be restored without the revocation.
+**Test.** `test_restored_revocations.py`; its four tests of this fix failed before it.
+`test_revocation_beyond_the_gateways_clock_keeps_its_time` replaces one that required the arenas to be restored without the revocation.
 
 **Cost.** A time from a clock that was ahead locks its subject out until then, as in the original cluster. A backup without an intact
 list needs a `revocations.json` from elsewhere before it restores anything.

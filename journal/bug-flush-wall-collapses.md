@@ -25,8 +25,8 @@ the floor as redundant toppled walls on the seam of two tiles.
 
 **Test.** `SettlingProperty.FlushWallStandsAndSleeps`, `StruckWallSleeps` and `FlushWallOfUnevenMassesSleeps` failed before.
 
-**Still open.** Flush walls are soft, as in version 2 (`KnownError.FlushWallSinks`).
+**Still open.** Flush walls are soft, as in version 2.
 
 **Cost.** Changes engine version 3. A stack that was soft for a moment stays as low as it sank.
 
-bug-soft-walls.md fixed the soft walls, and replaced their expected failure.
+bug-soft-walls.md fixed the soft walls, and replaced their expected failure with `SettlingProperty.FlushWallKeepsItsHeight`.

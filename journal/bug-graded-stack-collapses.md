@@ -9,9 +9,10 @@
 **Fix.** Under gravity, an island without joints also counts as uneven if its heaviest and lightest bodies exceed that
 ratio.
 
-**Test.** `StackOfGraduallyRisingMassesKeepsItsHeight`: 16 of its 20 seeds failed before. It includes the former scene
-of `KnownError.TallStackOfSimilarMassesSinks`.
+**Test.** `StackOfGraduallyRisingMassesKeepsItsHeight`: 16 of its 20 seeds failed before. It includes the scene
+of a former expected failure.
 
-Stacks within 8:1 are in bug-even-stack-sinks.md, whose fix replaced this one.
+Stacks within 8:1 are in bug-even-stack-sinks.md, whose fix replaced this one
+(`MechanismProperty.TallStackOfSimilarMassesKeepsItsHeight`).
 
 **Cost.** Changes engine version 3. More small piles use the solver, within its existing row budget.

@@ -37,7 +37,7 @@ The source's name, owner and creation time alone were rejected: two arenas that 
 added between them. This was not reproduced.
 
 **Test.** `Admission.RepeatedCreationMakesNoSecondArenaWhileItsOriginalPartitionHasNoLeader` and `ChangedArenaIdTest`, both
-former expected failures; `Admission.RestoreOfAClientKeyWaitsUntilCreationsSearchAllEarlierPartitions`.
+former expected failures; `Admission.RestoreOfAClientKeyWaitsUntilCreationsSearchItsPartition`.
 
 **Cost.** After partitions were added, a creation with a key can need several leaders. After the restore of an arena with a
 key, it always needs partition 1. That restore needs the controller, and repeats a request after 0.5 s.
