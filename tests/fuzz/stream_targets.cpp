@@ -26,6 +26,8 @@ constexpr ByteView kRepetitionMarker = "\xF5\xA7*\xF5";
 constexpr size_t kRepeatedByteCount = 70'000;
 /// A header of the shortest fields takes about 40 times its size.
 constexpr size_t kHeldBytesPerHeaderByteMax = 64;
+/// Memory of a connection, including its simulation, apart from a header and the current read.
+constexpr size_t kHeldBytesPerConnectionMax = 8 << 10;
 
 Bytes mark_repetition(ByteView text) {
   return Bytes(kRepetitionMarker).append(text).append(kRepetitionMarker);
@@ -69,9 +71,9 @@ struct Connection {
 };
 
 struct WebServer final : HttpHandler, WebSocketHandler {
-  explicit WebServer(Environment& environment)
+  explicit WebServer(Environment& environment, const HttpServerOptions& options = {})
       : transport(environment, {.message_bytes_max = kMessageBytesMax}, *this),
-        server(environment, {}, *this) {
+        server(environment, options, *this) {
     FUZZ_ASSERT_SUCCESS(server.listen(kServerAddress, {}));
   }
 
@@ -106,6 +108,38 @@ struct WebServer final : HttpHandler, WebSocketHandler {
   std::vector<Bytes> messages;
 };
 
+/// The server holds at most `limit_bytes` and the memory for one connection and one read, however
+/// many reads there are. Call it after another run of `parts`, because libraries allocate memory
+/// on their first use.
+void check_held_memory(const std::vector<ByteView>& parts, const HttpServerOptions& options,
+                       size_t limit_bytes) {
+  // Without latency, no data is in transit at a measurement.
+  Simulation simulation({.network_latency = {}, .poll_latency = {}});
+  SimulatedMachine& server_machine = simulation.add_machine("server");
+  SimulatedMachine& client_machine = simulation.add_machine("client");
+  auto& server = server_machine.emplace<WebServer>(server_machine.start_process(), options);
+  auto& client = client_machine.emplace<StreamRecorder>(client_machine.start_process());
+  const StreamId stream_id = client.connect(kServerAddress);
+  StreamRecorder::Stream& stream = client.get_stream(stream_id);
+  simulation.run_for(1ms);
+  TICKARENA_ASSERT(stream.is_open);
+  const size_t allocated_bytes_max = __sanitizer_get_current_allocated_bytes() +
+                                     kHeldBytesPerConnectionMax + limit_bytes +
+                                     (2 * std::ranges::max(parts, {}, &ByteView::size).size());
+  for (const ByteView part : parts) {
+    client.send(stream_id, part);
+    simulation.run_for(100us);
+    // These records belong to the test.
+    Bytes().swap(stream.received);
+    Bytes().swap(stream.unsent);
+    std::vector<Bytes>().swap(server.messages);
+    TICKARENA_ASSERT(__sanitizer_get_current_allocated_bytes() <= allocated_bytes_max);
+    if (!stream.is_open) {
+      break;
+    }
+  }
+}
+
 Bytes encode_request(const HttpRequest& request) {
   Bytes output;
   append_http_request(output, request, "server");
@@ -129,14 +163,24 @@ std::vector<Bytes> make_http_server_seeds() {
           join_parts({"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\nx",
                       "y\r\n0\r\nTrailer: 1\r\n\r\n"}),
           mark_repetition("\r\n") + encode_request({"GET", "/"}),
+          mark_repetition(join_parts({encode_request({"POST", "/", {}, Bytes(200, 'x')}), ""})),
+          encode_request({"GET", "/"}) +
+              "PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nTrailer: " +
+              mark_repetition(join_parts({Bytes(200, 'x'), ""})),
           join_parts({make_handshake(), make_client_frame("message", WebSocketOpcode::kBinary)})};
 }
 
 bool run_http_server(ByteView input) {
+  // The memory for the default header limit exceeds kRepeatedByteCount.
+  constexpr uint32_t kHeaderBytesMax = 256;
+  const Bytes expanded_input = expand_repetition(input);
+  const std::vector<ByteView> parts = split_parts(expanded_input);
   Connection<WebServer> connection;
-  connection.send_parts(split_parts(expand_repetition(input)));
+  connection.send_parts(parts);
   TICKARENA_ASSERT_EQ(connection.server.open_count, 0);
   TICKARENA_ASSERT_EQ(connection.server.transport.get_connection_count(), size_t{0});
+  check_held_memory(parts, {.header_bytes_max = kHeaderBytesMax},
+                    kHeldBytesPerHeaderByteMax * kHeaderBytesMax);
   return connection.server.request_count > 0;
 }
 
@@ -146,8 +190,16 @@ std::vector<Bytes> make_websocket_stream_seeds() {
       make_client_frame("ping", WebSocketOpcode::kPing) +
       make_client_frame(Bytes(130, 'x'), WebSocketOpcode::kContinuation) +
       make_client_frame(encode_close_payload(1000, "end"), WebSocketOpcode::kClose);
-  return {frames, join_parts({frames.substr(0, 3), frames.substr(3, 20), frames.substr(23)}),
-          mark_repetition(make_client_frame(Bytes(200, 'x'), WebSocketOpcode::kBinary))};
+  const Bytes message = make_client_frame(Bytes(200, 'x'), WebSocketOpcode::kBinary);
+  const Bytes fragment = make_client_frame(Bytes(200, 'x'), WebSocketOpcode::kContinuation, false);
+  return {frames,
+          join_parts({frames.substr(0, 3), frames.substr(3, 20), frames.substr(23)}),
+          mark_repetition(message),
+          mark_repetition(join_parts({message, ""})),
+          message.substr(0, 100) +
+              mark_repetition(join_parts({message.substr(100) + message.substr(0, 100), ""})),
+          message + make_client_frame("", WebSocketOpcode::kBinary, false) +
+              mark_repetition(join_parts({fragment, ""}))};
 }
 
 /// The messages and the close code do not depend on how the bytes are divided into reads.
@@ -167,6 +219,7 @@ bool run_websocket_stream(ByteView input) {
   TICKARENA_ASSERT(divided.server.messages == whole.server.messages);
   TICKARENA_ASSERT_EQ(divided.server.close_code, whole.server.close_code);
   TICKARENA_ASSERT_EQ(divided.server.transport.get_connection_count(), size_t{0});
+  check_held_memory(parts, {}, 4 * kMessageBytesMax);
   return !whole.server.messages.empty();
 }
 
