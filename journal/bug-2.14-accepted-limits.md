@@ -7,7 +7,7 @@ breaks a stated promise, but three were holes.
 
 | Observed | Fix | Test | Cost |
 |---|---|---|---|
-| Concurrent requests on two gateways made 6 arenas keep running instead of 3, since each gateway counted only its own | A request first takes a reservation at one partition's leader, and counts the earlier ones | `test_quotas_hold_across_gateways` | One more round trip for a teacher's creation. Reservations are not replicated and last 30 s, so an election or a longer import can still exceed a quota |
+| Concurrent requests on two gateways made 6 arenas keep running instead of 3, since each gateway counted only its own | A request first takes a reservation at one partition's leader, and counts the earlier ones | `test_quotas_hold_across_gateways` | One more round trip for a teacher's creation. Reservations are not replicated and last 30 s, so an election or a longer import can still exceed a quota: 201 arenas in the expected failures of `test_quota_reservations.py` |
 | A gateway's certificate registered as a router | The controller ignores a report that changes a registered id's role, and that node is unready | `ControllerTest.RegisteredNodeCannotChangeItsRole` | An id changes its role only after its removal |
 | A thread's cipher context kept the key of its last TLS record | It is overwritten when a key is updated or destroyed | `TlsTrafficKey.LeavesNoEndedKeyInItsThread` | Two key expansions per closed connection |
 

@@ -8,7 +8,8 @@ ahead erased a valid 90-minute link for good.
 **Fix.** Entries of version 2 erase one link, and only from a list of 1,000: a revoked one, or else the one
 that expires first.
 
-**Attempts and limits.** With 1,000 valid links and such a clock, the one that expires first is still erased.
+**Attempts and limits.** With 1,000 valid links and such a clock, the one that expires first is still erased
+(`AccessRecordsKnownError.GatewayClockThatIsAheadErasesAValidLinkOfAFullList`).
 
 **Test.** `AccessRecords.GatewayClockThatIsAheadErasesNoLink`.
 

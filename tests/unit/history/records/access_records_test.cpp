@@ -1,5 +1,6 @@
 #include "history/records/access_records.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "history/records/history_chunk.hpp"
@@ -125,6 +126,19 @@ TEST_F(AccessRecords, GatewayClockThatIsAheadErasesNoLink) {
   ASSERT_TRUE(create_link(100, 200));
   ASSERT_TRUE(create_link(9'000, 9'100));
   EXPECT_TRUE(is_link_accepted(1));
+}
+
+using AccessRecordsKnownError = AccessRecords;
+
+TEST_F(AccessRecordsKnownError, GatewayClockThatIsAheadErasesAValidLinkOfAFullList) {
+  for (int index = 0; index < kLinkCountMax; ++index) {
+    ASSERT_TRUE(create_link(100, 200 + index));
+  }
+  ASSERT_FALSE(create_link(100, 9'100));
+  ASSERT_TRUE(is_link_accepted(1));
+  std::ignore = create_link(9'000, 9'100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_link_accepted(1)), "is_link_accepted");
+  EXPECT_TRUE(is_link_accepted(2));
 }
 
 TEST_F(AccessRecords, FullListKeepsTheExpiredParentOfAValidLink) {

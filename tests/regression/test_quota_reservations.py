@@ -1,0 +1,84 @@
+"""Open bugs of quotas. An exception in asyncSetUp() is not an expected failure."""
+
+import asyncio
+import unittest
+from urllib.parse import urlsplit
+
+from access_fixture import AccessTest
+from fixture import REPOSITORY, TIMEOUT_S, wait_until
+
+ARENA_COUNT_MAX = 200
+RESERVATION_LIFETIME_S = 30
+
+
+class LastArenaTest(AccessTest):
+    async def begin_import(self):
+        """Sends gateway 0 the header of an import that reaches the owner's quota."""
+        await self.wait_for_redundancy()
+        self.owner = await self.create_account("ada")
+        for _ in range(ARENA_COUNT_MAX - 1):
+            await self.create_arena(self.owner)
+        self.unsent_body = (REPOSITORY / "tests/releases/0.2.0/lesson.experiment").read_bytes()
+        address = urlsplit(self.url)
+        self.reader, self.writer = await asyncio.open_connection(address.hostname, address.port)
+        self.addCleanup(self.writer.close)
+        self.writer.write(
+            f"POST /v1/experiments HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {self.owner}\r\n"
+            f"Content-Length: {len(self.unsent_body)}\r\nExpect: 100-continue\r\n\r\n".encode()
+        )
+        await self.reader.readuntil(b"\r\n\r\n")
+        await self.call(self.owner, "GET", "/v1/arenas")
+        self.upload_task = asyncio.create_task(self.send_body_slowly())
+        self.assertEqual(await self.send_creation(), 503)
+
+    async def send_creation(self):
+        """Returns the status of gateway 1."""
+        body = {"name": "a", "scene": {}}
+        return (await self.send_to_gateway(1, self.owner, "POST", "/v1/arenas", body))[0]
+
+    async def send_body_slowly(self):
+        """Prevents the gateway's transfer timeout."""
+        while True:
+            self.writer.write(self.unsent_body[:1])
+            self.unsent_body = self.unsent_body[1:]
+            await asyncio.sleep(5)
+
+    async def create_arena_and_finish_import(self):
+        """Returns the owner's arena count."""
+
+        async def has_all_leaders():
+            return (await self.send_to_gateway(1, self.owner, "GET", "/v1/arenas"))[0] == 200
+
+        await wait_until(has_all_leaders)
+        await self.send_creation()
+        self.upload_task.cancel()
+        self.writer.write(self.unsent_body)
+        await asyncio.wait_for(self.reader.readuntil(b"\r\n\r\n"), TIMEOUT_S)
+        return len((await self.call(self.owner, "GET", "/v1/arenas?limit=1000"))["arenas"])
+
+
+class LongImportQuotaTest(LastArenaTest):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        await self.begin_import()
+        await asyncio.sleep(RESERVATION_LIFETIME_S + 1)
+        self.arena_count = await self.create_arena_and_finish_import()
+
+    @unittest.expectedFailure
+    def test_quota_holds_during_a_long_import(self):
+        self.assertLessEqual(self.arena_count, ARENA_COUNT_MAX)
+
+
+class ElectionQuotaTest(LastArenaTest):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        await self.begin_import()
+        # Every partition elects a leader, including the one that holds the reservations.
+        self.cluster.kill_nodes(self.cluster.sequencers)
+        self.cluster.start_nodes(self.cluster.sequencers)
+        await self.wait_for_redundancy()
+        self.arena_count = await self.create_arena_and_finish_import()
+
+    @unittest.expectedFailure
+    def test_quota_holds_across_an_election(self):
+        self.assertLessEqual(self.arena_count, ARENA_COUNT_MAX)
