@@ -218,6 +218,73 @@ TEST(KnownError, LongRowWithSubmillimeterGapsReboundsFromAWall) {
   expect_known_error(measure_row_rebound(0, 28, 0.0003, 8), 0.02);
 }
 
+TEST(KnownError, BodyWithoutRestitutionReboundsFromALargePile) {
+  constexpr int kRowCount = 10;
+  constexpr double kSpeed = 8;
+  TestWorld world(kTopDown);
+  const Shape shape = make_crate(0.25, 0.25);
+  world.add_wall(make_crate(0.5, 50), 0.5 * kRowCount + 0.25, 0);
+  for (int row = 0; row < kRowCount; ++row) {
+    for (int column = 0; column < kRowCount; ++column) {
+      world.add_body({.shape = shape, .position = to_fixed(0.5 * column, 0.5 * row)});
+    }
+  }
+  const BodyIndex projectile = world.add_body(
+      {.shape = shape, .position = to_fixed(-0.8, 2.5), .velocity = to_fixed(kSpeed, 0)});
+  double rebound = 0;
+  for (int step = 0; step < 60; ++step) {
+    world.engine.step();
+    rebound = std::max(rebound, -world.get_sample(projectile).velocity_x / kSpeed);
+  }
+  expect_known_error(rebound, 0.02);
+}
+
+/// Throws a ball of 0.1 m at two equal ones that are 5 cm apart on a damped floor. Returns how far
+/// the struck ball ends ahead of the next one, which is negative if they keep their order.
+double measure_struck_ball_lead(double speed) {
+  TestWorld world(kTopDown);
+  const Shape shape = make_ball(0.05);
+  world.add_body({.shape = shape, .position = to_fixed(-0.3, 0), .velocity = to_fixed(speed, 0)});
+  const BodyIndex struck = world.add_body({.shape = shape});
+  const BodyIndex next = world.add_body({.shape = shape, .position = to_fixed(0.15, 0)});
+  world.run_for(0.5);
+  return world.get_sample(struck).x - world.get_sample(next).x;
+}
+
+TEST(KnownError, StruckBallPassesThroughTheNextOnADampedFloor) {
+  EXPECT_LT(measure_struck_ball_lead(10), 0);
+  expect_known_error(measure_struck_ball_lead(40), 0);
+}
+
+TEST(KnownError, FarHeavierBoxSinksIntoAPile) {
+  TestWorld world(kSideView);
+  world.add_floor();
+  world.add_wall(make_crate(0.5, 10), -0.6, 0);
+  world.add_wall(make_crate(0.5, 10), 1, 0);
+  const Shape shape = make_crate(0.1, 0.1);
+  std::vector<BodyIndex> boxes;
+  for (const double y : {0.1, 0.3, 0.5}) {
+    for (const double x : {0.0, 0.2, 0.4}) {
+      boxes.push_back(
+          world.add_body({.shape = shape, .position = to_fixed(x, y), .density = to_fixed(1)}));
+    }
+  }
+  boxes.push_back(
+      world.add_body({.shape = shape, .position = to_fixed(0.2, 1.2), .density = to_fixed(1000)}));
+  double overlap = 0;
+  for (int step = 0; step < 120; ++step) {
+    world.engine.step();
+    for (size_t index = 1; index < boxes.size(); ++index) {
+      for (size_t other_index = 0; other_index < index; ++other_index) {
+        const Sample box = world.get_sample(boxes[index]);
+        const Sample other = world.get_sample(boxes[other_index]);
+        overlap = std::max(overlap, 0.2 - std::hypot(box.x - other.x, box.y - other.y));
+      }
+    }
+  }
+  expect_known_error(overlap, 0.02);
+}
+
 TEST(KnownError, WallOfThousandsOfBoxesSinks) {
   TestWorld world(kSideView);
   expect_known_error(measure_compression(world, add_flush_wall(world, 70, 60, 0.1, 0.6)), 0.02);
