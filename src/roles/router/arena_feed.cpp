@@ -258,7 +258,9 @@ void ArenaFeed::handle_frame(NodeId node_id, const pb::ReplicaFrame& frame, Inst
   if (!awaits_revocations(now)) {
     match_readings(frame);
   }
-  verifier_.add_frame(replica_id, frame.frame(), closed_at, now);
+  verifier_.add_frame(
+      replica_id, frame.frame(), closed_at, now,
+      frame.has_previous_state_hash() ? std::optional(frame.previous_state_hash()) : std::nullopt);
   if (verifier_.has_conflict()) {
     spdlog::warn("arena {}: two sources have replaced the frame of tick={}", arena_id_,
                  verifier_.get_released_tick());

@@ -44,6 +44,9 @@ void FrameRelay::send_frame(NodeId router_id, const VerifiedFrame& frame) {
   pb::ReplicaFrame& entry = *outbox_.get_deliveries(router_id).add_frames();
   write_replica_key(key_, entry);
   entry.mutable_frame()->assign(frame.get_payload());
+  if (const std::optional<uint64_t> hash = frame.get_previous_state_hash()) {
+    entry.set_previous_state_hash(*hash);
+  }
   if (const std::optional<Instant> closed_at = frame.get_closed_at()) {
     entry.set_closed_at_ns(to_nanoseconds(*closed_at));
   }

@@ -31,12 +31,18 @@ void FrameVerifier::set_replicas(const std::vector<CountedReplica>& replicas) {
 }
 
 void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
-                              std::optional<Instant> closed_at, Instant now) {
+                              std::optional<Instant> closed_at, Instant now,
+                              std::optional<uint64_t> previous_state_hash) {
   const Result<view::FrameHeader> header = view::parse_frame_header(frame);
   if (!header || !is_counted(replica_id, header->tick)) {
     return;
   }
   const Tick tick = header->tick;
+  if (tick == next_tick_ && previous_state_hash &&
+      *previous_state_hash != released_header_.state_hash) {
+    // The source has another history. If two have, the gap gives each viewer a snapshot.
+    return;
+  }
   const bool is_released = tick < next_tick_;
   if (is_released && (tick != released_header_.tick || *header == released_header_)) {
     return;
@@ -60,9 +66,9 @@ void FrameVerifier::add_frame(ReplicaId replica_id, ByteView frame,
   // Both times are lower bounds, so the later one is too.
   closed_at = std::max(closed_at, match->attachment);
   matched_frames_.insert(position,
-                         std::make_shared<const VerifiedFrame>(VerifiedFrame::Key{}, *header,
-                                                               make_frame_message(frame, closed_at),
-                                                               frame.size(), closed_at, now));
+                         std::make_shared<const VerifiedFrame>(
+                             VerifiedFrame::Key{}, *header, make_frame_message(frame, closed_at),
+                             frame.size(), closed_at, now, previous_state_hash));
   votes_.remove_votes([tick](const auto& vote) { return vote.tick == tick; });
 }
 

@@ -22,10 +22,12 @@ class VerifiedFrame {
 
   /// `message` ends with the `payload_size` bytes of the frame.
   VerifiedFrame(Key /*key*/, const view::FrameHeader& header, Bytes message, size_t payload_size,
-                std::optional<Instant> closed_at, Instant verified_at)
+                std::optional<Instant> closed_at, Instant verified_at,
+                std::optional<uint64_t> previous_state_hash)
       : header_(header),
         closed_at_(closed_at),
         verified_at_(verified_at),
+        previous_state_hash_(previous_state_hash),
         payload_size_(payload_size),
         message_(std::move(message)) {}
 
@@ -33,6 +35,9 @@ class VerifiedFrame {
   [[nodiscard]] Tick get_tick() const { return header_.tick; }
   [[nodiscard]] std::optional<Instant> get_closed_at() const { return closed_at_; }
   [[nodiscard]] Instant get_verified_at() const { return verified_at_; }
+  [[nodiscard]] std::optional<uint64_t> get_previous_state_hash() const {
+    return previous_state_hash_;
+  }
   /// Returns true if the tick may have closed more than `age` before `now`.
   [[nodiscard]] bool is_older_than(Duration age, Instant now) const {
     return !closed_at_ || *closed_at_ + age < now;
@@ -48,6 +53,7 @@ class VerifiedFrame {
   view::FrameHeader header_;
   std::optional<Instant> closed_at_;
   Instant verified_at_;
+  std::optional<uint64_t> previous_state_hash_;
   size_t payload_size_;
   Bytes message_;
 };
@@ -73,10 +79,11 @@ class FrameVerifier {
   /// Discards the unmatched frames of replicas that no longer count.
   void set_replicas(const std::vector<CountedReplica>& replicas);
 
-  /// Ignores a malformed frame, one from a replica that does not count for its tick, and a second
-  /// one from the same replica. `closed_at` is a lower bound on the local clock.
+  /// Ignores a malformed frame, one from a replica that does not count for its tick, a second
+  /// one from the same replica, and a frame of the next tick whose `previous_state_hash` is not the
+  /// released one. `closed_at` is a lower bound on the local clock.
   void add_frame(ReplicaId replica_id, ByteView frame, std::optional<Instant> closed_at,
-                 Instant now);
+                 Instant now, std::optional<uint64_t> previous_state_hash = {});
 
   [[nodiscard]] bool has_matched_frames() const { return !matched_frames_.empty(); }
   /// Returns the next matched frame, or null. Ticks ascend, and are contiguous unless a tick stayed

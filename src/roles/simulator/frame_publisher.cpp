@@ -125,6 +125,7 @@ void FramePublisher::send_frame(NodeId router_id, const TickOutput& output) {
   pb::ReplicaFrame& frame = *outbox_.get_deliveries(router_id).add_frames();
   write_replica_key(key_, frame);
   frame.mutable_frame()->assign(output.frame);
+  frame.set_previous_state_hash(output.previous_state_hash);
   if (output.closed_at) {
     frame.set_closed_at_ns(to_nanoseconds(*output.closed_at));
   }

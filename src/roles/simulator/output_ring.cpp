@@ -7,6 +7,7 @@ namespace {
 
 /// Precedes the frame.
 struct RecordHeader {
+  uint64_t previous_state_hash;
   uint64_t state_hash;
   uint64_t frame_hash;
   /// kNever if unknown.
@@ -26,8 +27,8 @@ void OutputRing::append_output(const TickOutput& output) {
       newer_records_.shrink_to_fit();
     }
   }
-  const RecordHeader header{output.state_hash, output.frame_hash, output.closed_at.value_or(kNever),
-                            output.frame.size()};
+  const RecordHeader header{output.previous_state_hash, output.state_hash, output.frame_hash,
+                            output.closed_at.value_or(kNever), output.frame.size()};
   newer_records_.append(reinterpret_cast<const char*>(&header), sizeof(header));
   newer_records_.append(output.frame);
   end_tick_ = output.tick.next();
@@ -52,7 +53,8 @@ void OutputRing::visit_outputs(Tick first_tick,
                .frame_hash = header.frame_hash,
                .closed_at =
                    header.closed_at == kNever ? std::nullopt : std::optional(header.closed_at),
-               .frame = records.substr(sizeof(header), header.frame_size)});
+               .frame = records.substr(sizeof(header), header.frame_size),
+               .previous_state_hash = header.previous_state_hash});
       }
       records.remove_prefix(sizeof(header) + header.frame_size);
     }

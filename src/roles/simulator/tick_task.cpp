@@ -103,6 +103,7 @@ void TickTask::run_tick(FrameProducer& producer, TickRecord& record) {
     commands.push_back(
         {sender, is_teacher, {&command_bytes_[bytes.begin], bytes.end - bytes.begin}});
   }
+  record.previous_state_hash = producer.get_world().get_hash();
   producer.run_tick(commands, frame);
   record.state_hash = producer.get_world().get_hash();
   record.frame_hash = hash_bytes(frame);
@@ -138,7 +139,8 @@ TickOutput TickTask::get_output(const TickJob& job, uint32_t index) const {
           record.frame_hash,
           record.closed_at,
           ByteView(frame_bytes_).substr(frame.begin, frame.end - frame.begin),
-          std::span(readings_).first(record.readings.end).subspan(record.readings.begin)};
+          std::span(readings_).first(record.readings.end).subspan(record.readings.begin),
+          record.previous_state_hash};
 }
 
 void TickTask::prefetch_outputs() const {

@@ -52,6 +52,7 @@ struct TickOutput {
   std::optional<Instant> closed_at;
   ByteView frame;
   std::span<const SensorOutput> readings;
+  uint64_t previous_state_hash = 0;
 };
 
 /// The jobs that one thread runs in sequence. Their inputs and outputs lie in a few flat arrays, so
@@ -90,6 +91,7 @@ class TickTask {
     std::optional<Instant> closed_at;
     std::optional<uint64_t> logged_hash;
     Range commands;
+    uint64_t previous_state_hash = 0;
     uint64_t state_hash = 0;
     uint64_t frame_hash = 0;
     Range frame_bytes;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/limits.hpp"
 #include "router_fixture.hpp"
 
@@ -87,6 +85,12 @@ class RollbackWithinGeneration : public RouterFixture {
     simulation_.run_for(50ms);
     const uint64_t frame_count = viewer.frame_count;
     replace_frame(viewer.header->tick);
+    replace_all_replicas(oldest_tick_offset);
+    return viewer.frame_count > frame_count;
+  }
+
+  /// The new replicas' oldest frame is `oldest_tick_offset` ticks after the current one.
+  void replace_all_replicas(uint64_t oldest_tick_offset) {
     for (const NodeId node_id : {kSimulatorA, kSimulatorB, kSimulatorC}) {
       simulators_.at(node_id)->replica_id = replace_replica(node_id, node_id);
       simulators_.at(node_id)->subscriptions.clear();
@@ -96,7 +100,6 @@ class RollbackWithinGeneration : public RouterFixture {
       stream_.add_tick(simulation_.get_time());
     }
     simulation_.run_for(1s);
-    return viewer.frame_count > frame_count;
   }
 };
 
@@ -106,10 +109,20 @@ TEST_F(RollbackWithinGeneration, ReplicasOfAnotherHistoryContinueNoView) {
   join_viewer();
 }
 
-/// A known issue: without a common tick, these replicas look like those of an arena that wakes.
 TEST_F(RollbackWithinGeneration, ReplicasThatBeginAtTheNextTickContinueNoView) {
-  const bool is_continued = continues_view_in_other_history(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_continued), "is_continued");
+  EXPECT_FALSE(continues_view_in_other_history(1));
+  is_ticking_ = true;
+  join_viewer();
+}
+
+TEST_F(RollbackWithinGeneration, ReplicasOfTheSameHistoryThatBeginAtTheNextTickCauseNoSnapshot) {
+  const RecordingViewer& viewer = join_viewer();
+  is_ticking_ = false;
+  simulation_.run_for(50ms);
+  const uint64_t frame_count = viewer.frame_count;
+  replace_all_replicas(1);
+  EXPECT_EQ(viewer.frame_count, frame_count + 128);
+  EXPECT_EQ(viewer.snapshot_reasons.size(), 1);
 }
 
 TEST_F(RollbackWithinGeneration, ViewerGetsNoAbandonedTickFromReplicasThatMissedTheRollback) {

@@ -89,6 +89,10 @@ void MockSimulator::publish_frames() {
       frame.set_log_generation(log_generation);
       frame.set_frame(stream_.frames[next_tick.value] + divergence);
       frame.set_closed_at_ns(to_nanoseconds(stream_.closing_times[next_tick.value] + clock_offset));
+      if (next_tick.value > 1) {
+        frame.set_previous_state_hash(
+            view::parse_frame_header(stream_.frames[next_tick.value - 1]).value().state_hash);
+      }
       add_readings(node_id, next_tick, frame);
     }
     links_.network.send(node_id, Channel::kFrame, message);

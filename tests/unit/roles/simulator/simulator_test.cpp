@@ -123,6 +123,11 @@ class SimulatorRole : public testing::Test {
     for (const pb::ReplicaFrame& frame : router_->received.frames()) {
       ticks.push_back(view::parse_frame_header(frame.frame()).value().tick);
       EXPECT_TRUE(frame.frame() == get_log().arena.get_record(ticks.back()).frame);
+      if (ticks.back().value > 1) {
+        const Bytes& previous_frame = get_log().arena.get_record({ticks.back().value - 1}).frame;
+        EXPECT_EQ(frame.previous_state_hash(),
+                  view::parse_frame_header(previous_frame).value().state_hash);
+      }
     }
     router_->received.clear_frames();
     return ticks;
