@@ -330,7 +330,8 @@ Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
                ? tl::unexpected(index.error())
                : make_not_leader_error(context_.partition_id);
   }
-  proposals_.push_back({responder, size_bytes, request.partition_count()});
+  proposals_.push_back(
+      {responder, size_bytes, request.partition_count(), {entry.records(0).arena_id()}});
   proposed_bytes_ += size_bytes;
   return {};
 }
@@ -350,7 +351,10 @@ void ArenaService::finish_deletion(ArenaId arena_id, bool has_existed) {
 }
 
 void ArenaService::finish_experiment_change(const Result<pb::Experiment>& experiment) {
-  finish_proposal(experiment.map([](const pb::Experiment& changed) {
+  TICKARENA_ASSERT(!proposals_.empty());
+  finish_proposal(experiment.map([this](const pb::Experiment& changed) {
+    recent_saves_.add_save(proposals_.front().arena_id, changed.experiment_id(),
+                           context_.node.environment.get_time());
     pb::ArenaResponse response;
     *response.mutable_experiment() = changed;
     return response;
@@ -425,6 +429,12 @@ void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaRespon
   } else if (request.has_list_experiments()) {
     pb::ArenaResponse response;
     *response.mutable_experiment_list()->mutable_experiments() = arena->experiments();
+    const Instant now = context_.node.environment.get_time();
+    for (const pb::Experiment& experiment : arena->experiments()) {
+      if (recent_saves_.is_retry_expired(arena_id, experiment.experiment_id(), now)) {
+        response.mutable_experiment_list()->add_retry_expired_ids(experiment.experiment_id());
+      }
+    }
     responder.send(std::move(response));
   } else {
     export_history(request.export_history(), responder);

@@ -8,6 +8,7 @@
 #include "roles/sequencer/leader_context.hpp"
 #include "roles/sequencer/live_arena.hpp"
 #include "roles/sequencer/quota_reservations.hpp"
+#include "roles/sequencer/recent_saves.hpp"
 #include "roles/sequencer/roster_service.hpp"
 
 namespace tickarena {
@@ -37,6 +38,7 @@ class ArenaService {
     size_t size_bytes = 0;
     /// See pb::ArenaRequest.
     uint32_t partition_count = 0;
+    ArenaId arena_id;
   };
 
   /// An idempotency key can select another partition once there are more. Refuses a creation from a
@@ -66,6 +68,7 @@ class ArenaService {
   ArenaArchiver& archiver_;
   RosterService roster_service_{context_, live_arenas_};
   QuotaReservations quota_reservations_;
+  RecentSaves recent_saves_{context_.node.environment.get_time()};
   std::deque<Proposal> proposals_;
   size_t proposed_bytes_ = 0;
   /// The greatest partition_count of a search. It stands in for a map that this node may lack.

@@ -2,6 +2,7 @@
 
 #include "history/records/creation_keys.hpp"
 #include "history/records/engine_records.hpp"
+#include "history/records/experiment_records.hpp"
 #include "roles/gateway/api/api_requests.hpp"
 #include "roles/gateway/api/api_responses.hpp"
 #include "roles/gateway/api/arena_endpoints.hpp"
@@ -11,8 +12,9 @@
 namespace tickarena {
 namespace {
 
-/// A save without last_tick counts as a retry if its name and first tick were saved this recently.
-constexpr std::chrono::seconds kSaveRetryWindow{120};
+/// More verified ticks after a save's last one prove that kSaveRetryWindow has ended, whatever the
+/// wall clocks show. The margin covers ticks that were committed but not verified at the save.
+constexpr uint64_t kSaveRetryTickCountMax = (kSaveRetryWindow + 10s) / kTickPeriod;
 /// A command may be acknowledged for a tick this far ahead.
 constexpr uint64_t kAwaitedTickCountMax = 120;
 /// As the verified tick, it lets a parser accept any tick, and marks a request that names none.
@@ -122,7 +124,10 @@ void ExperimentEndpoints::check_repeated_save(const CallPointer& call,
         for (const pb::Experiment& saved : response->experiment_list().experiments()) {
           // The clock that dated `saved` may have been ahead.
           const bool is_recent =
-              std::abs(saved.created_at_unix_s() - unix_s) <= kSaveRetryWindow.count();
+              std::abs(saved.created_at_unix_s() - unix_s) <= kSaveRetryWindow.count() &&
+              call->arena.verified_tick() <= saved.last_tick() + kSaveRetryTickCountMax &&
+              std::ranges::count(response->experiment_list().retry_expired_ids(),
+                                 saved.experiment_id()) == 0;
           const bool has_same_end = requested.last_tick() == kOpenEnd
                                         ? !saved.has_explicit_end() && is_recent
                                         : saved.last_tick() == requested.last_tick();

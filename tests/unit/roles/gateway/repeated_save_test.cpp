@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <sstream>
 
 #include "gateway_fixture.hpp"
@@ -18,11 +20,15 @@ TEST_F(RepeatedSave, DoesNotMatchASaveFromAClockThatWasAhead) {
   description.set_committed_tick(300);
   description.set_verified_tick(300);
   bool has_further_request = false;
+  bool is_retry_expired = false;
   sequencer.answer_request = [&](const pb::ArenaRequest& request) {
     pb::ArenaResponse response;
     response.set_request_id(request.request_id());
     if (request.has_list_experiments()) {
       *response.mutable_experiment_list()->add_experiments() = saved;
+      if (is_retry_expired) {
+        response.mutable_experiment_list()->add_retry_expired_ids(saved.experiment_id());
+      }
     } else {
       *response.mutable_arena() = description;
     }
@@ -40,6 +46,25 @@ TEST_F(RepeatedSave, DoesNotMatchASaveFromAClockThatWasAhead) {
   EXPECT_TRUE(counts_as_retry(-60s));
   EXPECT_TRUE(counts_as_retry(60s));
   EXPECT_FALSE(counts_as_retry(1h));
+
+  const auto set_tick = [&](uint64_t tick) {
+    description.set_committed_tick(tick);
+    description.set_verified_tick(tick);
+  };
+  set_tick(saved.last_tick() + 120s / kTickPeriod);
+  EXPECT_TRUE(counts_as_retry(-110s));
+  // The corrected clock passes the stored time an hour after the save.
+  set_tick(saved.last_tick() + 1h / kTickPeriod);
+  EXPECT_FALSE(counts_as_retry(0s));
+  // The arena has hibernated for that hour.
+  set_tick(300);
+  description.set_state(pb::ARENA_STATE_HIBERNATED);
+  is_retry_expired = true;
+  EXPECT_FALSE(counts_as_retry(0s));
+  // A known issue: a new leader does not know the age of the save either.
+  is_retry_expired = false;
+  const bool is_retry = counts_as_retry(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_retry), "is_retry");
 }
 
 TEST_F(RepeatedSave, ReturnsASaveThatOvertookItUnlessThatHasAnExplicitEnd) {

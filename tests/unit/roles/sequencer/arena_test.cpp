@@ -24,6 +24,19 @@ TEST_F(Experiments, SavingIsIdempotentAcrossLeadersAndNeedsVerifiedTicks) {
   EXPECT_EQ(inspect_arena().state(), pb::ARENA_STATE_HIBERNATED);
 }
 
+TEST_F(Experiments, RetryExpiresByTheMonotonicClockButNotByAChangeOfLeader) {
+  start_cluster();
+  run_lesson();
+  ASSERT_TRUE(save_experiment("a", 1, 5).has_experiment());
+  simulation.run_for(70s);
+  ASSERT_TRUE(save_experiment("b", 1, 5).has_experiment());
+  simulation.run_for(70s);
+  ASSERT_FALSE(save_experiment("a", 1, 6).has_experiment());
+  EXPECT_THAT(list_experiments().retry_expired_ids(), testing::ElementsAre(1));
+  get_machine(wait_for_leader()).kill_process();
+  EXPECT_THAT(list_experiments().retry_expired_ids(), testing::Not(testing::Contains(2)));
+}
+
 TEST_F(Experiments, CountIsLimitedAndIdsAreNotReused) {
   start_cluster();
   run_lesson();
