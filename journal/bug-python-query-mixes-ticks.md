@@ -14,9 +14,10 @@ the queries. `get_joint_angle()` and `measure_range()` also combine two queries.
 in 35 and 44 of 300 calls before, and in 0 of 600 after. TypeScript's queries are synchronous on the thread that applies frames, and
 the code panel reads one copy, so neither has the bug.
 
-**Limit.** `close()` in a signal handler releases the lock, so the query that it interrupted can still mix ticks.
+A developer's review found that `close()` in a signal handler releases the lock, so the query that it interrupted still mixed ticks.
+Such a query now runs again, on the closed client's final view.
 
-**Test.** `test_composite_query_reads_one_tick` in sdk/python/tests/test_sdk.py.
+**Test.** `test_composite_query_reads_one_tick` and `test_query_that_close_interrupts_reads_one_tick` in sdk/python/tests/test_sdk.py.
 
 **Cost:** A frame waits for the whole query, about 0.5 ms with 200 polygons. In a loop of queries the view still advanced by 60 ticks/s,
 also on one core. More signals arrive under the lock (bug-python-signal-handler-wait.md).

@@ -296,3 +296,33 @@ class SignalHandlerTest(unittest.TestCase):
             self.assertRaises(TickarenaError, self.arena.wait_for_tick)
 
         self.interrupt_query(stop_rover)
+
+    def test_query_that_close_interrupts_reads_one_tick(self):
+        arena, connection = self.arena, self.arena._connection
+        teacher = self.enterContext(join_arena(LINKS["teacher"], timeout_s=TIMEOUT_S))
+        vertices = ((-1, -1), (1, 0), (0, 1))
+        for future in (
+            teacher.spawn_body("circle", -8, 8, radius=0.5, angular_velocity=3),
+            teacher.spawn_body("polygon", 8, 8, vertices=vertices, angular_velocity=3),
+        ):
+            outcome = future.result()
+            self.addCleanup(lambda body_id=outcome.id: teacher.remove_body(body_id).result())
+        while arena.tick_info.tick < outcome.tick:
+            arena.wait_for_tick()
+        run_query = connection.run_query
+
+        def run_interrupted_query(*arguments):
+            numbers = run_query(*arguments)
+            signal.raise_signal(signal.SIGUSR1)
+            return numbers
+
+        def stop_rover(*_):
+            # close() applies the frames that arrive until the command is saved.
+            arena.drive(0, 0)
+            teacher.wait_for_tick(10)
+            arena.close()
+
+        signal.signal(signal.SIGUSR1, stop_rover)
+        with mock.patch.object(connection, "run_query", run_interrupted_query):
+            bodies = arena.get_bodies()
+        self.assertEqual(bodies, arena.get_bodies())

@@ -15,7 +15,7 @@ from array import array
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from functools import cache, partial
-from typing import Any
+from typing import Any, TypeVar
 
 from ._core import Core
 from ._http import KEY_OR_CLOCK_ERROR_CODES, TOKEN_ERROR_CODES, Link, request_join
@@ -33,6 +33,8 @@ _LOCK_POLL_INTERVAL_S = 0.0001
 # A larger gain of the wall clock on the monotonic clock means that the machine slept.
 _CLOCK_JUMP_MIN_S = 0.05
 _EXIT_THREAD_NAME = "tickarena-exit"
+
+_Value = TypeVar("_Value")
 
 
 def _get_credentials(join: dict[str, Any]) -> list[bytes]:
@@ -62,6 +64,8 @@ class Connection:
         self._lock = threading.RLock()
         self._stop_condition = threading.Condition(self._lock)
         self._is_stopped = False
+        # Each of these waits releases the lock, even that of an interrupted query.
+        self._stop_wait_count = 0
         # Set while the connection's thread waits for the lock.
         self._is_lock_requested = False
         self._process_id = os.getpid()
@@ -132,6 +136,15 @@ class Connection:
         with self.get_lock():
             return self._core.call_for_numbers(name, *values)
 
+    def read_one_tick(self, read: Callable[[], _Value]) -> _Value:
+        """Calls `read` under the lock, and again if a signal handler's close() released that."""
+        with self.get_lock():
+            while True:
+                wait_count = self._stop_wait_count
+                value = read()
+                if wait_count == self._stop_wait_count:
+                    return value
+
     def submit_command(self, text: str, tick: int) -> "Future[CommandOutcome]":
         future: Future[CommandOutcome] = CallbackFuture(self._callback_thread, self.check_wait)
         with self.get_lock():
@@ -188,7 +201,8 @@ class Connection:
     def wait_until_closed(self) -> None:
         # Unlike Thread.join(), this releases the lock of a method that a signal interrupted.
         with self._lock:
-            if self.is_running():
+            if self.is_running() and not self._is_stopped:
+                self._stop_wait_count += 1
                 self._stop_condition.wait_for(lambda: self._is_stopped, 2 * _CLOSE_TIMEOUT_S)
         self._callback_thread.wait_until_stopped(_CLOSE_TIMEOUT_S)
 

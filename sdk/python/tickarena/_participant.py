@@ -2,14 +2,13 @@
 
 import time
 from abc import abstractmethod
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from contextlib import AbstractContextManager
 from typing import Generic, TypeVar
 
 from ._connection import Connection
 from ._http import parse_json, retry_request, send_request
-from ._world_view import WorldView, split_rows
+from ._world_view import QueryResult, WorldView, split_rows
 from .types import (
     Body,
     BodyDetails,
@@ -81,11 +80,14 @@ class Participant(WorldView, Generic[_Outcome]):
 
     def measure_range(self, angle: float = 0, range_max: float = 100) -> float:
         """Returns the distance from the rover's center to a body at `angle` from its heading."""
-        with self._lock_view():
+
+        def read_range() -> float:
             if not (rover := self.get_rover()):
                 return range_max
             hit = self.cast_ray((rover.x, rover.y), rover.angle + angle, range_max, rover.id)
-        return hit.distance if hit else range_max
+            return hit.distance if hit else range_max
+
+        return self._read_one_tick(read_range)
 
     def fetch_details(self) -> ObjectDetails:
         """Asks a server for names, masses and joint positions. Too slow for every tick."""
@@ -206,8 +208,8 @@ class Participant(WorldView, Generic[_Outcome]):
         """
         return self._send_command("set_permissions", **fields)
 
-    def _lock_view(self) -> AbstractContextManager[object]:
-        return self._connection.get_lock()
+    def _read_one_tick(self, read: Callable[[], QueryResult]) -> QueryResult:
+        return self._connection.read_one_tick(read)
 
     def _run_query(self, name: str, *values: float) -> Sequence[float]:
         return self._connection.run_query(name, *values)

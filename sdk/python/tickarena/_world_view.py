@@ -2,9 +2,8 @@
 
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, nullcontext
-from typing import get_args
+from collections.abc import Callable, Iterator, Sequence
+from typing import TypeVar, get_args
 
 from .types import (
     ArenaProperties,
@@ -19,6 +18,7 @@ from .types import (
 )
 
 _Point = tuple[float, float]
+QueryResult = TypeVar("QueryResult")
 
 _BODY_KINDS = get_args(BodyKind)
 _SHAPES = get_args(Shape)
@@ -66,13 +66,15 @@ class WorldView(ABC):
 
     def get_bodies(self) -> list[Body]:
         polygon = _SHAPES.index("polygon")
-        with self._lock_view():
+
+        def read_rows() -> list[Sequence[float]]:
             # Only a polygon has more than its row of the table.
-            rows = [
+            return [
                 row[_BODY_SHAPE_COLUMN] == polygon and self._run_query("get_body", row[0]) or row
                 for row in split_rows(self._run_query("get_bodies"), _BODY_COLUMN_COUNT)
             ]
-        return [_read_body(row) for row in rows]
+
+        return [_read_body(row) for row in self._read_one_tick(read_rows)]
 
     def get_joints(self) -> list[Joint]:
         rows = split_rows(self._run_query("get_joints"), _JOINT_COLUMN_COUNT)
@@ -80,8 +82,9 @@ class WorldView(ABC):
 
     def get_joint_angle(self, joint: JointDetails) -> float | None:
         """Returns the angle in [-pi, pi] of a joint of fetch_details(); None if a body is gone."""
-        with self._lock_view():
-            first, second = self.get_body(joint.body_a), self.get_body(joint.body_b)
+        first, second = self._read_one_tick(
+            lambda: (self.get_body(joint.body_a), self.get_body(joint.body_b))
+        )
         if not first or not second:
             return None
         return math.remainder(second.angle - first.angle - joint.zero_angle, math.tau)
@@ -92,9 +95,9 @@ class WorldView(ABC):
         hit = self._run_query("cast_ray", *origin, angle, length, convert_body_id(ignored_body_id))
         return RayHit(int(hit[0]), hit[1]) if hit else None
 
-    def _lock_view(self) -> AbstractContextManager[object]:
-        """Returns a context within which all queries read the same tick."""
-        return nullcontext()
+    def _read_one_tick(self, read: Callable[[], QueryResult]) -> QueryResult:
+        """Returns the result of a call of `read` in which all queries read the same tick."""
+        return read()
 
     @abstractmethod
     def _run_query(self, name: str, *values: float) -> Sequence[float]:
