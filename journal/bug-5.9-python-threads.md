@@ -14,7 +14,9 @@ it only after a switch interval.
 
 **Failed attempts and limits.** Three tests that watched the view behind HAProxy passed on the old code too, so the test
 counts reads instead. With five computing threads and a switch interval of 10 ms, the new code did not keep its view
-live either: each read still waits for the lock.
+live either: each read still waits for the lock. At the default interval, with sensors and commands, five threads left
+it live in 71% of samples with TLS and 79% without, at most 0.9 s behind; two threads in 100%. The status reports this, and every
+command was applied. "the view stays live while five threads compute" is expected to fail.
 
 **Test.** `tests/e2e/client_lifecycle.test.js`: "a callback can wait ..." and "a thread can connect by name ...";
 `tests/e2e/join.test.js`: "Python reads a backlog of TLS records ...".

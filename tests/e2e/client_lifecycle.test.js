@@ -84,6 +84,28 @@ asyncio.run(main())`;
   },
 );
 
+test(
+  "Python: the view stays live while five threads compute",
+  { todo: "The connection's thread competes for the GIL after each system call" },
+  async () => {
+    const { student } = await cluster.createArena({ kind: "empty" });
+    const source = `
+import time
+def compute_until(deadline):
+    statuses = set()
+    while time.monotonic() < deadline:
+        sum(index * index for index in range(500_000))
+        arena.drive(1, -1)
+        statuses.add(arena.status)
+    return statuses
+with join() as arena, ThreadPoolExecutor(5) as pool:
+    arena.enable_sensors([0])
+    arena.wait_for_tick(30)
+    print(sorted(set().union(*pool.map(compute_until, [time.monotonic() + 6] * 5))))`;
+    assert.deepEqual(await runProgram("Python", source, student), ["live"]);
+  },
+);
+
 testPrograms(
   "close() delivers an earlier command",
   {

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/formats/engine_upgrade.hpp"
 #include "simulation/scene/scene_document.hpp"
+#include "simulation/world/measurement.hpp"
 #include "simulation/world/world.hpp"
 
 namespace tickarena::world {
@@ -50,6 +52,25 @@ TEST(EngineUpgrade, CheckpointOfEveryTickContinuesToSameHash) {
     world.run_tick(commands);
     loaded.run_tick(commands);
     ASSERT_EQ(loaded.find_difference(world), std::nullopt) << tick;
+  }
+}
+
+/// A known issue: only a checkpoint of engine version 3 records whether its tick stepped.
+TEST(EngineUpgrade, OlderCheckpointOfASingleStepIsNotMeasuredAsPaused) {
+  World world = create_version_one_world();
+  const Bytes pause = encode_command(SetPausedCommand{true});
+  const Bytes step = encode_command(SingleStepCommand{});
+  world.run_tick(std::array{TickCommand{{1}, true, pause}});
+  for (const physics::EngineVersion version : {1, 2}) {
+    world.run_tick(std::array{TickCommand{{1}, true, step}});
+    ASSERT_EQ(measure_body(world, 0).back(), 0);
+    Bytes checkpoint;
+    world.save(checkpoint);
+    ASSERT_EQ(read_engine_version(checkpoint), version);
+    const double is_paused = measure_body(World::load(checkpoint).value(), 0).back();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_paused, 0), "is_paused");
+    const Bytes upgrade = encode_engine_upgrade(version + 1);
+    world.run_tick(std::array{TickCommand{{}, false, upgrade}});
   }
 }
 
