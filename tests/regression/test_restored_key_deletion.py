@@ -131,9 +131,8 @@ class PlannedRotationTest(KeyReloadTest):
         await self.reload_keys(self.cluster.token_key, guest, "unauthenticated")
 
         async def has_both_deletions():
-            return (
-                str(await self.call(self.admin, "GET", "/v1/revocations")).count("token-key") == 2
-            )
+            text = str(await self.call(self.admin, "GET", "/v1/revocations"))
+            return text.count("token-key") - text.count("-reinstated") == 2
 
         await wait_until(has_both_deletions)
         # Waits until every gateway has that map.
