@@ -200,9 +200,12 @@ test("a replay names the first tick whose logged hash differs", async (t) => {
   });
   const replay = await loadCurrentReplay(links.teacher, arena);
   const expected = { code: "corrupt_data", message: new RegExp(`at tick ${tick}$`) };
+  replay.seek(tick - 1);
+  assert.throws(() => replay.seek(tick), expected);
   await assert.rejects(replay.verify(), expected);
   await assert.rejects(replay.measure([1]), expected);
   assert.throws(() => replay.seek(tick), expected);
+  assert.equal(replay.tick, tick - 1);
   assertNear(replay.time, replay.tick / 60);
 });
 

@@ -95,11 +95,11 @@ export class Replay extends WorldView {
   /** Moves the view toward `tick` for at most about `timeoutMs`, and returns whether it arrived. */
   seek(tick: number, timeoutMs = Infinity): boolean {
     this.checkTick("tick", tick);
+    this.checkHashes(tick);
     try {
       this.viewTick = this.advanceCursor(Cursor.view, tick, performance.now() + timeoutMs);
     } catch (error) {
-      // One move toward the previous tick ends at a verified tick, and returns it.
-      this.viewTick = this.wasm.exports.advance_cursor(this.handle, Cursor.view, this.viewTick);
+      this.advanceCursor(Cursor.view, this.viewTick, Infinity);
       throw error;
     }
     return this.viewTick === tick;
@@ -168,16 +168,21 @@ export class Replay extends WorldView {
     }
   }
 
+  /** Throws if a hash up to `lastTick` is known to differ. */
+  private checkHashes(lastTick: number): void {
+    const differingTick = this.wasm.exports.get_differing_tick(this.handle);
+    if (differingTick !== 0 && differingTick <= lastTick) {
+      const message = `the replay differs from the live arena at tick ${differingTick}`;
+      throw new TickarenaError("corrupt_data", message);
+    }
+  }
+
   private advanceCursor(cursor: number, targetTick: number, deadline: number): number {
     const { exports } = this.wasm;
     let tick: number;
     do {
       tick = exports.advance_cursor(this.handle, cursor, targetTick);
-      const differingTick = exports.get_differing_tick(this.handle);
-      if (differingTick !== 0 && differingTick <= tick) {
-        const message = `the replay differs from the live arena at tick ${differingTick}`;
-        throw new TickarenaError("corrupt_data", message);
-      }
+      this.checkHashes(tick);
     } while (tick !== targetTick && performance.now() < deadline);
     return tick;
   }
