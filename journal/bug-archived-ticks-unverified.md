@@ -10,11 +10,11 @@ archived records. The gateway assumed that all ticks of a hibernated arena are v
 
 **Fix.** The gateway waits for a hibernated arena's committed tick, and then answers `unavailable` with the advice to open
 the arena. Hibernation waits for verification, forks start without ticks and imports are suspended, so a restore is the only
-source of such a record.
+source of such a record. A review showed that `arena export` still succeeded, since it reads `/history`; it now fails too.
 
 **Undone.** d18765e7 also woke such an arena when it was inspected. That worked, but broke the promise that inspection and export
 wake no arena.
 
-**Test.** `CurrentTick.IncludesUnverifiedTicksUnlessTheArenaIsSuspended`, which failed before.
+**Test.** `CurrentTick.IncludesUnverifiedTicksUnlessTheArenaIsSuspended` and `HibernatedExportTest`, which failed before.
 
 **Cost.** Such an arena must be opened once before it is saved, forked or exported up to its end. Until then, reads of its state take 5 s.

@@ -99,6 +99,7 @@ Result<ExperimentSource> ExperimentSource::open(const ConnectionOptions& connect
     source.api_path_ = id->get_path();
     source.header_ = make_header(*id, *description);
     source.is_running_arena_ = is_running_arena(*description);
+    source.is_hibernated_arena_ = description->value("state", "") == "hibernated";
   } else {
     const auto header =
         read_experiment_file(text, [](const pb::HistoryPage&) { return Result<void>(); });
@@ -111,7 +112,10 @@ Result<ExperimentSource> ExperimentSource::open(const ConnectionOptions& connect
 
 Result<ExperimentSource::VerificationResult> ExperimentSource::wait_for_verification() const {
   if (!is_running_arena_) {
-    return VerificationResult{.header = header_};
+    // Releases 0.1.0 and 0.2.0 archive a restored arena without verifying its last ticks.
+    return VerificationResult{
+        .header = header_,
+        .has_timed_out = is_hibernated_arena_ && header_.verified_tick() < header_.last_tick()};
   }
   const Instant deadline = std::chrono::steady_clock::now() + kVerificationTimeout;
   while (true) {

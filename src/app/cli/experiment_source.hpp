@@ -64,6 +64,7 @@ class ExperimentSource {
   std::string api_path_;
   std::string path_;
   bool is_running_arena_ = false;
+  bool is_hibernated_arena_ = false;
 };
 
 }  // namespace tickarena::cli

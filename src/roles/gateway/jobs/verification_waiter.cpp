@@ -81,10 +81,11 @@ void VerificationWaiter::check_tick(const Wait& wait) {
         } else if (verified_tick && *verified_tick < wait.tick && wait.is_required &&
                    get_current_tick(response->arena()) > *verified_tick) {
           const bool is_hibernated = response->arena().state() == pb::ARENA_STATE_HIBERNATED;
-          wait.callback(make_error(ErrorCode::kUnavailable,
-                                   "no two simulators have verified tick={} of arena_id={} yet{}",
-                                   wait.tick, wait.arena_id,
-                                   is_hibernated ? "; it is hibernated, so open it once" : ""));
+          wait.callback(
+              make_error(ErrorCode::kUnavailable,
+                         "no two simulators have verified tick={} of arena_id={} yet{}", wait.tick,
+                         wait.arena_id,
+                         is_hibernated ? "; it is hibernated, so open it or keep it running" : ""));
         } else if (verified_tick && wait.is_required) {
           wait.callback(check_suspended_tick(response->arena(), wait.tick).map([&] {
             return response->arena();
