@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -15,14 +16,15 @@ enum class Direction { kBoth, kForward, kBackward };
 /// Twelve arenas on five simulators.
 class LinkFault : public testing::Test {
  protected:
-  LinkFault() {
+  explicit LinkFault(uint32_t sequencer_count = 3)
+      : test_(1, {.sequencer_count = sequencer_count, .simulator_count = 5}, 12) {
     set_coverage_observer([this](std::string_view name) { ++event_counts_[std::string(name)]; });
   }
   ~LinkFault() override { set_coverage_observer({}); }
 
   Nodes select_nodes(NodeRole role) { return test_.cluster.select_nodes(role); }
 
-  ClassroomCluster test_{1, {.simulator_count = 5}, 12};
+  ClassroomCluster test_;
   Nodes leader_{test_.cluster.find_leader(get_partition_id(test_.arena_ids[0]))};
   Nodes simulators_ = select_nodes(NodeRole::kSimulator);
   Nodes routers_ = select_nodes(NodeRole::kRouter);
@@ -118,10 +120,12 @@ TEST_F(LinkFault, PausedNodesGetNoTunnelAndKeepTheirReplicas) {
 /// Some simulators reach only one sequencer, and the routers reach neither them nor that sequencer.
 class UnreachableReplicas : public LinkFault {
  protected:
+  using LinkFault::LinkFault;
+
   void cut_simulators(int count) {
     const Nodes simulators(simulators_.begin(), simulators_.begin() + count);
     Nodes majority = select_nodes(NodeRole::kSequencer);
-    const Nodes follower{majority[majority[0] == leader_[0] ? 1 : 0]};
+    const Nodes follower{follower_};
     std::erase(majority, follower[0]);
     for (const auto& [first_nodes, second_nodes] :
          {std::pair(routers_, simulators), std::pair(routers_, follower),
@@ -139,6 +143,35 @@ class UnreachableReplicas : public LinkFault {
     test_.simulation.get_network().heal();
     EXPECT_LE(test_.measure_gap_ms(5s), 500);
   }
+
+  void drain_node(const dst::SimulatedNode& node) {
+    std::optional<Result<void>> result;
+    select_nodes(NodeRole::kGateway)[0]->node->get_cluster().send_node_request(
+        node.config.node_id, pb::NODE_ACTION_DRAIN,
+        [&](Result<void> response) { result = std::move(response); });
+    test_.run_until([&] { return result.has_value(); });
+    EXPECT_TRUE(*result) << result->error().message;
+  }
+
+  /// Gives the first two simulators a zone each. The other three share one.
+  void assign_zones() {
+    for (size_t index = 0; index < simulators_.size(); ++index) {
+      simulators_[index]->machine->kill_process();
+      simulators_[index]->config.zone = std::to_string(std::min<size_t>(index, 2));
+      test_.cluster.start_node(*simulators_[index]);
+      test_.simulation.run_for(1s);
+    }
+  }
+
+  /// Returns true if the first two simulators have more replicas than there are arenas.
+  bool has_arena_on_first_two_simulators() {
+    return simulators_[0]->node->get_cluster().get_load().replica_count() +
+               simulators_[1]->node->get_cluster().get_load().replica_count() >
+           test_.arena_ids.size();
+  }
+
+  Nodes sequencers_ = select_nodes(NodeRole::kSequencer);
+  dst::SimulatedNode* follower_ = sequencers_[sequencers_[0] == leader_[0] ? 1 : 0];
 };
 
 TEST_F(UnreachableReplicas, ViewsResumeWithTwoOfFiveSimulatorsCut) {
@@ -158,6 +191,66 @@ TEST_F(UnreachableReplicas, CommandsAreSavedWithAllSimulatorsCut) {
   }
   test_.simulation.get_network().heal();
   test_.run_until([&] { return test_.are_all_students_live(); });
+}
+
+/// A known issue: a drain moves a replica even to the arena's second unreachable simulator.
+TEST_F(UnreachableReplicas, DrainKeepsTwoReachableReplicas) {
+  cut_simulators(3);
+  ASSERT_TRUE(test_.are_all_students_live());
+  drain_node(*simulators_.back());
+  const double gap_ms = test_.measure_gap_ms(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_ms, 500), "gap_ms");
+}
+
+/// A known issue: without a live router, all simulators count as reachable.
+TEST_F(UnreachableReplicas, ReplicasDoNotReturnWhileAllRoutersArePaused) {
+  assign_zones();
+  cut_simulators(2);
+  ASSERT_FALSE(has_arena_on_first_two_simulators());
+  for (dst::SimulatedNode* router : routers_) {
+    router->machine->set_paused(true);
+  }
+  test_.simulation.run_for(15s);
+  for (dst::SimulatedNode* router : routers_) {
+    router->machine->set_paused(false);
+  }
+  test_.simulation.run_for(2s);
+  const bool has_returned = has_arena_on_first_two_simulators();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_returned), "has_returned");
+}
+
+/// Six sequencers. Only the arenas that need none of the controller's three hosts are checked.
+class UnreachableReplicasWithoutController : public UnreachableReplicas {
+ protected:
+  UnreachableReplicasWithoutController() : UnreachableReplicas(6) {
+    test_.simulation.run_for(10s);
+    std::erase_if(test_.students, [&](const RecordingStudent* student) {
+      return std::count_if(
+                 sequencers_.begin(), sequencers_.begin() + 3, [&](const dst::SimulatedNode* host) {
+                   return host->find_member_status(get_partition_id(student->arena_id)).has_value();
+                 }) > 1;
+    });
+    EXPECT_FALSE(test_.students.empty());
+  }
+
+  void stop_controller() {
+    for (size_t index = 0; index < 3; ++index) {
+      if (sequencers_[index] != follower_) {
+        sequencers_[index]->machine->kill_process();
+      }
+    }
+    test_.simulation.run_for(5s);
+    EXPECT_EQ(test_.cluster.find_leader(kControllerPartitionId), nullptr);
+    EXPECT_TRUE(test_.are_all_students_live());
+  }
+};
+
+/// A known issue: only the controller's maps report a cut.
+TEST_F(UnreachableReplicasWithoutController, ViewsResume) {
+  stop_controller();
+  cut_simulators(3);
+  const bool are_live = test_.are_all_students_live();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_live), "are_live");
 }
 
 }  // namespace
