@@ -8,6 +8,7 @@
 
 #include "base/coverage.hpp"
 #include "base/limits.hpp"
+#include "cluster/cluster_health.hpp"
 #include "cluster/sequencer_load.hpp"
 #include "cluster/simulator_load.hpp"
 #include "roles/sequencer/replica_monitor.hpp"
@@ -38,6 +39,17 @@ constexpr double kMoveProbabilityMin = 0.15;
 constexpr double kMoveProbabilityMax = 0.5;
 /// A move for zones or hot replicas must leave the target below this utilization.
 constexpr double kTargetUtilizationMax = 0.7;
+
+/// A draining router keeps its viewers while no other router can take them.
+bool is_serving_router(const pb::ClusterMap& map, const pb::NodeEntry& node) {
+  const auto is_successor = [&](const pb::NodeEntry& other) {
+    return other.description().role() == pb::NODE_ROLE_ROUTER && other.is_alive() &&
+           !other.is_draining() &&
+           is_ready_for_handover(map, other, {node.description().node_id()});
+  };
+  return node.description().role() == pb::NODE_ROLE_ROUTER && node.is_alive() &&
+         (!node.is_draining() || std::ranges::none_of(map.nodes(), is_successor));
+}
 
 }  // namespace
 
@@ -70,7 +82,7 @@ void SimulatorDirectory::update_reachability(Instant now) {
   size_t router_count = 0;
   std::map<NodeId, size_t> unlinked_router_counts;
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
-    if (node.description().role() == pb::NODE_ROLE_ROUTER && node.is_alive()) {
+    if (is_serving_router(cluster_.get_map(), node)) {
       ++router_count;
       for (const uint32_t node_id : node.load().unlinked_node_ids()) {
         ++unlinked_router_counts[{node_id}];

@@ -193,6 +193,16 @@ TEST_F(UnreachableReplicas, CommandsAreSavedWithAllSimulatorsCut) {
   test_.run_until([&] { return test_.are_all_students_live(); });
 }
 
+TEST_F(UnreachableReplicas, ViewsResumeIfOnlyADrainedRouterReachesTheSimulators) {
+  drain_node(*routers_.back());
+  routers_.pop_back();
+  cut_simulators(2);
+  // The students of the first router.
+  for (size_t index = 0; index < test_.students.size(); index += 2) {
+    EXPECT_GT(test_.students[index]->update_times.back(), test_.simulation.get_time() - 1s);
+  }
+}
+
 /// A known issue: a drain moves a replica even to the arena's second unreachable simulator.
 TEST_F(UnreachableReplicas, DrainKeepsTwoReachableReplicas) {
   cut_simulators(3);
