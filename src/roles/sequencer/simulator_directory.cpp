@@ -79,11 +79,11 @@ void SimulatorDirectory::update(Instant now) {
 }
 
 void SimulatorDirectory::update_reachability(Instant now) {
-  size_t router_count = 0;
+  router_ids_.clear();
   std::map<NodeId, size_t> unlinked_router_counts;
   for (const pb::NodeEntry& node : cluster_.get_map().nodes()) {
     if (is_serving_router(cluster_.get_map(), node)) {
-      ++router_count;
+      router_ids_.push_back({node.description().node_id()});
       for (const uint32_t node_id : node.load().unlinked_node_ids()) {
         ++unlinked_router_counts[{node_id}];
       }
@@ -93,7 +93,7 @@ void SimulatorDirectory::update_reachability(Instant now) {
   int linked_count = 0;
   for (auto& [node_id, simulator] : simulators_) {
     const auto count = unlinked_router_counts.find(node_id);
-    if (count == unlinked_router_counts.end() || count->second < router_count) {
+    if (count == unlinked_router_counts.end() || count->second < router_ids_.size()) {
       simulator.unlinked_at.reset();
       linked_count += cluster_.find_node(node_id)->is_alive() ? 1 : 0;
     } else if (!simulator.unlinked_at) {
@@ -106,6 +106,17 @@ void SimulatorDirectory::update_reachability(Instant now) {
   if (linked_count < kReplicaQuorumSize) {
     unreachable_ids_.clear();
   }
+}
+
+bool SimulatorDirectory::is_unreachable(NodeId node_id) const {
+  const auto has_direct_link = [&](NodeId peer_id) {
+    return network_.is_responsive(peer_id) && !network_.is_relayed(peer_id);
+  };
+  // Without the controller, no map reports the end of a cut. It has ended if this node can relay
+  // between `node_id` and a router.
+  return unreachable_ids_.contains(node_id) &&
+         (cluster_.find_leader(kControllerPartitionId) || !has_direct_link(node_id) ||
+          std::ranges::none_of(router_ids_, has_direct_link));
 }
 
 bool SimulatorDirectory::prevents_frames(const Simulator& simulator, const Request& request) const {

@@ -43,9 +43,7 @@ class SimulatorDirectory {
   [[nodiscard]] bool is_draining(NodeId node_id) const { return cluster_.is_draining(node_id); }
   /// Returns true if the maps show that no router reaches `node_id`, while routers reach two other
   /// simulators. An arena with two replicas on such nodes delivers no frames.
-  [[nodiscard]] bool is_unreachable(NodeId node_id) const {
-    return unreachable_ids_.contains(node_id);
-  }
+  [[nodiscard]] bool is_unreachable(NodeId node_id) const;
 
   /// Returns the least loaded connected simulator that satisfies `request`.
   [[nodiscard]] std::optional<NodeId> find_simulator(const Request& request, Instant now);
@@ -95,6 +93,8 @@ class SimulatorDirectory {
   const ClusterClient& cluster_;
   Random random_;
   std::map<NodeId, Simulator> simulators_;
+  /// The routers whose reports determine `unreachable_ids_`.
+  std::vector<NodeId> router_ids_;
   std::set<NodeId> unreachable_ids_;
   bool has_capacity_ = true;
   MoveSlot move_slots_ = std::make_shared<bool>();

@@ -255,6 +255,17 @@ class UnreachableReplicasWithoutController : public UnreachableReplicas {
   }
 };
 
+TEST_F(UnreachableReplicasWithoutController, ZonesAreSeparatedOnlyAfterTheCutEnds) {
+  assign_zones();
+  cut_simulators(2);
+  stop_controller();
+  EXPECT_LE(test_.measure_gap_ms(15s), 500);
+  EXPECT_FALSE(has_arena_on_first_two_simulators());
+  test_.simulation.get_network().heal();
+  test_.simulation.run_for(30s);
+  EXPECT_TRUE(has_arena_on_first_two_simulators());
+}
+
 /// A known issue: only the controller's maps report a cut.
 TEST_F(UnreachableReplicasWithoutController, ViewsResume) {
   stop_controller();
