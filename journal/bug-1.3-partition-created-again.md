@@ -22,6 +22,8 @@ outlived a wipe reached a pending partition, which voided all the others (`Parti
 
 **Limit.** If every sequencer that knew a partition is down during a forced recovery of the controller, and new
 sequencers are then added, its id is used again. The old members keep their data, out of service.
+`ClusterHistory.PartitionsOfStoppedMembersOutlastAForcedControllerThatAddsSequencers` shows it, and is expected to fail.
+Skipping ids after a forced recovery was not built: the ids in the cluster map have no gaps.
 
 **Tests.** `ClusterHistory.PartitionThatLostEveryDiskPausesUntilItIsForced`,
 `ErasedFormerMembersDoNotCreateAPartitionAgain`, `ForcedControllerLearnsThePartitionsThatItNeverKnew` and

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
@@ -274,6 +275,32 @@ TEST_F(ClusterHistory, ForcedControllerLearnsThePartitionsThatItNeverKnew) {
   start_nodes(members);
   simulation.run_for(5s);
   expect_arenas(arena_ids);
+}
+
+/// A known issue: no running sequencer knows the ids, so added sequencers use them again.
+TEST_F(ClusterHistory, PartitionsOfStoppedMembersOutlastAForcedControllerThatAddsSequencers) {
+  stop_nodes({controllers[2]});
+  const DiskImage early_image = controllers[2]->machine->get_disk().copy_image();
+  const Nodes members = add_three_sequencers();
+  const ArenaId arena_id = create_arenas_on(members).at(0);
+  stop_nodes(members);
+  stop_nodes({controllers[0], controllers[1]}, DiskImage{});
+  stop_nodes({controllers[2]}, early_image);
+  start_nodes(controllers);
+  simulation.run_for(5s);
+  force_leaderless_partitions(*controllers[2]);
+  simulation.run_for(10s);
+  ASSERT_NE(cluster.find_leader(kControllerPartitionId), nullptr);
+  for (size_t count = 0; count < members.size(); ++count) {
+    cluster.add_node(NodeRole::kSequencer);
+  }
+  ASSERT_TRUE(wait_for_health());
+  start_nodes(members);
+  simulation.run_for(10s);
+  EXPECT_THAT(members[0]->find_member_status(get_partition_id(arena_id)).value().problem,
+              HasSubstr("created the partition again"));
+  const bool has_arena = read_history(arena_id).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_arena), "has_arena");
 }
 
 TEST_F(ClusterHistory, WipedControllerHostsStartNoHistoryBesideOtherSequencers) {
