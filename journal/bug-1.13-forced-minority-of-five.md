@@ -9,7 +9,8 @@ next restart.
 
 **Fix.** The request waits for a majority of the desired voters, so the returning majority cancels it. An abandoned log
 is quarantined instead of deleted. If spares complete a majority on the forced side, both sides serve and one must still
-lose.
+lose (`ForcedRecovery.EntriesOfACutOffMajorityOutlastAMinorityWithASpare`, expected to fail). The forced side receives the
+same messages as after the loss of that majority, in which it has to serve.
 
 **Tests.** `LostMajority.ForcingOneOfTwoCutOffMembersOfFiveLosesNoEntry` and `AbandonedLogIsQuarantined`.
 `WorkingMajorityKeepsItsLogsWhenACutOffPairContinued` now gives its pair a spare.

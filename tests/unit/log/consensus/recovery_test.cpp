@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <cstring>
 
 #include "base/hash.hpp"
@@ -376,6 +378,32 @@ TEST(ForcedRecovery, WorkingMajorityKeepsItsLogsWhenACutOffPairContinued) {
     EXPECT_THAT(status.problem, HasSubstr("recovered by force"));
     EXPECT_GE(status.last_index, commit_index);
   }
+}
+
+/// A known issue: the forced side cannot distinguish a majority that is cut off from a lost one.
+TEST(ForcedRecovery, EntriesOfACutOffMajorityOutlastAMinorityWithASpare) {
+  constexpr NodeId kSpare{4};
+  LogCluster cluster({.node_count = 4});
+  cluster.create_partition({kNodeA, kNodeB, kNodeC});
+  ASSERT_TRUE(cluster.wait_until_settled());
+  for (const NodeId node_id : {kNodeA, kNodeB}) {
+    cluster.cut_link(node_id, kNodeC);
+    cluster.cut_link(node_id, kSpare);
+  }
+  ASSERT_TRUE(cluster.commit_entries(50));
+  cluster.run_for(5s);
+  const LogIndex commit_index = cluster.get_status(kNodeA)->commit_index;
+  cluster.get_log(kNodeC).set_desired_voters(kPartition, {kNodeC, kSpare, kNodeA});
+  ASSERT_TRUE(cluster.get_log(kNodeC).force_recovery(kPartition, false));
+  cluster.run_for(3s);
+  cluster.get_network().heal();
+  cluster.run_for(5s);
+  cluster.restart_node(kNodeA);
+  cluster.restart_node(kNodeB);
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.find_leaders().size(), 1);
+  const bool has_entries = cluster.get_status(kNodeC).value().commit_index >= commit_index;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_entries), "has_entries");
 }
 
 TEST(ForcedRecovery, IsCancelledByARestartedProcessThatCompletesTheMajority) {
