@@ -1,17 +1,19 @@
 """Restores of arena records that take too long to produce, and are therefore edited in a backup."""
 
 import ctypes
+import shutil
 import time
+import unittest
 
 import xxhash
 from backup_fixture import BackupClusterTest
 from client import messages
 from client.wire import Reader, encode_varint
-from fixture import CONNECTION_ERROR
+from fixture import CONNECTION_ERROR, wait_until
 
 # Field numbers of ArenaRecord, ArenaProperties, ParticipantRecord and ArenaDescription.
 PROPERTIES, PARTICIPANTS, FIRST_TICK, START_DIGEST, CHANGE_COUNT = 2, 6, 18, 19, 22
-KEEPS_RUNNING = 29
+KEEPS_RUNNING, BLOB_DIGESTS = 29, 91
 IDEMPOTENCY_KEY = 3
 SUBJECT, NAME = 1, 30
 HISTORY_ID, NEXT_BLOB_NAME = 20, 23
@@ -100,6 +102,44 @@ class TrimmedHistoryTest(RecordTest):
         failure = await self.get_failure("arena", "log", self.arena_id, "--first-tick", 2)
         self.assertIn("begins at tick 5", failure)
         self.assertEqual(await self.call(self.admin, "POST", path, body), saved)
+
+
+class MissingDigestTest(RecordTest):
+    """A known issue: releases 0.1.0 and 0.2.0 stored no digests of the blobs that they copied."""
+
+    async def save_experiment(self, body_quota):
+        async def has_verified_first_tick():
+            return (await self.cluster.api.get_arena(self.arena_id))["verified_tick"] >= 10
+
+        action = {"action": "set_permissions", "body_quota": body_quota}
+        await self.call(self.admin, "POST", f"{self.arena}/actions", action)
+        await wait_until(has_verified_first_tick)
+        await self.check_command("experiment", "save", self.arena_id, "Trial", "--first-tick", 10)
+        await self.check_command("backup", self.backup_directory)
+        return self.find_entry(self.arena_id) / f"{self.arena_id}.start.10"
+
+    def remove_digest(self, path):
+        digest = xxhash.xxh3_64_intdigest(read_frame(path))
+        entry = encode_field(1, path.name.encode()) + encode_fixed64_field(2, digest)
+        prefix, suffix = self.read_record().split(encode_field(BLOB_DIGESTS, entry))
+        self.write_record(prefix + suffix)
+
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        await self.copy_disks()
+        earlier_file = (await self.save_experiment(body_quota=3)).read_bytes()
+        shutil.rmtree(self.backup_directory)
+        await self.roll_back_disks()
+        path = await self.save_experiment(body_quota=7)
+        self.assertNotEqual(path.read_bytes(), earlier_file)
+        self.remove_digest(path)
+        path.write_bytes(earlier_file)
+        await self.replace_cluster()
+        self.exit_code, _ = await self.cluster.run_admin_command("restore", self.backup_directory)
+
+    @unittest.expectedFailure
+    def test_restore_refuses_a_blob_of_the_other_history(self):
+        self.assertNotEqual(self.exit_code, 0)
 
 
 class LargeRecordTest(RecordTest):
