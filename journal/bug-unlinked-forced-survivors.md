@@ -9,8 +9,6 @@
   arbitrarily, so one that never served could be the higher one.
 - **Fix.** The replacements relay such a request, and the lower node id continues. They also relay the generation that a survivor
   planned, even once it is cut off, and a later survivor starts a higher one. Two reruns lost none of 383 arenas each.
-- **What remains.** Each survivor is cut off as it starts its generation, and the earlier one returns first
-  (`EntriesOutlastTwoSurvivorsThatAreCutOffInTurn`, expected to fail). Replacements that restart also forget the plan. Refusing
-  generations below a planned one was not built: it needs a stored promise, and a survivor that dies would block the other.
+- **What remained.** [Each survivor is cut off as it starts its generation](bug-forced-survivors-cut-off-in-turn.md).
 - **Tests.** `UnlinkedSurvivors.*`.
 - **Cost.** Two fields in recovery responses. A generation can be a few more seconds ahead of the clock.

@@ -60,6 +60,10 @@ void BlobRepairer::set_sources(PartitionId partition_id, BlobSources sources) {
 void BlobRepairer::set_inherited_generation(PartitionId partition_id,
                                             std::optional<uint64_t> generation) {
   PartitionRepairs& partition = partitions_[partition_id];
+  // A generation that wrote no blob, as before a retried forced recovery, quarantines only copies.
+  if (generation && partition.inherited_generation && partition.new_names.empty()) {
+    return;
+  }
   partition.inherited_generation = generation;
   partition.new_names.clear();
   update_repairs(partition_id, [](Repair& /*repair*/) {});

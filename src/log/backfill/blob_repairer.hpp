@@ -72,7 +72,8 @@ class BlobRepairer final : private Poller {
   void remove_partition(PartitionId partition_id);
   void set_sources(PartitionId partition_id, BlobSources sources);
   /// While it has a value, each missing blob that was not written since this call is inherited from
-  /// `generation` (see blob_quarantine.hpp).
+  /// `generation` (see blob_quarantine.hpp). Another value replaces it only after a blob was
+  /// written.
   void set_inherited_generation(PartitionId partition_id, std::optional<uint64_t> generation);
 
   /// Produces a blob's content, from a peer if the local copy is absent or damaged. Fails with

@@ -53,10 +53,11 @@ bool ForcedRecovery::has_intact_majority() const {
   });
 }
 
-bool ForcedRecovery::reaches_new_majority() const {
+bool ForcedRecovery::reaches_new_majority(uint64_t promised_generation) const {
   const size_t responder_count = std::ranges::count_if(state_.desired_ids, [&](NodeId node_id) {
     const auto answer = recovery_.get_answers().find(node_id);
     return answer != recovery_.get_answers().end() && answer->second.round >= *first_round_ &&
+           answer->second.promised_generation >= promised_generation &&
            !answer->second.has_foreign_data && state_.context.is_alive(node_id);
   });
   return !state_.desired_ids.empty() &&
@@ -76,7 +77,9 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
   const bool is_outranked =
       (response.planned_generation() != 0 && has_precedence(sender_id, response.last())) ||
       has_precedence({response.forced_peer_id()}, response.best_peer_last());
-  const bool is_unnecessary = response.has_leader() || has_intact_majority() || is_outranked;
+  // In a retry, this member is itself the recent leader and the majority of the voters.
+  const bool is_unnecessary =
+      is_outranked || (!is_retry_ && (response.has_leader() || has_intact_majority()));
   // The best survivor may be linked only to the sender.
   if (is_unnecessary || decode(response.best_peer_last()) > state_.log.get_last() ||
       !check_best_log()) {
@@ -102,7 +105,12 @@ std::optional<Term> ForcedRecovery::decide_request(NodeId sender_id,
                                [&](NodeId node_id) { return state_.context.is_alive(node_id); })) {
     return std::nullopt;
   }
-  const Term term{compute_generation() << kGenerationShift};
+  // Every majority that could make a lower generation serve then includes a node with the promise.
+  const uint64_t generation = compute_generation();
+  if (!reaches_new_majority(generation)) {
+    return std::nullopt;
+  }
+  const Term term{generation << kGenerationShift};
   first_round_.reset();
   record_coverage("recovery.forced");
   return term;

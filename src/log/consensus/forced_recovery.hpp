@@ -17,6 +17,7 @@ class ForcedRecovery {
       : state_(state), recovery_(recovery) {}
 
   [[nodiscard]] bool is_pending() const { return first_round_.has_value(); }
+  [[nodiscard]] bool is_retrying() const { return is_pending() && is_retry_; }
   /// Returns what would be kept and lost. Fails if a reachable member has a better log.
   [[nodiscard]] Result<ForcedRecoveryReport> make_report() const;
 
@@ -26,6 +27,12 @@ class ForcedRecovery {
     generation_min_ = generation_min;
     responders_.clear();
     cancelling_node_id_.reset();
+    is_retry_ = false;
+  }
+  /// As start_request(), for the sole voter of a generation that has not served.
+  void start_retry(uint64_t first_round, uint64_t generation_min) {
+    start_request(first_round, generation_min);
+    is_retry_ = true;
   }
   void cancel_request() {
     first_round_.reset();
@@ -44,12 +51,14 @@ class ForcedRecovery {
   [[nodiscard]] Result<void> check_best_log() const;
   [[nodiscard]] bool has_intact_majority() const;
   /// Returns true if this member and the responders are a majority of the desired voters.
-  [[nodiscard]] bool reaches_new_majority() const;
+  /// Counts only responders that have promised at least `promised_generation`.
+  [[nodiscard]] bool reaches_new_majority(uint64_t promised_generation = 0) const;
 
   const MemberState& state_;
   const Recovery& recovery_;
   std::optional<uint64_t> first_round_;
   uint64_t generation_min_ = 0;
+  bool is_retry_ = false;
   /// The nodes that have answered this request, with the hashes of their crash vectors.
   std::set<std::pair<NodeId, uint64_t>> responders_;
   /// The generation starts with an answer after this time.

@@ -38,6 +38,8 @@ HostedPartition::HostedPartition(HostContext& host, PartitionId partition_id,
 
 void HostedPartition::create_member(StoredLog stored) {
   stored.log_id = file_.log_id;
+  promised_generation_ = std::max(promised_generation_, stored.promised_generation);
+  stored.promised_generation = promised_generation_;
   member_.emplace(host_.raft_context, host_.options, partition_id_, host_.node_id,
                   std::move(stored), file_.tombstone);
   member_->set_desired_voters(desired_ids_);
@@ -266,6 +268,14 @@ bool HostedPartition::is_invitation(const pb::RaftMessage& message) const {
          get_generation(position.term) >= get_generation(file_.term);
 }
 
+void HostedPartition::promise_generation(const pb::RaftMessage& message) {
+  promised_generation_ =
+      std::max(promised_generation_, message.recovery_request().planned_generation());
+  if (member_) {
+    member_->set_promised_generation(promised_generation_);
+  }
+}
+
 void HostedPartition::receive(NodeId sender_id, pb::RaftMessage& message) {
   if (!member_ && is_invitation(message)) {
     record_coverage("membership.member_joined");
@@ -274,6 +284,7 @@ void HostedPartition::receive(NodeId sender_id, pb::RaftMessage& message) {
   if (member_ && message.log_id() != file_.log_id.value) {
     receive_foreign_message(sender_id, message);
   } else if (member_) {
+    promise_generation(message);
     if (state_machine_ != nullptr) {
       member_->set_applied_state(applied_index_, state_machine_->is_backfilled());
     }
@@ -291,6 +302,7 @@ void HostedPartition::receive_foreign_message(NodeId sender_id, pb::RaftMessage&
   } else if (member_ && message.log_id() == file_.log_id.value && message.has_recovery_response()) {
     // Only the side with the longer log may have noticed the difference.
     message.clear_term();
+    message.clear_promised_generation();
     message.clear_crash_vector();
     message.mutable_recovery_response()->Clear();
     message.mutable_recovery_response()->set_has_foreign_data(true);
@@ -311,6 +323,10 @@ void HostedPartition::answer_without_member(NodeId sender_id, const pb::RaftMess
   answer.set_term(has_tombstone ? file_.term.value : 0);
   answer.set_log_id(message.log_id());
   answer.set_round(message.round());
+  if (!has_foreign_data) {
+    promise_generation(message);
+    answer.set_promised_generation(promised_generation_);
+  }
   answer.set_crash_vector_hash(host_.process_nonce + file_.removal_count);
   pb::RecoveryResponse& response = *answer.mutable_recovery_response();
   response.set_has_foreign_data(has_foreign_data);

@@ -115,6 +115,8 @@ class HostedPartition {
   /// Starts a member of `log_id` with an empty log, unless a tombstone is still being written.
   void join_log(LogId log_id);
   void remove_member();
+  /// Records the generation that a recovery request in `message` plans, if any.
+  void promise_generation(const pb::RaftMessage& message);
   void store_marker();
   [[nodiscard]] bool is_invitation(const pb::RaftMessage& message) const;
   [[nodiscard]] bool is_serving() const;
@@ -145,6 +147,8 @@ class HostedPartition {
   bool is_pending_ = false;
   bool is_established_ = false;
   bool is_upgraded_ = false;
+  /// See RaftMessage.promised_generation. Outlives `member_`, which a new generation replaces.
+  uint64_t promised_generation_ = 0;
   /// True if an earlier release left this member waiting for its first entry.
   bool has_unfinished_creation_ = false;
   /// True if the member has data of a log other than the established one. It is out of service.

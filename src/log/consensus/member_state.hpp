@@ -54,6 +54,13 @@ struct StoredLog {
   bool has_unreadable_segment = false;
   /// See WalRecord.predates_upgrade.
   bool predates_upgrade = false;
+  /// See RaftMessage.promised_generation.
+  uint64_t promised_generation = 0;
+
+  /// Returns `promised_generation`, or 0 if `term` has reached it.
+  [[nodiscard]] uint64_t get_pending_promise() const {
+    return promised_generation > get_generation(term) ? promised_generation : 0;
+  }
 
   /// Returns what the RestartMarkerTable must hold.
   [[nodiscard]] std::optional<RestartMarker> get_marker() const {
@@ -87,6 +94,7 @@ struct MemberState : StoredLog {
     message.set_log_id(log_id.value);
     message.set_has_entries(log.get_last_index() != LogIndex{});
     message.set_predates_upgrade(predates_upgrade);
+    message.set_promised_generation(get_pending_promise());
     return message;
   }
 

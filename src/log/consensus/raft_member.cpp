@@ -57,13 +57,18 @@ Instant RaftMember::poll_role() {
     // A request announces the disk id. If a crash lost that id, the next start would draw another,
     // and an empty member would count as wiped. The end of the write causes another poll.
     const bool is_empty = state_.log.get_last() == Position{} && !state_.was_recovered;
-    return is_empty && !durability_.has_finished_write() ? kNever : recovery_.send_requests();
+    return is_empty && !durability_.has_finished_write() ? kNever : send_recovery_requests();
   }
   if (follower_.get_leader_id()) {
     return leader_deadline;
   }
   const Instant query_time = follower_.get_leader_time() + state_.get_idle_interval();
-  return std::min(election_deadline, now >= query_time ? recovery_.send_requests() : query_time);
+  return std::min(election_deadline, now >= query_time ? send_recovery_requests() : query_time);
+}
+
+Instant RaftMember::send_recovery_requests() {
+  return recovery_.send_requests(
+      forced_recovery_.is_pending() ? forced_recovery_.compute_generation() : 0);
 }
 
 void RaftMember::finish_write() {
@@ -222,6 +227,25 @@ void RaftMember::start_generation(Term term) {
   become_leader({.voter_ids = {state_.node_id}, .is_reduced = true});
 }
 
+void RaftMember::retry_superseded_generation(uint64_t promised_generation) {
+  const uint64_t generation = get_generation(state_.term);
+  if (!leadership_ || generation == 0 || promised_generation <= generation) {
+    return;
+  }
+  const Configuration& configuration = state_.log.get_configuration();
+  if (!configuration.is_reduced || configuration.get_all_voters() != NodeSet{state_.node_id}) {
+    return;
+  }
+  record_coverage("recovery.force_retried");
+  spdlog::warn(
+      "Partition {}: repeating the forced recovery of generation {}, because another survivor "
+      "planned generation {}",
+      state_.partition_id, generation, promised_generation);
+  resign({});
+  forced_recovery_.start_retry(state_.rounds.start_round(), promised_generation + 1);
+  recovery_.expedite();
+}
+
 Result<bool> RaftMember::declare_lost(const NodeSet& node_ids, bool is_dry_run) {
   if (!is_available_ || removal_ || has_leader()) {
     return false;
@@ -263,7 +287,7 @@ void RaftMember::resign(NodeId successor_id) {
 bool RaftMember::can_campaign() const {
   // A state machine that is ahead of the log waits for a received snapshot to be installed.
   return recovery_.is_complete() && state_.log.get_configuration().is_voter(state_.node_id) &&
-         state_.applied_index <= state_.log.get_commit_index();
+         state_.applied_index <= state_.log.get_commit_index() && !forced_recovery_.is_retrying();
 }
 
 Instant RaftMember::poll_election() {
@@ -365,6 +389,7 @@ void RaftMember::receive(NodeId sender_id, pb::RaftMessage& message) {
     return;
   }
   recovery_.add_contact(sender_id);
+  retry_superseded_generation(message.promised_generation());
   switch (message.body_case()) {
     case pb::RaftMessage::kAppendRequest:
     case pb::RaftMessage::kSnapshotRequest:

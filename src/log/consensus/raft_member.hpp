@@ -62,6 +62,7 @@ class RaftMember {
   void set_initial_voters(const NodeSet& node_ids);
   void set_desired_voters(const std::vector<NodeId>& node_ids) { state_.desired_ids = node_ids; }
   void set_upgraded(bool is_upgraded) { state_.is_partition_upgraded = is_upgraded; }
+  void set_promised_generation(uint64_t generation) { state_.promised_generation = generation; }
   void set_applied_state(LogIndex applied_index, bool is_backfilled);
   /// An unavailable member gives up leadership and ignores all messages.
   void set_available(bool is_available);
@@ -111,6 +112,10 @@ class RaftMember {
   void abandon_log(Removal removal, std::string_view reason);
   [[nodiscard]] std::string find_problem() const;
   void start_generation(Term term);
+  /// Repeats the forced recovery of a leader whose generation has not served yet and is below
+  /// `promised_generation`, which a survivor that is cut off may have started.
+  void retry_superseded_generation(uint64_t promised_generation);
+  Instant send_recovery_requests();
   [[nodiscard]] bool has_leader() const { return leadership_ || follower_.get_leader_id(); }
   [[nodiscard]] bool has_recent_leader() const {
     return leadership_ || follower_.has_recent_leader();

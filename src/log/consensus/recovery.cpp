@@ -351,7 +351,8 @@ std::optional<Term> Recovery::add_answer(NodeId node_id, const pb::RaftMessage& 
                        .has_known_history = response.has_known_history(),
                        .predates_upgrade = message.predates_upgrade(),
                        .planned_generation = response.planned_generation(),
-                       .peer_planned_generation = response.peer_planned_generation()};
+                       .peer_planned_generation = response.peer_planned_generation(),
+                       .promised_generation = message.promised_generation()};
   if (!floor_ && find_best_answer().configuration != previous_configuration) {
     record_coverage("recovery.newer_configuration");
     expedite();
@@ -441,7 +442,7 @@ void Recovery::force_completion() {
   contact_ids_.clear();
 }
 
-Instant Recovery::send_requests() {
+Instant Recovery::send_requests(uint64_t planned_generation) {
   const Instant now = state_.context.get_time();
   if (now < next_request_time_) {
     return next_request_time_;
@@ -463,6 +464,7 @@ Instant Recovery::send_requests() {
     }
     pb::RaftMessage message = state_.make_message();
     pb::RecoveryRequest& request = *message.mutable_recovery_request();
+    request.set_planned_generation(planned_generation);
     state_.crash_vector.encode(*message.mutable_crash_vector());
     if (state_.context.get_history_id() == kUnidentifiedHistory) {
       state_.log.add_digests(message);

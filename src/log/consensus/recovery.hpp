@@ -32,6 +32,7 @@ class Recovery {
     bool predates_upgrade = false;
     uint64_t planned_generation = 0;
     uint64_t peer_planned_generation = 0;
+    uint64_t promised_generation = 0;
   };
 
   /// `tombstone` is where this node last left the partition, if it ever did.
@@ -91,7 +92,8 @@ class Recovery {
   /// Sends the requests that are due, and returns the time of the next call. A member with a floor
   /// also asks while it has no leader: that is how it learns that it was removed, or that the only
   /// copy of the uncommitted entries up to its floor is gone.
-  Instant send_requests();
+  /// `planned_generation` is that of a pending forced recovery, or 0.
+  Instant send_requests(uint64_t planned_generation);
 
  private:
   void start_incarnation();

@@ -293,6 +293,17 @@ TEST_F(BlobRepairerTest, AnotherGenerationSuppliesOnlyInheritedBlobsAlsoAfterARe
   EXPECT_TRUE(copy_disk(1).contains("quarantine/1/0/0/reused"));
 }
 
+TEST_F(BlobRepairerTest, BlobIsInheritedAcrossAGenerationThatWroteNone) {
+  ASSERT_TRUE(store_blob(1, "inherited", "common"));
+  stores[1]->quarantine_partition(kPartitionId, 0, [&] { set_sources(1, 2); });
+  set_sources(0, 2);
+  repairers[0]->set_inherited_generation(kPartitionId, 0);
+  repairers[0]->set_inherited_generation(kPartitionId, 1);
+  require_blob(0, "inherited");
+  simulation.run_for(3s);
+  EXPECT_EQ(load_blob(0, "inherited").value_or(""), "common");
+}
+
 TEST_F(BlobRepairerTest, ListingHasTheBlobsOfOneShardAfterEarlierRemovals) {
   for (const char* name : {"1.a", "1.b", "2.a", "2.b", "21.a"}) {
     ASSERT_TRUE(store_blob(0, name, ""));

@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include <random>
+
 #include "checked_cluster.hpp"
 #include "log/consensus/configuration.hpp"
 
@@ -156,6 +158,30 @@ class UnlinkedSurvivors : public testing::TestWithParam<int> {
     EXPECT_GE(cluster.get_status(kNodeB)->commit_index, commit_index);
   }
 
+  /// Node A starts the higher generation.
+  void start_two_isolated_generations() {
+    for (const NodeId node_id : {kNodeB, kNodeA}) {
+      ASSERT_TRUE(cluster.get_log(node_id).force_recovery(kPartition, false));
+      isolate_at_generation_start(node_id);
+      ASSERT_EQ(cluster.get_status(node_id)->role, MemberRole::kLeader);
+    }
+    cluster.run_for(1s);
+  }
+
+  void expect_entries_to_outlast_return(NodeId serving_id, NodeId returning_id) {
+    cluster.reconnect_node(serving_id);
+    cluster.kill_node(returning_id);
+    ASSERT_TRUE(cluster.commit_entries(20)) << cluster.describe_members();
+    ASSERT_TRUE(cluster.start_node(returning_id));
+    cluster.reconnect_node(returning_id);
+    cluster.run_for(10s);
+    const auto status = cluster.get_status(kNodeC);
+    ASSERT_TRUE(status && status->role != MemberRole::kFailed &&
+                status->commit_index > LogIndex{20});
+    cluster.get_network().heal();
+    EXPECT_TRUE(cluster.converge());
+  }
+
   const NodeList lost_ids{kNodeC, kNodeD, kNodeE};
   CheckedCluster cluster{make_five_voters(), {.node_count = 5}};
 };
@@ -222,26 +248,129 @@ TEST_P(UnlinkedSurvivors, RequestThatGainsItsMajorityLaterExceedsAnIsolatedGener
   expect_entries_to_outlast_reconnection();
 }
 
-/// A known issue: the replacements join any generation, also one below a planned one.
 TEST_P(UnlinkedSurvivors, EntriesOutlastTwoSurvivorsThatAreCutOffInTurn) {
-  for (const NodeId node_id : {kNodeB, kNodeA}) {
-    ASSERT_TRUE(cluster.get_log(node_id).force_recovery(kPartition, false));
-    isolate_at_generation_start(node_id);
+  start_two_isolated_generations();
+  expect_entries_to_outlast_return(kNodeB, kNodeA);
+}
+
+TEST_P(UnlinkedSurvivors, PromisedGenerationOutlastsAPowerLossOfTheReplacements) {
+  start_two_isolated_generations();
+  for (const NodeId node_id : lost_ids) {
+    cluster.get_machine(node_id).cut_power();
   }
-  cluster.run_for(1s);
+  for (const NodeId node_id : lost_ids) {
+    ASSERT_TRUE(cluster.start_node(node_id));
+  }
+  expect_entries_to_outlast_return(kNodeB, kNodeA);
+}
+
+TEST_P(UnlinkedSurvivors, EntriesOutlastASurvivorThatIsCutOffAgainInItsRetry) {
+  start_two_isolated_generations();
+  const Term term = cluster.get_status(kNodeA)->term;
   cluster.reconnect_node(kNodeB);
-  cluster.kill_node(kNodeA);
-  ASSERT_TRUE(cluster.commit_entries(20)) << cluster.describe_members();
-  ASSERT_TRUE(cluster.start_node(kNodeA));
+  ASSERT_TRUE(cluster.get_simulation().run_until(
+      [&] { return cluster.get_status(kNodeB)->term > term; }, 20s));
+  cluster.isolate_node(kNodeB);
+  expect_entries_to_outlast_return(kNodeA, kNodeB);
+}
+
+TEST_P(UnlinkedSurvivors, SurvivorThatReturnsDuringTheRetryOfAnotherLosesNoEntry) {
+  start_two_isolated_generations();
+  cluster.reconnect_node(kNodeB);
+  cluster.run_for(GetParam() * 700ms);
   cluster.reconnect_node(kNodeA);
-  cluster.run_for(10s);
-  const auto status = cluster.get_status(kNodeC);
-  const bool serves_entries =
-      status && status->role != MemberRole::kFailed && status->commit_index > LogIndex{20};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves_entries), "serves_entries");
+  cluster.cut_link(kNodeA, kNodeB);
+  ASSERT_TRUE(cluster.commit_entries(20)) << cluster.describe_members();
+  cluster.get_network().heal();
+  EXPECT_TRUE(cluster.converge());
 }
 
 INSTANTIATE_TEST_SUITE_P(LostMajority, UnlinkedSurvivors, testing::Range(0, 5));
+
+TEST(LostMajority, EntriesOutlastUnlinkedSurvivorsThatAreCutOffAtRandom) {
+  // Seed 162 fails without RaftMessage.promised_generation.
+  for (uint64_t seed = 150; seed < 180; ++seed) {
+    SCOPED_TRACE(seed);
+    CheckedCluster cluster(make_five_voters(), {.node_count = 5, .simulation = {.seed = seed}});
+    std::mt19937_64 generator(seed);
+    const NodeList lost_ids{kNodeC, kNodeD, kNodeE};
+    for (const NodeId node_id : lost_ids) {
+      cluster.kill_node(node_id);
+    }
+    cluster.cut_link(kNodeA, kNodeB);
+    cluster.run_for(5s);
+    for (const NodeId node_id : lost_ids) {
+      cluster.restart_node(node_id, DiskImage{});
+    }
+    cluster.run_for(5s);
+    for (int step = 0; step < 8; ++step) {
+      const NodeId survivor_id = generator() % 2 == 0 ? kNodeA : kNodeB;
+      const auto get_term = [&] {
+        return cluster.get_status(survivor_id).value_or(PartitionStatus()).term;
+      };
+      const uint64_t generation = get_generation(get_term());
+      for (const NodeId node_id : lost_ids) {
+        const bool is_blocked = generator() % 4 == 0;
+        cluster.set_blocked(survivor_id, node_id, is_blocked);
+        cluster.set_blocked(node_id, survivor_id, is_blocked);
+      }
+      if (generation == 0) {
+        std::ignore = cluster.get_log(survivor_id).force_recovery(kPartition, false);
+      }
+      std::ignore = cluster.get_simulation().run_until(
+          [&] { return get_generation(get_term()) > generation; },
+          static_cast<int>(generator() % 4000) * 1ms);
+      cluster.isolate_node(survivor_id);
+      cluster.run_for(1s);
+      for (const NodeId node_id : lost_ids) {
+        std::ignore = cluster.propose(node_id);
+      }
+      cluster.run_for(100ms);
+      if (generator() % 3 == 0) {
+        cluster.restart_node(lost_ids[generator() % lost_ids.size()]);
+      }
+    }
+    cluster.get_network().heal();
+    ASSERT_TRUE(cluster.converge());
+  }
+}
+
+/// A known issue if `has_restarts`: a node that is no member keeps its promise only in memory.
+TEST(LostMajority, EntriesOutlastTwoSurvivorsThatOnlyASpareAnswered) {
+  for (const bool has_restarts : {false, true}) {
+    constexpr NodeId kSpare{4};
+    LogCluster cluster({.node_count = 4});
+    cluster.create_partition({kNodeA, kNodeB, kNodeC});
+    ASSERT_TRUE(cluster.commit_entries(3) && cluster.wait_until_settled());
+    cluster.kill_node(kNodeC);
+    cluster.cut_link(kNodeA, kNodeB);
+    cluster.run_for(5s);
+    cluster.set_desired_voters({kNodeA, kNodeB, kSpare});
+    for (const NodeId node_id : {kNodeB, kNodeA}) {
+      ASSERT_TRUE(cluster.get_log(node_id).force_recovery(kPartition, false));
+      ASSERT_TRUE(cluster.get_simulation().run_until(
+          [&] { return cluster.get_status(node_id)->role == MemberRole::kLeader; }, 10s));
+      cluster.isolate_node(node_id);
+      cluster.run_for(10s);
+    }
+    if (has_restarts) {
+      cluster.restart_node(kSpare);
+    }
+    cluster.reconnect_node(kNodeB);
+    cluster.isolate_node(kNodeA);
+    ASSERT_TRUE(cluster.commit_entries(20)) << cluster.describe_members();
+    cluster.reconnect_node(kNodeA);
+    cluster.run_for(10s);
+    const auto status = cluster.get_status(kSpare);
+    const bool serves_entries =
+        status && status->role != MemberRole::kFailed && status->commit_index > LogIndex{20};
+    if (has_restarts) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves_entries), "serves_entries");
+    } else {
+      EXPECT_TRUE(serves_entries);
+    }
+  }
+}
 
 TEST(LostMinority, OneSpareReplacesOneOfTwoDeadVoters) {
   CheckedCluster cluster(make_five_voters(), {.node_count = 6});
