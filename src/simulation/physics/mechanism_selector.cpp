@@ -101,6 +101,15 @@ Fixed compute_approach_speed(const State& state, ContactGraph::Contact contact,
       manifold.frame.normal);
 }
 
+/// Returns true if an impact at `speed` can displace a body of `contact` by more than its inner
+/// radius within a step. Without new contacts in that step, it could pass through another body.
+bool is_fast_impact(const State& state, ContactGraph::Contact contact, Fixed speed) {
+  return std::ranges::any_of(std::array{contact.index_a, contact.index_b}, [&](BodyIndex index) {
+    const Traits& traits = state.bounds[index].traits;
+    return traits.dynamic_mask != 0 && speed / kStepsPerSecond > traits.inner_radius;
+  });
+}
+
 /// Returns the greater index of the dynamic bodies of a constraint.
 uint16_t select_body(uint16_t index_a, uint16_t index_b, int32_t share_a) {
   return std::max(share_a == 0 ? index_b : index_a, share_a == kUnitOne ? index_a : index_b);
@@ -215,7 +224,17 @@ void MechanismSelector::measure_damped_contact(const State& state, ContactGraph:
   const Fixed separation = get_least_separation(contact, manifold);
   const bool is_impact = speed > kDampedImpactSpeedMin && speed / kStepsPerSecond >= separation;
   island.has_impact |= is_impact;
-  if (get_material(state, contact).immovable_mask != 0) {
+  const PairMaterial& material = get_material(state, contact);
+  // A body that rebounds gets new contacts in any island.
+  island.has_fast_impact |=
+      is_impact && material.restitution == 0 && is_fast_impact(state, contact, speed);
+  // The warm start repeats the last step's impact, which adds energy without EnergyLimiter.
+  const auto [first_impulse, second_impulse] =
+      state.pair_lists[contact.pair_kind].pairs[contact.pair_index].normal_impulses;
+  island.has_fast_impact |= is_fast_impact(
+      state, contact,
+      (first_impulse + second_impulse) * (1 << (kFixedFractionBits - kImpulseFractionBits)));
+  if (material.immovable_mask != 0) {
     return;
   }
   const auto is_resting = [&](BodyIndex index) {
@@ -284,6 +303,7 @@ void MechanismSelector::measure_islands(const State& state, Workspace& workspace
       island.has_oblique_contact |= part.has_oblique_contact;
       island.touching_pair_count += part.touching_pair_count;
       island.has_impact |= part.has_impact;
+      island.has_fast_impact |= part.has_fast_impact;
       island.has_resting_pair |= part.has_resting_pair;
       island.has_struck_body |= part.has_struck_body;
       island.has_loop |= part.has_loop;
@@ -326,7 +346,6 @@ void MechanismSelector::classify_islands(const State& state, Workspace& workspac
   small_island_bodies_.clear();
   small_island_contacts_.clear();
   has_refined_contacts_ = false;
-  const bool is_damped = is_damped_floor(state);
   if (!get_rules(state.version).has_mechanism_solver) {
     return;
   }
@@ -334,6 +353,7 @@ void MechanismSelector::classify_islands(const State& state, Workspace& workspac
   for (const BodyIndex index : std::span(state.moved_bodies).first(state.moved_body_count)) {
     const uint32_t root = workspace.partition.find_root(index);
     const Island& island = islands_[root];
+    const bool is_damped = is_damped_floor(state) && !island.has_fast_impact;
     const bool is_small = island.contact_count <= kSmallIslandContactCountMax &&
                           (!is_damped || (island.joint_count == 0 && island.has_group_impact()));
     if (island.contact_count > kRefinedIslandContactCountMax ||

@@ -112,6 +112,9 @@ class MechanismSelector {
     /// Likewise, whether any body has an impact, and the pairs that touch and move together.
     bool has_impact = false;
     uint16_t touching_pair_count = 0;
+    /// Likewise, is_fast_impact() is true for the approach of a contact without restitution, or for
+    /// a contact's impulse. classify_islands() then treats the island as undamped.
+    bool has_fast_impact = false;
   };
 
   static void measure_damped_contact(const State& state, ContactGraph::Contact contact,

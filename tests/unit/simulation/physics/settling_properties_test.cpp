@@ -239,21 +239,77 @@ TEST(KnownError, BodyWithoutRestitutionReboundsFromALargePile) {
   expect_known_error(rebound, 0.02);
 }
 
-/// Throws a ball of 0.1 m at two equal ones that are 5 cm apart on a damped floor. Returns how far
-/// the struck ball ends ahead of the next one, which is negative if they keep their order.
-double measure_struck_ball_lead(double speed) {
+/// Throws `lane_count` adjacent balls of 0.1 m, each at two others that are 5 cm apart on a damped
+/// floor. Returns how far a struck ball gets ahead of the next one: negative if they keep their
+/// order.
+double measure_struck_ball_lead(double speed, double mass_ratio, int lane_count) {
   TestWorld world(kTopDown);
-  const Shape shape = make_ball(0.05);
-  world.add_body({.shape = shape, .position = to_fixed(-0.3, 0), .velocity = to_fixed(speed, 0)});
-  const BodyIndex struck = world.add_body({.shape = shape});
-  const BodyIndex next = world.add_body({.shape = shape, .position = to_fixed(0.15, 0)});
-  world.run_for(0.5);
-  return world.get_sample(struck).x - world.get_sample(next).x;
+  std::vector<std::pair<BodyIndex, BodyIndex>> targets;
+  for (int lane = 0; lane < lane_count; ++lane) {
+    const auto add_ball = [&](double x, double velocity, double density) {
+      return world.add_body({.shape = make_ball(0.05),
+                             .position = to_fixed(x, 0.11 * lane),
+                             .velocity = to_fixed(velocity, 0),
+                             .density = to_fixed(density)});
+    };
+    add_ball(-0.3, speed, mass_ratio);
+    const BodyIndex struck = add_ball(0, 0, 1);
+    targets.emplace_back(struck, add_ball(0.15, 0, 1));
+  }
+  double lead = -1;
+  for (int step = 0; step < 30; ++step) {
+    world.engine.step();
+    for (const auto& [struck, next] : targets) {
+      lead = std::max(lead, world.get_sample(struck).x - world.get_sample(next).x);
+    }
+  }
+  return lead;
 }
 
-TEST(KnownError, StruckBallPassesThroughTheNextOnADampedFloor) {
-  EXPECT_LT(measure_struck_ball_lead(10), 0);
-  expect_known_error(measure_struck_ball_lead(40), 0);
+TEST(DampedFloor, StruckBallStaysBehindTheNext) {
+  for (const double mass_ratio : {1, 10, 100}) {
+    for (int speed = 3; speed <= 60; ++speed) {
+      EXPECT_LT(measure_struck_ball_lead(speed, mass_ratio, 1), -0.05)
+          << "speed=" << speed << " mass_ratio=" << mass_ratio;
+    }
+  }
+}
+
+TEST(DampedFloor, RowThatIsStruckAgainstAWallGainsNoEnergy) {
+  run_trials(200, [](Trial& trial) {
+    TestWorld world(kTopDown);
+    const int ball_count = 3 + trial.draw_index("extra_ball_count", 6);
+    const double speed = trial.draw_uniform("speed", 10, 58);
+    const double mass_ratio = trial.draw_magnitude("mass_ratio", 1, 100);
+    world.add_wall(make_crate(0.5, 5), 0.15 * ball_count + trial.draw_uniform("offset", 0.5, 1.5),
+                   0);
+    std::vector<BodyIndex> balls;
+    balls.reserve(ball_count);
+    for (int index = 0; index < ball_count; ++index) {
+      balls.push_back(world.add_body({.shape = make_ball(0.05),
+                                      .position = to_fixed(0.15 * index, 0),
+                                      .velocity = to_fixed(index == 0 ? speed : 0, 0),
+                                      .density = to_fixed(index == 0 ? mass_ratio : 1)}));
+    }
+    const double initial_energy = get_mass(world, balls[0]) * speed * speed / 2;
+    double energy_min = initial_energy;
+    double gain = 0;
+    for (int step = 0; step < 60; ++step) {
+      world.engine.step();
+      double energy = 0;
+      for (const BodyIndex ball : balls) {
+        energy += get_mass(world, ball) * compute_kinetic_energy(world.get_sample(ball), 0);
+      }
+      gain = std::max(gain, energy - energy_min);
+      energy_min = std::min(energy_min, energy);
+    }
+    trial.expect_below("gain", gain / initial_energy, 0.02);
+  });
+}
+
+TEST(KnownError, StruckBallPassesThroughTheNextInALargeIsland) {
+  EXPECT_LT(measure_struck_ball_lead(40, 1, 4), 0);
+  expect_known_error(measure_struck_ball_lead(40, 1, 40), 0);
 }
 
 TEST(KnownError, FarHeavierBoxSinksIntoAPile) {
