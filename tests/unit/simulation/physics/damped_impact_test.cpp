@@ -1,0 +1,86 @@
+#include "property_sweep.hpp"
+
+namespace tickarena::physics {
+namespace {
+
+/// Adds a body with the default material of scenes that moves along the x axis.
+BodyIndex add_axial_body(TestWorld& world, const Shape& shape, double x, double speed,
+                         BodyType type = BodyType::kDynamic) {
+  return world.add_body({.type = type,
+                         .shape = shape,
+                         .position = to_fixed(x, 0),
+                         .velocity = to_fixed(speed, 0),
+                         .density = to_fixed(5),
+                         .friction = to_fixed(0.4)});
+}
+
+/// Returns the greatest gap in the hinges of two anchored links that a heavy ball strikes.
+double measure_struck_hinge_gap(double speed) {
+  TestWorld world(kTopDown);
+  const Shape shape = make_crate(0.25, 0.05);
+  const std::array links{add_axial_body(world, shape, 0, 0, BodyType::kStatic),
+                         add_axial_body(world, shape, 0.5, 0), add_axial_body(world, shape, 1, 0)};
+  world.add_body({.shape = make_ball(0.35),
+                  .position = to_fixed(0.610064979, -1.274099666),
+                  .velocity = to_fixed(0, speed),
+                  .density = to_fixed(12.173643551),
+                  .friction = to_fixed(0.4)});
+  for (const int index : {0, 1}) {
+    world.add_joint(links[index], links[index + 1],
+                    {.type = JointType::kRevolute,
+                     .anchor_a = to_fixed(0.25, 0),
+                     .anchor_b = to_fixed(-0.25, 0)});
+  }
+  double gap = 0;
+  for (int step = 0; step < 20; ++step) {
+    world.engine.step();
+    for (const int index : {0, 1}) {
+      const Sample first = world.get_sample(links[index]);
+      const Sample second = world.get_sample(links[index + 1]);
+      gap = std::max(
+          gap,
+          std::hypot(first.x - second.x + (std::cos(first.angle) + std::cos(second.angle)) / 4,
+                     first.y - second.y + (std::sin(first.angle) + std::sin(second.angle)) / 4));
+    }
+  }
+  return gap;
+}
+
+TEST(KnownError, FastHeavyBallOpensAHingeOnADampedFloor) {
+  EXPECT_LT(measure_struck_hinge_gap(10), 0.02);
+  expect_known_error(measure_struck_hinge_gap(28.071735291), 0.02);
+}
+
+TEST(KnownError, OncomingWallDeflectsCollidingCratesSideways) {
+  TestWorld world(kTopDown);
+  const Shape shape = make_crate(0.135248244, 0.135248244);
+  const BodyIndex crate = add_axial_body(world, shape, -0.689664446, 5.516304796);
+  add_axial_body(world, shape, 0, 0);
+  add_axial_body(world, make_crate(0.091316048, 3), 0.917125416, -7.567928045,
+                 BodyType::kKinematic);
+  double lateral_speed = 0;
+  for (int step = 0; step < 20; ++step) {
+    world.engine.step();
+    lateral_speed = std::max(lateral_speed, std::abs(world.get_sample(crate).velocity_y));
+  }
+  expect_known_error(lateral_speed, 0.15);
+}
+
+TEST(KnownError, PaddleLaunchesAShortInelasticRowTooFast) {
+  constexpr double kPaddleSpeed = 3.00789441;
+  TestWorld world(kTopDown);
+  add_axial_body(world, make_crate(0.3, 2), -0.529266808, kPaddleSpeed, BodyType::kKinematic);
+  BodyIndex last_ball{};
+  for (int index = 0; index < 4; ++index) {
+    last_ball = add_axial_body(world, make_ball(0.091079829), 0.232159657 * index, 0);
+  }
+  double speed = 0;
+  for (int step = 0; step < 20; ++step) {
+    world.engine.step();
+    speed = std::max(speed, world.get_sample(last_ball).velocity_x);
+  }
+  expect_known_error(speed / kPaddleSpeed - 1, 0.02);
+}
+
+}  // namespace
+}  // namespace tickarena::physics
