@@ -129,7 +129,11 @@ uint64_t ForcedRecovery::compute_generation() const {
   }
   // The remainder keeps two voters from ever starting the same generation.
   const NodeSet voter_ids = state_.log.get_configuration().get_all_voters();
-  const uint64_t rank = std::distance(voter_ids.begin(), voter_ids.lower_bound(state_.node_id));
+  uint64_t rank = std::distance(voter_ids.begin(), voter_ids.lower_bound(state_.node_id));
+  if (voter_ids == NodeSet{state_.node_id}) {
+    // Each forced survivor is its own only voter, so it keeps the remainder of its last generation.
+    rank = get_generation(state_.log.get_last().term);
+  }
   uint64_t generation = std::max(known_generation + 1, generation_min_);
   while (generation % kReplicationFactorMax != rank % kReplicationFactorMax) {
     ++generation;

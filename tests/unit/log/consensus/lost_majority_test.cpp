@@ -274,6 +274,17 @@ TEST_P(UnlinkedSurvivors, EntriesOutlastASurvivorThatIsCutOffAgainInItsRetry) {
   expect_entries_to_outlast_return(kNodeA, kNodeB);
 }
 
+/// Only the remainder keeps the retries of two survivors from starting the same generation.
+TEST_P(UnlinkedSurvivors, RetryKeepsTheRemainderOfItsGeneration) {
+  start_two_isolated_generations();
+  const uint64_t first_generation = get_generation(cluster.get_status(kNodeB)->term);
+  const Term term = cluster.get_status(kNodeA)->term;
+  cluster.reconnect_node(kNodeB);
+  ASSERT_TRUE(cluster.get_simulation().run_until(
+      [&] { return cluster.get_status(kNodeB)->term > term; }, 20s));
+  EXPECT_EQ(get_generation(cluster.get_status(kNodeB)->term) % 5, first_generation % 5);
+}
+
 TEST_P(UnlinkedSurvivors, SurvivorThatReturnsDuringTheRetryOfAnotherLosesNoEntry) {
   start_two_isolated_generations();
   cluster.reconnect_node(kNodeB);
