@@ -15,5 +15,6 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 enable_testing()
-tickarena_add_subdirectories(proto src/* src/*/* bench tests/* tests/unit/* tests/unit/*/*)
+tickarena_add_subdirectories(proto src/* src/*/* bench tests/* tests/unit/* tests/unit/*/*
+                            tests/unit/*/*/*)
 include(cmake/package.cmake)

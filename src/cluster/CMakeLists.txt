@@ -1,1 +1,1 @@
-tickarena_add_library(cluster tickarena::net OpenSSL::Crypto)
+tickarena_add_library(cluster tickarena::auth tickarena::net)

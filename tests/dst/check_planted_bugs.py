@@ -70,7 +70,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "forget_session",
         ("saved", "outcome"),
-        "src/roles/sequencer/arena_sessions.cpp",
+        "src/roles/sequencer/leadership/arena_sessions.cpp",
         "if (connection.first_unresolved_sequence == 0) {",
         "if (true) {",
     ),
@@ -111,7 +111,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "ignore_log_generation",
         ("identical",),
-        "src/roles/sequencer/leader_context.hpp",
+        "src/roles/sequencer/leadership/leader_context.hpp",
         "return state.get_table().get_served_generation({raft::get_generation(term)});",
         "return {};",
         "forced_recovery",

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "app/node/node.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena::dst {

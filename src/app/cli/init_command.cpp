@@ -14,7 +14,7 @@
 #include "base/config_file.hpp"
 #include "base/node_identity.hpp"
 #include "base/text_file.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "runtime/certificate.hpp"
 #include "runtime/runtime.hpp"
 

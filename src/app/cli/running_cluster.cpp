@@ -5,7 +5,7 @@
 
 #include "app/cli/operator_link.hpp"
 #include "base/config_file.hpp"
-#include "cluster/token_keys.hpp"
+#include "cluster/auth/token_keys.hpp"
 
 namespace tickarena::cli {
 namespace {

@@ -9,7 +9,7 @@
 #include "base/file_descriptor.hpp"
 #include "base/node_identity.hpp"
 #include "client/native/api_client.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "runtime/runtime.hpp"
 
 namespace tickarena {

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "cluster/cluster_client.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 
 namespace tickarena {
 

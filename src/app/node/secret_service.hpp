@@ -4,7 +4,7 @@
 #include "base/node_identity.hpp"
 #include "base/text_file.hpp"
 #include "cluster/cluster_client.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "net/peer_network.hpp"
 #include "proto/operator.pb.h"
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "cluster/cluster_client.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 
 namespace tickarena {
 

@@ -1,2 +1,2 @@
-tickarena_add_library(native_client tickarena::client tickarena::cluster tickarena::runtime
+tickarena_add_library(native_client tickarena::client tickarena::net tickarena::runtime
                       tickarena::formats)

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/token.hpp"
+#include "base/role.hpp"
 #include "net/http_client.hpp"
 #include "proto/history.pb.h"
 

@@ -8,8 +8,8 @@
 #include "client/protocol/command_messages.hpp"
 #include "cluster/relay/session_batcher.hpp"
 #include "cluster/relay/session_links.hpp"
-#include "cluster/token.hpp"
-#include "cluster/usage_limiter.hpp"
+#include "cluster/auth/token.hpp"
+#include "cluster/auth/usage_limiter.hpp"
 #include "net/websocket_transport.hpp"
 
 namespace tickarena {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.hpp"
-#include "cluster/usage_limiter.hpp"
+#include "cluster/auth/usage_limiter.hpp"
 #include "proto/session.pb.h"
 
 namespace tickarena {

@@ -1,1 +1,2 @@
-tickarena_add_library(backup tickarena::native_client tickarena::records tickarena::storage)
+tickarena_add_library(backup tickarena::auth tickarena::native_client tickarena::records
+                      tickarena::storage)

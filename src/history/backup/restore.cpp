@@ -10,7 +10,7 @@
 
 #include "base/compression.hpp"
 #include "base/hash.hpp"
-#include "cluster/key_deletion_times.hpp"
+#include "cluster/auth/key_deletion_times.hpp"
 #include "history/backup/backup_directory.hpp"
 #include "history/backup/backup_plan.hpp"
 #include "history/backup/record_comparison.hpp"

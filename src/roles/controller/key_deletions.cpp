@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/key_deletion_times.hpp"
+#include "cluster/auth/key_deletion_times.hpp"
 
 namespace tickarena {
 namespace {

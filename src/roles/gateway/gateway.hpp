@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cluster/cluster_client.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "roles/gateway/static_files.hpp"
 
 namespace tickarena {

@@ -5,7 +5,7 @@
 
 #include "base/hash.hpp"
 #include "base/time.hpp"
-#include "cluster/revocation.hpp"
+#include "cluster/auth/revocation.hpp"
 #include "proto/access.pb.h"
 
 namespace tickarena {

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/environment.hpp"
-#include "cluster/usage_limiter.hpp"
+#include "cluster/auth/usage_limiter.hpp"
 #include "roles/router/feed_messages.hpp"
 #include "roles/router/frame_ring.hpp"
 #include "roles/router/presence.hpp"

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "roles/router/router_options.hpp"
 
 namespace tickarena {

@@ -7,7 +7,7 @@
 #include <unordered_map>
 
 #include "cluster/relay/command_relay.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "net/http_server.hpp"
 #include "roles/router/fan_out.hpp"
 #include "roles/router/handover.hpp"

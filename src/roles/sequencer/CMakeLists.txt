@@ -1,2 +1,2 @@
-tickarena_add_library(sequencer tickarena::cluster tickarena::consensus tickarena::backfill
-                      tickarena::records Boost::headers)
+tickarena_add_subdirectories(*)
+tickarena_add_library(sequencer tickarena::sequencer_administration)

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/wire_fields.hpp"
-#include "roles/sequencer/history_reader.hpp"
+#include "roles/sequencer/state/history_reader.hpp"
 
 namespace tickarena {
 

@@ -2,7 +2,7 @@
 
 #include "net/peer_network.hpp"
 #include "proto/replica.pb.h"
-#include "roles/sequencer/partition_blobs.hpp"
+#include "roles/sequencer/storage/partition_blobs.hpp"
 
 namespace tickarena {
 

@@ -6,8 +6,8 @@
 
 #include "cluster/cluster_client.hpp"
 #include "log/consensus/state_machine.hpp"
-#include "roles/sequencer/deletion_poller.hpp"
-#include "roles/sequencer/leader_context.hpp"
+#include "roles/sequencer/administration/deletion_poller.hpp"
+#include "roles/sequencer/leadership/leader_context.hpp"
 #include "roles/sequencer/partition_backfill.hpp"
 #include "roles/sequencer/partition_leader.hpp"
 

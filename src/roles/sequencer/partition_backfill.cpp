@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "log/consensus/configuration.hpp"
-#include "roles/sequencer/isolation_manifest.hpp"
+#include "roles/sequencer/storage/isolation_manifest.hpp"
 
 namespace tickarena {
 namespace {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "roles/sequencer/blob_auditor.hpp"
+#include "roles/sequencer/administration/blob_auditor.hpp"
 
 namespace tickarena {
 

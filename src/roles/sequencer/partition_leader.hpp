@@ -5,11 +5,11 @@
 #include <map>
 
 #include "proto/cluster.pb.h"
-#include "roles/sequencer/arena_archiver.hpp"
-#include "roles/sequencer/arena_service.hpp"
-#include "roles/sequencer/leader_context.hpp"
-#include "roles/sequencer/live_arena.hpp"
-#include "roles/sequencer/replica_feed.hpp"
+#include "roles/sequencer/administration/arena_archiver.hpp"
+#include "roles/sequencer/administration/arena_service.hpp"
+#include "roles/sequencer/leadership/leader_context.hpp"
+#include "roles/sequencer/leadership/live_arena.hpp"
+#include "roles/sequencer/leadership/replica_feed.hpp"
 
 namespace tickarena {
 

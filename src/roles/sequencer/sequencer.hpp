@@ -6,7 +6,7 @@
 #include "cluster/cluster_client.hpp"
 #include "log/consensus/log_host.hpp"
 #include "net/peer_network.hpp"
-#include "roles/sequencer/sequencer_options.hpp"
+#include "roles/sequencer/leadership/sequencer_options.hpp"
 
 namespace tickarena {
 

@@ -1,1 +1,1 @@
-tickarena_add_test(cluster tickarena::cluster PkgConfig::jwt)
+tickarena_add_test(cluster tickarena::cluster)

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/environment.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
 #include "proto/history.pb.h"

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "cluster/cluster_client.hpp"
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
 #include "simulation/world/world.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/usage_limiter.hpp"
+#include "cluster/auth/usage_limiter.hpp"
 #include "roles/gateway/api/api_call.hpp"
 #include "roles/gateway/jobs/arena_requester.hpp"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/key_deletion_times.hpp"
+#include "cluster/auth/key_deletion_times.hpp"
 
 namespace tickarena {
 namespace {

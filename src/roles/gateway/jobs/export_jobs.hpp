@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "cluster/usage_limiter.hpp"
+#include "cluster/auth/usage_limiter.hpp"
 #include "net/http_message.hpp"
 #include "roles/gateway/jobs/history_origin.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/usage_limiter.hpp"
+#include "cluster/auth/usage_limiter.hpp"
 #include "history/experiment/experiment_importer.hpp"
 #include "net/http_message.hpp"
 #include "roles/gateway/jobs/history_origin.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/usage_limiter.hpp"
+#include "cluster/auth/usage_limiter.hpp"
 #include "history/experiment/bounded_replay.hpp"
 #include "roles/gateway/jobs/history_origin.hpp"
 

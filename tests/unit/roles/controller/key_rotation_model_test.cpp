@@ -6,7 +6,7 @@
 #include <map>
 #include <random>
 
-#include "cluster/token.hpp"
+#include "cluster/auth/token.hpp"
 #include "roles/controller/key_deletions.hpp"
 
 namespace tickarena {

@@ -1,6 +1,6 @@
 #include "base/limits.hpp"
 #include "member_fixture.hpp"
-#include "roles/sequencer/arena_id_allocator.hpp"
+#include "roles/sequencer/state/arena_id_allocator.hpp"
 
 namespace tickarena {
 namespace {

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "arena_fixture.hpp"
-#include "roles/sequencer/live_arena.hpp"
+#include "roles/sequencer/leadership/live_arena.hpp"
 #include "sequencer_fixture.hpp"
 
 namespace tickarena {

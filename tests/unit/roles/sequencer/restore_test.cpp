@@ -8,7 +8,7 @@
 #include "history/records/arena_blobs.hpp"
 #include "member_fixture.hpp"
 #include "proto/partition.pb.h"
-#include "roles/sequencer/arena_table.hpp"
+#include "roles/sequencer/state/arena_table.hpp"
 #include "sequencer_fixture.hpp"
 #include "simulation/formats/engine_version.hpp"
 

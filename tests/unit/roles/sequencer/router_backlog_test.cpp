@@ -1,4 +1,4 @@
-#include "roles/sequencer/router_backlogs.hpp"
+#include "roles/sequencer/leadership/router_backlogs.hpp"
 #include "sequencer_fixture.hpp"
 
 namespace tickarena {

@@ -10,7 +10,7 @@
 #include "fake_gateway.hpp"
 #include "fake_simulator.hpp"
 #include "log/consensus/log_host.hpp"
-#include "roles/sequencer/sequencer_options.hpp"
+#include "roles/sequencer/leadership/sequencer_options.hpp"
 #include "support/simulation.hpp"
 
 namespace tickarena {

@@ -2,7 +2,7 @@
 
 #include "base/limits.hpp"
 #include "history/records/session_records.hpp"
-#include "roles/sequencer/history_reader.hpp"
+#include "roles/sequencer/state/history_reader.hpp"
 #include "sequencer_fixture.hpp"
 
 namespace tickarena {

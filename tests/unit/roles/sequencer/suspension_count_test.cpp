@@ -1,5 +1,5 @@
 #include "member_fixture.hpp"
-#include "roles/sequencer/arena_catalog.hpp"
+#include "roles/sequencer/state/arena_catalog.hpp"
 
 namespace tickarena {
 namespace {

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "roles/sequencer/leadership/leader_context.hpp"
+#include "roles/sequencer/leadership/live_arena.hpp"
+
+namespace tickarena {
+
+/// The leader's part in keeping only used arenas in memory: it proposes to archive unused ones and
+/// to load those that a request needs, and applies the retention settings.
+class ArenaArchiver {
+ public:
+  ArenaArchiver(LeaderContext& context, const LiveArenas& live_arenas);
+
+  /// Marks the arena as used. Returns false if a request for it must be deferred, because it is
+  /// archived or about to be.
+  [[nodiscard]] bool use_arena(ArenaId arena_id);
+  /// Runs `request` once use_arena() would return true. Returns false, and drops `request`, if too
+  /// many are waiting.
+  [[nodiscard]] bool defer_request(ArenaId arena_id, Task request);
+  /// Follows an applied archival or load, whether or not it had an effect.
+  void finish_change(ArenaId arena_id);
+
+  /// Does a bounded part of the periodic work.
+  void sweep_arenas();
+
+ private:
+  /// Returns true if the arena is archived and its record is not lost.
+  [[nodiscard]] bool can_load(ArenaId arena_id) const;
+  void load_arena(ArenaId arena_id);
+  void sweep_resident_arena(const pb::ArenaRecord& arena, Instant now);
+  void sweep_archived_arenas();
+  [[nodiscard]] bool is_expired(const pb::ArenaRecord& arena) const;
+  [[nodiscard]] int64_t get_local_unix_s() const;
+  /// Returns true if `period` has passed by the clocks of this node and of a majority of voters.
+  [[nodiscard]] bool has_outlived(int64_t used_at_unix_s, std::chrono::seconds period) const;
+  /// Returns true if the history through `tick` is older than its retention.
+  [[nodiscard]] bool is_trim_due(ArenaId arena_id, Tick tick, Tick verified_tick) const;
+  [[nodiscard]] bool is_trim_due(const pb::ArchivedArena& arena) const;
+  void trim_history(const pb::ArenaRecord& arena);
+
+  LeaderContext& context_;
+  const LiveArenas& live_arenas_;
+  /// Of resident arenas.
+  std::map<ArenaId, Instant> use_times_;
+  /// The arenas whose archival or load is in progress.
+  std::set<ArenaId> moving_arena_ids_;
+  std::map<ArenaId, std::vector<Task>> deferred_requests_;
+  size_t deferred_request_count_ = 0;
+  /// Of the partition's voters, at the start of the sweep.
+  int64_t majority_unix_s_ = 0;
+  int64_t majority_unix_s_max_ = 0;
+  /// The sweeps continue after these.
+  ArenaId swept_resident_id_;
+  ArenaId swept_archived_id_;
+  /// At most one checkpoint is read for a trim at a time.
+  bool is_trimming_ = false;
+  /// Of the checkpoints that could not be read.
+  std::map<std::pair<ArenaId, Tick>, Instant> trim_retry_times_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tickarena

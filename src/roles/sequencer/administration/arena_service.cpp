@@ -1,0 +1,515 @@
+#include "roles/sequencer/administration/arena_service.hpp"
+
+#include <algorithm>
+#include <string_view>
+
+#include "base/assert.hpp"
+#include "base/limits.hpp"
+#include "history/records/access_records.hpp"
+#include "log/consensus/configuration.hpp"
+#include "roles/sequencer/state/lost_blobs.hpp"
+
+namespace tickarena {
+namespace {
+
+constexpr size_t kNameBytesMax = 256;
+constexpr size_t kOwnerBytesMax = 128;
+constexpr size_t kIdempotencyKeyBytesMax = 128;
+constexpr uint32_t kListedArenaCountMax = 1000;
+/// Leaves the log room for ticks. Further requests are refused with kOverloaded.
+constexpr size_t kProposedBytesMax = size_t{8} << 20;
+/// Of one owner in one partition. No listing shows them, so the gateways' quota does not count
+/// them.
+constexpr size_t kUnfinishedImportCountMax = 8;
+
+Result<void> check_size(std::string_view parameter, ByteView value, size_t minimum,
+                        size_t maximum) {
+  if (value.size() < minimum || value.size() > maximum) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} bytes, expected {} to {}", parameter,
+                      value.size(), minimum, maximum);
+  }
+  return {};
+}
+
+Result<void> fill_creation(pb::CreateArenaRequest& request, const SequencerOptions& options,
+                           pb::ArenaCreation& creation) {
+  TICKARENA_RETURN_IF_ERROR(check_size("name", request.name(), 0, kNameBytesMax));
+  TICKARENA_RETURN_IF_ERROR(check_size("owner", request.owner(), 0, kOwnerBytesMax));
+  TICKARENA_RETURN_IF_ERROR(
+      check_size("idempotency_key", request.idempotency_key(), 1, kIdempotencyKeyBytesMax));
+  TICKARENA_RETURN_IF_ERROR(check_size("scene", request.scene(), 1, limits::kSceneBytesMax));
+  pb::ArenaProperties& properties = *creation.mutable_properties();
+  properties.set_name(request.name());
+  properties.set_owner(request.owner());
+  properties.set_idempotency_key(request.idempotency_key());
+  properties.set_engine_version(request.engine_version());
+  properties.set_created_at_unix_s(request.created_at_unix_s());
+  properties.set_segment_tick_count(options.segment_tick_count);
+  properties.set_segment_bytes(options.segment_bytes);
+  creation.set_scene(std::move(*request.mutable_scene()));
+  return {};
+}
+
+/// Returns the arena whose record `request` needs in memory, or 0.
+ArenaId get_arena_id(const pb::ArenaRequest& request) {
+  switch (request.body_case()) {
+    case pb::ArenaRequest::kInspect:
+      return {request.inspect().arena_id()};
+    case pb::ArenaRequest::kDeletion:
+      return {request.deletion().arena_id()};
+    case pb::ArenaRequest::kExportHistory:
+      return {request.export_history().arena_id()};
+    case pb::ArenaRequest::kSaveExperiment:
+      return {request.save_experiment().arena_id()};
+    case pb::ArenaRequest::kListExperiments:
+      return {request.list_experiments().arena_id()};
+    case pb::ArenaRequest::kDeleteExperiment:
+      return {request.delete_experiment().arena_id()};
+    case pb::ArenaRequest::kChangeAccess:
+      return {request.change_access().arena_id()};
+    case pb::ArenaRequest::kLinksArenaId:
+      return {request.links_arena_id()};
+    case pb::ArenaRequest::kRosterArenaId:
+      return {request.roster_arena_id()};
+    case pb::ArenaRequest::kOfflineStudents:
+      return {request.offline_students().arena_id()};
+    default:
+      return {};
+  }
+}
+
+/// Translates a request that changes the replicated state.
+Result<void> fill_record(pb::ArenaRequest& request, NodeContext& node, pb::ControlRecord& record) {
+  record.set_arena_id(get_arena_id(request).value);
+  record.set_creation_nonce(request.creation_nonce());
+  if (request.has_create()) {
+    pb::ArenaCreation& creation = *record.mutable_creation();
+    creation.mutable_properties()->set_history_id(node.environment.generate_random());
+    return fill_creation(*request.mutable_create(), node.options, creation);
+  }
+  if (request.has_restore()) {
+    if (!record.mutable_restored_record()->ParseFromString(request.restore().record())) {
+      return make_error(ErrorCode::kMalformed, "record is not an ArenaRecord");
+    }
+    // Nested unknown fields could exceed Protobuf's recursion limit once they are in an entry.
+    record.mutable_restored_record()->DiscardUnknownFields();
+    record.mutable_restored_record()->clear_lineage_position();
+    pb::ArenaProperties& properties = *record.mutable_restored_record()->mutable_properties();
+    properties.set_history_id(node.environment.generate_random());
+    properties.set_segment_tick_count(node.options.segment_tick_count);
+    properties.set_segment_bytes(node.options.segment_bytes);
+  } else if (request.has_upload_blob()) {
+    record.mutable_uploaded_blob()->Swap(request.mutable_upload_blob());
+  } else if (request.has_reserve_ids()) {
+    record.set_reserved_serial_number(request.reserve_ids().serial_number());
+    // Exceeds the generation of any earlier forced recovery.
+    const uint64_t clock_generation =
+        node.environment.get_wall_time().time_since_epoch().count() + kForcedGenerationSpread;
+    record.set_restore_generation(
+        std::max(clock_generation, request.reserve_ids().served_generation() + 1));
+  } else if (request.has_save_experiment()) {
+    pb::SaveExperimentRequest& save = *record.mutable_saved_experiment();
+    save.Swap(request.mutable_save_experiment());
+    if (save.experiment().first_tick() > 1 && save.start_frame().empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "first_tick={} needs a start_frame",
+                        save.experiment().first_tick());
+    }
+    return check_size("name", save.experiment().name(), 1, kNameBytesMax);
+  } else if (request.has_change_access()) {
+    *record.mutable_access_change() = request.change_access().change();
+  } else if (request.has_delete_experiment()) {
+    record.set_deleted_experiment_id(request.delete_experiment().experiment_id());
+  } else {
+    record.mutable_deletion()->set_deletes_archived_arena(true);
+    record.mutable_deletion()->set_retains_blob_digests(true);
+    record.mutable_deletion()->set_deletes_experiments(request.deletion().deletes_experiments());
+  }
+  return {};
+}
+
+/// The restore of an imported arena has another key.
+bool has_import_key(const pb::ArenaProperties& properties) {
+  return properties.idempotency_key().starts_with("import-");
+}
+
+/// Fails if `record` starts a further import of an owner who has kUnfinishedImportCountMax.
+Result<void> check_import_quota(const PartitionState& state, const pb::ArenaRecord& record) {
+  const pb::ArenaProperties& properties = record.properties();
+  if (!has_import_key(properties) || state.get_table().find_creation(properties)) {
+    return {};
+  }
+  std::vector<ArenaId> arena_ids;
+  for (const auto& [arena_id, arena] : state.get_arenas()) {
+    if (arena.missing_blob_count() != 0 && arena.properties().is_imported() &&
+        arena.properties().owner() == properties.owner()) {
+      arena_ids.push_back(arena_id);
+    }
+  }
+  if (arena_ids.size() >= kUnfinishedImportCountMax) {
+    return make_error(
+        ErrorCode::kLimitExceeded,
+        "owner={} has the maximum of {} unfinished imports; repeat one, or delete one "
+        "of the arenas [{}]",
+        properties.owner(), kUnfinishedImportCountMax, fmt::join(arena_ids, ", "));
+  }
+  return {};
+}
+
+/// Describes an archived arena, or an unfinished import or restore.
+Result<pb::ArenaResponse> inspect_unloaded_arena(const PartitionState& state, ArenaId arena_id) {
+  pb::ArenaResponse response;
+  if (const auto archived = state.get_catalog().find_arena(arena_id)) {
+    *response.mutable_arena() = archived->description();
+  } else if (state.get_arenas().contains(arena_id)) {
+    *response.mutable_arena() = summarize_arena(state.get_arenas().at(arena_id));
+  } else {
+    return make_arena_not_found_error(arena_id);
+  }
+  return response;
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_not_leader_error(PartitionId partition_id) {
+  return make_error(ErrorCode::kUnavailable, "this node does not lead partition_id={}",
+                    partition_id);
+}
+
+ArenaResponder::ArenaResponder(PeerNetwork& network, NodeId gateway_id, uint64_t request_id)
+    : network_(&network),
+      gateway_id_(gateway_id),
+      incarnation_(network.get_incarnation(gateway_id)),
+      request_id_(request_id) {}
+
+void ArenaResponder::send(Result<pb::ArenaResponse> response) const {
+  if (!is_connected()) {
+    return;
+  }
+  pb::ArenaResponse message;
+  if (response) {
+    message = std::move(*response);
+  } else {
+    message.set_error_code(static_cast<uint32_t>(response.error().code));
+    message.set_error_message(response.error().message);
+  }
+  message.set_request_id(request_id_);
+  const bool is_large = message.has_history() || message.has_data() || message.has_list() ||
+                        message.has_experiment_list() || message.has_roster() ||
+                        message.has_link_list() || message.has_offline_students();
+  network_->send(gateway_id_, Channel::kArena, message, is_large ? Lane::kBulk : Lane::kLive);
+}
+
+ArenaService::ArenaService(LeaderContext& context, const LiveArenas& live_arenas,
+                           ArenaArchiver& archiver)
+    : context_(context), live_arenas_(live_arenas), archiver_(archiver) {}
+
+void ArenaService::handle_request(pb::ArenaRequest& request, const ArenaResponder& responder) {
+  if (request.has_quota_reservation()) {
+    quota_reservations_.handle_request(request.quota_reservation(), responder,
+                                       context_.node.environment.get_time());
+    return;
+  }
+  if (const Result<void> checked = check_partition_count(request); !checked) {
+    responder.send(tl::unexpected(checked.error()));
+    return;
+  }
+  if (const ArenaId arena_id = get_arena_id(request); !request.has_deletion() &&
+                                                      !request.inspect().is_for_deletion() &&
+                                                      !archiver_.use_arena(arena_id)) {
+    if (!archiver_.defer_request(arena_id, [this, request, responder]() mutable {
+          handle_request(request, responder);
+        })) {
+      responder.send(make_error(ErrorCode::kOverloaded, "partition_id={} is loading other arenas",
+                                context_.partition_id));
+    }
+    return;
+  }
+  if (request.has_create() || request.has_deletion() || request.has_save_experiment() ||
+      request.has_delete_experiment() || request.has_restore() || request.has_upload_blob() ||
+      request.has_change_access() || request.has_reserve_ids()) {
+    if (const Result<void> proposed = propose_change(request, responder); !proposed) {
+      responder.send(tl::unexpected(proposed.error()));
+    }
+    return;
+  }
+  context_.node.log_host.request_read_index(
+      context_.partition_id, [this, token = lifetime_.get_token(), request, responder,
+                              partition_id = context_.partition_id](const Result<void>& confirmed) {
+        if (confirmed && !token.expired()) {
+          serve_read(request, responder);
+          context_.node.flush();
+        } else {
+          responder.send(make_not_leader_error(partition_id));
+        }
+      });
+}
+
+Result<void> ArenaService::check_partition_count(const pb::ArenaRequest& request) {
+  const uint32_t partition_count = request.partition_count();
+  if (partition_count == 0) {
+    return {};
+  }
+  const uint32_t map_count = context_.node.cluster.get_map().partitions_size();
+  if (!request.has_list()) {
+    const uint32_t known_count = std::max(searched_partition_count_, map_count);
+    if (partition_count < known_count) {
+      if (map_count < known_count) {
+        confirm_partition_count();
+      }
+      return make_error(ErrorCode::kOverloaded,
+                        "the cluster has grown from {} to {} partitions; repeat the request",
+                        partition_count, known_count);
+    }
+    return {};
+  }
+  if (partition_count >= searched_partition_count_) {
+    searched_partition_count_ = partition_count;
+    ++search_count_;
+  }
+  if (std::ranges::any_of(proposals_, [&](const Proposal& proposal) {
+        return proposal.partition_count != 0 && proposal.partition_count < partition_count;
+      })) {
+    return make_error(ErrorCode::kUnavailable, "partition_id={} has an uncommitted creation",
+                      context_.partition_id);
+  }
+  return store_partition_count(partition_count);
+}
+
+Result<void> ArenaService::store_partition_count(uint32_t partition_count) {
+  // No gateway's map has fewer partitions than the initial count.
+  if (partition_count <= std::max(context_.state.get_table().get_searched_partition_count(),
+                                  context_.node.cluster.get_map().initial_partition_count())) {
+    return {};
+  }
+  if (partition_count > proposed_partition_count_) {
+    pb::SequencerEntry entry;
+    context_.set_entry_header(entry);
+    entry.set_searched_partition_count(partition_count);
+    // Uses the WAL's reserve, so that full disks here do not block creations in a new partition.
+    if (context_.node.log_host.propose_deletion(context_.partition_id, entry.SerializeAsString())) {
+      proposed_partition_count_ = partition_count;
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "partition_id={} is storing partition_count={}",
+                    context_.partition_id, partition_count);
+}
+
+void ArenaService::confirm_partition_count() {
+  context_.node.cluster.confirm_controller(
+      [this, token = lifetime_.get_token(), count = search_count_](const Result<void>& confirmed) {
+        if (confirmed && !token.expired() && count == search_count_) {
+          searched_partition_count_ = 0;
+        }
+      });
+}
+
+Result<void> ArenaService::propose_change(pb::ArenaRequest& request,
+                                          const ArenaResponder& responder) {
+  if (const pb::AccessChange& change = request.change_access().change();
+      change.has_command() || change.keeps_running()) {
+    TICKARENA_RETURN_IF_ERROR(
+        check_can_wake(context_.state, context_.blobs, get_arena_id(request)));
+  }
+  pb::SequencerEntry entry;
+  context_.set_entry_header(entry);
+  TICKARENA_RETURN_IF_ERROR(fill_record(request, context_.node, *entry.add_records()));
+  TICKARENA_RETURN_IF_ERROR(check_import_quota(context_.state, entry.records(0).restored_record()));
+  const size_t size_bytes = entry.ByteSizeLong();
+  if (!proposals_.empty() && proposed_bytes_ + size_bytes > kProposedBytesMax) {
+    return make_error(ErrorCode::kOverloaded,
+                      "partition_id={} has {} bytes of uncommitted requests", context_.partition_id,
+                      proposed_bytes_);
+  }
+  LogHost& log_host = context_.node.log_host;
+  const Result<LogIndex> index =
+      request.has_deletion()
+          ? log_host.propose_deletion(context_.partition_id, entry.SerializeAsString())
+          : log_host.propose(context_.partition_id, entry.SerializeAsString());
+  if (!index) {
+    return index.error().code == ErrorCode::kOverloaded
+               ? tl::unexpected(index.error())
+               : make_not_leader_error(context_.partition_id);
+  }
+  proposals_.push_back(
+      {responder, size_bytes, request.partition_count(), {entry.records(0).arena_id()}});
+  proposed_bytes_ += size_bytes;
+  return {};
+}
+
+void ArenaService::finish_creation(const Result<pb::ArenaDescription>& arena) {
+  finish_proposal(arena.map([&](const pb::ArenaDescription& created) {
+    pb::ArenaResponse response;
+    add_members(get_partition_status().voter_ids, *response.mutable_arena() = created);
+    return response;
+  }));
+}
+
+void ArenaService::finish_deletion(ArenaId arena_id, bool has_existed) {
+  finish_proposal(has_existed || context_.state.get_catalog().contains(arena_id)
+                      ? Result<pb::ArenaResponse>()
+                      : make_arena_not_found_error(arena_id));
+}
+
+void ArenaService::finish_experiment_change(const Result<pb::Experiment>& experiment) {
+  TICKARENA_ASSERT(!proposals_.empty());
+  finish_proposal(experiment.map([this](const pb::Experiment& changed) {
+    recent_saves_.add_save(proposals_.front().arena_id, changed.experiment_id(),
+                           context_.node.environment.get_time());
+    pb::ArenaResponse response;
+    *response.mutable_experiment() = changed;
+    return response;
+  }));
+}
+
+void ArenaService::finish_access_change(const Result<pb::AccessChangeResult>& result) {
+  finish_proposal(result.map([](const pb::AccessChangeResult& changed) {
+    pb::ArenaResponse response;
+    *response.mutable_access() = changed;
+    return response;
+  }));
+}
+
+void ArenaService::fail_proposals(const Error& error) {
+  while (!proposals_.empty()) {
+    finish_proposal(tl::unexpected(error));
+  }
+}
+
+void ArenaService::finish_proposal(Result<pb::ArenaResponse> response) {
+  TICKARENA_ASSERT(!proposals_.empty());
+  proposals_.front().responder.send(std::move(response));
+  proposed_bytes_ -= proposals_.front().size_bytes;
+  proposals_.pop_front();
+}
+
+void ArenaService::serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder) {
+  const pb::LineagePosition& position = request.has_list()
+                                            ? request.list().required_position()
+                                            : request.read_stored_data().required_position();
+  if (!context_.state.get_table().get_lineage().contains(position)) {
+    responder.send(make_error(ErrorCode::kConflict,
+                              "partition_id={} has another history than the one with log_index={}",
+                              context_.partition_id, position.log_index()));
+    return;
+  }
+  if (request.has_list()) {
+    responder.send(list_arenas(request.list(), request.partition_count() != 0));
+    return;
+  }
+  if (request.has_read_stored_data()) {
+    read_stored_data(request.read_stored_data(), responder);
+    return;
+  }
+  const ArenaId arena_id = get_arena_id(request);
+  const pb::ArenaRecord* arena = context_.state.find_arena(arena_id);
+  if (arena == nullptr && request.inspect().is_for_deletion()) {
+    responder.send(inspect_unloaded_arena(context_.state, arena_id));
+  } else if (arena == nullptr) {
+    responder.send(context_.state.make_lookup_error(arena_id));
+  } else if (request.has_inspect()) {
+    const pb::InspectArenaRequest& inspect = request.inspect();
+    const uint64_t joined_link_id = inspect.is_new_participant() ? inspect.caller().link_id() : 0;
+    const auto live = live_arenas_.find(arena_id);
+    responder.send(check_caller(*arena, inspect.caller())
+                       .and_then([&] {
+                         return live == live_arenas_.end()
+                                    ? Result<void>()
+                                    : live->second.get_sessions().check_link_capacity(
+                                          joined_link_id);
+                       })
+                       .map([&] { return inspect_arena(*arena); }));
+  } else if (request.has_roster_arena_id()) {
+    roster_service_.request_roster(arena_id, responder);
+  } else if (request.has_offline_students()) {
+    roster_service_.request_offline_students(request.offline_students(), responder);
+  } else if (request.has_links_arena_id()) {
+    pb::ArenaResponse response;
+    *response.mutable_link_list()->mutable_links() = arena->access().links();
+    responder.send(std::move(response));
+  } else if (request.has_list_experiments()) {
+    pb::ArenaResponse response;
+    *response.mutable_experiment_list()->mutable_experiments() = arena->experiments();
+    const Instant now = context_.node.environment.get_time();
+    for (const pb::Experiment& experiment : arena->experiments()) {
+      if (recent_saves_.is_retry_expired(arena_id, experiment.experiment_id(), now)) {
+        response.mutable_experiment_list()->add_retry_expired_ids(experiment.experiment_id());
+      }
+    }
+    responder.send(std::move(response));
+  } else {
+    export_history(request.export_history(), responder);
+  }
+}
+
+pb::ArenaResponse ArenaService::list_arenas(const pb::ListArenasRequest& request,
+                                            bool includes_unfinished_imports) const {
+  const uint32_t count_max = request.arena_count_max() == 0
+                                 ? kListedArenaCountMax
+                                 : std::min(request.arena_count_max(), kListedArenaCountMax);
+  const PartitionStatus status = get_partition_status();
+  const auto& arenas = context_.state.get_arenas();
+  pb::ArenaResponse response;
+  pb::ArenaList& list = *response.mutable_list();
+  list.set_served_generation(context_.get_generation().value);
+  auto position = arenas.upper_bound({request.after_arena_id()});
+  const auto has_room = [&] {
+    list.set_has_more(static_cast<uint32_t>(list.arenas_size()) == count_max);
+    return !list.has_more();
+  };
+  const auto add_resident_arenas = [&](ArenaId end_id) {
+    for (; position != arenas.end() && position->first < end_id && !list.has_more(); ++position) {
+      const pb::ArenaRecord& arena = position->second;
+      if ((request.owner().empty() || arena.properties().owner() == request.owner()) &&
+          (arena.missing_blob_count() == 0 ||
+           (includes_unfinished_imports && has_import_key(arena.properties()))) &&
+          has_room()) {
+        describe_arena(arena, status, *list.add_arenas());
+      }
+    }
+  };
+  context_.state.get_catalog().visit_arenas(
+      {request.after_arena_id()}, request.owner(), [&](const pb::ArchivedArena& arena) {
+        add_resident_arenas({arena.description().arena_id()});
+        if (has_room()) {
+          add_members(status.voter_ids, *list.add_arenas() = arena.description());
+        }
+        return !list.has_more();
+      });
+  add_resident_arenas({UINT64_MAX});
+  return response;
+}
+
+pb::ArenaResponse ArenaService::inspect_arena(const pb::ArenaRecord& arena) const {
+  pb::ArenaResponse response;
+  describe_arena(arena, get_partition_status(), *response.mutable_arena());
+  return response;
+}
+
+PartitionStatus ArenaService::get_partition_status() const {
+  return context_.node.log_host.get_status(context_.partition_id).value_or(PartitionStatus{});
+}
+
+void ArenaService::describe_arena(const pb::ArenaRecord& arena, const PartitionStatus& status,
+                                  pb::ArenaDescription& description) const {
+  description = summarize_arena(arena);
+  add_members(status.voter_ids, description);
+  add_placements(arena, *description.mutable_replicas());
+  *description.mutable_lost_blobs() =
+      describe_lost_blobs(context_.state, context_.blobs, ArenaId{arena.arena_id()});
+  *description.mutable_fences() = arena.fences();
+  if (const auto live = live_arenas_.find({arena.arena_id()}); live != live_arenas_.end()) {
+    description.set_state(live->second.get_state());
+    description.set_open_session_count(live->second.get_sessions().get_connection_count());
+  }
+}
+
+void ArenaService::add_members(const std::vector<NodeId>& voter_ids,
+                               pb::ArenaDescription& description) const {
+  description.set_log_generation(raft::get_generation(context_.term));
+  description.set_leader_node_id(context_.node.network.get_node_id().value);
+  for (const NodeId voter_id : voter_ids) {
+    description.add_member_node_ids(voter_id.value);
+  }
+}
+
+}  // namespace tickarena

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "proto/arena.pb.h"
+#include "roles/sequencer/administration/arena_archiver.hpp"
+#include "roles/sequencer/leadership/leader_context.hpp"
+#include "roles/sequencer/leadership/live_arena.hpp"
+#include "roles/sequencer/administration/quota_reservations.hpp"
+#include "roles/sequencer/administration/recent_saves.hpp"
+#include "roles/sequencer/administration/roster_service.hpp"
+
+namespace tickarena {
+
+/// The leader's service for creating, listing, inspecting and deleting arenas and experiments, and
+/// for exporting history. Reads are linearizable.
+class ArenaService {
+ public:
+  ArenaService(LeaderContext& context, const LiveArenas& live_arenas, ArenaArchiver& archiver);
+
+  /// Takes large fields out of `request`.
+  void handle_request(pb::ArenaRequest& request, const ArenaResponder& responder);
+
+  /// These answer the oldest proposed request, since entries are applied in order.
+  void finish_creation(const Result<pb::ArenaDescription>& arena);
+  void finish_deletion(ArenaId arena_id, bool has_existed);
+  void finish_experiment_change(const Result<pb::Experiment>& experiment);
+  void finish_access_change(const Result<pb::AccessChangeResult>& result);
+  /// Answers all proposed requests, whose outcome is unknown, with `error`.
+  void fail_proposals(const Error& error);
+
+  [[nodiscard]] RosterService& get_roster_service() { return roster_service_; }
+
+ private:
+  struct Proposal {
+    ArenaResponder responder;
+    size_t size_bytes = 0;
+    /// See pb::ArenaRequest.
+    uint32_t partition_count = 0;
+    ArenaId arena_id;
+  };
+
+  /// An idempotency key can select another partition once there are more. Refuses a creation from a
+  /// map with fewer partitions, and defers a search until such a creation in progress is decided.
+  Result<void> check_partition_count(const pb::ArenaRequest& request);
+  /// Succeeds once the log holds `partition_count` of a search, so that later leaders know it.
+  Result<void> store_partition_count(uint32_t partition_count);
+  /// Resets `searched_partition_count_` if the controller confirms this node's map, since a forced
+  /// recovery can lose partitions.
+  void confirm_partition_count();
+  Result<void> propose_change(pb::ArenaRequest& request, const ArenaResponder& responder);
+  void finish_proposal(Result<pb::ArenaResponse> response);
+  void serve_read(const pb::ArenaRequest& request, const ArenaResponder& responder);
+  [[nodiscard]] pb::ArenaResponse list_arenas(const pb::ListArenasRequest& request,
+                                              bool includes_unfinished_imports) const;
+  [[nodiscard]] pb::ArenaResponse inspect_arena(const pb::ArenaRecord& arena) const;
+  [[nodiscard]] PartitionStatus get_partition_status() const;
+  void describe_arena(const pb::ArenaRecord& arena, const PartitionStatus& status,
+                      pb::ArenaDescription& description) const;
+  void add_members(const std::vector<NodeId>& voter_ids, pb::ArenaDescription& description) const;
+  /// These are in history_export.cpp.
+  void export_history(const pb::ExportHistoryRequest& request, const ArenaResponder& responder);
+  void read_stored_data(const pb::ReadStoredDataRequest& request, const ArenaResponder& responder);
+
+  LeaderContext& context_;
+  const LiveArenas& live_arenas_;
+  ArenaArchiver& archiver_;
+  RosterService roster_service_{context_, live_arenas_};
+  QuotaReservations quota_reservations_;
+  RecentSaves recent_saves_{context_.node.environment.get_time()};
+  std::deque<Proposal> proposals_;
+  size_t proposed_bytes_ = 0;
+  /// The greatest partition_count of a search. It stands in for a map that this node may lack.
+  uint32_t searched_partition_count_ = context_.state.get_table().get_searched_partition_count();
+  /// Counts the searches that had at least `searched_partition_count_`.
+  uint64_t search_count_ = 0;
+  uint32_t proposed_partition_count_ = 0;
+  Lifetime lifetime_;
+};
+
+[[nodiscard]] tl::unexpected<Error> make_not_leader_error(PartitionId partition_id);
+
+}  // namespace tickarena

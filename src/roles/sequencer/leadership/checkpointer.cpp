@@ -1,0 +1,138 @@
+#include "roles/sequencer/leadership/checkpointer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/compression.hpp"
+#include "base/coverage.hpp"
+#include "base/hash.hpp"
+#include "base/random.hpp"
+#include "history/records/history_chunk.hpp"
+
+namespace tickarena {
+namespace {
+
+/// The computation that a rebuild replays after loading the newest checkpoint.
+constexpr Duration kReplayCostTarget = 1s;
+constexpr uint64_t kIntervalTickCountMin = 10 * kTicksPerSecond;
+constexpr uint64_t kRoundTimeoutTickCountMin = 3 * kTicksPerSecond;
+constexpr uint64_t kRoundTimeoutTickCountMax = 60 * kTicksPerSecond;
+/// Orders the check of an upload behind reads in the background queue.
+constexpr Duration kUploadCheckDelay = 500ms;
+
+}  // namespace
+
+Checkpointer::Checkpointer(LeaderContext& context, const pb::ArenaRecord& arena,
+                           HashVerifier& verifier)
+    : context_(context),
+      arena_(arena),
+      verifier_(verifier),
+      round_timeout_tick_count_(kRoundTimeoutTickCountMin) {}
+
+uint64_t Checkpointer::get_interval_tick_count(Duration tick_cost) const {
+  const uint64_t affordable_count = kReplayCostTarget / std::max<Duration>(tick_cost, 1us);
+  const uint64_t mean_count = std::min<uint64_t>(std::max(affordable_count, kIntervalTickCountMin),
+                                                 context_.node.options.checkpoint_interval_ticks);
+  // Between 0.5 and 1.5 times the mean, so that arenas that started together do not stay in step.
+  const uint64_t fraction = mix_bits(arena_.arena_id() ^ get_checkpoint_tick(arena_).value) % 1024;
+  return mean_count / 2 + mean_count * fraction / 1024;
+}
+
+bool Checkpointer::start_round_if_due(Tick tick, Duration tick_cost, Tick minimum_tick) {
+  if (std::optional<pb::CheckpointUpload> upload =
+          std::exchange(round_.early_upload, std::nullopt)) {
+    add_upload(*upload);
+  }
+  const Tick checkpoint_tick = get_checkpoint_tick(arena_);
+  if (round_.tick > checkpoint_tick) {
+    if (tick.value - round_.tick.value < round_timeout_tick_count_) {
+      return false;
+    }
+    record_coverage("sequencer.checkpoint_retry");
+    round_timeout_tick_count_ = std::min(2 * round_timeout_tick_count_, kRoundTimeoutTickCountMax);
+  } else if ((checkpoint_tick >= minimum_tick || tick < minimum_tick) &&
+             tick.value - checkpoint_tick.value < get_interval_tick_count(tick_cost)) {
+    return false;
+  } else {
+    round_timeout_tick_count_ = kRoundTimeoutTickCountMin;
+  }
+  round_ = {.tick = tick};
+  return true;
+}
+
+void Checkpointer::add_digest(NodeId node_id, const pb::CheckpointDigest& digest) {
+  if (Tick{digest.tick()} != round_.tick) {
+    return;
+  }
+  const auto outcome = round_.digests.add_vote(round_.tick, {digest.replica_id()}, digest.digest());
+  if (!round_.verified_digest && outcome.match != nullptr) {
+    round_.verified_digest = digest.digest();
+    pb::LeaderMessage message;
+    message.mutable_upload_request()->set_arena_id(digest.arena_id());
+    message.mutable_upload_request()->set_log_generation(context_.get_generation().value);
+    message.mutable_upload_request()->set_tick(digest.tick());
+    context_.node.network.send(node_id, Channel::kReplica, message);
+  }
+  for (const auto& vote : round_.digests.get_votes()) {
+    if (round_.verified_digest && vote.value != *round_.verified_digest) {
+      record_coverage("sequencer.checkpoint_digest_differs");
+      verifier_.mark_diverged(vote.replica_id, round_.tick);
+    }
+  }
+}
+
+void Checkpointer::add_upload(pb::CheckpointUpload& upload) {
+  if (Tick{upload.tick()} != round_.tick || !round_.verified_digest || round_.has_upload) {
+    return;
+  }
+  if (verifier_.get_verified_tick() < round_.tick) {
+    round_.early_upload = std::move(upload);
+    return;
+  }
+  round_.has_upload = true;
+  pb::CheckpointRecord checkpoint;
+  checkpoint.set_tick(round_.tick.value);
+  checkpoint.set_digest(*round_.verified_digest);
+  auto data = std::make_shared<Bytes>(std::move(*upload.mutable_data()));
+  auto is_valid = std::make_shared<bool>();
+  Environment& environment = context_.node.environment;
+  environment.run_task(
+      TaskQueue::kBackground, environment.get_time() + kUploadCheckDelay,
+      [data, is_valid, digest = checkpoint.digest()] {
+        const Result<Bytes> content = decompress_blob(*data);
+        *is_valid = content && hash_bytes(*content) == digest;
+      },
+      [this, token = lifetime_.get_token(), data, is_valid, checkpoint] {
+        if (token.expired()) {
+          return;
+        }
+        if (*is_valid) {
+          store_checkpoint(checkpoint, *data);
+        } else {
+          record_coverage("sequencer.checkpoint_upload_invalid");
+          spdlog::warn("arena {}: the uploaded checkpoint of tick {} lacks the verified digest",
+                       arena_.arena_id(), checkpoint.tick());
+        }
+      });
+}
+
+void Checkpointer::store_checkpoint(const pb::CheckpointRecord& checkpoint, ByteView data) {
+  const ArenaId arena_id{arena_.arena_id()};
+  const std::string name = get_checkpoint_name(arena_id, {checkpoint.tick()});
+  context_.blobs.store_checkpoint(
+      name, data,
+      [this, token = lifetime_.get_token(), blobs = context_.blobs.shared_from_this(), arena_id,
+       name, checkpoint](const Result<void>& result) {
+        // Logging only the current round keeps the logged ticks in ascending order. A replica that
+        // starts from the checkpoint cannot report earlier hashes, so they must be verified.
+        if (result && !token.expired() && round_.tick.value == checkpoint.tick() &&
+            verifier_.get_verified_tick() >= round_.tick) {
+          *context_.add_record(arena_id).mutable_checkpoint() = checkpoint;
+        } else {
+          blobs->remove(name);
+        }
+      });
+}
+
+}  // namespace tickarena

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "proto/cluster.pb.h"
+#include "proto/replica.pb.h"
+#include "proto/watch.pb.h"
+#include "roles/sequencer/leadership/arena_sessions.hpp"
+#include "roles/sequencer/leadership/checkpointer.hpp"
+#include "roles/sequencer/leadership/hash_verifier.hpp"
+#include "roles/sequencer/leadership/leader_context.hpp"
+#include "roles/sequencer/leadership/replica_supervisor.hpp"
+#include "roles/sequencer/leadership/router_backlogs.hpp"
+
+namespace tickarena {
+
+/// The leader's volatile state for an arena that is awake or in use. Decides whether a tick closes,
+/// when the arena hibernates, and what its watching routers are told.
+class LiveArena {
+ public:
+  /// No update of `arena` may be in flight.
+  LiveArena(LeaderContext& context, const pb::ArenaRecord& arena);
+
+  /// Called at each tick deadline. Adds the arena's next tick and newly verified hashes to `entry`,
+  /// and any control records to the context.
+  void add_update(pb::SequencerEntry& entry, Instant now);
+  /// Returns true if the replicas are to checkpoint the newly committed `tick`.
+  [[nodiscard]] bool should_checkpoint(Tick tick);
+  /// Follows a committed replica change, hibernation or suspension.
+  void on_replicas_changed();
+
+  /// These ignore a message whose sender does not host the replica that it names.
+  void handle_hash_report(NodeId node_id, const pb::HashReport& report);
+  void handle_message(NodeId node_id, pb::SimulatorMessage& message);
+  void handle_disconnection(NodeId node_id, CloseReason reason);
+
+  /// `watched_at_ns` is pb::WatchRequest::watched_at_ns.
+  void add_watcher(NodeId router_id, int64_t watched_at_ns);
+  void remove_watcher(NodeId router_id);
+  [[nodiscard]] const std::vector<NodeId>& get_watcher_ids() const { return watcher_ids_; }
+  /// Closes the revoked sessions, and has the routers close the revoked views.
+  void enforce_revocations();
+  void publish_status();
+  /// See pb::RouterBacklog.
+  void record_backlog(NodeId router_id, Tick released_tick);
+  /// Ends all sessions and watches of the arena, which is being deleted.
+  void close();
+
+  [[nodiscard]] const pb::ArenaRecord& get_record() const { return arena_; }
+  [[nodiscard]] ArenaSessions& get_sessions() { return sessions_; }
+  [[nodiscard]] const ArenaSessions& get_sessions() const { return sessions_; }
+  [[nodiscard]] pb::ArenaState get_state() const;
+  /// Counts the arena in `load` if it is starting, overloaded or under-replicated.
+  void add_load(pb::PartitionLoad& load) const;
+  /// Returns true if the object can be destroyed without losing anything.
+  [[nodiscard]] bool is_dormant() const;
+
+ private:
+  enum class PendingChange { kNone, kReplicas, kStop };
+
+  /// Returns true if `node_id` hosts the replica that `message` names, in this log generation.
+  template <typename Message>
+  [[nodiscard]] bool is_from_replica(NodeId node_id, const Message& message) const {
+    return message.log_generation() == context_.get_generation().value &&
+           supervisor_.get_monitor().has_replica(node_id, {message.replica_id()});
+  }
+
+  void supervise(Instant now);
+  [[nodiscard]] bool is_trial_due(Instant now) const;
+  [[nodiscard]] bool is_waiting_for_capacity() const;
+  [[nodiscard]] bool is_unused() const;
+  [[nodiscard]] bool is_ready_to_hibernate() const;
+  [[nodiscard]] bool is_held(Instant now) const;
+  void close_tick(pb::ArenaUpdate& update, ProposedCommands& commands);
+  void update_overload(bool was_held);
+  pb::ArenaRevocations& send_revocations(NodeId router_id);
+  void send_status(NodeId router_id, pb::ArenaState state);
+
+  LeaderContext& context_;
+  const pb::ArenaRecord& arena_;
+  HashVerifier verifier_;
+  ReplicaSupervisor supervisor_;
+  Checkpointer checkpointer_;
+  ArenaSessions sessions_;
+  std::vector<NodeId> watcher_ids_;
+  RouterBacklogs router_backlogs_;
+
+  /// The newest proposed tick.
+  Tick closed_tick_;
+  /// The control record in flight that affects the replica set.
+  PendingChange pending_change_ = PendingChange::kNone;
+  /// Counts tick deadlines, from an offset that spreads the supervision of different arenas.
+  uint64_t deadline_count_;
+  /// False from waking until the first tick is verified.
+  bool has_started_;
+  int overload_score_ = 0;
+  bool is_overloaded_ = false;
+  pb::ArenaState published_state_;
+  /// The last hibernation or suspension, or else the creation of this object.
+  Instant stopped_at_;
+
+  /// From the newest hash report.
+  bool is_idle_ = false;
+  Duration tick_cost_{};
+  /// While the arena is unused: the tick from which it hibernates. Otherwise 0.
+  Tick hibernation_tick_;
+};
+
+using LiveArenas = std::map<ArenaId, LiveArena>;
+
+/// Returns true if `arena` has scheduled commands, its owner keeps it running, or its suspension is
+/// to be retried.
+[[nodiscard]] bool runs_without_clients(const pb::ArenaRecord& arena);
+
+/// Appends the replica set of `arena` to `placements`.
+void add_placements(const pb::ArenaRecord& arena,
+                    google::protobuf::RepeatedPtrField<pb::ReplicaPlacement>& placements);
+
+}  // namespace tickarena

@@ -1,0 +1,40 @@
+#include "roles/sequencer/leadership/router_outage_tracker.hpp"
+
+namespace tickarena {
+
+void RouterOutageTracker::check_links(const pb::ClusterMap& map, const PeerNetwork& network,
+                                      Instant now) {
+  // A new cluster has no students while its links are still opening.
+  if (map.partitions().empty()) {
+    return;
+  }
+  bool has_connected_router = false;
+  std::optional<NodeId> disconnected_id;
+  for (const pb::NodeEntry& node : map.nodes()) {
+    const NodeId node_id{node.description().node_id()};
+    if (node.description().role() != pb::NODE_ROLE_ROUTER) {
+      continue;
+    }
+    if (network.is_connected(node_id)) {
+      has_connected_router = true;
+      continue;
+    }
+    disconnected_id = node_id;
+    // A router that is cut off keeps its students, and cannot be told from a dead one.
+    if (!node.is_drain_requested()) {
+      await_router(node_id, now + (node.is_alive() ? kReconnectTimeout : kRouterReturnTimeout));
+    }
+  }
+  if (disconnected_id && !has_connected_router) {
+    await_router(*disconnected_id, now + kRouterReturnTimeout);
+  }
+}
+
+void RouterOutageTracker::await_router(NodeId router_id, Instant deadline) {
+  if (deadline > return_deadline_) {
+    return_deadline_ = deadline;
+    awaited_router_id_ = router_id;
+  }
+}
+
+}  // namespace tickarena

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/error.hpp"
+#include "base/log_generation.hpp"
+#include "history/records/arena_blobs.hpp"
+#include "history/records/participant_index.hpp"
+#include "roles/sequencer/state/arena_catalog.hpp"
+#include "roles/sequencer/state/arena_id_allocator.hpp"
+#include "roles/sequencer/state/deleted_restores.hpp"
+#include "roles/sequencer/state/log_lineage.hpp"
+#include "roles/sequencer/state/recent_creations.hpp"
+#include "roles/sequencer/storage/snapshot_writer.hpp"
+
+namespace tickarena {
+
+/// The generation of a forced recovery is its Unix time plus less than this.
+inline constexpr uint64_t kForcedGenerationSpread = 5;
+
+/// A partition's resident and archived arenas, their indexes and their snapshots. It knows neither
+/// log entries nor blobs.
+class ArenaTable {
+ public:
+  explicit ArenaTable(PartitionId partition_id) : partition_id_(partition_id) {}
+
+  /// Returns null if the arena does not exist, is archived, or waits for the blobs of a restore.
+  /// The address is stable until the arena is deleted or archived, or a snapshot is loaded.
+  [[nodiscard]] const pb::ArenaRecord* find_arena(ArenaId arena_id) const;
+  /// Returns nothing if find_arena() does not find the arena, or `subject` never opened a session.
+  [[nodiscard]] std::optional<ParticipantId> find_participant(ArenaId arena_id,
+                                                              const std::string& subject) const;
+  /// Returns the arena that has the owner and idempotency key of `properties`.
+  [[nodiscard]] std::optional<pb::ArenaDescription> find_creation(
+      const pb::ArenaProperties& properties) const;
+  /// Returns the arenas that are not archived.
+  [[nodiscard]] const ArenaRecords& get_arenas() const { return arenas_; }
+  [[nodiscard]] const ArenaCatalog& get_catalog() const { return catalog_; }
+
+  [[nodiscard]] ArenaCatalog& get_catalog() { return catalog_; }
+  [[nodiscard]] RecentCreations& get_recent_creations() { return recent_creations_; }
+  [[nodiscard]] DeletedRestores& get_deleted_restores() { return deleted_restores_; }
+  [[nodiscard]] ParticipantIndex& get_participant_index(ArenaId arena_id) {
+    return participant_indexes_[arena_id];
+  }
+  /// The only way to a mutable record. Returns null if the arena does not exist or is archived.
+  pb::ArenaRecord* find_arena_to_change(ArenaId arena_id);
+  /// Precedes the removal of ticks from the tail of `arena`.
+  void prepare_tail_removal(pb::ArenaRecord& arena);
+
+  /// The format version of the entry that is being applied, which selects the rules for it.
+  void set_entry_version(uint32_t version) { entry_version_ = version; }
+  [[nodiscard]] uint32_t get_entry_version() const { return entry_version_; }
+
+  /// Applies the fields of `entry` that concern the whole partition. Precedes its records.
+  void begin_entry(LogIndex index, const pb::SequencerEntry& entry);
+  [[nodiscard]] const LogLineage& get_lineage() const { return lineage_; }
+  /// The highest generation of an applied entry's term.
+  [[nodiscard]] LogGeneration get_log_generation() const { return log_generation_; }
+  /// Returns the generation that a leader with `term_generation` tells simulators, routers and
+  /// clients. A restore reuses tick numbers, as a forced recovery does, so either raises it.
+  [[nodiscard]] LogGeneration get_served_generation(LogGeneration term_generation) const;
+  /// The highest pb::SequencerEntry::searched_partition_count of an applied entry.
+  [[nodiscard]] uint32_t get_searched_partition_count() const { return searched_partition_count_; }
+
+  /// Returns `preferred_id` if it belongs to this partition, which has never used it.
+  ArenaId allocate_arena_id(ArenaId preferred_id);
+  [[nodiscard]] bool has_used_id(ArenaId arena_id) const { return id_allocator_.is_used(arena_id); }
+  /// Follows the last blob of a restored arena. Until then, its deletion frees its id.
+  void mark_id_used(ArenaId arena_id) { id_allocator_.mark_used(arena_id); }
+  /// Precedes the deletion of `arena`. If that frees its id, adds its digests to DeletedRestores,
+  /// or marks the id as used if they exceed the limit.
+  void retain_blob_digests(const pb::ArenaRecord& arena);
+  /// Keeps the ids through `last_number` for arenas that prefer them.
+  void reserve_serial_numbers(uint64_t last_number) {
+    id_allocator_.reserve_serial_numbers(last_number);
+  }
+  pb::ArenaRecord& insert_arena(pb::ArenaRecord arena);
+  void erase_arena(pb::ArenaRecord& arena);
+
+  /// Starts a snapshot of the current state, which may change until it is complete.
+  void begin_snapshot();
+  /// Does a bounded amount of work. Returns the pieces of the snapshot once it is complete.
+  [[nodiscard]] std::optional<std::vector<Bytes>> continue_snapshot();
+  /// Abandons a snapshot in progress. Changes nothing on failure.
+  Result<void> load_snapshot(ByteView snapshot);
+
+ private:
+  /// Owner and idempotency key.
+  using CreationKey = std::pair<std::string, std::string>;
+
+  [[nodiscard]] static CreationKey get_creation_key(const pb::ArenaProperties& properties) {
+    return {properties.owner(), properties.idempotency_key()};
+  }
+
+  PartitionId partition_id_;
+  uint32_t entry_version_ = kPartitionFormatVersion;
+  ArenaIdAllocator id_allocator_{partition_id_};
+  LogLineage lineage_;
+  RecentCreations recent_creations_;
+  DeletedRestores deleted_restores_;
+  LogGeneration log_generation_;
+  /// 0 until a restore.
+  LogGeneration restore_generation_;
+  uint32_t searched_partition_count_ = 0;
+  ArenaRecords arenas_;
+  ArenaCatalog catalog_;
+  /// Of the arenas that are not archived.
+  std::map<CreationKey, ArenaId> created_arenas_;
+  /// A cache, for arenas in `arenas_`.
+  mutable std::map<ArenaId, ParticipantIndex> participant_indexes_;
+  std::optional<SnapshotWriter> snapshot_writer_;
+};
+
+}  // namespace tickarena

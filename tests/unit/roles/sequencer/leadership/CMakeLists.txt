@@ -1,0 +1,1 @@
+tickarena_add_test(sequencer_leadership tickarena::sequencer_leadership)
