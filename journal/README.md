@@ -6,8 +6,8 @@ describes the product as it is.
 
 ## Bugs
 
-Each `bug-*.md` file records one bug: who found it, how it showed, its cause, the fix with its cost and failed attempts, and
-its test. [unmerged/](unmerged) has the entries of work after release 0.2.0 that failed its checks and was not merged.
+[bugs/](bugs/README.md) has one entry per bug, by area. [unmerged/](unmerged/README.md) has the entries of work after
+release 0.2.0 that failed its checks and was not merged.
 
 ## Foundations
 

@@ -1,0 +1,36 @@
+# Bugs: access
+
+Tokens, keys, links, revocations and quotas.
+
+- [A deposed leader took revocations back](bug-2.1-revocation-rollback.md)
+- [A comment in the token key file was a signing key](bug-2.11-token-key-comments.md)
+- [A revoked subject was accepted after the answer](bug-2.12-revocation-delay.md)
+- [Arena ids repeated after a restore or a forced recovery](bug-2.2-arena-ids-repeat.md)
+- [A new link revived a lost one](bug-2.3-link-id-reuse.md)
+- [Revocations missed descendants](bug-2.4-revocation-descendants.md)
+- [An added node accepted a deleted token key](bug-2.5-added-node-has-deleted-key.md)
+- [Damage to a backup's revocations went unnoticed](bug-2.7-damaged-revocations.md)
+- [A token signed right after a revocation was revoked](bug-3.24-token-after-revocation.md)
+- [The arena quota refused below its limit](bug-5.19-arena-quota.md)
+- [A revoked viewer got the frames of a router's outage](bug-backlog-reaches-revoked-viewer.md)
+- [A corrected sign-in key stayed refused while a gateway was down](bug-corrected-sign-in-key-stays-refused.md)
+- [The first gateway accepted a token key that was deleted while it was down](bug-first-gateway-missed-rotation.md)
+- [An identity outlasted the deleted key of its link](bug-identity-outlasts-deleted-key.md)
+- [A host that missed the undo of a rotation locked the cluster out](bug-key-undo-locks-out.md)
+- [A gateway's clock erased valid links](bug-link-pruning-clock.md)
+- [A gateway brought a deleted sign-in key back, and an added one had none](bug-missed-sign-in-key-deletion.md)
+- [A viewer of a new link was not told of a lost quorum](bug-new-link-without-leader.md)
+- [One of two gateways with a wrong file ended sign-in on both](bug-one-gateway-ends-sign-in.md)
+- [One gateway with a wrong key or clock closed clients for good](bug-one-gateway-rejects-token.md)
+- [One router with a wrong key or clock closed clients for good](bug-one-router-rejects-token.md)
+- [An outdated file on the only running gateway deletes sign-in keys (open)](bug-outdated-file-deletes-sign-in-key.md)
+- [Nodes accepted a deleted key if they were the majority, or if restarts had deleted it](bug-outdated-nodes-accept-deleted-key.md)
+- [The confirmation of Revoke omitted the descendants of an expired link](bug-revoke-omits-expired-parent.md)
+- [A host that missed a key's deletion while running accepted the key after a restart](bug-running-host-missed-key-deletion.md)
+- [A key's second deletion revived a guest's link](bug-second-key-deletion-revives-link.md)
+- [Deleting a sign-in service's key ended nobody's access](bug-sign-in-key-removal.md)
+- [A link to a tick held a student's personal token](bug-tick-link-has-identity.md)
+- [`POST /v1/tokens` returned a token that no node accepted](bug-token-issued-under-future-revocation.md)
+- [`init --add` copied a sign-in file that the gateway had not loaded](bug-unloaded-sign-in-file-copied.md)
+- [The links of `tickarena up` were refused](bug-up-links-lack-nonce.md)
+- [A working token was said to need no revocation](bug-working-token-needs-no-revocation.md)

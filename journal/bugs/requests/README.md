@@ -1,0 +1,35 @@
+# Bugs: requests
+
+HTTP requests, commands and the cluster map.
+
+- [A long chunked trailer aborted a router or gateway](bug-1.1-chunked-trailer.md)
+- [Clearing offline students removed connected ones](bug-1.6-clear-connected-students.md)
+- [A gateway with an old map omitted arenas](bug-1.7-stale-map-omits-arenas.md)
+- [Limits of access control](bug-2.14-accepted-limits.md)
+- [The header limit applied to each read](bug-2.6-header-limit.md)
+- [A repeated teacher action was saved twice](bug-3.1-action-saved-twice.md)
+- [A clear skipped the oldest students](bug-3.11-clear-large-roster.md)
+- [A request got 503 and took effect](bug-3.2-refusal-after-commit.md)
+- [The API accepted repeated fields and a `typ` that is no string](bug-4.13-api-input.md)
+- [An SDK below the rate limit got `rate_limited` after a stall](bug-5.12-rate-limited-after-stall.md)
+- [Spectators and aborted downloads used up a class's share](bug-5.13-shares.md)
+- [A tick exceeded its command limits](bug-5.15-tick-command-limits.md)
+- [The keep-alive timeout closed an active upload](bug-5.19-keep-alive-timeout.md)
+- [`status ID` named the wrong cause of a pause or a suspension](bug-arena-status-names-wrong-cause.md)
+- [A clear removed a student whom it did not name](bug-clear-truncates-ids.md)
+- [A new leader accepted a creation from before partitions were added](bug-creation-during-growth-and-failover.md)
+- [One idempotency key made two arenas while partitions were added](bug-creation-during-growth.md)
+- [After a restore, every creation with a key needed partition 1](bug-creation-needs-first-partition.md)
+- [A declined step got status 200](bug-declined-step-gets-200.md)
+- [A failed claim lists a student twice](bug-failed-claim-adds-participant.md)
+- [A command for the next tick did not come first in it](bug-next-tick-command-not-first.md)
+- [The outdated entry of a deleted arena replaced its latest one](bug-outdated-entry-beside-retired-one.md)
+- [A repeated creation made a second arena, or got 429](bug-repeated-creation.md)
+- [A simulator's repeated fetches multiplied on a slow link](bug-repeated-fetches-multiply.md)
+- [A repeated request undid later settings](bug-repeated-settings.md)
+- [A pending partition served requests](bug-request-to-pending-partition.md)
+- [A gateway's resend recreated a deleted arena or experiment](bug-resent-creation.md)
+- [A slowly sent request body had no deadline](bug-slow-request-body.md)
+- [A new controller leader confirmed a stale map](bug-stale-map-confirmed.md)
+- [A sequencer that was cut from the controller's leader kept a stale map](bug-stale-map-on-cut-sequencer.md)
+- [A TLS response lost its end for a slow reader](bug-tls-response-truncated.md)

@@ -1,0 +1,26 @@
+# Bugs: web-app
+
+The web app and its code panel.
+
+- [An older tab overwrote a newer draft](bug-3.17-draft-overwritten.md)
+- [A reset ended the plot and the CSV](bug-3.18-reset-ends-plot.md)
+- [Experiments had another range than was marked, and Create was not repeatable](bug-3.20-recorded-range-and-repeated-create.md)
+- [Faults of the code panel](bug-5.23-code-panel.md)
+- [A dead shortcut, clipped axis labels and blank names](bug-5.24-shortcuts-labels-blank-names.md)
+- [A slow loop in a browser read the view of its previous iteration](bug-browser-loop-reads-old-view.md)
+- [A client in the code panel read another client's rays](bug-code-panel-clients-share-sensors.md)
+- [`close()` did not close a program's arena](bug-code-panel-close.md)
+- [The code panel cut a line without a notice](bug-code-panel-cuts-line.md)
+- [A client in the code panel disabled another client's sensors](bug-code-panel-disables-other-sensors.md)
+- [The code panel lacked the status event `closed` and the SDK's error class](bug-code-panel-lacks-closed-status.md)
+- [The code panel lost the error of a function that was not awaited](bug-code-panel-loses-error.md)
+- [The code panel ran no program while its page's gateway was down](bug-code-panel-needs-gateway.md)
+- [A slow program read an old view as live](bug-code-panel-outdated-view.md)
+- [Queries in the code panel returned the view's own objects](bug-code-panel-shares-results.md)
+- [The SDKs changed some names in CSV](bug-csv-names-differ.md)
+- [The web app copied a link that no longer worked](bug-dashboard-copies-dead-link.md)
+- [A fork's plot followed the wrong body through a reset](bug-fork-plot-follows-wrong-body.md)
+- [A page stayed closed after a key rotation or a restore](bug-lead-page-stays-closed.md)
+- [A replay from before the retained history got 400](bug-lead-replay-before-first-tick.md)
+- [A login page confirmed a revocation](bug-login-page-confirms-request.md)
+- [The Push tool made light bodies oscillate](bug-push-oscillates.md)
