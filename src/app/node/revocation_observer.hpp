@@ -5,8 +5,8 @@
 #include <set>
 #include <string>
 
-#include "cluster/cluster_client.hpp"
 #include "cluster/auth/token.hpp"
+#include "cluster/cluster_client.hpp"
 
 namespace tickarena {
 

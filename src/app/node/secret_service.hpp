@@ -3,8 +3,8 @@
 #include "base/node_config.hpp"
 #include "base/node_identity.hpp"
 #include "base/text_file.hpp"
-#include "cluster/cluster_client.hpp"
 #include "cluster/auth/token.hpp"
+#include "cluster/cluster_client.hpp"
 #include "net/peer_network.hpp"
 #include "proto/operator.pb.h"
 

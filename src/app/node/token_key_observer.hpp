@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "cluster/cluster_client.hpp"
 #include "cluster/auth/token.hpp"
+#include "cluster/cluster_client.hpp"
 
 namespace tickarena {
 

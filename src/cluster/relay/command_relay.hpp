@@ -6,10 +6,10 @@
 
 #include "base/token_bucket.hpp"
 #include "client/protocol/command_messages.hpp"
-#include "cluster/relay/session_batcher.hpp"
-#include "cluster/relay/session_links.hpp"
 #include "cluster/auth/token.hpp"
 #include "cluster/auth/usage_limiter.hpp"
+#include "cluster/relay/session_batcher.hpp"
+#include "cluster/relay/session_links.hpp"
 #include "net/websocket_transport.hpp"
 
 namespace tickarena {

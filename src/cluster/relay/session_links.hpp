@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "cluster/cluster_client.hpp"
 #include "cluster/auth/usage_limiter.hpp"
+#include "cluster/cluster_client.hpp"
 #include "proto/session.pb.h"
 
 namespace tickarena {

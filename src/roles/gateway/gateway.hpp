@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
-#include "cluster/cluster_client.hpp"
 #include "cluster/auth/token.hpp"
+#include "cluster/cluster_client.hpp"
 #include "roles/gateway/static_files.hpp"
 
 namespace tickarena {

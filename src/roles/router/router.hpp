@@ -3,8 +3,8 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/cluster_client.hpp"
 #include "cluster/auth/token.hpp"
+#include "cluster/cluster_client.hpp"
 #include "roles/router/router_options.hpp"
 
 namespace tickarena {

@@ -6,8 +6,8 @@
 #include <set>
 #include <unordered_map>
 
-#include "cluster/relay/command_relay.hpp"
 #include "cluster/auth/token.hpp"
+#include "cluster/relay/command_relay.hpp"
 #include "net/http_server.hpp"
 #include "roles/router/fan_out.hpp"
 #include "roles/router/handover.hpp"

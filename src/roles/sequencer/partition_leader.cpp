@@ -6,8 +6,8 @@
 #include "base/coverage.hpp"
 #include "base/metrics.hpp"
 #include "base/prefetch.hpp"
-#include "roles/sequencer/state/lost_blobs.hpp"
 #include "roles/sequencer/leadership/tick_schedule.hpp"
+#include "roles/sequencer/state/lost_blobs.hpp"
 
 namespace tickarena {
 namespace {

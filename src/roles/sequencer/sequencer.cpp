@@ -11,8 +11,8 @@
 #include "base/prefetch.hpp"
 #include "roles/sequencer/fetch_service.hpp"
 #include "roles/sequencer/log_supervisor.hpp"
-#include "roles/sequencer/state/lost_blobs.hpp"
 #include "roles/sequencer/partition.hpp"
+#include "roles/sequencer/state/lost_blobs.hpp"
 
 namespace tickarena {
 namespace {

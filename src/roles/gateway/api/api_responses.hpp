@@ -2,8 +2,8 @@
 
 #include <span>
 
-#include "cluster/cluster_client.hpp"
 #include "cluster/auth/token.hpp"
+#include "cluster/cluster_client.hpp"
 #include "net/http_message.hpp"
 #include "proto/arena.pb.h"
 #include "simulation/world/world.hpp"

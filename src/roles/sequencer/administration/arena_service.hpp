@@ -5,11 +5,11 @@
 
 #include "proto/arena.pb.h"
 #include "roles/sequencer/administration/arena_archiver.hpp"
-#include "roles/sequencer/leadership/leader_context.hpp"
-#include "roles/sequencer/leadership/live_arena.hpp"
 #include "roles/sequencer/administration/quota_reservations.hpp"
 #include "roles/sequencer/administration/recent_saves.hpp"
 #include "roles/sequencer/administration/roster_service.hpp"
+#include "roles/sequencer/leadership/leader_context.hpp"
+#include "roles/sequencer/leadership/live_arena.hpp"
 
 namespace tickarena {
 

@@ -7,8 +7,8 @@
 #include "history/records/access_records.hpp"
 #include "history/records/history_chunk.hpp"
 #include "history/records/session_records.hpp"
-#include "roles/sequencer/state/history_reader.hpp"
 #include "roles/sequencer/leadership/tick_schedule.hpp"
+#include "roles/sequencer/state/history_reader.hpp"
 #include "simulation/formats/command.hpp"
 
 namespace tickarena {

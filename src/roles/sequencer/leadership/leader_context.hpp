@@ -12,11 +12,11 @@
 #include "proto/watch.pb.h"
 #include "roles/sequencer/leadership/connection_table.hpp"
 #include "roles/sequencer/leadership/outbox.hpp"
-#include "roles/sequencer/storage/partition_blobs.hpp"
-#include "roles/sequencer/state/partition_state.hpp"
 #include "roles/sequencer/leadership/router_outage_tracker.hpp"
 #include "roles/sequencer/leadership/sequencer_options.hpp"
 #include "roles/sequencer/leadership/simulator_directory.hpp"
+#include "roles/sequencer/state/partition_state.hpp"
+#include "roles/sequencer/storage/partition_blobs.hpp"
 
 namespace tickarena {
 
