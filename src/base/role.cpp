@@ -17,12 +17,12 @@ std::string_view get_role_name(Role role) {
 }
 
 Result<Role> parse_role(std::string_view name) {
-  const auto* entry = std::ranges::find(kRoleNames, name);
-  if (entry == kRoleNames.end()) {
+  const auto index = std::ranges::find(kRoleNames, name) - kRoleNames.begin();
+  if (index == std::ssize(kRoleNames)) {
     return make_error(ErrorCode::kInvalidArgument, "role={:.40} is not one of {}", name,
                       fmt::join(kRoleNames, ", "));
   }
-  return static_cast<Role>(entry - kRoleNames.begin() + 1);
+  return static_cast<Role>(index + 1);
 }
 
 }  // namespace tickarena
