@@ -103,7 +103,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "install_snapshot_without_blobs",
         ("saved",),
-        "src/log/consensus/hosted_partition.cpp",
+        "src/log/consensus/hosted_partition_state_machine.cpp",
         "if (staged_ && staged_->is_prepared) {",
         "if (staged_) {",
         "catch_up",
