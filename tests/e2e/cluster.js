@@ -2,7 +2,7 @@ import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -19,7 +19,9 @@ export function getRepositoryPath(path) {
 export const EXECUTABLE = process.env.TICKARENA ?? getRepositoryPath("build/release/bin/tickarena");
 
 // The SDKs store identities here, also in child processes.
-process.env.XDG_STATE_HOME = getRepositoryPath("build/e2e-state");
+process.env.XDG_STATE_HOME = getRepositoryPath(
+  `build/e2e-state/${basename(process.argv[1] ?? "")}`,
+);
 
 /** Polls `getValue` and returns its first truthy result. */
 export async function waitUntil(getValue) {

@@ -16,6 +16,10 @@ export function runPython(parameters, environment = {}) {
 
 /** Builds and installs the package as a user would, but without any download. */
 export async function installPythonSdk() {
+  // scripts/test installs it once, for test files that run concurrently.
+  if (process.env.IS_PYTHON_SDK_INSTALLED) {
+    return;
+  }
   await rm(INSTALL_DIRECTORY, { recursive: true, force: true });
   const options = [
     "--no-index",

@@ -47,6 +47,8 @@ def parse_options():
     add_option("--rounds", type=int, default=1, help="repetitions of the list of faults")
     add_option("--students", type=int, default=10, help="senders in the busy arena")
     add_option("--faults", default="", help="regular expression of fault names")
+    add_option("--suite-faults", action="store_true", help="the faults of a run without --variant")
+    add_option("--list", action="version", version=" ".join(VARIANTS), help="print the variants")
     add_option("--binary", type=Path, default=DEFAULT_BINARY, help="the tickarena executable")
     add_option("--keep-files", action="store_true", help="keep logs and record of a passing run")
     add_option = parser.add_argument_group(
@@ -122,14 +124,14 @@ def list_runs(options):
     """Yields the options that differ between the clusters."""
     if options.gateway_url:
         yield {"name": "existing", "scenario_class": Scenario}
-    elif options.variant:
+    elif options.variant and not options.suite_faults:
         yield {"name": options.variant, **VARIANTS[options.variant]}
     else:
-        for name, variant in VARIANTS.items():
+        for name in [options.variant] if options.variant else VARIANTS:
             yield {
                 "name": name,
                 "faults": options.faults or DEFAULT_FAULTS.get(name, ""),
-                **variant,
+                **VARIANTS[name],
             }
 
 

@@ -1,0 +1,167 @@
+"""Runs a graph of jobs on the available cores, the longest first."""
+
+import dataclasses
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from pathlib import Path
+
+# The first process of the namespace is a shell, whose exit ends every process of the job.
+NAMESPACE_COMMAND = [
+    *"unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc sh -c".split(),
+    '/sbin/ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit $?',
+    "sh",
+]
+DEFAULT_DURATION_S = 5
+# Builds and sweeps end with fewer processes than their core_count.
+COMPUTE_OVERSUBSCRIPTION = 1.25
+
+
+@dataclasses.dataclass(eq=False)
+class Job:
+    """A command. Its name starts with its suite and a slash."""
+
+    name: str
+    command: Sequence[str]
+    core_count: int = 1
+    # A job with deadlines shares its cores only with idle-priority jobs, which all others are.
+    has_deadlines: bool = False
+    # Whether the job gets its own network, mount and process namespaces.
+    is_isolated: bool = True
+    dependencies: Sequence["Job"] = ()
+    directory: str = "."
+    environment: Mapping[str, str] = dataclasses.field(default_factory=dict)
+    # 0 means no timeout.
+    timeout_s: int = 0
+    # Lists the jobs that are known only once this one has passed.
+    list_successors: Callable[[], Iterable["Job"]] | None = None
+
+
+@dataclasses.dataclass
+class Result:
+    job: Job
+    # None if a failed dependency prevented the run.
+    exit_code: int | None
+    duration_s: float = 0
+    cpu_time_s: float = 0
+
+
+@dataclasses.dataclass
+class RunningJob:
+    job: Job
+    process: subprocess.Popen[bytes]
+    reserved_cores: list[int]
+    start_time_s: float
+
+
+class Scheduler:
+    def __init__(
+        self,
+        log_directory: Path,
+        durations_s: Mapping[str, float],
+        on_result: Callable[[Result], None],
+    ) -> None:
+        self.log_directory = log_directory
+        self.durations_s = durations_s
+        self.on_result = on_result
+        self.free_cores = sorted(os.sched_getaffinity(0))
+        self.core_count = len(self.free_cores)
+        self.free_slot_count = int(self.core_count * COMPUTE_OVERSUBSCRIPTION)
+        self.known_jobs: set[Job] = set()
+        self.prerequisites: set[Job] = set()
+        self.pending_jobs: list[Job] = []
+        self.running_jobs: dict[int, RunningJob] = {}
+        self.results: dict[Job, Result] = {}
+
+    def get_log_path(self, job: Job) -> Path:
+        return self.log_directory / f"{job.name}.log"
+
+    def add_jobs(self, jobs: Iterable[Job]) -> None:
+        """Also adds their dependencies. A job that is added twice runs once."""
+        for job in jobs:
+            if job not in self.known_jobs:
+                self.known_jobs.add(job)
+                self.add_jobs(job.dependencies)
+                self.prerequisites.update(job.dependencies, [job] if job.list_successors else [])
+                self.pending_jobs.append(job)
+
+    def run_jobs(self) -> list[Result]:
+        """A failure prevents only the jobs that depend on the failed one."""
+        try:
+            while self.pending_jobs or self.running_jobs:
+                self.start_ready_jobs()
+                if self.running_jobs:
+                    self.wait_for_job()
+        finally:
+            for process_id in self.running_jobs:
+                os.killpg(process_id, signal.SIGKILL)
+        return list(self.results.values())
+
+    def get_priority(self, job: Job) -> float:
+        if job in self.prerequisites:
+            return float("inf")
+        return self.durations_s.get(job.name, DEFAULT_DURATION_S)
+
+    def start_ready_jobs(self) -> None:
+        # No job overtakes one of its kind that waits for cores, which could otherwise starve.
+        blocked_kinds = set()
+        for job in sorted(self.pending_jobs, key=self.get_priority, reverse=True):
+            if not all(dependency in self.results for dependency in job.dependencies):
+                continue
+            core_count = min(job.core_count, self.core_count)
+            if any(self.results[dependency].exit_code != 0 for dependency in job.dependencies):
+                self.pending_jobs.remove(job)
+                self.record_result(Result(job, None))
+            elif core_count > (len(self.free_cores) if job.has_deadlines else self.free_slot_count):
+                blocked_kinds.add(job.has_deadlines)
+            elif job.has_deadlines not in blocked_kinds:
+                self.pending_jobs.remove(job)
+                self.start_job(job, core_count)
+
+    def start_job(self, job: Job, core_count: int) -> None:
+        reserved_cores = []
+        if job.has_deadlines:
+            reserved_cores = [self.free_cores.pop() for _ in range(core_count)]
+            command = ["taskset", "--cpu-list", ",".join(map(str, reserved_cores))]
+        else:
+            self.free_slot_count -= core_count
+            command = ["chrt", "--idle", "0"]
+        command += ["timeout", "--verbose", "--signal=KILL", str(job.timeout_s)]
+        # nproc reports OMP_NUM_THREADS.
+        environment = {**os.environ, **job.environment, "OMP_NUM_THREADS": str(core_count)}
+        if job.is_isolated:
+            command += NAMESPACE_COMMAND
+            environment["IS_ISOLATED"] = "1"
+        log_path = self.get_log_path(job)
+        log_path.parent.mkdir(parents=True, exist_ok=True)
+        with log_path.open("wb") as log_file:
+            # A new session would be a scheduling group of its own, which defeats idle priority.
+            process = subprocess.Popen(
+                [*command, *job.command],
+                cwd=job.directory,
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=subprocess.STDOUT,
+                process_group=0,
+            )
+        self.running_jobs[process.pid] = RunningJob(job, process, reserved_cores, time.monotonic())
+
+    def wait_for_job(self) -> None:
+        process_id, status, usage = os.wait3(0)
+        running = self.running_jobs.pop(process_id)
+        job = running.job
+        exit_code = running.process.returncode = os.waitstatus_to_exitcode(status)
+        self.free_cores += running.reserved_cores
+        if not job.has_deadlines:
+            self.free_slot_count += min(job.core_count, self.core_count)
+        duration_s = time.monotonic() - running.start_time_s
+        self.record_result(Result(job, exit_code, duration_s, usage.ru_utime + usage.ru_stime))
+        if exit_code == 0 and job.list_successors:
+            self.add_jobs(job.list_successors())
+
+    def record_result(self, result: Result) -> None:
+        self.results[result.job] = result
+        self.on_result(result)
