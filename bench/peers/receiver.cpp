@@ -170,7 +170,7 @@ class Measurement {
   }
 
   [[nodiscard]] std::string make_subscription(const std::string& protocol, size_t group) const {
-    return protocol == "tickarena" ? std::string{0x20, 1, 0} + options_.spectator_token
+    return protocol == "tickarena" ? std::string{0x20, 2, 0} + options_.spectator_token
            : protocol == "nats"    ? kNatsConnect + ("SUB " + std::to_string(group) + " 1\r\n")
                                    : std::string{static_cast<char>(group)};
   }

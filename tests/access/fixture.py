@@ -126,6 +126,8 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         while True:
             await socket.send(messages.encode_open_epoch(secrets.randbits(64), 1, 0, token))
             message = await asyncio.wait_for(socket.recv(), TIMEOUT_S)
+            if message[0] == messages.GENERATION_NOTICE:
+                message = await asyncio.wait_for(socket.recv(), TIMEOUT_S)
             if message[0] != EPOCH_ENDED:
                 is_open = message[0] == EPOCH_OPENED
                 return socket, None if is_open else messages.ERROR_NAMES[message[1]]

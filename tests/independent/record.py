@@ -28,8 +28,7 @@ class Outcome(NamedTuple):
     tick: int = 0
     index: int = 0
     code: str = ""
-    # None in version 1 of the protocol.
-    generation: Optional[int] = None
+    generation: int = 0
 
     @property
     def is_saved(self):
@@ -48,14 +47,13 @@ class Delivery(NamedTuple):
     received_at: float
     # The result of the staleness rule; None while the age is unknown.
     local_closed_at: Optional[float]
-    # None in version 1 of the protocol.
-    generation: Optional[int]
+    generation: int
     # Whether the connection left standby with a request to resume at this frame.
     ends_standby: bool
 
     @property
     def position(self):
-        return self.generation or 0, self.tick
+        return self.generation, self.tick
 
 
 class Burst(NamedTuple):

@@ -29,7 +29,7 @@ async def wait_for_new_generation(view):
 class GenerationTest(BackupClusterTest):
     async def get_generation(self, token):
         view = await self.connect(self.cluster.routers[0], "/v1/view")
-        await view.send(messages.encode_subscribe(0, 0, token, version=2))
+        await view.send(messages.encode_subscribe(0, 0, token))
         generation = 0
         async with asyncio.timeout(TIMEOUT_S):
             while (message := await view.recv())[0] != messages.SNAPSHOT:

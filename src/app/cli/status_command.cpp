@@ -116,10 +116,7 @@ std::string describe_arena_state(const Json& arena) {
   if (state != "suspended") {
     return {};
   }
-  // Gateways of earlier releases report no reason.
-  const std::string reason = arena.value("suspension_reason", "");
-  return reason.empty() ? "ticks are stopped"
-                        : fmt::format("ticks are stopped, because {}", reason);
+  return fmt::format("ticks are stopped, because {}", arena.value("suspension_reason", ""));
 }
 
 /// Returns the leader's description. The leader also reports "live" while its log fails

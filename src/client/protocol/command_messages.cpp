@@ -17,13 +17,12 @@ SavedCommand read_saved_command(ByteReader& reader) {
           .index = read_varint32(reader)};
 }
 
-OpenEpoch read_open_epoch(ByteReader& reader, uint8_t version, bool is_join) {
+OpenEpoch read_open_epoch(ByteReader& reader, bool is_join) {
   const OpenEpoch message{.session_id = {reader.read<uint64_t>()},
                           .epoch = read_varint32(reader),
                           .first_unresolved_sequence = reader.read_varint(),
                           .opened_tick = {reader.read_varint()},
                           .token = read_tail(reader),
-                          .version = version,
                           .is_join = is_join};
   if (message.epoch == 0) {
     reader.fail();
@@ -57,7 +56,7 @@ EpochOpened read_epoch_opened(ByteReader& reader) {
 void encode(const OpenEpoch& message, Bytes& output) {
   ByteWriter writer =
       start_message(message.is_join ? MessageType::kJoinEpoch : MessageType::kOpenEpoch, output);
-  writer.write(message.version);
+  writer.write(kVersion);
   writer.write(message.session_id.value);
   writer.write_varint(message.epoch);
   writer.write_varint(message.first_unresolved_sequence);
@@ -128,9 +127,8 @@ Result<GatewayRequest> decode_gateway_request(ByteView input) {
   switch (const MessageType type{reader.read<uint8_t>()}; type) {
     case MessageType::kOpenEpoch:
     case MessageType::kJoinEpoch: {
-      const Result<uint8_t> version = read_version(reader);
-      TICKARENA_RETURN_IF_ERROR(version);
-      return finish(read_open_epoch(reader, *version, type == MessageType::kJoinEpoch));
+      TICKARENA_RETURN_IF_ERROR(check_version(reader));
+      return finish(read_open_epoch(reader, type == MessageType::kJoinEpoch));
     }
     case MessageType::kSubmitCommand:
       return finish(read_submit_command(reader));

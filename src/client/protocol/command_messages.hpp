@@ -24,7 +24,6 @@ struct OpenEpoch {
   /// outcomes can be unknown in an arena whose history was trimmed.
   Tick opened_tick;
   std::string_view token;
-  uint8_t version = kVersion;
   /// JoinEpoch: adds this view connection to `epoch`, which is open on another one. Commands may
   /// follow at once. Its EpochOpened says nothing about the commands that it does not list.
   bool is_join = false;

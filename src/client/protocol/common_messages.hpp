@@ -13,10 +13,8 @@
 /// point into the decoder's input.
 namespace tickarena::protocol {
 
-/// Sent in the first message of a connection. Servers accept every version from 1 on.
+/// Sent in the first message of a connection. Servers accept no other.
 inline constexpr uint8_t kVersion = 2;
-/// The first version that has GenerationNotice.
-inline constexpr uint8_t kGenerationVersion = 2;
 /// Size of any message from a client.
 inline constexpr size_t kClientMessageBytesMax = 4096;
 

@@ -24,14 +24,12 @@ std::optional<Instant> read_closed_at(ByteReader& reader) {
   return closed_at == Instant{} ? std::nullopt : std::optional(closed_at);
 }
 
-Subscribe read_subscribe(ByteReader& reader, uint8_t version, bool is_standby) {
-  Subscribe message{.version = version, .is_standby = is_standby};
+Subscribe read_subscribe(ByteReader& reader, bool is_standby) {
+  Subscribe message{.is_standby = is_standby};
   if (const uint64_t next_tick = reader.read_varint(); next_tick != 0) {
     message.resume_tick = Tick{next_tick - 1};
     message.resume_view_hash = reader.read<uint64_t>();
-    if (version >= kGenerationVersion) {
-      message.resume_generation = {reader.read_varint()};
-    }
+    message.resume_generation = {reader.read_varint()};
   }
   message.token = read_tail(reader);
   return message;
@@ -51,13 +49,11 @@ Enum read_enum(ByteReader& reader, Enum last_value) {
 void encode(const Subscribe& message, Bytes& output) {
   ByteWriter writer = start_message(
       message.is_standby ? MessageType::kSubscribeStandby : MessageType::kSubscribe, output);
-  writer.write(message.version);
+  writer.write(kVersion);
   writer.write_varint(message.resume_tick ? message.resume_tick->value + 1 : 0);
   if (message.resume_tick) {
     writer.write(message.resume_view_hash);
-    if (message.version >= kGenerationVersion) {
-      writer.write_varint(message.resume_generation.value);
-    }
+    writer.write_varint(message.resume_generation.value);
   }
   writer.write_bytes(message.token);
 }
@@ -101,9 +97,8 @@ Result<RouterRequest> decode_router_request(ByteView input) {
   switch (const MessageType type{reader.read<uint8_t>()}; type) {
     case MessageType::kSubscribe:
     case MessageType::kSubscribeStandby: {
-      const Result<uint8_t> version = read_version(reader);
-      TICKARENA_RETURN_IF_ERROR(version);
-      return finish(read_subscribe(reader, *version, type == MessageType::kSubscribeStandby));
+      TICKARENA_RETURN_IF_ERROR(check_version(reader));
+      return finish(read_subscribe(reader, type == MessageType::kSubscribeStandby));
     }
     case MessageType::kSetDelivery:
       return finish(SetDelivery{.delivery = read_enum(reader, Delivery::kStandby),

@@ -20,9 +20,8 @@ struct Subscribe {
   /// The view hash of `resume_tick`; not sent without it.
   uint64_t resume_view_hash = 0;
   std::string_view token;
-  /// The generation of `resume_tick`; not sent without it, or in version 1.
+  /// The generation of `resume_tick`; not sent without it.
   LogGeneration resume_generation;
-  uint8_t version = kVersion;
   /// SubscribeStandby: the connection starts with Delivery::kStandby.
   bool is_standby = false;
 };

@@ -11,13 +11,14 @@ Instant read_instant(ByteReader& reader, Duration resolution) {
   return Instant(count * resolution);
 }
 
-Result<uint8_t> read_version(ByteReader& reader) {
-  const auto version = reader.read<uint8_t>();
-  if ((version == 0 || version > kVersion) && !reader.has_failed()) {
+Result<void> check_version(ByteReader& reader) {
+  if (const auto version = reader.read<uint8_t>(); version != kVersion && !reader.has_failed()) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "protocol version={} is not supported; expected 1 to {}", version, kVersion);
+                      "protocol version={} is not supported; expected {}. Install the SDK of this "
+                      "server's release, or reload the page",
+                      version, kVersion);
   }
-  return version;
+  return {};
 }
 
 ProbeAnswer read_probe_answer(ByteReader& reader) {

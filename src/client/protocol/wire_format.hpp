@@ -60,8 +60,9 @@ inline constexpr Duration kUptimeMax = Duration::max() / 4;
 /// Reads a server's clock in units of `resolution`. Fails beyond kUptimeMax.
 Instant read_instant(ByteReader& reader, Duration resolution);
 
-/// Reads the version byte. A missing one fails `reader` instead of returning an error.
-Result<uint8_t> read_version(ByteReader& reader);
+/// Reads the version byte, which must be kVersion. A missing one fails `reader` instead of
+/// returning an error.
+Result<void> check_version(ByteReader& reader);
 
 ProbeAnswer read_probe_answer(ByteReader& reader);
 ConnectionError read_connection_error(ByteReader& reader);

@@ -173,7 +173,6 @@ Result<void> CommandRelay::handle_request(Client& client, const protocol::OpenEp
   client.open_request.set_is_joinable(host_.supports_joins());
   client.open_request.set_is_join(request.is_join);
   client.last_sequence = 0;
-  client.protocol_version = request.version;
   client.phase = Phase::kAwaitingLeader;
   client.deadline = environment_.get_time() + kLeaderTimeout;
   send_open_request(client);
@@ -323,7 +322,7 @@ void CommandRelay::handle_response(Client& client, const pb::SessionOpened& open
   client.tick_deadline = make_instant(opened.tick_deadline_ns());
   // An earlier silence has delayed no command of this epoch.
   transport_.clear_stall(client.stream_id);
-  if (opened.log_generation() != 0 && client.protocol_version >= protocol::kGenerationVersion) {
+  if (opened.log_generation() != 0) {
     host_.send_generation(client.stream_id, {opened.log_generation()});
   }
   protocol::EpochOpened message{.epoch = client.open_request.epoch(),

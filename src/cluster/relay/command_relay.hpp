@@ -85,7 +85,6 @@ class CommandRelay final : private Poller {
     /// In kOpen, a tick deadline on the leader's clock.
     Instant tick_deadline;
     uint64_t last_sequence = 0;
-    uint8_t protocol_version = 0;
     TokenBucket message_bucket{kMessagesPerSecondMax, kMessageBurstMax};
     TokenBucket verification_bucket{kVerificationsPerSecondMax, kVerificationBurstMax};
     bool is_throttled = false;

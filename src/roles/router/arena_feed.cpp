@@ -200,20 +200,17 @@ void ArenaFeed::handle_status(const pb::WatchedArena& status) {
   }
   if (generation > generation_) {
     start_generation(generation);
-  } else if (status.has_committed_tick() && !ring_.is_empty() && released_at_ < confirmed_at_ &&
+  } else if (!ring_.is_empty() && released_at_ < confirmed_at_ &&
              status.committed_tick() < ring_.get_newest_frame().get_header().tick.value) {
     // A confirmed leader lacks a tick from before the watch, so its later ticks continue no view.
     spdlog::warn("arena {}: the log was rolled back to tick={}", arena_id_,
                  status.committed_tick());
     close_abandoned_stream();
   }
-  if (status.has_committed_tick()) {
-    committed_tick_ = {status.committed_tick()};
-    leader_started_at_ = context_.cluster.get_leader_start_time(get_partition_id(arena_id_));
-  }
+  committed_tick_ = {status.committed_tick()};
+  leader_started_at_ = context_.cluster.get_leader_start_time(get_partition_id(arena_id_));
   if (!may_miss_newer_generation(context_.cluster)) {
-    generation_confirmation_ = GenerationConfirmation{
-        confirmed_at_, status.has_committed_tick() ? std::optional(committed_tick_) : std::nullopt};
+    generation_confirmation_ = GenerationConfirmation{confirmed_at_, committed_tick_};
     publish(*generation_confirmation_);
   }
   if (status.replica_set_version() < replica_set_version_) {

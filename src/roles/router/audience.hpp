@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 
 #include "base/environment.hpp"
 #include "cluster/auth/usage_limiter.hpp"
@@ -29,10 +30,8 @@ struct Viewer
   Audience* audience = nullptr;
   /// The viewer holds the tick before this one; no snapshot may be older.
   Tick next_tick;
-  /// Of the tick that the viewer holds. A viewer of protocol version 1 resumes with 0.
+  /// Of the tick that the viewer holds.
   LogGeneration generation;
-  /// False in protocol version 1, whose ticks never decrease.
-  bool can_rewind = true;
   /// Set once a new generation has cleared a `next_tick` that the viewer had.
   bool has_left_generation = false;
   /// Set while the viewer needs a snapshot.
@@ -71,6 +70,8 @@ struct Viewer
   uint64_t sensor_serial_number = 0;
   /// Follows the last reading that was sent, of this sensor or an earlier one.
   std::pair<LogGeneration, Tick> next_reading_position;
+
+  [[nodiscard]] bool is_standby() const { return delivery == protocol::Delivery::kStandby; }
 };
 
 using ViewerList = boost::intrusive::list<Viewer, boost::intrusive::constant_time_size<false>>;
@@ -121,5 +122,8 @@ struct Audience {
   /// When the last viewer left.
   Instant emptied_at{};
 };
+
+using ViewerMap = std::unordered_map<StreamId, Viewer>;
+using AudienceMap = std::unordered_map<ArenaId, Audience>;
 
 }  // namespace tickarena

@@ -54,29 +54,17 @@ bool prefers_snapshot(const Viewer& viewer) {
              audience.snapshot->payload.size() + kSmallBacklogBytes;
 }
 
-/// Returns the earliest tick whose frame may follow the viewer's next snapshot. A client of version
-/// 1 would take the result of an abandoned command from the new generation's frame of that tick. So
-/// it skips the ticks that a view with a lag of 1 s can have been acknowledged.
-Tick get_next_frame_tick_min(const Viewer& viewer) {
-  const bool may_await_abandoned_result =
-      !viewer.can_rewind && viewer.priority == kStudentPriority && viewer.next_tick != Tick{} &&
-      viewer.generation < viewer.audience->generation;
-  return {viewer.next_tick.value +
-          (may_await_abandoned_result ? limits::kScheduleAheadTicksMax + kTicksPerSecond : 0)};
-}
-
 /// Returns true if the stream has yet to reach the tick from which the viewer can continue.
 bool is_ahead_of_stream(const Viewer& viewer) {
   return viewer.generation > viewer.audience->generation ||
-         get_next_frame_tick_min(viewer) > viewer.audience->ring.get_end_tick();
+         viewer.next_tick > viewer.audience->ring.get_end_tick();
 }
 
-/// Handles a viewer that may hold an abandoned tick. One that cannot rewind waits until the stream
-/// has reached the same tick number.
+/// Handles a viewer that may hold an abandoned tick.
 void leave_generation(Viewer& viewer) {
   viewer.resume_view_hash.reset();
   viewer.snapshot_reason = viewer.snapshot_reason.value_or(SnapshotReason::kRouterResync);
-  if (viewer.can_rewind && std::exchange(viewer.next_tick, {}) != Tick{}) {
+  if (std::exchange(viewer.next_tick, {}) != Tick{}) {
     viewer.has_left_generation = true;
   }
 }
@@ -117,7 +105,7 @@ void start_resync(Viewer& viewer, Instant now) {
 bool has_usable_snapshot(const Viewer& viewer) {
   const Audience& audience = *viewer.audience;
   return audience.snapshot && audience.ring.contains(audience.snapshot->tick) &&
-         audience.snapshot->tick.next() >= get_next_frame_tick_min(viewer) &&
+         audience.snapshot->tick.next() >= viewer.next_tick &&
          audience.ring.get_end_tick().value <=
              audience.snapshot_received_at.value + kSnapshotReuseTickCount;
 }
@@ -219,7 +207,7 @@ void FanOut::set_state(Audience& audience, StreamState state) {
 }
 
 void FanOut::schedule_catch_up(Viewer& viewer) {
-  if (viewer.delivery == protocol::Delivery::kStandby) {
+  if (viewer.is_standby() || viewer.awaits_link_check) {
     return;
   }
   viewer.unlink();
@@ -389,7 +377,7 @@ void FanOut::plan_write(Viewer& viewer, Instant now) {
     add_state(StreamState::kStale);
   }
   if (viewer.snapshot_reason && viewer.next_snapshot_at == kNever && has_usable_snapshot(viewer)) {
-    if (viewer.generation != audience.generation && viewer.can_rewind) {
+    if (viewer.generation != audience.generation) {
       add_buffer(audience.generation_message);
     }
     planned_.next_tick = audience.snapshot->tick.next();

@@ -48,6 +48,7 @@ class FanOut {
   void set_state(Audience& audience, protocol::StreamState state);
 
   /// Queues a viewer that has just subscribed, became writable or is due for a periodic snapshot.
+  /// Ignores a standby, and a viewer whose link is unconfirmed.
   void schedule_catch_up(Viewer& viewer);
 
   /// Makes the most urgent writes, few enough that a new tick is not kept waiting. Returns the time

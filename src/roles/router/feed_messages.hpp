@@ -37,8 +37,8 @@ struct StreamStart {
 /// The leader was in the stream's generation at a time after `confirmed_at`.
 struct GenerationConfirmation {
   Instant confirmed_at;
-  /// At that time. Absent if the leader is of an earlier release.
-  std::optional<Tick> committed_tick;
+  /// At that time.
+  Tick committed_tick;
 };
 
 using SharedRevocations = std::shared_ptr<const ArenaAccess>;

@@ -6,44 +6,24 @@
 namespace tickarena {
 namespace {
 
-constexpr Duration kSweepInterval = 500ms;
-/// More probes between two sweeps close the connection, because each one costs a write.
-constexpr uint16_t kProbesPerSweepMax = 32;
 /// The unsent bytes that the kernel holds for one viewer.
 constexpr size_t kSendBufferBytes = 64 << 10;
 /// What the transport may hold for one viewer: the rest of the largest snapshot, and probe answers.
 constexpr size_t kQueuedBytesMax = 1 << 20;
 /// While spectators are behind, this limits admissions and refusals to a quarter of a loop's time.
 constexpr Duration kAcceptIntervalWhileBehind = 500us;
-/// The retry time grows with the duration of the refusals: a surge overloads a loop only briefly,
-/// but the retries of a crowd twice the capacity must fit into that quarter.
-constexpr Duration kRetryTimeMin = 250ms;
-constexpr Duration kRetryTimeMax = 3s;
-constexpr Duration kStandbyRetryTime = 10s;
 /// Spreads the closes of a late router, each of which costs a write.
 constexpr int kStandbyClosesPerSweepMax = 64;
 /// A loop that is behind for this long makes the router late.
 constexpr Duration kLateDuration = 500ms;
-constexpr Duration kLinkCheckTimeout = 3s;
 /// Per loop, so that clients that connect together do not replace each other before their requests.
 constexpr uint32_t kHttpConnectionCountMin = 16;
 
 /// A client probes every 5 s, so a longer silence means a sleeping device or a broken path.
 constexpr Duration kLiveSilenceMax = 6500ms;
 
-/// See ArenaAccess::check_credential(). `viewer` must be subscribed.
-Result<bool> is_admitted(const Viewer& viewer) {
-  const SharedRevocations& revocations = viewer.audience->revocations;
-  return revocations ? revocations->check_credential(viewer.credential, viewer.subscribed_at)
-                     : false;
-}
-
-bool is_standby(const Viewer& viewer) {
-  return viewer.delivery == protocol::Delivery::kStandby;
-}
-
 void record_presence(const Viewer& viewer, Instant now) {
-  if (viewer.audience == nullptr || is_standby(viewer)) {
+  if (viewer.audience == nullptr || viewer.is_standby()) {
     return;
   }
   ViewerPresence& presence = viewer.audience->presence;
@@ -59,25 +39,7 @@ void record_presence(const Viewer& viewer, Instant now) {
       .push_back(viewer.credential.subject_hash);
 }
 
-/// Returns true if the viewer is queued for a write of frames.
-bool awaits_frames(const Viewer& viewer) {
-  return viewer.is_linked() && !viewer.snapshot_reason && !viewer.resume_view_hash &&
-         viewer.audience->ring.contains(viewer.next_tick);
-}
-
 }  // namespace
-
-bool ViewerQuota::try_acquire(Priority priority) {
-  if (++count_ > get_capacity(priority)) {
-    --count_;
-    return false;
-  }
-  return true;
-}
-
-uint32_t ViewerQuota::get_capacity(Priority priority) const {
-  return priority == kStudentPriority ? capacity_ : capacity_ - capacity_ / 20;
-}
 
 ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_authority,
                        ViewerQuota& quota, SessionLinks& session_links, uint32_t loop_count,
@@ -92,8 +54,11 @@ ViewerLoop::ViewerLoop(Environment& environment, const TokenAuthority& token_aut
                  *this),
       http_server_(environment, {.transfer_timeout = kSubscribeTimeout}, *this),
       fan_out_(transport_, environment.get_metrics(), callbacks_.send_request),
+      sensors_(transport_, callbacks_.send_request),
       relay_(environment, session_links, token_authority, transport_, *this),
       handover_(environment.generate_random(), loop_count),
+      access_(audiences_, viewers_, fan_out_, callbacks_.send_request,
+              std::bind_front(&ViewerLoop::fail_viewer, this)),
       loop_count_(loop_count),
       open_file_limit_(environment.get_process_usage().open_file_limit) {
   environment.add_poller(*this);
@@ -110,7 +75,7 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
   updates_late_until_ = now - posted_at > kTickPeriod ? now + 2 * kTickPeriod : now;
   fan_out_.get_pacer().record_delay(now - posted_at,
                                     spectator_counts_.in_small_audiences * loop_count_);
-  apply_revocations(updates);
+  access_.apply_revocations(updates);
   for (const auto& [arena_id, event] : updates) {
     const auto found = audiences_.find(arena_id);
     if (found == audiences_.end()) {
@@ -130,108 +95,16 @@ void ViewerLoop::apply_updates(const std::vector<FeedUpdate>& updates, Instant p
     } else if (const auto* state = std::get_if<protocol::StreamState>(&event)) {
       fan_out_.set_state(audience, *state);
     } else if (const auto* reading = std::get_if<SharedReading>(&event)) {
-      send_reading(**reading);
+      sensors_.send_reading(**reading);
     } else if (const auto* refusal = std::get_if<SensorRefusal>(&event)) {
       refuse_sensor(*refusal);
     } else if (const auto* confirmation = std::get_if<GenerationConfirmation>(&event)) {
-      confirm_generation(audience, *confirmation);
+      access_.confirm_generation(audience, *confirmation);
     } else if (const auto* error = std::get_if<SharedError>(&event)) {
       fail_audience(audience, **error);
     } else if (std::holds_alternative<UnknownArena>(event)) {
       fail_unknown_audience(audience);
     }
-  }
-}
-
-void ViewerLoop::apply_revocations(const std::vector<FeedUpdate>& updates) {
-  std::set<StreamId> stream_ids;
-  std::set<const Audience*> changed_audiences;
-  for (const auto& [arena_id, event] : updates) {
-    const auto* revocations = std::get_if<SharedRevocations>(&event);
-    if (revocations != nullptr && audiences_.contains(arena_id)) {
-      Audience& audience = audiences_.at(arena_id);
-      if (std::exchange(audience.revocations, *revocations)) {
-        changed_audiences.insert(&audience);
-      }
-      audience.are_revocations_requested = false;
-      stream_ids.merge(audience.unchecked_stream_ids);
-    }
-  }
-  if (!changed_audiences.empty()) {
-    for (const auto& [stream_id, viewer] : viewers_) {
-      if (changed_audiences.contains(viewer.audience) && !is_admitted(viewer).value_or(false)) {
-        stream_ids.insert(stream_id);
-      }
-    }
-  }
-  for (const StreamId stream_id : stream_ids) {
-    if (const Result<void> checked = check_arena_revocations(viewers_.at(stream_id)); !checked) {
-      fail_viewer(stream_id, checked.error());
-    }
-  }
-}
-
-Result<void> ViewerLoop::check_arena_revocations(Viewer& viewer) {
-  Audience& audience = *viewer.audience;
-  const Result<bool> admitted = is_admitted(viewer);
-  TICKARENA_RETURN_IF_ERROR(admitted);
-  if (*admitted) {
-    if (std::exchange(viewer.awaits_link_check, false)) {
-      schedule_catch_up(viewer);
-    }
-    return {};
-  }
-  audience.unchecked_stream_ids.insert(viewer.stream_id);
-  if (audience.revocations) {
-    viewer.awaits_link_check = true;
-    if (!is_standby(viewer)) {
-      viewer.unlink();
-    }
-    request_revocations(audience);
-  }
-  return {};
-}
-
-void ViewerLoop::request_revocations(Audience& audience) {
-  if (!std::exchange(audience.are_revocations_requested, true)) {
-    callbacks_.send_request({FeedRequest::Kind::kRevocations, audience.arena_id});
-  }
-}
-
-void ViewerLoop::confirm_generation(Audience& audience,
-                                    const GenerationConfirmation& confirmation) {
-  audience.generation_confirmation = confirmation;
-  for (auto entry = audience.tick_check_stream_ids.begin();
-       entry != audience.tick_check_stream_ids.end();) {
-    const StreamId stream_id = *entry++;
-    if (const Result<void> checked = check_abandoned_tick(viewers_.at(stream_id)); !checked) {
-      fail_viewer(stream_id, checked.error());
-    }
-  }
-}
-
-Result<void> ViewerLoop::check_abandoned_tick(const Viewer& viewer) {
-  Audience& audience = *viewer.audience;
-  const auto& [generation, tick] = viewer.resume_position;
-  const std::optional<GenerationConfirmation>& confirmation = audience.generation_confirmation;
-  const bool is_committed = confirmation && tick <= confirmation->committed_tick.value_or(tick);
-  if (generation < audience.generation || (generation == audience.generation && is_committed)) {
-    return {};
-  }
-  if (!confirmation || confirmation->confirmed_at < viewer.subscribed_at) {
-    // The viewer may have got a newer generation or tick from another router.
-    request_revocations(audience);
-    return {};
-  }
-  return make_error(ErrorCode::kConflict,
-                    "a rollback abandoned tick={}, and a view cannot return to an earlier tick "
-                    "or log generation; join again",
-                    tick);
-}
-
-void ViewerLoop::schedule_catch_up(Viewer& viewer) {
-  if (!viewer.awaits_link_check) {
-    fan_out_.schedule_catch_up(viewer);
   }
 }
 
@@ -283,7 +156,7 @@ void ViewerLoop::on_websocket_message(StreamId stream_id, ByteView message) {
 void ViewerLoop::on_websocket_writable(StreamId stream_id) {
   if (Viewer& viewer = viewers_.at(stream_id); viewer.audience != nullptr) {
     viewer.blocked_since = kNever;
-    schedule_catch_up(viewer);
+    fan_out_.schedule_catch_up(viewer);
   }
 }
 
@@ -341,271 +214,21 @@ void ViewerLoop::move_due_viewers(Instant now) {
   }
 }
 
-bool ViewerLoop::admit_viewer(const Viewer& viewer, ArenaId arena_id) {
-  const bool lacks_cpu =
-      viewer.priority == kSpectatorPriority && fan_out_.is_overloaded(environment_.get_time());
-  if (viewer.lease && !lacks_cpu && !handover_.is_draining() &&
-      quota_.try_acquire(viewer.priority)) {
-    return true;
-  }
-  record_coverage("router.full");
-  const auto audience = audiences_.find(arena_id);
-  const std::string_view url = handover_.select_refusal_url(
-      arena_id, audience == audiences_.end() ? 0 : audience->second.viewer_count, viewer.priority);
-  const Duration retry_time = url.empty() ? record_refusal(environment_.get_time()) : 0ms;
-  redirect_viewer(viewer.stream_id, {static_cast<uint32_t>(retry_time / 1ms), url});
-  return false;
-}
-
-Duration ViewerLoop::record_refusal(Instant now) {
-  if (now > std::exchange(last_refusal_at_, now) + 2 * kRetryTimeMax) {
-    first_refusal_at_ = now;
-  }
-  return std::clamp((now - first_refusal_at_) / 2, kRetryTimeMin, kRetryTimeMax);
-}
-
-Result<void> ViewerLoop::handle_session_request(Viewer& viewer, ByteView message) {
-  const Result<protocol::GatewayRequest> request = protocol::decode_gateway_request(message);
-  TICKARENA_RETURN_IF_ERROR(request);
-  Result<void> result = relay_.handle_request(viewer.stream_id, *request);
-  if (!result && std::holds_alternative<protocol::OpenEpoch>(*request)) {
-    fail_session(viewer.stream_id, result.error());
-    return {};
-  }
-  return result;
-}
-
-void ViewerLoop::fail_session(StreamId stream_id, const Error& error) {
-  transport_.send(stream_id, protocol::encode(protocol::SessionError{{error.code, error.message}}));
-}
-
-void ViewerLoop::send_generation(StreamId stream_id, LogGeneration generation) {
-  transport_.send(stream_id, protocol::encode(protocol::SessionGeneration{{generation}}));
-}
-
-bool ViewerLoop::awaits_tick(StreamId stream_id, Tick tick) const {
-  return viewers_.at(stream_id).next_tick <= tick;
-}
-
-Result<void> ViewerLoop::handle_request(Viewer& viewer, ByteView message) {
-  if (viewer.audience != nullptr && viewer.can_rewind && protocol::is_session_message(message)) {
-    return handle_session_request(viewer, message);
-  }
-  const Result<protocol::RouterRequest> request = protocol::decode_router_request(message);
-  TICKARENA_RETURN_IF_ERROR(request);
-  viewer.heard_at = environment_.get_time();
-  const auto* subscribe = std::get_if<protocol::Subscribe>(&*request);
-  if ((subscribe != nullptr) != (viewer.audience == nullptr)) {
-    return make_error(ErrorCode::kProtocolViolation,
-                      "Subscribe must be the first message and must not be repeated");
-  }
-  if (subscribe != nullptr) {
-    return subscribe_viewer(viewer, *subscribe);
-  }
-  if (++viewer.probe_count > kProbesPerSweepMax) {
-    return make_error(ErrorCode::kRateLimited,
-                      "more than {} probes and sensor changes arrived within {} ms",
-                      kProbesPerSweepMax, to_milliseconds(kSweepInterval));
-  }
-  if (const auto* delivery = std::get_if<protocol::SetDelivery>(&*request)) {
-    return set_delivery(viewer, *delivery);
-  }
-  if (const auto* sensor = std::get_if<protocol::SetSensor>(&*request)) {
-    return set_sensor(viewer, *sensor);
-  }
-  const protocol::ProbeAnswer answer{std::get<protocol::Probe>(*request).probe_id,
-                                     environment_.get_time()};
-  // Spectators probe more when they are late, and a write for each answer would make them later.
-  if (viewer.priority == kSpectatorPriority && awaits_frames(viewer)) {
-    transport_.send_with_next_write(viewer.stream_id, protocol::encode(answer));
-  } else {
-    transport_.send(viewer.stream_id, protocol::encode(answer));
-  }
-  return {};
-}
-
-Result<void> ViewerLoop::subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe) {
-  const Result<TokenClaims> claims =
-      token_authority_.verify_token(subscribe.token, environment_.get_wall_time());
-  TICKARENA_RETURN_IF_ERROR(claims);
-  if (!claims->arena_id) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "the token names no arena; exchange it at POST /v1/arenas/{{id}}/join");
-  }
-  viewer.priority = claims->role == Role::kSpectator ? kSpectatorPriority : kStudentPriority;
-  if (subscribe.is_standby &&
-      (!quota_.has_standby_room() || quota_.is_late(environment_.get_time()))) {
-    redirect_viewer(viewer.stream_id, {.retry_after_ms = kStandbyRetryTime / 1ms});
-    return {};
-  }
-  if (!quota_.has_standby_room()) {
-    close_standbys(1);
-  }
-  Result<UsageLease> lease = quota_.get_limiter().acquire(*claims);
-  if (!lease && lease.error().code != ErrorCode::kOverloaded) {
-    return tl::unexpected(lease.error());
-  }
-  viewer.lease = std::move(lease).value_or(nullptr);
-  unsubscribed_viewers_.erase({viewer.connected_at, viewer.stream_id});
-  if (!admit_viewer(viewer, *claims->arena_id)) {
-    return {};
-  }
-  const auto [entry, is_new] = audiences_.try_emplace(*claims->arena_id);
-  Audience& audience = entry->second;
-  if (is_new) {
-    audience.arena_id = *claims->arena_id;
-    callbacks_.send_request({FeedRequest::Kind::kOpen, audience.arena_id});
-  }
-  if (viewer.priority == kStudentPriority && !std::exchange(audience.has_had_student, true)) {
-    callbacks_.send_request({FeedRequest::Kind::kAddStudent, audience.arena_id});
-  }
-  ++audience.viewer_count;
-  viewer.audience = &audience;
-  count_spectator(viewer);
-  viewer.token_expires_at = claims->expires_at;
-  viewer.credential = make_credential(*claims);
-  viewer.subscribed_at = environment_.get_time();
-  TICKARENA_RETURN_IF_ERROR(check_arena_revocations(viewer));
-  if (viewer.priority == kStudentPriority) {
-    viewer.subject = claims->subject;
-  }
-  viewer.can_rewind = subscribe.version >= protocol::kGenerationVersion;
-  if (subscribe.resume_tick) {
-    viewer.generation = subscribe.resume_generation;
-    viewer.next_tick = subscribe.resume_tick->next();
-    viewer.resume_view_hash = subscribe.resume_view_hash;
-    viewer.resume_position = {subscribe.resume_generation, *subscribe.resume_tick};
-  } else {
-    viewer.snapshot_reason = protocol::SnapshotReason::kJoin;
-  }
-  // In protocol version 1, the tick may be of any generation.
-  if (viewer.can_rewind && std::pair(viewer.generation, viewer.next_tick) >
-                               std::pair(audience.generation, audience.ring.get_end_tick())) {
-    audience.tick_check_stream_ids.insert(viewer.stream_id);
-    TICKARENA_RETURN_IF_ERROR(check_abandoned_tick(viewer));
-  }
-  if (subscribe.is_standby) {
-    return set_delivery(viewer, {.delivery = protocol::Delivery::kStandby});
-  }
-  schedule_catch_up(viewer);
-  return {};
-}
-
-Result<void> ViewerLoop::set_delivery(Viewer& viewer, const protocol::SetDelivery& message) {
-  if (viewer.priority != kStudentPriority) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "SetDelivery and SubscribeStandby need role=student or role=teacher");
-  }
-  const bool was_standby = is_standby(viewer);
-  const bool is_alternating = message.delivery == protocol::Delivery::kEvenTicks ||
-                              message.delivery == protocol::Delivery::kOddTicks;
-  if (was_standby && is_alternating && quota_.is_late(environment_.get_time())) {
-    redirect_viewer(viewer.stream_id, {});
-    return {};
-  }
-  viewer.delivery = message.delivery;
-  if (is_standby(viewer) && !was_standby) {
-    count_standby(*viewer.audience, 1);
-    relay_.leave_epoch(viewer.stream_id);
-    remove_sensor(viewer);
-    viewer.unlink();
-    standby_viewers_.push_back(viewer);
-  } else if (was_standby && !is_standby(viewer)) {
-    count_standby(*viewer.audience, -1);
-    // Restarts kResumeTimeout.
-    viewer.connected_at = environment_.get_time();
-    if (message.resume_generation == viewer.generation &&
-        message.resume_tick.next() > viewer.next_tick) {
-      viewer.next_tick = message.resume_tick.next();
-      if (!viewer.snapshot_reason) {
-        viewer.resume_view_hash = message.resume_view_hash;
-      }
-    }
-  }
-  schedule_catch_up(viewer);
-  return {};
-}
-
-void ViewerLoop::close_standbys(int count_max) {
-  for (int count = 0; count < count_max && !standby_viewers_.empty(); ++count) {
-    // Without a retry time: the client may have just made this its only path.
-    redirect_viewer(standby_viewers_.front().stream_id, {});
-  }
-}
-
-void ViewerLoop::count_standby(Audience& audience, int count) {
-  quota_.add_standby_count(count);
-  audience.standby_count += count;
-  audience.viewer_count -= count;
-}
-
-Result<void> ViewerLoop::set_sensor(Viewer& viewer, const protocol::SetSensor& message) {
-  if (viewer.subject.empty()) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "SetSensor needs the identity token of a student or teacher");
-  }
-  TICKARENA_RETURN_IF_ERROR(protocol::validate_sensor_settings(message.settings));
-  remove_sensor(viewer);
-  if (message.sensor_id != 0) {
-    viewer.sensor_serial_number = ++last_sensor_serial_number_;
-    sensor_stream_ids_[viewer.sensor_serial_number] = viewer.stream_id;
-    callbacks_.send_request(
-        {.kind = FeedRequest::Kind::kAddSensor,
-         .arena_id = viewer.audience->arena_id,
-         .sensor_serial_number = viewer.sensor_serial_number,
-         .sensor = std::make_shared<const SensorRequest>(SensorRequest{viewer.subject, message})});
-  }
-  return {};
-}
-
-void ViewerLoop::remove_sensor(Viewer& viewer) {
-  if (const uint64_t serial_number = std::exchange(viewer.sensor_serial_number, 0)) {
-    sensor_stream_ids_.erase(serial_number);
-    callbacks_.send_request({.kind = FeedRequest::Kind::kRemoveSensor,
-                             .arena_id = viewer.audience->arena_id,
-                             .sensor_serial_number = serial_number});
-  }
-}
-
 void ViewerLoop::refuse_sensor(const SensorRefusal& refusal) {
-  if (const auto found = sensor_stream_ids_.find(refusal.sensor_serial_number);
-      found != sensor_stream_ids_.end()) {
-    fail_viewer(found->second,
+  if (const Viewer* viewer = sensors_.find_viewer(refusal.sensor_serial_number)) {
+    fail_viewer(viewer->stream_id,
                 {ErrorCode::kLimitExceeded, fmt::format("the arena has its maximum of {} sensors",
                                                         SensorFeed::kSensorCountMax)});
   }
 }
 
-/// Drops the reading of a blocked viewer, because the next one supersedes it.
-void ViewerLoop::send_reading(const VerifiedReading& reading) {
-  const auto found = sensor_stream_ids_.find(reading.sensor_serial_number);
-  if (found == sensor_stream_ids_.end() || transport_.is_blocked(found->second)) {
-    return;
-  }
-  if (Viewer& viewer = viewers_.at(found->second);
-      !viewer.awaits_link_check && viewer.generation == viewer.audience->generation &&
-      std::pair(viewer.generation, reading.tick) >= viewer.next_reading_position) {
-    viewer.next_reading_position = {viewer.generation, reading.tick.next()};
-    transport_.send(found->second, reading.message);
-  }
-}
-
-Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now,
-                                        std::chrono::sys_seconds wall_time) {
+Result<void> ViewerLoop::check_timeouts(const Viewer& viewer, Instant now) {
   if (viewer.audience == nullptr) {
     if (now >= viewer.connected_at + kSubscribeTimeout) {
       return make_error(ErrorCode::kTimeout, "no Subscribe message arrived within {} s",
                         kSubscribeTimeout / 1s);
     }
     return {};
-  }
-  if (viewer.awaits_link_check && now >= viewer.subscribed_at + kLinkCheckTimeout) {
-    return make_error(ErrorCode::kUnavailable, "no leader has confirmed link_id={} within {} s",
-                      viewer.credential.link_id, kLinkCheckTimeout / 1s);
-  }
-  if (wall_time >= viewer.token_expires_at) {
-    return make_error(ErrorCode::kTokenExpired, "the token expired at Unix time {}",
-                      viewer.token_expires_at.time_since_epoch().count());
   }
   if (viewer.blocked_since <= now - kBlockedTimeout) {
     record_coverage("router.blocked_viewer_closed");
@@ -656,19 +279,20 @@ void ViewerLoop::sweep_viewers(Instant now) {
     count_spectator(viewer);
     record_presence(viewer, now);
     handover_.consider_viewer(viewer, now);
-    if (const Result<void> result = check_timeouts(viewer, now, wall_time).and_then([&] {
-          return viewer.audience == nullptr ? Result<void>()
-                                            : revocations->check_credential(viewer.credential);
+    if (const Result<void> result = check_timeouts(viewer, now).and_then([&] {
+          return viewer.audience == nullptr
+                     ? Result<void>()
+                     : ViewerAccess::check_token(viewer, *revocations, now, wall_time);
         });
         !result) {
       fail_viewer(viewer.stream_id, result.error());
-    } else if (viewer.resume_view_hash && !is_standby(viewer) &&
+    } else if (viewer.resume_view_hash && !viewer.is_standby() &&
                !viewer.audience->ring.is_empty() && now >= viewer.connected_at + kResumeTimeout) {
       record_coverage("router.viewer_ahead");
       redirect_viewer(viewer.stream_id, {});
     } else if (now >= viewer.next_snapshot_at) {
       viewer.next_snapshot_at = kNever;
-      schedule_catch_up(viewer);
+      fan_out_.schedule_catch_up(viewer);
     }
   }
 }
@@ -736,9 +360,9 @@ void ViewerLoop::fail_viewer(StreamId stream_id, const Error& error) {
 void ViewerLoop::remove_viewer(StreamId stream_id) {
   Viewer& viewer = viewers_.at(stream_id);
   relay_.remove_client(stream_id);
-  remove_sensor(viewer);
+  sensors_.remove_sensor(viewer);
   if (Audience* audience = viewer.audience) {
-    if (is_standby(viewer)) {
+    if (viewer.is_standby()) {
       count_standby(*audience, -1);
     }
     quota_.release();

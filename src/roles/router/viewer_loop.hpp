@@ -1,10 +1,8 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <set>
-#include <unordered_map>
 
 #include "cluster/auth/token.hpp"
 #include "cluster/relay/command_relay.hpp"
@@ -12,49 +10,11 @@
 #include "roles/router/fan_out.hpp"
 #include "roles/router/handover.hpp"
 #include "roles/router/router_options.hpp"
+#include "roles/router/viewer_access.hpp"
+#include "roles/router/viewer_quota.hpp"
+#include "roles/router/viewer_sensors.hpp"
 
 namespace tickarena {
-
-/// The number of viewers on all loops of a router, and whether any loop is overloaded. Thread-safe.
-class ViewerQuota {
- public:
-  explicit ViewerQuota(uint32_t capacity)
-      : capacity_(capacity), limiter_(make_connection_limits(capacity)) {}
-
-  /// Returns false if the router is full. Spectators leave a reserve for students.
-  bool try_acquire(Priority priority);
-  void release() { --count_; }
-  [[nodiscard]] UsageLimiter& get_limiter() { return limiter_; }
-
-  void add_standby_count(int count) { standby_count_ += count; }
-  void record_overload(Instant now) { overloaded_until_ = now + 1s; }
-  void record_lateness(Instant now) { late_until_ = now + 1s; }
-  void set_main_loop_utilization(float utilization) { is_main_loop_full_ = utilization > 0.9F; }
-
-  [[nodiscard]] bool is_overloaded(Instant now) const { return now < overloaded_until_.load(); }
-  /// A late router declines standby connections, whose arenas and writes would make it later.
-  [[nodiscard]] bool is_late(Instant now) const {
-    return is_main_loop_full_ || now < late_until_.load() || is_overloaded(now);
-  }
-  [[nodiscard]] uint32_t get_count() const { return count_; }
-  /// As get_count(), without the standby connections.
-  [[nodiscard]] uint32_t get_viewer_count() const {
-    const uint32_t count = count_;
-    return count - std::min<uint32_t>(count, standby_count_);
-  }
-  /// Beyond this share of the capacity, standby connections make room for viewers.
-  [[nodiscard]] bool has_standby_room() const { return count_ < capacity_ - capacity_ / 4; }
-  [[nodiscard]] uint32_t get_capacity(Priority priority) const;
-
- private:
-  uint32_t capacity_;
-  UsageLimiter limiter_;
-  std::atomic<uint32_t> count_ = 0;
-  std::atomic<int> standby_count_ = 0;
-  std::atomic<Instant> overloaded_until_ = Instant::min();
-  std::atomic<Instant> late_until_ = Instant::min();
-  std::atomic<bool> is_main_loop_full_ = false;
-};
 
 /// One event loop's share of a router's viewers: admission, timeouts, delivery and commands. Every
 /// member function runs on that loop.
@@ -91,6 +51,8 @@ class ViewerLoop final : private HttpHandler,
   [[nodiscard]] ViewerPresence get_presence(ArenaId arena_id) const;
 
  private:
+  static constexpr Duration kSweepInterval = 500ms;
+
   void on_http_request(StreamId stream_id, HttpRequest request) override;
   void on_websocket_opened(StreamId stream_id) override;
   void on_websocket_message(StreamId stream_id, ByteView message) override;
@@ -102,17 +64,7 @@ class ViewerLoop final : private HttpHandler,
   [[nodiscard]] bool supports_joins() const override { return true; }
   Instant poll() override;
 
-  /// Precedes the other updates, so that a revoked viewer gets none of their frames.
-  void apply_revocations(const std::vector<FeedUpdate>& updates);
-  /// Fails if the viewer's arena has revoked it. Otherwise updates Viewer::awaits_link_check.
-  Result<void> check_arena_revocations(Viewer& viewer);
-  /// Has the leader repeat the arena's revocations and generation.
-  void request_revocations(Audience& audience);
-  void confirm_generation(Audience& audience, const GenerationConfirmation& confirmation);
-  /// Fails if `viewer` resumed from a tick that a rollback abandoned.
-  Result<void> check_abandoned_tick(const Viewer& viewer);
-  void measure_lateness(Instant now);
-  void schedule_catch_up(Viewer& viewer);
+  // Defined in viewer_loop_requests.cpp.
   Result<void> handle_request(Viewer& viewer, ByteView message);
   Result<void> handle_session_request(Viewer& viewer, ByteView message);
   Result<void> subscribe_viewer(Viewer& viewer, const protocol::Subscribe& subscribe);
@@ -120,16 +72,15 @@ class ViewerLoop final : private HttpHandler,
   bool admit_viewer(const Viewer& viewer, ArenaId arena_id);
   /// Returns the time after which the refused viewer should try again.
   Duration record_refusal(Instant now);
-  void move_due_viewers(Instant now);
   Result<void> set_delivery(Viewer& viewer, const protocol::SetDelivery& message);
   /// Closes the oldest standby connections.
   void close_standbys(int count_max);
   /// Adds `count` to the standby connections, and subtracts it from the viewers.
   void count_standby(Audience& audience, int count);
-  Result<void> set_sensor(Viewer& viewer, const protocol::SetSensor& message);
-  void remove_sensor(Viewer& viewer);
+
   void refuse_sensor(const SensorRefusal& refusal);
-  void send_reading(const VerifiedReading& reading);
+  void measure_lateness(Instant now);
+  void move_due_viewers(Instant now);
   void count_spectator(const Viewer& viewer);
   void sweep_viewers(Instant now);
   void sweep_audiences(Instant now);
@@ -137,8 +88,7 @@ class ViewerLoop final : private HttpHandler,
   void fail_audience(const Audience& audience, const Error& error);
   void fail_unknown_audience(const Audience& audience);
   void close_audience(ArenaId arena_id);
-  [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now,
-                                                   std::chrono::sys_seconds wall_time);
+  [[nodiscard]] static Result<void> check_timeouts(const Viewer& viewer, Instant now);
   /// These three destroy the viewer.
   void redirect_viewer(StreamId stream_id, const protocol::Redirect& redirect);
   void fail_viewer(StreamId stream_id, const Error& error);
@@ -151,18 +101,17 @@ class ViewerLoop final : private HttpHandler,
   WebSocketTransport transport_;
   HttpServer http_server_;
   FanOut fan_out_;
+  ViewerSensors sensors_;
   CommandRelay relay_;
   Handover handover_;
-  std::unordered_map<ArenaId, Audience> audiences_;
+  AudienceMap audiences_;
   ViewerList standby_viewers_;
-  std::unordered_map<StreamId, Viewer> viewers_;
+  ViewerMap viewers_;
+  ViewerAccess access_;
   /// By time of connection. Beyond half of the free open files, the oldest is closed.
   std::set<std::pair<Instant, StreamId>> unsubscribed_viewers_;
   uint32_t loop_count_;
   uint32_t open_file_limit_;
-  /// By sensor serial number.
-  std::unordered_map<uint64_t, StreamId> sensor_stream_ids_;
-  uint64_t last_sensor_serial_number_ = 0;
   SpectatorCounts spectator_counts_;
   bool is_ready_ = false;
   /// Of the current series of refusals.

@@ -114,12 +114,12 @@ def resume_after_another_tick(record):
 
 
 def reuse_generation_for_frames(record):
-    delivery = next(d for d in record.deliveries if d.generation is not None)
+    delivery = record.deliveries[0]
     record.discarded_deliveries.append(delivery._replace(state_hash=delivery.state_hash ^ 1))
 
 
 def reuse_generation_for_outcomes(record):
-    outcome = next(o for o in record.outcomes if o.is_saved and o.generation is not None)
+    outcome = next(o for o in record.outcomes if o.is_saved)
     record.discarded_outcomes.append(outcome._replace(sequence=0))
 
 

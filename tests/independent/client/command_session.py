@@ -36,7 +36,7 @@ class CommandSession:
         self.task_group = task_group
         self.identity = identity
         self.session_id = random.getrandbits(64)
-        self.urls, self.version = identity["gateway_urls"], messages.VERSION
+        self.urls = identity["gateway_urls"]
         self.url_index = random.randrange(len(self.urls))
         self.url = self.connection = None
         self.epoch = self.sequence = self.participant_id = self.opened_tick = 0
@@ -52,7 +52,6 @@ class CommandSession:
 
     def use_routers(self, keeps_gateways=False):
         self.urls = self.identity["router_urls"] + (self.urls if keeps_gateways else [])
-        self.version = 2
 
     def is_usable(self):
         if not (self.connection and self.connection.is_epoch_open):
@@ -73,7 +72,7 @@ class CommandSession:
         connection = Connection(await messages.connect_websocket(self.url), is_router)
         if is_router:
             token = self.identity["token"]
-            await connection.send_message(messages.encode_subscribe(0, 0, token, self.version))
+            await connection.send_message(messages.encode_subscribe(0, 0, token))
             self.record.event_counts["session on a router"] += 1
         self.task_group.create_task(self.read_messages(connection))
         return connection
@@ -103,7 +102,7 @@ class CommandSession:
         first_sequence = min(self.unresolved, default=0)
         token = self.identity["token"]
         return messages.encode_open_epoch(
-            self.session_id, epoch, first_sequence, token, self.opened_tick, self.version
+            self.session_id, epoch, first_sequence, token, self.opened_tick
         )
 
     def prepare_command(self, payload, target_tick=0, permitted_refusals=(), is_valid=True):
@@ -136,7 +135,7 @@ class CommandSession:
         if message_type == messages.ACKNOWLEDGEMENT:
             arena_id, sequence, tick, index, _ = reader.read_varints(5)
             self.add_saved_outcome(connection, sequence, "acknowledged", arena_id, tick, index)
-        elif message_type == connection.notice_type and self.version > 1:
+        elif message_type == connection.notice_type:
             connection.generation = reader.read_varint()
         elif message_type == messages.REFUSAL:
             sequence = reader.read_varint()
@@ -178,7 +177,7 @@ class CommandSession:
             connection.has_response.set()
 
     def add_saved_outcome(self, connection, sequence, kind, arena_id, tick, index):
-        generation = connection.generation if self.version > 1 else None
+        generation = connection.generation
         self.add_outcome(
             sequence, kind, arena_id=arena_id, tick=tick, index=index, generation=generation
         )

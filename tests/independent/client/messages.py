@@ -7,7 +7,7 @@ import websockets
 
 from client.wire import encode_varint
 
-VERSION = 1
+VERSION = 2
 PROBE, PROBE_ANSWER, CONNECTION_ERROR, GENERATION_NOTICE = range(0x01, 0x05)
 OPEN_EPOCH, SUBMIT_COMMAND, EPOCH_OPENED, ACKNOWLEDGEMENT, REFUSAL, EPOCH_ENDED = range(0x10, 0x16)
 SESSION_ERROR, SESSION_GENERATION, JOIN_EPOCH = range(0x16, 0x19)
@@ -37,26 +37,20 @@ def encode_probe(probe_id):
     return bytes([PROBE]) + encode_varint(probe_id)
 
 
-def encode_open_epoch(
-    session_id, epoch, first_unresolved_sequence, token, opened_tick=0, version=VERSION
-):
+def encode_open_epoch(session_id, epoch, first_unresolved_sequence, token, opened_tick=0):
     fields = b"".join(map(encode_varint, (epoch, first_unresolved_sequence, opened_tick)))
-    return struct.pack("<BBQ", OPEN_EPOCH, version, session_id) + fields + token.encode()
+    return struct.pack("<BBQ", OPEN_EPOCH, VERSION, session_id) + fields + token.encode()
 
 
 def encode_submit_command(sequence, target_tick, payload):
     return bytes([SUBMIT_COMMAND]) + encode_varint(sequence) + encode_varint(target_tick) + payload
 
 
-def encode_subscribe(
-    next_tick, view_hash, token, version=VERSION, generation=0, message_type=SUBSCRIBE
-):
+def encode_subscribe(next_tick, view_hash, token, generation=0, message_type=SUBSCRIBE):
     position = encode_varint(next_tick)
     if next_tick:
-        position += struct.pack("<Q", view_hash) + (
-            encode_varint(generation) if version > 1 else b""
-        )
-    return bytes([message_type, version]) + position + token.encode()
+        position += struct.pack("<Q", view_hash) + encode_varint(generation)
+    return bytes([message_type, VERSION]) + position + token.encode()
 
 
 def encode_set_delivery(mode, tick, view_hash, generation):

@@ -12,7 +12,7 @@ class StandbyViewer(Viewer):
     """The second connection of `primary`. Each records its own deliveries, so both are checked."""
 
     def __init__(self, primary, random):
-        super().__init__(primary.record, f"{primary.name}-standby", primary.identity, 0, version=2)
+        super().__init__(primary.record, f"{primary.name}-standby", primary.identity, 0)
         self.primary, self.random = primary, random
         self.subscription_type = messages.SUBSCRIBE_STANDBY
 
@@ -72,7 +72,7 @@ class TwoPathSession(CommandSession):
         token = self.identity["token"]
         connection.is_join, connection.epoch = True, self.epoch
         join = bytes([messages.JOIN_EPOCH]) + self.encode_open_epoch(self.epoch)[1:]
-        requests = [messages.encode_subscribe(0, 0, token, self.version), join]
+        requests = [messages.encode_subscribe(0, 0, token), join]
         for sequence, command in self.unresolved.items():
             requests.append(
                 messages.encode_submit_command(sequence, command.target_tick, command.payload)

@@ -25,12 +25,12 @@ def connect_with_small_buffer(url):
 
 
 class Viewer:
-    def __init__(self, record, name, identity, router_index, version=1):
+    def __init__(self, record, name, identity, router_index):
         self.record = record
         self.name = name
         self.identity = identity
         self.router_index = router_index
-        self.version, self.subscription_type = version, messages.SUBSCRIBE
+        self.subscription_type = messages.SUBSCRIBE
         self.url = self.newest = self.state = self.websocket = self.generation = None
         # The (generation, tick) of each request of this connection to leave standby.
         self.resume_positions = set()
@@ -73,12 +73,11 @@ class Viewer:
         self.is_first_delivery, self.has_wrong_hash = True, has_wrong_hash
         self.state, self.clock_sample, self.probe_times = messages.STATE_LIVE, None, []
         token = self.identity["token"]
-        if self.version > 1:
-            self.generation = self.newest.generation if self.newest else 0
+        self.generation = self.newest.generation if self.newest else 0
         self.resume_positions.clear()
         await websocket.send(
             messages.encode_subscribe(
-                next_tick, view_hash, token, self.version, self.generation, self.subscription_type
+                next_tick, view_hash, token, self.generation, self.subscription_type
             )
         )
         self.websocket = websocket
@@ -119,7 +118,7 @@ class Viewer:
         if message_type == messages.PROBE_ANSWER:
             sent_at = self.probe_times[reader.read_varint() - 1]
             self.clock_sample = sent_at, reader.read_svarint()
-        elif message_type == messages.GENERATION_NOTICE and self.version > 1:
+        elif message_type == messages.GENERATION_NOTICE:
             self.generation = reader.read_varint()
         elif message_type == messages.STREAM_STATUS:
             self.state = reader.read_u8()

@@ -44,6 +44,7 @@ async def send_bad_messages(workload, arena_id):
             "missing field": ([valid[:2]], "malformed"),
             "extra bytes": ([valid, messages.encode_probe(1) + b"\0"], "malformed"),
             "unknown version": ([valid[:1] + b"\x7f" + valid[2:]], "unsupported_version"),
+            "version 1": ([valid[:1] + b"\x01" + valid[2:]], "unsupported_version"),
             "message over 4 KiB": ([valid + b"x" * 4096], 1009),
         }
         cases.update({name: ([encode_first_message(t)], c) for name, (t, c) in tokens.items()})

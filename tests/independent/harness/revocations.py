@@ -45,7 +45,8 @@ async def try_open_epoch(url, token, session_id):
         try:
             async with asyncio.timeout(2):
                 await websocket.send(messages.encode_open_epoch(session_id, 1, 0, token))
-                message = await websocket.recv()
+                while (message := await websocket.recv())[0] == messages.GENERATION_NOTICE:
+                    pass
         finally:
             websocket.transport.abort()
         if message[0] == messages.CONNECTION_ERROR:

@@ -65,16 +65,6 @@ class RollbackScenario(FaultScenario):
         def is_revocable(event):
             return started_at <= event.received_at <= ended_at
 
-        # Until its router learns of the new generation, a resume repeats the viewer's stale tick.
-        hashes = {d.state_hash for d in record.deliveries if is_revocable(d)}
-
-        # The new generation's first snapshot can be of a surviving tick. Frames then continue it.
-        continued_ids, previous_deliveries = set(), {}
-        for delivery in record.deliveries:
-            if not delivery.snapshot_reason:
-                continued_ids.add(id(previous_deliveries.get(delivery.viewer)))
-            previous_deliveries[delivery.viewer] = delivery
-
         old_generations = {
             (d.arena_id, d.generation) for d in record.deliveries if d.received_at <= ended_at
         }
@@ -83,12 +73,7 @@ class RollbackScenario(FaultScenario):
             is_stale = (delivery.local_closed_at or 0) < ended_at
             if delivery.received_at < started_at:
                 return False
-            if delivery.generation is not None:
-                return is_stale and (delivery.arena_id, delivery.generation) in old_generations
-            if is_revocable(delivery):
-                return True
-            is_repeat = delivery.snapshot_reason and is_stale and delivery.state_hash in hashes
-            return is_repeat and id(delivery) not in continued_ids
+            return is_stale and (delivery.arena_id, delivery.generation) in old_generations
 
         record.discarded_outcomes += filter(is_revocable, record.outcomes)
         record.discarded_deliveries += filter(is_abandoned, record.deliveries)

@@ -50,8 +50,8 @@ class Scenario:
         workload.managed_arena_id = managed_id
         await workload.start_class(busy_id, self.options.students)
         await workload.start_class(quiet_id, 2)
-        for version in 1, 2:
-            workload.start_viewer(workload.run_intermittent_viewer(busy_id, version))
+        for _ in range(2):
+            workload.start_viewer(workload.run_intermittent_viewer(busy_id))
         workload.start_sender(workload.run_administrator())
         for uses_routers in False, True:
             workload.start_sender(

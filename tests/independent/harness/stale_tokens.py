@@ -76,7 +76,7 @@ class StaleTokens:
         self.record.event_counts[f"refused {subject}"] += 1
 
     async def try_on_all_nodes(self, subject, token, refusals=REVOKED_REFUSALS):
-        attempts, version = {}, self.observer.workload.random.choice((1, 2))
+        attempts = {}
         for node in (await self.api.fetch_json("GET", "/v1/cluster"))["nodes"]:
             if node["role"] not in ("gateway", "router") or not node["is_alive"]:
                 continue
@@ -84,9 +84,9 @@ class StaleTokens:
             if node["role"] == "gateway":
                 attempts[url] = functools.partial(try_request, url, "POST", "/v1/join", token)
                 url = f"ws{url.removeprefix('http')}/v1/commands"
-                message = messages.encode_open_epoch(1, 1, 0, token, version=version)
+                message = messages.encode_open_epoch(1, 1, 0, token)
             else:
-                url, message = f"{url}/v1/view", messages.encode_subscribe(0, 0, token, version)
+                url, message = f"{url}/v1/view", messages.encode_subscribe(0, 0, token)
             attempts[url] = functools.partial(try_websocket, url, message)
         await self.expect_refusals(subject, token, attempts, refusals)
 

@@ -84,9 +84,9 @@ class Workload:
     async def join_student(self, arena_id):
         return self.create_session(await self.api.join_arena(arena_id, "student"))
 
-    async def join_viewer(self, arena_id, role, router_index=0, version=1):
+    async def join_viewer(self, arena_id, role, router_index=0):
         identity = await self.api.join_arena(arena_id, role)
-        return Viewer(self.record, f"{role}-{identity['subject']}", identity, router_index, version)
+        return Viewer(self.record, f"{role}-{identity['subject']}", identity, router_index)
 
     def start_sender(self, coroutine):
         self.sender_tasks.append(self.task_group.create_task(coroutine))
@@ -105,14 +105,12 @@ class Workload:
             session = await self.join_student(arena_id)
             if student_index % 2:
                 session.use_routers()
-            elif student_index % 4:
-                session.version = 2
             self.steady_sessions.append(session)
             self.start_sender(self.run_student(session, viewer))
         await self.start_two_path_student(arena_id)
 
     async def start_two_path_student(self, arena_id):
-        viewer = await self.join_viewer(arena_id, "student", self.random.randrange(2), version=2)
+        viewer = await self.join_viewer(arena_id, "student", self.random.randrange(2))
         standby = StandbyViewer(viewer, self.random)
         session = self.create_session(viewer.identity, TwoPathSession)
         self.steady_viewers.append(viewer)
@@ -159,9 +157,9 @@ class Workload:
             else:
                 await session.submit_command(self.generate_payload(viewer))
 
-    async def run_intermittent_viewer(self, arena_id, version):
+    async def run_intermittent_viewer(self, arena_id):
         """Resumes after absences within and beyond the router's ring, or with a wrong hash."""
-        viewer = await self.join_viewer(arena_id, "spectator", version=version)
+        viewer = await self.join_viewer(arena_id, "spectator")
         for absence_s in itertools.cycle((0, 0.2, 0, 2, 0.5, 7)):
             with contextlib.suppress(asyncio.TimeoutError):
                 async with asyncio.timeout(1):

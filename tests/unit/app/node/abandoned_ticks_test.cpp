@@ -7,55 +7,6 @@
 namespace tickarena {
 namespace {
 
-/// A view connection of protocol version 1, which fails the test if a tick number decreases.
-class Version1Viewer final : private WebSocketHandler {
- public:
-  Version1Viewer(ClassroomCluster& test, std::optional<view::FrameHeader> resumed_header)
-      : header(resumed_header),
-        token_(test.cluster.sign_token(Role::kSpectator, test.arena_ids[0], "")),
-        transport_(test.client_environment, {.message_bytes_max = 1 << 20}, *this) {
-    EXPECT_TRUE(
-        transport_.connect(test.cluster.get_client_urls(NodeRole::kRouter)[0] + "/v1/view"));
-  }
-
-  std::optional<view::FrameHeader> header;
-  /// From the newest snapshot on.
-  std::vector<view::FrameHeader> headers;
-  int snapshot_count = 0;
-
- private:
-  void on_websocket_opened(StreamId stream_id) override {
-    protocol::Subscribe subscribe{.token = token_, .version = 1};
-    if (header) {
-      subscribe.resume_tick = header->tick;
-      subscribe.resume_view_hash = header->view_hash;
-    }
-    transport_.send(stream_id, protocol::encode(subscribe));
-  }
-
-  void on_websocket_message(StreamId /*stream_id*/, ByteView message) override {
-    const protocol::RouterResponse response = protocol::decode_router_response(message).value();
-    EXPECT_FALSE(std::holds_alternative<protocol::GenerationNotice>(response));
-    const Tick previous_tick = header ? header->tick : Tick{};
-    if (const auto* snapshot = std::get_if<protocol::Snapshot>(&response)) {
-      header = view::parse_frame_header(snapshot->payload).value();
-      EXPECT_GE(header->tick, previous_tick);
-      headers = {*header};
-      ++snapshot_count;
-    } else if (const auto* frame = std::get_if<protocol::Frame>(&response)) {
-      header = headers.emplace_back(view::parse_frame_header(frame->payload).value());
-      EXPECT_EQ(header->tick, previous_tick.next());
-    }
-  }
-
-  void on_websocket_closed(StreamId /*stream_id*/, uint16_t code) override {
-    ADD_FAILURE() << "the router closed the connection with code=" << code;
-  }
-
-  std::string token_;
-  WebSocketTransport transport_;
-};
-
 /// The parameter is the time by which the survivor's log is behind.
 class AbandonedTicks : public testing::TestWithParam<int> {
  protected:
@@ -116,26 +67,6 @@ TEST_P(AbandonedTicks, StudentsContinueFromASnapshotOfTheRecoveredLog) {
               student->updates.back().generation);
   }
   EXPECT_GT(abandoned_view_count_, 0);
-}
-
-TEST_P(AbandonedTicks, Version1ViewersGetASnapshotWithoutARewind) {
-  auto& connected = test_.client_machine.emplace<Version1Viewer>(test_, std::nullopt);
-  test_.simulation.run_for(1s);
-  lose_majority();
-  const view::FrameHeader abandoned_header = connected.header.value();
-  force_recovery();
-  auto& resumed = test_.client_machine.emplace<Version1Viewer>(test_, abandoned_header);
-  test_.simulation.run_for(2s);
-  EXPECT_EQ(connected.snapshot_count, 2);
-  EXPECT_EQ(resumed.snapshot_count, 1);
-  for (const std::vector<view::FrameHeader>& headers : {connected.headers, resumed.headers}) {
-    test_.simulation.run_for(100ms);
-    const std::map<Tick, uint64_t> hashes = test_.read_logged_hashes(test_.arena_ids[0]);
-    EXPECT_GT(std::ssize(headers), kTicksPerSecond);
-    for (const view::FrameHeader& header : headers) {
-      ASSERT_EQ(header.state_hash, hashes.at(header.tick));
-    }
-  }
 }
 
 INSTANTIATE_TEST_SUITE_P(LagMs, AbandonedTicks, testing::Values(70, 3'000),

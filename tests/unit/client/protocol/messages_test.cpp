@@ -49,8 +49,6 @@ TEST(Protocol, ViewMessagesHaveTheDocumentedLayout) {
   expect_layout(GenerationNotice{{300}}, "\x04\xAC\x02"s, decode_router_response);
   expect_layout(Subscribe{Tick{0}, 0x0807060504030201, "tok", {9}},
                 "\x20\x02\x01\x01\x02\x03\x04\x05\x06\x07\x08\x09tok"s, decode_router_request);
-  expect_layout(Subscribe{Tick{0}, 0x0807060504030201, "tok", {}, /*version=*/1},
-                "\x20\x01\x01\x01\x02\x03\x04\x05\x06\x07\x08tok"s, decode_router_request);
   expect_layout(Snapshot{SnapshotReason::kSlowViewer, std::nullopt, "xy"}, "\x21\x03\x00xy"s,
                 decode_router_response);
   expect_layout(Frame{Instant(500us), "xy"}, "\x22\x0Axy"s, decode_router_response);
@@ -71,11 +69,14 @@ TEST(Protocol, ClosedAtIsNeverDecodedAsLaterThanItWas) {
   EXPECT_EQ(encode(Frame{Instant::min(), ""}), encode(Frame{std::nullopt, ""}));
 }
 
-TEST(Protocol, UnknownVersionIsNamed) {
-  for (const Error& error :
-       {decode_gateway_request("\x10\x09").error(), decode_router_request("\x20\x09").error()}) {
-    EXPECT_EQ(error.code, ErrorCode::kUnsupportedVersion);
-    EXPECT_THAT(error.message, HasSubstr("version=9"));
+TEST(Protocol, UnsupportedVersionIsNamed) {
+  for (const int version : {0, 1, 9}) {
+    const Bytes suffix(1, static_cast<char>(version));
+    for (const Error& error : {decode_gateway_request("\x10" + suffix).error(),
+                               decode_router_request("\x20" + suffix).error()}) {
+      EXPECT_EQ(error.code, ErrorCode::kUnsupportedVersion);
+      EXPECT_THAT(error.message, HasSubstr(fmt::format("version={}", version)));
+    }
   }
 }
 
@@ -102,7 +103,7 @@ TEST(Protocol, RandomBytesGiveAMessageOrAStableError) {
   for (int round = 0; round < 50'000; ++round) {
     Bytes input(1, static_cast<char>(random.draw_below(0x26)));
     for (uint64_t size = random.draw_below(24); size > 0; --size) {
-      input.push_back(static_cast<char>(random.draw_below(2) == 0 ? 1 : random.draw()));
+      input.push_back(static_cast<char>(random.draw_below(2) == 0 ? kVersion : random.draw()));
     }
     expect_stable(decode_gateway_request(input));
     expect_stable(decode_gateway_response(input));

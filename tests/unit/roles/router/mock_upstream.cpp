@@ -24,14 +24,18 @@ NodeLinks::NodeLinks(Environment& node_environment, const pb::NodeDescription& d
   TICKARENA_ASSERT(network.listen(description.peer_address()).has_value());
 }
 
-MockSequencer::MockSequencer(NodeLinks& node_links, const pb::WatchedArena& status)
-    : links(node_links), status_(status) {
+MockSequencer::MockSequencer(NodeLinks& node_links, const pb::WatchedArena& status,
+                             const ReferenceStream& stream)
+    : links(node_links), status_(status), stream_(stream) {
   links.network.add_handler(Channel::kWatch, *this);
 }
 
 void MockSequencer::publish_status() {
   pb::WatchUpdate update;
-  *update.add_arenas() = status_;
+  pb::WatchedArena& status = *update.add_arenas() = status_;
+  if (!status.has_committed_tick()) {
+    status.set_committed_tick(stream_.get_newest_tick().value);
+  }
   pb::ArenaRevocations& revocations = *update.add_revocations();
   revocations.set_arena_id(status_.arena_id());
   revocations.mutable_removed_subjects()->Add(removed_subjects.begin(), removed_subjects.end());

@@ -42,9 +42,10 @@ struct NodeLinks {
 /// Answers watches with `status`.
 class MockSequencer final : private PeerHandler {
  public:
-  MockSequencer(NodeLinks& links, const pb::WatchedArena& status);
+  MockSequencer(NodeLinks& links, const pb::WatchedArena& status, const ReferenceStream& stream);
 
-  /// Sends `status` to every watching router.
+  /// Sends `status` to every watching router. Its committed tick defaults to the newest of
+  /// `stream`.
   void publish_status();
 
   NodeLinks& links;
@@ -62,6 +63,7 @@ class MockSequencer final : private PeerHandler {
   void on_peer_message(NodeId node_id, Channel channel, ByteView message) override;
 
   const pb::WatchedArena& status_;
+  const ReferenceStream& stream_;
   std::map<NodeId, int64_t> watch_times_ns_;
 };
 

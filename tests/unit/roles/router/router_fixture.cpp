@@ -16,7 +16,7 @@ RouterFixture::RouterFixture(size_t body_count, const SimulationOptions& options
   status_.set_state(pb::ARENA_STATE_LIVE);
   for (const NodeId node_id : {kLeaderId, kFollowerId}) {
     NodeLinks& links = start_node(node_id, pb::NODE_ROLE_SEQUENCER);
-    sequencers_[node_id] = &machines_[node_id]->emplace<MockSequencer>(links, status_);
+    sequencers_[node_id] = &machines_[node_id]->emplace<MockSequencer>(links, status_, stream_);
   }
   for (const NodeId node_id : {kSimulatorA, kSimulatorB, kSimulatorC, kSpareSimulator}) {
     NodeLinks& links = start_node(node_id, pb::NODE_ROLE_SIMULATOR);
