@@ -22,13 +22,7 @@ def create_arenas(address: str, token: str, arena_count: int, body_count: int) -
         client.send_request("POST", "/v1/arenas", body)
 
 
-def evict_from_page_cache(directory: Path) -> None:
-    for path in directory.glob("*/*/*"):
-        with path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
-def measure_restart(cluster: Cluster, is_cached: bool) -> dict[str, float]:
+def measure_restart(cluster: Cluster) -> dict[str, float]:
     """Kills one sequencer, which `tickarena up` starts again, after corrupting one of its blobs."""
     node_directory = cluster.directory / "sequencer-1"
     [log_file] = node_directory.glob("*.log")
@@ -42,8 +36,6 @@ def measure_restart(cluster: Cluster, is_cached: bool) -> dict[str, float]:
     blob = min(blob_directory.glob("1/*/*.scene"), key=lambda path: int(path.stem))
     content = blob.read_bytes()
     blob.write_bytes(content[::-1])
-    if not is_cached:
-        evict_from_page_cache(blob_directory)
     log_offset = len(log_file.read_text())
     os.kill(process_id, signal.SIGKILL)
 
@@ -83,8 +75,7 @@ def main() -> None:
         blob_directory = cluster.directory / "sequencer-1/data/blobs"
         while len(list(blob_directory.glob("*/*/*.scene"))) < arguments[2] * CLIENT_COUNT:
             time.sleep(1)
-        for name in ("cached", "uncached"):
-            print_result(name, measure_restart(cluster, name == "cached"))
+        print_result("verification", measure_restart(cluster))
     finally:
         cluster.stop()
         shutil.rmtree(cluster.directory)

@@ -27,6 +27,9 @@ class File {
 
 enum class OpenMode {
   kExisting,  ///< For reading only, so that the file may be on a read-only mount.
+  /// As kExisting, but evicts the file's synced pages from the page cache, so that reads show what
+  /// the disk holds.
+  kUncached,
   /// Creates or truncates the file, and creates its parent directories durably.
   kCreate,
   /// Opens an existing file for writes that bypass the page cache. Offsets and sizes of writes must

@@ -152,10 +152,18 @@ class PosixFileSystem final : public FileSystem {
     if (mode == OpenMode::kCreate) {
       TICKARENA_RETURN_IF_ERROR(prepare_directory(fs::path(path).parent_path()));
     }
-    const int access_flags = mode == OpenMode::kExisting ? O_RDONLY : O_RDWR;
+    const int access_flags =
+        mode == OpenMode::kExisting || mode == OpenMode::kUncached ? O_RDONLY : O_RDWR;
     Result<Descriptor> descriptor = Descriptor::open(
         full_path, access_flags | (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0));
     TICKARENA_RETURN_IF_ERROR(descriptor);
+    if (mode == OpenMode::kUncached) {
+      if (const int error_number =
+              posix_fadvise(descriptor->get_number(), 0, 0, POSIX_FADV_DONTNEED);
+          error_number != 0) {
+        return make_io_error("evict the cached pages of", full_path, error_number);
+      }
+    }
     std::optional<Descriptor> direct_descriptor;
     if (mode == OpenMode::kDirect) {
       // Where O_DIRECT is unsupported, writes use the page cache and are equally durable.

@@ -57,6 +57,10 @@ class MemoryFileSystem::MemoryFile final : public File {
       return make_error(ErrorCode::kIoError, "sync failed: input/output error");
     }
     inode_->durable_content.resize(inode_->content.size());
+    if (file_system_.dropped_sync_count_ > 0) {
+      --file_system_.dropped_sync_count_;
+      return {};
+    }
     for (const auto& [offset, size] : dirty_ranges) {
       inode_->durable_content.replace(offset, size, inode_->content, offset, size);
     }
@@ -86,6 +90,9 @@ Result<std::unique_ptr<File>> MemoryFileSystem::open_file(const std::string& pat
   const auto file = files_.find(path);
   if (file == files_.end()) {
     return make_error(ErrorCode::kNotFound, "cannot open {}: no such file", path);
+  }
+  if (Inode& inode = *file->second; mode == OpenMode::kUncached && inode.dirty_ranges.empty()) {
+    inode.content = inode.durable_content;
   }
   return std::make_unique<MemoryFile>(*this, file->second, mode);
 }

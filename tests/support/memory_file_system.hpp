@@ -42,6 +42,8 @@ class MemoryFileSystem final : public FileSystem {
   void make_file_unreadable(const std::string& path) { files_.at(path)->is_unreadable = true; }
   /// Makes the next `count` file syncs fail. Their data stays readable but never becomes durable.
   void fail_syncs(int count) { failing_sync_count_ = count; }
+  /// As fail_syncs(), but they report success, as if the medium were damaged afterwards.
+  void drop_syncs(int count) { dropped_sync_count_ = count; }
   /// Makes every modification after the next `count` fail without effect, as if the process had
   /// died there. An empty `count` removes the limit.
   void limit_modifications(std::optional<uint64_t> count) { modification_budget_ = count; }
@@ -78,6 +80,7 @@ class MemoryFileSystem final : public FileSystem {
   bool is_full_ = false;
   bool is_unreadable_ = false;
   int failing_sync_count_ = 0;
+  int dropped_sync_count_ = 0;
   std::optional<uint64_t> modification_budget_;
 };
 

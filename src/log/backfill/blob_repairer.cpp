@@ -379,7 +379,7 @@ void BlobRepairer::finish_fetch(const BlobKey& key, FetchResult result) {
 void BlobRepairer::store_copy(const BlobKey& key, Bytes file) {
   record_coverage("blob.backfilled");
   const auto copy = std::make_shared<const Bytes>(file);
-  store_.write_file(key, std::move(file), [this, key, copy](const Result<void>& result) {
+  const auto on_verified = [this, key, copy](const Result<void>& result) {
     if (!result) {
       update_repair(key,
                     [](Repair& repair) { repair.has_failed_write = repair.is_unwritable = true; });
@@ -398,6 +398,13 @@ void BlobRepairer::store_copy(const BlobKey& key, Bytes file) {
           return key;
         },
         std::bind_front(&BlobRepairer::finish_attempt, this));
+  };
+  store_.write_file(key, std::move(file), [this, key, on_verified](const Result<void>& result) {
+    if (result) {
+      store_.check_file(key, on_verified);
+    } else {
+      on_verified(result);
+    }
   });
 }
 

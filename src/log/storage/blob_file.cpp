@@ -62,8 +62,8 @@ Result<ByteView> decode_blob_file(const BlobKey& key, ByteView file) {
   return content_reader.get_remaining();
 }
 
-Result<Bytes> read_blob_file(FileSystem& file_system, const BlobKey& key) {
-  Result<Bytes> content = read_file(file_system, get_path(key));
+Result<Bytes> read_blob_file(FileSystem& file_system, const BlobKey& key, OpenMode mode) {
+  Result<Bytes> content = read_file(file_system, get_path(key), mode);
   TICKARENA_RETURN_IF_ERROR(content);
   TICKARENA_RETURN_IF_ERROR(decode_blob_file(key, *content));
   return content;

@@ -32,7 +32,8 @@ struct BlobKey {
 Result<ByteView> decode_blob_file(const BlobKey& key, ByteView file);
 
 /// Returns the whole verified file of `key`. Blocks.
-Result<Bytes> read_blob_file(FileSystem& file_system, const BlobKey& key);
+Result<Bytes> read_blob_file(FileSystem& file_system, const BlobKey& key,
+                             OpenMode mode = OpenMode::kExisting);
 
 /// Writes `file` durably and atomically, except for its directory entry: the caller completes a
 /// batch by syncing get_blob_directory(). Blocks.

@@ -50,7 +50,9 @@ Result<size_t> BlobScrubber::read_next_file(FileSystem& file_system) {
   }
   key_.name = std::move(names_.back());
   names_.pop_back();
-  return read_blob_file(file_system, key_).map([](const Bytes& file) { return file.size(); });
+  return read_blob_file(file_system, key_, OpenMode::kUncached).map([](const Bytes& file) {
+    return file.size();
+  });
 }
 
 }  // namespace tickarena

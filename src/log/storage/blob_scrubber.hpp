@@ -10,7 +10,7 @@
 
 namespace tickarena {
 
-/// Rereads all blob files of a node in a slow cycle, one directory at a time.
+/// Rereads all blob files of a node from the disk in a slow cycle, one directory at a time.
 class BlobScrubber final : private Poller {
  public:
   /// Gets each file that cannot be read or has a wrong checksum.

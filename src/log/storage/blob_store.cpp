@@ -47,11 +47,11 @@ void BlobStore::write_file(const BlobKey& key, Bytes file, Callback on_written) 
 }
 
 void BlobStore::check_file(const BlobKey& key, Callback on_checked) {
-  operations_.push_back(
-      {[key](FileSystem& file_system) {
-         return read_blob_file(file_system, key).map([](const Bytes& /*file*/) {});
-       },
-       get_blob_directory(key), std::move(on_checked)});
+  operations_.push_back({[key](FileSystem& file_system) {
+                           return read_blob_file(file_system, key, OpenMode::kUncached)
+                               .map([](const Bytes& /*file*/) {});
+                         },
+                         get_blob_directory(key), std::move(on_checked)});
 }
 
 void BlobStore::remove_file(const BlobKey& key) {

@@ -23,7 +23,7 @@ class BlobStore final : private Poller {
 
   /// Stores the result of encode_blob_file(). `on_written` runs once it is durable or has failed.
   void write_file(const BlobKey& key, Bytes file, Callback on_written);
-  /// Verifies a file and makes its directory entry durable.
+  /// Verifies a file on the disk, not in the page cache, and makes its directory entry durable.
   void check_file(const BlobKey& key, Callback on_checked);
   void remove_file(const BlobKey& key);
   /// Removes the files of a shard whose names begin with `prefix.name`.

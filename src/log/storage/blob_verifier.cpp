@@ -60,7 +60,7 @@ BlobVerifier::StepOutput BlobVerifier::read_files(FileSystem& file_system, BlobK
   StepOutput output{.file_count = names.size()};
   for (const std::string& name : names) {
     key.name = name;
-    if (const Result<Bytes> file = read_blob_file(file_system, key)) {
+    if (const Result<Bytes> file = read_blob_file(file_system, key, OpenMode::kUncached)) {
       output.byte_count += file->size();
     } else {
       output.damages.emplace_back(key, file.error());

@@ -6,8 +6,8 @@
 
 namespace tickarena {
 
-Result<Bytes> read_file(FileSystem& file_system, const std::string& path) {
-  const auto file = file_system.open_file(path, OpenMode::kExisting);
+Result<Bytes> read_file(FileSystem& file_system, const std::string& path, OpenMode mode) {
+  const auto file = file_system.open_file(path, mode);
   TICKARENA_RETURN_IF_ERROR(file);
   return (*file)->get_size().and_then([&](uint64_t size) { return (*file)->read(0, size); });
 }

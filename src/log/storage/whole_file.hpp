@@ -16,7 +16,8 @@ inline constexpr std::string_view kTemporarySuffix = ".tmp";
 inline constexpr size_t kBulkWriteBytes = size_t{256} << 10;
 
 /// Blocks.
-Result<Bytes> read_file(FileSystem& file_system, const std::string& path);
+Result<Bytes> read_file(FileSystem& file_system, const std::string& path,
+                        OpenMode mode = OpenMode::kExisting);
 
 /// As read_file(), but the result is empty if the file opens and repeated reads of it fail.
 Result<std::optional<Bytes>> read_file_if_readable(FileSystem& file_system,

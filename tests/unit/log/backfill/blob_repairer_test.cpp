@@ -115,6 +115,41 @@ TEST_F(BlobRepairerTest, FlippedBitIsRepairedWithoutARead) {
   EXPECT_EQ(copy_disk(0), copy_disk(1));
 }
 
+/// Member 1 has the blob. The first copy that member 0 writes is intact only in its page cache.
+class CachedDamageTest : public BlobRepairerTest {
+ protected:
+  void SetUp() override {
+    BlobRepairerTest::SetUp();
+    ASSERT_TRUE(store_blob(1, "a", "content"));
+    machines[0]->get_disk().drop_syncs(1);
+  }
+
+  void expect_durable_copy() {
+    machines[0]->cut_power();
+    EXPECT_EQ(copy_disk(0), copy_disk(1));
+  }
+};
+
+TEST_F(CachedDamageTest, ScrubReadsTheDisk) {
+  ASSERT_TRUE(store_blob(0, "a", "content"));
+  simulation.run_for(1s);
+  expect_durable_copy();
+}
+
+TEST_F(CachedDamageTest, VerificationReadsTheDisk) {
+  ASSERT_TRUE(store_blob(0, "a", "content"));
+  bool is_verified = false;
+  repairers[0]->verify_partition(kPartitionId, [&](const auto& /*result*/) { is_verified = true; });
+  ASSERT_TRUE(simulation.run_until([&] { return is_verified && get_missing_count(0) == 0; }, 10s));
+  expect_durable_copy();
+}
+
+TEST_F(CachedDamageTest, RepairEndsOnlyOnceTheDiskHasTheCopy) {
+  require_blob(0, "a");
+  ASSERT_TRUE(simulation.run_until([&] { return get_missing_count(0) == 0; }, 10s));
+  expect_durable_copy();
+}
+
 TEST_F(BlobRepairerTest, BlobThatMayBeForeignIsNotServed) {
   ASSERT_TRUE(store_blob(0, "a", "content"));
   repairers[0]->set_sources(kPartitionId, {.generation = 0, .may_have_foreign_blobs = true});
