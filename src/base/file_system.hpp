@@ -50,6 +50,8 @@ class FileSystem {
   virtual Result<std::vector<std::string>> list_directory(const std::string& directory) = 0;
   /// Replaces `new_path` atomically.
   virtual Result<void> rename_file(const std::string& old_path, const std::string& new_path) = 0;
+  /// Makes `new_path`, which must not exist, a hard link. Creates its parent directories durably.
+  virtual Result<void> link_file(const std::string& path, const std::string& new_path) = 0;
   virtual Result<void> remove_file(const std::string& path) = 0;
   /// Makes earlier creations, renames and removals of files in `directory` durable.
   virtual Result<void> sync_directory(const std::string& directory) = 0;

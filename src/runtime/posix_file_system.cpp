@@ -197,6 +197,15 @@ class PosixFileSystem final : public FileSystem {
     return {};
   }
 
+  Result<void> link_file(const std::string& path, const std::string& new_path) override {
+    TICKARENA_RETURN_IF_ERROR(prepare_directory(fs::path(new_path).parent_path()));
+    const fs::path full_path = root_ / path;
+    if (link(full_path.c_str(), (root_ / new_path).c_str()) != 0) {
+      return make_io_error("create a hard link to", full_path);
+    }
+    return {};
+  }
+
   Result<void> remove_file(const std::string& path) override {
     const fs::path full_path = root_ / path;
     if (unlink(full_path.c_str()) != 0) {

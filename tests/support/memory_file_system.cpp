@@ -119,6 +119,19 @@ Result<void> MemoryFileSystem::rename_file(const std::string& old_path,
   return {};
 }
 
+Result<void> MemoryFileSystem::link_file(const std::string& path, const std::string& new_path) {
+  TICKARENA_RETURN_IF_ERROR(begin_modification());
+  const auto file = files_.find(path);
+  if (file == files_.end()) {
+    return make_error(ErrorCode::kNotFound, "cannot link {}: no such file", path);
+  }
+  if (files_.contains(new_path)) {
+    return make_error(ErrorCode::kIoError, "cannot create {}: file exists", new_path);
+  }
+  record_operation({.added_path = new_path, .inode = file->second});
+  return {};
+}
+
 Result<void> MemoryFileSystem::remove_file(const std::string& path) {
   TICKARENA_RETURN_IF_ERROR(begin_modification());
   if (!files_.contains(path)) {

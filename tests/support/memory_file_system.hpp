@@ -20,6 +20,7 @@ class MemoryFileSystem final : public FileSystem {
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
   Result<std::vector<std::string>> list_directory(const std::string& directory) override;
   Result<void> rename_file(const std::string& old_path, const std::string& new_path) override;
+  Result<void> link_file(const std::string& path, const std::string& new_path) override;
   Result<void> remove_file(const std::string& path) override;
   Result<void> sync_directory(const std::string& directory) override;
 

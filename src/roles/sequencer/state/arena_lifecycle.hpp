@@ -12,7 +12,7 @@ namespace tickarena {
 /// and keeps the blobs in step with the table. It takes the large fields out of its arguments.
 class ArenaLifecycle {
  public:
-  ArenaLifecycle(ArenaTable& table, PartitionBlobs& blobs) : table_(table), blobs_(blobs) {}
+  ArenaLifecycle(ArenaTable& table, BlobSink& blobs) : table_(table), blobs_(blobs) {}
 
   /// `record` has a creation or a restored_record. A further copy of a request changes nothing, and
   /// gets the arena of the first one even if that is deleted.
@@ -34,7 +34,7 @@ class ArenaLifecycle {
                            const std::vector<std::string>& previous_names);
 
   ArenaTable& table_;
-  PartitionBlobs& blobs_;
+  BlobSink& blobs_;
 };
 
 [[nodiscard]] tl::unexpected<Error> make_arena_not_found_error(ArenaId arena_id);

@@ -74,7 +74,7 @@ bool is_segment_due(const pb::ArenaRecord& arena) {
 
 }  // namespace
 
-PartitionState::PartitionState(PartitionId partition_id, PartitionBlobs& blobs)
+PartitionState::PartitionState(PartitionId partition_id, BlobSink& blobs)
     : blobs_(blobs), table_(partition_id) {}
 
 std::optional<std::string> PartitionState::find_lost_record(ArenaId arena_id) const {

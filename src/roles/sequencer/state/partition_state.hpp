@@ -49,7 +49,7 @@ class StateObserver {
 /// The replicated state of an arena partition: a function of the applied entries alone.
 class PartitionState {
  public:
-  PartitionState(PartitionId partition_id, PartitionBlobs& blobs);
+  PartitionState(PartitionId partition_id, BlobSink& blobs);
 
   /// Takes the scenes out of `entry`. `observer` may be null.
   void apply_entry(pb::SequencerEntry& entry, StateObserver* observer);
@@ -95,7 +95,7 @@ class PartitionState {
                      StateObserver* observer);
   void write_segment(pb::ArenaRecord& arena);
 
-  PartitionBlobs& blobs_;
+  BlobSink& blobs_;
   ArenaTable table_;
   ArenaLifecycle lifecycle_{table_, blobs_};
   /// The tick that apply_update() is building. A member, so that its memory is reused.

@@ -13,6 +13,7 @@
 #include "history/records/blob_names.hpp"
 #include "log/backfill/blob_repairer.hpp"
 #include "proto/partition.pb.h"
+#include "roles/sequencer/storage/blob_sink.hpp"
 
 namespace tickarena {
 
@@ -22,7 +23,7 @@ namespace tickarena {
 /// from write() until they are durable, and a snapshot waits for that, because it lets the log go.
 /// A deleted one stays on disk until a restart would apply its deletion again.
 /// Owned through shared_ptr, which operations in progress hold.
-class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
+class PartitionBlobs final : public BlobSink, public std::enable_shared_from_this<PartitionBlobs> {
  public:
   using Callback = std::function<void(Result<void>)>;
   /// Runs on a background thread.
@@ -31,10 +32,8 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   PartitionBlobs(Environment& environment, BlobStore& store, BlobRepairer& repairer,
                  PartitionId partition_id);
 
-  /// Compresses and stores a blob.
-  void write(const std::string& name, Bytes content);
-  /// As write(), for content that is a zstd frame already.
-  void write_frame(const std::string& name, Bytes frame);
+  void write(const std::string& name, Bytes content) override;
+  void write_frame(const std::string& name, Bytes frame) override;
   /// Calls `callback`, possibly inline, once all earlier writes are durable or one has failed.
   /// A later call replaces a callback that still waits.
   void wait_until_durable(Callback callback);
@@ -52,16 +51,15 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   /// Stores a checkpoint that the log does not refer to yet.
   void store_checkpoint(const std::string& name, ByteView data, Callback on_stored);
   /// Fetches the blob from a peer unless this member has it or is writing it.
-  void require(const std::string& name);
+  void require(const std::string& name) override;
 
   /// Declares the entry that causes the following calls of remove().
   void set_applied_index(LogIndex index) { applied_index_ = index; }
   /// The file of an irreplaceable blob stays until complete_removals().
-  void remove(const std::string& name);
+  void remove(const std::string& name) override;
   /// Removes a blob that the state does not refer to, unless store_checkpoint() has just stored it.
   void remove_orphan(const std::string& name);
-  /// Removes all blobs of a deleted arena, without knowing their names.
-  void remove_arena(ArenaId arena_id);
+  void remove_arena(ArenaId arena_id) override;
   /// As remove_arena(), at once, for a committed deletion that this member has yet to apply.
   void remove_arena_early(ArenaId arena_id);
   /// Deletes the files that the entries through `index` removed.
@@ -69,7 +67,7 @@ class PartitionBlobs : public std::enable_shared_from_this<PartitionBlobs> {
   /// Abandons unfinished writes and removals.
   void reset();
 
-  [[nodiscard]] const std::set<std::string>& get_lost_names() const {
+  [[nodiscard]] const std::set<std::string>& get_lost_names() const override {
     return repairer_.get_lost_names(partition_id_);
   }
   [[nodiscard]] bool has_pending_removals() const {
