@@ -128,7 +128,7 @@ Result<FrameProducer> create_replica(const BenchmarkScene& scene) {
 std::vector<world::TickCommand> steer_rovers(BenchmarkScene& scene, const world::World& world,
                                              size_t tick, std::vector<Bytes>& encoded_commands) {
   std::vector<world::TickCommand> commands;
-  const physics::Engine& engine = world.get_engine();
+  const world::EngineView engine = world.get_engine();
   for (size_t index = 0; index < encoded_commands.size(); ++index) {
     if (is_command_due(tick, index)) {
       const ParticipantId owner = get_rover_owner(index);

@@ -1,4 +1,4 @@
-tickarena_add_library(determinism tickarena::physics)
+tickarena_add_library(determinism tickarena::world)
 
 # `run` builds main.cpp for every platform; this target checks the build's own compiler and flags.
 add_executable(physics_determinism main.cpp)

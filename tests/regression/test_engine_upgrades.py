@@ -47,11 +47,11 @@ class EngineUpgradeTest(DeploymentTest):
         self.run_json_command("arena", "pause", arena_id)
         return source
 
-    def test_arena_of_three_engine_versions_is_replayed_exported_imported_and_forked(self):
+    def test_arena_of_four_engine_versions_is_replayed_exported_imported_and_forked(self):
         source = self.run_and_save_arena(ARENA_ID)
         replay = self.check_replay(source)
         last_tick, engine_version, _ = replay
-        self.assertEqual(engine_version, 3)
+        self.assertEqual(engine_version, 4)
 
         file = self.directory / "all.experiment"
         self.run_json_command("experiment", "export", source, file)
@@ -71,4 +71,4 @@ class EngineUpgradeTest(DeploymentTest):
                 with self.subTest(source=fork_source, tick=tick):
                     fork = self.run_json_command("arena", "fork", fork_source, "--tick", tick)
                     _, engine_version, _ = self.check_replay(self.run_and_save_arena(fork["id"]))
-                    self.assertEqual(engine_version, 3)
+                    self.assertEqual(engine_version, 4)

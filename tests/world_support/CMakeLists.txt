@@ -1,1 +1,1 @@
-tickarena_add_library(world_support tickarena::scene tickarena::simulator)
+tickarena_add_library(world_support tickarena::determinism tickarena::scene tickarena::simulator)

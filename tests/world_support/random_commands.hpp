@@ -6,8 +6,7 @@
 
 namespace tickarena {
 
-/// Draws a command of any type from one of a few participants; participant 1 is the teacher. Most
-/// are plausible in `world`, some name missing objects, and some are damaged.
+/// Returns draw_owned_command() as the log holds it.
 pb::LoggedCommand draw_command(const world::World& world, Random& random);
 
 }  // namespace tickarena

@@ -14,7 +14,7 @@ namespace {
 constexpr ByteView kByteOrderMark = "\xEF\xBB\xBF";
 
 /// Returns the selected bodies that exist, in ascending order of id.
-std::vector<physics::BodyIndex> select_bodies(const physics::Engine& engine,
+std::vector<physics::BodyIndex> select_bodies(const world::EngineView& engine,
                                               const std::set<uint32_t>& body_ids) {
   std::vector<physics::BodyIndex> indexes;
   for (const uint32_t body_id : body_ids) {

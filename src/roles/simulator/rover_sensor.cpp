@@ -12,7 +12,7 @@ static_assert(protocol::kSensorRangeMax <= physics::kRayLengthMax);
 
 protocol::RoverState measure_rover(const world::World& world, ParticipantId participant_id,
                                    const protocol::SensorSettings& settings) {
-  const physics::Engine& engine = world.get_engine();
+  const world::EngineView engine = world.get_engine();
   const BodyId rover_id = world.get_ownership().rovers.get_value(participant_id);
   const auto index = rover_id == BodyId{} ? std::nullopt : engine.find_body(rover_id);
   if (!index) {

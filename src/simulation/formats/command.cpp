@@ -228,18 +228,6 @@ bool requires_teacher(const Command& command) {
   return get_type(command) >= SetPausedCommand::kType;
 }
 
-physics::EngineVersion get_first_version(const Command& command) {
-  return std::visit(
-      []<typename Fields>(const Fields& /*fields*/) {
-        if constexpr (requires { Fields::kFirstVersion; }) {
-          return Fields::kFirstVersion;
-        } else {
-          return physics::kOldestEngineVersion;
-        }
-      },
-      command);
-}
-
 void write_permissions(ByteWriter& writer, const Permissions& permissions) {
   writer.write(permissions.can_move_unowned);
   writer.write(permissions.can_move_others);

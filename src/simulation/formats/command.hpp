@@ -76,8 +76,8 @@ struct SpawnCommand {
   bool operator==(const SpawnCommand&) const = default;
 };
 
-/// Creates a joint that the sender owns. The result's value is its id. From engine version 2, two
-/// zero anchors count as omitted; see FittedJointCommand.
+/// Creates a joint that the sender owns. The result's value is its id. Two zero anchors count as
+/// omitted; see FittedJointCommand.
 struct JointCommand {
   static constexpr uint8_t kType = 5;
   physics::JointDefinition joint;
@@ -113,7 +113,6 @@ struct SpecifiedAnchors {
 /// present poses, and a field without an effect is invalid.
 struct FittedJointCommand {
   static constexpr uint8_t kType = 8;
-  static constexpr physics::EngineVersion kFirstVersion = 2;
   physics::JointDefinition joint;
   SpecifiedAnchors anchors;
 
@@ -124,7 +123,6 @@ struct FittedJointCommand {
 /// Only a teacher may name another participant's rover.
 struct ReturnRoverCommand {
   static constexpr uint8_t kType = 9;
-  static constexpr physics::EngineVersion kFirstVersion = 2;
   BodyId body_id = kOwnRover;
 
   bool operator==(const ReturnRoverCommand&) const = default;
@@ -133,7 +131,6 @@ struct ReturnRoverCommand {
 /// Sets the motor of a revolute or prismatic joint until the next such command.
 struct SetMotorCommand {
   static constexpr uint8_t kType = 10;
-  static constexpr physics::EngineVersion kFirstVersion = 2;
   JointId joint_id;
   /// With a target, the positive maximum speed of the approach.
   physics::Fixed speed = 0;
@@ -185,8 +182,8 @@ inline constexpr ParticipantId kApiSender{UINT32_MAX};
 struct RemoveParticipantCommand {
   static constexpr uint8_t kType = 20;
   ParticipantId participant_id;
-  /// Whether the participant's later student commands fail. False lifts an earlier block; from
-  /// engine version 3, not if the sender is kApiSender, which clears offline students with it.
+  /// Whether the participant's later student commands fail. False lifts an earlier block, but
+  /// not if the sender is kApiSender, which clears offline students with it.
   bool is_blocked = true;
 
   bool operator==(const RemoveParticipantCommand&) const = default;
@@ -202,7 +199,6 @@ struct SetPermissionsCommand {
 /// Changes the permissions that are present, and keeps the others.
 struct ChangePermissionsCommand {
   static constexpr uint8_t kType = 22;
-  static constexpr physics::EngineVersion kFirstVersion = 2;
   std::optional<bool> can_move_unowned;
   std::optional<bool> can_move_others;
   std::optional<bool> can_remove_others;
@@ -257,9 +253,6 @@ enum class CommandStatus : uint8_t {
 
 /// Returns true if only a teacher or an admin may send `command`. Students may send the others.
 [[nodiscard]] bool requires_teacher(const Command& command);
-
-/// Returns the oldest engine version that has `command`. An older world fails it with kInvalid.
-[[nodiscard]] physics::EngineVersion get_first_version(const Command& command);
 
 void write_permissions(ByteWriter& writer, const Permissions& permissions);
 [[nodiscard]] Permissions read_permissions(ByteReader& reader);

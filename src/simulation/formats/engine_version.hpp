@@ -11,7 +11,7 @@ namespace tickarena::physics {
 using EngineVersion = uint32_t;
 
 inline constexpr EngineVersion kOldestEngineVersion = 1;
-inline constexpr EngineVersion kNewestEngineVersion = 3;
+inline constexpr EngineVersion kNewestEngineVersion = 4;
 /// The version of new arenas.
 inline constexpr EngineVersion kEngineVersion = kNewestEngineVersion;
 

@@ -242,7 +242,7 @@ void fail_object(const FieldReader& list, size_t index, size_t count, std::strin
 
 /// Only an engine can tell whether each body has room and each joint fits its bodies.
 void check_objects_fit(const world::Scene& scene, const FieldReader& root) {
-  physics::Engine engine(scene.settings, scene.engine_version);
+  physics::Engine engine(scene.settings);
   engine.reserve_bodies(static_cast<uint32_t>(scene.bodies.size()));
   for (uint32_t index = 0; index < scene.bodies.size(); ++index) {
     if (const auto body_id = engine.create_body(scene.bodies[index], scene.starts_asleep);

@@ -1,10 +1,10 @@
-// The members of World that save, load and compare whole states.
+// The members of CurrentWorld that save, load and compare whole states.
 #include <algorithm>
 
 #include "base/hash.hpp"
 #include "simulation/world/command_executor.hpp"
+#include "simulation/world/current_world.hpp"
 #include "simulation/world/population.hpp"
-#include "simulation/world/world.hpp"
 
 namespace tickarena::world {
 namespace {
@@ -89,9 +89,9 @@ std::optional<std::string> find_ownership_difference(const Ownership& left,
 
 }  // namespace
 
-void World::save(Bytes& output) const {
+void CurrentWorld::save(Bytes& output) const {
   ByteWriter writer(output);
-  write_format_header(writer, kCheckpointMagic, state_.engine.get_version());
+  write_format_header(writer, kCheckpointMagic, physics::kNewestEngineVersion);
   writer.write_sized_bytes(state_.scene->bytes);
   writer.write(state_.tick.value);
   writer.write(state_.hash);
@@ -106,22 +106,17 @@ void World::save(Bytes& output) const {
   state_.ownership.rovers.write(writer);
   state_.ownership.blocked_participants.write(writer);
   state_.holds.write(writer);
-  if (state_.engine.get_version() >= 2) {
-    writer.write(state_.counters.first_scene_body_id.value);
-    writer.write(state_.controls.is_drive_only);
-    state_.motor_targets.write(writer);
-    state_.rover_starts.write(writer);
-  }
-  if (state_.engine.get_version() >= 3) {
-    writer.write(events_.has_stepped);
-  }
+  writer.write(state_.counters.first_scene_body_id.value);
+  writer.write(state_.controls.is_drive_only);
+  state_.motor_targets.write(writer);
+  state_.rover_starts.write(writer);
+  writer.write(events_.has_stepped);
   state_.engine.save(output);
 }
 
-Result<World> World::load(ByteView checkpoint) {
+Result<CurrentWorld> CurrentWorld::load(ByteView checkpoint) {
   ByteReader reader(checkpoint);
-  const Result<physics::EngineVersion> version = read_format_header(reader, kCheckpointMagic);
-  TICKARENA_RETURN_IF_ERROR(version);
+  TICKARENA_RETURN_IF_ERROR(read_format_header(reader, kCheckpointMagic));
   const ByteView scene_bytes = reader.read_sized_bytes();
   const Result<Scene> scene = decode_scene(scene_bytes);
   TICKARENA_RETURN_IF_ERROR(scene);
@@ -140,39 +135,31 @@ Result<World> World::load(ByteView checkpoint) {
   state.ownership.rovers.read(reader);
   state.ownership.blocked_participants.read(reader);
   state.holds.read(reader);
-  if (*version >= 2) {
-    state.counters.first_scene_body_id = {reader.read<uint32_t>()};
-    state.controls.is_drive_only = read_bool(reader);
-    state.motor_targets.read(reader);
-    state.rover_starts.read(reader);
-  }
-  const bool has_stepped = *version >= 3 && read_bool(reader);
+  state.counters.first_scene_body_id = {reader.read<uint32_t>()};
+  state.controls.is_drive_only = read_bool(reader);
+  state.motor_targets.read(reader);
+  state.rover_starts.read(reader);
+  const bool has_stepped = read_bool(reader);
   if (reader.has_failed()) {
     return make_error(ErrorCode::kCorruptData,
                       "the checkpoint of size={} is truncated or malformed", checkpoint.size());
   }
   Result<physics::Engine> engine = physics::Engine::load(reader.get_remaining());
   TICKARENA_RETURN_IF_ERROR(engine);
-  if (engine->get_version() != *version || scene->engine_version > *version) {
-    return make_error(
-        ErrorCode::kCorruptData,
-        "the checkpoint has engine_version={}, but its stepper has {} and its scene {}", *version,
-        engine->get_version(), scene->engine_version);
-  }
   state.engine = std::move(*engine);
   TICKARENA_RETURN_IF_ERROR(validate_references(state));
-  World world(std::move(state));
+  CurrentWorld world(std::move(state));
   // A measurement of the checkpoint's tick reports it.
   world.events_.has_stepped = has_stepped;
   return world;
 }
 
-bool World::is_checkpoint(ByteView bytes) {
+bool CurrentWorld::is_checkpoint(ByteView bytes) {
   return bytes.starts_with(kCheckpointMagic);
 }
 
-Result<World> World::create_fork(ByteView checkpoint) {
-  Result<World> world = load(checkpoint);
+Result<CurrentWorld> CurrentWorld::create_fork(ByteView checkpoint) {
+  Result<CurrentWorld> world = load(checkpoint);
   TICKARENA_RETURN_IF_ERROR(world);
   WorldState& state = world->state_;
   world->events_ = {};
@@ -185,7 +172,7 @@ Result<World> World::create_fork(ByteView checkpoint) {
   return world;
 }
 
-std::optional<std::string> World::find_difference(const World& other_world) const {
+std::optional<std::string> CurrentWorld::find_difference(const CurrentWorld& other_world) const {
   const WorldState& other = other_world.state_;
   if (state_.tick != other.tick) {
     return fmt::format("tick is {} and {}", state_.tick, other.tick);

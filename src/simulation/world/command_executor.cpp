@@ -12,8 +12,8 @@ namespace {
 using enum CommandStatus;
 using tl::unexpected;
 
-/// Bounds the state that teachers' commands can add. From engine version 3, it applies only to ids
-/// that no participant can have.
+/// Bounds the state that teachers' commands can add. It applies only to ids that no participant can
+/// have.
 constexpr size_t kBlockedParticipantCountMax = 4096;
 
 CommandStatus convert_engine_error(const Error& error) {
@@ -66,7 +66,7 @@ void CommandExecutor::execute_command(const TickCommand& command) {
 
 CommandExecutor::Outcome CommandExecutor::decode_and_apply(ByteView data) {
   const Result<Command> command = decode_command(data);
-  if (!command || sender_.value == 0 || get_first_version(*command) > state_.engine.get_version()) {
+  if (!command || sender_.value == 0) {
     return unexpected(kInvalid);
   }
   if (!is_teacher_ && state_.ownership.blocked_participants.contains(sender_)) {
@@ -111,7 +111,7 @@ CommandExecutor::Outcome CommandExecutor::apply(const DriveCommand& command) {
 }
 
 CommandExecutor::Outcome CommandExecutor::apply(const SpawnCommand& command) {
-  if (state_.engine.get_version() >= 3 && !physics::validate_spin(command.body)) {
+  if (!physics::validate_spin(command.body)) {
     return unexpected(kInvalid);
   }
   Ownership& ownership = state_.ownership;
@@ -142,9 +142,6 @@ CommandExecutor::Outcome CommandExecutor::apply(const SpawnCommand& command) {
 
 CommandExecutor::Outcome CommandExecutor::apply(const JointCommand& command) {
   const physics::JointDefinition& joint = command.joint;
-  if (state_.engine.get_version() < 2) {
-    return apply(FittedJointCommand{joint, {.has_anchor_a = true, .has_anchor_b = true}});
-  }
   // The other fields that a joint type ignores may hold any value in this command.
   if (!has_effective_motor(joint)) {
     return unexpected(kInvalid);
@@ -287,19 +284,15 @@ CommandExecutor::Outcome CommandExecutor::apply(const ResetCommand& /*command*/)
   if (!scene) {
     return unexpected(kInvalid);
   }
-  std::optional<WorldState> previous_state;
-  if (state_.engine.get_version() >= 3) {
-    previous_state.emplace(state_);
-  }
+  WorldState previous_state = state_;
   const size_t added_body_count = events_.added_bodies.size();
-  const bool is_complete = restore_scene(*scene);
-  if (!is_complete && previous_state) {
-    state_ = std::move(*previous_state);
+  if (!restore_scene(*scene)) {
+    state_ = std::move(previous_state);
     events_.added_bodies.resize(added_body_count);
-  } else {
-    events_.is_reset = true;
+    return unexpected(kArenaFull);
   }
-  return is_complete ? Outcome(0) : unexpected(kArenaFull);
+  events_.is_reset = true;
+  return 0;
 }
 
 bool CommandExecutor::restore_scene(const Scene& scene) {
@@ -331,12 +324,11 @@ CommandExecutor::Outcome CommandExecutor::apply(const SetSpawnLockedCommand& com
 CommandExecutor::Outcome CommandExecutor::apply(const RemoveParticipantCommand& command) {
   Ownership& ownership = state_.ownership;
   const ParticipantId participant_id = command.participant_id;
-  const bool has_lasting_blocks = state_.engine.get_version() >= 3;
   if (!command.is_blocked) {
-    if (!has_lasting_blocks || sender_ != kApiSender) {
+    if (sender_ != kApiSender) {
       ownership.blocked_participants.erase(participant_id);
     }
-  } else if ((has_lasting_blocks && participant_id.value <= kParticipantIdMax) ||
+  } else if (participant_id.value <= kParticipantIdMax ||
              ownership.blocked_participants.contains(participant_id) ||
              ownership.blocked_participants.get_size() < kBlockedParticipantCountMax) {
     ownership.blocked_participants.assign(participant_id, sender_);

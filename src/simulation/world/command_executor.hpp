@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/world/world.hpp"
+#include "simulation/world/world_state.hpp"
 
 namespace tickarena::world {
 

@@ -85,7 +85,7 @@ void add_joints(const world::World& world, const std::vector<JointId>& ids,
 }
 
 void add_all_objects(const world::World& world, view::TickChanges& changes) {
-  const physics::Engine& engine = world.get_engine();
+  const world::EngineView engine = world.get_engine();
   for (physics::BodyIndex index = 0; index < engine.get_body_index_limit(); ++index) {
     if (engine.get_body_id(index).value != 0) {
       changes.added_bodies.push_back(describe_body(world, index));
@@ -106,15 +106,23 @@ void add_changed_objects(const world::World& world, view::TickChanges& changes) 
   changes.removed_bodies = events.removed_bodies;
 }
 
-void add_poses(const physics::Engine& engine, view::TickChanges& changes) {
+void add_poses(const world::EngineView& engine, view::TickChanges& changes) {
   changes.poses.resize(engine.get_moved_bodies().size());
-  engine.visit_moved_poses(
-      [update = changes.poses.data()](BodyId id, const physics::Pose& pose, bool is_awake) mutable {
-        update->id = id;
-        update->pose = convert_pose(pose);
-        update->is_resting = !is_awake;
-        ++update;
-      });
+  auto add_pose = [update = changes.poses.data()](BodyId id, const physics::Pose& pose,
+                                                  bool is_awake) mutable {
+    update->id = id;
+    update->pose = convert_pose(pose);
+    update->is_resting = !is_awake;
+    ++update;
+  };
+  if (const physics::Engine* current_engine = engine.find_current_engine()) {
+    current_engine->visit_moved_poses(add_pose);
+    return;
+  }
+  for (const physics::BodyIndex index : engine.get_moved_bodies()) {
+    const physics::BodyState body = engine.get_body_state(index);
+    add_pose(engine.get_body_id(index), body.pose, body.is_awake);
+  }
 }
 
 view::ArenaProperties describe_properties(const world::World& world) {

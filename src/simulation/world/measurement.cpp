@@ -64,7 +64,7 @@ double get_simulated_time(const World& world) {
 }
 
 Measurement measure_body(const World& world, physics::BodyIndex index) {
-  const physics::Engine& engine = world.get_engine();
+  const EngineView engine = world.get_engine();
   const BodyId body_id = engine.get_body_id(index);
   const physics::BodyDefinition body = engine.get_body_definition(index);
   const Point gravity = to_point(engine.get_settings().gravity);

@@ -77,29 +77,6 @@ bool overlaps_rover_outline(const WorldState& state, BodyId rover_id, const Star
   return state.engine.overlaps_circle(pose.position, kInsetMax - kOverlapTolerance, rover_id);
 }
 
-std::optional<StartPose> find_free_return_pose(BodyId rover_id, const WorldState& state) {
-  std::optional<StartPose> other_start;
-  // A start may be closer to a wall than kRoverClearance, so the outline is the last resort.
-  for (const bool needs_clearance : {true, false}) {
-    const auto is_free = [&](const StartPose& pose) {
-      return needs_clearance
-                 ? !state.engine.overlaps_circle(pose.position, kRoverClearance, rover_id)
-                 : !overlaps_rover_outline(state, rover_id, pose);
-    };
-    if (const StartPose start = state.rover_starts.get_value(rover_id);
-        state.rover_starts.contains(rover_id) && is_free(start)) {
-      return start;
-    }
-    if (uint32_t placement_count = state.counters.placement_count; !other_start) {
-      other_start = select_start_pose(state, placement_count, rover_id);
-    }
-    if (is_free(*other_start)) {
-      return other_start;
-    }
-  }
-  return std::nullopt;
-}
-
 /// Sets `target_anchor` to the point of `source_anchor` in the frame of `target`.
 Result<void> transform_anchor(const physics::BodyDefinition& source, physics::Vector2 source_anchor,
                               const physics::BodyDefinition& target,
@@ -166,10 +143,8 @@ Result<void> fit_anchors(const physics::BodyDefinition& body_a,
 }
 
 Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
-  StartPose pose = select_start_pose(state, state.counters.placement_count);
-  if (state.engine.get_version() >= 3) {
-    pose = avoid_full_position(state, pose);
-  }
+  const StartPose pose =
+      avoid_full_position(state, select_start_pose(state, state.counters.placement_count));
   physics::BodyDefinition rover = kRoverDefinition;
   rover.position = pose.position;
   rover.angle = pose.angle;
@@ -185,21 +160,26 @@ Result<BodyId> create_rover(ParticipantId owner, WorldState& state) {
 }
 
 std::optional<StartPose> select_return_pose(BodyId rover_id, const WorldState& state) {
-  if (state.engine.get_version() >= 3) {
-    return find_free_return_pose(rover_id, state);
-  }
-  if (state.rover_starts.contains(rover_id)) {
-    const StartPose start = state.rover_starts.get_value(rover_id);
-    const physics::Vector2 position =
-        state.engine.get_pose(*state.engine.find_body(rover_id)).position;
-    // The overlap test cannot tell a rover that is this close from another body.
-    if (physics::compute_length(position - start.position) <= 3 * kRoverClearance ||
-        !state.engine.overlaps_circle(start.position, kRoverClearance)) {
+  std::optional<StartPose> other_start;
+  // A start may be closer to a wall than kRoverClearance, so the outline is the last resort.
+  for (const bool needs_clearance : {true, false}) {
+    const auto is_free = [&](const StartPose& pose) {
+      return needs_clearance
+                 ? !state.engine.overlaps_circle(pose.position, kRoverClearance, rover_id)
+                 : !overlaps_rover_outline(state, rover_id, pose);
+    };
+    if (const StartPose start = state.rover_starts.get_value(rover_id);
+        state.rover_starts.contains(rover_id) && is_free(start)) {
       return start;
     }
+    if (uint32_t placement_count = state.counters.placement_count; !other_start) {
+      other_start = select_start_pose(state, placement_count, rover_id);
+    }
+    if (is_free(*other_start)) {
+      return other_start;
+    }
   }
-  uint32_t placement_count = state.counters.placement_count;
-  return select_start_pose(state, placement_count);
+  return std::nullopt;
 }
 
 }  // namespace tickarena::world

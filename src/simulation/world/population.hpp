@@ -18,13 +18,13 @@ namespace tickarena::world {
                                        const physics::BodyDefinition& body_b,
                                        SpecifiedAnchors anchors, physics::JointDefinition& joint);
 
-/// Creates the rover of `owner` at a free position, or at an occupied one if it finds none. From
-/// engine version 3, it leaves the scene's rover area if that admits no further body.
+/// Creates the rover of `owner` at a free position, or at an occupied one if it finds none. It
+/// leaves the scene's rover area if that admits no further body.
 [[nodiscard]] Result<BodyId> create_rover(ParticipantId owner, WorldState& state);
 
 /// Returns the pose at which the rover was created. If another body is there, or the rover is older
-/// than engine version 2, returns the pose that a new rover would get. From engine version 3,
-/// returns nothing instead of a pose inside another body.
+/// than engine version 2, returns the pose that a new rover would get. Returns nothing instead of a
+/// pose inside another body.
 [[nodiscard]] std::optional<StartPose> select_return_pose(BodyId rover_id, const WorldState& state);
 
 }  // namespace tickarena::world

@@ -160,9 +160,13 @@ Result<physics::EngineVersion> read_format_header(ByteReader& reader, ByteView m
   return engine_version;
 }
 
-physics::EngineVersion read_engine_version(ByteView bytes) {
+Result<physics::EngineVersion> parse_engine_version(ByteView bytes) {
   ByteReader reader(bytes);
-  const auto version = read_format_header(reader, bytes.substr(0, kSceneMagic.size()));
+  return read_format_header(reader, bytes.substr(0, kSceneMagic.size()));
+}
+
+physics::EngineVersion read_engine_version(ByteView bytes) {
+  const auto version = parse_engine_version(bytes);
   TICKARENA_ASSERT(version.has_value());
   return *version;
 }

@@ -87,7 +87,9 @@ inline constexpr physics::BodyDefinition kRoverDefinition{
 /// The prefix of scenes and checkpoints: `magic`, kWorldVersion and the engine version.
 void write_format_header(ByteWriter& writer, ByteView magic, physics::EngineVersion engine_version);
 [[nodiscard]] Result<physics::EngineVersion> read_format_header(ByteReader& reader, ByteView magic);
-/// Returns the engine version of a valid scene or checkpoint.
+/// Returns the engine version of an untrusted scene or checkpoint.
+[[nodiscard]] Result<physics::EngineVersion> parse_engine_version(ByteView bytes);
+/// The same for a valid one.
 [[nodiscard]] physics::EngineVersion read_engine_version(ByteView bytes);
 
 }  // namespace tickarena::world

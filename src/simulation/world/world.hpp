@@ -4,22 +4,12 @@
 #include <optional>
 #include <span>
 #include <string>
-#include <vector>
+#include <variant>
 
-#include "simulation/formats/command.hpp"
-#include "simulation/physics/engine.hpp"
-#include "simulation/world/scene.hpp"
-#include "simulation/world/world_state.hpp"
+#include "simulation/world/current_world.hpp"
+#include "simulation/world/frozen_world.hpp"
 
 namespace tickarena::world {
-
-/// A command as the log holds it.
-struct TickCommand {
-  ParticipantId sender;
-  bool is_teacher = false;
-  /// Any bytes: those that do not decode give CommandStatus::kInvalid.
-  ByteView data;
-};
 
 /// The deterministic state machine of one arena. Its state is a function of the scene and the
 /// commands of each tick alone. It runs every released engine version: a scene or checkpoint names
@@ -47,20 +37,20 @@ class World {
   void prefetch(PrefetchStage stage) const;
 
   /// Returns the last complete tick.
-  [[nodiscard]] Tick get_tick() const { return {state_.tick.value - (open_tick_ ? 1 : 0)}; }
+  [[nodiscard]] Tick get_tick() const;
   /// Covers the state after get_tick() and the hash before it.
-  [[nodiscard]] uint64_t get_hash() const { return state_.hash; }
+  [[nodiscard]] uint64_t get_hash() const;
   /// Returns what the last run_tick() did.
-  [[nodiscard]] const TickEvents& get_events() const { return events_; }
+  [[nodiscard]] const TickEvents& get_events() const;
   /// Returns true if no body can move without a further command.
   [[nodiscard]] bool is_idle() const;
 
-  [[nodiscard]] const physics::Engine& get_engine() const { return state_.engine; }
+  [[nodiscard]] EngineView get_engine() const;
   /// Returns the name that the scene gives the body; empty if there is none.
   [[nodiscard]] std::string_view get_body_name(BodyId body_id) const;
-  [[nodiscard]] const Rectangle& get_bounds() const { return state_.scene->bounds; }
-  [[nodiscard]] const Controls& get_controls() const { return state_.controls; }
-  [[nodiscard]] const Ownership& get_ownership() const { return state_.ownership; }
+  [[nodiscard]] const Rectangle& get_bounds() const;
+  [[nodiscard]] const Controls& get_controls() const;
+  [[nodiscard]] const Ownership& get_ownership() const;
 
   /// Names the first body, joint or participant and the field in which the two states differ.
   [[nodiscard]] std::optional<std::string> find_difference(const World& other_world) const;
@@ -70,24 +60,12 @@ class World {
   void corrupt_body(bool is_awake, uint64_t seed);
 
  private:
-  struct OpenTick {
-    uint32_t upgrade_count;
-    bool is_step_requested;
-  };
+  explicit World(std::variant<CurrentWorld, FrozenWorld> world) : world_(std::move(world)) {}
 
-  explicit World(WorldState state) : state_(std::move(state)) {}
+  /// Replaces a frozen world if `commands` end with the upgrade to the newest version.
+  void upgrade_if_logged(std::span<const TickCommand> commands);
 
-  [[nodiscard]] static bool is_checkpoint(ByteView bytes);
-  [[nodiscard]] static Result<World> create_fork(ByteView checkpoint);
-
-  /// Returns true if `command` is an upgrade to a supported version.
-  bool apply_upgrade(const TickCommand& command);
-  void step();
-  [[nodiscard]] uint64_t compute_hash() const;
-
-  WorldState state_;
-  TickEvents events_;
-  std::optional<OpenTick> open_tick_;
+  std::variant<CurrentWorld, FrozenWorld> world_;
 };
 
 }  // namespace tickarena::world

@@ -12,6 +12,14 @@
 
 namespace tickarena::world {
 
+/// A command as the log holds it.
+struct TickCommand {
+  ParticipantId sender;
+  bool is_teacher = false;
+  /// Any bytes: those that do not decode give CommandStatus::kInvalid.
+  ByteView data;
+};
+
 /// What a world keeps of its scene. Immutable, and shared between copies of the world.
 struct StoredScene {
   /// Decoded again by a reset.
@@ -26,7 +34,6 @@ struct Controls {
   bool is_paused = false;
   bool is_spawn_locked = false;
   Permissions permissions;
-  /// From engine version 2.
   bool is_drive_only = false;
 
   bool operator==(const Controls&) const = default;
@@ -81,8 +88,7 @@ struct Counters {
   uint32_t placement_count = 0;
   /// The first tick at which a reset is allowed.
   Tick next_reset_tick;
-  /// The scene's bodies have consecutive ids from this one. From engine version 2, whose scenes
-  /// have names.
+  /// The scene's bodies have consecutive ids from this one. Zero unless they have names.
   BodyId first_scene_body_id;
 
   bool operator==(const Counters&) const = default;
@@ -98,7 +104,6 @@ struct WorldState {
   Counters counters;
   Ownership ownership;
   FlatMap<HoldKey, Hold> holds;
-  // Empty in engine version 1.
   FlatMap<JointId, MotorTarget> motor_targets;
   FlatMap<BodyId, StartPose> rover_starts;
 };

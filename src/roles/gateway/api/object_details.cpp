@@ -6,7 +6,7 @@
 namespace tickarena::api {
 namespace {
 
-nlohmann::json format_joint_details(const physics::Engine& engine, JointId joint_id) {
+nlohmann::json format_joint_details(const world::EngineView& engine, JointId joint_id) {
   const physics::JointDefinition joint = *engine.find_joint(joint_id);
   const double position = physics::to_double(*engine.find_joint_position(joint_id));
   const physics::Angle relative_angle = engine.get_pose(*engine.find_body(joint.body_b)).angle -
@@ -24,7 +24,7 @@ nlohmann::json format_joint_details(const physics::Engine& engine, JointId joint
 }  // namespace
 
 Bytes format_object_details(const world::World& world) {
-  const physics::Engine& engine = world.get_engine();
+  const world::EngineView engine = world.get_engine();
   nlohmann::json bodies = nlohmann::json::array();
   for (physics::BodyIndex index = 0; index < engine.get_body_index_limit(); ++index) {
     if (const BodyId body_id = engine.get_body_id(index); body_id.value != 0) {

@@ -10,7 +10,7 @@ namespace tickarena {
 namespace {
 
 void expect_view_shows_world(const view::View& view, const world::World& world) {
-  const physics::Engine& engine = world.get_engine();
+  const world::EngineView engine = world.get_engine();
   ASSERT_EQ(view.get_body_count(), engine.get_statistics().body_count);
   ASSERT_EQ(view.get_joints().size(), engine.get_statistics().joint_count);
   EXPECT_EQ(view.get_properties().is_paused, world.get_controls().is_paused);

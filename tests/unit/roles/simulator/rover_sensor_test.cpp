@@ -20,7 +20,7 @@ TEST(RoverSensor, MatchesTheEngineOfARebuiltReplica) {
     arena.run_tick();
     const world::World& world = arena.get_producer().get_world();
     const FrameProducer rebuilt = FrameProducer::load(arena.get_producer().save()).value();
-    const physics::Engine& engine = rebuilt.get_world().get_engine();
+    const physics::Engine& engine = *rebuilt.get_world().get_engine().find_current_engine();
     for (const auto& [participant_id, rover_id] : world.get_ownership().rovers.get_entries()) {
       const physics::BodyState body = engine.get_body_state(*engine.find_body(rover_id));
       protocol::RoverState expected{

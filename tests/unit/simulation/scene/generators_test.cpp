@@ -28,7 +28,7 @@ int claim_rovers(World& world, uint32_t rover_count) {
   }
   world.run_tick(commands);
   EXPECT_EQ(world.get_ownership().rovers.get_size(), rover_count);
-  physics::Engine engine = world.get_engine();
+  physics::Engine engine = *world.get_engine().find_current_engine();
   int overlap_count = 0;
   for (const auto& [owner, rover_id] : world.get_ownership().rovers.get_entries()) {
     const physics::BodyIndex index = engine.find_body(rover_id).value();
@@ -84,7 +84,7 @@ TEST(Generators, BodiesStayWithinTheBounds) {
     for (int index = 0; index < 300; ++index) {
       world.run_tick({});
     }
-    const physics::Engine& engine = world.get_engine();
+    const world::EngineView engine = world.get_engine();
     for (physics::BodyIndex index = 0; index < engine.get_body_index_limit(); ++index) {
       const physics::BodyDefinition body = engine.get_body_definition(index);
       EXPECT_TRUE(body.type == BodyType::kStatic || world.get_bounds().contains(body.position))

@@ -40,7 +40,9 @@ TEST(Checkpoint, ForkRestartsAtTickZeroWithoutOwnersAndKeepsTheExactMotion) {
     original.run_tick({});
     fork.run_tick({});
   }
-  EXPECT_EQ(fork.get_engine().find_difference(original.get_engine()), std::nullopt);
+  EXPECT_EQ(fork.get_engine().find_current_engine()->find_difference(
+                *original.get_engine().find_current_engine()),
+            std::nullopt);
   EXPECT_EQ(World::load(save_world(fork))->find_difference(fork), std::nullopt);
 }
 

@@ -61,7 +61,6 @@ class CommandedWorld {
  private:
   static World create_world(std::string_view document) {
     Scene scene = decode_scene(scene::compile_scene(document).value()).value();
-    scene.engine_version = physics::get_tested_version();
     return World::create(encode_scene(scene)).value();
   }
 };

@@ -3,9 +3,9 @@
 #include <array>
 #include <cstdint>
 
-#include "determinism/command_stream.hpp"
+#include "determinism/frozen_command_stream.hpp"
 
-namespace tickarena::physics {
+namespace tickarena::frozen::physics {
 
 struct PinnedRun {
   CommandStream::Profile profile;
@@ -18,8 +18,7 @@ struct PinnedRun {
   std::array<EngineVersion, 2> versions = {1, 1};
 };
 
-/// The results of each engine version. Saved experiments depend on them: code that changes one is a
-/// new engine version, and must keep the old one available.
+/// The results of engine versions 1 to 3. Saved experiments depend on them, so they never change.
 inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kHeap, 1, 300, 1800, 0xd480da624958336a},
     PinnedRun{CommandStream::Profile::kFloor, 2, 150, 3600, 0x1f26048cc5691cfa},
@@ -48,7 +47,4 @@ inline constexpr std::array kPinnedRuns = {
     PinnedRun{CommandStream::Profile::kExtreme, 25, 20, 100, 0x3e9c4818ceb98a52, {1, 3}},
 };
 
-/// `verify-short` skips longer runs, which take minutes without optimization.
-inline constexpr uint32_t kShortRunTickCountMax = 300;
-
-}  // namespace tickarena::physics
+}  // namespace tickarena::frozen::physics

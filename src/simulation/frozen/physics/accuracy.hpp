@@ -1,0 +1,25 @@
+#pragma once
+
+#include "simulation/frozen/physics/state.hpp"
+
+/// Selects the worlds in which the costlier, more accurate methods are used.
+namespace tickarena::frozen::physics {
+
+/// The floor of a top view removes far more energy than any error of a contact does.
+inline bool is_damped_floor(const State& state) {
+  return state.settings.linear_damping >= to_fixed(1) && state.settings.gravity == Vector2{};
+}
+
+/// Returns true if every impact of the world is worth solving exactly. Under
+/// Rules::has_mechanism_solver, MechanismSelector decides that for each island instead.
+inline bool is_small_experiment(const State& state) {
+  return !get_rules(state.version).has_mechanism_solver && state.settings.linear_damping == 0 &&
+         state.contact_count <= 32;
+}
+
+/// Returns true if grazing contacts, and seams between loose bodies, are worth examining.
+inline bool has_precise_grazing(const State& state) {
+  return get_rules(state.version).has_mechanism_solver && !is_damped_floor(state);
+}
+
+}  // namespace tickarena::frozen::physics

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+#include "simulation/frozen/physics/engine.hpp"
+
+namespace tickarena::frozen::physics {
+
+/// Union-find over body indices and kExtraElement. The root of a set is its greatest element.
+class BodyPartition {
+ public:
+  static constexpr uint16_t kExtraElement = kBodyCountMax;
+
+  BodyPartition() { parents_[kExtraElement] = kExtraElement; }
+
+  /// Each index needs a parent, which may be itself, before its first use.
+  void set_parent(BodyIndex index, uint32_t parent) { parents_[index] = parent; }
+
+  /// True implies that both are in one set.
+  [[nodiscard]] bool have_equal_parents(BodyIndex index_a, BodyIndex index_b) const {
+    return parents_[index_a] == parents_[index_b];
+  }
+
+  void unite(uint32_t index_a, uint32_t index_b) {
+    const uint32_t root_a = find_root(index_a);
+    const uint32_t root_b = find_root(index_b);
+    parents_[std::min(root_a, root_b)] = std::max(root_a, root_b);
+  }
+
+  uint32_t find_root(uint32_t index) {
+    while (parents_[index] != index) {
+      index = parents_[index] = parents_[parents_[index]];
+    }
+    return index;
+  }
+
+ private:
+  std::array<uint16_t, kBodyCountMax + 1> parents_{};
+};
+
+}  // namespace tickarena::frozen::physics

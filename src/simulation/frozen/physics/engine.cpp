@@ -1,0 +1,119 @@
+#include "simulation/frozen/physics/engine.hpp"
+
+#include "simulation/frozen/physics/bodies.hpp"
+#include "simulation/frozen/physics/memory.hpp"
+#include "simulation/frozen/physics/state.hpp"
+#include "simulation/frozen/physics/state_hash.hpp"
+#include "simulation/frozen/physics/stiffness_selector.hpp"
+
+namespace tickarena::frozen::physics {
+
+Engine::Engine(const Settings& settings, EngineVersion version)
+    : state_(std::make_unique<State>()) {
+  TICKARENA_ASSERT(validate_settings(settings).has_value());
+  TICKARENA_ASSERT(validate_engine_version(version).has_value());
+  state_->version = version;
+  state_->settings = settings;
+}
+
+Engine::Engine(const Engine& other) : state_(std::make_unique<State>(*other.state_)) {}
+Engine::Engine(Engine&& other) noexcept = default;
+Engine& Engine::operator=(Engine&& other) noexcept = default;
+Engine::~Engine() = default;
+
+EngineVersion Engine::get_version() const {
+  return state_->version;
+}
+
+void Engine::upgrade_to(EngineVersion version) {
+  TICKARENA_ASSERT(version >= state_->version && validate_engine_version(version).has_value());
+  if (get_rules(version).has_contact_iterations &&
+      !get_rules(state_->version).has_contact_iterations) {
+    select_soft_bodies(*state_);
+  }
+  state_->version = version;
+  for (const auto& entry : state_->body_ids.get_entries()) {
+    upgrade_body(*state_, entry.index, get_body_definition(entry.index).shape);
+  }
+}
+
+std::span<const BodyIndex> Engine::get_moved_bodies() const {
+  return std::span(state_->moved_bodies).first(state_->moved_body_count);
+}
+
+const Settings& Engine::get_settings() const {
+  return state_->settings;
+}
+
+uint64_t Engine::get_step_count() const {
+  return state_->step_count;
+}
+
+Statistics Engine::get_statistics() const {
+  const State& state = *state_;
+  size_t memory_bytes =
+      sizeof(State) + state.body_ids.get_memory_bytes() + state.joint_ids.get_memory_bytes() +
+      state.tree.get_memory_bytes() + state.pair_keys.get_memory_bytes() +
+      sum_capacity_bytes(state.bodies, state.bounds, state.properties, state.polygons,
+                         state.free_polygon_indices, state.joints, state.moved_bodies);
+  for (const PairList& list : state.pair_lists) {
+    memory_bytes += sum_capacity_bytes(list.pairs, list.materials);
+  }
+  return {.body_count = static_cast<uint32_t>(state.body_ids.get_entries().size()),
+          .joint_count = static_cast<uint32_t>(state.joint_ids.get_entries().size()),
+          .awake_body_count = state.awake_bodies.count(),
+          .contact_count = state.contact_count,
+          .memory_bytes = memory_bytes};
+}
+
+bool Engine::has_awake_bodies() const {
+  return !state_->awake_bodies.is_empty();
+}
+
+std::optional<BodyIndex> Engine::find_body(BodyId body_id) const {
+  return state_->body_ids.find_index(body_id);
+}
+
+BodyIndex Engine::get_body_index_limit() const {
+  return state_->body_ids.get_index_limit();
+}
+
+BodyId Engine::get_body_id(BodyIndex index) const {
+  return state_->properties[index].id;
+}
+
+Pose Engine::get_pose(BodyIndex index) const {
+  const Body& body = state_->bodies[index];
+  return {body.transform.position, body.motion.angle};
+}
+
+BodyState Engine::get_body_state(BodyIndex index) const {
+  const Body& body = state_->bodies[index];
+  const Fixed angular_velocity =
+      multiply(body.motion.spin, body.extent.inverse_gyration_radius, kInverseRadiusFractionBits);
+  return {get_pose(index), body.motion.velocity,
+          get_rules(state_->version).has_fast_spin
+              ? angular_velocity
+              : clamp_magnitude(angular_velocity, kAngularSpeedMax),
+          state_->awake_bodies.contains(index)};
+}
+
+int64_t Engine::get_mass(BodyIndex index) const {
+  return state_->properties[index].mass;
+}
+
+uint64_t Engine::compute_hash() const {
+  return hash_state(*state_);
+}
+
+uint64_t Engine::compute_scrub_hash(uint64_t window_index) const {
+  return hash_scrub_window(*state_, window_index);
+}
+
+void Engine::corrupt_body(BodyIndex index, uint32_t seed) {
+  Vector2& position = state_->bodies[index].transform.position;
+  position.x += (position.x > 0 ? -1 : 1) * (to_fixed(0.01) + static_cast<Fixed>(seed & 0xFFFF));
+  position.y += (position.y > 0 ? -1 : 1) * static_cast<Fixed>(seed >> 16);
+}
+
+}  // namespace tickarena::frozen::physics

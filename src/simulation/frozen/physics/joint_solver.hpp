@@ -1,0 +1,43 @@
+#pragma once
+
+#include "simulation/frozen/physics/contact_solver.hpp"
+#include "simulation/frozen/physics/workspace.hpp"
+
+namespace tickarena::frozen::physics {
+
+/// Builds the constraints of the awake joints.
+void prepare_joints(State& state, Workspace& workspace);
+
+/// Recomputes the constraints from the bodies' present transforms.
+void update_joint_rows(const State& state, Workspace& workspace);
+
+using JointBatchSet = BitSet<kJointCountMax>;
+
+/// The same for one joint, after a further change of its transforms within a substep. It may
+/// rebuild other joints too, which `rebuilt_batches` records for later calls.
+void rebuild_joint_rows(const State& state, Workspace& workspace, uint32_t joint_index,
+                        JointBatchSet& rebuilt_batches);
+
+/// Applies the part of the accumulated impulses that begin_substep() does not repeat: all of them
+/// in the first substep, and afterwards what the rotation of the constraints has changed.
+void warm_start_joints(Workspace& workspace);
+
+void solve_joints(Workspace& workspace, SolverPass pass);
+
+/// Stores the impulses in the joints.
+void finish_joints(Workspace& workspace);
+
+struct JointRows {
+  [[nodiscard]] std::span<const SourceRow> get_rows() const { return std::span(rows).first(count); }
+
+  std::array<SourceRow, kJointRowCountMax> rows;
+  uint32_t count = 0;
+};
+
+/// Returns the present rows of an awake joint, in the order of Joint::impulses.
+[[nodiscard]] JointRows export_joint_rows(Workspace& workspace, uint32_t joint_index);
+/// Replaces the accumulated impulse of one of those rows, without changing a velocity.
+void set_joint_impulse(Workspace& workspace, uint32_t joint_index, uint32_t row_index,
+                       Fixed impulse);
+
+}  // namespace tickarena::frozen::physics

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "simulation/frozen/physics/state.hpp"
+
+namespace tickarena::frozen::physics {
+
+/// Calls `visit(joint_index)` for each joint of the body, in no defined order.
+template <typename Visitor>
+void for_each_joint(const State& state, BodyIndex index, const Visitor& visit) {
+  for (uint32_t joint_index = state.properties[index].first_joint_index; joint_index != kNoIndex;) {
+    visit(joint_index);
+    const Joint& joint = state.joints[joint_index];
+    joint_index = joint.next_joint_indices[joint.body_indices[0] == index ? 0 : 1];
+  }
+}
+
+/// Returns true if a revolute, prismatic or weld joint links the bodies. One must not be static.
+[[nodiscard]] bool is_collision_disabled(const State& state, BodyIndex first_index,
+                                         BodyIndex second_index);
+
+/// Checks `definition` against the limits and the present bodies, and returns their indices.
+[[nodiscard]] Result<std::array<uint16_t, 2>> resolve_joint_bodies(
+    const State& state, const JointDefinition& definition);
+
+/// Stores `joint`, whose saved fields and `body_indices` are set, at a free index. It is awake, so
+/// its bodies must be too.
+void register_joint(State& state, uint32_t joint_index, const Joint& joint);
+
+}  // namespace tickarena::frozen::physics

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "simulation/frozen/physics/direct_solver.hpp"
+
+namespace tickarena::frozen::physics {
+
+struct Workspace;
+
+/// The typical work of an interval, in multiplications of DirectSolver.
+inline constexpr int64_t kIntervalCostPerRow = 256;
+
+/// The fields of a contact's ConstraintRow that change as its bodies move.
+struct RowGeometry {
+  bool operator==(const RowGeometry&) const = default;
+
+  Vector2 direction;
+  std::array<Fixed, 2> arms{};
+};
+
+struct MechanismRow {
+  [[nodiscard]] bool is_contact() const {
+    return source.kind == RowKind::kNormal || source.kind == RowKind::kFriction;
+  }
+
+  SourceRow source;
+  /// The index of the joint or contact, and that of the row within it.
+  uint16_t constraint_index = 0;
+  uint16_t row_index = 0;
+  /// DirectRow::compliance for an interval of one substep.
+  int32_t compliance = 0;
+  /// See MechanismSelector::Constraint.
+  bool keeps_soft_overlap = false;
+  /// The error or gap at the start of the interval.
+  Fixed start_error = 0;
+  /// The velocity that cancels the curvature of a joint's path.
+  Fixed curvature_velocity = 0;
+  /// That of the last completed interval, times the number of such intervals in a substep.
+  int64_t substep_curvature_velocity = 0;
+  /// Of a contact with a turning surface, at the start and in the middle of the substep.
+  std::optional<std::array<RowGeometry, 2>> substep_geometries;
+  /// Keeps a contact's gap continuous when its row turns; a distance per substep duration.
+  int64_t travel_offset = 0;
+  /// The impulse of the last interval, per substep duration.
+  Precise impulse = 0;
+  /// A joint's row at the end of the interval.
+  SourceRow next;
+};
+
+struct MechanismBody {
+  BodyIndex index = 0;
+  /// At the start of the interval. The displacement is as in SolverBody.
+  PreciseTwist displacement{};
+  PreciseTwist velocity{};
+  /// An impact has changed the displacement since the last substep.
+  bool is_displaced = false;
+  /// The kernels' result for the substep.
+  Twist fallback_displacement;
+  /// At the end of the substep.
+  Twist final_velocity;
+};
+
+/// The dynamic bodies of one mechanism, and its rows in two parallel arrays.
+struct MechanismView {
+  std::span<MechanismBody> bodies;
+  std::span<MechanismRow> rows;
+  std::span<DirectRow> equations;
+};
+
+/// Returns true if `impulse` per substep on a `row` of the joint could make one of its bodies
+/// vibrate faster than a substep can follow accurately.
+[[nodiscard]] bool is_tension_excessive(const State& state, uint32_t joint_index,
+                                        const ConstraintRow& row, Precise impulse);
+
+enum class IntegrationResult : uint8_t {
+  kExact,
+  /// Newton's method did not always converge.
+  kInexact,
+  /// No interval was short enough, or the budget ran out. The bodies are where the kernels put
+  /// them.
+  kFailed
+};
+
+/// Moves a mechanism through `substep`, which it halves at least `halving_count` times; see
+/// MechanismSolver. Updates that count and `budget`.
+[[nodiscard]] IntegrationResult integrate_mechanism(State& state, Workspace& workspace,
+                                                    const MechanismView& view, int substep,
+                                                    int& halving_count, int64_t& budget);
+
+}  // namespace tickarena::frozen::physics

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "simulation/frozen/physics/mechanism_integrator.hpp"
+
+namespace tickarena::frozen::physics {
+
+struct Workspace;
+
+/// Integrates the islands of MechanismSelector, for which the kernels' two iterations are not
+/// accurate. Its results replace the kernels'.
+///
+/// The method is RATTLE, which conserves energy and angular momentum: a body moves at its mean
+/// velocity of an interval, and half of a joint's impulse acts at either end of it. An interval is
+/// a substep, which is halved while a joint turns or vibrates too fast for it.
+class MechanismSolver {
+ public:
+  MechanismSolver();
+
+  /// Renews the budget that bounds the work of one step.
+  void begin_step(const State& state);
+  /// Selects the mechanisms and builds their rows. Follows prepare_joints(), and precedes
+  /// prepare_contacts().
+  void prepare_mechanisms(const State& state, Workspace& workspace);
+  [[nodiscard]] bool has_mechanisms() const { return !mechanisms_.empty(); }
+  [[nodiscard]] bool is_member(BodyIndex index) const { return member_bodies_.contains(index); }
+  [[nodiscard]] int64_t get_row_count() const { return std::ssize(rows_); }
+
+  /// Follows the impacts, and precedes integrate_displacements().
+  void begin_substep(const State& state, Workspace& workspace);
+  /// Replaces the displacements, transforms and joint rows that the kernels have computed.
+  void move_mechanisms(State& state, Workspace& workspace, int substep);
+  /// Replaces the velocities at the end of the substep.
+  void store_velocities(const State& state, Workspace& workspace);
+  /// Replaces what finish_contacts() has stored in the pairs, and what finish_joints() will store.
+  void store_impulses(State& state, Workspace& workspace);
+
+ private:
+  struct Mechanism {
+    uint32_t first_row = 0;
+    uint32_t row_count = 0;
+    uint32_t first_member = 0;
+    uint32_t member_count = 0;
+    bool has_joint = false;
+    /// It has jammed or exceeded its budget, so the kernels' results stand for the rest of the
+    /// step.
+    bool is_abandoned = false;
+    /// The last substep has IntegrationResult::kExact.
+    bool is_exact = false;
+    /// How often the last substep was halved.
+    int halving_count = 0;
+    /// What remains of this step, in multiplications of DirectSolver.
+    int64_t budget = 0;
+  };
+
+  /// Appends a row and its bodies to the last mechanism.
+  DirectRow& add_row(const MechanismRow& row);
+  void add_joint_rows(const State& state, Workspace& workspace, uint16_t joint_index,
+                      bool is_in_loop);
+  void add_contact_rows(const State& state, Workspace& workspace, uint16_t contact_index,
+                        bool keeps_soft_overlap);
+  /// Also abandons the mechanisms that have no prospect of being solved.
+  void assign_budgets(const State& state);
+  [[nodiscard]] MechanismView get_view(const Mechanism& mechanism);
+
+  std::vector<Mechanism> mechanisms_;
+  BodySet member_bodies_;
+  /// The members of the mechanisms that were abandoned in this step.
+  BodySet abandoned_bodies_;
+  /// Of the mechanisms without and with joints, like the next field.
+  std::array<int64_t, 2> step_budgets_{};
+  std::array<int64_t, 2> row_counts_{};
+  /// Grouped by mechanism, like the two parallel arrays that follow.
+  std::vector<MechanismBody> members_;
+  std::vector<MechanismRow> rows_;
+  std::vector<DirectRow> equations_;
+};
+
+}  // namespace tickarena::frozen::physics

@@ -1,0 +1,238 @@
+// The integer vector operations of the kernels, compiled once per Highway target. The scalar
+// targets use plain C++: it is the reference for the others, and it is what a checked build checks.
+
+#if defined(TICKARENA_FROZEN_SIMD_PRIMITIVES_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef TICKARENA_FROZEN_SIMD_PRIMITIVES_INL
+#undef TICKARENA_FROZEN_SIMD_PRIMITIVES_INL
+#else
+#define TICKARENA_FROZEN_SIMD_PRIMITIVES_INL
+#endif
+
+#include <hwy/highway.h>
+
+#include <cstring>
+
+#include "simulation/frozen/formats/fixed_math.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickarena::frozen::physics::HWY_NAMESPACE {
+
+// IntVector: one int32 per lane. Mask: one bool per lane. WideVector: one int64 per lane.
+// RowVectors: one row of four int32 per lane, transposed into four vectors.
+//
+// Never pass these to a standard function template. It is compiled for the baseline instruction
+// set, so unless it is inlined it uses another calling convention for wide vectors.
+
+#if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
+
+inline constexpr uint32_t kLaneCount = 1;
+
+struct IntVector {
+  IntVector() = default;
+  HWY_INLINE IntVector(int32_t value) : raw(value) {}
+  int32_t raw;
+};
+
+using Mask = bool;
+using WideVector = int64_t;
+
+struct RowVectors {
+  IntVector x, y, z, w;
+};
+
+// clang-format off
+HWY_INLINE IntVector operator+(IntVector a, IntVector b) { return narrow(int64_t{a.raw} + b.raw); }
+HWY_INLINE IntVector operator-(IntVector a, IntVector b) { return narrow(int64_t{a.raw} - b.raw); }
+HWY_INLINE IntVector operator|(IntVector a, IntVector b) { return a.raw | b.raw; }
+HWY_INLINE IntVector operator&(IntVector a, IntVector b) { return a.raw & b.raw; }
+HWY_INLINE IntVector add_wrapping(IntVector a, IntVector b) { return static_cast<int32_t>(int64_t{a.raw} + b.raw); }
+HWY_INLINE IntVector subtract_wrapping(IntVector a, IntVector b) { return static_cast<int32_t>(int64_t{a.raw} - b.raw); }
+HWY_INLINE IntVector min(IntVector a, IntVector b) { return std::min(a.raw, b.raw); }
+HWY_INLINE IntVector max(IntVector a, IntVector b) { return std::max(a.raw, b.raw); }
+HWY_INLINE IntVector abs(IntVector a) { return narrow(std::max<int64_t>(a.raw, -int64_t{a.raw})); }
+template <int kBitCount> HWY_INLINE IntVector shift_left(IntVector a) { return narrow(int64_t{a.raw} << kBitCount); }
+template <int kBitCount> HWY_INLINE IntVector shift_left_wrapping(IntVector a) { return a.raw << kBitCount; }
+template <int kBitCount> HWY_INLINE IntVector shift_right(IntVector a) { return a.raw >> kBitCount; }
+HWY_INLINE Mask operator<(IntVector a, IntVector b) { return a.raw < b.raw; }
+HWY_INLINE Mask is_equal(IntVector a, IntVector b) { return a.raw == b.raw; }
+HWY_INLINE Mask mask_and(Mask a, Mask b) { return a && b; }
+HWY_INLINE Mask mask_or(Mask a, Mask b) { return a || b; }
+HWY_INLINE IntVector select(Mask mask, IntVector yes, IntVector no) { return mask ? yes : no; }
+HWY_INLINE uint32_t get_lane_bits(Mask mask) { return mask ? 1 : 0; }
+HWY_INLINE WideVector operator*(IntVector a, IntVector b) { return int64_t{a.raw} * b.raw; }
+template <int kBitCount> HWY_INLINE IntVector round_shift(WideVector a) { return narrow(shift_rounded(a, kBitCount)); }
+template <int kBitCount> HWY_INLINE IntVector round_shift_clamped(WideVector a, int32_t limit) { return physics::clamp_magnitude(shift_rounded(a, kBitCount), limit); }
+HWY_INLINE IntVector multiply_narrow(IntVector a, IntVector b) { return narrow(a * b); }
+HWY_INLINE void store_lanes(IntVector a, int32_t* lanes) { *lanes = a.raw; }
+HWY_INLINE IntVector load_lanes(const int32_t* lanes) { return *lanes; }
+// clang-format on
+
+template <typename Locator>
+HWY_INLINE RowVectors load_rows(const Locator& get_address) {
+  int32_t row[4];
+  std::memcpy(row, get_address(0), sizeof(row));
+  return {row[0], row[1], row[2], row[3]};
+}
+
+template <typename Locator>
+HWY_INLINE void store_rows(const RowVectors& rows, const Locator& get_address) {
+  const int32_t row[4] = {rows.x.raw, rows.y.raw, rows.z.raw, rows.w.raw};
+  std::memcpy(static_cast<void*>(get_address(0)), row, sizeof(row));
+}
+
+#else
+
+namespace hn = hwy::HWY_NAMESPACE;
+using Tag32 = hn::ScalableTag<int32_t>;
+using Tag64 = hn::ScalableTag<uint64_t>;
+
+inline constexpr uint32_t kLaneCount = hn::MaxLanes(Tag32());
+
+struct IntVector {
+  IntVector() = default;
+  HWY_INLINE IntVector(int32_t value) : raw(hn::Set(Tag32(), value)) {}
+  HWY_INLINE IntVector(hn::Vec<Tag32> value) : raw(value) {}
+  hn::Vec<Tag32> raw;
+};
+
+using Mask = hn::Mask<Tag32>;
+
+/// The even and the odd lanes, or on WebAssembly the lower and the upper ones: each target's
+/// widening multiplication yields those without a shuffle.
+struct WideVector {
+  hn::Vec<Tag64> first, second;
+};
+
+struct RowVectors {
+  IntVector x, y, z, w;
+};
+
+// clang-format off
+HWY_INLINE IntVector operator+(IntVector a, IntVector b) { return hn::Add(a.raw, b.raw); }
+HWY_INLINE IntVector operator-(IntVector a, IntVector b) { return hn::Sub(a.raw, b.raw); }
+HWY_INLINE IntVector operator|(IntVector a, IntVector b) { return hn::Or(a.raw, b.raw); }
+HWY_INLINE IntVector operator&(IntVector a, IntVector b) { return hn::And(a.raw, b.raw); }
+HWY_INLINE IntVector add_wrapping(IntVector a, IntVector b) { return a + b; }
+HWY_INLINE IntVector subtract_wrapping(IntVector a, IntVector b) { return a - b; }
+HWY_INLINE IntVector min(IntVector a, IntVector b) { return hn::Min(a.raw, b.raw); }
+HWY_INLINE IntVector max(IntVector a, IntVector b) { return hn::Max(a.raw, b.raw); }
+HWY_INLINE IntVector abs(IntVector a) { return hn::Abs(a.raw); }
+template <int kBitCount> HWY_INLINE IntVector shift_left(IntVector a) { return hn::ShiftLeft<kBitCount>(a.raw); }
+template <int kBitCount> HWY_INLINE IntVector shift_left_wrapping(IntVector a) { return shift_left<kBitCount>(a); }
+template <int kBitCount> HWY_INLINE IntVector shift_right(IntVector a) { return hn::ShiftRight<kBitCount>(a.raw); }
+HWY_INLINE Mask operator<(IntVector a, IntVector b) { return hn::Lt(a.raw, b.raw); }
+HWY_INLINE Mask is_equal(IntVector a, IntVector b) { return hn::Eq(a.raw, b.raw); }
+HWY_INLINE Mask mask_and(Mask a, Mask b) { return hn::And(a, b); }
+HWY_INLINE Mask mask_or(Mask a, Mask b) { return hn::Or(a, b); }
+HWY_INLINE IntVector select(Mask mask, IntVector yes, IntVector no) { return hn::IfThenElse(mask, yes.raw, no.raw); }
+HWY_INLINE WideVector operator+(WideVector a, WideVector b) { return {hn::Add(a.first, b.first), hn::Add(a.second, b.second)}; }
+HWY_INLINE WideVector operator-(WideVector a, WideVector b) { return {hn::Sub(a.first, b.first), hn::Sub(a.second, b.second)}; }
+HWY_INLINE IntVector multiply_narrow(IntVector a, IntVector b) { return hn::Mul(a.raw, b.raw); }
+HWY_INLINE void store_lanes(IntVector a, int32_t* lanes) { hn::StoreU(a.raw, Tag32(), lanes); }
+HWY_INLINE IntVector load_lanes(const int32_t* lanes) { return hn::LoadU(Tag32(), lanes); }
+// clang-format on
+
+HWY_INLINE uint32_t get_lane_bits(Mask mask) {
+  uint8_t bytes[8] = {};
+  hn::StoreMaskBits(Tag32(), mask, bytes);
+  uint16_t bits = 0;
+  std::memcpy(&bits, bytes, (kLaneCount + 7) / 8);
+  return bits;
+}
+
+HWY_INLINE WideVector operator*(IntVector a, IntVector b) {
+#if HWY_TARGET == HWY_WASM
+  // Not MulEven: Highway 1.0.3 zero-extends its signed operands on this target.
+  return {{wasm_i64x2_extmul_low_i32x4(a.raw.raw, b.raw.raw)},
+          {wasm_i64x2_extmul_high_i32x4(a.raw.raw, b.raw.raw)}};
+#else
+  return {hn::BitCast(Tag64(), hn::MulEven(a.raw, b.raw)),
+          hn::BitCast(Tag64(), hn::MulEven(hn::DupOdd(a.raw), hn::DupOdd(b.raw)))};
+#endif
+}
+
+/// Divides by 2^`kBitCount`, rounding to nearest. The result must fit in 32 bits.
+template <int kBitCount>
+HWY_INLINE IntVector round_shift(WideVector a) {
+  const auto half = hn::Set(Tag64(), uint64_t{1} << (kBitCount - 1));
+  const auto first = hn::BitCast(Tag32(), hn::ShiftRight<kBitCount>(hn::Add(a.first, half)));
+#if HWY_TARGET == HWY_WASM
+  const auto second = hn::BitCast(Tag32(), hn::ShiftRight<kBitCount>(hn::Add(a.second, half)));
+  return hn::ConcatEven(Tag32(), second, first);
+#else
+  const auto second = hn::BitCast(Tag32(), hn::ShiftLeft<32 - kBitCount>(hn::Add(a.second, half)));
+  return hn::OddEven(second, first);
+#endif
+}
+
+/// As round_shift(), but limits the magnitude of the result to `limit`.
+template <int kBitCount>
+HWY_INLINE IntVector round_shift_clamped(WideVector a, int32_t limit) {
+  const hn::ScalableTag<int64_t> tag;
+  const auto high = hn::Set(tag, int64_t{limit} << kBitCount);
+  const auto low = hn::Set(tag, -(int64_t{limit} << kBitCount));
+  return round_shift<kBitCount>(
+      {hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.first), low), high)),
+       hn::BitCast(Tag64(), hn::Min(hn::Max(hn::BitCast(tag, a.second), low), high))});
+}
+
+/// Transposes each 4 x 4 block.
+HWY_INLINE RowVectors transpose(const RowVectors& rows) {
+  const auto low_xy = hn::BitCast(Tag64(), hn::InterleaveLower(Tag32(), rows.x.raw, rows.y.raw));
+  const auto low_zw = hn::BitCast(Tag64(), hn::InterleaveLower(Tag32(), rows.z.raw, rows.w.raw));
+  const auto high_xy = hn::BitCast(Tag64(), hn::InterleaveUpper(Tag32(), rows.x.raw, rows.y.raw));
+  const auto high_zw = hn::BitCast(Tag64(), hn::InterleaveUpper(Tag32(), rows.z.raw, rows.w.raw));
+  return {hn::BitCast(Tag32(), hn::InterleaveLower(Tag64(), low_xy, low_zw)),
+          hn::BitCast(Tag32(), hn::InterleaveUpper(Tag64(), low_xy, low_zw)),
+          hn::BitCast(Tag32(), hn::InterleaveLower(Tag64(), high_xy, high_zw)),
+          hn::BitCast(Tag32(), hn::InterleaveUpper(Tag64(), high_xy, high_zw))};
+}
+
+/// Concatenates the rows of lanes `lane`, `lane` + 4, `lane` + 8 and so on.
+template <typename Tag, typename Locator>
+HWY_INLINE hn::Vec<Tag> load_blocks(Tag tag, const Locator& get_address, uint32_t lane) {
+  if constexpr (hn::MaxLanes(Tag()) == 4) {
+    return hn::LoadU(tag, reinterpret_cast<const int32_t*>(get_address(lane)));
+  } else {
+    const hn::Half<Tag> half;
+    return hn::Combine(tag, load_blocks(half, get_address, lane + hn::MaxLanes(half)),
+                       load_blocks(half, get_address, lane));
+  }
+}
+
+template <typename Tag, typename Locator>
+HWY_INLINE void store_blocks(Tag tag, hn::Vec<Tag> blocks, const Locator& get_address,
+                             uint32_t lane) {
+  if constexpr (hn::MaxLanes(Tag()) == 4) {
+    hn::StoreU(blocks, tag, reinterpret_cast<int32_t*>(get_address(lane)));
+  } else {
+    const hn::Half<Tag> half;
+    store_blocks(half, hn::LowerHalf(half, blocks), get_address, lane);
+    store_blocks(half, hn::UpperHalf(half, blocks), get_address, lane + hn::MaxLanes(half));
+  }
+}
+
+/// Loads the 16 bytes at `get_address(lane)` for each lane.
+template <typename Locator>
+HWY_INLINE RowVectors load_rows(const Locator& get_address) {
+  return transpose({load_blocks(Tag32(), get_address, 0), load_blocks(Tag32(), get_address, 1),
+                    load_blocks(Tag32(), get_address, 2), load_blocks(Tag32(), get_address, 3)});
+}
+
+/// Lanes are stored in no defined order: those that share an address must hold equal rows, unless
+/// that address is never read.
+template <typename Locator>
+HWY_INLINE void store_rows(const RowVectors& rows, const Locator& get_address) {
+  const RowVectors blocks = transpose(rows);
+  store_blocks(Tag32(), blocks.x.raw, get_address, 0);
+  store_blocks(Tag32(), blocks.y.raw, get_address, 1);
+  store_blocks(Tag32(), blocks.z.raw, get_address, 2);
+  store_blocks(Tag32(), blocks.w.raw, get_address, 3);
+}
+
+#endif
+
+}  // namespace tickarena::frozen::physics::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,168 @@
+#include "simulation/frozen/physics/contact_solver.hpp"
+#include "simulation/frozen/physics/departures.hpp"
+#include "simulation/frozen/physics/engine.hpp"
+#include "simulation/frozen/physics/integrator.hpp"
+#include "simulation/frozen/physics/joint_solver.hpp"
+#include "simulation/frozen/physics/narrow_phase.hpp"
+#include "simulation/frozen/physics/pairs.hpp"
+#include "simulation/frozen/physics/queries.hpp"
+#include "simulation/frozen/physics/sleep.hpp"
+#include "simulation/frozen/physics/workspace.hpp"
+
+namespace tickarena::frozen::physics {
+namespace {
+
+/// Steps between two searches for islands that may sleep.
+constexpr uint32_t kSleepPeriod = 4;
+/// Steps between two deletions of pairs whose boxes have separated. A multiple of kSleepPeriod.
+constexpr uint32_t kPrunePeriod = 8;
+
+void list_awake_bodies(State& state) {
+  grow_to(state.moved_bodies, state.awake_bodies.count() + kLaneCountMax);
+  BodyIndex* end = state.moved_bodies.data();
+  state.awake_bodies.for_each([&](BodyIndex index) { *end++ = index; });
+  state.moved_body_count = static_cast<uint32_t>(end - state.moved_bodies.data());
+  std::fill_n(end, kLaneCountMax, end[-1]);
+}
+
+/// A contact wakes an island within the same step, and that island's contacts may wake others.
+void build_contact_graph(State& state, Workspace& workspace) {
+  ContactGraph& graph = workspace.graph;
+  PairSearch search;
+  PairCursors cursors{};
+  uint32_t round_count = 0;
+  do {
+    find_pairs(state, search);
+    find_contacts(state, workspace, cursors);
+    ++round_count;
+  } while (!state.unpaired_bodies.is_empty());
+  if (round_count > 1) {
+    list_awake_bodies(state);
+  }
+  state.unpaired_bodies = search.deferred_bodies;
+  state.contact_count = static_cast<uint32_t>(graph.get_contacts().size());
+  workspace.mechanism_selector.classify_islands(state, workspace);
+  sweep_contacts(state, workspace);
+  workspace.seam_filter.disable_covered_contacts(state, workspace.mechanism_selector, graph);
+  find_departures(state, workspace);
+  refine_contacts(state, workspace);
+  workspace.energy_limiter.select_islands(state, workspace);
+  workspace.stiffness_selector.select_factors(state, workspace);
+  workspace.stiffness_selector.limit_warm_start(state, graph);
+  graph.build_groups(workspace.stiffness_selector.get_contact_order());
+}
+
+void record_start_poses(const State& state, Workspace& workspace) {
+  state.awake_joints.for_each([&](uint32_t joint_index) {
+    for (const BodyIndex index : state.joints[joint_index].body_indices) {
+      const Body& body = state.bodies[index];
+      workspace.start_poses[index] = {body.transform.position, body.motion.angle};
+    }
+  });
+}
+
+void apply_bounces(const State& state, Workspace& workspace) {
+  if (workspace.has_restitution && !get_rules(state.version).has_impact_solver) {
+    toggle_warm_start_tracking(state, workspace);
+    bounce_contacts(state.settings, workspace);
+    toggle_warm_start_tracking(state, workspace);
+  }
+}
+
+void apply_impacts(State& state, Workspace& workspace, int substep) {
+  if (workspace.has_impacts && solve_impacts(state, workspace, substep)) {
+    absorb_impacts(state, workspace);
+  }
+}
+
+void move_bodies(State& state, Workspace& workspace, int substep) {
+  MechanismSolver& mechanisms = workspace.mechanism_solver;
+  const bool is_final = substep == kSubstepCount - 1;
+  mechanisms.begin_substep(state, workspace);
+  integrate_displacements(state, workspace);
+  if (is_final || workspace.joint_batch_count != 0) {
+    update_transforms(state, workspace, is_final);
+  }
+  apply_bounces(state, workspace);
+  update_joint_rows(state, workspace);
+  mechanisms.move_mechanisms(state, workspace, substep);
+  if (is_final && mechanisms.has_mechanisms()) {
+    update_transforms(state, workspace, is_final);
+  }
+}
+
+void solve_constraints(State& state, Workspace& workspace) {
+  prepare_joints(state, workspace);
+  MechanismSolver& mechanisms = workspace.mechanism_solver;
+  mechanisms.begin_step(state);
+  mechanisms.prepare_mechanisms(state, workspace);
+  workspace.joint_block_solver.select_joints(state, workspace);
+  prepare_contacts(state, workspace);
+  workspace.has_impacts |= mechanisms.has_mechanisms() || workspace.energy_limiter.has_islands();
+  workspace.contact_refresher.begin_step();
+  record_start_poses(state, workspace);
+  begin_integration(state, workspace);
+  apply_bounces(state, workspace);
+  for (int substep = 0; substep < kSubstepCount; ++substep) {
+    begin_substep(state, workspace, substep == 0);
+    if (substep == 0) {
+      warm_start_contacts(workspace);
+    }
+    warm_start_joints(workspace);
+    release_contacts(workspace, substep);
+    apply_impacts(state, workspace, substep);
+    solve_joints(workspace, SolverPass::kPush);
+    workspace.joint_block_solver.solve_block(state, workspace, /*corrects_errors=*/true);
+    solve_contacts(state, workspace, SolverPass::kPush);
+    move_bodies(state, workspace, substep);
+    solve_joints(workspace, SolverPass::kRelax);
+    workspace.joint_block_solver.solve_block(state, workspace, /*corrects_errors=*/false);
+    solve_contacts(state, workspace,
+                   substep == kSubstepCount - 1 ? SolverPass::kFinalRelax : SolverPass::kRelax);
+    workspace.energy_limiter.limit_energies(state, workspace);
+    if (mechanisms.has_mechanisms()) {
+      // The kernels may take over, so their warm start must stay that of their own impulses.
+      toggle_warm_start_tracking(state, workspace);
+      mechanisms.store_velocities(state, workspace);
+      toggle_warm_start_tracking(state, workspace);
+    }
+  }
+  finish_contacts(state, workspace);
+  mechanisms.store_impulses(state, workspace);
+  finish_joints(workspace);
+  finish_integration(state, workspace);
+}
+
+}  // namespace
+
+void Engine::step() {
+  State& state = *state_;
+  ++state.step_count;
+  state.moved_body_count = 0;
+  state.contact_count = 0;
+  if (state.has_obsolete_pairs) {
+    prune_pairs(state);
+  }
+  if (state.awake_bodies.is_empty()) {
+    return;
+  }
+  Workspace& workspace = get_thread_workspace();
+  list_awake_bodies(state);
+  update_soft_bodies(state);
+  refit_boxes(state);
+  state.tree.rebuild_if_degraded(BoxTree::Usage::kStep);
+  build_contact_graph(state, workspace);
+  const uint32_t awake_count = state.moved_body_count;
+  solve_constraints(state, workspace);
+  if (state.moved_body_count != awake_count) {
+    list_awake_bodies(state);
+  }
+  stop_at_static_bodies(state, workspace.sweeps);
+  if (state.step_count % kSleepPeriod == 0 &&
+      (put_islands_to_sleep(state, workspace) || state.step_count % kPrunePeriod == 0)) {
+    prune_pairs(state);
+  }
+  workspace.graph.clear(get_moved_bodies());
+}
+
+}  // namespace tickarena::frozen::physics

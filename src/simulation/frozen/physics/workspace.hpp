@@ -1,0 +1,127 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "simulation/frozen/physics/contact_graph.hpp"
+#include "simulation/frozen/physics/contact_refresher.hpp"
+#include "simulation/frozen/physics/energy_limiter.hpp"
+#include "simulation/frozen/physics/impact_solver.hpp"
+#include "simulation/frozen/physics/joint_block_solver.hpp"
+#include "simulation/frozen/physics/joint_graph.hpp"
+#include "simulation/frozen/physics/mechanism_selector.hpp"
+#include "simulation/frozen/physics/mechanism_solver.hpp"
+#include "simulation/frozen/physics/memory.hpp"
+#include "simulation/frozen/physics/seam_filter.hpp"
+#include "simulation/frozen/physics/state.hpp"
+#include "simulation/frozen/physics/stiffness_selector.hpp"
+
+namespace tickarena::frozen::physics {
+
+inline constexpr uint32_t kLaneCountMax = 16;
+
+struct alignas(32) SolverBody {
+  Twist velocity;
+  /// The sum of the velocities of the completed substeps: the displacement per substep duration.
+  Twist displacement;
+};
+
+struct ImpactBody {
+  /// At the start of the substep, before forces and warm starting.
+  Twist velocity;
+  /// What forces and damping add to it in this substep.
+  Twist free_change;
+};
+
+struct IslandCounts {
+  uint32_t body_count = 0;
+  uint32_t neighbor_count = 0;
+  uint32_t landing_count = 0;
+};
+
+/// The memory of a step. One thread's engines share it; nothing in it outlives a step.
+struct Workspace {
+  Workspace();
+
+  /// By body index. All zero between steps, which is what a static body's entry must be.
+  std::vector<SolverBody> solver_bodies = std::vector<SolverBody>(kBodyCountMax);
+  /// Like `solver_bodies`, but used only while `has_impacts` is set.
+  std::vector<ImpactBody> impact_bodies = std::vector<ImpactBody>(kBodyCountMax);
+  /// By body index, the pose at the start of the step of each awake body with a joint, or with a
+  /// contact that has MechanismRow::substep_geometries. Under Rules::has_ordered_impacts, other
+  /// bodies keep that pose until the last substep.
+  std::vector<Pose> start_poses = std::vector<Pose>(kBodyCountMax);
+  ImpactSolver impact_solver;
+  ContactRefresher contact_refresher;
+  MechanismSelector mechanism_selector;
+  MechanismSolver mechanism_solver;
+  StiffnessSelector stiffness_selector;
+  EnergyLimiter energy_limiter;
+  JointBlockSolver joint_block_solver;
+  DirectSolver direct_solver;
+  BodyPartition partition;
+  /// By the root in `partition`, for put_islands_to_sleep() and sweep_contacts().
+  std::vector<IslandCounts> island_counts = std::vector<IslandCounts>(kBodyCountMax + 1);
+  SeamFilter seam_filter;
+  /// By PairKind, the contacts whose gap may close during this step.
+  std::array<std::vector<uint32_t>, kPairKindCount> closing_contacts;
+  /// The contacts of balls that move along a static box or polygon.
+  std::vector<uint32_t> rolling_contacts;
+  /// The values of Manifold::Point::release_substep in this step.
+  std::bitset<kSubstepCount> release_substeps;
+  ContactGraph graph;
+  /// The manifolds of `graph` before refine_contacts(). Empty if that refines none.
+  std::vector<Manifold> start_manifolds;
+  JointGraph joint_graph;
+  AlignedBuffer body_batches;
+  AlignedBuffer contact_batches;
+  AlignedBuffer joint_batches;
+  uint32_t joint_batch_count = 0;
+  /// By joint index, the lane of an awake joint, counted over all of `joint_batches`.
+  std::vector<uint32_t> joint_lanes = std::vector<uint32_t>(kJointCountMax);
+  /// The bodies of awake springs and running motors. Valid unless `joint_batch_count` is zero.
+  BodySet powered_bodies;
+  bool has_restitution = false;
+  /// `has_restitution` under Rules::has_impact_solver, or the step has mechanisms or islands of
+  /// `energy_limiter`.
+  bool has_impacts = false;
+  /// Selects the vector width, and so the layout, of `joint_batches`.
+  bool has_few_joints = false;
+
+  struct Sweep {
+    BodyIndex index;
+    Vector2 start;
+  };
+  /// The bodies whose centers may have entered a static body.
+  std::vector<Sweep> sweeps;
+  /// The results of a BoxTree query.
+  std::vector<uint16_t> query_results = std::vector<uint16_t>(kBodyCountMax);
+};
+
+[[nodiscard]] Workspace& get_thread_workspace();
+
+/// Returns the bodies whose boxes overlap `box`, in no defined order. Valid until the next query.
+[[nodiscard]] std::span<const uint16_t> query_bodies(const State& state, const Box& box);
+
+/// Bounds the total number of results of a series of queries, however many boxes overlap. The
+/// outcome depends only on counts, never on the order in which the tree finds the results.
+class QueryBudget {
+ public:
+  /// Each query may return `allowance` results, and more while `shared_count` lasts.
+  QueryBudget(uint32_t allowance, uint32_t shared_count)
+      : allowance_(allowance), shared_count_(shared_count) {}
+
+  /// As query_bodies(), but returns nothing if the results exceed the budget.
+  [[nodiscard]] std::optional<std::span<uint16_t>> query(const State& state, const Box& box,
+                                                         BoxTree::Filter filter);
+
+ private:
+  uint32_t allowance_;
+  uint32_t shared_count_;
+};
+
+}  // namespace tickarena::frozen::physics

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "simulation/frozen/world/world.hpp"
+
+namespace tickarena::frozen::world {
+
+/// Returns true if `joint` has a motor that can reach `target`.
+[[nodiscard]] bool is_valid_motor_target(physics::JointDefinition joint, const MotorTarget& target);
+
+/// Applies the commands of one tick: the rules of ownership, permissions and quotas.
+class CommandExecutor {
+ public:
+  /// `is_step_requested` is true if an earlier command of the tick requested a single step.
+  CommandExecutor(WorldState& state, TickEvents& events, bool is_step_requested)
+      : state_(state), events_(events), is_step_requested_(is_step_requested) {}
+
+  /// Applies `command` and records its result in the events.
+  void execute_command(const TickCommand& command);
+
+  [[nodiscard]] bool is_step_requested() const { return is_step_requested_; }
+
+ private:
+  /// The value of a command that succeeded, or the status of one that failed.
+  using Outcome = tl::expected<uint32_t, CommandStatus>;
+  using BodyLookup = tl::expected<BodyId, CommandStatus>;
+
+  Outcome decode_and_apply(ByteView data);
+
+  Outcome apply(const ClaimRoverCommand& command);
+  Outcome apply(const ForceCommand& command);
+  Outcome apply(const DriveCommand& command);
+  Outcome apply(const SpawnCommand& command);
+  Outcome apply(const JointCommand& command);
+  Outcome apply(const FittedJointCommand& command);
+  Outcome apply(const RemoveBodyCommand& command);
+  Outcome apply(const RemoveJointCommand& command);
+  Outcome apply(const ReturnRoverCommand& command);
+  Outcome apply(const SetMotorCommand& command);
+  Outcome apply(const SetPausedCommand& command);
+  Outcome apply(const SingleStepCommand& command);
+  Outcome apply(const ResetCommand& command);
+  Outcome apply(const SetSpawnLockedCommand& command);
+  Outcome apply(const RemoveParticipantCommand& command);
+  Outcome apply(const SetPermissionsCommand& command);
+  Outcome apply(const ChangePermissionsCommand& command);
+
+  /// Resolves kOwnRover and checks that the body exists.
+  [[nodiscard]] BodyLookup resolve_body(BodyId body_id) const;
+  /// Also checks that the sender may push and link the body.
+  [[nodiscard]] BodyLookup resolve_movable_body(BodyId body_id) const;
+  /// Returns true if `command` claims, drives or returns the sender's rover.
+  [[nodiscard]] bool is_driving_command(const Command& command) const;
+  [[nodiscard]] bool may_move(ParticipantId owner) const;
+  [[nodiscard]] bool may_remove(ParticipantId owner) const;
+  /// Returns the status that forbids the sender to create another object listed in `owners`.
+  template <typename Id>
+  [[nodiscard]] CommandStatus check_creation(const FlatMap<Id, ParticipantId>& owners,
+                                             uint32_t quota) const;
+
+  Outcome set_hold(const HoldKey& key, const Hold& hold);
+  /// Returns false if a body or joint did not fit.
+  bool restore_scene(const Scene& scene);
+  Outcome add_rover(ParticipantId owner);
+  void remove_body(BodyId body_id);
+  void remove_joint(JointId joint_id);
+
+  WorldState& state_;
+  TickEvents& events_;
+  ParticipantId sender_;
+  bool is_teacher_ = false;
+  bool is_step_requested_;
+};
+
+}  // namespace tickarena::frozen::world

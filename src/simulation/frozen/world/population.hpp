@@ -1,0 +1,30 @@
+#pragma once
+
+#include "simulation/frozen/world/world_state.hpp"
+
+namespace tickarena::frozen::world {
+
+/// `scene` is the decoded form of `bytes`.
+[[nodiscard]] std::shared_ptr<const StoredScene> store_scene(ByteView bytes, const Scene& scene);
+
+/// Creates the bodies and joints of `scene` in an engine that has none. An error names the body or
+/// joint that does not fit.
+[[nodiscard]] Result<void> populate_scene(const Scene& scene, WorldState& state);
+
+/// Sets the unspecified anchors of a revolute, prismatic or weld joint so that both are at one
+/// point: the specified anchor, or else the center of `body_b`, or of `body_a` if only that is
+/// dynamic. The definitions must be valid.
+[[nodiscard]] Result<void> fit_anchors(const physics::BodyDefinition& body_a,
+                                       const physics::BodyDefinition& body_b,
+                                       SpecifiedAnchors anchors, physics::JointDefinition& joint);
+
+/// Creates the rover of `owner` at a free position, or at an occupied one if it finds none. From
+/// engine version 3, it leaves the scene's rover area if that admits no further body.
+[[nodiscard]] Result<BodyId> create_rover(ParticipantId owner, WorldState& state);
+
+/// Returns the pose at which the rover was created. If another body is there, or the rover is older
+/// than engine version 2, returns the pose that a new rover would get. From engine version 3,
+/// returns nothing instead of a pose inside another body.
+[[nodiscard]] std::optional<StartPose> select_return_pose(BodyId rover_id, const WorldState& state);
+
+}  // namespace tickarena::frozen::world
