@@ -1,23 +1,10 @@
 """`tickarena up` on a copy of a directory stays apart from the original."""
 
 import shutil
-import socket
 import subprocess
 import tomllib
 
 from deployment import EXECUTABLE, TIMEOUT_S, DeploymentTest, wait_until
-
-
-def is_node_listening(config_file):
-    config = tomllib.loads(config_file.read_text())
-    addresses = [config["node"]["peer_address"]]
-    addresses += [config[key]["listen_address"] for key in ("client", "metrics") if key in config]
-    for address in addresses:
-        host, port = address.split(":")
-        with socket.socket() as connection:
-            if connection.connect_ex((host, int(port))) != 0:
-                return False
-    return True
 
 
 class CopiedDirectoryTest(DeploymentTest):
@@ -32,8 +19,6 @@ class CopiedDirectoryTest(DeploymentTest):
             "a ready cluster",
             lambda: self.run_command("status", "--data-directory", directory).returncode == 0,
         )
-        # `status` can succeed before every node listens, and a copy would take such a node's ports.
-        wait_until("all nodes", lambda: all(map(is_node_listening, directory.glob("*/node.toml"))))
         return process
 
     def test_original_refuses_the_links_of_a_copy(self):

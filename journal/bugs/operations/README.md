@@ -43,3 +43,4 @@ Certificates, the proxy, alerts, drains and the command line.
 - [A valid node certificate was reported as expired](bug-valid-certificate-reported-as-expired.md)
 - [`wait` blocked midway through a rolling change to five controllers](bug-wait-between-added-controllers.md)
 - [`wait` succeeded on a cluster without simulators or routers](bug-wait-without-simulators.md)
+- [Two local clusters can reserve one port](bug-port-reservation-not-exclusive.md)

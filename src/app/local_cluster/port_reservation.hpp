@@ -13,11 +13,14 @@ namespace tickarena {
 /// down. Connections are refused while nobody listens.
 struct PortReservation {
   FileDescriptor socket;
+  /// Excludes other reservations, which SO_REUSEADDR admits while nobody listens.
+  FileDescriptor lock;
   /// "host:port"
   std::string address;
 };
 
-/// Reserves `port` (0: any free port) on the IPv4 address `host`. Fails if someone listens there.
+/// Reserves `port` (0: any free port) on the IPv4 address `host`. Fails if someone listens there
+/// or has reserved it.
 Result<PortReservation> reserve_port(const std::string& host, uint16_t port);
 
 }  // namespace tickarena

@@ -1,0 +1,1 @@
+tickarena_add_test(local_cluster tickarena::local_cluster)
